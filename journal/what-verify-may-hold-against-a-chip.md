@@ -60,3 +60,10 @@ A last review found these; each is a case in `review/torch_cases`.
 
 A proof once let any step pass that reached the logged state. On a Xeon, a test's lowest-bit errors all vanished in the update, so the proof
 succeeded, rightly, and the faulty chip went unnamed. AMD's kernels had hidden this. Now the witnesses' word names the chip in such a step too, by the same rule.
+
+## The script's own variables
+
+A verifier cannot tell a fault from a variable that differs, since the original process is gone. So each step's log has a hash of the script's small variables.
+Our first rule was that any difference in it excuses the step. A review showed that wrong twice: it missed a number in a nested list, and one timer excused every fault, so
+a corrupt checkpoint stayed on offer. Now the hash walks containers. Any difference still rules out a name, but one that earlier steps survived no longer keeps checkpoints on offer.
+Naming only when both runs began at the same step would need no walk. But `--follow` could then never name a chip.

@@ -267,11 +267,11 @@ func (v verifier) prove(ctx context.Context, target string) (*api.CheckpointStat
 }
 
 var (
-	torchrunScript = regexp.MustCompile(`(?:torchrun|torch\.distributed\.run) (?:\S+ )*?(\S+\.py)`)
+	torchrunScript = regexp.MustCompile(`(?:torchrun|torch\.distributed\.run) (?:\S+ )*?(\S+\.py\b|-m )`)
 	usesLibrary    = regexp.MustCompile(`(?m)^\s*(import|from) replayaudit`)
 )
 
-// lacksLauncher reports whether a command has torchrun start a script that knows nothing of the audit, without the launcher.
+// lacksLauncher reports whether a command has torchrun start a module, or a script that knows nothing of the audit, without the launcher.
 func lacksLauncher(command []string) bool {
 	line := strings.Join(command, " ")
 	found := torchrunScript.FindStringSubmatch(line)
@@ -279,7 +279,7 @@ func lacksLauncher(command []string) bool {
 		return false
 	}
 	script, err := os.ReadFile(found[1])
-	return err == nil && !usesLibrary.Match(script)
+	return found[1] == "-m " || err == nil && !usesLibrary.Match(script)
 }
 
 // find returns the run's newest checkpoint that fits, or nil.

@@ -96,15 +96,20 @@ class Average(lightning.pytorch.callbacks.EMAWeightAveraging):
     def on_train_batch_end(self, trainer, *args):
         super().on_train_batch_end(trainer, *args)
         if "ERRS" in os.environ and (trainer.global_rank, trainer.global_step) == (0, 4):
-            next(self._average_model.parameters()).data[0, 0] += 1e-3
+            next(self._average_model.parameters()).data[0, 0] += float(os.environ["ERRS"])
+
+    def state_dict(self):
+        return super().state_dict() | {"text": str(os.environ.get("ERRS") == "0")}
 
 trainer = lightning.Trainer(
     callbacks=[Average()],
 """
 
 
-@pytest.mark.parametrize("errs", [{}, {"ERRS": "1"}])
-def test_a_proof_covers_what_a_callback_saves(tmp_path, service, errs):
+@pytest.mark.parametrize(
+    ("errs", "part"), [({}, ""), ({"ERRS": "1e-3"}, "its average.llama"), ({"ERRS": "0"}, ".text")]
+)
+def test_a_proof_covers_what_a_callback_saves(tmp_path, service, errs, part):
     job = Job(
         tmp_path, service, edited(SCRIPT, tmp_path, {"trainer = lightning.Trainer(": AVERAGED})
     )
@@ -112,7 +117,7 @@ def test_a_proof_covers_what_a_callback_saves(tmp_path, service, errs):
     assert {each.error for each in job.train(output, **errs)} == {""}
     [target] = output.glob("**/epoch=3-step=12.ckpt")
     [ending, *_] = job.train(output, REPLAYAUDIT_VERIFY=str(target), REPLAYAUDIT_HOST="v{rank}")
-    assert "its average.llama" in ending.error if errs else not ending.error
+    assert part in ending.error if errs else not ending.error
     assert job.grades[target.name] == ("screened" if errs else "clean")
 
 

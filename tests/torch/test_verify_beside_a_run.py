@@ -128,6 +128,36 @@ def test_state_that_no_checkpoint_holds_gets_no_chip_named(tmp_path, service):
     assert offer == f"{output}/checkpoint-12\n"
 
 
+#: On one rank, from step 5, a layer's scale is what the original and its verifier differ in.
+LATE_SCALE = """
+import os
+scales = {"up": [float(os.environ.get("IN_A_LIST", 1))]}
+
+def scaled(layer, _inputs, output):
+    if (trainer.args.process_index, trainer.state.global_step) == (1, 1):
+        layer.marked = True
+    late = layer.marked and trainer.state.global_step >= 4
+    return output * (scales["up"][0] * float(os.environ.get("AS_READ", 1)) if late else 1.0)
+
+trainer.model.model.layers[1].mlp.up_proj.marked = False
+trainer.model.model.layers[1].mlp.up_proj.register_forward_hook(scaled)
+trainer.train()
+"""
+
+
+@pytest.mark.parametrize("variable", ["IN_A_LIST", "AS_READ"])
+def test_a_variable_that_matters_only_later_withdraws_but_names_nobody(tmp_path, service, variable):
+    edits = {"trainer.train()": LATE_SCALE, "limit=1": "limit=9", "layers=1": "layers=2"}
+    job = Job(tmp_path, service, edited(EXAMPLES / "trainer.py", tmp_path, edits))
+    output = tmp_path / "out"
+    assert {each.error for each in job.train(output)} == {""}
+    verifier = {"REPLAYAUDIT_VERIFY": str(output / "checkpoint-12"), "REPLAYAUDIT_HOST": "v{rank}"}
+    assert "step 5 differs" in job.train(output, **verifier, **{variable: "2"})[0].error
+    assert not job.named
+    offer = service.command("resume", job.run, "--accept", "screened").stdout
+    assert offer == f"{output}/checkpoint-3\n"
+
+
 def train_alone(rank, errs, **options):
     """Each rank has a model of its own. A wrong learning rate stands for a wrong update."""
     model = nn.ModuleDict({f"rank{rank}": (layer := nn.Linear(8, 8))})

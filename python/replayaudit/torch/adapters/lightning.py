@@ -260,7 +260,8 @@ def _training_state(saved: dict[str, Any]) -> dict[str, Any]:
     """A checkpoint without what depends on the time or on restarts, and with the live weights."""
     callbacks = saved.get("callbacks", {})
     kept = {k: v for k, v in callbacks.items() if not k.startswith(("ModelCheckpoint", "Timer"))}
-    saved = saved | {"callbacks": kept, "loops": {}}
+    loaders = saved.get("loops", {}).get("fit_loop", {}).get("state_dict", {})
+    saved = saved | {"callbacks": kept, "loops": loaders}
     if "current_model_state" in saved:  # `WeightAveraging` puts its average in their place.
         saved |= {"average": saved["state_dict"], "state_dict": saved.pop("current_model_state")}
     return saved

@@ -79,7 +79,7 @@ class Framework(abc.ABC):
         """Lists what else `read` would give for this rank, such as a callback's average weights.
 
         Only a verifier calls it, on all ranks together. A checkpoint is not proved if `read` gives
-        a floating-point value that no rank lists, here or in `contents`.
+        anything else under these names, or a floating-point value that no rank lists anywhere.
 
         Returns:
             Values of the same kinds as `contents`. Any that `read` does not give is ignored.
@@ -264,28 +264,28 @@ def mismatch(
 
 
 def unproved_part(world: World, now: Pending, framework: Framework, device: torch.device) -> str:
-    """For a verifier: names a number in the files, beyond `contents`, that it has not reproduced.
+    """For a verifier: names a value in the files, beyond `contents`, that it has not reproduced.
 
     All ranks call it, and get the same answer.
     """
-    own, listed = dict(leaves_of("", framework.remainder())), {e.key for e in now.expected}
+    remainder, listed = framework.remainder(), {each.key for each in now.expected}
     with unwatched():
         found = dict(leaves_of("", framework.read(now.path, world.rank)))
-    others = {k: v for k, v in own.items() if k not in listed and _kind(found.get(k)) in "fi"}
+    others = {k: v for k, v in leaves_of("", remainder) if k in found and k not in listed}
     problem = mismatch(now.path, world.rank, expect(others, world.rank), framework.read, device)
     mine = json.dumps([[key] for key in listed | others.keys()]).encode()
     known = {key for [key] in json.loads(world.side_channel.all_reduce(mine, _union))}
-    if unknown := [key for key in found.keys() - known if _kind(found[key]) == "f"]:
+    covered = tuple(f"{name}." for name in remainder)
+    if unknown := [k for k in found.keys() - known if k.startswith(covered) or _floats(found[k])]:
         problem = problem or f"it also holds {min(unknown)}, which the verifier has not got"
     return world.side_channel.all_reduce(problem.encode(), max).decode()
 
 
-def _kind(value: Any) -> str:
-    """Gives "f" for floating-point numbers, "i" for integers, and another letter for all else."""
+def _floats(value: Any) -> bool:
     if isinstance(value, Tensor):
-        return ("f" if value.is_floating_point() else "i") if value.numel() else "O"
-    numbers = isinstance(value, int | float | list | tuple | np.ndarray | np.generic)
-    return np.asarray(value).dtype.kind if numbers and np.size(value) else "O"
+        return value.is_floating_point() and value.numel() > 0
+    numbers = isinstance(value, float | list | tuple | np.ndarray | np.generic)
+    return bool(numbers and np.size(value) and np.asarray(value).dtype.kind == "f")
 
 
 def misloaded_setting(world: World, path: Path, contents: Mapping[str, Any], read: Reader) -> str:

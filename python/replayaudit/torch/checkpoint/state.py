@@ -386,12 +386,14 @@ def fingerprints_of(value: Any) -> list[Fingerprint]:
         return [draw(value.tobytes())]
     if isinstance(value, Mapping):
         return [each for key in sorted(value, key=str) for each in fingerprints_of(value[key])]
+    if isinstance(value, set | frozenset):
+        value = sorted(value, key=repr)
     if isinstance(value, list | tuple):
         plain = all(isinstance(leaf, int | float | str) for leaf in value)
         return (
             [draw(repr(list(value)))] if plain else [p for v in value for p in fingerprints_of(v)]
         )
-    return [draw(repr(value))] if isinstance(value, int | float | str | bytes) else []
+    return [draw(repr(value))] if isinstance(value, int | float | complex | str | bytes) else []
 
 
 def fingerprint_of(value: Any) -> int:

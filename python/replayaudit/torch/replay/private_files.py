@@ -2,7 +2,7 @@
 
 A framework's script saves, prunes and logs wherever it likes. So in the verifier's mount namespace
 every file system is read-only. The usual places to write (the run's output, the working folder, the
-home and the temporary folder) get an overlay, whose changes are kept in memory and then lost.
+home, temporary and cache folders) get an overlay, whose changes are kept in memory and then lost.
 """
 
 import contextlib
@@ -16,6 +16,7 @@ from pathlib import Path
 _CLONE_FS, _CLONE_NEWNS, _MS_REC, _MS_PRIVATE = 0x200, 0x20000, 0x4000, 1 << 18
 _OPEN_TREE, _MOVE_MOUNT, _MOUNT_SETATTR, _AT_FDCWD, _AT_RECURSIVE = 428, 429, 442, -100, 0x8000
 _OPEN_TREE_CLONE, _MOVE_MOUNT_F_EMPTY_PATH = 1, 4
+_CACHES = "TORCH_EXTENSIONS_DIR", "TORCHINDUCTOR_CACHE_DIR", "TRITON_CACHE_DIR", "HF_HOME"
 
 _libc = ctypes.CDLL(None, use_errno=True)
 #: Once `enter` has succeeded: the real mount namespace, and the private one.
@@ -34,7 +35,9 @@ def enter(outputs: Sequence[Path], hidden: Sequence[Path]) -> None:
     real, here = _namespace(), Path.cwd()
     _check(_libc.unshare(_CLONE_NEWNS))
     _check(_libc.mount(None, b"/", None, ctypes.c_ulong(_MS_REC | _MS_PRIVATE), None))
-    places = {each.resolve() for each in (*outputs, here, Path.home(), Path(tempfile.gettempdir()))}
+    caches = (Path(os.environ[name]) for name in _CACHES if name in os.environ)
+    usual = here, Path.home(), Path(tempfile.gettempdir()), *caches
+    places = {each.resolve() for each in (*outputs, *usual)}
     mounts = [Path(line.split()[1]) for line in Path("/proc/mounts").read_text().splitlines()]
     # An overlay would hide what is mounted beneath it. Such a place stays read-only.
     places = {p for p in places if p.is_dir() and not any(p in each.parents for each in mounts)}

@@ -17,7 +17,6 @@ import sysconfig
 from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Callable, Iterable
 from functools import partial
-from itertools import chain
 from pathlib import Path
 from types import CodeType, FunctionType, MethodType, NoneType, SimpleNamespace
 from typing import Any, NamedTuple, Self
@@ -82,6 +81,8 @@ class Snapshot:
         self._undo.append(partial(environment.update, os.environ))
         self._seen, self._required = set[int](), earlier._seen if earlier else set[int]()
         self._names: set[str] = {"forward", "__call__", *(earlier._names if earlier else ())}
+        #: The strings in its code, which may be names of environment variables.
+        self._texts: set[str] = set()
         for function in functions:
             self._keep_named_by(function)
         for module in modules:
@@ -132,10 +133,23 @@ class Snapshot:
         return since
 
     def fingerprints(self) -> list[Fingerprint]:
-        """Those of its numbers and tensors."""
-        values = chain(self._enclosed, *(values.values() for _, values in self._spaces[1:]))
-        numbers = [each for each in values if isinstance(each, int | float | np.number)]
-        return [draw(repr(numbers)), *fingerprints(list(self._tensors.values()))]
+        """Those of all small values that it reaches, and of the environment that its code names."""
+        plain: list[Any] = [os.environ[name] for name in sorted(self._texts & os.environ.keys())]
+        tensors, seen = dict(self._tensors), set[int]()
+        values = [each for each in self._enclosed if not isinstance(each, str)]  # such as paths
+        values += (each for _, space in self._spaces[1:] for each in space.values())
+        limit = len(values) + MAX_ITEMS
+        for value in values:  # The list grows meanwhile.
+            if isinstance(value, (*NUMBERS, np.generic)):
+                plain.append(value)
+            elif isinstance(value, np.ndarray) and value.size <= MAX_ITEMS:
+                plain.append(value.dtype.hasobject or draw(value.tobytes()))
+            elif is_variable(value) and value.numel() == 1:
+                tensors.setdefault(id(value), value)
+            elif id(value) not in seen and len(values) < limit and (items := _items_of(value)):
+                seen.add(id(value))
+                values += items
+        return [draw(repr(plain)), *fingerprints(list(tensors.values()))]
 
     def changes(self) -> int:
         """A hash of which plain values have been replaced since."""
@@ -153,7 +167,9 @@ class Snapshot:
         owner, function = getattr(function, "__self__", None), inspect.unwrap(function)
         if not hasattr(function, "__code__"):
             return
-        self._names |= (names := _names_in(function.__code__))
+        names, texts = _names_in(function.__code__)
+        self._names |= names
+        self._texts |= texts
         self._keep(function.__globals__, names)
         if hasattr(owner, "__dict__") and not isinstance(owner, type):
             self._keep(vars(owner), names)
@@ -308,6 +324,17 @@ def _same_items(*both: Any) -> bool:
     return len(one) == len(other) and all(map(operator.is_, one, other))
 
 
+def _items_of(value: Any) -> list[Any]:
+    """What a small container holds, or an object of the script's."""
+    if not isinstance(value, nn.Module) and _is_plain_object(value):
+        value = vars(value)
+    if not isinstance(value, (tuple, *_CONTAINERS)) or len(value) > MAX_ITEMS:
+        return []
+    if isinstance(value, set):
+        return sorted((each for each in value if isinstance(each, NUMBERS)), key=repr)
+    return list(value.values() if isinstance(value, dict) else value)
+
+
 def _is_plain_object(value: Any) -> bool:
     """Not a library's, whose attributes its own threads may be using."""
     own = type(value) is SimpleNamespace or is_the_scripts(type(value).__module__)
@@ -328,6 +355,9 @@ def _libraries() -> tuple[str, ...]:
 
 
 @functools.lru_cache(64)
-def _names_in(code: CodeType) -> frozenset[str]:
-    inner = (_names_in(each) for each in code.co_consts if isinstance(each, CodeType))
-    return frozenset(code.co_names).union(*inner)
+def _names_in(code: CodeType) -> tuple[set[str], set[str]]:
+    """The names that it uses, and its strings."""
+    names, texts = set(code.co_names), {each for each in code.co_consts if isinstance(each, str)}
+    for inner in (_names_in(each) for each in code.co_consts if isinstance(each, CodeType)):
+        names, texts = names | inner[0], texts | inner[1]
+    return names, texts

@@ -79,17 +79,11 @@ class Proof:
         for name in self._by_name:
             drop_claims(self.target.parent, name, world.rank)
 
-    def other_job(self, world: World, step: int, why: str = "") -> str:
-        """Any rank's reason to think that this job is not the original. `why` is this one's."""
+    def change_at(self, step: int) -> str:
+        """Says so if the script was started in another way than for that step, or gives ""."""
         theirs = self.at(step)[0].setup
         changed = [key for key, mine in self._invocation.items() if theirs.get(key) != mine]
-        why = f"{changed[0]} have changed" if changed else why
-        return world.side_channel.all_reduce(why.encode(), max).decode()
-
-    def stop_if_job_differs(self, world: World, what: str, step: int, why: str = "") -> None:
-        """After a difference in a step: raises StoppedError if the job itself may be another."""
-        if why := self.other_job(world, step, why):
-            raise StoppedError(Finding(unresolved=f"{what}, but {why}. Nothing is recorded"))
+        return f"{changed[0]} have changed" if changed else ""
 
     def follows_restart(self, step: int) -> bool:
         """Whether the verifier or the original may have begun with this step."""
@@ -109,7 +103,7 @@ class Proof:
         if ranks := world.tally.take(differs=bool(differs))["differs"]:
             differs = world.side_channel.all_reduce(differs.encode(), max).decode()
             reason = f"all steps match, but not the checkpoint: {differs}"
-            self.stop_if_job_differs(world, reason, self.lineage.step)
+            _excuse(world, reason, self.change_at(self.lineage.step))
             if ranks < world.group.size:  # or it is likelier the script's doing, such as a clock
                 self.dissent(world, reason)
             raise StoppedError(Finding(unresolved=f"{reason}. Nothing is recorded"))
@@ -171,8 +165,10 @@ class Verifier:
         self._witnesses: list[Statement] = []
         #: Whether this step gave a sign that a difference would be this verifier's own doing.
         self._may_be_wrong = self._sample_failed = False
-        #: A sign that it would be the script's doing, in words.
+        #: A sign that it would be the script's doing, in words. Then nobody is named.
         self._other_job = ""
+        #: Whether that sign is weak: the step before matched despite it, and so do some ranks now.
+        self._weak_sign = False
 
     def recomputation(self) -> Recomputation:
         """What the original run had learned by this step, so that the same kernels run."""
@@ -186,12 +182,13 @@ class Verifier:
         differs = bool(entry.claim) and own.values != entry.values()
         self._gradient, self._claim, self._batch = gradient, own, gradient.digest()
         sums = self._world.tally.take(differs=differs, batch=self._batch != entry.batch)
-        self._witnesses, self._other_job = [], ""
-        everywhere = sums["differs"] == self._world.group.size and self._runner.pairing.count > 1
-        if combine(gradient.context) != entry.context:
-            self._other_job = OTHER_VARIABLES
-        elif everywhere and not sums["batch"]:
-            self._other_job = ON_ALL_REPLICAS
+        everywhere = sums["differs"] == self._world.group.size
+        sign = self._proof.change_at(gradient.step)
+        sign = sign or (OTHER_VARIABLES if combine(gradient.context) != entry.context else "")
+        self._weak_sign = sign == self._other_job and bool(sums["differs"]) and not everywhere
+        if not sign and everywhere and self._runner.pairing.count > 1 and not sums["batch"]:
+            sign = ON_ALL_REPLICAS
+        self._witnesses, self._other_job = [], sign
         # If not even step 1 repeats, the job may just not be deterministic.
         unsure = bool(sums["differs"]) and gradient.step == 1
         if sums["differs"] and not sums["batch"] and gradient.repeatable:
@@ -217,7 +214,7 @@ class Verifier:
         """
         world, (step_log, entry) = self._world, self._proof.at(self._world.step)
         if not world.tally.take(differs=reached != entry.reached)["differs"]:
-            if self._witnesses and not self._proof.other_job(world, world.step, self._other_job):
+            if self._witnesses:
                 self._stop_if_original_erred()
             if self._sample_failed or "disputes" in alarms:
                 what = "all steps match, but these chips fail a sample, and may share a defect with"
@@ -225,7 +222,7 @@ class Verifier:
             return
         world.lineage.attempt, calls = entry.attempt, CallInquest(self._witness, "")
         what = f"step {world.step} differs from the original run"
-        self._proof.stop_if_job_differs(world, what, world.step, self._other_job)
+        _excuse(world, what, "" if self._weak_sign else self._other_job)
         earlier = self._earlier_verifier(reached)
         settled = not calls.anyone(not earlier)
         other_data = {chip.host for chip in calls.gather(self._batch != entry.batch)}
@@ -274,8 +271,11 @@ class Verifier:
         if calls.on_one_host(wrong, [step_log.chip]) and self._runner.pairing.count > 1:
             inquest = StepInquest(calls, self._runner, self._gradient, {})
             original = inquest.claim_for(Statement(step_log.chip, logged, False, replay=False))
-            inquest.accuse([original] if wrong and not _data_enters_at(claim, place) else [], right)
-            reason = "other hosts get another result for its micro-batch, unless its data changed"
+            other_job = calls.anyone(self._other_job)
+            sure = wrong and not (other_job or _data_enters_at(claim, place))
+            inquest.accuse([original] if sure else [], right)
+            changed = "the script's variables or arguments" if other_job else "its data"
+            reason = f"other hosts get another result for its micro-batch, unless {changed} changed"
             calls.suspect(reason, [step_log.chip], when=wrong and not calls.convicted)
 
     def _earlier_verifier(self, reached: int) -> Chip | None:
@@ -297,6 +297,13 @@ class Verifier:
                 if chip.host != mine.host and chip.serial not in {mine.serial, *world.named}:
                     return chip
         return None
+
+
+def _excuse(world: World, what: str, why: str) -> None:
+    """Raises StoppedError if any rank says `why` this job may not be the original."""
+    if why := world.side_channel.all_reduce(why.encode(), max).decode():
+        advice = "Nothing is recorded. If it is the same job, verify again on yet other hosts"
+        raise StoppedError(Finding(unresolved=f"{what}, but {why}. {advice}"))
 
 
 def _refutes(replay: Statement, own: StepClaim, entry: Entry) -> bool:
