@@ -16,6 +16,7 @@ type Corruption struct {
 	Worker      List[string] `toml:"worker" json:"-"`
 	Chips       []string     `toml:"-" json:"chips"`
 	Output      string       `toml:"output" json:"output"`
+	Buffer      string       `toml:"buffer" json:"buffer,omitempty"`
 	When        string       `toml:"when" json:"when"`
 	Peers       int          `toml:"peers" json:"peers,omitempty"`
 	Op          string       `toml:"op" json:"op"`

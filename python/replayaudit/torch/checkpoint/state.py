@@ -238,6 +238,7 @@ class State:
         return {
             "chance": self.rng_state(),
             "buffers": {name: local(each) for name, each in self.buffers().items()},
+            "ties": self._buffer_ties(),
             "settings": self.settings(),
             "numbers": self._optimizers.numbers(),
             "helpers": self._optimizers.helper_states(),
@@ -268,7 +269,7 @@ class State:
             for index, part in enumerate(_local_parts(gradient)):
                 part.copy_(values[index]) if values else part.zero_()
         self.pending = small_state["pending"]
-        self._replace_changed_buffers(small_state["buffers"])
+        self._replace_changed_buffers(small_state["buffers"], small_state.get("ties", {}))
         self.set_buffers(small_state["buffers"])
         self.set_rng_state(small_state["chance"])
 
@@ -315,14 +316,23 @@ class State:
             return [part.clone() for part in _local_parts(gradient)]
         return None
 
-    def _replace_changed_buffers(self, saved: Mapping[str, Tensor]) -> None:
-        """The job may have made, resized or dropped a buffer before the checkpoint."""
+    def _buffer_ties(self) -> dict[str, str]:
+        """For each further name of a buffer, its first."""
+        first = {id(each): name for name, each in self._named(buffers_of).items()}
+        held = ((p + name, each) for p, m in self._modules for name, each in buffers_of(m).items())
+        return {name: first[id(each)] for name, each in held if first.get(id(each), name) != name}
+
+    def _replace_changed_buffers(self, saved: Mapping[str, Tensor], ties: dict[str, str]) -> None:
+        """The job may have made, resized, tied or dropped a buffer before the checkpoint."""
         live, modules = self.buffers(), dict(self._modules)
         for name in saved.keys() | live.keys():
             if not (name in saved and name in live and _fits(saved[name], local(live[name]))):
                 key = name.rpartition(".")[2]
                 owner = modules[name.removesuffix(key)]
                 buffers_of(owner)[key] = saved[name].clone() if name in saved else None
+        for name, first in ties.items():
+            key = name.rpartition(".")[2]
+            buffers_of(modules[name.removesuffix(key)])[key] = self._named(buffers_of)[first]
 
 
 class Variables:

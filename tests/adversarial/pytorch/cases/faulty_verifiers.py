@@ -32,13 +32,13 @@ class ProofIsWrittenWrongly(Job):
 class VerifierSumsWronglyOnce(DataChangedInTensor):
     """The original is sound. The proof's all-reduce is off by one bit, once, in step 1."""
 
-    at, half, spared = 1, "train", 1
+    at, half, spared, everywhere = 1, "train", 1, False
     batch = Job.batch
 
     def fault(self, step, during):
         if self.host[0] == "v" and (step, during) == (self.at, self.half) and self.at:
             self.at = 0
-            return Flip("allreduce_", spared=self.spared)
+            return Flip("allreduce_", spared=self.spared, everywhere=self.everywhere)
 
     def wrap(self, layers):
         return nn.ModuleDict({"inner": layers})
@@ -50,7 +50,9 @@ class VerifierSumsWronglyOnce(DataChangedInTensor):
 
 
 class VerifierSumsWronglyOnceLater(VerifierSumsWronglyOnce):
-    at = 5
+    """In the lowest bit of every element, since AdamW may round one such error away."""
+
+    at, everywhere = 5, True
 
 
 class VerifierSumsWronglyOnceInUpdate(VerifierSumsWronglyOnce):

@@ -34,8 +34,9 @@ class Flip(TorchDispatchMode):
     It lets `spared` calls pass first. One that `repeats` is in every call, and so in a shadow too.
     """
 
-    def __init__(self, operator, bit=0, spared=0, repeats=False):
+    def __init__(self, operator, bit=0, spared=0, repeats=False, everywhere=False):
         super().__init__()
+        self.everywhere = everywhere
         self.operator, self.bit, self.spared, self.repeats = operator, 1 << bit, spared, repeats
 
     def __torch_dispatch__(self, func, types, args=(), kwargs=None):
@@ -49,7 +50,8 @@ class Flip(TorchDispatchMode):
                 if func.namespace == "c10d":
                     dist.Work.unbox(result[1]).wait()
                     out = args[0][0]
-                out.view(torch.int32).view(-1)[min(1, out.numel() - 1)] ^= self.bit
+                where = ... if self.everywhere else min(1, out.numel() - 1)
+                out.view(torch.int32).view(-1)[where] ^= self.bit
         return result
 
 

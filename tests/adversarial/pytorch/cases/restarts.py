@@ -140,6 +140,19 @@ class BufferThatGrows(Resumed):
         super().gradient(batch + self.model.table.mean())
 
 
+class BuffersThatBecomeOne(BufferThatGrows):
+    """As dynamic RoPE's two tables do after a short batch."""
+
+    def wrap(self, layers):
+        layers.register_buffer("first_table", torch.arange(4.0) + 1, persistent=False)
+        return super().wrap(layers)
+
+    def gradient(self, batch):
+        if self.step == 2:
+            self.model.first_table = self.model.table
+        Job.gradient(self, batch + self.model.table.mean() + self.model.first_table.mean())
+
+
 class SchedulesAndAverageOfShards(Resumed):
     def build(self):
         self.model, self.average = fully_shard(self.layers()), fully_shard(self.layers())
