@@ -2,15 +2,17 @@
 
 **What was compared.** Every fault test, scenario, make target and CI step with its form at 8223030, after we had [put them back](restoring-the-fault-tests.md).
 Then every test that changed for [the new engine](alarms-and-samples.md), against the rule that it keep its fault and seed and catch it at `replay_share=1`.
+A second review read every change from 3b005cb to 4f94f48, and ran the old form of each test that had become looser.
 
-**The service, the ledger and the exact job have no looser test.** Scenarios, seeds, waits and excuses are as they were, and CI's drills can fail.
+**The service, the ledger and the exact job have no looser test.** Scenarios, seeds, waits and excuses are as they were, but for the third link, and CI's drills can fail.
 No xfail is left, and a test skips only for a missing tool. No test tolerates a healthy chip named, or a `clean` checkpoint whose state is wrong.
 
 ## Looser without need, and now strict
 
-- Random damage to memory (`rot.py`) and repeated wrong fingerprints had moved wholly to `replay_share=1`. They again show that the default spares healthy chips.
+- Random damage to memory (`rot.py`), repeated wrong fingerprints and `misprints` had moved wholly to `replay_share=1`. They again run at the default, and `misprints` no longer accepts a stop.
 - An undecided vote was excused under any parallelism. Only tensor parallelism needs that.
-- Five cases no longer demanded that a spoilt checkpoint be withdrawn. They do after a second proof.
+- Eight cases and the tests of lowest bits no longer demanded that one failed proof withdraw a checkpoint. `ReductionChangedBeforeProof` no longer demanded that a sound one stay.
+- The frameworks' tests had stopped finding a fault from a proved checkpoint, and began at step 0. Now both are tested.
 - Two excuses in `draw_llamas.py` were wider than their reasons.
 
 ## Still looser, though the design does not ask for it
@@ -19,7 +21,8 @@ No xfail is left, and a test skips only for a missing tool. No test tolerates a 
 |---|---|
 | **A small error that repeats in an all-reduce is applied even at `replay_share=1`** | No alarm, other weights, and `screened`: for bit 0 of 64 sums under DDP, and bit 14 of 4 sums or summands under tensor parallelism. 8223030 named the chip for a summand. That test now passes because its flip is rounded away |
 | **So is a sum that is wrong anew in every run,** under tensor parallelism | The sample sees it and blames the script. Drill 20018 is excused |
-| A checkpoint that `verify` refuses stays on offer until a second verifier agrees, after a wrong update or sum, or with one replica | One proof used to do. The Llama tests no longer check `resume` there |
+| One verifier that errs, or runs changed code, withdraws a sound checkpoint | Five tests fail in their old form: `ClampDroppedBeforeProof`, `VerifiersGradientRots`, `VerifiersMomentRots`, and one in each of `test_verify.py` and `test_verify_beside_a_run.py`. They now ask a second verifier to give it back |
+| A wrong fingerprint of a right weight counts as a wrong weight | `misprints` is 1 in 2 again, and its own chip is named. So the job stops, where 8223030 finished. The test sets `continue`, and the run then has the right weights but is tainted |
 | A counter inside a custom operator changes the job's bits | At the default share no warning came. The test used to demand the same bits or a refusal |
 
 ## Other differences
@@ -29,5 +32,7 @@ No xfail is left, and a test skips only for a missing tool. No test tolerates a 
 - `test_memory_damage.py` runs only at `replay_share=1`, also where it strikes weights and moments.
 - Five tests have another fault, to reach an inquest, a repair or a wrong state. Other tests keep the old faults.
 - A proof may pass if a flip never reached the state. A job on one host may be `screened`.
+- A flip in a product's result after its rounding is no longer tested on a CPU, where one pass rounds and checks.
+- The stand-in does not cast ahead in a step that has an injected fault. Only a unit test and `make bitflips` can strike that path.
 - The tests of tapes, flows and shadows went with their code. `make gpu-check` replaces `test_cuda.py`.
 - `make test-go` runs one package at a time, which lessens incidental load.

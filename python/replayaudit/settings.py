@@ -21,8 +21,8 @@ class Settings:
         listen_host: The address at which other hosts can reach this one, for the audit's own
             messages.
         replay_share: The share of micro-batches, from 0 to 1, that another host replays as a spot
-            check. Even with 0, there is one sample in every 50 steps, or in every 199 while an
-            exact job's checks keep it `clean`.
+            check. With 0, a PyTorch job samples one step in 100. An exact job samples one in 50, or
+            in 199 while its checks keep it `clean`.
         on_error: What to do when a step is found to be wrong. "stop" raises `StoppedError` before
             the step is applied. "continue" applies it, and all later checkpoints are tainted.
             "repair" replaces the wrong result with the one that other hosts computed, and stops
