@@ -1,6 +1,6 @@
 # What a large job costs one worker
 
-Nobody here can run 131,072 real workers, so `bench/one_worker.py` runs one, and plays the others as
+Nobody here can run 131,072 real workers, so `bench/one_worker.py` (last in d50bc86) runs one, and plays the others as
 its echoes. It measures the worker's own processor time and memory, and no network. These figures
 are from one core of a busy Xeon.
 

@@ -64,7 +64,7 @@ The old setting was not enough to keep. Only the workers knew of it, it fell bac
 had been moved to another host counted twice. Now the far ends must differ in both host and serial, and the last two must be relays, each chosen after the fault before.
 Two chips cannot supply that. A job of three hosts cannot either, so its cases stay unresolved, with their suspects.
 
-`bench/two_bad_links.py --jobs 150` runs jobs of 8 chips in which some take turns to damage a message:
+`bench/two_bad_links.py --jobs 150` (last in d50bc86) runs jobs of 8 chips in which some take turns to damage a message:
 
 | rule | faulty chips | faults each | all convicted, and no other | a healthy chip convicted | one missed |
 |---|---|---|---|---|---|
