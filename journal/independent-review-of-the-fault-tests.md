@@ -2,7 +2,7 @@
 
 **What was compared.** Every fault test, scenario, make target and CI step with its form at 8223030, after we had [put them back](restoring-the-fault-tests.md).
 Then every test that changed for [the new engine](alarms-and-samples.md), against the rule that it keep its fault and seed and catch it at `replay_share=1`.
-A second review read every change from 3b005cb to 4f94f48, and ran the old form of each test that had become looser.
+A second review read every change from 3b005cb to d50bc86, and ran the old form of each test that had become looser.
 
 **The service, the ledger and the exact job have no looser test.** Scenarios, seeds, waits and excuses are as they were, but for the third link, and CI's drills can fail.
 No xfail is left, and a test skips only for a missing tool. No test tolerates a healthy chip named, or a `clean` checkpoint whose state is wrong.
@@ -31,6 +31,7 @@ No xfail is left, and a test skips only for a missing tool. No test tolerates a 
 - A drill may end on an older checkpoint once a sample has found a fault, since [doubts](../docs/protocol.md#doubts) withdraw steps. That excuse does not bound how much older.
 - `test_memory_damage.py` runs only at `replay_share=1`, also where it strikes weights and moments.
 - Five tests have another fault, to reach an inquest, a repair or a wrong state. Other tests keep the old faults.
+- Two flips were rounded away on a Xeon, and their jobs ended on the fault-free state. `VerifierSumsWronglyOnceLater` now flips that bit in every element, and *recomputation-power-cut* aims at a product. Their checks are the same.
 - A proof may pass if a flip never reached the state. A job on one host may be `screened`.
 - A flip in a product's result after its rounding is no longer tested on a CPU, where one pass rounds and checks.
 - The stand-in does not cast ahead in a step that has an injected fault. Only a unit test and `make bitflips` can strike that path.
