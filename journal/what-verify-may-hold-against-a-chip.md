@@ -67,3 +67,5 @@ A verifier cannot tell a fault from a variable that differs, since the original 
 Our first rule was that any difference in it excuses the step. A review showed that wrong twice: it missed a number in a nested list, and one timer excused every fault, so
 a corrupt checkpoint stayed on offer. Now the hash walks containers. Any difference still rules out a name, but one that earlier steps survived no longer keeps checkpoints on offer.
 Naming only when both runs began at the same step would need no walk. But `--follow` could then never name a chip.
+The next review hid the number in a namespace, a class and a module. So the walk now follows one rule: any attribute, of any object, whose name the script's code uses.
+That narrows the hole and does not close it. Closing it takes a verifier that starts where the original's process did, which may be weeks back.

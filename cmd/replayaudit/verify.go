@@ -268,6 +268,7 @@ func (v verifier) prove(ctx context.Context, target string) (*api.CheckpointStat
 
 var (
 	torchrunScript = regexp.MustCompile(`(?:torchrun|torch\.distributed\.run) (?:\S+ )*?(\S+\.py\b|-m )`)
+	usesLauncher   = regexp.MustCompile(`(-m|--module) ?replayaudit\.`)
 	usesLibrary    = regexp.MustCompile(`(?m)^\s*(import|from) replayaudit`)
 )
 
@@ -275,7 +276,7 @@ var (
 func lacksLauncher(command []string) bool {
 	line := strings.Join(command, " ")
 	found := torchrunScript.FindStringSubmatch(line)
-	if found == nil || strings.Contains(line, "replayaudit.") {
+	if found == nil || usesLauncher.MatchString(line) {
 		return false
 	}
 	script, err := os.ReadFile(found[1])

@@ -13,7 +13,6 @@ from pathlib import Path
 import pytest
 import torch
 
-from replayaudit.torch import adapters
 from replayaudit.torch.replay.witness import Witness
 from tests.support.framework_jobs import EXAMPLES, Job, fault
 
@@ -81,7 +80,7 @@ def test_in_report_only_mode_an_audit_that_breaks_on_one_rank_stops_no_training(
 
 
 def note_sampled_steps(share):
-    adapters.install(replay_share=share)
+    os.environ["REPLAYAUDIT_REPLAY_SHARE"] = str(share)
     check, steps = Witness.cross_check, []
     Witness.cross_check = lambda self, *args: steps.append(self.world.step) or check(self, *args)
     return steps.copy

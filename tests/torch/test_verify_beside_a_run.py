@@ -1,5 +1,6 @@
 """A verifier leaves the run's files alone, a second one settles a difference, and one follows."""
 
+import logging
 import os
 import queue
 import subprocess
@@ -130,14 +131,15 @@ def test_state_that_no_checkpoint_holds_gets_no_chip_named(tmp_path, service):
 
 #: On one rank, from step 5, a layer's scale is what the original and its verifier differ in.
 LATE_SCALE = """
-import os
-scales = {"up": [float(os.environ.get("IN_A_LIST", 1))]}
+import argparse, os
+scales = {"up": [argparse.Namespace(scale=float(os.environ.get("IN_A_LIST", 1)))]}
 
 def scaled(layer, _inputs, output):
     if (trainer.args.process_index, trainer.state.global_step) == (1, 1):
         layer.marked = True
     late = layer.marked and trainer.state.global_step >= 4
-    return output * (scales["up"][0] * float(os.environ.get("AS_READ", 1)) if late else 1.0)
+    scale = scales["up"][0].scale * float(os.environ.get("AS_READ", 1))
+    return output * (scale if late else 1.0)
 
 trainer.model.model.layers[1].mlp.up_proj.marked = False
 trainer.model.model.layers[1].mlp.up_proj.register_forward_hook(scaled)
@@ -173,6 +175,7 @@ def train_alone(rank, errs, **options):
 
 def lone_replica(rank, coordinator, root, hosts, wrong_rank, verify):
     join(rank, coordinator, root, hosts)
+    logging.getLogger("replayaudit").addHandler(logging.FileHandler(root / "log"))
     options = {"run": root.name, "folder": root / "run"}
     try:
         train_alone(
@@ -196,6 +199,7 @@ def test_one_verifier_withdraws_a_checkpoint_and_a_second_settles_it(
         return said, Path(offer.strip()).name
 
     assert run("h", 1 if original_errs else None, "") == ("", "attempt-1-step-4")
+    assert (tmp_path / "log").read_text().count("no second replica") == 1
     for hosts, wrong_rank in ("u", 0), ("u", 0), ("v", None if original_errs else 2):
         said, offer = run(hosts, wrong_rank)
         assert "are withdrawn" in said and offer == "attempt-1-step-2"

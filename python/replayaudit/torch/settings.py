@@ -21,9 +21,9 @@ class TorchSettings(Settings):
     """The options of a PyTorch job's audit. Pass them to `Audit` as keyword arguments.
 
     It also has all fields of `Settings`. `run`, `service`, `resume`, `accept`, `on_error`,
-    `screen`, `report_only` and `check_data` default to the environment variables `REPLAYAUDIT_RUN`,
-    `REPLAYAUDIT_SERVICE` and so on. `spool` defaults to a folder for this host in
-    `REPLAYAUDIT_SPOOL` or under /var/tmp, and `listen_host` to this host's address.
+    `screen`, `replay_share`, `report_only` and `check_data` default to the environment variables
+    `REPLAYAUDIT_RUN`, `REPLAYAUDIT_SERVICE` and so on. `spool` defaults to a folder for this host
+    in `REPLAYAUDIT_SPOOL` or under /var/tmp, and `listen_host` to this host's address.
 
     Attributes:
         screen: Which alarms are on: "light", "standard", "full", or a `Level`. With None, only
@@ -80,6 +80,8 @@ class TorchSettings(Settings):
         for name in "run", "resume", "accept", "on_error", "screen":
             if (variable := f"REPLAYAUDIT_{name.upper()}") in os.environ:
                 defaults[name] = os.environ[variable]
+        if share := os.environ.get("REPLAYAUDIT_REPLAY_SHARE"):
+            defaults["replay_share"] = float(share)
         if is_report_only(options):
             options = options | {"report_only": True, "on_error": "continue"}
         # A user who sets a spool or a service has their own deployment, so start no service.

@@ -6,6 +6,7 @@ and no weights need be sent.
 """
 
 import json
+import logging
 from collections.abc import Collection
 
 import torch.distributed as dist
@@ -18,6 +19,8 @@ from replayaudit.torch.checkpoint.state import State, resolved
 
 #: How many shifts are compared, to find those that pair different hosts.
 CANDIDATES = 16
+
+log = logging.getLogger("replayaudit")
 
 
 class Pairing:
@@ -40,6 +43,11 @@ class Pairing:
         self._ranks = [rank for rank in self._ranks if places[rank] == places[world.rank]]
         counts = {int(each) for each in world.group.gather(b"%d" % len(self._ranks))}
         self.count = counts.pop() if len(counts) == 1 else 1
+        if self.count == 1 and world.rank == 0:
+            log.warning(
+                "replayaudit: this job has no second replica to replay a micro-batch. It keeps its "
+                "alarms, and samples replay only single calls"
+            )
 
     def owner(self, shift: int) -> int:
         """The rank whose batch this one runs. With `-shift`, the rank that runs this one's."""

@@ -73,7 +73,7 @@ class Snapshot:
         """It covers all that an `earlier` one does, so that it can undo that one's `restore`."""
         self._undo: list[Callable[[], object]] = []
         self._containers: list[Any] = []
-        #: A copy of each tensor by its `id`, and the values of closures' variables.
+        #: A copy of each tensor by its `id`, and the values of closures' and classes' variables.
         self._tensors, self._enclosed = dict[int, Tensor](), list[Any]()
         # The environment is not put back, but only watched for changes during each run.
         environment = dict(os.environ)
@@ -146,9 +146,9 @@ class Snapshot:
                 plain.append(value.dtype.hasobject or draw(value.tobytes()))
             elif is_variable(value) and value.numel() == 1:
                 tensors.setdefault(id(value), value)
-            elif id(value) not in seen and len(values) < limit and (items := _items_of(value)):
+            elif id(value) not in seen and len(values) < limit:
                 seen.add(id(value))
-                values += items
+                values += _items_of(value, self._names)
         return [draw(repr(plain)), *fingerprints(list(tensors.values()))]
 
     def changes(self) -> int:
@@ -221,6 +221,7 @@ class Snapshot:
         for kind in (each for each in type(value).__mro__ if is_the_scripts(each.__module__)):
             for name in sorted(vars(kind).keys() & self._names):
                 self._keep_contents(vars(kind)[name], any_size=False)
+                self._enclosed.append(vars(kind)[name])
 
     def _is_new(self, value: object) -> bool:
         has_room = len(self._seen) < MAX_OBJECTS or id(value) in self._required
@@ -324,11 +325,13 @@ def _same_items(*both: Any) -> bool:
     return len(one) == len(other) and all(map(operator.is_, one, other))
 
 
-def _items_of(value: Any) -> list[Any]:
-    """What a small container holds, or an object of the script's."""
-    if not isinstance(value, nn.Module) and _is_plain_object(value):
-        value = vars(value)
-    if not isinstance(value, (tuple, *_CONTAINERS)) or len(value) > MAX_ITEMS:
+def _items_of(value: Any, names: set[str]) -> list[Any]:
+    """What a small container holds, or those attributes of any other object that have `names`."""
+    if not isinstance(value, (tuple, *_CONTAINERS)):
+        owners = value, *(each for each in type(value).__mro__ if is_the_scripts(each.__module__))
+        spaces = (getattr(each, "__dict__", {}) for each in owners)
+        return [space[name] for space in spaces for name in sorted(space.keys() & names)]
+    if len(value) > MAX_ITEMS:
         return []
     if isinstance(value, set):
         return sorted((each for each in value if isinstance(each, NUMBERS)), key=repr)

@@ -179,13 +179,14 @@ class Verifier:
     def check(self, gradient: Gradient, run: Run) -> None:
         """Hears witnesses if a claim differs. That cannot wait for the update's result."""
         entry, own = self._proof.at(gradient.step)[1], run.about_me.portable()
-        differs = bool(entry.claim) and own.values != entry.values()
+        self._differs = differs = bool(entry.claim) and own.values != entry.values()
         self._gradient, self._claim, self._batch = gradient, own, gradient.digest()
         sums = self._world.tally.take(differs=differs, batch=self._batch != entry.batch)
         everywhere = sums["differs"] == self._world.group.size
         sign = self._proof.change_at(gradient.step)
         sign = sign or (OTHER_VARIABLES if combine(gradient.context) != entry.context else "")
-        self._weak_sign = sign == self._other_job and bool(sums["differs"]) and not everywhere
+        self._some_differ = bool(sums["differs"]) and not everywhere
+        self._weak_sign = sign == self._other_job and self._some_differ
         if not sign and everywhere and self._runner.pairing.count > 1 and not sums["batch"]:
             sign = ON_ALL_REPLICAS
         self._witnesses, self._other_job = [], sign
@@ -213,7 +214,7 @@ class Verifier:
         `alarms` are the keys of REASONS that this verifier's update has raised.
         """
         world, (step_log, entry) = self._world, self._proof.at(self._world.step)
-        if not world.tally.take(differs=reached != entry.reached)["differs"]:
+        if not (ranks := world.tally.take(differs=reached != entry.reached)["differs"]):
             if self._witnesses:
                 self._stop_if_original_erred()
             if self._sample_failed or "disputes" in alarms:
@@ -233,9 +234,12 @@ class Verifier:
             right = [Statement(chip, self._claim, False) for chip in (earlier, world.chip)]
         if right:
             self._accuse(calls, right)
-        if settled and len(other_data) < 2 and not (calls.convicted or calls.note):
+        # An edited setting shows at once and on all ranks, and every verifier would agree on it.
+        may_be_edit = not (tried or self._some_differ) and ranks == world.group.size
+        if settled and len(other_data) < 2 and not (may_be_edit or calls.convicted or calls.note):
             reason = "two verifiers agree on another result, unless its data or code has changed"
-            calls.suspect(reason, [step_log.chip], when=reached != entry.reached)
+            differs = self._differs if self._some_differ else reached != entry.reached
+            calls.suspect(reason, [step_log.chip], when=differs)
         if calls.convicted or calls.note:
             finding = calls.close()
             finding.unresolved = f"{what}: {calls.note}"
@@ -264,18 +268,15 @@ class Verifier:
         (step_log, entry), claim = self._proof.at(self._world.step), right[0].claim.portable()
         logged = replace(claim, values=entry.values() if entry.claim else claim.values)
         place, differs = claim.first_difference(logged), claim.values != logged.values
-        if calls.anyone(differs and claim.codes[-1:] != [entry.code]):
+        if calls.anyone(self._other_job or (differs and claim.codes[-1:] != [entry.code])):
             return
         wrong = logged.compare(claim) is Difference.VALUE
         wrong = wrong and claim.kinds[place] != Kind.INPUT
         if calls.on_one_host(wrong, [step_log.chip]) and self._runner.pairing.count > 1:
             inquest = StepInquest(calls, self._runner, self._gradient, {})
             original = inquest.claim_for(Statement(step_log.chip, logged, False, replay=False))
-            other_job = calls.anyone(self._other_job)
-            sure = wrong and not (other_job or _data_enters_at(claim, place))
-            inquest.accuse([original] if sure else [], right)
-            changed = "the script's variables or arguments" if other_job else "its data"
-            reason = f"other hosts get another result for its micro-batch, unless {changed} changed"
+            inquest.accuse([original] if wrong and not _data_enters_at(claim, place) else [], right)
+            reason = "other hosts get another result for its micro-batch, unless its data changed"
             calls.suspect(reason, [step_log.chip], when=wrong and not calls.convicted)
 
     def _earlier_verifier(self, reached: int) -> Chip | None:
