@@ -7,6 +7,7 @@ import argparse
 import math
 import random
 import sys
+from collections import defaultdict
 from functools import partial
 from pathlib import Path
 
@@ -91,6 +92,9 @@ def report_rare_faults(results: list[dict]) -> None:
 
 def report_waits(results: list[dict]) -> None:
     pairs = sorted((wait_s, r["step_s"]) for r in results for wait_s in r["waits_s"])
+    if not pairs:
+        print("  no chip was named")
+        return
     for title, share in ("median", 0.5), ("90%", 0.9), ("99%", 0.99), ("slowest", 1):
         wait_s, step_s = pairs[math.ceil(share * len(pairs)) - 1]
         print(f"  {title}: {wait_s:.3f} s, where 2 steps + 1 s is {2 * step_s + 1:.3f} s")
@@ -120,8 +124,12 @@ def main() -> int:
     args = parser.parse_args()
     results = read_lines(*args.load) if args.load else run_seeds(args)
     for name in args.experiments:
-        if found := [r for r in results if r["experiment"] == name]:
-            print(f"\n{name}, {len(found)} seeds:")
+        commits = defaultdict(list)
+        for r in results:
+            if r["experiment"] == name:
+                commits[r.get("commit", "this commit")].append(r)
+        for commit, found in commits.items():
+            print(f"\n{name} at {commit}, {len(found)} seeds:")
             (report_waits if name.startswith("waits") else report_rare_faults)(found)
     wrong = [r for r in results if r["problems"]]
     for r in wrong:

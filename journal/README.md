@@ -10,7 +10,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 |---|---|
 | **The check** | [One sketch for the check, the fingerprint and the checksum](one-sketch-for-check-and-fingerprint.md) |
 | | [One pass after the micro-batch](one-pass-after-the-micro-batch.md), described once and run often |
-| | [An idle service and a rarer sample](an-idle-service-and-a-rarer-sample.md), and why the audit still costs 3% |
+| | [An idle service and a rarer sample](an-idle-service-and-a-rarer-sample.md), and why the audit still costs over 3% |
 | | [The audit's own memory is on the faulty chip too](the-audits-own-memory.md), and a second injector |
 | | [Checking every buffer after its last use](after-the-last-use.md) |
 | | [The baseline](baseline.md), and why it first named 100% and not 18% |

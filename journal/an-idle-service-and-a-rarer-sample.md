@@ -3,8 +3,8 @@
 **The problem.** The headline had not been timed since the checks were rewritten. At 9d861bf it was 4.5% ± 0.3 on Zen 5, and the largest part was no check:
 three nodes and four agents used 66 ms of each core for each step of 4.8 s. We aimed for 2%, with a limit of 3% for the mean of six rounds and 4% for the worst.
 
-**What came of it: 3.06% ± 0.97, and 4.02% at worst. Both limits are missed, narrowly, and the goal by far.** Three earlier rounds of nearly the same code gave 3.7, 4.0 and 3.8%,
-so the best estimate is 3.3%. With 24 workers at width 512 we aimed for 12%, and gained nothing. [The results](../docs/results.md#training-time-added) have every round.
+**What came of it: 3.6% ± 0.9 at 9c14e1e, and 4.5% at worst, beside 4.8% ± 1.2 for 9d861bf. Both limits are missed, and the goal by far.** Before the last change, a29a694 gave 3.1% ± 1.0
+beside 4.5%, on machines that ran the step a quarter faster, and three rounds just before it gave 3.8%. With 24 workers at width 512 we aimed for 12%, and gained nothing. [The results](../docs/results.md#training-time-added) have every round.
 
 ## The idle service
 
@@ -44,11 +44,11 @@ Most runs of 40 steps now hold no sample, so `make bench` charges the missing sh
 
 ## What lost
 
-Both were built, and are not kept. Added ms of a worker's processor time a step, at width 4,096 on three Zen 5 machines:
+Both were built and dropped, and the second came back in another form. Added ms of a worker's processor time a step, at width 4,096 on three Zen 5 machines:
 
 | | the exchange and the gradient's second reading | the update |
 |---|---|---|
-| **as shipped** | **21, 22, 21** | **35, 41, 36** |
+| **a29a694** | **21, 22, 21** | **35, 41, 36** |
 | reading messages and the gradient in the exchange, 256 KiB at a time† | 107, 98, 77 | |
 | the same, 1 MiB at a time; 4 MiB; with no limit | 49; 28; 20 | |
 | working out the old weights from the next state, and not copying them | | 29, 26, 23 |
@@ -57,26 +57,36 @@ Both were built, and are not kept. Added ms of a worker's processor time a step,
 
 - **Wrong guess: that reading in cache would save 15 ms.** Short sends and receives cost more than the cold reading did, and long ones are no longer in cache. It also needed the exchange to ask the injector
   whether a message was about to be damaged, so the tests of that fault would have run a path of their own.
-- **Not copying the old weights** saves about 10 ms, or 0.2 points. But the last voted state would then exist only as a sum of two buffers on a chip under suspicion, which is why we refused it before.
+- **Not copying the old weights** saves about 10 ms, or 0.2 points. We dropped it at first, because a faulty update would destroy the last voted state on its chip.
 
 With both, 24 workers at width 512 lost 20% (18 to 24 in four rounds on Zen 3), beside 22% (18 to 27) without.
 
+## Casting while waiting at the tally
+
+Since c51f060 a worker that is early at the tally begins to cast the next step's weights. That needs the buffer which held the old weights, so **they are no longer copied.**
+The update keeps one tile of them, and checks that the next weights and momentum add up to it. It saves a tile that does not. To discard a step, it adds the two again and puts those tiles back.
+The price: a next state that rots at the tally now takes the old one with it, on that chip. A worker with an injected fault does not cast ahead, so `make bitflips` is what attacks that path.
+
+**We could not show a gain.** 9c14e1e is 1.2 points below 9d861bf, and a29a694 was 1.4 below. The two were not timed in turn, and six rounds cannot resolve half a point.
+The gradient's share fell, as the cast left it, and the tally's rose. The update costs as much as it did at 9d861bf, so the 10 ms did not appear.
+
 ## Why not 2%
 
-Two percent is 98 ms of this step. Means of the six rounds, in ms added; the parts overlap:
+Means of six rounds, in ms added. The parts overlap. Only the two columns of a pair are from the same machines:
 
-| | 9d861bf | now |
-|---|---|---|
-| service and agents, for each core | 66 | 32 |
-| the sample, and slower products | 37 | 6 |
-| the gradient's checks | 52 | 51 |
-| the update's checks, and keeping the old state | 37 | 36 |
-| waiting at the tally | 26 | 26 |
-| the messages' fingerprints, and the gradient's second reading | 22 | 24 |
-| **the whole step** | **214** | **149** |
+| | 9d861bf | a29a694 | 9d861bf | 9c14e1e |
+|---|---|---|---|---|
+| service and agents, for each core | 66 | 32 | 108 | 53 |
+| the sample, and slower products | 37 | 6 | 40 | 13 |
+| the gradient's checks | 52 | 51 | 72 | 38 |
+| the update's checks, and keeping the old state | 37 | 36 | 50 | 52 |
+| at the tally, which at 9c14e1e includes some casting | 26 | 26 | 32 | 46 |
+| the messages' fingerprints, and the gradient's second reading | 22 | 24 | 34 | 34 |
+| **the whole step** | **214** | **149** | **306** | **229** |
+| 2% of the unaudited step | 96 | 98 | 128 | 127 |
 
-The workers' own passes over memory take 111 ms, which is over 2% with a free service and a free tally. Each is the only guard against some fault that a test injects.
+The workers' own passes over memory take 124 ms, which is 2% with a free service and a free tally. Each is the only guard against some fault that a test injects.
 At width 512 they are nearly all of the cost: 5 of the 8 ms.
 
-**Not built: the tally riding on the next exchange.** It would save at most 26 ms. The next gradient would be computed on a state that no vote has accepted, the old state and the exchange's messages would need
+**Not built: the tally riding on the next exchange.** It would save at most the wait there. The next gradient would be computed on a state that no vote has accepted, the old state and the exchange's messages would need
 buffers of their own for a whole step, and every inquest would be about the step before. That is a new protocol, for half a point.
