@@ -1,7 +1,7 @@
 """What the audit costs each framework, and a plain loop on the same model: make framework-overhead
 
 Four jobs train one Llama-like layer on 3 ranks each: the framework's and the plain loop's, with the
-audit and without. They take turns, a step at a time, and are timed by the clock. No timed step has
+audit and without. They take short turns, and are timed by the clock. No timed step has
 a sample or a checkpoint. Linux only.
 """
 
@@ -13,7 +13,6 @@ import socket
 import subprocess
 import sys
 import tempfile
-import time
 from contextlib import ExitStack, suppress
 from dataclasses import replace
 from multiprocessing.connection import Connection, Pipe
@@ -299,7 +298,7 @@ def train_by_turns(name, width, steps, output, pipe):
 
 class Job:
     def __init__(self, stack, name, audited, options):
-        self.name, self.audited, self.steps_s, self._pipes, self._ranks = name, audited, [], [], []
+        self.name, self.audited, self.steps_s, self.pipes, self.ranks = name, audited, [], [], []
         folder = tempfile.TemporaryDirectory(ignore_cleanup_errors=True)
         self._output = output = Path(stack.enter_context(folder))
         command = [sys.executable, *["-m", "replayaudit.launch"] * (audited and name not in GROUPS)]
@@ -327,28 +326,22 @@ class Job:
             )
             theirs.close()
             stack.callback(kill, process)
-            self._pipes.append(mine)
-            self._ranks.append(process)
+            self.pipes.append(mine)
+            self.ranks.append(process)
 
     def wait(self):
         try:
-            for pipe in self._pipes:
+            for pipe in self.pipes:
                 pipe.recv() if pipe.poll(PATIENCE_S) else self._fail()
         except EOFError:
             self._fail()
 
     def go(self):
-        for pipe in self._pipes:
+        for pipe in self.pipes:
             pipe.send("go")
 
-    def step(self):
-        start_s = time.perf_counter()
-        self.go()
-        self.wait()
-        self.steps_s.append(round(time.perf_counter() - start_s, 4))
-
     def check_ending(self):
-        failed = [each for each in self._ranks if each.wait(PATIENCE_S)]
+        failed = [each for each in self.ranks if each.wait(PATIENCE_S)]
         if failed or (self._output / "audit").exists() != self.audited:
             self._fail()
 
@@ -364,15 +357,17 @@ def kill(process):
 
 def measure(plain, frameworks, options):
     from job import record
+    from turns import take_turns
 
     with ExitStack() as stack:
         names = [plain, *frameworks]
         jobs = [Job(stack, name, audited, options) for name in names for audited in (False, True)]
         for job in jobs:
             job.wait()
-        for turn in range(options.rounds * options.steps):
-            for job in jobs[:: -1 if turn % 2 else 1]:
-                job.step()
+        for _ in range(options.rounds * options.steps):
+            for job, step_s in zip(jobs, take_turns(jobs), strict=True):
+                job.steps_s.append(round(step_s, 4))
+                job.wait()
         for action in Job.go, Job.check_ending:
             for job in jobs:
                 action(job)

@@ -24,12 +24,16 @@ def measure(options, parallel, mode):
     with ExitStack() as stack:
         jobs = [stack.enter_context(turns.job(options, parallel, mode, *each)) for each in kinds]
         rounds = []
-        for number in range(1 + options.warm + options.rounds):  # The first step is a short one.
-            rounds.append([job() for job in jobs])
-            print(f"  step {number + 1}:", *(f"{s.wall_s:.2f} s" for s in rounds[-1]), flush=True)
-        sampled = [jobs[1]("sample"), jobs[1]()]  # The update's part falls in the next step.
-        parts = jobs[1]("account").parts if options.account else {}
-    bases, audited, *old = zip(*rounds[1 + options.warm :], strict=True)
+        for job in jobs * (1 + options.warm):  # The first step is a short one.
+            job.step()
+        for number in range(options.rounds):
+            times_s = zip(jobs, turns.take_turns(jobs), strict=True)
+            rounds.append([job.answer()._replace(wall_s=wall_s) for job, wall_s in times_s])
+            print(f"  round {number + 1}:", *(f"{s.wall_s:.2f} s" for s in rounds[-1]), flush=True)
+        # The update's part of a sample falls in the next step.
+        sampled = [jobs[1].step("sample"), jobs[1].step()]
+        parts = jobs[1].step("account").parts if options.account else {}
+    bases, audited, *old = zip(*rounds, strict=True)
     assert sampled[0].replayed
     base_s, audited_s = (mean(step.wall_s for step in steps) for steps in (bases, audited))
     sample_steps = sum(step.wall_s - audited_s for step in sampled) / base_s
@@ -44,9 +48,6 @@ def measure(options, parallel, mode):
         "baseline": f"{base_s:.2f} s, {gflops:.0f} GFLOP/s a rank, {peak / 1e9:.1f} GB",
         "a sample": f"{sample_steps:.2f} steps, in {DEFAULT_SHARE:.0%} of them",
         "timed steps with an outlier's sample": sum(step.replayed for step in audited),
-        "the update, unaudited and audited": " ".join(
-            f"{mean(step.update_s for step in steps):.2f} s" for steps in (bases, audited)
-        ),
         "peak memory added": f"{peak_of(audited) / peak - 1:+.1%}",
         "in a sampled step": f"{peak_of(sampled) / peak - 1:+.1%}",
         **{part: f"{parts[part]:.3f} s" for part in sorted(parts, key=parts.get, reverse=True)},

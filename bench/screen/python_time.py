@@ -24,7 +24,7 @@ if __name__ == "__main__":
                 turns.job(options, "fsdp", mode, False) as plain,
                 turns.job(options, "fsdp", mode, True) as audited,
             ):
-                steps = [(plain(), audited()) for _ in range(WARM_STEPS + options.rounds)]
+                steps = [(plain.step(), audited.step()) for _ in range(WARM_STEPS + options.rounds)]
             rounds[options.layers] = steps[WARM_STEPS:]
         for clock in "wall_s", "cpu_s":
             shallow, deep = (

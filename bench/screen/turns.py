@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import NamedTuple
 from unittest.mock import patch
 
+import psutil
 import torch
 import torch.distributed as dist
 from job import MODELS, Job
@@ -28,13 +29,12 @@ from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit.replay.sampling import Sampling
 
-RANKS = 2
+RANKS, TURN_S = 2, 0.2
 
 
 class Step(NamedTuple):
     wall_s: float
     cpu_s: float
-    update_s: float
     peak_bytes: int
     replayed: bool  #: work was done for another chip
     parameters: int
@@ -46,16 +46,62 @@ def add_arguments(parser):
     parser.add_argument("--micro-batches", type=int, default=1)
 
 
+def take_turns(jobs):
+    """Runs a step of each job, and gives the seconds that each took. Their answers are left unread.
+
+    A machine's speed drifts within a long step, so all jobs but one are frozen, in short turns.
+    """
+    ranks = {job: [psutil.Process(rank.pid) for rank in job.ranks] for job in jobs}
+    agents = {
+        job: [c for rank in ranks[job] for c in rank.children(recursive=True)] for job in jobs
+    }
+
+    def send(job, number):
+        for process in ranks[job] + agents[job]:
+            with suppress(psutil.NoSuchProcess):
+                process.send_signal(number)
+
+    spent_s, unfinished = dict.fromkeys(jobs, 0.0), list(jobs)
+    for job in jobs:
+        send(job, signal.SIGSTOP)
+        job.go()
+    while unfinished:
+        job, start_s = unfinished.pop(0), time.perf_counter()
+        send(job, signal.SIGCONT)
+        if not all(pipe.poll(start_s + TURN_S - time.perf_counter()) for pipe in job.pipes):
+            unfinished.append(job)
+        send(job, signal.SIGSTOP)
+        spent_s[job] += time.perf_counter() - start_s
+    for job in jobs:
+        send(job, signal.SIGCONT)
+    return list(spent_s.values())
+
+
+class Running:
+    def __init__(self):
+        self.ranks, self.pipes = [], []
+
+    def go(self, order=""):
+        for pipe in self.pipes:
+            pipe.send(order)
+
+    def answer(self):
+        *figures, accounts = zip(*[pipe.recv() for pipe in self.pipes], strict=True)
+        parts = {name: each / RANKS for name, each in sum(accounts, Counter()).items()}
+        return Step(*map(max, figures), parts)
+
+    def step(self, order=""):
+        """The order "sample" has the step sampled, and "account" tells where its time went."""
+        self.go(order)
+        return self.answer()
+
+
 @contextmanager
 def job(options, parallel, mode, audited, checkout=None):
-    """Gives a function that runs one step. `checkout` is a built one of another commit.
-
-    That function takes "sample" to have the step sampled, or "account" to learn where the time
-    went.
-    """
+    """`checkout` is a built one of another commit."""
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(ignore_cleanup_errors=True)))
-        spawn, pipes = multiprocessing.get_context("spawn"), []
+        spawn, running = multiprocessing.get_context("spawn"), Running()
         for rank in range(RANKS):
             mine, theirs = spawn.Pipe()
             args = options, parallel, mode, folder, audited, rank, theirs
@@ -65,18 +111,11 @@ def job(options, parallel, mode, audited, checkout=None):
             theirs.close()
             stack.callback(process.join)
             stack.callback(os.killpg, process.pid, signal.SIGKILL)
-            pipes.append(mine)
-        for pipe in pipes:
+            running.ranks.append(process)
+            running.pipes.append(mine)
+        for pipe in running.pipes:
             pipe.recv()
-
-        def step(order=""):
-            for pipe in pipes:
-                pipe.send(order)
-            *figures, accounts = zip(*[pipe.recv() for pipe in pipes], strict=True)
-            parts = {name: each / RANKS for name, each in sum(accounts, Counter()).items()}
-            return Step(*map(max, figures), parts)
-
-        yield step
+        yield running
 
 
 def train(options, parallel, mode, folder, audited, rank, pipe):
@@ -115,11 +154,9 @@ def train(options, parallel, mode, folder, audited, rank, pipe):
         with account() if order == "account" else nullcontext(Counter()) as parts:
             start_s, start_cpu_s = time.perf_counter(), time.process_time()
             gradient(*batches)
-            update_s = -time.perf_counter()
             job.update()
-            update_s += time.perf_counter()
             done = next(steps)
-            spent = time.perf_counter() - start_s, time.process_time() - start_cpu_s, update_s
+            spent = time.perf_counter() - start_s, time.process_time() - start_cpu_s
         peak_kb = int(re.search(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())[1])
         pipe.send(Step(*spent, peak_kb << 10, "replay" in labels, parameters, parts))
 
