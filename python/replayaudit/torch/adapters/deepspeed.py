@@ -107,7 +107,11 @@ class AuditedEngine(Framework):
 
     def remainder(self) -> Mapping[str, Any]:
         engine = self._engine
-        saved = engine._common_checkpoint_state(engine.module_state_dict(), True, True)
+        module = engine.module_state_dict()
+        if engine.zero_optimization_partition_weights():  # The file has placeholders for weights.
+            weights = engine.module.named_parameters(remove_duplicate=False)
+            module |= {name: torch.empty(0) for name, _ in weights}
+        saved = engine._common_checkpoint_state(module, True, True)
         return saved | self._client_state if engine.save_non_zero_checkpoint else {}
 
     def derived(self, name: str) -> bool:

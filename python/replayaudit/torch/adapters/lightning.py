@@ -99,13 +99,13 @@ class AuditedFit(Framework):
             "state_dict": weights,
             "optimizer_states": [each.state_dict() for each in trainer.optimizers],
             "lr_schedulers": [each.scheduler.state_dict() for each in trainer.lr_scheduler_configs],
-            "random_state": torch.get_rng_state(),
+            "rng": torch.get_rng_state(),
         }
 
     def read(self, path: Path, rank: int) -> Mapping[str, Any]:
         found = _training_state(read_torch(path))
         states = found.pop(RANDOM_STATES)
-        return found | {"random_state": states[rank % len(states)]}
+        return found | {"rng": states[rank % len(states)]}
 
     def remainder(self) -> Mapping[str, Any]:
         whole = _training_state(self._trainer._checkpoint_connector.dump_checkpoint(False))

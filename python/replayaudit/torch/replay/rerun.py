@@ -99,7 +99,7 @@ class Gradient:
         self.fingerprints += batch.fingerprints()
         self.repeatable &= function is not None
         if len(self._script) == 1:
-            before = Snapshot(self._state.modules, [function])
+            before = Snapshot(self._state, function)
             self._before, self.context = before if function else None, before.fingerprints()
 
     def add_drawn(self, batch: Any) -> None:
@@ -212,7 +212,7 @@ class Gradient:
         ]
         weights = state.parameters.values()  # Megatron's gradients stay in one buffer.
         sums = [(w.main_grad, _clone(w.main_grad)) for w in weights if hasattr(w, "main_grad")]
-        after = Snapshot(state.modules, [self._script[0].function], self._before)
+        after = Snapshot(state, self._script[0].function, self._before)
         batches, rng_state = [batch.now() for batch in self._batches], state.rng_state()
         yield
         self.results = results

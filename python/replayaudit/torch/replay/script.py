@@ -1,9 +1,9 @@
 """What a run of the gradient function may change besides the gradients, and how to put that back.
 
 A replay must leave no trace, and must begin where the batch's owner began. So this covers buffers,
-the plain attributes of modules, and the variables that the function itself names: counters, running
-sums, lists of losses, generators. It follows the functions and objects among those that are the
-script's own, but not a library's, nor the items of a container.
+small frozen weights, the plain attributes of modules, and the variables that the function itself
+names: counters, running sums, lists of losses, generators. It follows the functions and objects
+among those that are the script's own, but not a library's, nor the items of a container.
 """
 
 import contextlib
@@ -29,6 +29,7 @@ from torch.nn.parallel import DistributedDataParallel
 from replayaudit.digest import draw
 from replayaudit.torch import internals
 from replayaudit.torch.check.fingerprint import Fingerprint, fingerprints, local
+from replayaudit.torch.checkpoint.state import State
 
 #: Larger tensors and containers, such as a data set, are taken to be constant. Buffers never are.
 MAX_BYTES, MAX_ITEMS, MAX_OBJECTS = 1 << 20, 4096, 100
@@ -67,9 +68,7 @@ class Change(NamedTuple):
 class Snapshot:
     """Those variables as they are now. `restore` may be called any number of times."""
 
-    def __init__(
-        self, modules: Iterable[nn.Module], functions: Iterable[Any], earlier: Self | None = None
-    ) -> None:
+    def __init__(self, state: State, function: Any, earlier: Self | None = None) -> None:
         """It covers all that an `earlier` one does, so that it can undo that one's `restore`."""
         self._undo: list[Callable[[], object]] = []
         self._containers: list[Any] = []
@@ -83,9 +82,11 @@ class Snapshot:
         self._names: set[str] = {"forward", "__call__", *(earlier._names if earlier else ())}
         #: The strings in its code, which may be names of environment variables.
         self._texts: set[str] = set()
-        for function in functions:
-            self._keep_named_by(function)
-        for module in modules:
+        self._keep_named_by(function)
+        for weight in state.parameters.values():
+            if not weight.requires_grad and type(weight) is nn.Parameter:  # such as a codebook
+                self._keep_tensor(weight, any_size=False)
+        for module in state.modules:
             if isinstance(module, DistributedDataParallel):  # The rest follows its reducer.
                 self._keep(vars(module), {"require_forward_param_sync"})
                 continue
@@ -193,10 +194,8 @@ class Snapshot:
     def _keep_contents(self, value: Any, any_size: bool) -> None:
         undo = self._undo.append
         if isinstance(value, Tensor):
-            if is_variable(part := local(value)) and (any_size or part.nbytes <= MAX_BYTES):
-                with internals.unwatched():
-                    self._tensors[id(part)] = (alias := part.detach()).clone()
-                undo(partial(put_back, part, alias, self._tensors[id(part)]))
+            if is_variable(part := local(value)):
+                self._keep_tensor(part, any_size)
         elif isinstance(value, torch.Generator):
             undo(partial(value.set_state, value.get_state()))
         elif type(value) is random.Random:
@@ -215,6 +214,12 @@ class Snapshot:
                 self._keep_named_by(value)
         elif not isinstance(value, nn.Module) and _is_plain_object(value) and self._is_new(value):
             self._keep_object(value)
+
+    def _keep_tensor(self, tensor: Tensor, any_size: bool) -> None:
+        if internals.is_plain(tensor) and (any_size or tensor.nbytes <= MAX_BYTES):
+            with internals.unwatched():
+                self._tensors[id(tensor)] = (alias := tensor.detach()).clone()
+            self._undo.append(partial(put_back, tensor, alias, self._tensors[id(tensor)]))
 
     def _keep_object(self, value: Any) -> None:
         self._keep(vars(value), None)

@@ -128,7 +128,7 @@ class Proof:
     def _objection(self, world: World, setup: dict[str, str]) -> str:
         """Why this rank cannot take part in the proof, or ""."""
         if not self.step_logs:
-            return f"{self.target} needs no proof: it has one, or it is the start"
+            return f"{self.target} is the start, or has a proof. To prove it anew, remove the copy"
         if self.step_logs[-1].lineage.grade == Grade.tainted:
             return f"{self.target} is tainted; verify an earlier checkpoint"
         if world.rank == 0 and len(self.step_logs[-1].serials) != world.group.size:

@@ -36,6 +36,18 @@ class HookInstalledOnce(Same):
         super().gradient(batch)
 
 
+class CodebookInAFrozenWeight(Same):
+    """The forward pass updates it behind autograd's back, so a sample must put it back."""
+
+    def wrap(self, layers):
+        layers.codes = nn.Parameter(torch.ones(16), requires_grad=False)
+        return super().wrap(layers)
+
+    def gradient(self, batch):
+        self.model.module.codes.data.mul_(0.9)
+        super().gradient(batch * self.model.module.codes)
+
+
 class BatchNormWithValidation(Same):
     """After a forward pass without gradients, DDP leaves out its next broadcast of buffers."""
 
