@@ -132,16 +132,12 @@ sweep: all
 
 # The audit's cost, and how often and how soon a chip is named; see docs/results.md.
 # Each takes about half an hour on 8 idle cores. For less: make bench ARGS='--width 1024'
-.PHONY: bench detection plot
+.PHONY: bench detection
 bench: all
 	.venv/bin/python bench/overhead.py $(ARGS)
 
 detection: all
 	.venv/bin/python bench/detection.py $(ARGS)
-
-plot: all
-	.venv/bin/python -m pip install -q --disable-pip-version-check matplotlib
-	.venv/bin/python bench/plot.py
 
 # Over 1,000 faults under load, on 3 and on 5 nodes, in six drills at once. To meet its recovery times each
 # drill needs about three cores, so with fewer than 16, run less at once: make chaos CHAOS='-parallel 3'
