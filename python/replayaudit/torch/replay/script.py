@@ -137,8 +137,10 @@ class Snapshot:
         """Those of all small values that it reaches, and of the environment that its code names."""
         plain: list[Any] = [os.environ[name] for name in sorted(self._texts & os.environ.keys())]
         tensors, seen = dict(self._tensors), set[int]()
-        values = [each for each in self._enclosed if not isinstance(each, str)]  # such as paths
-        values += (each for _, space in self._spaces[1:] for each in space.values())
+        # Most strings are paths and labels, so only those count that the script's code looks up.
+        pairs = [("", each) for each in self._enclosed]
+        pairs += (pair for _, space in self._spaces[1:] for pair in space.items())
+        values = [each for key, each in pairs if key in self._names or not isinstance(each, str)]
         limit = len(values) + MAX_ITEMS
         for value in values:  # The list grows meanwhile.
             if isinstance(value, (*NUMBERS, np.generic)):
