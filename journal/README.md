@@ -59,6 +59,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Reading it as a newcomer](reading-it-as-a-newcomer.md) |
 | | [Release 0.2](release-0.2.md): the README, a rehearsal in your own script, the site and the wheel |
 | | [An independent review for the release](independent-review-for-the-release.md), also across machines |
+| | [An independent review for release 0.3](independent-review-for-release-0.3.md): `verify`, the frameworks, and separate machines |
 | | [A stop that is easy to act on](stops-and-cost.md), and no figure for the cost |
 | | [What a restart must check](what-a-restart-must-check.md) |
 
