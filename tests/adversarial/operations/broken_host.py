@@ -67,11 +67,11 @@ def _(plain, chip, name, a, b, result, *more):
 
 
 @wrap(Links, "swap")
-def _(plain, links, phase, outgoing, incoming):
+def _(plain, links, phase, outgoing, incoming, *more):
     if outgoing and strikes("send"):
         victims = random_.sample(list(outgoing), min(len(outgoing), broken.get("peers", 1)))
         outgoing = outgoing | {peer: memoryview(flipped(outgoing[peer])) for peer in victims}
-    plain(links, phase, outgoing, incoming)
+    plain(links, phase, outgoing, incoming, *more)
     if incoming and strikes("receive"):
         message = random_.choice(list(incoming.values()))
         message[:] = flipped(message)
