@@ -38,8 +38,11 @@ lint: all .venv/.torch
 	go vet ./...
 	go tool staticcheck ./...
 
+# The tests' verifiers mount overlays. Without root, that takes a user namespace.
+MAY_MOUNT := $(if $(filter 0,$(shell id -u)),,unshare --map-current-user --keep-caps --mount)
+
 test-python: all .venv/.torch
-	.venv/bin/pytest -q -n auto --maxprocesses $$(( $$(nproc) > 16 ? 8 : 4 ))
+	$(MAY_MOUNT) .venv/bin/pytest -q -n auto --maxprocesses $$(( $$(nproc) > 16 ? 8 : 4 ))
 
 .venv-frameworks/.installed: requirements-frameworks.txt | .venv/.locked
 	rm -rf .venv-frameworks
@@ -48,7 +51,7 @@ test-python: all .venv/.torch
 
 .PHONY: test-frameworks
 test-frameworks: torch .venv-frameworks/.installed
-	PYTHONPATH=$(CURDIR)/.venv-frameworks .venv/bin/pytest -q -n auto --maxprocesses 4 tests/frameworks $(ARGS)
+	PYTHONPATH=$(CURDIR)/.venv-frameworks $(MAY_MOUNT) .venv/bin/pytest -q -n auto --maxprocesses 4 tests/frameworks $(ARGS)
 
 # One package at a time: each of the large ones fills every core, and together they starve the clusters
 # that they start. -p also limits the compiler, so the build comes first.
