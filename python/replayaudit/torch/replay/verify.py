@@ -147,7 +147,8 @@ class Verifier:
     A proof needs only the same state after each step, so the verifier's own alarms do not stop it.
     The original chip answers for its claim, even if the update rounded the error away, but only if
     it had the same batch, replays on other hosts all agree against it, and every other host's claim
-    matched. So neither a verifier's fault nor a changed script can count against it.
+    matched. So a verifier's fault cannot count against it. A change in the job can, if it is in
+    state that the audit does not see; docs/limits.md says when.
 
     Where witnesses cannot settle a difference, the verifier dissents: what follows that step is
     withdrawn, until a second verifier on yet other hosts settles it. If that one gets the logged
