@@ -1,5 +1,7 @@
 PYTHON ?= python3
 export PATH := $(CURDIR)/.venv/bin:$(PATH)
+# DeepSpeed compiles its operators anew whenever another checkout has used the same cache.
+export TORCH_EXTENSIONS_DIR ?= $(CURDIR)/.venv/torch-extensions
 
 NATIVE := go.mod go.sum $(shell find python -name '*.[ch]') \
 	$(shell find cmd internal -type f -not -name '*_test.go' -not -path '*/testdata/*')
