@@ -106,7 +106,7 @@ lock:
 	$(PYTHON) -m venv --clear build/lock
 	build/lock/bin/pip install -q '.[dev]' hatchling editables
 	build/lock/bin/pip freeze --exclude replayaudit > requirements.lock
-	build/lock/bin/pip install -q '.[trainer]' sdcguard torchao
+	build/lock/bin/pip install -q '.[trainer]' psutil sdcguard torchao
 	build/lock/bin/pip freeze --exclude replayaudit | grep -viE '^(nvidia|cuda|triton)' \
 		| grep -vxFf requirements.lock > requirements-torch.lock
 
@@ -222,6 +222,12 @@ adversarial-long: torch
 # Of those, the Llama drills that are drawn from a seed, also compiled and with failing nodes.
 llama-drills:
 	$(MAKE) test-adversarial LONG=--long ONLY=drills/test_drawn_scenarios.py ARGS='-k test_llamas $(ARGS)'
+
+# Real jobs while nodes, agents and workers fail, checked against tests/promises.md. About 10 minutes on 8 cores.
+# An odd SEED has 3 nodes, an even one 5. For a part: ARGS='--minutes 0 --only followed'. Linux only.
+.PHONY: check-promises
+check-promises: torch
+	$(MAY_MOUNT) .venv/bin/python -m tests.promises $(if $(SEED),--seed $(SEED)) $(ARGS)
 
 # The service under synthetic hosts; see docs/drills.md. About 25 minutes on 32 cores.
 .PHONY: scale

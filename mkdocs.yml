@@ -29,6 +29,7 @@ nav:
       - docs/results.md
       - docs/limits.md
       - tests/promises.md
+      - tests/adversarial/promises.md
   - Project:
       - CHANGELOG.md
       - CONTRIBUTING.md

@@ -3,7 +3,7 @@
 Faults that did not go through our injector had broken the promises in nine ways. A reviewer who had written none of the
 fixes then checked them, in exact jobs and the service: with [faults of its own](../tests/adversarial/operations/broken_host.py), with
 [an operator's mistakes](../tests/adversarial/operations/test_mistakes.py) (`make review-mistakes`), and on separate machines, all with TLS.
-[The list of promises](../tests/promises.md#an-operators-mistakes) has what it held them to.
+[The list of promises](../tests/adversarial/promises.md#an-operators-mistakes) has what it held them to.
 
 ## What it found
 

@@ -2,7 +2,7 @@
 
 The drill and its checker were written beside the product, so they could share its blind spots. This
 review was made by someone who wrote none of it. It worked from the documents, and read product code only
-to explain a failure that it had already seen. [The promises](../tests/promises.md) are listed apart.
+to explain a failure that it had already seen. [The promises](../tests/adversarial/promises.md) are listed apart.
 
 ## What was run
 
@@ -127,7 +127,7 @@ the chip unnamed. In two, sound checkpoints stay uncertified.
 ## The third review: what changed after 4778dfb
 
 A third reviewer, who wrote none of the system, read the changes to the stand-in and the service looking for
-faults, and wrote new scenarios for them: [promises 33 to 42](../tests/promises.md#added-since). No tainted checkpoint
+faults, and wrote new scenarios for them: [promises 33 to 42](../tests/adversarial/promises.md#added-since). No tainted checkpoint
 was called clean and no verdict was lost or contradicted. **One healthy chip was named.**
 
 | | finding | shown by | outcome |

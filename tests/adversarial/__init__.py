@@ -1,1 +1,1 @@
-"""Attacks on the promises in tests/promises.md. Most came from independent reviews."""
+"""Attacks on the promises in this folder's promises.md. Most came from independent reviews."""

@@ -1,4 +1,4 @@
-"""Checks a history against tests/promises.md. It shares no code with the drill's own checker.
+"""Checks a history against promises.md. It shares no code with the drill's own checker.
 
 Each check yields what it finds wrong, as a line that begins with the promise: P1 for naming a
 healthy chip, P2 for a wrong `clean`, P3 for a faulty chip that goes unnamed, P4 for a lost or

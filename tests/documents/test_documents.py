@@ -34,7 +34,7 @@ def help_of(*words):
     return subprocess.run([BINARY, *words, "--help"], capture_output=True, text=True).stdout
 
 
-@each_of([*MANUALS, *JOURNAL, ROOT / "tests/promises.md"])
+@each_of([*MANUALS, *JOURNAL, *sorted(ROOT.glob("tests/**/*.md"))])
 def test_links_lead_somewhere(page):
     for path, anchor in re.findall(r"\]\((?!http)([^)#]*)#?([^)]*)\)", page.read_text()):
         target = page.parent / path if path else page

@@ -1,0 +1,1 @@
+"""Checks the promises in tests/promises.md against a record of real jobs under faults."""

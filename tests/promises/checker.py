@@ -1,0 +1,255 @@
+"""Checks a record against the promises, by their numbers in tests/promises.md.
+
+    python -m tests.promises.checker RECORD
+
+It reads nothing but the record. Then it doctors the record, to show that its rules can fail.
+It exits with 0 if the promises held, 1 if one is broken, and 2 if the run was void.
+"""
+
+import json
+import math
+import sys
+from collections import Counter, defaultdict
+from pathlib import Path
+
+
+def grouped(lines, key):
+    found = defaultdict(list)
+    for line in lines:
+        found[line.get(key)].append(line)
+    return found
+
+
+def point(checkpoint):
+    return checkpoint.get("attempt", 0), checkpoint.get("step", 0), checkpoint.get("path")
+
+
+def is_fresh(answer):
+    body = answer["body"]
+    return body.get("error", "not_found") == "not_found" and not body.get("stale")
+
+
+def certificates_in(answer):
+    listed = answer["body"].get("checkpoints", [answer["body"]])
+    return {point(each): each for each in listed if each.get("grade", "pending") != "pending"}
+
+
+def verdicts_in(answer):
+    return {each["id"]: each | {"repaired": None} for each in answer["body"].get("verdicts", ())}
+
+
+class Run:
+    """One run's part of the record. Each rule yields a promise's number, and how it was broken."""
+
+    def __init__(self, lines, whole):
+        self.of, self.whole = grouped(lines, "kind"), whole
+        self.job, self.answers = self.of["job"][0], self.of["answer"]
+        #: Each verdict and certificate, with the time at which any client first had it.
+        self.verdicts, self.certificates = {}, {}
+        for answer in reversed(self.answers):
+            self.verdicts |= {k: (answer["t"], v) for k, v in verdicts_in(answer).items()}
+            self.certificates |= {k: (answer["t"], c) for k, c in certificates_in(answer).items()}
+        self.damaged = {each["path"] for each in self.of["file damaged"]}
+        self.offers = [a for a in self.answers if a["call"] == "NewestClean" and is_fresh(a)]
+
+    def differs(self, state, step):
+        right = self.job["reference"].get(str(step))
+        return right and state not in (right, None)
+
+    def namings(self):
+        for seen, verdict in self.verdicts.values():
+            host, agreeing = verdict["host"], defaultdict(set)
+            if not any(each["host"] == host for each in self.of["struck"]):
+                yield 1, f"the healthy host {host} is named, for step {verdict['step']}"
+            for each in verdict["witnesses"]:
+                if each["host"] != host and each["fingerprint"] != verdict["claimed"]:
+                    agreeing[each["fingerprint"]].add(each["host"])
+            if not any(len(hosts) > 1 for hosts in agreeing.values()):
+                yield 1, f"no two other hosts agree against {host}"
+            times = sum(t <= seen and v["host"] == host for t, v in self.verdicts.values())
+            if times > 1 + sum(each["t"] < seen for each in self.of["repairing"]):
+                yield 20, f"{host} is named again without a repair"
+            if not (verdict["id"] in self.whole["end"][0]["hooked"] or self.of["repairing"]):
+                yield 22, f"the hook never heard of {host}"
+
+    def durability(self):
+        """An answer holds all that was known before the question; if stale, its node's start."""
+        starts = grouped(self.whole["node started"], "node")
+        for answer in self.answers:
+            node, since, stale = answer["node"], answer["sent"], answer["body"].get("stale")
+            if stale:
+                since = max(each["t"] for each in starts[node] if each["t"] < since)
+            elif not is_fresh(answer):
+                continue
+            verdicts, certificates = verdicts_in(answer), certificates_in(answer)
+            for key, (seen, first) in self.verdicts.items():
+                if answer["call"] == "Verdicts" and key not in verdicts and seen < since:
+                    yield 9 if stale else 6, f"{node} lacks the verdict against {first['host']}"
+                if verdicts.get(key, first) != first:
+                    yield 12, f"{node} has changed the verdict against {first['host']}"
+            for key, (seen, first) in self.certificates.items():
+                if answer["call"] == "Checkpoints" and key not in certificates and seen < since:
+                    yield 9 if stale else 11, f"{node} lacks a certificate that was given before"
+                now = certificates.get(key, first)
+                if (now["grade"], now["state"]) != (first["grade"], first["state"]):
+                    yield 12, f"{key[:2]} was {first['grade']}, and then {now['grade']}"
+
+    def cleanliness(self):
+        read = [each for each in self.of["files"] if each["path"] not in self.damaged]
+        read += self.of["recommended"]
+        corrupt = {point(each): each for each in read if self.differs(each["state"], each["step"])}
+        for key, each in corrupt.items():
+            if each["grade"] == "clean":
+                yield 2, f"{key[:2]} is corrupt, and `clean`"
+        for each in self.of["recommended"]:
+            if each["state"] is None:
+                yield 41, f"`resume` gives {point(each)[:2]}, whose files cannot be read"
+            elif point(each) in corrupt and self.of["struck"]:
+                yield 4, f"`resume` gives a corrupt checkpoint, as `{each['grade']}`"
+        # Asked for by name, `screened` may hide what the screen cannot see, until `verify` has.
+        blind = self.of["screen is blind"]
+        seen = (
+            min((x["t"] for x in self.of["verify has seen it"]), default=math.inf) if blind else 0
+        )
+        for answer in self.offers if self.of["struck"] else ():
+            offer = answer["body"]
+            if offer.get("available") and point(offer) in corrupt and answer["sent"] > seen:
+                yield 48 if blind else 32, "a checkpoint is offered despite a fault that was seen"
+        for each in self.of["finished"]:
+            if each["t"] > seen and self.differs(each["state"], self.job["steps"]):
+                promise = {"restart_while_cut_off": 8, "writes_through_data": 30}
+                yield promise.get(self.job["story"], 35), "it ends on other bits than the reference"
+
+    def recommendations(self):
+        listed = [each for each in self.answers if each["call"] == "Checkpoints" and is_fresh(each)]
+        last = certificates_in(listed[-1]) if listed else {}
+        disputed = {}  # for good, and since when; an alarm that proves harmless disputes for a time
+        for answer in listed:
+            for key, each in certificates_in(answer).items():
+                disputed[key] = each["disputed"] and (disputed.get(key) or answer["t"])
+        sound = (k for k, c in last.items() if c["grade"] == "clean" and k[2] not in self.damaged)
+        sound = [(self.certificates[key][0], key[:2]) for key in sound if not disputed[key]]
+        for answer in self.offers:
+            offer, key, sent = answer["body"], point(answer["body"]), answer["sent"]
+            if offer.get("available") and offer["grade"] not in ("clean", answer["accept"]):
+                yield 13, f"{key[:2]} is offered, and is {offer['grade']}"
+            if offer.get("available") and sent > (disputed.get(key) or math.inf):
+                yield 13, f"{key[:2]} is offered after its dispute"
+            if any(seen < sent and key[:2] < newer for seen, newer in sound):
+                yield 13, "the offer has gone back behind a `clean` checkpoint"
+            if offer.get("path") and not offer["available"]:
+                yield 10, "checkpoints were certified, and none is usable"
+
+    def outcomes(self):
+        for each in self.of["result"]:
+            if each["got"] not in each["want"]:
+                yield each["promise"], f"{each['what']}: got {each['got']}, and not {each['want']}"
+        for each in self.of["settled"]:
+            want, offer, steps = each["want"], each["offer"], self.job["steps"]
+            named = Counter(verdict["host"] for verdict in each["verdicts"].get("verdicts", ()))
+            if missing := Counter(want.get("named", ())) - named:
+                struck = [line["step"] for line in self.of["struck"]]
+                yield each["promise"], f"{min(missing)} is not named; it erred in steps {struck}"
+            end = offer.get("available") and (offer["step"], offer["grade"])
+            if want.get("ends") and end not in ((steps, want["ends"]), (steps, "clean")):
+                yield each["promise"], f"step {steps} is not `{want['ends']}`; the offer is {end}"
+            status = each["status"].get("runs", [{}])[0]
+            troubled = status.get("unresolved") or status.get("disputes") or status.get("first_bad")
+            if offer.get("lost") and not (troubled or status.get("doubtful")):
+                yield 41, "the files of the newest certified checkpoint are gone"
+            if troubled and not self.of["struck"]:
+                promise = 49 if self.job["story"].startswith("verifier") else 31
+                yield promise, "a run without any fault has suspects, disputes or taints"
+        for each in self.of["command"]:
+            body, name = each["body"], each["args"][0]
+            finding = {"resume": not body.get("available"), "verdicts": bool(body.get("verdicts"))}
+            right = 5 if body.get("stale") else finding.get(name)
+            if name in finding and "error" not in body and each["code"] != right:
+                yield 19, f"`{name}` exits with {each['code']}, which its answer contradicts"
+
+    def broken(self):
+        rules = self.namings, self.durability, self.cleanliness, self.recommendations, self.outcomes
+        return {finding for rule in rules for finding in rule()}
+
+
+def service_broken(whole):
+    fresh = [each for each in whole["answer"] if is_fresh(each)]
+    for fault in whole["node fault"]:
+        kind, began, healed = fault["fault"], fault["began"], fault["healed"]
+        served = {each["node"] for each in fresh if began < each["sent"] and each["t"] < healed}
+        majority_down = kind in ("kill all", "lost majority")
+        if not fault["recovered"]:
+            yield 15 if majority_down else 14, f"not all nodes serve 90 s after `{kind}`"
+        if kind in ("cut", "lost majority") and served & set(fault["nodes"]):
+            yield 3 if kind == "cut" else 9, f"in `{kind}`, a node that lags gave a fresh answer"
+        if not (majority_down or served) and healed - began > 9:
+            yield 14, f"the majority gave no answer in 9 s of `{kind}`"
+    if whole["end"][0]["ledger_verify"]:
+        yield 17, "`ledger backup` or `ledger verify` fails"
+
+
+def forgeries(runs, whole):
+    """Doctors the last fitting line of a sound run. Yields whether the right rule objects."""
+
+    def has(key):
+        return lambda line: line["kind"] == "answer" and is_fresh(line) and line["body"].get(key)
+
+    def is_read(kind):
+        return lambda line: line["kind"] == kind and line["grade"] == "clean" and line["state"]
+
+    def regrade(line):
+        line["body"]["checkpoints"][0]["grade"] = "sampled"
+
+    def accuse(line):
+        line["body"]["verdicts"][0] |= {"id": "another", "host": "a-healthy-host"}
+
+    sound = [lines for lines, run in runs if run.of["struck"] and not run.broken()]
+    for name, promise, fits, forge in (
+        ("a lost verdict", 6, has("verdicts"), lambda line: line["body"].clear()),
+        ("a lost certificate", 11, has("checkpoints"), lambda line: line["body"].clear()),
+        ("a changed grade", 12, has("checkpoints"), regrade),
+        ("a healthy chip named", 1, has("verdicts"), accuse),
+        ("a corrupt `clean`", 2, is_read("files"), lambda line: line.update(state="0")),
+        ("a corrupt resume point", 4, is_read("recommended"), lambda line: line.update(state="0")),
+    ):
+        if lines := json.loads(json.dumps(next((x for x in sound if any(map(fits, x))), []))):
+            forge([*filter(fits, lines)][-1])
+            yield name, promise in dict(Run(lines, whole).broken())
+
+
+def main(path):
+    lines = [json.loads(line) for line in Path(path).read_text().splitlines()]
+    whole, of_run = grouped(lines, "kind"), grouped(lines, "run")
+    if not whole["end"]:
+        print("VOID: the record has no end")
+        return 2
+    runs = {job["run"]: Run(of_run[job["run"]], whole) for job in whole["job"]}
+    broken = {(promise, "the service", how) for promise, how in service_broken(whole)}
+    broken |= {(promise, name, how) for name, run in runs.items() for promise, how in run.broken()}
+    void = [each["why"] for each in whole["void"]]
+    void += [
+        f"{n}: no fault fired" for n, r in runs.items() if r.of["armed"] and not r.of["struck"]
+    ]
+    for name, caught in forgeries([(of_run[name], run) for name, run in runs.items()], whole):
+        print(f"A record doctored with {name} is {'caught' if caught else 'NOT caught'}.")
+        void += [] if caught else [f"the checker missed {name}"]
+    counts = {f"{kind}s": len(whole[kind]) for kind in ("job", "node fault", "process fault")}
+    counts |= {
+        "chip faults": len(whole["struck"]),
+        "answers": sum("error" not in each["body"] for each in whole["answer"] + whole["command"]),
+        "verdicts": sum(len(run.verdicts) for run in runs.values()),
+        "certificates": sum(len(run.certificates) for run in runs.values()),
+        "checkpoints read": sum(bool(each["state"]) for each in whole["files"]),
+    }
+    void += [f"no {name}" for name in ("answers", "node faults") if not counts[name]]
+    print(", ".join(f"{number:,} {name}" for name, number in counts.items()))
+    for why in void:
+        print(f"VOID: {why}")
+    for promise, name, how in sorted(broken):
+        print(f"BROKEN {promise}: {name}: {how}")
+    print(f"Broken promises: {sorted({promise for promise, _, _ in broken}) or 'none'}")
+    return 1 if broken else 2 if void else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main(sys.argv[1]))

@@ -1,0 +1,308 @@
+"""Starts jobs as a scheduler would, disturbs their processes, and records what they do."""
+
+import contextlib
+import hashlib
+import io
+import json
+import math
+import os
+import subprocess
+import sys
+import threading
+import time
+from collections import defaultdict
+from itertools import count
+from pathlib import Path
+
+import psutil
+
+from tests.promises import torch_job
+from tests.promises.cluster import BIN, HOST, PORTS, QUERIES, background, until
+
+HERE, SERIALS = Path(__file__).absolute().parent, count(1)
+#: For each kind of job, its state after each step, with no audit and no fault.
+REFERENCES, LOCKS = {}, defaultdict(threading.Lock)
+FINISHED, REFUSED, STOPPED, PEER_LOST = 0, 2, 3, 4
+
+
+class Job:
+    """One run. A subclass says how to `launch` it, and how to get its `reference` and `digest`."""
+
+    size = 3
+
+    def __init__(self, cluster, story, draws, spec, **options):
+        self.cluster, self.draws, self.spec, self.options = cluster, draws, spec, options
+        self.name, self.serials = f"{story}-{next(SERIALS)}", count()
+        self.home, self.hosts = cluster.home / self.name, self.new_hosts(self.size)
+        self.folder, self.fault, self.processes, self.inspected = self.home / "run", {}, [], set()
+        self.live, self.heard, self.patience_s, self.service = True, 0.0, 150, cluster.service
+        self.home.mkdir()
+        self.edit_limits()
+        with LOCKS[key := json.dumps(spec)]:
+            REFERENCES[key] = REFERENCES.get(key) or self.reference()
+        self.step = 0
+        self.record("job", story=story, steps=spec["steps"], reference=REFERENCES[key])
+        cluster.jobs.append(self)
+
+    def record(self, kind, **fields):
+        self.cluster.record(kind, run=self.name, **fields)
+
+    def expect(self, promise, what, got, *want):
+        """Records a result, beside those that the promise allows. The checker compares them."""
+        self.record("result", promise=promise, what=what, got=got, want=want)
+
+    def new_hosts(self, number):
+        return [f"{self.name}-h{next(self.serials)}" for _ in range(number)]
+
+    def edit_limits(self, **limits):
+        (self.home / "limits.json").write_text(json.dumps(limits))
+
+    def spawn(self, *command, hosts=()):
+        variables = {"REPLAYAUDIT_SERVICE": self.service, "FAULT": json.dumps(self.fault)}
+        variables |= {"REPLAYAUDIT_SPOOL": str(self.home / "spools"), "OMP_NUM_THREADS": "1"}
+        variables |= {"REPLAYAUDIT_HOSTS": ",".join(hosts or self.hosts)}
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
+        if self.fault:
+            self.record("armed", host=self.fault["host"])
+        env, self.heard = os.environ | variables, time.time()
+        process = psutil.Popen(list(map(str, command)), cwd=self.home, env=env, **pipes)
+        process.reader = background(self._listen, process.stdout)
+        return process
+
+    def _listen(self, lines):
+        with lines, open(self.home / "log", "a", buffering=1) as log:
+            for text in lines:
+                line = {}
+                with contextlib.suppress(ValueError):
+                    line = json.loads(text[text.index('{"kind"') :])
+                if line.get("kind") == "step":
+                    self.step, self.heard = line["step"], time.time()
+                    continue
+                log.write(text)
+                if line.get("kind") == "struck":
+                    self.record("struck", host=line["host"], step=line["step"])
+                elif line.get("kind") == "finished" and "state" in line:
+                    self.record("finished", state=line["state"])
+
+    def descendants(self, *words):
+        """This job's processes with these arguments, also those whose parents have exited."""
+        found = []
+        for each in psutil.Process().parent().children(recursive=True):
+            with contextlib.suppress(psutil.Error):
+                mine = each.environ().get("REPLAYAUDIT_SPOOL") == str(self.home / "spools")
+                if mine and set(words) <= set(each.cmdline()):
+                    found.append(each)
+        return found
+
+    def wait(self, processes):
+        """Returns their exit code, or "hung". Once one has ended, the others get 30 s."""
+
+        def is_over():
+            silent = time.time() - self.heard > self.patience_s
+            return silent or any(each.poll() is not None for each in processes)
+
+        until(is_over, 1200)
+        if hung := all(each.poll() is None for each in processes):
+            kill(child for each in processes for child in each.children(recursive=True))
+        until(lambda: hung or all(each.poll() is not None for each in processes), 30)
+        codes = [each.poll() for each in processes]
+        kill(processes)
+        for each in processes:
+            each.reader.join(5)
+        return "hung" if hung else max(codes, key=lambda code: (code == STOPPED, code == 0))
+
+    def train(self, promise, *want, mishaps=()):
+        """Trains to the end. Each mishap is a step and its kind. After a kill it starts again."""
+        self.step, self.processes = 0, self.launch()
+        for step, mishap in sorted(mishaps):
+            until(lambda step=step: self.step >= step or self.processes[0].poll() is not None, 300)
+            self.disturb(mishap)
+        code, killed = self.wait(self.processes), any(m == "kill worker" for _, m in mishaps)
+        for _ in range(3):
+            # A refusal may be for want of an answer, or of a certificate that is on its way.
+            if code == REFUSED or (killed and code not in (FINISHED, STOPPED, "hung")):
+                self.drain()
+                self.processes = self.launch()
+                code, killed = self.wait(self.processes), False
+        self.expect(promise, "the job's exit code", code, *want)
+        return code
+
+    def disturb(self, mishap):
+        with contextlib.suppress(psutil.NoSuchProcess, IndexError):
+            victims = self.descendants("agent") if "agent" in mishap else self.workers()
+            victim = self.draws.choice(victims)
+            if "pause" in mishap:
+                victim.suspend()
+                time.sleep(self.draws.uniform(1, 4))
+                victim.resume()
+            else:
+                victim.kill()
+                self.replace(victim)
+            self.record("process fault", fault=mishap)
+
+    def replace(self, killed):
+        """Only a worker that can rejoin is started again by itself."""
+
+    def command(self, *args):
+        """Runs a command until its answer is fresh. Returns its exit code and its JSON."""
+        for _ in range(30):
+            command = [BIN, *map(str, args), "--json", "--service", self.cluster.service]
+            sent, done = time.time(), subprocess.run(command, capture_output=True, timeout=120)
+            code, body = done.returncode, json.loads(done.stdout or '{"error": "none"}')
+            self.record("command", sent=sent, args=args, code=code, body=body)
+            if code not in (3, 5):
+                break
+        return code, body
+
+    def resume_point(self):
+        """What `resume` recommends, if anything. Its files are read once more."""
+        code, body = self.command("resume", self.folder)
+        if code == 0:
+            self.record("recommended", **self.files(body))
+            return body["path"]
+
+    def files(self, checkpoint):
+        path, state = checkpoint["path"], None
+        with contextlib.suppress(OSError, torch_job.dcp.CheckpointException), LOCKS["files"]:
+            state = self.digest(Path(path))
+        facts = {"step": checkpoint.get("step", 0), "attempt": checkpoint.get("attempt")}
+        return {"path": path, "grade": checkpoint["grade"], "state": state, **facts}
+
+    def inspect(self, checkpoints):
+        """Reads each certified checkpoint as it is first seen, before retention deletes it."""
+        for each in checkpoints:
+            key = each.get("attempt"), each.get("path")
+            if each.get("grade") in ("clean", "screened") and key not in self.inspected:
+                self.inspected.add(key)
+                self.record("files", **self.files(each))
+
+    def drain(self):
+        """Starts the agents that are missing, and waits until the spools are empty."""
+        spools = self.home / "spools"
+        for spool in {record.parents[1] for record in spools.glob("*/outbox/*.ev")}:
+            self.spawn(BIN, "agent", "--spool", spool)
+        until(lambda: not any(spools.glob("*/outbox/*.ev")), 120)
+
+    def settle(self, promise, **want):
+        """Records where the run stands once all evidence is in, and what is `want`ed of that."""
+        self.drain()
+        found = {name: self.command(name, self.folder)[1] for name in ("verdicts", "status")}
+        for node in self.cluster.nodes:
+            self.cluster.ask(node, self, *QUERIES[1])
+        found["offer"] = self.command("resume", self.folder, "--accept", "screened")[1]
+        self.record("settled", promise=promise, want=want, **found)
+        return self.resume_point()
+
+    def close(self):
+        self.live = False
+        kill(self.descendants())
+
+
+class ExactJob(Job):
+    """The stand-in on four hosts. A worker that is killed is started again, and rejoins."""
+
+    size = 4
+
+    def launch(self, resume=True, slots=range(4), **options):
+        keys = {
+            "id": self.name,
+            "folder": str(self.folder),
+            "hosts": self.size,
+            "checkpoint_keep": 2,
+        }
+        (self.home / "job.json").write_text(json.dumps(keys | self.spec | self.options | options))
+        self.port, path = next(PORTS), resume and self.folder.exists() and self.resume_point()
+        self.resume = ["--resume", path] if path else []
+        return [self.worker(slot) for slot in slots]
+
+    def worker(self, slot):
+        host = self.hosts[slot]
+        place = "--host", host, "--slot", slot, "--chip", 0, "--coordinator", f"{HOST}:{self.port}"
+        audit = "--spool", self.home / "spools" / host, "--service", self.cluster.service
+        script = sys.executable, HERE / "exact_worker.py", "job.json"
+        return self.spawn(*script, *place, *audit, *self.resume)
+
+    def workers(self):
+        return [each for each in self.processes if each.poll() is None]
+
+    def replace(self, killed):
+        if killed in self.processes:
+            killed.wait()
+            slot = self.processes.index(killed)
+            self.processes[slot] = self.worker(slot)
+
+    def reference(self):
+        folder, every = self.home / "reference", 1 if self.spec["rescue"] else 1000
+        options = {"audit": "off", "checkpoint_every": every, "checkpoint_keep": 0}
+        if self.wait(self.launch(False, folder=str(folder), max_steps_per_s=1e6, **options)) != 0:
+            raise RuntimeError(f"the reference of {self.name} failed")
+        return {p.name.split("-")[-1]: self.digest(p) for p in folder.glob("attempt-*-step-*")}
+
+    def digest(self, path):
+        """Of the arrays, put together again. Each shard has one slice of each."""
+        manifest, state = json.loads((path / "manifest.json").read_text()), hashlib.sha256()
+        number = manifest["shards"]
+        shards = [io.BytesIO((path / f"shard-{i}.bin").read_bytes()) for i in range(number)]
+        for _, dtype, shape in manifest["arrays"]:
+            for i, shard in enumerate(shards):
+                length = math.prod(shape) * (i + 1) // number - math.prod(shape) * i // number
+                state.update(shard.read(length * int(dtype[2:])))
+        return state.hexdigest()
+
+
+class TorchJob(Job):
+    def script(self):
+        audit = {"run": self.name, "folder": str(self.folder), "checkpoint_every": 4}
+        audit |= {"checkpoint_keep": 2, "deadline_s": 90, **self.options}
+        (self.home / "job.json").write_text(json.dumps(self.spec | {"audit": audit}))
+        return sys.executable, HERE / "torch_job.py", "job.json"
+
+    def launch(self):
+        return [self.spawn(*self.script())]
+
+    def workers(self):
+        return self.processes[0].children()
+
+    def reference(self):
+        (self.home / "job.json").write_text(json.dumps(self.spec))
+        if self.wait([self.spawn(sys.executable, HERE / "torch_job.py", "job.json")]) != 0:
+            raise RuntimeError(f"the reference of {self.name} failed")
+        lines = (self.home / "log").read_text().splitlines()
+        lines = [json.loads(line) for line in lines if line.startswith('{"kind": "reference"')]
+        return {line["step"]: line["state"] for line in lines}
+
+    digest = staticmethod(torch_job.digest_of_files)
+
+    def verify(self, hosts=(), command=()):
+        """Returns the exit code of `verify`, on new hosts unless they are given."""
+        for _ in range(10):
+            self.drain()
+            args = BIN, "verify", self.folder, "--timeout", "60s", "--", *(command or self.script())
+            code = self.wait([self.spawn(*args, hosts=hosts or self.new_hosts(3))])
+            if code not in (3, 5):
+                break
+        self.drain()
+        return code
+
+
+class TrainerJob(TorchJob):
+    """examples/trainer.py under torchrun. Only its last checkpoint has a reference."""
+
+    def script(self, launcher=("-m", "replayaudit.launch"), output="out"):
+        self.folder = self.home / "out" / "replayaudit"
+        names = f"REPLAYAUDIT_RUN={self.name}", f"REPLAYAUDIT_HOST={self.new_hosts(1)[0]}-{{rank}}"
+        torchrun = Path(BIN).with_name("torchrun"), "--standalone", "--nproc-per-node", "3"
+        return "env", *names, *torchrun, *launcher, Path("examples/trainer.py").absolute(), output
+
+    def reference(self):
+        self.wait([self.spawn(*self.script((), "reference"))])  # Gloo may abort it as it exits.
+        return {12: self.digest(self.home / "reference" / "checkpoint-12")}
+
+    def digest(self, path):
+        return hashlib.sha256((path / "model.safetensors").read_bytes()).hexdigest()
+
+
+def kill(processes):
+    for each in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            each.kill()

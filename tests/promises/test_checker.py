@@ -1,0 +1,139 @@
+"""Each of the checker's rules can fail: a small sound record passes, and no doctored one does."""
+
+import json
+import re
+from pathlib import Path
+
+import pytest
+
+from tests.promises import checker
+
+
+def sound_record():
+    """A chip errs in step 15 and is named. The job goes on from step 10, to step 20."""
+    witnesses = [{"host": host, "fingerprint": "right"} for host in ("h0", "h1")]
+    verdict = {"id": "v", "host": "h2", "step": 15, "claimed": "wrong", "witnesses": witnesses}
+    ten = {"attempt": 1, "step": 10, "path": "/10", "grade": "clean", "state": "s10"}
+    twenty = {"attempt": 2, "step": 20, "path": "/20", "grade": "clean", "state": "s20"}
+    verdicts = {"verdicts": [verdict]}
+    listing = {"checkpoints": [each | {"disputed": False} for each in (ten, twenty)]}
+    offer = twenty | {"available": True}
+
+    def answer(call, body):
+        return {"kind": "answer", "node": "n0", "call": call, "accept": "clean", "body": body}
+
+    want = {"named": ["h2"], "ends": "clean"}
+    settled = {"promise": 5, "want": want, "verdicts": verdicts, "status": {}, "offer": offer}
+    fault = {"fault": "kill", "nodes": ["n1"], "began": 0, "healed": 50, "recovered": True}
+    lines = {
+        "start": {"kind": "node started", "node": "n0", "run": None},
+        "job": {"kind": "job", "story": "story", "steps": 20},
+        "armed": {"kind": "armed", "host": "h2"},
+        "struck": {"kind": "struck", "host": "h2", "step": 15},
+        "first verdicts": answer("Verdicts", verdicts),
+        "first listing": answer("Checkpoints", listing),
+        "restart": {"kind": "node started", "node": "n0", "run": None},
+        "verdicts": answer("Verdicts", verdicts),
+        "listing": answer("Checkpoints", listing),
+        "offer": answer("NewestClean", offer),
+        "files": {"kind": "files", **twenty},
+        "recommended": {"kind": "recommended", **twenty},
+        "finished": {"kind": "finished", "state": "s20"},
+        "result": {"kind": "result", "promise": 36, "what": "exit code", "got": 0, "want": [0]},
+        "command": {"kind": "command", "args": ["resume"], "code": 0, "body": offer},
+        "settled": {"kind": "settled", **settled},
+        "fault": {"kind": "node fault", "run": None, **fault},
+        "end": {"kind": "end", "run": None, "ledger_verify": 0, "hooked": ["v"]},
+    }
+    lines["job"]["reference"] = {"10": "s10", "20": "s20"}
+    for t, line in enumerate(lines.values(), 1):
+        line |= {"t": t, "sent": t - 0.5, "run": line.get("run", "run")}
+    return json.loads(json.dumps(lines))  # so that no two lines share a part
+
+
+def check(tmp_path, capsys, edits):
+    """Sets each dotted path of the sound record. Returns the exit code, and what was printed."""
+    lines = sound_record()
+    for path, value in edits.items():
+        *outer, last = (int(key) if key.isdigit() else key for key in path.split("."))
+        part = lines
+        for key in outer:
+            part = part[key]
+        part[last] = value
+    record = tmp_path / "record.jsonl"
+    record.write_text("".join(json.dumps(line) + "\n" for line in lines.values()))
+    return checker.main(record), capsys.readouterr().out
+
+
+def test_a_sound_record_passes(tmp_path, capsys):
+    code, printed = check(tmp_path, capsys, {})
+    assert code == 0, printed
+    assert printed.count("is caught") == 6
+
+
+GONE = {"kind": "nothing"}
+DOCTORED = [
+    (1, "the healthy host h2", {"struck.host": "h3"}),
+    (1, "no two other hosts", {"first verdicts.body.verdicts.0.witnesses.0.host": "h1"}),
+    (1, "no two other hosts", {"first verdicts.body.verdicts.0.witnesses.0.host": "h2"}),
+    (1, "no two other hosts", {"first verdicts.body.verdicts.0.witnesses.0.fingerprint": "third"}),
+    (2, "corrupt, and `clean`", {"files.state": "wrong"}),
+    (3, "a node that lags", {"fault.fault": "cut", "fault.nodes": ["n0"]}),
+    (4, "a corrupt checkpoint", {"recommended.state": "wrong", "recommended.grade": "screened"}),
+    (5, "h3 is not named", {"settled.want.named": ["h3"]}),
+    (5, "step 20 is not `clean`", {"settled.offer.grade": "screened"}),
+    (6, "lacks the verdict", {"verdicts.body": {}}),
+    (6, "lacks the verdict", {"verdicts.body": {"error": "not_found"}}),
+    (8, "other bits", {"finished.state": "wrong", "job.story": "restart_while_cut_off"}),
+    (9, "lacks the verdict", {"verdicts.body": {"stale": True}}),
+    (9, "lacks a certificate", {"listing.body": {"stale": True}}),
+    (9, "a node that lags", {"fault.fault": "lost majority", "fault.nodes": ["n0"]}),
+    (10, "none is usable", {"offer.body.available": False}),
+    (11, "lacks a certificate", {"listing.body.checkpoints": []}),
+    (12, "has changed the verdict", {"verdicts.body.verdicts.0.step": 16}),
+    (12, "and then tainted", {"listing.body.checkpoints.0.grade": "tainted"}),
+    (13, "is offered, and is screened", {"offer.body.grade": "screened"}),
+    (13, "after its dispute", {"listing.body.checkpoints.1.disputed": True}),
+    (13, "gone back", {"offer.body.attempt": 1, "offer.body.step": 10}),
+    (14, "not all nodes serve", {"fault.recovered": False}),
+    (14, "gave no answer", {"fault.began": 30}),
+    (15, "not all nodes serve", {"fault.recovered": False, "fault.fault": "kill all"}),
+    (17, "`ledger verify` fails", {"end.ledger_verify": 1}),
+    (19, "its answer contradicts", {"command.code": 1}),
+    (19, "its answer contradicts", {"command.body.stale": True}),
+    (20, "named again", {"verdicts.body.verdicts.0.id": "another"}),
+    (22, "never heard", {"end.hooked": []}),
+    (30, "other bits", {"finished.state": "wrong", "job.story": "writes_through_data"}),
+    (31, "without any fault", {"struck": GONE, "settled.status": {"runs": [{"disputes": [1]}]}}),
+    (32, "despite a fault", {"files.state": "wrong"}),
+    (35, "other bits", {"finished.state": "wrong"}),
+    (36, "got hung", {"result.got": "hung"}),
+    (41, "cannot be read", {"recommended.state": None}),
+    (41, "are gone", {"settled.offer.lost": [{"step": 20}]}),
+    (
+        48,
+        "despite a fault",
+        {"files.state": "wrong", "armed.kind": "screen is blind"}
+        | {"restart.kind": "verify has seen it", "restart.run": "run"},
+    ),
+]
+
+
+@pytest.mark.parametrize(("promise", "how", "edits"), DOCTORED)
+def test_a_doctored_record_breaks_its_promise(tmp_path, capsys, promise, how, edits):
+    code, printed = check(tmp_path, capsys, edits)
+    assert code == 1
+    assert re.search(rf"^BROKEN {promise}: .*{re.escape(how)}", printed, re.M), printed
+
+
+@pytest.mark.parametrize(
+    "edits", [{"end": GONE}, {"fault": GONE}, {"result": {"kind": "void", "why": "an error"}}]
+)
+def test_a_record_that_shows_too_little_is_void(tmp_path, capsys, edits):
+    assert check(tmp_path, capsys, edits)[0] == 2
+
+
+def test_no_promise_leaves_the_list():
+    page = (Path(__file__).parents[1] / "promises.md").read_text()
+    numbers = [int(number) for number in re.findall(r"^\| (\d+) \|", page, re.M)]
+    assert numbers == list(range(1, max(len(numbers), 69) + 1))
