@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/replayaudit/replayaudit/internal/credential"
 	"github.com/replayaudit/replayaudit/internal/embedded"
 )
 
@@ -21,7 +22,9 @@ func init() {
 		Use:   "dashboard FOLDER",
 		Short: "Open the dashboard of a job that has its own service",
 		Long: `Serve the dashboard of a one-machine job until interrupted, and open it in a browser if there is a
-display. It works during the job and after it. A shared service needs no command: each node serves the page at /.`,
+display. It works during the job and after it. A shared service needs no command: each node serves the page at /.
+
+The address holds a secret. Whoever has it can read and change the job's ledger until this command ends.`,
 		Example: "  replayaudit dashboard out/replayaudit",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -41,12 +44,13 @@ display. It works during the job and after it. A shared service needs no command
 		if err != nil {
 			return err
 		}
-		page := fmt.Sprintf("http://%s/", listener.Addr())
+		proxy, path := embedded.Proxy(folder)
+		page := fmt.Sprint("http://", listener.Addr(), path)
 		fmt.Fprintf(cmd.OutOrStdout(), "The dashboard is at %s until you press Ctrl-C.\nTo the commands that it suggests, add: --service %s/\n", page, filepath.Clean(folder))
 		if os.Getenv("DISPLAY")+os.Getenv("WAYLAND_DISPLAY") != "" {
-			go func() { _ = exec.Command("xdg-open", page).Run() }()
+			defer openInBrowser(page, folder)()
 		}
-		web := &http.Server{Handler: embedded.Proxy(folder), ReadHeaderTimeout: 10 * time.Second}
+		web := &http.Server{Handler: credential.RefuseWebPages(listener.Addr(), nil, proxy), ReadHeaderTimeout: 10 * time.Second}
 		context.AfterFunc(ctx, func() { web.Close() })
 		if err := web.Serve(listener); ctx.Err() == nil {
 			return err
@@ -54,4 +58,18 @@ display. It works during the job and after it. A shared service needs no command
 		return nil
 	}
 	root.AddCommand(cmd)
+}
+
+// openInBrowser opens a secret address by way of a private file in dir, since every user can see a command's
+// arguments. It returns a function that removes the file.
+func openInBrowser(page, dir string) (remove func()) {
+	file, err := os.CreateTemp(dir, "dashboard-*.html")
+	if err != nil {
+		return func() {}
+	}
+	defer file.Close()
+	fmt.Fprintf(file, `<meta http-equiv="refresh" content="0; url=%s">`, page)
+	path, _ := filepath.Abs(file.Name())
+	go func() { _ = exec.Command("xdg-open", path).Run() }()
+	return func() { os.Remove(path) }
 }

@@ -99,16 +99,12 @@ func addQuery(cmd *cobra.Command, run func(ctx context.Context, q *query, args [
 		}
 		if strings.Contains(service, "/") && embedded.Exists(service) {
 			slog.SetLogLoggerLevel(slog.LevelError)
-			address, stop, err := embedded.Reach(cmd.Context(), service, slog.Default())
+			own, stop, err := embedded.Reach(cmd.Context(), service, slog.Default())
 			if err != nil {
 				return exitError{exitUnreachable, fmt.Errorf("the run's own service did not start: %w", err)}
 			}
 			defer stop()
-			q.ownService = service
-			q.service, err = client.NewAs(nil, address)
-			if err != nil {
-				return err
-			}
+			q.service, q.ownService = own, service
 		} else if q.service, err = client.NewAs(ownCredential, service); err != nil {
 			return err
 		}

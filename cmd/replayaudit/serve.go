@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -51,6 +52,9 @@ Start a node with the same flags every time, whatever state its disk is in.`,
 		idle.UseCoresAsNeeded(cmd.Context())
 		if node.Cluster, err = ledger.ParseCluster(cluster); err != nil {
 			return err
+		}
+		if config.Listen = listen; listen == "" { // The system would take it for every interface.
+			return errors.New("--listen is empty; give HOST:PORT")
 		}
 		if err = checkExposure(insecure, listen, node.PeerListen); err != nil {
 			return err

@@ -34,9 +34,21 @@ func Node(address string) apiconnect.AuditClient { return NodeAs(nil, address) }
 // NodeAs returns a client of the one node at address (HOST:PORT), with connections of its own. own is the
 // caller's credential, or nil without TLS.
 func NodeAs(own *credential.Credential, address string) apiconnect.AuditClient {
+	return nodeThrough(own, address, (&net.Dialer{Timeout: 3 * time.Second}).DialContext)
+}
+
+// Dial makes a connection, as net.Dialer.DialContext does.
+type Dial = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// Through returns a client of the one node that dial connects to. Errors call that node name.
+func Through(name string, dial Dial) *Client {
+	return &Client{addresses: []string{name}, nodes: []apiconnect.AuditClient{nodeThrough(nil, "localhost", dial)}}
+}
+
+func nodeThrough(own *credential.Credential, address string, dial Dial) apiconnect.AuditClient {
 	transport := &http.Transport{
 		TLSClientConfig:     own.Client(),
-		DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
+		DialContext:         dial,
 		MaxIdleConnsPerHost: 64,
 		IdleConnTimeout:     time.Minute,
 	}

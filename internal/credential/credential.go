@@ -134,14 +134,19 @@ const tokenCallLimit = time.Minute
 type callerKey struct{}
 
 // Require passes a request on to next only if its caller has one of the roles that allowed returns for its
-// path. A path for which allowed returns none is open to everyone.
+// path. A path for which allowed returns none is open to everyone, and takes no body: the node would
+// have to keep it.
 func (c *Credential) Require(allowed func(path string) []Role, next http.Handler) http.Handler {
 	if c == nil {
 		return next
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		roles := allowed(r.URL.Path)
-		if len(roles) == 0 {
+		if len(roles) == 0 && r.ContentLength != 0 {
+			w.Header().Set("Connection", "close")
+			refuse(w, http.StatusRequestEntityTooLarge, "invalid_argument", "this path takes no body")
+			return
+		} else if len(roles) == 0 {
 			next.ServeHTTP(w, r)
 			return
 		}

@@ -6,9 +6,10 @@ package embedded
 
 import (
 	"context"
+	"crypto/rand"
+	"crypto/subtle"
 	"errors"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
@@ -57,15 +58,12 @@ func Serve(ctx context.Context, folder string, log *slog.Logger) error {
 		}
 	}
 	os.Remove(addressFile(folder))
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, entrance, err := listen()
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
-	service, err := client.NewAs(nil, listener.Addr().String())
-	if err != nil {
-		return err
-	}
+	service := client.Through(entrance.address, entrance.dial)
 	l, err := ledger.Open(ctx, ledger.Config{Dir: filepath.Join(dir, "ledger"), QuotaBytes: quotaBytes})
 	if err != nil {
 		return err
@@ -78,7 +76,7 @@ func Serve(ctx context.Context, folder string, log *slog.Logger) error {
 	defer cancel()
 	running.Go(func() { ship(ctx, dir, service, log) })
 	running.Go(func() {
-		if awaitSpools(ctx, dir, service) && os.WriteFile(addressFile(folder), []byte(listener.Addr().String()), 0o600) == nil {
+		if awaitSpools(ctx, dir, service) && entrance.publish(folder) == nil {
 			<-ctx.Done()
 			os.Remove(addressFile(folder))
 		}
@@ -86,31 +84,39 @@ func Serve(ctx context.Context, folder string, log *slog.Logger) error {
 	return server.Serve(ctx, listener, l, server.Config{Log: log, SilentAfter: server.DefaultSilentAfter})
 }
 
-// Reach returns the address of the service for the run in folder, and starts that service in this process
+// Reach returns a client of the service for the run in folder, and starts that service in this process
 // unless another is running it. The caller must call stop when it is done.
-func Reach(ctx context.Context, folder string, log *slog.Logger) (address string, stop func(), err error) {
+func Reach(ctx context.Context, folder string, log *slog.Logger) (service *client.Client, stop func(), err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var running sync.WaitGroup
 	running.Go(func() { cancel(Serve(ctx, folder, log)) })
 	stop = func() { cancel(nil); running.Wait() }
 	for pause(ctx) { // The first pause lets Serve remove an address that a crash left.
-		if text, _ := os.ReadFile(addressFile(folder)); len(text) > 0 {
-			if conn, err := net.Dial("tcp", string(text)); err == nil {
-				return string(text), stop, conn.Close()
-			}
+		if conn, err := dialer(folder)(ctx, "", ""); err == nil {
+			conn.Close()
+			return Client(folder), stop, nil
 		}
 	}
 	stop()
-	return "", nil, context.Cause(ctx)
+	return nil, nil, context.Cause(ctx)
 }
 
-// Proxy passes requests on to the service of the run in folder. That service's own port changes whenever
-// another process takes it over, as when the job ends.
-func Proxy(folder string) http.Handler {
-	return &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
-		address, _ := os.ReadFile(addressFile(folder))
-		r.SetURL(&url.URL{Scheme: "http", Host: string(address)})
-	}}
+// Proxy passes requests on to the service of the run in folder, for a browser. It serves only under the path
+// that it returns, which is secret.
+func Proxy(folder string) (handler http.Handler, path string) {
+	secret := rand.Text()
+	proxy := http.StripPrefix("/"+secret, &httputil.ReverseProxy{
+		Transport: &http.Transport{DialContext: dialer(folder)},
+		Rewrite:   func(r *httputil.ProxyRequest) { r.SetURL(&url.URL{Scheme: "http", Host: "localhost"}) },
+	})
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		first, _, found := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
+		if !found || subtle.ConstantTimeCompare([]byte(first), []byte(secret)) != 1 {
+			http.Error(w, "open the whole address that 'replayaudit dashboard' printed", http.StatusForbidden)
+			return
+		}
+		proxy.ServeHTTP(w, r)
+	}), "/" + secret + "/"
 }
 
 // ship runs an agent for each host's spool, as it appears.

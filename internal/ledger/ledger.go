@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/replayaudit/replayaudit/internal/checksum"
+	"github.com/replayaudit/replayaudit/internal/credential"
 	"github.com/replayaudit/replayaudit/internal/ledger/etcd"
 	"github.com/replayaudit/replayaudit/internal/version"
 )
@@ -81,6 +82,11 @@ func Open(ctx context.Context, cfg Config) (*Ledger, error) {
 			l.disk.close()
 			return nil, fmt.Errorf("ledger: cannot use --peer-listen: %w", err)
 		}
+		own := []string{cfg.PeerListen}
+		for _, peer := range cfg.Cluster {
+			own = append(own, peer.Addr)
+		}
+		server.Handler = credential.RefuseWebPages(listener.Addr(), own, server.Handler)
 		go server.Serve(cfg.Credential.Secure(listener))
 	}
 	ctx, l.stop = context.WithCancel(ctx)

@@ -33,6 +33,8 @@ type Config struct {
 	NoFileChecks bool
 	// Credential turns on TLS and roles. It may be nil.
 	Credential *credential.Credential
+	// Listen is the address as the operator gave it. Without TLS, callers may use no other name for the node.
+	Listen string
 	// AcceptBareNames accepts evidence for runs that have no ID, as a node without TLS always does.
 	AcceptBareNames bool
 	// Hooks are told of every verdict by the leader.
@@ -95,8 +97,11 @@ func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config 
 	mux.Handle("GET /metrics", s.metricsHandler())
 	mux.Handle("/ledger/", l.AdminHandler())
 	connections := newConnections()
+	guarded := s.Credential.Require(rolesFor, checksum.Handler(mux, api.MaxMessageBytes))
 	web := &http.Server{
-		Handler: s.Credential.Require(rolesFor, checksum.Handler(mux, api.MaxMessageBytes)), Protocols: new(http.Protocols), MaxHeaderBytes: 64 << 10,
+		Handler: credential.RefuseWebPages(listener.Addr(), []string{s.Listen}, guarded), Protocols: new(http.Protocols), MaxHeaderBytes: 64 << 10,
+		// Anyone can begin a frame and not finish it, and by default the node would keep 1 MiB for each.
+		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: 16 << 10},
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, WriteTimeout: time.Minute, IdleTimeout: 2 * time.Minute,
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			s.Credential.Track(conn, state)

@@ -1,0 +1,130 @@
+package main
+
+import (
+	"bufio"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/replayaudit/replayaudit/internal/embedded"
+	"github.com/replayaudit/replayaudit/internal/fixture"
+)
+
+// statusOfRequest returns the status of the answer to a request with these headers, or 0 if none came.
+func statusOfRequest(t *testing.T, method, url string, headers ...string) int {
+	request, err := http.NewRequest(method, url, strings.NewReader(map[string]string{"POST": "{}"}[method]))
+	fixture.Must(t, err)
+	request.Header.Set("Content-Type", "application/json")
+	for i := 0; i < len(headers); i += 2 {
+		request.Header.Set(headers[i], headers[i+1])
+	}
+	request.Host = request.Header.Get("Host")
+	stranger := &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}
+	response, err := stranger.RoundTrip(request)
+	if err != nil {
+		return 0
+	}
+	response.Body.Close()
+	return response.StatusCode
+}
+
+// Another user of the machine knows every port, and no file in the run's folder.
+func TestAJobsOwnServiceAdmitsOnlyThoseWhoCanReadItsFolder(t *testing.T) {
+	t.Parallel()
+	folder := t.TempDir()
+	fixture.Must(t, os.MkdirAll(filepath.Join(folder, "service", "spools"), 0o700))
+	dashboard := command("dashboard", folder)
+	dashboard.Env = append(dashboard.Env, "DISPLAY=", "WAYLAND_DISPLAY=")
+	output, err := dashboard.StdoutPipe()
+	fixture.Must(t, err)
+	fixture.Must(t, dashboard.Start())
+	t.Cleanup(func() { kill(dashboard) })
+	line, err := bufio.NewReader(output).ReadString('\n')
+	fixture.Must(t, err)
+	page := regexp.MustCompile(`(http://[^/]+/)\S*`).FindStringSubmatch(line)
+
+	file := filepath.Join(folder, "service", "address")
+	text, err := os.ReadFile(file)
+	fixture.Must(t, err)
+	address, _, _ := strings.Cut(string(text), "\n")
+	if info, _ := os.Stat(file); info.Mode().Perm() != 0o600 {
+		t.Errorf("the address file has mode %v", info.Mode())
+	}
+	for _, base := range []string{"http://" + address + "/", "https://" + address + "/", page[1], page[1] + "guess/"} {
+		if statusOfRequest(t, "GET", base+"ledger/backup") == http.StatusOK {
+			t.Errorf("a stranger got the ledger from %s", base)
+		}
+	}
+	if got := statusOfRequest(t, "POST", page[0]+"replayaudit.api.Audit/Status"); got != http.StatusOK {
+		t.Errorf("the dashboard's own address gives %d", got)
+	}
+	expect(t, "machines --service "+folder, 0)
+
+	// Nor is whoever takes the port of a service that has ended taken for that service.
+	var asked atomic.Bool
+	impostor := httptest.NewTLSServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { asked.Store(true) }))
+	defer impostor.Close()
+	other := t.TempDir()
+	fixture.Must(t, os.Mkdir(filepath.Join(other, "service"), 0o700))
+	fixture.Must(t, os.WriteFile(filepath.Join(other, "service", "address"), []byte(impostor.Listener.Addr().String()+"\nkey"), 0o600))
+	proxy, path := embedded.Proxy(other)
+	proxy.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest("GET", path, nil))
+	if asked.Load() {
+		t.Error("a server without the key was asked")
+	}
+}
+
+func TestWithoutTLSAWebPageCannotReachANode(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	for _, address := range []string{c.addresses[0], c.peerAddresses[0]} {
+		url := "http://" + address + "/replayaudit.api.Audit/Status"
+		for _, host := range []string{"", "localhost:1", "[::1]:1"} {
+			fixture.Eventually(t, "the node answers to "+host, func() bool {
+				return statusOfRequest(t, "GET", "http://"+address+"/readyz", "Host", host) == http.StatusOK
+			})
+		}
+		for _, host := range []string{"rebound.example", "localhost.example:7300", "127.0.0.1.example"} {
+			if got := statusOfRequest(t, "POST", url, "Host", host); got != http.StatusMisdirectedRequest {
+				t.Errorf("%s answers %d to the name %s", address, got, host)
+			}
+		}
+		if got := statusOfRequest(t, "POST", url, "Origin", "http://other.example"); got != http.StatusForbidden {
+			t.Errorf("%s answers %d to a page of another origin", address, got)
+		}
+	}
+}
+
+func TestAnEmptyAddressIsNotEveryInterface(t *testing.T) {
+	t.Parallel()
+	// The folder cannot be made, so that a node which accepts the address ends too.
+	expect(t, "serve --listen= --data /dev/null/data", exitUsage, "--listen is empty")
+}
+
+func TestANodeKeepsNoBodyOfACallerWithoutACredential(t *testing.T) {
+	t.Parallel()
+	address := startSecureCluster(t, 1).addresses[0]
+	fixture.Eventually(t, "the node answers", func() bool { return statusOfRequest(t, "GET", "https://"+address+"/healthz") == http.StatusOK })
+	for _, path := range []string{"/healthz", "/readyz", "/", "/assets/none"} {
+		for _, length := range []string{"Content-Length: 12000000", "Transfer-Encoding: chunked"} {
+			conn, err := tls.DialWithDialer(&net.Dialer{}, "tcp", address, &tls.Config{InsecureSkipVerify: true})
+			fixture.Must(t, err)
+			fixture.Must(t, conn.SetDeadline(time.Now().Add(30*time.Second)))
+			_, err = fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: n0\r\nReplayaudit-Checksum: 0\r\n%s\r\n\r\n", path, length)
+			fixture.Must(t, err)
+			if answer, err := http.ReadResponse(bufio.NewReader(conn), nil); err != nil || answer.StatusCode != http.StatusRequestEntityTooLarge {
+				t.Fatalf("%s with %s: the node waits for the body: %v, %v", path, length, answer, err)
+			}
+			conn.Close()
+		}
+	}
+}
