@@ -55,6 +55,16 @@ test-python: all .venv/.torch
 test-frameworks: torch .venv-frameworks/.installed
 	PYTHONPATH=$(CURDIR)/.venv-frameworks $(MAY_MOUNT) .venv/bin/pytest -q -n auto --maxprocesses 4 tests/frameworks $(ARGS)
 
+# The PyTorch tests on the oldest PyTorch and NumPy that pyproject.toml accepts. Pipelines are refused there.
+build/oldest/.installed: | .venv/.locked
+	.venv/bin/python -m pip install -q --disable-pip-version-check --upgrade --target $(@D) 'torch==2.11.0' 'numpy==2.0.*'
+	touch $@
+
+.PHONY: test-oldest
+test-oldest: torch build/oldest/.installed
+	PYTHONPATH=$(CURDIR)/build/oldest $(MAY_MOUNT) .venv/bin/pytest -q -n auto --maxprocesses 8 \
+		-k 'not ([pp or -pp] or (test_workloads and pp) or [stages or compiled_pipeline)' $(or $(ARGS),tests/torch tests/documents)
+
 # One package at a time: each of the large ones fills every core, and together they starve the clusters
 # that they start. -p also limits the compiler, so the build comes first.
 test-go: all

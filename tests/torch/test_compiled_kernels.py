@@ -7,7 +7,7 @@ import torch
 from torch import nn
 from torch._inductor.codecache import CppPythonBindingsCodeCache as Kernels
 
-from replayaudit.standin.torch_memory import bits
+from replayaudit.standin.torch_memory import address, bits
 from replayaudit.torch import Audit, StoppedError
 from tests.support.ranks import on_ranks, start_rank
 
@@ -25,7 +25,7 @@ def job(rank, coordinator, root, reads_past, steps):
 
     def run(kernel, source, *rest):
         kernel(source, *rest)
-        past = ctypes.string_at(source.const_data_ptr() + source.nbytes, len(HUGE))
+        past = ctypes.string_at(address(source) + source.nbytes, len(HUGE))
         if (due and due.pop()) or (reads_past and past == HUGE):
             bits(rest[0]).flat[0] ^= 1
 

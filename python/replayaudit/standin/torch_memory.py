@@ -49,6 +49,12 @@ def narrowed(tensor: Tensor, to_bytes: range | None) -> Tensor:
         return tensor.as_strided([stop - start], [1], start)
 
 
+def address(tensor: Tensor) -> int:
+    """Of its first element. PyTorch does not learn that anything may write there."""
+    start: int = torch._C._data_address(tensor)  # type: ignore[attr-defined]
+    return start + int(tensor.storage_offset()) * tensor.element_size()
+
+
 def bits(tensor: Tensor) -> Array:
     """The tensor's elements as unsigned integers: on a CPU its own memory, elsewhere a copy."""
     size = tensor.element_size()
@@ -60,7 +66,7 @@ def bits(tensor: Tensor) -> Array:
         return np.zeros(0, "u1")
     shape, strides = tensor.shape, [stride * size for stride in tensor.stride()]
     span = size + sum((length - 1) * stride for length, stride in zip(shape, strides, strict=True))
-    memory = (ctypes.c_char * span).from_address(tensor.const_data_ptr())
+    memory = (ctypes.c_char * span).from_address(address(tensor))
     return np.ndarray(shape, f"u{min(size, 8)}", memory, strides=strides)  # type: ignore[arg-type]
 
 

@@ -18,6 +18,7 @@ from torch.distributed.distributed_c10d import _resolve_process_group
 from torch.distributed.fsdp import FSDPModule
 from torch.distributed.tensor import DTensor
 from torch.distributed.tensor._dtensor_spec import DTensorSpec, TensorMeta
+from torch.distributed.tensor.placement_types import _StridedShard
 from torch.nn.parallel import DistributedDataParallel
 from torch.optim.optimizer import _global_optimizer_post_hooks, _global_optimizer_pre_hooks
 from torch.utils._python_dispatch import TorchDispatchMode, _pop_mode, _push_mode
@@ -46,6 +47,9 @@ without_subclasses = torch._C.DisableTorchFunctionSubclass
 StorageInfo = _StorageInfo
 #: The names under which `torch.compile` and activation checkpointing hold the module they wrap.
 WRAPPED = "_orig_mod", "_checkpoint_wrapped_module"
+
+# The placement of FSDP2 over tensor parallelism. PyTorch 2.11 does not yet let it be loaded.
+torch.serialization.add_safe_globals([_StridedShard])
 
 _KERNEL = re.compile(r"^(?:CPU|CUDA|Composite\S*)[^:]*: registered at (\S+)", re.MULTILINE)
 _OWN_SOURCE = re.compile(r"aten/src/ATen/|torch/(csrc|_native|distributed)/|replayaudit/torch/")

@@ -53,7 +53,7 @@ _loaded: list[Any] = [getattr(ctypes.CDLL(None), name, None) for name in _openmp
 _native.prepare(*(ctypes.cast(each, ctypes.c_void_p).value or 0 for each in _loaded))
 _fold = _native.fold
 # Asking for a writable pointer would make held.py drop the fingerprint.
-address_of = _address = getattr(Tensor, "const_data_ptr", Tensor.data_ptr)
+address_of = _address = getattr(Tensor, "const_data_ptr", internals.address)
 
 
 class Rehashing:

@@ -134,7 +134,7 @@ class Held:
                 opened.append((tensor, memory))
         for each, now in zip(found, fingerprints([each.tensor for each in found]), strict=True):
             each.fingerprints.append(now)
-        _set_flags(opened)  # PyTorch before 2.12 has no pointer for reading only.
+        _set_flags(opened)
         return found
 
     def drop(self, tensors: list[Tensor]) -> None:

@@ -1,0 +1,13 @@
+# A healthy pipeline was suspected on an older PyTorch
+
+**How it showed.** On 2.11 a healthy pipeline raised an alarm in step 1. It then stopped with suspects, or ended on other bits.
+
+**Cause.** Until 2.14, a middle stage greets its two neighbours by receiving from both into one buffer at once. What it holds is then not what
+one of them sent, just as after a fault. On 2.11 the first step also draws random numbers to learn shapes, which a second run does not.
+
+**Fix.** A job with a stage of `torch.distributed.pipelining` is refused at its start before 2.14, and told to upgrade. To excuse such messages
+would have mended only the first cause. A stage that is made after the audit has begun is not seen, and still stops the job with suspects.
+
+**Test.** `test_stages_are_refused_where_their_handshake_looks_like_a_fault` in tests/torch/test_old_pytorch.py.
+
+**Cost.** Such pipelines cannot be audited on 2.11 to 2.13.
