@@ -18,27 +18,32 @@ import time
 import traceback
 import warnings
 from functools import partial
-from itertools import cycle, product
+from itertools import cycle
 from pathlib import Path
 
 import psutil
 
 from tests.promises import checker
-from tests.promises.cluster import BIN, FAULTS, QUERIES, Cluster, background, until
-from tests.promises.jobs import kill
+from tests.promises.cluster import FAULTS, Cluster, background, until
+from tests.promises.jobs import SERIALS, kill
 from tests.promises.stories import ONCE, STORIES
 
-PR_SET_CHILD_SUBREAPER = 36
+PR_SET_CHILD_SUBREAPER, CLONE_NEWNS = 36, 0x20000
 
 
-def tell(cluster, story, draws):
-    jobs, began = [], time.time()
+def tell(shared, story, draws):
+    jobs, services, began = [], [], time.time()
 
-    def make(kind, spec, **options):
-        jobs.append(kind(cluster, story, draws, spec, **options))
+    def make(kind, spec, service=None, **options):
+        """With `service`, a class, the job has one to itself, which only its story disturbs."""
+        if service:
+            services.append(service(shared.home / f"service-{next(SERIALS)}", shared.record_path))
+        jobs.append(kind(services[-1] if service else shared, story, draws, spec, **options))
         return jobs[-1]
 
     background(STORIES[story], make, draws).join()  # An error in it makes the run void.
+    for service in services:
+        background(service.close).join()
     for job in jobs:
         job.close()
         print(f"{job.name} took {time.time() - began:.0f} s", flush=True)
@@ -46,7 +51,10 @@ def tell(cluster, story, draws):
 
 def play(home, stories, seed, minutes):
     """Tells every story once, and then draws more until the time is up."""
-    cluster, over = Cluster(home, 3 if seed % 2 else 5), threading.Event()
+    if ctypes.CDLL(None).unshare(CLONE_NEWNS):  # so that the small disks go when the check does
+        sys.exit("This needs a mount namespace: use `make check-promises`, or be root.")
+    subprocess.run(["mount", "--make-rprivate", "/"], check=True)
+    cluster = Cluster(home, home / "record.jsonl", 3 if seed % 2 else 5)
     threading.excepthook = lambda _: cluster.record("void", why=traceback.format_exc())
     deadline, repeated = time.time() + 60 * minutes - 90, [s for s in stories if s not in ONCE]
     queue = list(enumerate(stories + random.Random(seed).choices(repeated or stories, k=10_000)))
@@ -56,23 +64,14 @@ def play(home, stories, seed, minutes):
             tell(cluster, turn[1], random.Random(f"{seed} {turn}"))
 
     lanes = [background(lane) for _ in range(2 + min(len(os.sched_getaffinity(0)) // 3, 4))]
-    clients = [background(cluster.keep_asking, node, over) for node in cluster.nodes]
-    until(lambda: cluster.jobs, 300)
+    until(lambda: cluster.jobs or not any(thread.is_alive() for thread in lanes), 300)
     for fault in cycle((draws := random.Random(seed)).sample(FAULTS, len(FAULTS))):
         cluster.new_verdict.clear()
         cluster.new_verdict.wait(draws.uniform(2, 8))  # A fault follows a new verdict at once.
         cluster.disturb(fault, draws)
         if not any(thread.is_alive() for thread in lanes):
             break
-    over.set()
-    for thread in clients:
-        thread.join()
-    for node, job, query in product(cluster.nodes, cluster.jobs, QUERIES):
-        cluster.ask(node, job, *query)
-    backup = home / "backup.jsonl"
-    code = subprocess.call([BIN, "ledger", "backup", backup, "--service", cluster.service])
-    code = code or subprocess.call([BIN, "ledger", "verify", backup])
-    cluster.record("end", ledger_verify=code, hooked=(home / "hooked").read_text().split())
+    cluster.close()
 
 
 def main():
@@ -90,6 +89,7 @@ def main():
     if any(home.iterdir()):
         parser.error(f"{home} is not empty")
     print(f"Seed {seed}. The record, disks and logs are in {home}", flush=True)
+    (home / "record.jsonl").touch()
     warnings.filterwarnings("ignore", ".*single process")
     # A child does the work. This process adopts every orphan, and so can end all that was started.
     ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)

@@ -42,7 +42,8 @@ class Run:
     """One run's part of the record. Each rule yields a promise's number, and how it was broken."""
 
     def __init__(self, lines, whole):
-        self.of, self.whole = grouped(lines, "kind"), whole
+        """`whole` is the part of the record about this run's service, by kind."""
+        self.lines, self.of, self.whole = lines, grouped(lines, "kind"), whole
         self.job, self.answers = self.of["job"][0], self.of["answer"]
         #: Each verdict and certificate, with the time at which any client first had it.
         self.verdicts, self.certificates = {}, {}
@@ -69,7 +70,8 @@ class Run:
             times = sum(t <= seen and v["host"] == host for t, v in self.verdicts.values())
             if times > 1 + sum(each["t"] < seen for each in self.of["repairing"]):
                 yield 20, f"{host} is named again without a repair"
-            if not (verdict["id"] in self.whole["end"][0]["hooked"] or self.of["repairing"]):
+            hooked = self.whole["end"][0].get("hooked")  # A job's own service has no hook.
+            if not (hooked is None or verdict["id"] in hooked or self.of["repairing"]):
                 yield 22, f"the hook never heard of {host}"
 
     def durability(self):
@@ -166,9 +168,34 @@ class Run:
             right = 5 if body.get("stale") else finding.get(name)
             if name in finding and "error" not in body and each["code"] != right:
                 yield 19, f"`{name}` exits with {each['code']}, which its answer contradicts"
+            if each["code"] == "hung":
+                yield 19, f"`{name}` hangs"
+
+    def supervision(self):
+        """`since` is a time before the supervisor can have begun to plan that start."""
+        for start in self.of["supervised launch"]:
+            for seen, verdict in self.verdicts.values():
+                if seen < start["since"] and verdict["host"] in start["hosts"]:
+                    yield 46, f"the job is started on {verdict['host']}, which is named"
+        for start in self.of["supervised start"]:
+            known = [c for seen, c in self.certificates.values() if seen < start["since"]]
+            # A `screened` checkpoint may be withdrawn, but step 0 is then for a person to choose.
+            for each in known:
+                step, first = each.get("step", 0), start["first_step"]
+                if step >= first and (each["grade"] == "clean" or first == 1):
+                    yield 46, f"the job goes back to step {first - 1}, behind a certified one"
+
+    def own_service(self):
+        """Commands answer, unless the service is killed while they wait for it."""
+        kills = [each["t"] for each in self.of["process fault"]]
+        for each in self.of["command"] if "hooked" not in self.whole["end"][0] else ():
+            is_excused = any(each["sent"] - 1 < t < each["t"] + 1 for t in kills)
+            if each["code"] not in (0, 1, 4) and not is_excused:
+                yield 45, f"`{each['args'][0]}` on the job's folder exits with {each['code']}"
 
     def broken(self):
         rules = self.namings, self.durability, self.cleanliness, self.recommendations, self.outcomes
+        rules += self.supervision, self.own_service
         return {finding for rule in rules for finding in rule()}
 
 
@@ -184,11 +211,16 @@ def service_broken(whole):
             yield 3 if kind == "cut" else 9, f"in `{kind}`, a node that lags gave a fresh answer"
         if not (majority_down or served) and healed - began > 9:
             yield 14, f"the majority gave no answer in 9 s of `{kind}`"
-    if whole["end"][0]["ledger_verify"]:
+    for each in whole["member change"]:
+        if not each["done"]:
+            yield 18, f"the `{each['change']}` of {each['node']} is refused, though all are well"
+        if not each["recovered"]:
+            yield 18, f"not all nodes serve 90 s after the `{each['change']}` of {each['node']}"
+    if whole["end"][0].get("ledger_verify"):
         yield 17, "`ledger backup` or `ledger verify` fails"
 
 
-def forgeries(runs, whole):
+def forgeries(runs):
     """Doctors the last fitting line of a sound run. Yields whether the right rule objects."""
 
     def has(key):
@@ -203,7 +235,7 @@ def forgeries(runs, whole):
     def accuse(line):
         line["body"]["verdicts"][0] |= {"id": "another", "host": "a-healthy-host"}
 
-    sound = [lines for lines, run in runs if run.of["struck"] and not run.broken()]
+    sound = [run for run in runs if run.of["struck"] and not run.broken()]
     for name, promise, fits, forge in (
         ("a lost verdict", 6, has("verdicts"), lambda line: line["body"].clear()),
         ("a lost certificate", 11, has("checkpoints"), lambda line: line["body"].clear()),
@@ -212,28 +244,38 @@ def forgeries(runs, whole):
         ("a corrupt `clean`", 2, is_read("files"), lambda line: line.update(state="0")),
         ("a corrupt resume point", 4, is_read("recommended"), lambda line: line.update(state="0")),
     ):
-        if lines := json.loads(json.dumps(next((x for x in sound if any(map(fits, x))), []))):
+        if run := next((each for each in sound if any(map(fits, each.lines))), None):
+            lines = json.loads(json.dumps(run.lines))
             forge([*filter(fits, lines)][-1])
-            yield name, promise in dict(Run(lines, whole).broken())
+            yield name, promise in dict(Run(lines, run.whole).broken())
 
 
 def main(path):
     lines = [json.loads(line) for line in Path(path).read_text().splitlines()]
     whole, of_run = grouped(lines, "kind"), grouped(lines, "run")
-    if not whole["end"]:
+    services = {name: grouped(part, "kind") for name, part in grouped(lines, "service").items()}
+    if not (services and all(part["end"] for part in services.values())):
+        print(*(f"VOID: {each['why']}" for each in whole["void"]), sep="\n")
         print("VOID: the record has no end")
         return 2
-    runs = {job["run"]: Run(of_run[job["run"]], whole) for job in whole["job"]}
-    broken = {(promise, "the service", how) for promise, how in service_broken(whole)}
+    runs = {
+        job["run"]: Run(of_run[job["run"]], services[job.get("service")]) for job in whole["job"]
+    }
+    broken = {
+        (promise, name or "the service", how)
+        for name, part in services.items()
+        for promise, how in service_broken(part)
+    }
     broken |= {(promise, name, how) for name, run in runs.items() for promise, how in run.broken()}
     void = [each["why"] for each in whole["void"]]
     void += [
         f"{n}: no fault fired" for n, r in runs.items() if r.of["armed"] and not r.of["struck"]
     ]
-    for name, caught in forgeries([(of_run[name], run) for name, run in runs.items()], whole):
+    for name, caught in forgeries(runs.values()):
         print(f"A record doctored with {name} is {'caught' if caught else 'NOT caught'}.")
         void += [] if caught else [f"the checker missed {name}"]
     counts = {f"{kind}s": len(whole[kind]) for kind in ("job", "node fault", "process fault")}
+    counts["changes of members"] = len(whole["member change"])
     counts |= {
         "chip faults": len(whole["struck"]),
         "answers": sum("error" not in each["body"] for each in whole["answer"] + whole["command"]),

@@ -36,11 +36,12 @@ class Job:
         self.home, self.hosts = cluster.home / self.name, self.new_hosts(self.size)
         self.folder, self.fault, self.processes, self.inspected = self.home / "run", {}, [], set()
         self.live, self.heard, self.patience_s, self.service = True, 0.0, 150, cluster.service
+        self.step, self.has_trained, self.launches, self.supervised_pid = 0, False, [], None
         self.home.mkdir()
         self.edit_limits()
         with LOCKS[key := json.dumps(spec)]:
             REFERENCES[key] = REFERENCES.get(key) or self.reference()
-        self.step = 0
+        self.step, self.has_trained = 0, False
         self.record("job", story=story, steps=spec["steps"], reference=REFERENCES[key])
         cluster.jobs.append(self)
 
@@ -58,9 +59,11 @@ class Job:
         (self.home / "limits.json").write_text(json.dumps(limits))
 
     def spawn(self, *command, hosts=()):
-        variables = {"REPLAYAUDIT_SERVICE": self.service, "FAULT": json.dumps(self.fault)}
-        variables |= {"REPLAYAUDIT_SPOOL": str(self.home / "spools"), "OMP_NUM_THREADS": "1"}
+        variables = {"JOB": str(self.home), "FAULT": json.dumps(self.fault), "OMP_NUM_THREADS": "1"}
         variables |= {"REPLAYAUDIT_HOSTS": ",".join(hosts or self.hosts)}
+        if self.cluster.service:
+            variables["REPLAYAUDIT_SERVICE"] = self.service
+            variables["REPLAYAUDIT_SPOOL"] = str(self.home / "spools")
         pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
         if self.fault:
             self.record("armed", host=self.fault["host"])
@@ -76,11 +79,19 @@ class Job:
                 with contextlib.suppress(ValueError):
                     line = json.loads(text[text.index('{"kind"') :])
                 if line.get("kind") == "step":
-                    self.step, self.heard = line["step"], time.time()
+                    self.step, self.heard, self.has_trained = line["step"], time.time(), True
+                    is_first = self.launches and "first_step" not in self.launches[-1]
+                    if is_first and not line.get("verifier"):
+                        self.launches[-1]["first_step"] = line["step"]
+                        self.record("supervised start", **self.launches[-1])
                     continue
                 log.write(text)
                 if line.get("kind") == "struck":
                     self.record("struck", host=line["host"], step=line["step"])
+                elif line.get("kind") == "launched":
+                    self.supervised_pid = line["pid"]
+                    self.launches.append({"hosts": line["hosts"].split(","), "since": self.heard})
+                    self.record("supervised launch", **self.launches[-1])
                 elif line.get("kind") == "finished" and "state" in line:
                     self.record("finished", state=line["state"])
 
@@ -89,7 +100,7 @@ class Job:
         found = []
         for each in psutil.Process().parent().children(recursive=True):
             with contextlib.suppress(psutil.Error):
-                mine = each.environ().get("REPLAYAUDIT_SPOOL") == str(self.home / "spools")
+                mine = each.environ().get("JOB") == str(self.home)
                 if mine and set(words) <= set(each.cmdline()):
                     found.append(each)
         return found
@@ -129,7 +140,8 @@ class Job:
 
     def disturb(self, mishap):
         with contextlib.suppress(psutil.NoSuchProcess, IndexError):
-            victims = self.descendants("agent") if "agent" in mishap else self.workers()
+            word = {"agent": "agent", "service": "embedded"}.get(mishap.split()[1])
+            victims = self.descendants(word) if word else self.workers()
             victim = self.draws.choice(victims)
             if "pause" in mishap:
                 victim.suspend()
@@ -146,13 +158,36 @@ class Job:
     def command(self, *args):
         """Runs a command until its answer is fresh. Returns its exit code and its JSON."""
         for _ in range(30):
-            command = [BIN, *map(str, args), "--json", "--service", self.cluster.service]
-            sent, done = time.time(), subprocess.run(command, capture_output=True, timeout=120)
-            code, body = done.returncode, json.loads(done.stdout or '{"error": "none"}')
-            self.record("command", sent=sent, args=args, code=code, body=body)
+            code, body = self.ask_once(*args)
             if code not in (3, 5):
                 break
         return code, body
+
+    def ask_once(self, *args):
+        service = ["--service", self.cluster.service] if self.cluster.service else []
+        command, sent = [BIN, *map(str, args), "--json", *service], time.time()
+        try:
+            done = subprocess.run(command, capture_output=True, timeout=120)
+            code, printed, said = done.returncode, done.stdout, done.stderr.decode()
+        except subprocess.TimeoutExpired:
+            code, printed, said = "hung", "", ""
+        body = json.loads(printed or '{"error": "none"}')
+        self.record("command", sent=sent, args=args, code=code, body=body, said=said)
+        return code, body
+
+    def kill_supervised_worker(self):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            kill(psutil.Process(self.supervised_pid).children()[-1:] if self.launches else ())
+            self.record("process fault", fault="kill worker")
+
+    def supervise(self, spares, *flags):
+        """Starts `supervise`. The job's command first says which hosts it was given."""
+        line = '{"kind": "launched", "hosts": "%s", "pid": %d}'
+        say = f"""[ "$REPLAYAUDIT_VERIFY" ] || printf '{line}\\n' """
+        command = "sh", "-c", say + '"$REPLAYAUDIT_HOSTS" $$; exec "$@"', "-", *self.script()
+        hosts = "--hosts", ",".join(self.hosts + spares), "--need", self.size
+        options = "--folder", self.folder, *hosts, *flags
+        return self.spawn(BIN, "supervise", self.name, *options, "--", *command)
 
     def resume_point(self):
         """What `resume` recommends, if anything. Its files are read once more."""
@@ -178,10 +213,10 @@ class Job:
 
     def drain(self):
         """Starts the agents that are missing, and waits until the spools are empty."""
-        spools = self.home / "spools"
+        spools, second = self.home / "spools", self.folder / "spools"
         for spool in {record.parents[1] for record in spools.glob("*/outbox/*.ev")}:
             self.spawn(BIN, "agent", "--spool", spool)
-        until(lambda: not any(spools.glob("*/outbox/*.ev")), 120)
+        until(lambda: not any(any(x.glob("*/outbox/*.ev")) for x in (spools, second)), 120)
 
     def settle(self, promise, **want):
         """Records where the run stands once all evidence is in, and what is `want`ed of that."""
@@ -203,7 +238,7 @@ class ExactJob(Job):
 
     size = 4
 
-    def launch(self, resume=True, slots=range(4), **options):
+    def describe(self, **options):
         keys = {
             "id": self.name,
             "folder": str(self.folder),
@@ -211,6 +246,13 @@ class ExactJob(Job):
             "checkpoint_keep": 2,
         }
         (self.home / "job.json").write_text(json.dumps(keys | self.spec | self.options | options))
+
+    def script(self):
+        self.describe()
+        return "bash", HERE / "exact_job.sh", f"{HOST}:{next(PORTS)}", sys.executable
+
+    def launch(self, resume=True, slots=range(4), **options):
+        self.describe(**options)
         self.port, path = next(PORTS), resume and self.folder.exists() and self.resume_point()
         self.resume = ["--resume", path] if path else []
         return [self.worker(slot) for slot in slots]

@@ -5,13 +5,14 @@ A number given to `train`, `settle` or `expect` is that of the promise in tests/
 
 import ctypes
 import shlex
+import signal
 import socket
 import struct
 import time
 from functools import partial
 from pathlib import Path
 
-from tests.promises.cluster import BIN, HOST, until
+from tests.promises.cluster import BIN, HOST, Cluster, OwnService, filled, send, small_disk, until
 from tests.promises.jobs import (
     FINISHED,
     PEER_LOST,
@@ -215,6 +216,142 @@ def wrapper_without_launcher(make, draws):
     job.expect(50, "the run's files are untouched", listing() == before, True)
 
 
+def supervised(make, draws):
+    """A chip errs while there is no spare. With spares, a worker and the supervisor are killed."""
+    job, first = make(ExactJob, SHORT), draws.randrange(50, 120)
+    job.fault = {"host": draws.choice(job.hosts), "steps": list(range(first, 400))}
+    job.expect(46, "supervise with no spare", job.wait([job.supervise([])]), 1)
+    job.settle(46, named=[job.fault["host"]])
+    supervisor = job.supervise(spares := job.new_hosts(2))
+    until(lambda: job.step >= 200 or supervisor.poll() is not None, 300)
+    job.kill_supervised_worker()
+    until(lambda: job.step >= 300 or supervisor.poll() is not None, 300)
+    job.expect(46, "the supervisor goes on after a worker's death", supervisor.poll(), None)
+    kill([supervisor, *job.descendants("--slot")])
+    job.record("process fault", fault="kill supervisor")
+    job.expect(46, "supervise's exit code", job.wait([job.supervise(spares)]), 0)
+    job.settle(46, ends="clean")
+
+
+def supervised_and_proved(make, draws):
+    job = make(TorchJob, TORCH)
+    supervisor = job.supervise(job.new_hosts(3), "--verify")
+    until(lambda: job.step >= 14 or supervisor.poll() is not None, 300)
+    job.kill_supervised_worker()
+    job.patience_s = 240
+    job.expect(46, "supervise's exit code", job.wait([supervisor]), 0)
+    job.settle(46, ends="clean")
+
+
+def supervised_before_the_evidence(make, draws):
+    """A job has checkpoints of which the service has not heard. It must not begin again."""
+    job = make(TorchJob, TORCH)
+    job.service = f"{HOST}:1"
+    job.train(26, FINISHED)
+    kill(job.descendants("agent"))
+    job.service = job.cluster.service
+    job.expect(46, "supervise's exit code", job.wait([job.supervise([])]), 0, 1)
+    began = [each.get("first_step") for each in job.launches]
+    job.expect(46, "it begins at step 0 despite its checkpoints", 1 in began, False)
+    job.settle(26, ends="screened")
+
+
+def members_change(make, draws):
+    """While a job trains, one node grows to four, and shrinks to three. Disks are lost between."""
+    spec = SHORT | {"max_steps_per_s": 5}
+    job = make(ExactJob, spec, partial(Cluster, size=1, spares=3), on_named="repair")
+    job.fault, cluster = {"host": draws.choice(job.hosts), "steps": [10]}, job.cluster
+    workers, (first,) = job.launch(), cluster.nodes
+    cluster.new_verdict.wait(60)
+    for node in cluster.spares[:2]:
+        cluster.change("add", node)
+    send(signal.SIGKILL, [first])
+    first.spoil_disk("empty", draws)
+    cluster.start(first)
+    job.expect(18, "all serve after the first node's disk is replaced", cluster.await_ready(), True)
+    time.sleep(3)  # for its client, in case it has founded a ledger of its own
+    cluster.disturb(draws.choice(["old", "kill all"]), draws)
+    cluster.change("move", draws.choice(cluster.nodes))
+    cluster.change("add", cluster.spares[2])
+    cluster.change("remove", cluster.leader())
+    cluster.disturb("kill all", draws)
+    job.expect(18, "the job's exit code", job.wait(workers), FINISHED)
+    job.settle(18, named=[job.fault["host"]], ends="clean")
+
+
+def full_node_disk(make, draws):
+    """The leader's disk fills, a chip errs, and the power fails. The two others must serve."""
+    job = make(ExactJob, SHORT, partial(Cluster, size=3, disk_mebibytes=400), on_named="repair")
+    job.fault, cluster = {"host": draws.choice(job.hosts), "steps": [200]}, job.cluster
+    workers, full = job.launch(), cluster.leader()
+    others = [node for node in cluster.nodes if node is not full]
+    until(lambda: job.step > 50, 150)
+    with filled([full.disk.parent], draws.choice([0, 100])):
+        job.expect(16, "the job's exit code", job.wait(workers), FINISHED)
+        job.settle(16, named=[job.fault["host"]], ends="clean")
+        send(signal.SIGKILL, cluster.nodes)
+        for node in cluster.nodes:
+            cluster.start(node)
+        job.expect(15, "the nodes with room serve", cluster.await_ready(others), True)
+    job.expect(16, "all serve once there is room", cluster.await_ready(), True)
+
+
+def full_ledger(make, draws):
+    """No node may append while a chip errs. That must show, and nothing may be lost."""
+    job = make(ExactJob, SHORT, partial(Cluster, size=3))
+    cluster = job.cluster
+
+    def restart_with(*flags):
+        for node in cluster.nodes:
+            node.flags = flags
+            cluster.restart(node)
+            job.expect(16, "all serve after a change of the quota", cluster.await_ready(), True)
+
+    job.fault = {"host": draws.choice(job.hosts), "steps": [300]}
+    workers = job.launch()
+    until(lambda: job.step > 100, 150)
+    workers[0].suspend()  # The others wait for it.
+    restart_with("--quota-gib", "0.00001")
+    workers[0].resume()
+    job.expect(26, "the job's exit code", job.wait(workers), STOPPED)
+    time.sleep(5)
+    job.expect(16, "status while a verdict cannot be stored", job.command("status")[0], 1)
+    restart_with()
+    job.settle(26, named=[job.fault["host"]])
+
+
+def full_spools(make, draws, folder_too):
+    """A chip errs after the spools' disk has filled."""
+    job = make(ExactJob, SHORT)
+    small_disk(disk := job.home / "spools", 256 if folder_too else 8)
+    job.folder = disk / "run" if folder_too else job.folder
+    job.fault = {"host": draws.choice(job.hosts), "steps": [draws.randrange(250, 390)]}
+    workers = job.launch()
+    until(lambda: job.step > 50, 150)
+    with filled([disk]):
+        job.expect(27, "the job's exit code", job.wait(workers), STOPPED)
+        if not folder_too:
+            job.settle(27, named=[job.fault["host"]])
+    job.settle(27, named=[job.fault["host"]])
+
+
+def own_service(make, draws):
+    """A job that was given no service loses its own, and a worker. Then a chip errs."""
+    job = make(TorchJob, TORCH | {"steps": 60}, OwnService)
+    job.fault = {"host": draws.choice(job.hosts), "op": "aten::addmm", "steps": [50]}
+    job.train(45, STOPPED, mishaps=[(draws.randrange(5, 20), "kill service"), (30, "kill worker")])
+    job.settle(45, named=[job.fault["host"]])
+
+
+def own_service_repairs(make, draws):
+    job = make(TorchJob, TORCH, OwnService, on_error="repair")
+    job.fault = {"host": draws.choice(job.hosts), "op": "aten::addmm", "steps": [14]}
+    job.train(45, FINISHED)
+    job.settle(45, named=[job.fault["host"]])
+    job.expect(47, "verify", job.verify(), 0)
+    job.settle(45, ends="clean")
+
+
 #: These are slow, and are told only once. The second's chip damages five messages in 25,000 steps,
 #: at uneven intervals: at that rate, one chip in four has under three faults in 20,000 steps.
 ONCE = {
@@ -224,6 +361,9 @@ ONCE = {
     ),
     "wrapper_without_launcher": wrapper_without_launcher,
     "restart_while_cut_off": restart_while_cut_off,
+    "members_change": members_change,
+    "full_node_disk": full_node_disk,
+    "full_ledger": full_ledger,
 }
 STORIES = ONCE | {
     "followed": followed,
@@ -245,4 +385,11 @@ STORIES = ONCE | {
     "exact_continues": partial(exact_goes_on, policy="continue", promise=34),
     "damaged_messages": partial(damaged_messages, spec=SHORT, steps=range(50, 400, 40), promise=38),
     "one_step_in_5000": one_step_in_5000,
+    "supervised": supervised,
+    "supervised_and_proved": supervised_and_proved,
+    "supervised_before_the_evidence": supervised_before_the_evidence,
+    "full_spools": partial(full_spools, folder_too=False),
+    "full_spools_and_folder": partial(full_spools, folder_too=True),
+    "own_service": own_service,
+    "own_service_repairs": own_service_repairs,
 }

@@ -25,6 +25,7 @@ def sound_record():
     want = {"named": ["h2"], "ends": "clean"}
     settled = {"promise": 5, "want": want, "verdicts": verdicts, "status": {}, "offer": offer}
     fault = {"fault": "kill", "nodes": ["n1"], "began": 0, "healed": 50, "recovered": True}
+    change = {"change": "add", "node": "n3", "done": True, "recovered": True}
     lines = {
         "start": {"kind": "node started", "node": "n0", "run": None},
         "job": {"kind": "job", "story": "story", "steps": 20},
@@ -42,6 +43,9 @@ def sound_record():
         "result": {"kind": "result", "promise": 36, "what": "exit code", "got": 0, "want": [0]},
         "command": {"kind": "command", "args": ["resume"], "code": 0, "body": offer},
         "settled": {"kind": "settled", **settled},
+        "launch": {"kind": "supervised launch", "hosts": ["h0", "h1", "h3"], "since": 10},
+        "first step": {"kind": "supervised start", "first_step": 21, "since": 10},
+        "change": {"kind": "member change", "run": None, **change},
         "fault": {"kind": "node fault", "run": None, **fault},
         "end": {"kind": "end", "run": None, "ledger_verify": 0, "hooked": ["v"]},
     }
@@ -99,6 +103,9 @@ DOCTORED = [
     (14, "gave no answer", {"fault.began": 30}),
     (15, "not all nodes serve", {"fault.recovered": False, "fault.fault": "kill all"}),
     (17, "`ledger verify` fails", {"end.ledger_verify": 1}),
+    (18, "is refused", {"change.done": False}),
+    (18, "not all nodes serve", {"change.recovered": False}),
+    (19, "hangs", {"command.code": "hung"}),
     (19, "its answer contradicts", {"command.code": 1}),
     (19, "its answer contradicts", {"command.body.stale": True}),
     (20, "named again", {"verdicts.body.verdicts.0.id": "another"}),
@@ -110,6 +117,9 @@ DOCTORED = [
     (36, "got hung", {"result.got": "hung"}),
     (41, "cannot be read", {"recommended.state": None}),
     (41, "are gone", {"settled.offer.lost": [{"step": 20}]}),
+    (45, "exits with 3", {"end": {"kind": "end"}, "command.code": 3}),
+    (46, "on h2, which is named", {"launch.hosts.2": "h2"}),
+    (46, "back to step 10", {"first step.first_step": 11}),
     (
         48,
         "despite a fault",
