@@ -185,6 +185,15 @@ class Run:
                 if step >= first and (each["grade"] == "clean" or first == 1):
                     yield 46, f"the job goes back to step {first - 1}, behind a certified one"
 
+    def watching(self):
+        """One watcher went from node to node with its cursor. It must have each event once."""
+        events = [each["body"] for each in self.of["event"]]
+        seen = Counter(each["verdict"]["id"] for each in events if "verdict" in each)
+        seen += Counter(point(each["checkpoint"]) for each in events if "checkpoint" in each)
+        for key in [*self.verdicts, *self.certificates] if self.of["watched to the end"] else ():
+            if seen[key] != 1:
+                yield 23, f"`Watch` gives a verdict or certificate {seen[key]} times"
+
     def own_service(self):
         """Commands answer, unless the service is killed while they wait for it."""
         kills = [each["t"] for each in self.of["process fault"]]
@@ -195,7 +204,7 @@ class Run:
 
     def broken(self):
         rules = self.namings, self.durability, self.cleanliness, self.recommendations, self.outcomes
-        rules += self.supervision, self.own_service
+        rules += self.supervision, self.watching, self.own_service
         return {finding for rule in rules for finding in rule()}
 
 

@@ -37,6 +37,7 @@ class Job:
         self.folder, self.fault, self.processes, self.inspected = self.home / "run", {}, [], set()
         self.live, self.heard, self.patience_s, self.service = True, 0.0, 150, cluster.service
         self.step, self.has_trained, self.launches, self.supervised_pid = 0, False, [], None
+        self.cursor, self.watching = 0, threading.Lock()
         self.home.mkdir()
         self.edit_limits()
         with LOCKS[key := json.dumps(spec)]:
@@ -325,6 +326,10 @@ class TorchJob(Job):
                 break
         self.drain()
         return code
+
+
+class TwoHostJob(TorchJob):
+    size = 2
 
 
 class TrainerJob(TorchJob):

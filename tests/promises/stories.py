@@ -5,6 +5,7 @@ A number given to `train`, `settle` or `expect` is that of the promise in tests/
 
 import ctypes
 import shlex
+import shutil
 import signal
 import socket
 import struct
@@ -21,6 +22,7 @@ from tests.promises.jobs import (
     ExactJob,
     TorchJob,
     TrainerJob,
+    TwoHostJob,
     kill,
 )
 
@@ -216,6 +218,54 @@ def wrapper_without_launcher(make, draws):
     job.expect(50, "the run's files are untouched", listing() == before, True)
 
 
+def earlier_error(make, draws):
+    """A chip is named. What it spoilt before, unseen, must not be recommended."""
+    job = make(TorchJob, TORCH, checkpoint_keep=0)
+    job.fault = {"host": draws.choice(job.hosts), "op": "aten::addmm", "steps": [6, 19]}
+    job.fault["other ops"] = {6: "aten::gelu_backward"}
+    job.record("screen is blind")
+    job.train(32, STOPPED)
+    job.settle(51, named=[job.fault["host"]])
+
+
+def two_hosts(make, draws):
+    job, step = make(TwoHostJob, TORCH | {"hosts": 2}), draws.randrange(6, 24)
+    job.fault = {"host": draws.choice(job.hosts), "op": "aten::addmm", "steps": [step]}
+    job.train(40, STOPPED)
+    job.settle(40)
+    job.expect(40, "verdicts", job.command("verdicts", job.folder)[0], 0)
+
+
+def restart_with_other_data(make, draws):
+    job = make(TorchJob, TORCH, checkpoint_keep=0)
+    job.train(31, FINISHED)
+    job.settle(31, ends="screened")
+    job.options["resume"] = str(next(job.folder.glob("attempt-*-step-12")))
+    job.edit_limits(data=1)
+    job.expect(43, "the exit code of a restart with other data", job.wait(job.launch()), REFUSED)
+
+
+def silent_and_copied(make, draws):
+    """All workers die unheard, and the job is started again. Then its folder is copied."""
+    job = make(ExactJob, SHORT, partial(Cluster, size=3))
+
+    def state():
+        return job.command("status", job.folder)[1]["runs"][0]["activity"]["state"]
+
+    workers = job.launch()
+    until(lambda: job.step > 100, 150)
+    kill(workers)
+    time.sleep(25)
+    job.expect(25, "a run that was killed 25 s ago", state(), "silent")
+    job.train(35, FINISHED)
+    job.settle(35, ends="clean")
+    job.expect(25, "a run that has finished", state(), "ended")
+    copy = shutil.copytree(job.folder, job.home / "copy", symlinks=True)
+    job.expect(
+        24, "a copy gets the original's checkpoint", job.command("resume", copy)[0] == 0, False
+    )
+
+
 def supervised(make, draws):
     """A chip errs while there is no spare. With spares, a worker and the supervisor are killed."""
     job, first = make(ExactJob, SHORT), draws.randrange(50, 120)
@@ -385,6 +435,10 @@ STORIES = ONCE | {
     "exact_continues": partial(exact_goes_on, policy="continue", promise=34),
     "damaged_messages": partial(damaged_messages, spec=SHORT, steps=range(50, 400, 40), promise=38),
     "one_step_in_5000": one_step_in_5000,
+    "earlier_error": earlier_error,
+    "two_hosts": two_hosts,
+    "restart_with_other_data": restart_with_other_data,
+    "silent_and_copied": silent_and_copied,
     "supervised": supervised,
     "supervised_and_proved": supervised_and_proved,
     "supervised_before_the_evidence": supervised_before_the_evidence,
