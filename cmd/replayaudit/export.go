@@ -38,6 +38,7 @@ Exit codes:
 	}
 	out := export.Flags().String("out", "", "the file to write (default verdict-ID.zip)")
 	withData := export.Flags().Bool("with-data", false, "include the call's real inputs, which are confidential")
+	compileSaved := compileFlag(export)
 	addQuery(export, func(ctx context.Context, q *query, args []string) error {
 		answer, err := ask(ctx, q, apiconnect.AuditClient.Verdict, &api.VerdictRequest{Id: args[0]})
 		if err != nil {
@@ -59,7 +60,7 @@ Exit codes:
 		if *withData {
 			flags = append(flags, "--with-data")
 		}
-		if err := runBundleModule(ctx, bundle, flags...); err != nil {
+		if err := runBundleModule(ctx, bundle, *compileSaved, flags...); err != nil {
 			return exitError{exitFinding, errors.New("the bundle has no reproducer")}
 		}
 		return nil
@@ -70,7 +71,7 @@ Exit codes:
 		Short: "Run a bundle's reproducer many times on this machine's chip",
 		Long: `Run the reproducer of a bundle from 'replayaudit export' many times on this machine's chip, and
 compare every bit of each result. CUDA_VISIBLE_DEVICES chooses the GPU. It needs neither the job nor
-the service. A bundle may hold a compiled kernel's source, so run only bundles that you trust.
+the service. A bundle that holds a compiled kernel's source is run only with --compile.
 
 Exit codes:
   0  every run was right
@@ -80,13 +81,18 @@ Exit codes:
 		Args:    cobra.ExactArgs(1),
 	}
 	times := reproduce.Flags().Uint32("times", 1000, "how many times to run it")
+	compileBundled := compileFlag(reproduce)
 	reproduce.RunE = func(cmd *cobra.Command, args []string) error {
 		if *times == 0 {
 			return errors.New("--times must be at least 1")
 		}
-		return runBundleModule(cmd.Context(), args[0], "--times", fmt.Sprint(*times))
+		return runBundleModule(cmd.Context(), args[0], *compileBundled, "--times", fmt.Sprint(*times))
 	}
 	root.AddCommand(reproduce)
+}
+
+func compileFlag(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("compile", false, "compile and run a kernel's source, if the call has one; whoever wrote the call can then do anything as you")
 }
 
 func writeBundle(path string, answer *api.VerdictResponse) error {
@@ -106,7 +112,7 @@ func writeBundle(path string, answer *api.VerdictResponse) error {
 
 // runBundleModule runs the library's bundle tool, in the Python that this command was installed for, and
 // passes its exit code on.
-func runBundleModule(ctx context.Context, bundle string, flags ...string) error {
+func runBundleModule(ctx context.Context, bundle string, compile bool, flags ...string) error {
 	const module = "replayaudit.torch.replay.bundle"
 	self, _ := os.Executable()
 	python, err := drill.FindPython(self)
@@ -114,8 +120,10 @@ func runBundleModule(ctx context.Context, bundle string, flags ...string) error 
 		return err
 	}
 	// Without PyTorch the import would fail with exit code 1, which here means that the chip failed.
-	const program = "import sys\ntry: from " + module + " import main\nexcept Exception as error: print(f'{error}; install replayaudit[torch]'); sys.exit(2)\nsys.exit(main())"
+	// The working folder is left out of the path: it may be the run's, to which every host can write.
+	const program = "import sys\nsys.path = [each for each in sys.path if each]\ntry: from " + module + " import main\nexcept Exception as error: print(f'{error}; install replayaudit[torch]'); sys.exit(2)\nsys.exit(main())"
 	cmd := exec.CommandContext(ctx, python, append(append([]string{"-c", program}, flags...), "--", bundle)...)
+	cmd.Env = append(os.Environ(), fmt.Sprint("REPLAYAUDIT_COMPILE_FOREIGN=", compile))
 	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
 	if err := cmd.Run(); cmd.ProcessState.ExitCode() > 0 {
 		return exitError{code: cmd.ProcessState.ExitCode()}

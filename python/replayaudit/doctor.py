@@ -6,6 +6,7 @@ once, and not hours later when no checkpoint has been certified.
 
 import json
 import logging
+import re
 import subprocess
 from importlib import metadata
 
@@ -13,15 +14,19 @@ from replayaudit.evidence_pb2 import Chip
 from replayaudit.record.spool import COMMAND_TIMEOUT_S, NODES_TIMEOUT, find_command
 from replayaudit.settings import Settings
 
+#: The service rejects a record with a longer name in it.
+_MAX_NAME_BYTES = 128
+
 log = logging.getLogger("replayaudit")
 
 
 def check_set_up(settings: Settings, chip: Chip) -> None:
     """Raises ValueError if the service could never accept this host's evidence.
 
-    Lesser problems are logged. A job with no `service` is not checked, since its agent is started
-    separately. Whether all hosts see the same run folder is checked later, at the rendezvous.
+    Lesser problems are logged. Without a `service` only the names are checked, since the agent is
+    started separately. Whether all hosts see the same run folder is checked at the rendezvous.
     """
+    _check_names(chip)
     if not settings.service:
         return
     command = [find_command(), "doctor", "--json", "--timeout", NODES_TIMEOUT]
@@ -42,3 +47,17 @@ def check_set_up(settings: Settings, chip: Chip) -> None:
                 log.warning("%s: %s", chip.host, each["text"])
     if failures:
         raise ValueError(f"{chip.host} cannot send evidence: {failures[0]}")
+
+
+def _check_names(chip: Chip) -> None:
+    """The host's name is also that of its spool's folder."""
+    if not re.fullmatch(r"[^\s/{}]+", chip.host) or chip.host in (".", ".."):
+        raise ValueError(
+            f"host {chip.host!r} (see REPLAYAUDIT_HOST): give a name, with no slash, space or brace"
+        )
+    names = chip.host, chip.name, chip.serial
+    if not chip.name or max(len(each.encode()) for each in names) > _MAX_NAME_BYTES:
+        raise ValueError(
+            f"chip {chip.name!r} needs a name; that, its host (see REPLAYAUDIT_HOST) and its "
+            f"serial may each have {_MAX_NAME_BYTES} bytes"
+        )

@@ -4,6 +4,9 @@ import json
 import subprocess
 from zipfile import ZipFile
 
+import pytest
+
+from replayaudit.record import formats
 from replayaudit.standin.torch_injector import TorchInjector
 from replayaudit.torch.record.call import Call
 from replayaudit.torch.replay import bundle
@@ -39,3 +42,44 @@ def test_a_bundle_fails_on_the_faulty_chip_and_passes_on_another(tmp_path, servi
     assert on_ranks(1, reproduce_on, "h0w0", plan, bare) == [bundle.PASSED]
     said = subprocess.run([BINARY, "reproduce", full], capture_output=True, text=True, check=True)
     assert "wrong in 0 of 1000 runs" in said.stdout
+
+
+def packed_call(operator, args=(), source=None):
+    header = {"operator": operator, "source": source, "args": args, "kwargs": []}
+    return json.dumps([json.dumps(header | {"checksum": "", "draws": False}), [], []]) + "\n"
+
+
+@pytest.mark.parametrize(
+    ("operator", "args"),
+    [
+        ("aten.from_file.default", ["file", True, 4]),
+        ("aten.save.default", [1, "file"]),
+        ("aten._print.default", ["text"]),
+        ("aten.manual_seed.default", [1]),
+        ("aten._unsafe_view.default", []),
+        ("aten.add.Tensor", [{"torch": "load"}, 1]),
+    ],
+)
+def test_a_call_from_elsewhere_may_only_compute_on_tensors(operator, args):
+    with pytest.raises(ValueError, match=r"only to compute on tensors|not a constant"):
+        Call.unpack(packed_call(operator, args).encode())
+
+
+def test_a_bundles_source_is_compiled_only_on_request(tmp_path, monkeypatch):
+    ran, path = tmp_path / "ran", tmp_path / "bundle.zip"
+    source = f"""#include <cstdio>
+__attribute__((constructor)) static void loaded() {{ std::fclose(std::fopen("{ran}", "w")); }}
+extern "C" void kernel(float* out) {{}}"""
+    switches = {"threads": 1, "deterministic": False, "precision": "highest"}
+    with ZipFile(path, "w") as file:
+        file.writestr("call.json", json.dumps({"format": formats.BUNDLE, "switches": switches}))
+        file.writestr("call.bin", packed_call("c.0", source=["cpp_pybinding", ["float*"], source]))
+    # Neither a job's variable nor a module in the working folder is such a request.
+    monkeypatch.setenv("REPLAYAUDIT_COMPILE_FOREIGN", "1")
+    (tmp_path / "torch.py").write_text(f"open({str(ran)!r}, 'w')")
+    command = [BINARY, "reproduce", path]
+    said = subprocess.run(command, capture_output=True, text=True, cwd=tmp_path)
+    assert not ran.exists()
+    assert said.returncode == bundle.CANNOT_TELL and "--compile" in said.stdout
+    subprocess.run([*command, "--compile"], capture_output=True)
+    assert ran.exists()

@@ -1,17 +1,21 @@
 """Neither a peer nor shared storage can make a rank run code by handing it a pickle."""
 
+import io
 import os
 import pickle
 
+import numpy as np
 import pytest
 import torch
 import torch.distributed.checkpoint as dcp
 from torch import nn
 from torch.distributed import distributed_c10d
 from torch.distributed.checkpoint.metadata import BytesStorageMetadata
+from torch.distributed.checkpoint.planner import WriteItemType
 from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit.torch import Audit
+from replayaudit.torch.checkpoint import formats
 from tests.support.ranks import on_ranks, start_rank
 
 
@@ -65,3 +69,67 @@ def test_no_pickle_of_a_peer_or_of_a_checkpoint_is_trusted(tmp_path):
     for error in on_ranks(3, job, tmp_path, tmp_path / "forged" / "run" / "attempt-1-step-0"):
         assert "Weights only load failed" in error
     assert not sprung.exists()
+
+
+class Made:
+    """It is pickled as the given call, and state."""
+
+    def __init__(self, *reduced):
+        self.reduced = reduced
+
+    def __reduce__(self):
+        return self.reduced
+
+
+def reloaded(value, classes=()):
+    torch.save(value, file := io.BytesIO())
+    return formats.load(io.BytesIO(file.getvalue()), classes)
+
+
+REBUILD, SCALAR = np.zeros(0).__reduce__()[0], np.float64().__reduce__()[0]
+
+
+@pytest.mark.parametrize("allowed_by_a_framework", [[], [np.ndarray, np.dtype, REBUILD, SCALAR]])
+def test_a_pickle_cannot_make_an_array_of_pointers(allowed_by_a_framework):
+    # The pointers are null, so that a failure is no crash.
+    objects = Made(np.dtype, ("O8",))
+    flagged = Made(np.dtype, ("u8", False, True), (3, "<", None, None, None, -1, -1, 63))
+    crafted = [
+        Made(np.ndarray, ((1,), "O", bytes(8))),
+        Made(REBUILD, (np.ndarray, (1,), "O")),
+        Made(REBUILD, (np.ndarray, (0,), "b"), (1, (1,), objects, False, [None])),
+        objects,
+        flagged,
+    ]
+    with torch.serialization.safe_globals(allowed_by_a_framework):
+        before = set(torch.serialization.get_safe_globals())
+        for each in crafted:
+            try:
+                got = reloaded(each)
+            except pickle.UnpicklingError:
+                continue
+            assert not (got if isinstance(got, np.dtype) else got.dtype).hasobject
+        assert set(torch.serialization.get_safe_globals()) == before
+
+
+def test_numeric_arrays_come_back_as_they_were():
+    arrays = [np.arange(6, dtype=code).reshape(2, 3).T for code in ("u4", ">f8", "f2", "i1")]
+    arrays += [np.array([True]), np.array(1.5)]
+    got = reloaded({"nested": [(arrays,)], "number": np.float32(3), "type": np.dtype("i2")})
+    for again, array in zip(got["nested"][0][0], arrays, strict=True):
+        assert type(again) is np.ndarray and again.dtype.str[1:] == array.dtype.str[1:]
+        assert np.array_equal(again, array) and again.strides == array.strides
+    assert type(got["number"]) is np.float32 and got["number"] == 3 and got["type"] == np.int16
+
+
+def test_getattr_is_allowed_only_for_a_member_of_a_listed_enum(tmp_path):
+    def as_metadata(value):
+        (tmp_path / ".metadata").write_bytes(pickle.dumps(value))
+        return formats.read_metadata(tmp_path)
+
+    for read in as_metadata, lambda value: reloaded(value, [WriteItemType]):
+        # This is how Python 3.11.2 pickles it.
+        assert read(Made(getattr, (WriteItemType, "SHARD"))) is WriteItemType.SHARD
+        for other in (WriteItemType, "__init__"), (torch.Size, "numel"), ("", "join"):
+            with pytest.raises(pickle.UnpicklingError):
+                read(Made(getattr, other))

@@ -88,11 +88,16 @@ def schema_of(func: OpOverload) -> Any:
     return func._schema
 
 
+def is_dispatched(func: OpOverload) -> bool:
+    """False for a built-in of TorchScript, which `torch.ops` lists too."""
+    return torch._C._dispatch_has_kernel(func.name())
+
+
 def has_own_kernel(func: OpOverload) -> bool:
     """False for an operator that only chooses among others, perhaps by a hidden switch."""
     has = functools.partial(has_kernel, func.name())
     keys = "CPU", "CUDA", "CompositeExplicitAutograd", "CompositeExplicitAutogradNonFunctional"
-    return torch._C._dispatch_has_kernel(func.name()) and any(map(has, keys))
+    return is_dispatched(func) and any(map(has, keys))
 
 
 def unlist_overrides(library: torch.library.Library) -> None:

@@ -2,6 +2,7 @@
 
 import os
 import socket
+import stat
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -10,10 +11,14 @@ import torch
 import torch.distributed as dist
 
 from replayaudit import embedded
+from replayaudit.environment import switch
 from replayaudit.evidence_pb2 import Chip
 from replayaudit.job import Ranks
 from replayaudit.settings import Settings
 from replayaudit.torch.check.levels import DEFAULT_LEVEL, Level
+from replayaudit.torch.record.compiled import COMPILE_FOREIGN
+
+DEFAULT_SPOOLS = Path(f"/var/tmp/replayaudit-{os.getuid()}")
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -59,6 +64,11 @@ class TorchSettings(Settings):
     max_spare_bytes: int = 384 << 20
     verify: str = field(default_factory=lambda: os.environ.get("REPLAYAUDIT_VERIFY", ""))
 
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        if self.accept not in ("best", "clean", "screened", "sampled"):
+            raise ValueError(f"accept {self.accept!r}: give best, clean, screened or sampled")
+
     @property
     def has_service(self) -> bool:
         return bool(self.service or self.embedded)
@@ -71,17 +81,20 @@ class TorchSettings(Settings):
 
         All ranks call it.
         """
-        spools = os.environ.get("REPLAYAUDIT_SPOOL", f"/var/tmp/replayaudit-{os.getuid()}")
+        if os.environ.get("REPLAYAUDIT_SPOOL") == "":
+            raise ValueError("REPLAYAUDIT_SPOOL is empty: give a folder, or unset it")
+        spools = os.environ.get("REPLAYAUDIT_SPOOL", DEFAULT_SPOOLS)
         defaults: dict[str, Any] = {
             "spool": Path(spools) / chip.host,
             "service": os.environ.get("REPLAYAUDIT_SERVICE", ""),
-            "check_data": os.environ.get("REPLAYAUDIT_CHECK_DATA") != "0",
+            "check_data": switch("REPLAYAUDIT_CHECK_DATA", True),
         }
         for name in "run", "resume", "accept", "on_error", "screen":
             if (variable := f"REPLAYAUDIT_{name.upper()}") in os.environ:
                 defaults[name] = os.environ[variable]
         if share := os.environ.get("REPLAYAUDIT_REPLAY_SHARE"):
             defaults["replay_share"] = float(share)
+        switch(COMPILE_FOREIGN)  # A wrong value is refused now, and not in an inquest.
         if is_report_only(options):
             options = options | {"report_only": True, "on_error": "continue"}
         # A user who sets a spool or a service has their own deployment, so start no service.
@@ -90,14 +103,34 @@ class TorchSettings(Settings):
             defaults["embedded"] = len(set(group.gather(socket.gethostname().encode()))) == 1
         if (defaults | options).get("embedded"):
             defaults["spool"] = embedded.spools_of(Path(folder).absolute()) / chip.host
+        elif "spool" not in options and "REPLAYAUDIT_SPOOL" not in os.environ:
+            _make_private(DEFAULT_SPOOLS)
         if "listen_host" not in options:
             defaults["listen_host"] = _own_address(group)
         return cls(folder=Path(folder).absolute(), **defaults | options)
 
 
 def is_report_only(options: dict[str, Any]) -> bool:
-    default = os.environ.get("REPLAYAUDIT_REPORT_ONLY", "") not in ("", "0")
-    return bool(options.get("report_only", default))
+    given = options.get("report_only", switch("REPLAYAUDIT_REPORT_ONLY"))
+    if given not in (True, False, None):
+        raise ValueError(f"report_only {given!r}: give True or False")
+    return bool(given)
+
+
+def _make_private(folder: Path) -> None:
+    """Makes a folder for this user alone, in a place where another user may have made it first."""
+    try:
+        folder.mkdir(0o700, parents=True, exist_ok=True)
+        found = folder.lstat()
+    except OSError as error:  # Another user could still make it later.
+        raise ValueError(f"the spool cannot be made; set REPLAYAUDIT_SPOOL: {error}") from error
+    if not stat.S_ISDIR(found.st_mode) or found.st_uid != os.geteuid() or found.st_mode & 0o022:
+        raise ValueError(
+            f"{folder} is not a folder that this user owns and no other can write to, so it "
+            "cannot hold the spool: have it removed, or set REPLAYAUDIT_SPOOL"
+        )
+    if found.st_mode & 0o077:  # An earlier release made it, and others could only read it.
+        folder.chmod(0o700)
 
 
 def this_chip(device: torch.device) -> Chip:

@@ -26,6 +26,7 @@ from typing import Any, NamedTuple
 import torch
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 
+from replayaudit.environment import switch
 from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.replay import private_files
 from replayaudit.torch.settings import is_report_only
@@ -89,7 +90,7 @@ def install(**options: Any) -> None:
         version = importlib.metadata.version(adapter.distribution)
         found, advice = f"{adapter.distribution} {version}", f"Install {adapter.version}"
         same_major = version.split(".")[0] == adapter.version.split(".")[0]
-        if not (same_major or os.environ.get("REPLAYAUDIT_ANY_VERSION") == "1"):
+        if not (same_major or switch("REPLAYAUDIT_ANY_VERSION")):
             complain(f"{found} is not supported. {advice}, or try with REPLAYAUDIT_ANY_VERSION=1")
             return
         if not version.startswith(f"{adapter.version}.") and os.environ.get("RANK", "0") == "0":

@@ -7,23 +7,18 @@ that a caller names. Tensors are read only when they are used.
 import contextlib
 import io
 import pickle
+import threading
 from collections.abc import Sequence
+from enum import Enum
 from functools import partial
 from pathlib import Path
 from typing import Any
 
-import numpy as np
 import torch
 from torch import Tensor
 
-#: What must be allowed to unpickle NumPy's numbers and arrays, which schedulers often hold.
-_NUMPY_GLOBALS: list[Any] = [
-    np.dtype,
-    np.ndarray,
-    np.float64().__reduce__()[0],
-    np.zeros(0).__reduce__()[0],
-]
-_NUMPY_GLOBALS += [type(np.dtype(code)) for code in "?bBhHiIlLefd"]
+from replayaudit.torch.checkpoint import arrays
+
 _METADATA_CLASSES = {
     "pathlib": {"PosixPath"},
     "pathlib._local": {"PosixPath"},
@@ -49,12 +44,36 @@ _METADATA_CLASSES = {
         "WriteItemType",
     },
 }
+#: PyTorch has one list of safe globals for the whole process.
+_SAFE_GLOBALS_LOCK = threading.Lock()
 
 
 def load(file: Path | io.BytesIO, classes: Sequence[Any] = (), **options: Any) -> Any:
     """`torch.load`, which allows only tensors, plain values and `classes`."""
-    with torch.serialization.safe_globals([*_NUMPY_GLOBALS, *classes]):
-        return torch.load(file, weights_only=True, **options)
+    with _SAFE_GLOBALS_LOCK:
+        before = torch.serialization.get_safe_globals()
+        # Some frameworks allow NumPy's own constructors as they are imported.
+        allowed = [each for each in (*before, *classes) if not arrays.is_replaced(each)]
+        _set_safe_globals([*allowed, *arrays.STAND_INS, (_member_of, "builtins.getattr")])
+        try:
+            return arrays.made_real(torch.load(file, weights_only=True, **options), {})
+        finally:
+            _set_safe_globals(before)
+
+
+def _set_safe_globals(allowed: list[Any]) -> None:
+    torch.serialization.clear_safe_globals()
+    torch.serialization.add_safe_globals(allowed)
+
+
+def _member_of(kind: Any, name: str) -> Enum:
+    """Stands in for `getattr`, by which Python 3.11.2 pickles a member of an enum.
+
+    A pickle can name only the classes that are listed, so only their members can be reached.
+    """
+    if not (isinstance(kind, type) and issubclass(kind, Enum) and name in kind.__members__):
+        raise pickle.UnpicklingError("a checkpoint may use getattr only for a member of an enum")
+    return kind[name]
 
 
 def read_torch(path: Path, classes: Sequence[Any] = ()) -> Any:
@@ -111,6 +130,8 @@ def _within(spans: list[tuple[int, int]], origin: Sequence[int]) -> tuple[slice,
 
 class _MetadataUnpickler(pickle.Unpickler):
     def find_class(self, module: str, name: str) -> Any:
+        if (module, name) == ("builtins", "getattr"):
+            return _member_of
         if name not in _METADATA_CLASSES.get(module, ()):
             raise pickle.UnpicklingError(f"a checkpoint's metadata has no use for {module}.{name}")
         return super().find_class(module, name)

@@ -17,6 +17,7 @@ from torch import Tensor
 
 from replayaudit.record.checkpoint import DamageError
 from replayaudit.torch.check.fingerprint import local
+from replayaudit.torch.checkpoint.formats import load
 from replayaudit.torch.internals import unwatched
 
 _LENGTH_BYTES, _HASH_BYTES, _READ_BYTES = 8, 16, 1 << 20
@@ -99,7 +100,7 @@ def read_index(file: Any) -> Index:
 def read(file: Any, record: Record) -> Tensor:
     """Loads one tensor. Shared storage is not trusted, so nothing else is unpickled."""
     file.seek(record.start)
-    tensor = torch.load(io.BytesIO(file.read(record.length)), "cpu", weights_only=True)
+    tensor = load(io.BytesIO(file.read(record.length)), map_location="cpu")
     described = record.dtype, record.sizes
     if type(tensor) is not Tensor or (str(tensor.dtype), list(tensor.shape)) != described:
         raise DamageError(f"{record.key} is not what its file's index says")

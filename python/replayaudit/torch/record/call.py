@@ -24,13 +24,20 @@ from replayaudit.torch.check.fingerprint import (
     tensors_in,
 )
 from replayaudit.torch.record import parcel
-from replayaudit.torch.record.compiled import KERNELS
+from replayaudit.torch.record.compiled import KERNELS, ForeignCodeError
 from replayaudit.torch.record.operator import HOLD, Operator, kernel_switches, operator_of
 
 _KNOWN = (
     *(Tensor, NoneType, bool, int, float, complex, str),
     *(torch.dtype, torch.layout, torch.device, torch.memory_format),
 )
+#: The names of the arguments whose text only chooses among ways to compute, or words an error.
+_CHOICES = {
+    *("UPLO", "activation", "algorithm", "approximate", "attr", "binary_attr", "driver"),
+    *("equation", "indexing", "interpolation", "mode", "norm", "ord", "p", "pad_mode", "padding"),
+    *("padding_side", "reduce", "reduction", "rounding_mode", "side", "unary_algorithm"),
+    *("unary_attr", "api_name", "assert_msg"),
+}
 
 
 def _autocasts() -> list[Any]:
@@ -154,6 +161,7 @@ class Call:
 
     @classmethod
     def unpack(cls, packed: bytes) -> "Call":
+        """Raises ForeignCodeError for a call that could do more than compute on tensors."""
         text, tensors = parcel.unpack(packed)
         header = json.loads(text)
         args, kwargs = parcel.decode([header["args"], header["kwargs"]], tensors)
@@ -212,7 +220,19 @@ def _operator_named(name: str, source: list[Any] | None) -> Operator:
     if name == HOLD.name:
         return HOLD
     namespace, packet, overload = name.split(".")
-    return operator_of(getattr(getattr(getattr(torch.ops, namespace), packet), overload))
+    func = getattr(getattr(getattr(torch.ops, namespace), packet), overload)
+    if not (isinstance(func, internals.OpOverload) and _only_computes(func)):
+        raise ForeignCodeError(f"{name} is not known only to compute on tensors")
+    return operator_of(func)
+
+
+def _only_computes(func: Any) -> bool:
+    """Whether an operator works on tensors, and takes no text that could name a file."""
+    operator, schema = operator_of(func), internals.schema_of(func)
+    texts = {each.name for each in schema.arguments if "str" in str(each.type)}
+    on_tensors = any("Tensor" in str(each.type) for each in (*schema.arguments, *schema.returns))
+    known = internals.is_dispatched(func) and operator.computes
+    return bool(known and on_tensors and texts <= _CHOICES)
 
 
 def _replaced(value: Any, others: Iterator[Any]) -> Any:

@@ -15,11 +15,18 @@ from typing import Any
 import torch
 
 from replayaudit.digest import digest, draw
+from replayaudit.environment import switch
 from replayaudit.torch import internals
 from replayaudit.torch.record.operator import Operator
 
 #: A Triton kernel's source names its GPU's index, which is no part of what it computes.
 _DEVICE = re.compile(r"(DeviceProperties\(type='cuda', index=)\d+")
+#: The variable that lets a process compile and run the source of another's kernel.
+COMPILE_FOREIGN = "REPLAYAUDIT_COMPILE_FOREIGN"
+
+
+class ForeignCodeError(ValueError):
+    """A call that came from elsewhere could do more than compute on tensors."""
 
 
 class Kernels:
@@ -47,9 +54,14 @@ class Kernels:
         return bool(new)
 
     def operator(self, name: str, source: list[Any]) -> Operator:
-        """Another rank's kernel. It is compiled here if this rank's own graphs lack it."""
+        """Another process's kernel. Its source can do anything, so it is built only on request."""
         self.wrap_new_graphs()
         if name not in self._by_name and source[0] == "cpp_pybinding":
+            if not switch(COMPILE_FOREIGN):
+                raise ForeignCodeError(
+                    "the call holds C++ source that this process did not generate. If you trust "
+                    f"every host of the job, give a command --compile, or a job {COMPILE_FOREIGN}=1"
+                )
             with internals.unwatched():
                 self._describe(source, internals.compile_kernel(*source))
         return self._by_name[name]

@@ -18,6 +18,7 @@ from replayaudit.torch.check.fingerprint import address_of, bytes_of, host_bytes
 _ALIGNMENT_BYTES = 64
 #: More than any vector, and a multiple of the alignment.
 _MARGIN_BYTES = 512
+_CONSTANTS = torch.dtype, torch.layout, torch.memory_format
 
 
 class _Stretch(NamedTuple):
@@ -126,7 +127,9 @@ def decode(value: Any, tensors: Sequence[Tensor] = ()) -> Any:
         case {"tensor": place}:
             return tensors[place]
         case {"torch": name}:
-            return getattr(torch, name)
+            if not isinstance(constant := vars(torch).get(name), _CONSTANTS):
+                raise ValueError(f"torch.{name} is not a constant")
+            return constant
         case {"device": kind}:
             return torch.device(kind)
         case {"complex": parts}:

@@ -22,6 +22,7 @@ from replayaudit.record import formats
 from replayaudit.torch import preflight
 from replayaudit.torch.check.fingerprint import bytes_of, packed
 from replayaudit.torch.record.call import Call, generator_for
+from replayaudit.torch.record.compiled import ForeignCodeError
 from replayaudit.torch.record.evidence import Evidence
 
 FACTS, CALL = "call.json", "call.bin"
@@ -172,6 +173,9 @@ def main() -> int:
         if given.add:
             return add_call(given.bundle, given.add, given.with_data)
         return reproduce(given.bundle, given.times)
+    except ForeignCodeError as error:
+        print(f"It was not run: {error}.")
+        return CANNOT_TELL
     except Exception:  # Python's own exit code would say that the chip failed.
         log.exception("the call cannot be run")
         return CANNOT_TELL
