@@ -1,0 +1,28 @@
+package judge
+
+import (
+	"testing"
+
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// One host can send any number of doubts. If each has every checkpoint worked out anew, they stall all nodes.
+// This is an expected failure: it passes while that is so.
+func TestADoubtLeavesEarlierCheckpointsAlone(t *testing.T) {
+	s := newSession(t)
+	r := reportAt(parsePoint("1/10"))
+	r.Lineage.Grade = pb.Grade_screened
+	s.send(reported(r, "h0", "h1", "h2")...)
+	const mark = "not worked out again"
+	s.judge.checkpoints.all[0].Doubt.Reason = mark
+
+	work, chip := &pb.Work{Attempt: 2, Step: 21, Kind: pb.Work_exchange}, chipNamed("h3w0")
+	doubt := &pb.Doubt{Chip: chip, At: parsePoint("2/21"), FirstAttempt: 2, LastPassedSample: parsePoint("2/15")}
+	s.send(relayed(&pb.CaseFile{Work: work, Suspects: []*pb.Chip{chip}, Doubts: []*pb.Doubt{doubt}}, "h0", "h1")...)
+	if len(s.judge.doubts.missed) == 0 {
+		t.Fatal("the doubt was not recorded")
+	}
+	if s.judge.checkpoints.all[0].Doubt.Reason == mark {
+		t.Error("this known bug no longer shows: make the test require that, and take it out of the README's known issues")
+	}
+}
