@@ -27,7 +27,9 @@ class _Dtype:
 
 
 class _Array(np.ndarray[Any, Any]):
-    def __new__(cls, *_: object) -> "_Array":
+    def __new__(cls, *arguments: object) -> "_Array":
+        if arguments[:2] != (cls, (0,)):  # NumPy pickles an empty array, and then its state.
+            raise UnpicklingError("an array is not made as NumPy makes it")
         return super().__new__(cls, (0,), np.int8)
 
     def __setstate__(self, state: Any) -> None:
