@@ -59,8 +59,11 @@ func printVerdicts(out io.Writer, verdicts []*api.Verdict) {
 			doing += "; its own checks failed too"
 		}
 		action := "computed a wrong " + strings.ReplaceAll(v.Work.GetKind().String(), "_", "-")
-		if v.Work.GetKind() == pb.Work_message {
+		switch v.Work.GetKind() {
+		case pb.Work_message:
 			action = "damaged a message, on its third link,"
+		case pb.Work_shard:
+			action, doing = "copied out a wrong shard", "saving a checkpoint"
 		}
 		fmt.Fprintf(out, "%s on host %s %s at %s, while %s.\n", v.Chip, v.Host, action, describeStep(v), doing)
 		table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)

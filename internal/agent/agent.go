@@ -246,7 +246,7 @@ func (a *agent) dispatch(ctx context.Context, names []string) (busy bool) {
 			if s := a.shipperOf(ctx, run, membership); s != nil {
 				a.known.Store(name, nil)
 				report := e.GetReport()
-				s.add(name, senders(report.GetHosts()), report != nil && report.Checkpoint == nil && report.Dissent == nil && !report.Ended)
+				s.add(name, senders(report.GetHosts()), report != nil && report.Checkpoint == nil && report.Dissent == nil && report.FailedSample == nil && !report.Ended)
 			}
 		}
 	}

@@ -65,7 +65,7 @@ func (ix *caseIndex) record(update *pb.Case, at *timestamppb.Timestamp) {
 	c := merge(old, update)
 	c.Outcome, c.Agreed, c.Reason, c.Time = update.Outcome, update.Agreed, update.Reason, at
 	ix.byWork[key] = c
-	if update.Contested || slices.ContainsFunc(update.Unheard, isAlarm) {
+	if inTraining(key.kind) && (update.Contested || slices.ContainsFunc(update.Unheard, isAlarm)) {
 		ix.alarmed[key] = true
 	}
 	defer ix.updateOpenAlarms()
@@ -80,7 +80,7 @@ func (ix *caseIndex) record(update *pb.Case, at *timestamppb.Timestamp) {
 		i := max(0, slices.IndexFunc(ix.order, func(k workKey) bool { return ix.byWork[k].Outcome != pb.Case_open }))
 		oldest := ix.byWork[ix.order[i]]
 		delete(ix.byWork, ix.order[i])
-		if ix.conclude(oldest); oldest.Outcome == pb.Case_open {
+		if ix.conclude(oldest); oldest.Outcome == pb.Case_open && inTraining(oldest.Work.Kind) {
 			ix.spoil(ix.order[i].point)
 		}
 		ix.order = slices.Delete(ix.order, i, i+1)
@@ -98,7 +98,7 @@ func (ix *caseIndex) conclude(c *pb.Case) {
 	if _, wasFinished := ix.finished.get(key); wasFinished || len(c.ClosedBy) > 0 && !mayBeReplayedAgain {
 		ix.finished.put(key, c.Agreed)
 	}
-	if c.Outcome == pb.Case_convicted || c.Outcome == pb.Case_unresolved {
+	if inTraining(key.kind) && (c.Outcome == pb.Case_convicted || c.Outcome == pb.Case_unresolved) {
 		ix.spoil(key.point)
 	}
 }

@@ -134,7 +134,7 @@ func (j *Judge) review(b *bundle, hasBudget bool) (entries []*pb.Entry, summary 
 	if c.Outcome == pb.Case_unresolved && len(old.GetClosedBy()) == 0 && note != "" {
 		c.Reason += " (the workers say: " + note + ")"
 	}
-	contested := c.Outcome == pb.Case_open && !j.cases.alarmed[key] && b.contested()
+	contested := c.Outcome == pb.Case_open && !j.cases.alarmed[key] && inTraining(key.kind) && b.contested()
 	switch {
 	case old == nil && (!hasBudget || j.cases.skippable(key)) && agreed == "" && len(entries) == 0:
 		if len(c.ClosedBy) > 0 {
@@ -259,19 +259,19 @@ func (b *bundle) spansHosts() bool {
 // firstOpenSteps returns each attempt's first step that has a case with no outcome in the ledger.
 func (j *Judge) firstOpenSteps() map[uint32]uint32 {
 	first := map[uint32]uint32{}
-	note := func(p point) {
-		if step, ok := first[p.attempt]; !ok || p.step < step {
-			first[p.attempt] = p.step
+	note := func(key workKey) {
+		if step, ok := first[key.attempt]; inTraining(key.kind) && (!ok || key.step < step) {
+			first[key.attempt] = key.step
 		}
 	}
 	for key, c := range j.cases.byWork {
 		if c.Outcome == pb.Case_open {
-			note(key.point)
+			note(key)
 		}
 	}
 	for key := range j.inbox.byWork {
 		if !j.cases.isFinished(key) {
-			note(key.point)
+			note(key)
 		}
 	}
 	return first

@@ -28,13 +28,32 @@ func objects(r *pb.Report) bool {
 	return taintIn(r.Lineage) != nil || slices.ContainsFunc(r.Checkpoint.Files, func(f *pb.File) bool { return !f.Matches })
 }
 
-// newTaint returns a report's first bad step, unless the ledger has that as spoiled already.
+// newTaint returns a report's first bad step, if the ledger does not have that as spoiled, or does not show
+// that the job has gone on from it. A report with a checkpoint leaves the latter to its certificate.
 func (j *Judge) newTaint(r *pb.Report) *pb.Point {
-	bad := taintIn(r.Lineage)
-	if _, known := j.cases.spoiledBy(pointOf(bad)); known {
+	if bad := taintIn(r.Lineage); bad != nil {
+		if _, known := j.cases.spoiledBy(pointOf(bad)); !known {
+			return bad
+		}
+	}
+	if r.Checkpoint != nil || pointOf(r.Lineage).compare(j.position.point()) <= 0 {
 		return nil
 	}
-	return bad
+	if _, shown := j.cases.spoiledBy(j.position.point()); shown && j.position.Attempt == r.Lineage.Attempt {
+		return nil
+	}
+	if bad, spoiled := j.spoiledAncestor(r.Lineage); spoiled {
+		return &pb.Point{Attempt: bad.attempt, Step: bad.step}
+	}
+	return nil
+}
+
+// passOnTaint spoils a state's own step if it descends from a spoiled one. A lineage lists only its last 64
+// ancestors, so this is how a taint reaches the descendants that no longer list the bad attempt.
+func (j *Judge) passOnTaint(c descendant) {
+	if _, spoiled := j.spoiledAncestor(c); spoiled {
+		j.cases.spoil(pointOf(c))
+	}
 }
 
 // objectedTo returns the checkpoint that a report objects to, if the ledger has nothing against it.
@@ -62,7 +81,7 @@ func (j *Judge) proposeObjections(p *proposal) {
 	for held := &j.reports; len(held.objections) > 0; held.objections = held.objections[1:] {
 		r, host := held.objections[0].GetReport(), held.objections[0].Sender.Host
 		if bad := j.newTaint(r); bad != nil {
-			p.add(&pb.Entry{Body: &pb.Entry_Taint{Taint: &pb.Taint{FirstBad: bad, Host: host}}})
+			p.add(&pb.Entry{Body: &pb.Entry_Taint{Taint: &pb.Taint{FirstBad: bad, Host: host}}, Report: progressOf(r).report()})
 			return
 		}
 		if c := j.objectedTo(r); c != nil {
@@ -100,17 +119,13 @@ func (j *Judge) disputeDescendants(e *pb.Entry) {
 	first, _ := slices.BinarySearchFunc(j.checkpoints.all, oldest, func(c *Checkpoint, p point) int { return pointOf(c).compare(p) })
 	for _, c := range j.checkpoints.all[first:] {
 		bad, spoiled := j.spoiledAncestor(c.Certificate)
-		if !spoiled || c.Grade <= pb.Grade_tainted {
-			continue
-		}
-		// A certificate lists only its last 64 ancestors. Spoiling this checkpoint's own step passes the
-		// taint on to descendants that no longer list the bad attempt.
-		j.cases.spoil(pointOf(c))
-		if c.Dispute == "" {
+		j.passOnTaint(c.Certificate)
+		if spoiled && c.Grade > pb.Grade_tainted && c.Dispute == "" {
 			j.checkpoints.dispute(c, fmt.Sprintf("it descends from %s, which %s after it was certified", bad, cause))
 			j.checkpoints.disputesDue = append(j.checkpoints.disputesDue, c)
 		}
 	}
+	j.passOnTaint(j.position.report().GetLineage())
 	j.cases.justSpoiled = nil
 }
 

@@ -15,6 +15,7 @@ import (
 //
 //   - A naming makes all of those checkpoints doubtful. They are still offered.
 //   - If a sample found what the checks missed, those since the chip's last passed sample are withdrawn too.
+//     That begins with an open doubt, as soon as the sample fails, since its case may never be closed.
 //
 // A verifier that got another result for a step, and cannot say who is wrong, withdraws what that step led to.
 //
@@ -39,6 +40,8 @@ type Doubt struct {
 type span struct {
 	after, last point
 	reason      string
+	// sample is the step of the failed sample that it is for, if any.
+	sample point
 }
 
 func (s span) covers(other span) bool {
@@ -69,6 +72,10 @@ type doubts struct {
 	firstAttempt *boundedMap[chipKey, uint32]
 	// missed follows each chip's last passed sample, where the next one failed.
 	missed spans
+	// open are the like for failed samples whose cases have cast no doubts yet. closed has the steps of those
+	// that have.
+	open   spans
+	closed *boundedMap[point, bool]
 	// dissents are the steps that a verifier did not confirm.
 	dissents spans
 	// knowingly are the attempts that trained on a chip that was named already.
@@ -82,6 +89,7 @@ type doubts struct {
 func newDoubts() doubts {
 	return doubts{
 		firstAttempt: newBoundedMap[chipKey, uint32](maxDoubtedChips),
+		closed:       newBoundedMap[point, bool](maxSpans),
 		proved:       newBoundedMap[uint32, uint32](maxSpoiledAttempts),
 	}
 }
@@ -92,7 +100,7 @@ func validateDoubts(file *pb.CaseFile) error {
 	}
 	for _, d := range file.Doubts {
 		at := pointOf(file.Work)
-		if pointOf(d.At) != at || d.FirstAttempt == 0 || d.FirstAttempt > at.attempt || pointOf(d.LastPassedSample).compare(at) > 0 {
+		if d.Open || pointOf(d.At) != at || d.FirstAttempt == 0 || d.FirstAttempt > at.attempt || pointOf(d.LastPassedSample).compare(at) > 0 {
 			return errors.New("a doubt must be about the steps that came before its case")
 		}
 		if err := validateChip(d.Chip); err != nil {
@@ -102,22 +110,40 @@ func validateDoubts(file *pb.CaseFile) error {
 	return nil
 }
 
+func validateFailedSample(r *pb.Report) error {
+	d := r.FailedSample
+	if d == nil {
+		return nil
+	}
+	if !d.Open || d.At.GetAttempt() == 0 || d.At.Attempt > r.Lineage.Attempt || d.LastPassedSample == nil || pointOf(d.LastPassedSample).compare(pointOf(d.At)) > 0 {
+		return errors.New("a failed sample must be an open doubt about the steps that came before it")
+	}
+	return validateChip(d.Chip)
+}
+
 func missedSpan(d *pb.Doubt) span {
 	reason := fmt.Sprintf("%s worked on it after its last passed sample, and at %s a sample found an error that the checks had missed",
 		d.Chip.Name, pointOf(d.At))
-	return span{pointOf(d.LastPassedSample), point{d.At.GetAttempt(), math.MaxUint32}, reason}
+	if d.Open {
+		reason = fmt.Sprintf("it came after the last passed sample, and at %s a replay of the work of %s differed, in a case that is still open",
+			pointOf(d.At), d.Chip.Name)
+	}
+	return span{pointOf(d.LastPassedSample), point{d.At.GetAttempt(), math.MaxUint32}, reason, pointOf(d.At)}
 }
 
 func namedSpan(chip string, firstAttempt, lastAttempt uint32) span {
-	return span{point{firstAttempt, 0}, point{lastAttempt, math.MaxUint32}, chip + " worked on it, and is named"}
+	return span{after: point{firstAttempt, 0}, last: point{lastAttempt, math.MaxUint32}, reason: chip + " worked on it, and is named"}
 }
 
 func dissentSpan(at point) span {
-	return span{point{at.attempt, at.step - 1}, at, fmt.Sprintf("a verifier did not confirm %s, and one on yet other hosts must settle that", at)}
+	return span{after: point{at.attempt, at.step - 1}, last: at, reason: fmt.Sprintf("a verifier did not confirm %s, and one on yet other hosts must settle that", at)}
 }
 
-// doubtsIn returns a case file's doubts, or a report's dissent as a doubt without a chip.
+// doubtsIn returns a case file's doubts, a report's failed sample, or its dissent as a doubt without a chip.
 func doubtsIn(ev *pb.Evidence) []*pb.Doubt {
+	if d := ev.GetReport().GetFailedSample(); d != nil {
+		return []*pb.Doubt{d}
+	}
 	if at := ev.GetReport().GetDissent(); at.GetStep() > 0 {
 		return []*pb.Doubt{{At: at}}
 	}
@@ -129,8 +155,13 @@ func (ds *doubts) isNew(d *pb.Doubt) bool {
 	if d.Chip == nil {
 		return !ds.dissents.cover(dissentSpan(pointOf(d.At)))
 	}
+	open := slices.DeleteFunc(slices.Clone(ds.open), func(s span) bool { return s.sample != pointOf(d.At) })
+	if d.Open {
+		_, closed := ds.closed.get(pointOf(d.At))
+		return !closed && !ds.missed.cover(missedSpan(d)) && !open.cover(missedSpan(d))
+	}
 	first, known := ds.firstAttempt.get(keyOfChip(d.Chip))
-	return !known || d.FirstAttempt < first || d.LastPassedSample != nil && !ds.missed.cover(missedSpan(d))
+	return !known || d.FirstAttempt < first || d.LastPassedSample != nil && (len(open) > 0 || !ds.missed.cover(missedSpan(d)))
 }
 
 // hold keeps a record's new doubts. One host's word is enough, since it errs on the safe side. Those that
@@ -161,11 +192,17 @@ func (j *Judge) applyToDoubts(e *pb.Entry) {
 	switch d, c := e.GetDoubt(), e.GetCertificate(); {
 	case d != nil && d.Chip == nil:
 		ds.dissents = ds.dissents.with(dissentSpan(pointOf(d.At)))
+	case d.GetOpen() && len(ds.open) < maxSpans:
+		ds.open = append(ds.open, missedSpan(d))
+	case d.GetOpen(): // There is no room to keep it apart, so it stands until it is proved.
+		ds.missed = ds.missed.with(missedSpan(d))
 	case d != nil:
 		first, _ := ds.firstAttempt.get(keyOfChip(d.Chip))
 		ds.firstAttempt.put(keyOfChip(d.Chip), min(d.FirstAttempt, cmp.Or(first, math.MaxUint32)))
 		if d.LastPassedSample != nil {
 			ds.missed = ds.missed.with(missedSpan(d))
+			ds.closed.put(pointOf(d.At), true)
+			ds.open = slices.DeleteFunc(ds.open, func(s span) bool { return s.sample == pointOf(d.At) })
 		}
 	case c.GetGrade() == pb.Grade_clean:
 		for _, p := range ancestry(c) {
@@ -185,7 +222,7 @@ func (j *Judge) applyToDoubts(e *pb.Entry) {
 // updateDoubts works out the Doubt of every checkpoint at or after a point.
 func (j *Judge) updateDoubts(from point) {
 	ds, ix := &j.doubts, &j.checkpoints
-	if ix.ofGrade[pb.Grade_sampled]+ix.ofGrade[pb.Grade_screened] == 0 || len(j.verdicts)+len(ds.missed)+len(ds.dissents)+len(ds.knowingly) == 0 {
+	if ix.ofGrade[pb.Grade_sampled]+ix.ofGrade[pb.Grade_screened] == 0 || len(j.verdicts)+len(ds.missed)+len(ds.open)+len(ds.dissents)+len(ds.knowingly) == 0 {
 		return
 	}
 	named := slices.Clone(ds.knowingly)
@@ -228,6 +265,9 @@ func (ds *doubts) between(after, last point, named spans) Doubt {
 	overlaps := func(s span) bool { return s.after.compare(last) < 0 && after.compare(s.last) < 0 }
 	if i := slices.IndexFunc(ds.missed, overlaps); i >= 0 {
 		return Doubt{Reason: ds.missed[i].reason, Withdrawn: true, through: last}
+	}
+	if i := slices.IndexFunc(ds.open, overlaps); i >= 0 {
+		return Doubt{Reason: ds.open[i].reason, Withdrawn: true, through: last}
 	}
 	if i := slices.IndexFunc(ds.dissents, overlaps); i >= 0 {
 		return Doubt{Reason: ds.dissents[i].reason, Withdrawn: true, Dissent: true, through: last}

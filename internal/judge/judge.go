@@ -33,6 +33,8 @@ type Judge struct {
 	doubts       doubts
 	halts        halts
 	facts        *pb.Facts
+	position     Progress // the newest report in any entry
+	dropped      uint32
 
 	corroboration corroboration
 
@@ -140,6 +142,10 @@ func (j *Judge) Apply(e *pb.Entry) {
 	defer j.applyToDoubts(e)
 	defer j.disputeDescendants(e)
 	j.corroboration.apply(e)
+	j.dropped = max(j.dropped, e.Dropped)
+	if e.Report != nil {
+		j.position = newer(j.position, progressOf(e.Report))
+	}
 	switch body := e.Body.(type) {
 	case *pb.Entry_Verdict:
 		v := proto.CloneOf(body.Verdict)
@@ -164,8 +170,15 @@ func (j *Judge) Apply(e *pb.Entry) {
 		j.recordedUpTo = later(j.recordedUpTo, pointOf(c))
 		j.checkpoints.put(c, j.applied)
 		j.cases.addBudget(1)
+		j.position = newer(j.position, certifiedProgress(c))
+		j.passOnTaint(c)
 	case *pb.Entry_Taint:
 		j.cases.spoil(pointOf(body.Taint.FirstBad))
+		j.passOnTaint(e.Report.GetLineage())
+	case *pb.Entry_Activity:
+		if a := body.Activity; a.Attempt == j.position.Attempt { // Earlier releases wrote it without a report.
+			j.position.Step = max(j.position.Step, a.Step)
+		}
 	case *pb.Entry_Dispute:
 		j.checkpoints.applyDispute(body.Dispute)
 	case *pb.Entry_Overwrite:
@@ -191,7 +204,7 @@ func (j *Judge) applyVerdict(v *pb.Verdict) {
 	}
 	// Spoil the step now. The Case entry that would do so comes next, but the node may crash before it is
 	// appended.
-	if n := len(v.Witnesses); len(v.Claims) > n && spoils(v.Claims[0], v.Claims[1:1+n]) {
+	if n := len(v.Witnesses); len(v.Claims) > n && inTraining(v.Claims[0].Work.GetKind()) && spoils(v.Claims[0], v.Claims[1:1+n]) {
 		j.cases.spoil(point{v.Attempt, v.Step})
 	}
 	j.cases.addBudget(maxBudget)

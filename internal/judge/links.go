@@ -12,7 +12,7 @@ import (
 // then route that end's messages through a relay, a chip on another host, and after its next fault through
 // another. A fault on that third link shows which end it is. See "Links" in docs/protocol.md.
 //
-// A link's case file lists that link first, and then the other accused links around it. So the case needs no
+// A link's case file lists that link first, and then all other accused links. So the case needs no
 // earlier record, and it does not matter in what order case files arrive, whether an earlier one was lost, or
 // which node saw it.
 
@@ -59,6 +59,16 @@ func (r role) farHosts(chip *pb.Chip, links []*pb.Link) int {
 	return len(hosts)
 }
 
+// twoHostsExplain reports whether every link has an end on the given host, or on one other host. If not, the
+// network itself may be faulty, and it would strike three links of some healthy chip sooner or later.
+func twoHostsExplain(host string, links []*pb.Link) bool {
+	without := func(host string, links []*pb.Link) []*pb.Link {
+		return slices.DeleteFunc(slices.Clone(links), func(l *pb.Link) bool { return l.Sender.Host == host || l.Receiver.Host == host })
+	}
+	rest := without(host, links)
+	return len(rest) == 0 || len(without(rest[0].Sender.Host, rest)) == 0 || len(without(rest[0].Receiver.Host, rest)) == 0
+}
+
 // firstAccusation looks for three links that single out this end of links[0], the third of them. It returns
 // the newest link that can be the first, or nil.
 //
@@ -103,7 +113,7 @@ func convictEnd(c *pb.Case, named, disqualified func(*pb.Chip) bool) *linkConvic
 		chip := r.of(link)
 		explains := func(end *pb.Chip) bool { return keyOfChip(end) != keyOfChip(chip) && named(end) }
 		links := slices.DeleteFunc(slices.Clone(c.Links), func(l *pb.Link) bool { return explains(l.Sender) || explains(l.Receiver) })
-		if len(links) == 0 || links[0] != link {
+		if len(links) == 0 || links[0] != link || !twoHostsExplain(chip.Host, links) {
 			continue
 		}
 		accused := &pb.Claim{Work: c.Work, Chip: chip, Fingerprint: link.Arrived}

@@ -26,6 +26,7 @@ import (
 //	suspects        the cases that status lists as unresolved
 //	report at= from= [grade=] [after=(ATTEMPT/STEP,…)] [path=] [hosts=] [counted=] [reader=] [torn] [not-deterministic]
 //	       [bad=ATTEMPT/STEP] the first bad step   [unsaved] without a checkpoint   [dissent=ATTEMPT/STEP]
+//	       [failed=ATTEMPT/STEP passed=ATTEMPT/STEP]   with an open doubt about a sample of h2w0
 //	failover        a new node takes over from the ledger
 //	resend          the agents send what they still have
 //	named-elsewhere chip=
@@ -153,6 +154,9 @@ func (s *session) play(t *testing.T, d *datadriven.TestData) string {
 		}
 		if d.HasArg("dissent") {
 			r.Dissent = parsePoint(arg("dissent", ""))
+		}
+		if d.HasArg("failed") {
+			r.FailedSample = &pb.Doubt{Open: true, Chip: chipNamed("h2w0"), At: parsePoint(arg("failed", "")), LastPassedSample: parsePoint(arg("passed", ""))}
 		}
 		records := reported(r, args["from"]...)
 		for _, record := range records {

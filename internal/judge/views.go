@@ -30,8 +30,8 @@ type Checkpoint struct {
 	FolderID string
 }
 
-// Progress is the position of the job, from the newest report. It may rest on a single host, and is not in
-// the ledger.
+// Progress is the position of the job, from the newest report. It may rest on a single host. The ledger has
+// it as of each certificate, taint and change of activity.
 type Progress struct {
 	Attempt, Step, Hosts, Chips uint32
 	Grade                       pb.Grade
@@ -43,6 +43,37 @@ type Progress struct {
 }
 
 func (p Progress) point() point { return point{p.Attempt, p.Step} }
+
+func progressOf(r *pb.Report) Progress {
+	l := r.Lineage
+	return Progress{l.Attempt, l.Step, r.Hosts, r.Chips, l.Grade, l.FirstBad, l.ReplayShare, r.Named, l.Ancestors}
+}
+
+func certifiedProgress(c *pb.Certificate) Progress {
+	p := Progress{Attempt: c.Attempt, Step: c.Step, Hosts: c.Hosts, Chips: c.Chips, Grade: c.Earned, Named: c.Named, ancestors: c.Ancestors}
+	if c.Earned == pb.Grade_sampled {
+		p.ReplayShare = 1 - c.MissChance
+	}
+	return p
+}
+
+// report is the inverse of progressOf. It is nil if there has been no report.
+func (p Progress) report() *pb.Report {
+	if p.Attempt == 0 {
+		return nil
+	}
+	return &pb.Report{Hosts: p.Hosts, Chips: p.Chips, Named: p.Named, Lineage: &pb.Lineage{
+		Attempt: p.Attempt, Step: p.Step, Grade: p.Grade, FirstBad: p.FirstBad, ReplayShare: p.ReplayShare, Ancestors: p.ancestors,
+	}}
+}
+
+// newer prefers a in a tie.
+func newer(a, b Progress) Progress {
+	if b.point().compare(a.point()) > 0 {
+		return b
+	}
+	return a
+}
 
 // Host is how far one host has reported, and how many records it has had to drop.
 type Host struct {
@@ -62,9 +93,7 @@ func (j *Judge) updateProgress(ev *pb.Evidence) {
 		if pointOf(l).compare(point{h.Attempt, h.Step}) > 0 {
 			h.Attempt, h.Step = l.Attempt, l.Step
 		}
-		if pointOf(l).compare(j.progress.point()) > 0 {
-			j.progress = Progress{l.Attempt, l.Step, r.Hosts, r.Chips, l.Grade, l.FirstBad, l.ReplayShare, r.Named, l.Ancestors}
-		}
+		j.progress = newer(j.progress, progressOf(r))
 	}
 	j.hosts.put(h.Name, h)
 }
@@ -128,21 +157,28 @@ func (j *Judge) selectCheckpoints(wanted func(*Checkpoint) bool) iter.Seq[Checkp
 // Facts describes the run. It is nil until the first report is in.
 func (j *Judge) Facts() *pb.Facts { return j.facts }
 
-// Progress returns the newest report that was submitted or certified.
-func (j *Judge) Progress() Progress {
-	if n := len(j.checkpoints.all); n > 0 {
-		if c := j.checkpoints.all[n-1]; pointOf(c).compare(j.progress.point()) > 0 {
-			return Progress{Attempt: c.Attempt, Step: c.Step, Hosts: c.Hosts, Chips: c.Chips, Grade: c.Earned, Named: c.Named, ancestors: c.Ancestors}
-		}
+// Progress returns the newest report that was submitted or is in the ledger.
+func (j *Judge) Progress() Progress { return newer(j.progress, j.position) }
+
+// Dropped returns how many records the run's hosts have had to drop, at least.
+func (j *Judge) Dropped() (sum uint32) {
+	for host := range j.Hosts() {
+		sum += host.Dropped
 	}
-	return j.progress
+	return max(sum, j.dropped)
+}
+
+// ActivityEntry returns the entry for a change of activity. A job that has ended or fallen silent will not
+// report again, so the entry also has what only this judge has heard.
+func (j *Judge) ActivityEntry(a *pb.Activity) *pb.Entry {
+	return &pb.Entry{Body: &pb.Entry_Activity{Activity: a}, Report: j.Progress().report(), Dropped: j.Dropped()}
 }
 
 // FirstBad returns the first bad step that led to the newest reported state, or nil. The job itself
 // may not know of it.
 func (j *Judge) FirstBad() *pb.Point {
 	p := j.Progress()
-	if bad, ok := j.spoiledAncestor(&pb.Lineage{Attempt: p.Attempt, Step: p.Step, Ancestors: p.ancestors}); ok {
+	if bad, ok := j.spoiledAncestor(p.report().GetLineage()); ok {
 		return &pb.Point{Attempt: bad.attempt, Step: bad.step}
 	}
 	return p.FirstBad

@@ -44,6 +44,10 @@ func newVote(c *pb.Case) *vote {
 // sound reports whether a claim's own checks did not fail.
 func sound(c *pb.Claim) bool { return c.Checks != pb.Claim_failed }
 
+// inTraining reports whether later steps depend on a piece of work. A wrong shard spoils only its own
+// checkpoint, and that checkpoint's reports say so.
+func inTraining(kind pb.Work_Kind) bool { return kind != pb.Work_shard }
+
 // independent reports whether two claims come from different machines. Equal serials would mean
 // one chip under two names.
 func independent(a, b *pb.Claim) bool {
@@ -52,7 +56,7 @@ func independent(a, b *pb.Claim) bool {
 
 // canWitness reports whether w is a sound and independent replay of the work of c.
 func canWitness(w, c *pb.Claim) bool {
-	everyReplicaDoesIt := w.Work.Kind == pb.Work_copy || w.Work.Kind == pb.Work_update
+	everyReplicaDoesIt := w.Work.Kind == pb.Work_copy || w.Work.Kind == pb.Work_update || w.Work.Kind == pb.Work_shard
 	return sound(w) && (w.Replay || everyReplicaDoesIt) && independent(w, c)
 }
 

@@ -104,6 +104,9 @@ const (
 	// Carrying a message of the exchange from `rank` to rank `part`. To replay it, a witness has the
 	// sender send it again. Its case file has `links`.
 	Work_message Work_Kind = 15
+	// Copying shard `part` of the state out for the checkpoint of `step`. Every replica can do this
+	// work. Training does not use it, so its case spoils no step.
+	Work_shard Work_Kind = 16
 )
 
 // Enum value maps for Work_Kind.
@@ -117,6 +120,7 @@ var (
 		5:  "update",
 		6:  "exchange",
 		15: "message",
+		16: "shard",
 	}
 	Work_Kind_value = map[string]int32{
 		"unknown":     0,
@@ -127,6 +131,7 @@ var (
 		"update":      5,
 		"exchange":    6,
 		"message":     15,
+		"shard":       16,
 	}
 )
 
@@ -575,7 +580,7 @@ type Claim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Work  *Work                  `protobuf:"bytes,1,opt,name=work,proto3" json:"work,omitempty"`
 	Chip  *Chip                  `protobuf:"bytes,2,opt,name=chip,proto3" json:"chip,omitempty"`
-	// Done to check another chip, and not for training. For `copy` and `update` it is false,
+	// Done to check another chip, and not for training. For `copy`, `update` and `shard` it is false,
 	// and every replica's claim serves as a replay of every other's.
 	Replay bool `protobuf:"varint,3,opt,name=replay,proto3" json:"replay,omitempty"`
 	// Covers every intermediate result.
@@ -689,8 +694,8 @@ type CaseFile struct {
 	Suspects []*Chip `protobuf:"bytes,3,rep,name=suspects,proto3" json:"suspects,omitempty"`
 	// Why the workers could not decide the case. It is only shown to the operator.
 	Note string `protobuf:"bytes,4,opt,name=note,proto3" json:"note,omitempty"`
-	// For a `message`: the link that damaged it, and then the other accused links that lead to or
-	// from either end, or to or from the far end of one of those.
+	// For a `message`: the link that damaged it and then, if that link is to a relay, all other
+	// accused links.
 	Links []*Link `protobuf:"bytes,15,rep,name=links,proto3" json:"links,omitempty"`
 	// One for each chip that the case convicts, or that a sample made a suspect. None in a job whose
 	// steps are all verified exactly.
@@ -783,8 +788,11 @@ type Doubt struct {
 	// Set if a sample found what the checks missed: the chip's last passed sample before that. If it
 	// has passed none, step 0 of `first_attempt`.
 	LastPassedSample *Point `protobuf:"bytes,4,opt,name=last_passed_sample,json=lastPassedSample,proto3" json:"last_passed_sample,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The sample of the chip's work has failed, but no replay has shown yet whether the chip or its
+	// auditor erred. `last_passed_sample` is the older of theirs. The case's own doubts replace this one.
+	Open          bool `protobuf:"varint,70,opt,name=open,proto3" json:"open,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Doubt) Reset() {
@@ -843,6 +851,13 @@ func (x *Doubt) GetLastPassedSample() *Point {
 		return x.LastPassedSample
 	}
 	return nil
+}
+
+func (x *Doubt) GetOpen() bool {
+	if x != nil {
+		return x.Open
+	}
+	return false
 }
 
 // Link records a message that left one chip as one thing and reached another as something else.
@@ -958,7 +973,9 @@ type Report struct {
 	// The named chips that the job trains on; at most 64.
 	Named []*Chip `protobuf:"bytes,60,rep,name=named,proto3" json:"named,omitempty"`
 	// From `verify`: a step that led to lineage's state, and for which it could not confirm the result.
-	Dissent       *Point `protobuf:"bytes,61,opt,name=dissent,proto3" json:"dissent,omitempty"`
+	Dissent *Point `protobuf:"bytes,61,opt,name=dissent,proto3" json:"dissent,omitempty"`
+	// An open doubt, sent as soon as a sample fails, in case the job dies before the case file is written.
+	FailedSample  *Doubt `protobuf:"bytes,70,opt,name=failed_sample,json=failedSample,proto3" json:"failed_sample,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1045,6 +1062,13 @@ func (x *Report) GetNamed() []*Chip {
 func (x *Report) GetDissent() *Point {
 	if x != nil {
 		return x.Dissent
+	}
+	return nil
+}
+
+func (x *Report) GetFailedSample() *Doubt {
+	if x != nil {
+		return x.FailedSample
 	}
 	return nil
 }
@@ -1575,14 +1599,14 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\x04Chip\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
-	"\x06serial\x18\x03 \x01(\tR\x06serial\"\x8e\x02\n" +
+	"\x06serial\x18\x03 \x01(\tR\x06serial\"\x99\x02\n" +
 	"\x04Work\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12*\n" +
 	"\x04kind\x18\x03 \x01(\x0e2\x16.replayaudit.Work.KindR\x04kind\x12\x12\n" +
 	"\x04rank\x18\x04 \x01(\rR\x04rank\x12\x12\n" +
 	"\x04part\x18\x05 \x01(\rR\x04part\x12\x16\n" +
-	"\x06inputs\x18\x06 \x01(\tR\x06inputs\"l\n" +
+	"\x06inputs\x18\x06 \x01(\tR\x06inputs\"w\n" +
 	"\x04Kind\x12\v\n" +
 	"\aunknown\x10\x00\x12\x0f\n" +
 	"\vmicro_batch\x10\x01\x12\f\n" +
@@ -1592,7 +1616,8 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\n" +
 	"\x06update\x10\x05\x12\f\n" +
 	"\bexchange\x10\x06\x12\v\n" +
-	"\amessage\x10\x0f\"\xf8\x02\n" +
+	"\amessage\x10\x0f\x12\t\n" +
+	"\x05shard\x10\x10\"\xf8\x02\n" +
 	"\x05Claim\x12%\n" +
 	"\x04work\x18\x01 \x01(\v2\x11.replayaudit.WorkR\x04work\x12%\n" +
 	"\x04chip\x18\x02 \x01(\v2\x11.replayaudit.ChipR\x04chip\x12\x16\n" +
@@ -1615,12 +1640,13 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\bsuspects\x18\x03 \x03(\v2\x11.replayaudit.ChipR\bsuspects\x12\x12\n" +
 	"\x04note\x18\x04 \x01(\tR\x04note\x12'\n" +
 	"\x05links\x18\x0f \x03(\v2\x11.replayaudit.LinkR\x05links\x12*\n" +
-	"\x06doubts\x18< \x03(\v2\x12.replayaudit.DoubtR\x06doubts\"\xb9\x01\n" +
+	"\x06doubts\x18< \x03(\v2\x12.replayaudit.DoubtR\x06doubts\"\xcd\x01\n" +
 	"\x05Doubt\x12%\n" +
 	"\x04chip\x18\x01 \x01(\v2\x11.replayaudit.ChipR\x04chip\x12\"\n" +
 	"\x02at\x18\x02 \x01(\v2\x12.replayaudit.PointR\x02at\x12#\n" +
 	"\rfirst_attempt\x18\x03 \x01(\rR\ffirstAttempt\x12@\n" +
-	"\x12last_passed_sample\x18\x04 \x01(\v2\x12.replayaudit.PointR\x10lastPassedSample\"\xa8\x02\n" +
+	"\x12last_passed_sample\x18\x04 \x01(\v2\x12.replayaudit.PointR\x10lastPassedSample\x12\x12\n" +
+	"\x04open\x18F \x01(\bR\x04open\"\xa8\x02\n" +
 	"\x04Link\x12\"\n" +
 	"\x02at\x18\x01 \x01(\v2\x12.replayaudit.PointR\x02at\x12)\n" +
 	"\x06sender\x18\x02 \x01(\v2\x11.replayaudit.ChipR\x06sender\x12-\n" +
@@ -1628,7 +1654,7 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\x04sent\x18\x04 \x01(\tR\x04sent\x12\x18\n" +
 	"\aarrived\x18\x05 \x01(\tR\aarrived\x12;\n" +
 	"\x0freceiver_chosen\x18\x06 \x01(\v2\x12.replayaudit.PointR\x0ereceiverChosen\x127\n" +
-	"\rsender_chosen\x18\a \x01(\v2\x12.replayaudit.PointR\fsenderChosen\"\xaf\x02\n" +
+	"\rsender_chosen\x18\a \x01(\v2\x12.replayaudit.PointR\fsenderChosen\"\xe8\x02\n" +
 	"\x06Report\x12.\n" +
 	"\alineage\x18\x01 \x01(\v2\x14.replayaudit.LineageR\alineage\x12\x14\n" +
 	"\x05hosts\x18\x02 \x01(\rR\x05hosts\x12\x14\n" +
@@ -1639,7 +1665,8 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"checkpoint\x12\x14\n" +
 	"\x05ended\x18\x14 \x01(\bR\x05ended\x12'\n" +
 	"\x05named\x18< \x03(\v2\x11.replayaudit.ChipR\x05named\x12,\n" +
-	"\adissent\x18= \x01(\v2\x12.replayaudit.PointR\adissent\"\xde\x03\n" +
+	"\adissent\x18= \x01(\v2\x12.replayaudit.PointR\adissent\x127\n" +
+	"\rfailed_sample\x18F \x01(\v2\x12.replayaudit.DoubtR\ffailedSample\"\xde\x03\n" +
 	"\aLineage\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x14\n" +
@@ -1752,18 +1779,19 @@ var file_replayaudit_evidence_proto_depIdxs = []int32{
 	15, // 23: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
 	5,  // 24: replayaudit.Report.named:type_name -> replayaudit.Chip
 	14, // 25: replayaudit.Report.dissent:type_name -> replayaudit.Point
-	0,  // 26: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
-	14, // 27: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
-	14, // 28: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
-	13, // 29: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
-	14, // 30: replayaudit.Lineage.last_passed_sample:type_name -> replayaudit.Point
-	16, // 31: replayaudit.Checkpoint.files:type_name -> replayaudit.File
-	14, // 32: replayaudit.Feedback.certified:type_name -> replayaudit.Point
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	9,  // 26: replayaudit.Report.failed_sample:type_name -> replayaudit.Doubt
+	0,  // 27: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
+	14, // 28: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
+	14, // 29: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
+	13, // 30: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
+	14, // 31: replayaudit.Lineage.last_passed_sample:type_name -> replayaudit.Point
+	16, // 32: replayaudit.Checkpoint.files:type_name -> replayaudit.File
+	14, // 33: replayaudit.Feedback.certified:type_name -> replayaudit.Point
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_evidence_proto_init() }

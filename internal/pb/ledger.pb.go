@@ -152,7 +152,12 @@ type Entry struct {
 	//	*Entry_Dispute
 	//	*Entry_Activity
 	//	*Entry_Doubt
-	Body          isEntry_Body `protobuf_oneof:"body"`
+	Body isEntry_Body `protobuf_oneof:"body"`
+	// With a Taint or an Activity: the report that it rests on, without its checkpoint. From it every
+	// node knows the job's position and grade between two checkpoints.
+	Report *Report `protobuf:"bytes,70,opt,name=report,proto3" json:"report,omitempty"`
+	// With an Activity: how many records the run's hosts were known to have dropped.
+	Dropped       uint32 `protobuf:"varint,71,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +321,20 @@ func (x *Entry) GetDoubt() *Doubt {
 		}
 	}
 	return nil
+}
+
+func (x *Entry) GetReport() *Report {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+func (x *Entry) GetDropped() uint32 {
+	if x != nil {
+		return x.Dropped
+	}
+	return 0
 }
 
 type isEntry_Body interface {
@@ -1073,7 +1092,8 @@ func (x *Certificate) GetNamed() []*Chip {
 	return nil
 }
 
-// Taint says that a host reported its training as tainted, from a step that no case had spoiled.
+// Taint says that a host reported its training as tainted, from a step that no case had spoiled, or
+// that it reported a state which descends from a spoiled step, and the stream did not show that yet.
 // Nothing that descends from that step is certified or offered any more.
 type Taint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1215,7 +1235,7 @@ func (x *Dispute) GetReason() string {
 }
 
 // Activity records a change in whether a run's hosts are being heard from. The judging node writes
-// it by its own clock, and the judge takes no notice of it. A run with no such entry is training.
+// it by its own clock, and no grade or verdict depends on it. A run with no such entry is training.
 type Activity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State Activity_State         `protobuf:"varint,1,opt,name=state,proto3,enum=replayaudit.Activity_State" json:"state,omitempty"`
@@ -1576,7 +1596,7 @@ var File_replayaudit_ledger_proto protoreflect.FileDescriptor
 
 const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18replayaudit/ledger.proto\x12\vreplayaudit\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\"\xc7\x05\n" +
+	"\x18replayaudit/ledger.proto\x12\vreplayaudit\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\"\x8e\x06\n" +
 	"\x05Entry\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x120\n" +
 	"\averdict\x18\x02 \x01(\v2\x14.replayaudit.VerdictH\x00R\averdict\x12'\n" +
@@ -1592,7 +1612,9 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\x05taint\x18\x14 \x01(\v2\x12.replayaudit.TaintH\x00R\x05taint\x120\n" +
 	"\adispute\x18\x15 \x01(\v2\x14.replayaudit.DisputeH\x00R\adispute\x123\n" +
 	"\bactivity\x18\x16 \x01(\v2\x15.replayaudit.ActivityH\x00R\bactivity\x12*\n" +
-	"\x05doubt\x18< \x01(\v2\x12.replayaudit.DoubtH\x00R\x05doubtB\x06\n" +
+	"\x05doubt\x18< \x01(\v2\x12.replayaudit.DoubtH\x00R\x05doubt\x12+\n" +
+	"\x06report\x18F \x01(\v2\x13.replayaudit.ReportR\x06report\x12\x18\n" +
+	"\adropped\x18G \x01(\rR\adroppedB\x06\n" +
 	"\x04body\"\xa3\x03\n" +
 	"\aVerdict\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
@@ -1738,14 +1760,15 @@ var file_replayaudit_ledger_proto_goTypes = []any{
 	(*Facts)(nil),                 // 15: replayaudit.Facts
 	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
 	(*Doubt)(nil),                 // 17: replayaudit.Doubt
-	(*Claim)(nil),                 // 18: replayaudit.Claim
-	(*Link)(nil),                  // 19: replayaudit.Link
-	(*Point)(nil),                 // 20: replayaudit.Point
-	(*Work)(nil),                  // 21: replayaudit.Work
-	(*Chip)(nil),                  // 22: replayaudit.Chip
-	(Grade)(0),                    // 23: replayaudit.Grade
-	(*File)(nil),                  // 24: replayaudit.File
-	(*Screening)(nil),             // 25: replayaudit.Screening
+	(*Report)(nil),                // 18: replayaudit.Report
+	(*Claim)(nil),                 // 19: replayaudit.Claim
+	(*Link)(nil),                  // 20: replayaudit.Link
+	(*Point)(nil),                 // 21: replayaudit.Point
+	(*Work)(nil),                  // 22: replayaudit.Work
+	(*Chip)(nil),                  // 23: replayaudit.Chip
+	(Grade)(0),                    // 24: replayaudit.Grade
+	(*File)(nil),                  // 25: replayaudit.File
+	(*Screening)(nil),             // 26: replayaudit.Screening
 }
 var file_replayaudit_ledger_proto_depIdxs = []int32{
 	16, // 0: replayaudit.Entry.time:type_name -> google.protobuf.Timestamp
@@ -1762,41 +1785,42 @@ var file_replayaudit_ledger_proto_depIdxs = []int32{
 	10, // 11: replayaudit.Entry.dispute:type_name -> replayaudit.Dispute
 	11, // 12: replayaudit.Entry.activity:type_name -> replayaudit.Activity
 	17, // 13: replayaudit.Entry.doubt:type_name -> replayaudit.Doubt
-	5,  // 14: replayaudit.Verdict.witnesses:type_name -> replayaudit.Witness
-	18, // 15: replayaudit.Verdict.claims:type_name -> replayaudit.Claim
-	16, // 16: replayaudit.Verdict.time:type_name -> google.protobuf.Timestamp
-	19, // 17: replayaudit.Verdict.links:type_name -> replayaudit.Link
-	20, // 18: replayaudit.Repaired.after:type_name -> replayaudit.Point
-	21, // 19: replayaudit.Case.work:type_name -> replayaudit.Work
-	0,  // 20: replayaudit.Case.outcome:type_name -> replayaudit.Case.Outcome
-	18, // 21: replayaudit.Case.heard:type_name -> replayaudit.Claim
-	18, // 22: replayaudit.Case.unheard:type_name -> replayaudit.Claim
-	22, // 23: replayaudit.Case.suspects:type_name -> replayaudit.Chip
-	16, // 24: replayaudit.Case.time:type_name -> google.protobuf.Timestamp
-	19, // 25: replayaudit.Case.links:type_name -> replayaudit.Link
-	6,  // 26: replayaudit.Summary.cases:type_name -> replayaudit.Case
-	23, // 27: replayaudit.Certificate.grade:type_name -> replayaudit.Grade
-	24, // 28: replayaudit.Certificate.files:type_name -> replayaudit.File
-	20, // 29: replayaudit.Certificate.ancestors:type_name -> replayaudit.Point
-	23, // 30: replayaudit.Certificate.earned:type_name -> replayaudit.Grade
-	16, // 31: replayaudit.Certificate.time:type_name -> google.protobuf.Timestamp
-	25, // 32: replayaudit.Certificate.screening:type_name -> replayaudit.Screening
-	20, // 33: replayaudit.Certificate.last_passed_sample:type_name -> replayaudit.Point
-	22, // 34: replayaudit.Certificate.named:type_name -> replayaudit.Chip
-	20, // 35: replayaudit.Taint.first_bad:type_name -> replayaudit.Point
-	23, // 36: replayaudit.Dispute.grade:type_name -> replayaudit.Grade
-	1,  // 37: replayaudit.Activity.state:type_name -> replayaudit.Activity.State
-	16, // 38: replayaudit.Activity.since:type_name -> google.protobuf.Timestamp
-	20, // 39: replayaudit.Overwrite.by:type_name -> replayaudit.Point
-	18, // 40: replayaudit.Halt.claims:type_name -> replayaudit.Claim
-	16, // 41: replayaudit.Halt.time:type_name -> google.protobuf.Timestamp
-	20, // 42: replayaudit.HaltLifted.after:type_name -> replayaudit.Point
-	16, // 43: replayaudit.HaltLifted.time:type_name -> google.protobuf.Timestamp
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	18, // 14: replayaudit.Entry.report:type_name -> replayaudit.Report
+	5,  // 15: replayaudit.Verdict.witnesses:type_name -> replayaudit.Witness
+	19, // 16: replayaudit.Verdict.claims:type_name -> replayaudit.Claim
+	16, // 17: replayaudit.Verdict.time:type_name -> google.protobuf.Timestamp
+	20, // 18: replayaudit.Verdict.links:type_name -> replayaudit.Link
+	21, // 19: replayaudit.Repaired.after:type_name -> replayaudit.Point
+	22, // 20: replayaudit.Case.work:type_name -> replayaudit.Work
+	0,  // 21: replayaudit.Case.outcome:type_name -> replayaudit.Case.Outcome
+	19, // 22: replayaudit.Case.heard:type_name -> replayaudit.Claim
+	19, // 23: replayaudit.Case.unheard:type_name -> replayaudit.Claim
+	23, // 24: replayaudit.Case.suspects:type_name -> replayaudit.Chip
+	16, // 25: replayaudit.Case.time:type_name -> google.protobuf.Timestamp
+	20, // 26: replayaudit.Case.links:type_name -> replayaudit.Link
+	6,  // 27: replayaudit.Summary.cases:type_name -> replayaudit.Case
+	24, // 28: replayaudit.Certificate.grade:type_name -> replayaudit.Grade
+	25, // 29: replayaudit.Certificate.files:type_name -> replayaudit.File
+	21, // 30: replayaudit.Certificate.ancestors:type_name -> replayaudit.Point
+	24, // 31: replayaudit.Certificate.earned:type_name -> replayaudit.Grade
+	16, // 32: replayaudit.Certificate.time:type_name -> google.protobuf.Timestamp
+	26, // 33: replayaudit.Certificate.screening:type_name -> replayaudit.Screening
+	21, // 34: replayaudit.Certificate.last_passed_sample:type_name -> replayaudit.Point
+	23, // 35: replayaudit.Certificate.named:type_name -> replayaudit.Chip
+	21, // 36: replayaudit.Taint.first_bad:type_name -> replayaudit.Point
+	24, // 37: replayaudit.Dispute.grade:type_name -> replayaudit.Grade
+	1,  // 38: replayaudit.Activity.state:type_name -> replayaudit.Activity.State
+	16, // 39: replayaudit.Activity.since:type_name -> google.protobuf.Timestamp
+	21, // 40: replayaudit.Overwrite.by:type_name -> replayaudit.Point
+	19, // 41: replayaudit.Halt.claims:type_name -> replayaudit.Claim
+	16, // 42: replayaudit.Halt.time:type_name -> google.protobuf.Timestamp
+	21, // 43: replayaudit.HaltLifted.after:type_name -> replayaudit.Point
+	16, // 44: replayaudit.HaltLifted.time:type_name -> google.protobuf.Timestamp
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_ledger_proto_init() }

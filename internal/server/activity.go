@@ -246,11 +246,14 @@ func UnheardAttempt(run string, recorded *pb.Activity, seen identity.FolderState
 func (s *server) recordActivity(ctx context.Context, r *run, change func() *pb.Activity) error {
 	r.entries.RLock()
 	a, after := change(), r.entries.head
-	r.entries.RUnlock()
 	if a == nil {
+		r.entries.RUnlock()
 		return nil
 	}
-	if err := r.entries.append(ctx, after, []*pb.Entry{{Time: timestamppb.Now(), Body: &pb.Entry_Activity{Activity: a}}}); err != nil {
+	entry := r.judge.ActivityEntry(a)
+	r.entries.RUnlock()
+	entry.Time = timestamppb.Now()
+	if err := r.entries.append(ctx, after, []*pb.Entry{entry}); err != nil {
 		return err
 	}
 	s.Log.Info("the run is now "+a.State.String(), "run", r.name, "attempt", a.Attempt, "step", a.Step)

@@ -1,11 +1,16 @@
 package server_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/fixture"
+	"github.com/replayaudit/replayaudit/internal/ledger"
+	"github.com/replayaudit/replayaudit/internal/pb"
 	"github.com/replayaudit/replayaudit/internal/server"
 )
 
@@ -30,4 +35,40 @@ func TestANewRunIsNotSilentFromBeforeItBegan(t *testing.T) {
 		}
 	}
 	t.Fatal("the run never fell silent:", events.Err())
+}
+
+// A job that has ended sends nothing more, so a node that starts later has only the ledger.
+func TestTheStatusOfAnEndedRunDoesNotRestOnTheLeadersMemory(t *testing.T) {
+	t.Parallel()
+	for _, grade := range []pb.Grade{pb.Grade_tainted, pb.Grade_sampled} {
+		data, folder := t.TempDir(), t.TempDir()
+		start := func(t *testing.T) *node {
+			l, err := ledger.Open(context.Background(), ledger.Config{Dir: data, Log: quiet})
+			fixture.Must(t, err)
+			t.Cleanup(l.Close)
+			return startNode(t, l, server.Config{})
+		}
+		status := func(n *node) *api.RunStatus {
+			response, err := n.Status(n.t.Context(), &api.StatusRequest{Run: "run"})
+			fixture.Must(n.t, err)
+			return response.Runs[0]
+		}
+		var before *api.RunStatus
+		t.Run("until the restart", func(t *testing.T) {
+			n := start(t)
+			n.certify(folder, 100, pb.Grade_clean)
+			last := fixture.Reports("run", 150, grade, nil)
+			for _, e := range last {
+				e.GetReport().Ended, e.Dropped = true, 1
+			}
+			fixture.Eventually(t, "the run has ended", func() bool {
+				n.submit(last...)
+				return status(n).Activity.GetState() == pb.Activity_ended
+			})
+			before = status(n)
+		})
+		if after := status(start(t)); before.GetGrade() != grade || !proto.Equal(before, after) {
+			t.Errorf("the node said %v, and after a restart %v", before, after)
+		}
+	}
 }

@@ -146,9 +146,7 @@ func (r *run) status(fleet *machines) *api.RunStatus {
 	}
 	attempt := r.judge.Facts().GetNotDeterministicAttempt()
 	status.NotDeterministic = attempt > 0 && attempt >= p.Attempt
-	for host := range r.judge.Hosts() {
-		status.Dropped += host.Dropped
-	}
+	status.Dropped = r.judge.Dropped()
 	for _, count := range r.setAside {
 		status.SetAside += count
 	}

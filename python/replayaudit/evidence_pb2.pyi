@@ -72,6 +72,7 @@ class Work(_message.Message):
         update: _ClassVar[Work.Kind]
         exchange: _ClassVar[Work.Kind]
         message: _ClassVar[Work.Kind]
+        shard: _ClassVar[Work.Kind]
     unknown: Work.Kind
     micro_batch: Work.Kind
     gradient: Work.Kind
@@ -80,6 +81,7 @@ class Work(_message.Message):
     update: Work.Kind
     exchange: Work.Kind
     message: Work.Kind
+    shard: Work.Kind
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     STEP_FIELD_NUMBER: _ClassVar[int]
     KIND_FIELD_NUMBER: _ClassVar[int]
@@ -141,16 +143,18 @@ class CaseFile(_message.Message):
     def __init__(self, work: _Optional[_Union[Work, _Mapping]] = ..., claims: _Optional[_Iterable[_Union[Claim, _Mapping]]] = ..., suspects: _Optional[_Iterable[_Union[Chip, _Mapping]]] = ..., note: _Optional[str] = ..., links: _Optional[_Iterable[_Union[Link, _Mapping]]] = ..., doubts: _Optional[_Iterable[_Union[Doubt, _Mapping]]] = ...) -> None: ...
 
 class Doubt(_message.Message):
-    __slots__ = ("chip", "at", "first_attempt", "last_passed_sample")
+    __slots__ = ("chip", "at", "first_attempt", "last_passed_sample", "open")
     CHIP_FIELD_NUMBER: _ClassVar[int]
     AT_FIELD_NUMBER: _ClassVar[int]
     FIRST_ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     LAST_PASSED_SAMPLE_FIELD_NUMBER: _ClassVar[int]
+    OPEN_FIELD_NUMBER: _ClassVar[int]
     chip: Chip
     at: Point
     first_attempt: int
     last_passed_sample: Point
-    def __init__(self, chip: _Optional[_Union[Chip, _Mapping]] = ..., at: _Optional[_Union[Point, _Mapping]] = ..., first_attempt: _Optional[int] = ..., last_passed_sample: _Optional[_Union[Point, _Mapping]] = ...) -> None: ...
+    open: bool
+    def __init__(self, chip: _Optional[_Union[Chip, _Mapping]] = ..., at: _Optional[_Union[Point, _Mapping]] = ..., first_attempt: _Optional[int] = ..., last_passed_sample: _Optional[_Union[Point, _Mapping]] = ..., open: _Optional[bool] = ...) -> None: ...
 
 class Link(_message.Message):
     __slots__ = ("at", "sender", "receiver", "sent", "arrived", "receiver_chosen", "sender_chosen")
@@ -171,7 +175,7 @@ class Link(_message.Message):
     def __init__(self, at: _Optional[_Union[Point, _Mapping]] = ..., sender: _Optional[_Union[Chip, _Mapping]] = ..., receiver: _Optional[_Union[Chip, _Mapping]] = ..., sent: _Optional[str] = ..., arrived: _Optional[str] = ..., receiver_chosen: _Optional[_Union[Point, _Mapping]] = ..., sender_chosen: _Optional[_Union[Point, _Mapping]] = ...) -> None: ...
 
 class Report(_message.Message):
-    __slots__ = ("lineage", "hosts", "chips", "chips_counted", "checkpoint", "ended", "named", "dissent")
+    __slots__ = ("lineage", "hosts", "chips", "chips_counted", "checkpoint", "ended", "named", "dissent", "failed_sample")
     LINEAGE_FIELD_NUMBER: _ClassVar[int]
     HOSTS_FIELD_NUMBER: _ClassVar[int]
     CHIPS_FIELD_NUMBER: _ClassVar[int]
@@ -180,6 +184,7 @@ class Report(_message.Message):
     ENDED_FIELD_NUMBER: _ClassVar[int]
     NAMED_FIELD_NUMBER: _ClassVar[int]
     DISSENT_FIELD_NUMBER: _ClassVar[int]
+    FAILED_SAMPLE_FIELD_NUMBER: _ClassVar[int]
     lineage: Lineage
     hosts: int
     chips: int
@@ -188,7 +193,8 @@ class Report(_message.Message):
     ended: bool
     named: _containers.RepeatedCompositeFieldContainer[Chip]
     dissent: Point
-    def __init__(self, lineage: _Optional[_Union[Lineage, _Mapping]] = ..., hosts: _Optional[int] = ..., chips: _Optional[int] = ..., chips_counted: _Optional[int] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., ended: _Optional[bool] = ..., named: _Optional[_Iterable[_Union[Chip, _Mapping]]] = ..., dissent: _Optional[_Union[Point, _Mapping]] = ...) -> None: ...
+    failed_sample: Doubt
+    def __init__(self, lineage: _Optional[_Union[Lineage, _Mapping]] = ..., hosts: _Optional[int] = ..., chips: _Optional[int] = ..., chips_counted: _Optional[int] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., ended: _Optional[bool] = ..., named: _Optional[_Iterable[_Union[Chip, _Mapping]]] = ..., dissent: _Optional[_Union[Point, _Mapping]] = ..., failed_sample: _Optional[_Union[Doubt, _Mapping]] = ...) -> None: ...
 
 class Lineage(_message.Message):
     __slots__ = ("attempt", "step", "state", "digest", "grade", "ancestors", "first_bad", "replay_share", "convicted", "not_deterministic", "screening", "last_passed_sample")

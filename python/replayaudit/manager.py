@@ -151,9 +151,9 @@ class Manager:
         Returns whether it could.
         """
         world, settings = self._world, self._settings
-        if not self._write(rescue, accused):
-            return False
-        self._saved_step = world.lineage.step
+        if saved := self._write(rescue, accused):
+            self._saved_step = world.lineage.step
+        # Also after a failure, which may be due to a full disk.
         if world.rank == 0 and settings.checkpoint_keep:
             # If the service can never certify this job's checkpoints, waiting for certificates
             # before deleting any would fill the disk.
@@ -165,7 +165,7 @@ class Manager:
             if feedback and self.keep_pattern:
                 feedback.pinned.extend(map(str, world.folder.path.glob(self.keep_pattern)))
             world.folder.prune(settings.checkpoint_keep, feedback, world.lineage)
-        return True
+        return saved
 
     def end_window(self) -> None:
         """Call it once in every step, after its tally.

@@ -43,10 +43,14 @@ class Run:
 
     @property
     def grades(self):
-        """By the checkpoint's step."""
+        """By the checkpoint's step, in the last attempt that saved it."""
+        return {step: grade for (_, step), grade in sorted(self.grades_by_point.items())}
+
+    @property
+    def grades_by_point(self):
         reports = [e.report for e in self.evidence if e.report.HasField("checkpoint")]
         return {
-            r.lineage.step: Grade.Name(r.lineage.grade)
+            (r.lineage.attempt, r.lineage.step): Grade.Name(r.lineage.grade)
             if all(file.matches for file in r.checkpoint.files)
             else "spoiled"
             for r in reports

@@ -363,8 +363,9 @@ def test_a_damaged_tally_hides_no_alarm(tmp_path, step, op, chip):
 
 
 def test_a_bad_copy_spoils_its_checkpoint_alone(tmp_path):
-    run = Run(tmp_path, fault("checkpoint", steps=[4]))
-    assert run.grades == {0: "clean", 4: "spoiled", 8: "clean"}
+    run = Run(tmp_path, fault("checkpoint", steps=[4]), on_named="continue")
+    spoiled, clean = "spoiled", "clean"
+    assert run.grades_by_point == {(1, 0): clean, (1, 4): spoiled, (2, 4): clean, (2, 8): clean}
     with pytest.raises(ValueError, match="not the state that was voted"):
         Run(tmp_path, resume=tmp_path / "r" / "attempt-1-step-4")
 

@@ -163,6 +163,37 @@ def test_a_chip_that_was_moved_to_another_host_counts_once():
     assert links.singled_out([link(3, "c", "first"), *earlier], ()) is None
 
 
+def switch_that_strikes(monkeypatch, senders):
+    """A faulty network between healthy chips. `senders` has the rank that it hits in each step."""
+    struck = set()
+
+    def chooses(group, outgoing, _):
+        due = senders.get(group._step) == group.rank and group._step not in struck and outgoing
+        return [
+            struck.add(group._step) or min(outgoing, key=(group.rank + 1).__xor__)
+        ] if due else (), ()
+
+    damage_in_transit(monkeypatch, chooses)
+
+
+def test_a_faulty_switch_gets_no_chip_named_once_two_hosts_cannot_explain_it(
+    tmp_path, service, monkeypatch
+):
+    switch_that_strikes(monkeypatch, {1: 0, 2: 2, 3: 4, 5: 0, 7: 0, 9: 0})
+    run, named = judged(tmp_path, service, hosts=8, workers_per_host=1, on_named="repair")
+    assert len({receiver for _, sender, receiver in accused(run) if sender == "h0w0"}) >= 3
+    assert not named
+    assert not any(line["convicted"] for line in run.record.of("stopped"))
+
+
+@pytest.mark.xfail(strict=True, reason="these records are exactly those of a faulty chip")
+def test_a_faulty_switch_whose_first_faults_strike_one_chip_gets_nobody_named(
+    tmp_path, service, monkeypatch
+):
+    switch_that_strikes(monkeypatch, {1: 0, 3: 0, 5: 0})
+    assert not judged(tmp_path, service, hosts=6, workers_per_host=1, on_named="repair")[1]
+
+
 def test_two_bad_senders_never_frame_a_receiver(tmp_path, service, monkeypatch):
     """The second of them is the worst that it could be: the relay that rank 0 is given."""
     senders, reroute = [3], Butterfly.reroute

@@ -25,11 +25,12 @@ class Job:
         self.config = {"id": run, "folder": str(self.folder), "workers_per_host": 1}
         self.config |= {"fleet": "f", "steps": 8, "checkpoint_every": 4, **config}
 
-    def start(self, *faults, hosts=HOSTS, resume="", **config):
+    def start(self, *faults, hosts=HOSTS, resume="", prelude="", **config):
         job, plan = self.root / "job.json", self.root / "faults.json"
         job.write_text(json.dumps(self.config | config | {"hosts": len(hosts)}))
         plan.write_text(json.dumps({"corruptions": faults}))
-        command = [sys.executable, "-m", "replayaudit.standin", job, "--pack", "--faults", plan]
+        code = f"{prelude}\nimport runpy; runpy.run_module('replayaudit.standin', None, '__main__')"
+        command = [sys.executable, "-c", code, job, "--pack", "--faults", plan]
         command += ["--coordinator", "{}:{}".format(*free_address())]
         command += ["--resume", resume] * bool(resume)
         return [
@@ -119,6 +120,28 @@ def test_a_sample_withdraws_what_the_chip_spoilt_and_retention_has_kept_an_earli
     offer = sampled.ask("resume")
     assert codes == {FINISHED} and (offer["attempt"], offer["step"]) == (2, 16)
     assert "h1w0" in offer["doubt"]
+
+
+DIES_BEFORE_THE_REPLAYS = """
+import os, replayaudit.manager, replayaudit.replay.witnesses
+def die(pool, _cases):
+    try:
+        pool._world.side_channel.barrier()
+    finally:
+        os._exit(9)
+replayaudit.replay.witnesses.WitnessPool.replay_cases = die
+"""
+NO_RESCUE = "replayaudit.manager.Manager.rescue = lambda *_: None"
+
+
+@pytest.mark.parametrize("rescue", [True, False])
+def test_a_failed_sample_withdraws_though_its_inquest_is_cut_short(sampled, rescue):
+    prelude = DIES_BEFORE_THE_REPLAYS + ("" if rescue else NO_RESCUE)
+    assert sampled.train(lasting(8), hosts=(*HOSTS, "h3"), prelude=prelude)[0] == {9}
+    sampled.catch_up()
+    listed = sampled.ask("checkpoints")["checkpoints"]
+    assert [c["step"] for c in listed if c["withdrawn"]] == ([10, 8] if rescue else [8])
+    assert sampled.ask("resume")["step"] == 4
 
 
 def test_a_repair_does_not_mend_what_came_before_the_sample(sampled):

@@ -13,6 +13,7 @@ const WORK = {
   copy: "copy of the exchanged sum",
   update: "update",
   exchange: "exchange",
+  shard: "shard of a checkpoint",
 };
 
 const COVERAGE = {

@@ -150,9 +150,11 @@ class Audit:
         try:
             stepper.step()
             self._checkpoint_if_due()
+            stepper.respond_to_bad_writers()
             stepper.manager.end_window()
         except StoppedError:
             with contextlib.suppress(PeerLostError):
+                stepper.save_again_if_spoilt()  # the rescue
                 self.finish()
             raise
 
@@ -206,6 +208,7 @@ class Audit:
         return self._stepper
 
     def _checkpoint_if_due(self) -> None:
-        manager = self._joined().manager
-        if manager.checkpoint_is_due(self.lineage.step):
-            manager.save()
+        stepper = self._joined()
+        if stepper.manager.checkpoint_is_due(self.lineage.step):
+            stepper.manager.save()
+        stepper.save_again_if_spoilt()

@@ -1,7 +1,8 @@
 """The inquest of an exact job, which finds the gradient, sum, message or update that was wrong.
 
 It examines five kinds of work: a rank's gradient; a *hop*, which is one rank's sum in the exchange;
-a message between two ranks; a rank's *copy* of the total; and the update.
+a message between two ranks; a rank's *copy* of the total; and the update. It also
+holds the vote on a checkpoint's shard.
 """
 
 from collections.abc import Callable, Sequence
@@ -9,10 +10,12 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from replayaudit.digest import digest
-from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Work
+from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Doubt, Work
 from replayaudit.exact.replaying import ExactWitnessPool, hop_outcome
 from replayaudit.exact.world import ExactWorld
 from replayaudit.job import PRIME, Array, Gradient, Hop, Outcome, TracedGroup
+from replayaudit.record import checkpoint, reporting
+from replayaudit.replay.doubts import open_doubt, widest
 from replayaudit.replay.inquest import (
     MAX_DISSENTERS,
     Inquest,
@@ -93,6 +96,32 @@ class ExactInquest(Inquest):
         self._vote_again(mine, self._world.roster.interleaved, reopened)
         self._vote(mine, self._panel(mine)[0])
 
+    def examine_shard(
+        self,
+        shard: int,
+        writers: Sequence[int],
+        voters: Sequence[int],
+        exported: Sequence[Array] | None,
+    ) -> None:
+        """Has a panel copy out a shard whose file does not match, and compares its writer's bytes.
+
+        `exported` is what this rank wrote. The claims are about bytes in memory, and not about the
+        file, so a fault of the storage or of the reader accuses nobody.
+        """
+        world, step, writer = self._world, self._world.lineage.step, writers[shard]
+        if world.rank != writer:
+            sits = world.rank in self._panel_of(voters)
+            exported = (
+                checkpoint.export_shard(world.job, step, shard, len(writers)) if sits else None
+            )
+        work = world.work(Work.shard, digest(world.lineage.state, len(writers)), writer, shard)
+        work.step, mine = step, []
+        if exported is not None:
+            mine.append(world.claim(work, Outcome(digest(*exported), 0, Claim.unchecked)))
+        claims = self._witness_pool.collect(mine)
+        if len({claim.fingerprint for claim in claims}) > 1:
+            self._rule_on_replicas(claims)
+
     def blame_exchange(self) -> None:
         """Records that the total is wrong, though no single chip can be blamed for it."""
         note = "the exchanged sum is wrong, and no hop, copy or link can be singled out"
@@ -144,7 +173,7 @@ class ExactInquest(Inquest):
         self, gradient: Gradient, sampled: Sequence[Claim], sum_is_right: bool
     ) -> list[Claim]:
         """Compares this rank's sampled replays with the originals. Returns those that differ."""
-        world, disputed = self._world, []
+        world, disputed, doubts = self._world, [], list[Doubt]()
         for replay in sampled:
             part = replay.work.part
             own = world.claim(world.gradient_work(world.rank, part), gradient.parts[part])
@@ -162,10 +191,29 @@ class ExactInquest(Inquest):
             if original.fingerprint != replay.fingerprint:
                 disputed += [original, replay]
                 if not already_convicted(world, [original.chip]):
+                    if original.found_by_sample and not doubts:
+                        doubts.append(open_doubt(world, replay.work, original.chip))
+                        reporting.report_failed_sample(world, doubts[0])
                     world.folder.keep_open(original)
                     announce_replay(world, replay.work, [original.chip])
                     raise_alarm(world, replay)
+        if sampled:
+            self._share_doubts(doubts)
         return disputed
+
+    def _share_doubts(self, mine: Sequence[Doubt]) -> None:
+        """Has every host report a failed sample, so that the loss of its auditor hides nothing."""
+
+        def merge(items: list[bytes]) -> bytes:
+            doubts = CaseFile.FromString(b"".join(items)).doubts
+            return CaseFile(doubts=[widest(doubts)] if doubts else []).SerializeToString()
+
+        world = self._world
+        shared = world.side_channel.all_reduce(CaseFile(doubts=mine).SerializeToString(), merge)
+        for doubt in CaseFile.FromString(shared).doubts:
+            world.failed_sample = doubt
+            if world.rank in world.roster.reporters:
+                reporting.report_failed_sample(world, doubt)
 
     def _own_hops(self) -> list[Claim]:
         """This rank's wrong sums.

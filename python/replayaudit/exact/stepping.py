@@ -19,7 +19,7 @@ from replayaudit.group import rendezvous
 from replayaudit.job import Array, Gradient, Outcome, PeerLostError, Update
 from replayaudit.manager import Manager, StoppedError
 from replayaudit.record import checkpoint
-from replayaudit.replay.inquest import raise_alarm, reasons_in
+from replayaudit.replay.inquest import Finding, raise_alarm, reasons_in
 from replayaudit.replay.sampling import Sampling
 from replayaudit.settings import Settings
 
@@ -55,7 +55,8 @@ class Stepper:
         saved: bool,
     ) -> None:
         self.world, self._settings, self._sampling = world, settings, sampling
-        self.manager = Manager(world, settings, self._write, open_claims, saved)
+        self._saver = saving.Saver(world)
+        self.manager = Manager(world, settings, self._saver.save, open_claims, saved)
         self._checks_were_exact = False  # in the last step, on every rank
 
     def step(self) -> None:
@@ -116,6 +117,19 @@ class Stepper:
             self._commit(self._repair(inquest, gradient, draft.total), grade)
         else:
             self._install(state, draft, grade, spoiled)
+
+    def save_again_if_spoilt(self) -> None:
+        """Call it wherever a new attempt may begin, before the committed state is replaced."""
+        for _ in range(saving.MAX_REWRITES):
+            if self._saver.spoilt and self._saver.folder_is_writable:
+                rendezvous.begin_attempt(self.world)
+                self.manager.save(self._saver.was_rescue)
+
+    def respond_to_bad_writers(self) -> None:
+        """Treats a chip that spoilt a checkpoint like any other that is convicted."""
+        if convicted := self._saver.convicted:
+            self._saver.convicted = {}
+            self.manager.respond(Finding(convicted), repairable=True)
 
     def _replay_sample(self, gradient: Gradient) -> tuple[list[Claim], int]:
         """Returns this worker's replays, and a number that sums to 0 if everyone's match."""
@@ -212,6 +226,8 @@ class Stepper:
     ) -> None:
         """Commits a state that was set aside, after an inquest."""
         world = self.world
+        if spoiled:
+            self.save_again_if_spoilt()  # the rescue
         if spoiled and self._settings.on_error == "repair":
             rendezvous.begin_attempt(world)
         elif spoiled:
@@ -234,6 +250,7 @@ class Stepper:
         total[...] = np.frombuffer(
             world.side_channel.all_reduce(values.tobytes(), add), total.dtype
         )
+        self.save_again_if_spoilt()  # the rescue
         rendezvous.begin_attempt(world)
         draft = self._draft(total, values, claimed)
         if not draft.sum_is_right:
@@ -264,14 +281,3 @@ class Stepper:
         size_bytes = sum(array.nbytes for array in world.job.state().values())
         if size_bytes <= QUICK_RESCUE_BYTES * min(world.group.size, checkpoint.MAX_SHARDS):
             self.manager.rescue(accused)
-
-    def _write(self, rescue: bool, accused: Sequence[Chip]) -> bool:
-        world, writers = self.world, self.world.roster.interleaved
-        if rescue:
-            trusted = world.chip.serial not in world.named and world.chip not in accused
-            fit = trusted and world.job.fingerprint().hex() == world.lineage.state
-            unfit = set(
-                world.side_channel.all_reduce(b"" if fit else f"{world.rank} ".encode()).split()
-            )
-            writers = [rank for rank in writers if str(rank).encode() not in unfit]
-        return bool(saving.save(world, writers, rescue))

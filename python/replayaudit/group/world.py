@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from replayaudit.digest import digest
-from replayaudit.evidence_pb2 import Chip, Claim, Grade, Lineage, Point, Work
+from replayaudit.evidence_pb2 import Chip, Claim, Doubt, Grade, Lineage, Point, Work
 from replayaudit.group.roster import Roster
 from replayaudit.group.side_channel import SideChannel
 from replayaudit.group.tally import Tally
@@ -51,6 +51,8 @@ class World:
     old_feedback: set[str] = field(default_factory=set)
     #: The serials of this job's chips that this rank has heard to be named since.
     newly_named: list[str] = field(default_factory=list)
+    #: The open doubt of the last sample that failed. The same on every rank.
+    failed_sample: Doubt | None = None
 
     @property
     def rank(self) -> int:

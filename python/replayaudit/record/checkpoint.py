@@ -48,7 +48,7 @@ def contents(
 
     `key` is the run's key. The manifest records it, since the state's fingerprint may depend on it.
     """
-    files = {_shard_name(shard): _pieces(state, shard, shards)}
+    files = {shard_name(shard): _pieces(state, shard, shards)}
     if shard == 0:
         text = manifest_text(lineage, arrays=_layout(state), shards=shards, key=key.hex())
         files[MANIFEST] = [np.frombuffer(text, np.uint8)]
@@ -64,14 +64,22 @@ def manifest_text(lineage: Lineage, **facts: Any) -> bytes:
     ).encode()
 
 
+def export_shard(job: Job, step: int, shard: int, shards: int) -> list[Array]:
+    """Has the chip copy out its slices of the state."""
+    return [job.export(step, piece) for piece in _pieces(job.state(), shard, shards)]
+
+
 def write_shard(
     path: Path, job: Job, lineage: Lineage, shard: int, shards: int, key: bytes = b""
-) -> None:
+) -> list[Array]:
+    """Returns the slices of the state, as the chip copied them out."""
     path.mkdir(exist_ok=True)
-    for name, pieces in contents(job.state(), lineage, shard, shards, key).items():
-        exported = pieces if name == MANIFEST else [job.export(lineage.step, p) for p in pieces]
-        write_file(path / name, *map(raw_bytes, exported))
+    files = contents(job.state(), lineage, shard, shards, key)
+    exported = files[shard_name(shard)] = export_shard(job, lineage.step, shard, shards)
+    for name, pieces in files.items():
+        write_file(path / name, *map(raw_bytes, pieces))
     sync_folder(path.parent)
+    return exported
 
 
 def read_back(path: Path, pieces: list[Array]) -> File:
@@ -105,7 +113,7 @@ def load(path: Path, job: Job, key: bytes = b"") -> Lineage:
         raise ValueError(f"{path} is a checkpoint of another model")
     for shard in range(manifest["shards"]):
         try:
-            with open(path / _shard_name(shard), "rb") as file:
+            with open(path / shard_name(shard), "rb") as file:
                 pieces = map(raw_bytes, _pieces(state, shard, manifest["shards"]))
                 if any(file.readinto(piece) != len(piece) for piece in pieces):
                     raise OSError("a shard is cut short")
@@ -176,5 +184,5 @@ def _pieces(state: Mapping[str, Array], shard: int, shards: int) -> list[Array]:
     return [a[a.size * shard // shards : a.size * (shard + 1) // shards] for a in flat]
 
 
-def _shard_name(shard: int) -> str:
+def shard_name(shard: int) -> str:
     return f"shard-{shard}.bin"

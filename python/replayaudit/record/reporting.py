@@ -8,7 +8,7 @@ import threading
 import time
 
 from replayaudit.digest import digest, draw
-from replayaudit.evidence_pb2 import Checkpoint, Point, Report
+from replayaudit.evidence_pb2 import Checkpoint, Doubt, Point, Report
 from replayaudit.group import admission
 from replayaudit.group.world import World
 from replayaudit.job import PeerLostError
@@ -94,15 +94,26 @@ def report_dissent(world: World, at: Point) -> None:
         world.spool.report(mine)
 
 
+def report_failed_sample(world: World, doubt: Doubt) -> None:
+    """Has the checkpoints since the last passed sample withdrawn. Any rank may call it alone."""
+    mine = _report(world, 0, None)
+    mine.failed_sample.CopyFrom(doubt)
+    world.spool.report(mine)
+
+
 def _report_of(world: World, chips_counted: int, saved: Checkpoint | None) -> Report | None:
     """None unless this worker reports for its host."""
-    if world.rank not in world.roster.reporters:
-        return None
+    return _report(world, chips_counted, saved) if world.rank in world.roster.reporters else None
+
+
+def _report(world: World, chips_counted: int, saved: Checkpoint | None) -> Report:
     return Report(
         lineage=world.lineage,
         hosts=world.roster.host_count,
         chips=len(world.roster.chips),
         chips_counted=chips_counted,
         checkpoint=saved,
+        # So the rescue checkpoint cannot be certified ahead of the doubt about it.
+        failed_sample=world.failed_sample if saved else None,
         named=world.trains_on[:MAX_NAMED_REPORTED],
     )

@@ -135,7 +135,7 @@ class Spool:
 
     def report(self, report: Report, relayed_for: Sequence[str] = ()) -> None:
         """Queues a report. A progress report replaces the previous one, if that is still unsent."""
-        progress = not (report.HasField("checkpoint") or report.HasField("dissent"))
+        progress = not any(map(report.HasField, ("checkpoint", "dissent", "failed_sample")))
         if not progress and report.lineage.grade != Grade.tainted:
             self._repeat_case_files()
         limit = MAX_RECORDS - RESERVED_FOR_CASES

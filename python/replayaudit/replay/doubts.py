@@ -5,7 +5,7 @@ judge then shows the chip's unproved checkpoints as doubtful. If a sample found 
 missed, it also withdraws those since the chip's last passed sample.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from replayaudit.evidence_pb2 import CaseFile, Chip, Doubt, Grade, Point, Work
 from replayaudit.group.world import World
@@ -23,6 +23,21 @@ def doubts_about(world: World, work: Work, chips: Sequence[Chip], by_sample: boo
     mine = _look_up(world, work, chips, by_sample) if world.rank == 0 else []
     shared = world.side_channel.all_reduce(CaseFile(doubts=mine).SerializeToString())
     return list(CaseFile.FromString(shared).doubts)
+
+
+def open_doubt(world: World, work: Work, audited: Chip) -> Doubt:
+    """The doubt about a sample of `audited` that this chip got another result for.
+
+    Either chip may have erred, so it goes back as far as the doubt about either would.
+    """
+    doubt, *own = _look_up(world, work, [audited, world.chip], by_sample=True)
+    doubt.last_passed_sample.CopyFrom(widest([doubt, *own]).last_passed_sample)
+    doubt.open = True
+    return doubt
+
+
+def widest(doubts: Iterable[Doubt]) -> Doubt:
+    return min(doubts, key=lambda d: (d.last_passed_sample.attempt, d.last_passed_sample.step))
 
 
 def _look_up(world: World, work: Work, chips: Sequence[Chip], by_sample: bool) -> list[Doubt]:

@@ -161,9 +161,10 @@ class Inquest:
         self._on_accused([claim.chip for claim in claims if claim not in ruling.right])
         for claim in claims:
             if claim.chip == world.chip:
+                at = {"attempt": claim.work.attempt, "step": claim.work.step}
                 if claim in ruling.right:
-                    world.notify("replay_started", attempt=claim.work.attempt, of=None)
-                world.notify("replayed", attempt=claim.work.attempt, of=None)
+                    world.notify("replay_started", **at, of=None)
+                world.notify("replayed", **at, of=None)
                 world.spool.claim(claim)
         # Other hosts are about to send these claims to the judge. So first wait until every witness
         # has told its observer of its replay.

@@ -53,6 +53,10 @@ def _relay_chosen(link: Link, role: int) -> Point | None:
     return link.receiver_chosen if link.HasField("receiver_chosen") else None
 
 
+def is_on_relay(link: Link) -> bool:
+    return link.HasField("receiver_chosen") or link.HasField("sender_chosen")
+
+
 def _follows(link: Link, earlier: Link, role: int) -> bool:
     """Whether the far end is a relay on another host, chosen between the two links' faults."""
     chosen = _relay_chosen(link, role)
@@ -66,6 +70,13 @@ def _apart(chips: Iterable[Chip]) -> bool:
     return all(a.host != b.host and a.serial != b.serial for a, b in combinations(chips, 2))
 
 
+def _two_hosts_explain(host: str, links: Iterable[Link]) -> bool:
+    """Whether every link has an end on `host`, or on one other host."""
+    ends = ({link.sender.host, link.receiver.host} for link in links)
+    rest = [hosts for hosts in ends if host not in hosts]
+    return not rest or bool(set.intersection(*rest))
+
+
 def singled_out(links: Sequence[Link], named: Collection[str]) -> Chip | None:
     """Returns the end of `links[0]` that is to blame, or None. The judge applies the same rule.
 
@@ -74,6 +85,8 @@ def singled_out(links: Sequence[Link], named: Collection[str]) -> Chip | None:
     - Their other ends are three chips on three hosts.
     - The second, and then this link's, were its relays, each chosen after the fault before.
     - Each of the three is accused from fewer hosts than the chip is. Otherwise it might be faulty.
+    - Its host and one other explain all links. Otherwise the network itself may be faulty, and it
+      would strike three links of some healthy chip sooner or later.
 
     A link to a chip that is already named is explained by that, and counts against nobody else.
     """
@@ -85,6 +98,8 @@ def singled_out(links: Sequence[Link], named: Collection[str]) -> Chip | None:
             for each in links
             if all(end == chip or end.serial not in named for end in (each.sender, each.receiver))
         ]
+        if not _two_hosts_explain(chip.host, unexplained):
+            continue
         far = _far_hosts(unexplained)
         against = [
             each
@@ -166,20 +181,12 @@ class AccusedLinks:
         self._keep(world, list(reversed(newest.values()))[-MAX_LINKS:])
         self._choose_at_step = 0
 
-    def around(self, link: Link) -> list[Link]:
-        """`link`, and all other links that bear on its ends.
+    def evidence_for(self, link: Link) -> list[Link]:
+        """`link`, and all other accused links.
 
-        If those are too many, `link` alone.
+        If `link` is not to a relay, or the others are too many, `link` alone. That names nobody.
         """
-        near = [link]
-        for _ in range(2):
-            ends = {(_end(x, role).serial, role) for x in near for role in (SENDER, RECEIVER)}
-            near = [
-                each
-                for each in self._links
-                if (each.sender.serial, SENDER) in ends or (each.receiver.serial, RECEIVER) in ends
-            ]
-        others = [each for each in near if each != link]
+        others = [each for each in self._links if each != link] if is_on_relay(link) else []
         return [link, *others] if len(others) < MAX_LINKS_IN_CASE else [link]
 
     def blamed(self, world: World, case: CaseFile) -> Chip | None:

@@ -12,7 +12,7 @@ from replayaudit.digest import digest, draw
 from replayaudit.evidence_pb2 import CaseFile, Claim, Link, Work
 from replayaudit.group.world import World
 from replayaudit.job import Array, PeerLostError, Transfer
-from replayaudit.replay.links import AccusedLinks
+from replayaudit.replay.links import AccusedLinks, is_on_relay
 from replayaudit.replay.witnesses import (
     CANDIDATES,
     MAX_MERGED_BYTES,
@@ -86,8 +86,8 @@ class Messages:
         if not found.links:
             return []
         self._links.accuse(world, found.links)
-        on_relays = [self._case(link) for link in found.links if _is_on_relay(link)]
-        others = [link for link in found.links if not _is_on_relay(link)]
+        on_relays = [self._case(link) for link in found.links if is_on_relay(link)]
+        others = [link for link in found.links if not is_on_relay(link)]
         # If some links were dropped for lack of room, they may show that a relay is the faulty one.
         # So none may name a chip.
         if telling := [c for c in on_relays if not found.note and self._links.blamed(world, c)]:
@@ -111,7 +111,7 @@ class Messages:
         world, ends = self._world, [link.sender, link.receiver]
         sender, receiver = (world.roster.rank_of[end.serial] for end in ends)
         work = world.work(Work.message, bytes.fromhex(link.sent), sender, receiver)
-        return CaseFile(work=work, links=self._links.around(link), suspects=ends)
+        return CaseFile(work=work, links=self._links.evidence_for(link), suspects=ends)
 
     def _replay(self, cases: Sequence[CaseFile]) -> None:
         """Has witnesses fetch each message from its sender again, and claim what reached them."""
@@ -159,7 +159,3 @@ class Messages:
 
     def _key(self, receiver: int, number: int | str) -> str:
         return f"{self._name}/{receiver}/{number}"
-
-
-def _is_on_relay(link: Link) -> bool:
-    return link.HasField("receiver_chosen") or link.HasField("sender_chosen")

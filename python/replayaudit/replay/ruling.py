@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from replayaudit.evidence_pb2 import Claim, Work
 
 #: Work that every replica does, so that each one's claim is a replay of the others'.
-REPLICATED = (Work.copy, Work.update)
+REPLICATED = (Work.copy, Work.update, Work.shard)
 
 
 @dataclass(frozen=True, slots=True)
