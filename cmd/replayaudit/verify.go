@@ -214,12 +214,13 @@ func (v *verifier) newest(ctx context.Context) (_ *api.CheckpointStatus, err err
 
 // prove runs the job, waits until the copy that it leaves has its final grade, and returns it if that is clean.
 func (v verifier) prove(ctx context.Context, target string) (*api.CheckpointStatus, error) {
-	target, err := filepath.Abs(target)
+	target, err := filepath.Abs(resolved(target))
 	if err != nil {
 		return nil, err
 	}
+	target = resolved(target)
 	if folder := v.folder(ctx); folder != "" {
-		if filepath.Dir(target) != folder && lacksLauncher(v.command) {
+		if filepath.Dir(target) != resolved(folder) && lacksLauncher(v.command) {
 			return nil, errors.New("this command would train, and overwrite the run's checkpoints; put -m replayaudit.launch before the script")
 		}
 		// A framework's retention spares the checkpoint that this file names. The job says so if that failed.
@@ -240,7 +241,7 @@ func (v verifier) prove(ctx context.Context, target string) (*api.CheckpointStat
 	job.Stdout, job.Stderr = v.q.err, v.q.err
 	// A framework's checkpoint is copied into the audit's folder, under a name that tells its attempt and step.
 	// Look those up now, since the run may write another checkpoint to the same path.
-	original, _ := v.find(ctx, func(c *api.CheckpointStatus) bool { return c.Path == target })
+	original, _ := v.find(ctx, func(c *api.CheckpointStatus) bool { return resolved(c.Path) == target })
 	inFolder := "/" + copyName(original) + "/" + filepath.Base(target)
 	if err := job.Start(); err != nil {
 		return nil, err
@@ -264,6 +265,14 @@ func (v verifier) prove(ctx context.Context, target string) (*api.CheckpointStat
 		}
 	}
 	return nil, exitError{exitFinding, fmt.Errorf("the job ended, but the copy of %s has no certificate; does the job use replayaudit.torch, with this run's name?", target)}
+}
+
+// resolved spells a path as the library does, without links or "..", if this machine can see it.
+func resolved(path string) string {
+	if spelt, err := filepath.EvalSymlinks(path); err == nil {
+		return spelt
+	}
+	return path
 }
 
 var (

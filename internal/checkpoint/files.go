@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -28,6 +29,7 @@ const (
 	DamageMarker = "damaged.txt"
 
 	manifest       = "manifest.json"
+	movedAside     = "replayaudit-previous"
 	maxReasonBytes = 300
 )
 
@@ -37,7 +39,12 @@ func Visible(c *pb.Checkpoint) bool {
 	if !filepath.IsAbs(c.GetPath()) {
 		return false
 	}
-	info, err := os.Stat(filepath.Dir(filepath.Clean(c.GetPath())))
+	// A checkpoint that was moved aside has a folder of its own, which is deleted with it.
+	path, _, _ := strings.Cut(filepath.Clean(c.GetPath()), "/"+movedAside+"/")
+	if path == filepath.Clean(c.GetPath()) {
+		path = filepath.Dir(path)
+	}
+	info, err := os.Stat(path)
 	return err == nil && info.IsDir()
 }
 

@@ -155,13 +155,7 @@ class Manager:
             self._saved_step = world.lineage.step
         # Also after a failure, which may be due to a full disk.
         if world.rank == 0 and settings.checkpoint_keep:
-            # If the service can never certify this job's checkpoints, waiting for certificates
-            # before deleting any would fill the disk.
-            certifiable = world.roster.host_count > 1 or (
-                world.lineage.grade == Grade.screened and world.folder.always_on_one_host()
-            )
-            may_be_pinned = settings.honour_pin and certifiable
-            feedback = world.spool.feedback() if may_be_pinned else None
+            feedback = world.spool.feedback() if settings.honour_pin else None
             if feedback and self.keep_pattern:
                 feedback.pinned.extend(map(str, world.folder.path.glob(self.keep_pattern)))
             world.folder.prune(settings.checkpoint_keep, feedback, world.lineage)

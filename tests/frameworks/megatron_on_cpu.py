@@ -78,12 +78,27 @@ def sum_in_the_script(example):
     example["get_forward_backward_func"] = lambda: run
 
 
+def save_later(checkpoints):
+    """Saves through Megatron's queue of asynchronous requests."""
+    from megatron.core.dist_checkpointing.strategies.async_utils import AsyncCallsQueue
+
+    save, queue = checkpoints.save, AsyncCallsQueue()
+
+    def later(*args):
+        queue.schedule_async_request(save(*args, async_sharded_save=True))
+        queue.maybe_finalize_async_calls(blocking=True, no_dist=True)
+
+    checkpoints.save = later
+
+
 if __name__ == "__main__":
     patch()
     main = runpy.run_path(str(Path(__file__).parents[2] / "examples/megatron_gpt.py"))["main"]
     vary(main.__globals__, json.loads(os.environ.get("CHANGES", "{}")))
     if "SUMS_ITSELF" in os.environ:
         sum_in_the_script(main.__globals__)
+    if "SAVES_LATER" in os.environ:
+        save_later(main.__globals__["dist_checkpointing"])
     try:
         main(Path(sys.argv[1]), *map(int, sys.argv[2:]))
     finally:  # Megatron's checkpoint writer has a process, which would outlive a killed rank.

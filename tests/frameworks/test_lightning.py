@@ -1,6 +1,7 @@
 """A stock script for Lightning, under the launcher. It has 4 epochs of 3 steps."""
 
 import csv
+import json
 
 import pytest
 import torch
@@ -129,3 +130,18 @@ def test_retention_spares_the_last_good_checkpoint(tmp_path, service):
     assert job.grades["epoch=3-step=12.ckpt"] == "tainted"
     kept = sorted(each.name for each in output.glob("**/*.ckpt"))
     assert kept == ["epoch=0-step=3.ckpt", "epoch=3-step=12.ckpt"]
+
+
+ONE_NAME = """trainer = lightning.Trainer(
+    callbacks=[lightning.pytorch.callbacks.ModelCheckpoint(
+        sys.argv[1], "last", enable_version_counter=False, save_on_exception=True
+    )],"""
+
+
+def test_a_save_on_the_audits_own_stop_leaves_a_resume_point(tmp_path, service):
+    script = edited(SCRIPT, tmp_path, {"trainer = lightning.Trainer(": ONE_NAME})
+    job, output = Job(tmp_path, service, script), tmp_path / "out"
+    for ending in job.train(output, faults=[fault(8)]):
+        assert ending.error == "StoppedError: replays went against h1/cpu1"
+    listed = json.loads(service.command("checkpoints", job.run, "--json").stdout)["checkpoints"]
+    assert next(each["step"] for each in listed if each.get("available")) == 6

@@ -67,6 +67,12 @@ def unaudited(tmp_path_factory):
     return job.outcome()
 
 
+def test_an_asynchronous_save_is_written_at_once_and_certified(tmp_path, service):
+    job = Megatron(tmp_path, service, ranks=1)
+    assert job.errors(SAVES_LATER="1") == {""}
+    assert job.grades == {f"iter_{step}": "screened" for step in (2, 4, 6, 8)}
+
+
 def test_report_only_taints_just_what_a_fault_has_changed(tmp_path, service, unaudited):
     """One fault may strike only the audit's own arithmetic, and then training is unharmed."""
     job = Megatron(tmp_path, service)

@@ -3,11 +3,12 @@
 import os
 import shutil
 import threading
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
-from replayaudit import Chip, Claim, Lineage, RunFolder
+from replayaudit import Chip, Claim, Lineage, RunFolder, Settings
 from replayaudit.evidence_pb2 import (
     CaseFile,
     Checkpoint,
@@ -18,6 +19,7 @@ from replayaudit.evidence_pb2 import (
     Report,
     Work,
 )
+from replayaudit.manager import Manager
 from replayaudit.record import checkpoint, spool
 from tests.exact.runs import Run
 
@@ -129,6 +131,62 @@ def test_retention_spares_what_may_be_the_resume_point(tmp_path, pinned, kept):
     )
     folder.prune(2, Feedback() if pinned == [] else feedback, Lineage(attempt=1))
     assert [step for step in range(1, 9) if folder.checkpoint_path(1, step).exists()] == kept
+
+
+def write_checkpoints(folder, attempt, grades):
+    for step, grade in enumerate(grades, 1):
+        (path := folder.checkpoint_path(attempt, step)).mkdir()
+        text = checkpoint.manifest_text(Lineage(attempt=attempt, step=step, grade=grade))
+        (path / checkpoint.MANIFEST).write_bytes(text)
+
+
+def test_a_pin_holds_by_any_spelling_of_its_path(tmp_path):
+    folder = RunFolder(tmp_path / "run")
+    (tmp_path / "link").symlink_to(folder.path)
+    write_checkpoints(folder, 1, [Grade.screened] * 6)
+    pinned = "link/attempt-1-step-1", "run/../run/attempt-1-step-3", "run/attempt-1-step-6"
+    feedback = Feedback(
+        pinned=[str(tmp_path / each) for each in pinned], certified=Point(attempt=1, step=6)
+    )
+    folder.prune(1, feedback, Lineage(attempt=1))
+    assert folder.checkpoints() == [(1, 1), (1, 3), (1, 5), (1, 6)]
+    assert RunFolder(tmp_path / "link").path == folder.path
+
+
+def test_only_a_certificate_in_the_jobs_own_past_replaces_a_checkpoint(tmp_path):
+    """Attempt 2 began at step 0 by mistake, and attempt 3 goes on from attempt 1."""
+    folder = RunFolder(tmp_path)
+    write_checkpoints(folder, 1, [Grade.screened])
+    write_checkpoints(folder, 2, [Grade.screened] * 3)
+    pinned = [str(folder.checkpoint_path(2, 3))]
+    job = Lineage(attempt=3, ancestors=[Point(attempt=1, step=1)])
+    folder.prune(1, Feedback(pinned=pinned, certified=Point(attempt=2, step=3)), job)
+    assert (1, 1) in folder.checkpoints()
+
+
+@pytest.mark.parametrize(
+    ("grades", "kept"),
+    [
+        ([Grade.screened] * 2 + [Grade.tainted] * 3, [1, 2, 5]),
+        ([Grade.sampled] * 5, [5]),  # None can be certified, so waiting would fill the disk.
+    ],
+)
+def test_a_job_on_one_host_keeps_what_can_be_certified_even_once_it_is_tainted(
+    tmp_path, grades, kept
+):
+    folder = RunFolder(tmp_path / "run")
+    folder.note_one_host(folder.new_attempt())
+    write_checkpoints(folder, 1, grades)
+    world = SimpleNamespace(
+        rank=0,
+        folder=folder,
+        lineage=Lineage(attempt=1, step=5, grade=grades[-1]),
+        roster=SimpleNamespace(host_count=1),
+        spool=SimpleNamespace(feedback=Feedback),
+    )
+    settings = Settings(run="r", folder=folder.path, spool=tmp_path, checkpoint_keep=1)
+    Manager(world, settings, lambda *_: True, [], saved=False).save()
+    assert [step for _, step in folder.checkpoints()] == kept
 
 
 def test_training_does_not_wait_while_a_large_checkpoint_is_deleted(tmp_path, monkeypatch):

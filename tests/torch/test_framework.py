@@ -53,7 +53,7 @@ def test_restarts_after_a_wrong_write_with_wrong_data_after_a_fault_and_on_fewer
 def test_a_bad_checkpoint_does_not_overwrite_the_only_good_one(job):
     _, weights = train(job, 5, "one-name", "wrong-write")
     offer = job.service.command("resume", job.run, "--accept", "screened").stdout.strip()
-    assert offer == str(job.root / "out" / "replayaudit-previous" / "latest")
+    assert [Path(offer)] == list(job.root.glob("out/replayaudit-previous/step-2-*/latest"))
     assert train(job, 5, "one-name") == (2, weights)
     assert train(job, 5, "one-name") == (4, weights)
 

@@ -59,6 +59,14 @@ def write_from_reserve(path: Path, data: bytes, reserve: Path) -> None:
     sync_folder(path.parent)
 
 
+def same_place(one: Path | str, other: Path | str) -> bool:
+    """Whether two paths lead to one file or folder, even by way of a link or a second mount."""
+    try:
+        return os.path.samefile(one, other)
+    except OSError:
+        return os.path.realpath(one) == os.path.realpath(other)
+
+
 def sync_folder(folder: Path) -> None:
     descriptor = os.open(folder, os.O_RDONLY)
     try:

@@ -8,6 +8,7 @@ open-claims/        disputed claims whose cases are not yet decided
 evidence/           the calls that chips were convicted for
 spools/             evidence that did not fit in a host's own spool
 verifying           the path of the checkpoint that `replayaudit verify` is proving
+origin, origin.report   the checkpoint that a framework's run began from, and its certificate
 key, secret         random bytes, which are made once for the run
 """
 
@@ -38,11 +39,12 @@ from replayaudit.evidence_pb2 import (
     Link,
     Membership,
     Point,
+    Report,
     Work,
 )
 from replayaudit.record import formats
 from replayaudit.record.checkpoint import MANIFEST, MAX_SHARDS, read_lineage, read_manifest
-from replayaudit.record.files import write_file
+from replayaudit.record.files import same_place, write_file
 
 MAX_OPEN_CLAIMS = 1024
 _ID_DIGITS = 24
@@ -73,7 +75,7 @@ class RunFolder:
     """
 
     def __init__(self, path: Path | str) -> None:
-        self.path = Path(path).absolute()
+        self.path = Path(path).resolve()
         self._attempts, self._open = self.path / "attempts", self.path / "open-claims"
         self._spools, self._launches = self.path / "spools", self.path / "launches"
         for each in (self._attempts, self._open, self._spools, self._launches):
@@ -178,6 +180,23 @@ class RunFolder:
             return Path((self.path / "verifying").read_text())
         return None
 
+    def origin(self) -> tuple[int, Path] | None:
+        """The step and path of the unaudited checkpoint that the run began from, if it did."""
+        with contextlib.suppress(FileNotFoundError, ValueError):
+            step, path = (self.path / "origin").read_text().split(" ", 1)
+            return int(step), Path(path)
+        return None
+
+    def note_origin(self, step: int, path: Path | None) -> None:
+        write_file(self.path / "origin", f"{step} {path}".encode())
+
+    def origin_report(self) -> Report:
+        """What the service was told of the `origin`. It is empty if nothing was."""
+        return Report.FromString(_read_checked(self.path / "origin.report"))
+
+    def note_origin_report(self, report: Report) -> None:
+        _write_checked(self.path / "origin.report", report.SerializeToString())
+
     def data_order(self, attempt: int) -> str:
         return (self._attempts / str(attempt)).read_text()
 
@@ -237,30 +256,62 @@ class RunFolder:
         names = (re.fullmatch(r"attempt-(\d+)-step-(\d+)", name) for name in os.listdir(self.path))
         return sorted((int(name[1]), int(name[2])) for name in names if name)
 
-    def prune(self, keep: int, feedback: Feedback | None, lineage: Lineage) -> None:
-        """Deletes all but the newest `keep` checkpoints, and any that may be needed to resume.
+    def needs(
+        self,
+        path: Path,
+        saved: Lineage,
+        job: Lineage,
+        feedback: Feedback | None,
+        waits: bool = True,
+    ) -> bool:
+        """Whether a checkpoint may still be needed. All retention, a framework's too, asks this.
 
-        With the service's `feedback`, it also keeps:
+        `saved` is the checkpoint's lineage, and `job` that of the job that would delete it. Always
+        needed are the untainted ones that the job's own can never replace: those of another
+        lineage, and for a job on one host, those of larger jobs. With the service's `feedback`:
 
-        - those that the service has pinned;
-        - newer ones, whose certificates may be on their way (so old feedback only keeps more);
-        - the two newest untainted ones, in case a pinned one is lost before the feedback says so.
-
-        With or without feedback, it keeps those that this job's own can never replace:
-        `unrelated_checkpoints`, and for a job on one host, the untainted ones of larger jobs.
+        - those that it has pinned, and the one that is being verified;
+        - if the job `waits`, those that no certificate in its past has overtaken. Their own may be
+          on its way, or they are withdrawn and could be proved. So old feedback only keeps more.
         """
-        points = self.checkpoints()
-        spared = {*points[-keep:], *self.unrelated_checkpoints(lineage)}
-        if self._had_one_host(lineage.attempt):
-            of_several = (p for p in points if not self._had_one_host(p[0]))
-            spared |= {p for p in of_several if not _is_tainted(self.checkpoint_path(*p))}
+        pinned = [*feedback.pinned, self.being_verified()] if feedback is not None else []
+        if any(each and same_place(path, each) for each in pinned):
+            return True
+        if saved.grade == Grade.tainted:
+            return False
+        if saved.step and _attempts_of(job).isdisjoint(_attempts_of(saved)):
+            return True
+        if self._had_one_host(job.attempt) and not self._had_one_host(saved.attempt):
+            return True
+        if feedback is None or not (waits and self.can_be_certified(saved)):
+            return False
+        newest = feedback.certified
+        older = (saved.attempt, saved.step) < (newest.attempt, newest.step)
+        return not (older and saved.step <= newest.step and led_to(newest, job))
+
+    def can_be_certified(self, saved: Lineage) -> bool:
+        """One host can earn only `screened`, and only in a run that has not had several."""
+        if not self._had_one_host(saved.attempt):
+            return saved.grade != Grade.tainted
+        earlier = (each for each in self._taken() if each < saved.attempt)
+        return saved.grade == Grade.screened and all(map(self._had_one_host, earlier))
+
+    def prune(self, keep: int, feedback: Feedback | None, lineage: Lineage) -> None:
+        """Deletes all but the newest `keep` checkpoints, and those that the run `needs`.
+
+        With `feedback` it also keeps the two newest that can be certified, in case a pinned one is
+        lost before the feedback says so.
+        """
+        saved = {point: self._lineage_at(point, lineage) for point in self.checkpoints()}
+        spared = set(list(saved)[-keep:])
         if feedback is not None:
-            untainted = [p for p in points if not _is_tainted(self.checkpoint_path(*p))]
-            spared |= {*untainted[-2:], *(p for p in untainted if not self._outdated(p, feedback))}
-            spared |= {p for p in points if str(self.checkpoint_path(*p)) in feedback.pinned}
-        for point in points:
-            if point not in spared:
-                _delete(self.checkpoint_path(*point))
+            spared.update([p for p in saved if self.can_be_certified(saved[p])][-2:])
+            if not any(same_place(Path(each).parent, self.path) for each in feedback.pinned):
+                feedback = Feedback(pinned=feedback.pinned)  # Its certificates are of other files.
+        for point in saved:
+            path = self.checkpoint_path(*point)
+            if point not in spared and not self.needs(path, saved[point], lineage, feedback):
+                _delete(path)
 
     def unrelated_checkpoints(self, lineage: Lineage) -> list[tuple[int, int]]:
         """Untainted checkpoints that have no attempt in common with `lineage`.
@@ -302,12 +353,16 @@ class RunFolder:
     def _taken(self) -> list[int]:
         return [int(name) for name in os.listdir(self._attempts) if name.isdigit()]
 
-    def _outdated(self, point: tuple[int, int], feedback: Feedback) -> bool:
-        """Whether a certified checkpoint is newer and, despite rollbacks, at least as far on."""
-        newest = feedback.certified
-        about_this_folder = any(Path(each).parent == self.path for each in feedback.pinned)
-        overtaken = point < (newest.attempt, newest.step) and point[1] <= newest.step
-        return about_this_folder and overtaken
+    def _lineage_at(self, point: tuple[int, int], job: Lineage) -> Lineage:
+        """A checkpoint's lineage, or what is safe to assume if its manifest cannot be read."""
+        try:
+            saved = read_lineage(self.checkpoint_path(*point))
+        except ValueError as error:
+            saved = Lineage(grade=Grade.screened)
+            if isinstance(error.__cause__, FileNotFoundError):  # unfinished, so no lineage needs it
+                saved.ancestors.add(attempt=job.attempt)
+        saved.attempt, saved.step = point
+        return saved
 
     def _claim_path(self, claim: Claim) -> Path:
         """A claim of another format has another name, and so is never reopened."""
@@ -332,6 +387,12 @@ def _read_checked(path: Path) -> bytes:
     return b""
 
 
+def led_to(earlier: Point | Lineage, job: Lineage) -> bool:
+    """Whether a job's state descends from that of an attempt and step, as far as it remembers."""
+    ancestor = any(a.attempt == earlier.attempt and earlier.step <= a.step for a in job.ancestors)
+    return ancestor or earlier.attempt == job.attempt
+
+
 def _attempts_of(lineage: Lineage) -> set[int]:
     return {lineage.attempt, *(ancestor.attempt for ancestor in lineage.ancestors)}
 
@@ -347,10 +408,3 @@ def _delete(path: Path) -> None:
     remove.start()
     if not large:
         remove.join()
-
-
-def _is_tainted(path: Path) -> bool:
-    try:
-        return read_lineage(path).grade == Grade.tainted
-    except ValueError:
-        return False

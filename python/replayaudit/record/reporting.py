@@ -35,6 +35,12 @@ def report_checkpoint(world: World, saved: Checkpoint) -> None:
             world.spool.report(mine, peers)
 
 
+def report_alone(world: World, saved: Checkpoint) -> None:
+    """Like `report_checkpoint`, for one that all ranks agreed on before. It waits for no rank."""
+    if mine := _report_of(world, len(world.roster.chips), saved):
+        world.spool.report(mine)
+
+
 def _hosts_that_agree(world: World, mine: Report | None) -> list[str]:
     """The other hosts whose report is the same as `mine`.
 

@@ -157,7 +157,7 @@ class Audit(StepAudit):
         world, settings = self._world, self._settings
         if not settings.verify:
             return saving.resume(world, self._state, self._resume_point)
-        self._proof = proof = Proof(world, Path(settings.verify).absolute(), self._setup)
+        self._proof = proof = Proof(world, Path(settings.verify).resolve(), self._setup)
         if proof.start.name.endswith(step_log.VERIFIED):
             world.lineage, problem = saving.load(world, self._state, proof.start)
             advice = ". If it is damaged, remove it, and the proof will begin earlier"
@@ -192,7 +192,7 @@ class Audit(StepAudit):
     def _resume_point(self) -> Path | None:
         world, settings = self._world, self._settings
         if settings.resume != "recommended":
-            return Path(settings.resume).absolute() if settings.resume else None
+            return Path(settings.resume).resolve() if settings.resume else None
         if settings.report_only:
             return restart.newest(world)
         return restart.recommended(world, settings)

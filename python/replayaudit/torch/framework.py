@@ -17,10 +17,12 @@ from replayaudit.evidence_pb2 import Grade, Lineage
 from replayaudit.group import rendezvous
 from replayaudit.job import PeerLostError
 from replayaudit.record import checkpoint
-from replayaudit.record.files import write_file
+from replayaudit.record.files import same_place
+from replayaudit.record.folder import led_to
 from replayaudit.torch.check.fingerprint import Fingerprint, local
 from replayaudit.torch.checkpoint import foreign, restart
 from replayaudit.torch.checkpoint.foreign import Framework, Pending
+from replayaudit.torch.checkpoint.keeping import Keeper
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.replay import private_files, step_log
@@ -56,8 +58,6 @@ class FrameworkAudit(StepAudit):
         self._framework, self._rescuing = framework, False
         self._resumed: Path | None = None
         self._pending: list[Pending] = []
-        #: The newest checkpoint that was read back intact and is not tainted.
-        self._good: Path | None = None
         self._written: tuple[Path, int] | None = None
         if type(framework).rescue is Framework.rescue:
             options["rescue"] = False
@@ -65,6 +65,8 @@ class FrameworkAudit(StepAudit):
             options["report_only"] = False
         with private_files.real_files():
             super().__init__(device, folder=folder, **options)
+        if self._joined:
+            self._keeper = Keeper(self._world, self._settings)
         if self.verifying:
             unable = "" if private_files.is_on() else "start a verifier with -m replayaudit.launch"
             self.refuse(unable if framework.verifiable else "this framework cannot be verified")
@@ -75,6 +77,11 @@ class FrameworkAudit(StepAudit):
     def verifying(self) -> bool:
         """Whether this job is run by `replayaudit verify`, and so must write no checkpoint."""
         return self._joined and bool(self._settings.verify)
+
+    @property
+    def newest_good(self) -> Path | None:
+        """The newest checkpoint that this job loaded or read back intact, and is not tainted."""
+        return self._keeper.newest if self._joined else None
 
     def refuse(self, reason: str) -> None:
         """Lets an adapter reject a job that it cannot audit. All ranks must call it together.
@@ -105,7 +112,7 @@ class FrameworkAudit(StepAudit):
         Raises:
             SetupError: If the run has begun before, but has no checkpoint that can be trusted.
         """
-        self._resumed = asked = Path(asked).absolute() if asked else None
+        self._resumed = asked = Path(asked).resolve() if asked else None
         if not self._may_go_on("resume_point", "not started"):
             return asked
         with self._auditing():
@@ -149,12 +156,14 @@ class FrameworkAudit(StepAudit):
             if path and foreign.has_manifest(world, path):
                 world.lineage = self._lineage_of(path, step)
                 name = world.folder.checkpoint_path(world.lineage.attempt, step).name
-                self._good = path
+                self._keeper.note_good(path)
             elif path or step:
                 self._adopt(path, step)
             self._first_step = step
             self._start(name)
             self._stepper.save = self._save
+            if path and not name and world.lineage.grade != Grade.tainted and not self._proof:
+                self._keeper.certify_origin(path)
             if self._proof:
                 refuse(world, self._proof.gap(world.lineage.state))
 
@@ -175,8 +184,8 @@ class FrameworkAudit(StepAudit):
         """Wraps the framework's writing of a checkpoint, so that it can be certified.
 
         Enter it on every rank, between steps. On leaving it, other hosts read the files back, and
-        the checkpoint is reported to the service. If `path` holds the newest good checkpoint, that
-        is first moved into a folder `replayaudit-previous` beside it, since the new one may be bad.
+        the checkpoint is reported to the service. If `path` holds a good checkpoint, that is first
+        moved into a folder `replayaudit-previous` beside it, since the new one may be bad.
 
         Args:
             path: Where the framework will write: a folder or a single file.
@@ -190,7 +199,7 @@ class FrameworkAudit(StepAudit):
             StoppedError: On every rank, if the last update was wrong. Nothing is written then.
             SystemExit: Under `replayaudit verify`, once the checkpoint is proved.
         """
-        path = Path(path).absolute()
+        path = _place_to_write(path)
         pending = Pending(path, Lineage(), [], self._rescuing)
         if self.verifying:
             sound = self._stage in ("between steps", "begun") and not self.failure
@@ -211,17 +220,11 @@ class FrameworkAudit(StepAudit):
         if audited:
             with self._auditing():
                 self._prepare(pending)
-                if path == self._good:
-                    self._keep_aside(path)
-        elif path == self._good and path.is_file() and self._world.rank == 0:
-            foreign.move_aside(path)  # A single file has one writer, so no rank need wait for this.
-            log.warning("replayaudit: the last good checkpoint is now %s", foreign.kept_path(path))
-        if not self._joined or self._world.rank == 0:
-            for name in checkpoint.MANIFEST, checkpoint.DAMAGED:
-                # They describe the files that are being replaced.
-                with contextlib.suppress(OSError):
-                    (foreign.sidecar_folder(path) / name).unlink()
+                self._keeper.make_room(path, together=True)
+            if self._world.rank == 0 and not self.failure:
+                foreign.forget(path)
         if self.failure or not audited:
+            self.make_room(path)
             if self._watching and self._world.rank == 0:
                 log.warning("replayaudit: %s is written within a step, so it gets no grade", path)
             yield pending
@@ -231,6 +234,30 @@ class FrameworkAudit(StepAudit):
             yield pending
         with self._auditing():
             self._certify(wait=self._rescuing)
+
+    def make_room(self, path: Path | str) -> None:
+        """Moves a good checkpoint aside, before something that gets no grade is written over it.
+
+        Call it on every rank in place of `saving`, as for weights alone. No rank waits for another.
+
+        Args:
+            path: Where the framework will write.
+
+        Raises:
+            OSError: If the checkpoint cannot be moved. With `report_only` that is only logged.
+        """
+        path = _place_to_write(path)
+        if self.verifying:
+            return
+        try:
+            if self._joined:
+                self._keeper.make_room(path, together=False)
+        except OSError as error:
+            if not self.report_only:
+                raise
+            log.error("replayaudit: %s is overwritten, as it cannot be moved: %s", path, error)
+        if not self._joined or self._world.rank == 0:
+            foreign.forget(path)
 
     def protects(self, path: Path | str) -> bool:
         """Says whether a checkpoint must be kept. Call it before the framework deletes an old one.
@@ -242,31 +269,47 @@ class FrameworkAudit(StepAudit):
 
         Returns:
             True for the newest certified checkpoint of each grade, for the one that would replace
-            it if a sample failed, for any newer one whose certificate may be on its way, and for
-            the one that `replayaudit verify` is proving.
+            it if a sample failed, for any newer one that may yet be certified or proved, for the
+            one that `replayaudit verify` is proving, for the one that the run began from, and for
+            those of other lineages and runs.
         """
-        path = Path(path).absolute()
-        if not self._joined or not self._settings.honour_pin:
+        path = Path(path).resolve()
+        if not self._joined:
             return False
-        feedback = self._world.spool.feedback()
-        if path in (self._good, *(p.path for p in self._pending), *map(Path, feedback.pinned)):
+        # In mid-step, the checkpoint that replaces it will get no certificate.
+        ungraded = self._watching and self._stage in ("gradient", "update") and not self._rescuing
+        if self._settings.honour_pin and (ungraded or path in (p.path for p in self._pending)):
             return True
-        if path == self._world.folder.being_verified():
-            return True
-        if self._watching and self._stage in ("gradient", "update") and not self._rescuing:
-            return True  # The checkpoint that replaces it will get no certificate.
-        # Without an answer from the service the disk would fill, and that would stop training.
-        if self.report_only or not self._settings.has_service:
-            return False
-        try:
-            manifest = checkpoint.read_manifest(foreign.sidecar_folder(path))
-            lineage = checkpoint.read_lineage(foreign.sidecar_folder(path))
-        except ValueError:
-            return False
-        newest = feedback.certified
-        older = (lineage.attempt, lineage.step) < (newest.attempt, newest.step)
-        overtaken = older and lineage.step <= newest.step
-        return not (overtaken or manifest["problem"] or lineage.grade == Grade.tainted)
+        return self._keeper.protects(path)
+
+    def why_not_to_load(self, path: Path | str) -> str:
+        """Checks an earlier checkpoint that the framework will load once training is over.
+
+        Call it on every rank, after the last step and before `finish`.
+
+        Args:
+            path: The checkpoint, such as the one with the best metric.
+
+        Returns:
+            What is wrong with it, or "" if its files hold a state that led to the job's own.
+        """
+        if not self._may_go_on("why_not_to_load", "between steps", "begun"):
+            return ""
+        with self._auditing():
+            world, path = self._world, Path(path).resolve()
+            self._certify(wait=True)
+            if not foreign.has_manifest(world, path):
+                # What was written before the audit began is taken as given.
+                untainted = foreign.earlier_grade(world, path) != Grade.tainted
+                given = untainted and self._keeper.origin()
+                return "" if given else f"{path} was not audited as part of this run"
+            if foreign.find_damage(world, path):
+                return f"{path} does not hold the state that the ranks verified"
+            saved, job = checkpoint.read_lineage(foreign.sidecar_folder(path)), world.lineage
+            forgotten = len(job.ancestors) == rendezvous.MAX_ANCESTORS
+            if not (led_to(saved, job) or (forgotten and saved.attempt < job.ancestors[0].attempt)):
+                return f"{path} is of an attempt that this job does not go on from"
+        return ""
 
     def end_step(self) -> None:
         """As `StepAudit.end_step`.
@@ -292,10 +335,10 @@ class FrameworkAudit(StepAudit):
     def _choose(self, asked: Path | None, newest: bool) -> Path | None:
         settings = self._settings
         if self.verifying:
-            self._copy = CopyToProve(self._world, Path(settings.verify).absolute())
+            self._copy = CopyToProve(self._world, Path(settings.verify).resolve())
             return self._copy.start
         if settings.resume != "recommended":
-            return Path(settings.resume).absolute() if settings.resume else None
+            return Path(settings.resume).resolve() if settings.resume else None
         if settings.report_only or (asked and not newest):
             return asked
         path = restart.recommended(self._world, settings)
@@ -336,11 +379,12 @@ class FrameworkAudit(StepAudit):
         A new run may do that, and the checkpoint is then taken on trust. In a run that has begun,
         such a checkpoint may be one that failed the audit, so it is refused.
         """
-        world, origin, known = self._world, self._world.folder.path / "origin", False
+        world, known = self._world, False
         if world.rank == 0:
             if not world.folder.has_begun():
-                write_file(origin, f"{step} {path}".encode())
-            known = origin.exists() and origin.read_text() == f"{step} {path}"
+                world.folder.note_origin(step, path)
+            origin = self._keeper.origin()
+            known = bool(origin and origin[0] == step and same_place(origin[1], str(path)))
         known = bool(world.side_channel.all_reduce(b"y" * known))
         unknown = f"{path} was not audited as part of this run, which has begun. {restart.HOW}"
         refuse(world, "" if known or self.report_only else unknown)
@@ -353,18 +397,6 @@ class FrameworkAudit(StepAudit):
             what = "it is taken as given" if not tainted else "all later checkpoints are tainted"
             why = "is tainted" if known and tainted else "was not audited as part of this run"
             log.warning("replayaudit: %s %s, so %s", path, why, what)
-
-    def _keep_aside(self, path: Path) -> None:
-        """Keeps the newest good checkpoint from being overwritten. All ranks call it."""
-        world, moved = self._world, b""
-        if world.rank == 0:
-            with contextlib.suppress(FileNotFoundError):  # The script has deleted it already.
-                foreign.move_aside(path)
-                moved = b"y"
-        self._good = None
-        if world.side_channel.all_reduce(moved):
-            self._good = foreign.kept_path(path)
-            foreign.report_moved(world, self._good)
 
     def _prepare(self, pending: Pending) -> None:
         """Verifies the state, and fingerprints what the framework is about to write."""
@@ -436,4 +468,12 @@ class FrameworkAudit(StepAudit):
                 good = foreign.certify(world, pending, self._framework.read, self._state.device)
             del self._pending[0]
             if good and pending.lineage.grade != Grade.tainted:
-                self._good = pending.path
+                self._keeper.note_good(pending.path)
+                if world.rank == 0:
+                    self._keeper.prune(beside=pending.path)
+
+
+def _place_to_write(path: Path | str) -> Path:
+    """Resolves a path. But a link to a single file is replaced by a save, and not followed."""
+    path = Path(path)
+    return path.resolve() if path.is_dir() else path.parent.resolve() / path.name

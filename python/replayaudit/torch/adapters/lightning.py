@@ -227,10 +227,15 @@ class AuditedFit(Framework):
     def _save(
         self, save: Callable[..., None], path: Any, weights_only: Any = None, **kw: Any
     ) -> None:
-        # No job can resume from weights alone, so those get no grade.
-        audited = hasattr(self, "audit") and not weights_only
-        with self.audit.saving(path) if audited else contextlib.nullcontext():
-            if not (hasattr(self, "audit") and self.audit.verifying):
+        if not hasattr(self, "audit"):
+            return save(path, weights_only, **kw)
+        # On an exception, one rank may come here alone. It must move no checkpoint aside then.
+        self._trainer.strategy.barrier()
+        self._spared = [each for each in self._spared if each != str(path)]
+        if weights_only:  # No job can resume from those, so they get no grade.
+            self.audit.make_room(path)
+        with contextlib.nullcontext() if weights_only else self.audit.saving(path):
+            if not self.audit.verifying:
                 save(path, weights_only, **kw)
 
     def _dump(self, dump: Callable[..., dict[str, Any]], weights_only: Any = None) -> Any:

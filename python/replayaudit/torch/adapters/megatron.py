@@ -191,13 +191,16 @@ class AuditedLoop(Framework):
     def save(self, save: Callable[..., Any], **call: Any) -> Any:
         if not self._optimizer:
             return save(**call)
-        later = bool(call.get("async_sharded_save"))
-        self.audit.refuse("Megatron's asynchronous checkpoints cannot be certified" * later)
+        # The files are read back at once, so they are written at once too.
+        later = call.pop("async_sharded_save", False)
         self._start()
         self._to_save = call["sharded_state_dict"]
         with self.audit.saving(call["checkpoint_dir"]):
             self._to_save = {}
-            return None if self.audit.verifying else save(**call)
+            if not self.audit.verifying:
+                save(**call)
+        requests = _core("dist_checkpointing.strategies.async_utils")
+        return requests.AsyncRequest(None, (), []) if later else None
 
     def destroy_process_group(self, destroy: Callable[..., None], **call: Any) -> None:
         """Finishes the audit. This call is the only sign that training has ended normally."""

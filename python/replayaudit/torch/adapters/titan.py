@@ -208,6 +208,7 @@ class AuditedTitan(Framework):
             # No job can resume from weights alone, so they get no certificate. They are written
             # only once the last update has been checked.
             self.finish()
+            self.audit.make_room(self._path(step))
             return save(step, last_step)
         with self.audit.saving(self._path(step)) as pending:
             saved = not self.audit.verifying and save(step, last_step)

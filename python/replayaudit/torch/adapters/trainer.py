@@ -5,6 +5,7 @@ import copy
 import functools
 import importlib
 import json
+import logging
 import random
 import shutil
 from collections.abc import Callable, Iterator, Mapping
@@ -27,6 +28,7 @@ from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.checkpoint.formats import read_distributed, read_torch
 from replayaudit.torch.checkpoint.state import first_difference
 from replayaudit.torch.framework import FrameworkAudit
+from replayaudit.torch.preflight import SetupError
 
 #: The trainer's methods that `AuditedTrainer` wraps, in methods of the same names.
 _WRAPPED = (
@@ -299,7 +301,10 @@ class AuditedTrainer(Framework):
 
     def _save_checkpoint(self, save: Callable[..., None], model: Any, trial: Any) -> None:
         name = f"{trainer_utils.PREFIX_CHECKPOINT_DIR}-{self._trainer.state.global_step}"
-        with self.audit.saving(Path(self._trainer._get_output_dir(trial)) / name):
+        path = Path(self._trainer._get_output_dir(trial), name).resolve()
+        if self._in_step and path == self.audit.newest_good:
+            return  # On SIGTERM, Trainer saves the last finished step. That is there already.
+        with self.audit.saving(path):
             if not self.audit.verifying:
                 save(model, trial)
 
@@ -311,7 +316,16 @@ class AuditedTrainer(Framework):
     def _finalize_training(self, finalize: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
         if not self._started:  # It resumed after its last step.
             self._start()
+        best = self._args.load_best_model_at_end and self._trainer.state.best_model_checkpoint
+        problem = self.audit.why_not_to_load(best) if best else ""
         self.audit.finish()
+        if problem and not self.audit.report_only:
+            raise SetupError(
+                f"the best model cannot be loaded: {problem}. Start the job again, and if that "
+                "ends the same way, turn off load_best_model_at_end"
+            )
+        if problem:
+            logging.getLogger("replayaudit").error("THE BEST MODEL IS NOT SOUND: %s", problem)
         return finalize(*args, **kwargs)
 
     def _delete_unless_protected(self, path: str, *args: Any, **kwargs: Any) -> None:

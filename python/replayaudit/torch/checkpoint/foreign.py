@@ -11,7 +11,6 @@ import contextlib
 import json
 import logging
 import os
-import shutil
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -37,8 +36,6 @@ Reader = Callable[[Path, int], Mapping[str, Any]]
 
 #: In place of the digest of a file that is not there.
 _MISSING = "missing"
-#: The folder, beside a checkpoint that is always written under one name, for the one before it.
-PREVIOUS = "replayaudit-previous"
 
 log = logging.getLogger("replayaudit")
 
@@ -144,6 +141,23 @@ def run_of(world: World) -> str:
     return world.folder.key().hex()
 
 
+def is_sound(path: Path) -> bool:
+    """Whether it has a manifest, and is not known to be tainted or damaged. Raises ValueError."""
+    notes = sidecar_folder(path)
+    if not (notes / checkpoint.MANIFEST).exists() or (notes / checkpoint.DAMAGED).exists():
+        return False
+    tainted = checkpoint.read_lineage(notes).grade == Grade.tainted
+    return not (tainted or checkpoint.read_manifest(notes).get("problem"))
+
+
+def forget(path: Path) -> None:
+    """Deletes the audit's notes on files that are about to be replaced, or are gone already."""
+    for notes in path, path.with_name(path.name + ".audit"):
+        for name in checkpoint.MANIFEST, checkpoint.DAMAGED:
+            with contextlib.suppress(OSError):
+                (notes / name).unlink()
+
+
 def has_manifest(world: World, path: Path) -> bool:
     """Whether this run audited the checkpoint. Rank 0 looks, so that all ranks act alike."""
     audited = world.rank == 0 and (sidecar_folder(path) / checkpoint.MANIFEST).exists()
@@ -214,14 +228,12 @@ def certify(world: World, pending: Pending, read: Reader, device: torch.device) 
     world, path = replace(world, lineage=pending.lineage), pending.path
     key = f"expected/{world.lineage.attempt}/{world.lineage.step}"
     world.side_channel.post(key, json.dumps(pending.expected).encode())
-    listed = json.dumps(_names(path)).encode() if world.rank == 0 else b""
-    names = json.loads(world.side_channel.all_reduce(listed))
     other = world.roster.audited_by(world.rank, 0)
     theirs = [Expected(*each) for each in json.loads(world.side_channel.fetch(other, key))]
     problem = pending.problem or mismatch(path, world.rank, pending.expected, read, device)
     problem = problem or mismatch(path, other, theirs, read, device)
     problem = world.side_channel.all_reduce(problem.encode(), max).decode()
-    files = _hash_twice(world, path, names)
+    files = hash_all(world, path)
     problem = problem or next((f"two hosts differ on {f.name}" for f in files if not f.matches), "")
 
     listing = {file.name: [file.size_bytes, file.digest] for file in files}
@@ -236,15 +248,24 @@ def certify(world: World, pending: Pending, read: Reader, device: torch.device) 
     [manifest] = _hash_twice(world, path, [checkpoint.MANIFEST])
     manifest.matches &= not problem and manifest.digest == xxhash.xxh3_128_hexdigest(text)
 
-    # The service rechecks the files of a small checkpoint. Larger ones are checked at a restart.
-    small = sum(file.size_bytes for file in files) <= checkpoint.MAX_HASHED_BYTES
-    watched = [file for file in files if small and "/" not in file.name][: checkpoint.MAX_SHARDS]
     world.notify("checkpoint", step=world.lineage.step, path=str(path), rescue=pending.rescue)
     if world.rank == 0 and not manifest.matches:
         log.warning("%s will be tainted: %s", path, problem or "its manifest was not written")
-    saved = Checkpoint(path=str(path), files=[*watched, manifest], rescue=pending.rescue)
+    saved = Checkpoint(path=str(path), files=[*watched(files), manifest], rescue=pending.rescue)
     reporting.report_checkpoint(world, saved)
     return manifest.matches
+
+
+def watched(files: list[File]) -> list[File]:
+    """The service rechecks the files of a small checkpoint. Larger ones wait for a restart."""
+    small = sum(file.size_bytes for file in files) <= checkpoint.MAX_HASHED_BYTES
+    return [file for file in files if small and "/" not in file.name][: checkpoint.MAX_SHARDS]
+
+
+def hash_all(world: World, path: Path) -> list[File]:
+    """Has two hosts hash each of a checkpoint's own files. All ranks call it."""
+    listed = json.dumps(_names(path)).encode() if world.rank == 0 else b""
+    return _hash_twice(world, path, json.loads(world.side_channel.all_reduce(listed)))
 
 
 def mismatch(
@@ -311,31 +332,6 @@ def misloaded_setting(world: World, path: Path, contents: Mapping[str, Any], rea
 
 def _union(lists: list[bytes]) -> bytes:
     return json.dumps(list({tuple(pair) for each in lists for pair in json.loads(each)})).encode()
-
-
-def move_aside(path: Path) -> None:
-    """Moves a checkpoint that is about to be overwritten, in place of the last one that was."""
-    kept, sidecar = kept_path(path), sidecar_folder(path)
-    (sidecar / checkpoint.MANIFEST).stat()  # raises if it is gone, before an older one is deleted
-    kept.parent.mkdir(exist_ok=True)
-    for old in {sidecar_folder(kept), kept}:
-        shutil.rmtree(old) if old.is_dir() else old.unlink(missing_ok=True)
-    for each in {sidecar, path}:
-        each.rename(kept.with_name(each.name))
-    sync_folder(kept.parent)
-
-
-def kept_path(path: Path) -> Path:
-    """Where `move_aside` puts a checkpoint. It keeps its name, which a framework may rely on."""
-    return path.parent / PREVIOUS / path.name
-
-
-def report_moved(world: World, path: Path) -> None:
-    """Has a certified checkpoint certified at its new path too. All ranks call it."""
-    world = replace(world, lineage=checkpoint.read_lineage(sidecar_folder(path)))
-    # The manifest lists all other files, and a restart checks them against it.
-    files = _hash_twice(world, path, [checkpoint.MANIFEST])
-    reporting.report_checkpoint(world, Checkpoint(path=str(path), files=files))
 
 
 def find_damage(world: World, path: Path) -> str:

@@ -1,0 +1,247 @@
+"""Keeps a framework from deleting or overwriting a checkpoint that may still be needed.
+
+`RunFolder.needs` says which those are. One that is about to be overwritten is moved to
+replayaudit-previous/step-S-DIGEST/NAME beside it, and stays there until it is no longer needed.
+The new place is reported before the move. So whenever the job is killed, one of the two
+certificates fits the files.
+"""
+
+import contextlib
+import copy
+import errno
+import shutil
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+import xxhash
+
+from replayaudit.evidence_pb2 import Checkpoint, File, Grade, Lineage, Point, Report
+from replayaudit.group.world import World
+from replayaudit.record import checkpoint, reporting
+from replayaudit.record.files import same_place, sync_folder, write_file
+from replayaudit.torch.checkpoint import foreign
+from replayaudit.torch.preflight import refuse
+from replayaudit.torch.settings import TorchSettings
+
+#: internal/checkpoint knows this name too.
+PREVIOUS = "replayaudit-previous"
+
+
+@dataclass(slots=True)
+class _Good:
+    """A checkpoint that this job wrote or loaded, and knows no fault of."""
+
+    path: Path
+    #: Its lineage, and where it goes if it is moved aside. See `Keeper._describe`.
+    aside: Report
+
+
+class Keeper:
+    """Every rank has one. Paths must be resolved."""
+
+    def __init__(self, world: World, settings: TorchSettings) -> None:
+        self._world, self._honour_pin = world, settings.honour_pin
+        # Waiting for certificates would fill the disk if none came, and that would stop training.
+        self._waits = settings.has_service and not settings.report_only
+        #: The newest good checkpoint, and the one to go back to if the next sample fails.
+        self._good: list[_Good] = []
+        #: When this job moved each copy aside.
+        self._moved_at: dict[Path, tuple[int, int]] = {}
+
+    @property
+    def newest(self) -> Path | None:
+        return self._good[-1].path if self._good else None
+
+    def note_good(self, path: Path) -> None:
+        """All ranks call it, for a checkpoint that was read back intact or was loaded."""
+        if (aside := self._agreed(path)).HasField("lineage"):
+            passed = _point(self._world.lineage.last_passed_sample)
+            safe = [each for each in self._good if _point(each.aside.lineage) <= passed]
+            self._good = [*safe[-1:], _Good(path, aside)]
+
+    def origin(self) -> tuple[int, Path] | None:
+        """The step and present place of the checkpoint that the run began from, if any."""
+        noted = self._world.folder.origin()
+        if noted and (aside := self._origin_aside(noted[1])).exists():
+            return noted[0], aside
+        return noted
+
+    def certify_origin(self, path: Path) -> None:
+        """Has the checkpoint that the run begins from offered. All ranks call it, before step 1.
+
+        It may be read-only or another run's, so nothing is written into it. It counts as an attempt
+        of its own, in which no chip took part, so that no doubt about a chip withdraws it.
+        """
+        world, folder, lineage = self._world, self._world.folder, self._world.lineage
+        known = folder.origin_report().SerializeToString() if world.rank == 0 else b""
+        report = Report.FromString(world.side_channel.all_reduce(known))
+        if not report.lineage.attempt:
+            files = [each for each in foreign.hash_all(world, path) if "/" not in each.name]
+            differ = next((each.name for each in files if not each.matches), "")
+            refuse(world, differ and f"hosts read {differ} of {path} differently; start again")
+            report = Report(
+                lineage=lineage, checkpoint=Checkpoint(files=files[: checkpoint.MAX_SHARDS])
+            )
+            if world.rank == 0:
+                report.lineage.attempt = folder.new_attempt(after=world.spool.newest_attempt())
+                folder.note_launch(report.lineage.attempt, ())
+                if world.roster.host_count == 1:
+                    folder.note_one_host(report.lineage.attempt)
+                folder.note_origin_report(report)
+            known = report.SerializeToString() if world.rank == 0 else b""
+            report = Report.FromString(world.side_channel.all_reduce(known))
+        lineage.attempt, report.checkpoint.path = report.lineage.attempt, str(path)
+        self._report(report, together=True)
+        self.note_good(path)
+
+    def protects(self, path: Path) -> bool:
+        """Whether a checkpoint may still be needed. Any rank may ask alone."""
+        world, notes = self._world, foreign.sidecar_folder(path)
+        if self._is_origin(path):
+            return True
+        if self._honour_pin and any(path == each.path for each in self._good):
+            return True
+        saved = Lineage(grade=Grade.tainted)  # if it was never finished, or failed its read-back
+        try:
+            if foreign.is_sound(path):
+                if checkpoint.read_manifest(notes).get("run") != foreign.run_of(world):
+                    return True
+                saved = checkpoint.read_lineage(notes)
+        except ValueError:  # Nobody knows what it holds.
+            return True
+        feedback = world.spool.feedback() if self._honour_pin else None
+        moved = path.parent.parent.name == PREVIOUS
+        moved_at = self._moved_at.get(path, (world.first_attempt, 0))
+        if feedback and moved and _point(feedback.certified) < moved_at:
+            feedback.ClearField("certified")  # It may be pinned by the name that it had.
+        waits = self._waits or saved.attempt < world.first_attempt
+        return world.folder.needs(path, saved, world.lineage, feedback, waits)
+
+    def make_room(self, path: Path, together: bool) -> None:
+        """Moves a good checkpoint away from `path`, where the framework is about to write.
+
+        Unless all ranks are known to call it `together`, none waits for another. A rank may then
+        come after the move, and reports the new place from memory.
+        """
+        world, problem = self._world, ""
+        remembered = [each for each in self._good if each.path == path]
+        if together:
+            aside = self._agreed(path)
+        else:
+            aside = remembered[-1].aside if remembered else self._describe(path)
+        if not aside.checkpoint.path:
+            self._good = [each for each in self._good if each.path != path]
+            return
+        kept = Path(aside.checkpoint.path)
+        self._report(aside, together)
+        if not together:
+            # All ranks may write into a folder, so whichever comes first moves it.
+            if world.rank == 0 or path.is_dir():
+                _move(path, kept)
+        else:
+            world.side_channel.barrier()
+            try:
+                if world.rank == 0:
+                    _move(path, kept)
+            except OSError as error:
+                problem = f"{path} may still be needed, and cannot be moved aside: {error}"
+            refuse(world, problem)
+        for each in remembered:
+            each.path = kept
+        self._moved_at[kept] = _point(world.lineage)
+
+    def prune(self, beside: Path) -> None:
+        """Deletes the copies, moved aside next to this checkpoint, that are no longer needed."""
+        for folder in (beside.parent / PREVIOUS).glob("step-*-*/"):
+            with contextlib.suppress(OSError):
+                # A single file sorts before the folder of its notes.
+                kept = min(folder.iterdir(), default=None)
+                if kept and kept.suffix != ".audit" and self.protects(kept):
+                    continue
+                if kept:
+                    foreign.forget(kept)  # first, so that half a copy never looks whole
+                    self._moved_at.pop(kept, None)
+                shutil.rmtree(folder)
+
+    def _agreed(self, path: Path) -> Report:
+        """`_describe`, as rank 0 sees the files. All ranks call it."""
+        mine = self._describe(path).SerializeToString() if self._world.rank == 0 else b""
+        return Report.FromString(self._world.side_channel.all_reduce(mine))
+
+    def _describe(self, path: Path) -> Report:
+        """Says where the checkpoint at `path` would be kept. It is empty if it is not worth that.
+
+        There is a lineage only if the checkpoint is this run's, and files only if the service could
+        certify it.
+        """
+        world, notes = self._world, foreign.sidecar_folder(path)
+        if self._is_origin(path):
+            aside = world.folder.origin_report()
+            aside.checkpoint.path = str(self._origin_aside(path))
+        else:
+            try:
+                text = (notes / checkpoint.MANIFEST).read_bytes()
+            except (FileNotFoundError, NotADirectoryError):
+                return Report()
+            aside, step, digest = Report(), 0, xxhash.xxh3_128_hexdigest(text)
+            with contextlib.suppress(ValueError):  # If nobody knows what it holds, it is kept.
+                if not foreign.is_sound(path):
+                    return Report()
+                manifest, lineage = checkpoint.read_manifest(notes), checkpoint.read_lineage(notes)
+                step = lineage.step
+                if manifest.get("run") == foreign.run_of(world):
+                    listed = manifest["files"].items()
+                    files = [File(name=n, size_bytes=size, digest=d) for n, (size, d) in listed]
+                    own = File(name=checkpoint.MANIFEST, size_bytes=len(text), digest=digest)
+                    saved = Checkpoint(files=[*foreign.watched(files), own])
+                    aside = Report(lineage=lineage, checkpoint=saved)
+            folder = path.parent / PREVIOUS / f"step-{step}-{digest[:12]}"
+            aside.checkpoint.path = str(folder / path.name)  # A framework may rely on the name.
+        if not world.folder.can_be_certified(aside.lineage):
+            del aside.checkpoint.files[:]
+        return aside
+
+    def _is_origin(self, path: Path) -> bool:
+        if not ((origin := self.origin()) and same_place(path, origin[1])):
+            return False
+        with contextlib.suppress(ValueError):  # If it was deleted, its name may be in use again.
+            run = checkpoint.read_manifest(foreign.sidecar_folder(path)).get("run")
+            return run != foreign.run_of(self._world)
+        return True
+
+    def _origin_aside(self, path: Path) -> Path:
+        return path.parent / PREVIOUS / f"origin-{foreign.run_of(self._world)[:12]}" / path.name
+
+    def _report(self, report: Report, together: bool) -> None:
+        """Reports files whose digests two hosts have agreed on before."""
+        world, saved = replace(self._world, lineage=report.lineage), copy.copy(report.checkpoint)
+        writer, reader = (world.roster.chips[r].host for r in (0, max(world.roster.reporters)))
+        for file in saved.files:
+            file.writer_host, file.reader_host, file.matches = writer, reader, True
+        if saved.files:
+            (reporting.report_checkpoint if together else reporting.report_alone)(world, saved)
+
+
+def _move(path: Path, kept: Path) -> None:
+    """One rename takes the checkpoint, with its manifest, from one place to the other."""
+    if kept.exists() or not path.exists():  # Another rank came first.
+        return
+    kept.parent.mkdir(parents=True, exist_ok=True)
+    notes, is_folder = foreign.sidecar_folder(path), path.is_dir()
+    if not is_folder and notes.is_dir():
+        (twin := kept.with_name(notes.name)).mkdir(exist_ok=True)
+        for each in notes.iterdir():
+            write_file(twin / each.name, each.read_bytes())
+    try:
+        path.rename(kept)
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, errno.ENOTEMPTY, errno.EEXIST):
+            raise
+    if is_folder:
+        path.mkdir(exist_ok=True)  # The script may have made it, and count on it.
+    for folder in kept.parents[0], kept.parents[1], path.parent:
+        sync_folder(folder)
+
+
+def _point(at: Lineage | Point) -> tuple[int, int]:
+    return at.attempt, at.step
