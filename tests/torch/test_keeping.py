@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from replayaudit.record import checkpoint
 from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
 from tests.support.proofs import files_in
 from tests.torch.test_framework import SCRIPT, train
@@ -186,3 +187,22 @@ def test_a_corrupt_checkpoint_is_not_loaded_as_the_best_model(tmp_path, service)
     assert not (output / "model.safetensors").exists()
     assert job.train(output, False)[0].error == ""
     assert (output / "model.safetensors").exists()
+
+
+def count_all_as_large():
+    checkpoint.MAX_HASHED_BYTES = 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its manifest is looked at")
+def test_a_large_checkpoint_that_has_lost_a_file_is_not_offered(tmp_path, service):
+    job = Job(tmp_path, service, SCRIPT, count_all_as_large, ranks=1)
+    job.train(tmp_path / "out", 4)
+    next(tmp_path.glob("out/step-4/*.distcp")).unlink()
+    assert offer(job) == str(tmp_path / "out" / "step-2")
+
+
+def test_a_certificate_spells_its_path_as_verify_does(tmp_path, service):
+    job = Job(tmp_path, service, SCRIPT, ranks=1)
+    (tmp_path / "code").mkdir()
+    job.train(tmp_path / "code" / ".." / "out", 2)
+    assert offer(job) == str(tmp_path / "out" / "step-2")

@@ -97,6 +97,20 @@ def test_a_naming_shows_unproved_checkpoints_as_doubtful_until_they_are_verified
     assert "doubtful" not in ask("verdicts", tmp_path)
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a naming leaves the chip's unproved checkpoints on offer",
+)
+def test_no_unproved_step_of_a_named_chip_is_recommended(tmp_path):
+    """No sample follows step 1, so nothing sees the chip's errors until the one in step 5."""
+    stop, done = train(tmp_path, STUCK, fault(5), replay_share=1e-9)
+    if not ("h1" in stop and done[-1] >= STUCK["onset"]):
+        raise RuntimeError(f"the faults did not strike as planned: {stop}")
+    offer = ask("resume", tmp_path)
+    assert not offer.get("available") or offer.get("step", 0) < STUCK["onset"]
+
+
 def test_a_job_with_its_own_service_refuses_a_named_chip_until_it_is_repaired(tmp_path):
     assert "h1" in train(tmp_path, fault(5))[0]
     refusal, done = train(tmp_path)
