@@ -208,8 +208,9 @@ fuzz-judge:
 mutants:
 	tests/mutants/run.sh
 
-# Linearizability of the ledger alone, under 500 faults on each of 3 and 5 nodes; then the time
-# that a failover takes. About 45 minutes, most of it waiting: a fault and its recovery take 4 to 5 s.
+# Linearizability of the ledger alone, under 500 faults on each of 3 and 5 nodes, and 250 while nodes are added
+# and removed; then the time that a failover takes.
+# About 45 minutes, most of it waiting: a fault and its recovery take 4 to 5 s.
 .PHONY: ledger-faults
 ledger-faults:
 	go test ./internal/ledger -v -timeout 2h -run TestHistoriesAreLinearizable -faults 500 -seed $(or $(SEED),1)

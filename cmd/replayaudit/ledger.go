@@ -22,7 +22,7 @@ func init() {
 
 Exit codes:
   0  done, and all is well
-  1  a node is not ready (members), or the ledger is damaged or wrong (verify, backup, restore)
+  1  a node needs attention (members), or the ledger is damaged or wrong (verify, backup, restore)
   2  bad usage, or the cluster refused
   3  no node answered, or there is no quorum`,
 	}
@@ -90,7 +90,15 @@ func membersCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		finding := findingIf(slices.ContainsFunc(members, func(m ledger.Member) bool { return !m.Status.Ready || m.Status.DiskFull }))
+		unlisted := func(m ledger.Member) []string {
+			if m.Status.Cluster == nil { // An earlier release does not say.
+				return nil
+			}
+			return m.Status.Unlisted(m.Status.Members)
+		}
+		finding := findingIf(slices.ContainsFunc(members, func(m ledger.Member) bool {
+			return !m.Status.Ready || m.Status.DiskFull || len(unlisted(m)) > 0
+		}))
 		if *asJSON {
 			return cmp.Or(printJSON(cmd, members), finding)
 		}
@@ -107,6 +115,9 @@ func membersCommand() *cobra.Command {
 			}
 			if m.Status.DiskFull {
 				state += "; its disk is nearly full"
+			}
+			if names := unlisted(m); len(names) > 0 {
+				state += "; restart it with " + strings.Join(names, ", ") + " in its --cluster"
 			}
 			format := "?"
 			if m.Answers {
@@ -126,6 +137,8 @@ func addCommand() *cobra.Command {
 		Long: `Add a node to the cluster, or move a node to a new address.
 
 Start the node first, with itself and the present nodes in its --cluster. It waits until it is added.
+Then restart the present nodes, one at a time, with the new one in their --cluster too: a node that
+loses its disk knows no others, so this command refuses until every node lists them all.
 A node that is replaced under the same name and address needs no command.`,
 		Example: "  replayaudit ledger add n3=n3:7301 --peer n0:7301",
 		Args:    cobra.ExactArgs(1),

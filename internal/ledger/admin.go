@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -48,7 +49,8 @@ func (l *Ledger) routePeerPort() {
 		l.mux.HandleFunc(path, l.serveRaft)
 	}
 	l.mux.Handle("/ledger/", l.AdminHandler())
-	l.mux.Handle("GET /ledger/report", handler(func(w http.ResponseWriter, _ *http.Request) error {
+	l.mux.Handle("GET /ledger/report", handler(func(w http.ResponseWriter, r *http.Request) error {
+		l.noteCaller(Peer{Name: r.FormValue("name"), Addr: r.FormValue("addr")})
 		l.asked.Store(true)
 		select {
 		case l.justAsked <- struct{}{}:
@@ -100,18 +102,19 @@ func (l *Ledger) Ask(ctx context.Context, peers []Peer) []Member {
 // address.
 func (l *Ledger) serveAdd(_ http.ResponseWriter, req *http.Request) error {
 	p := Peer{Name: req.FormValue("name"), Addr: req.FormValue("addr")}
-	return l.changeRoster(req.Context(), p.Name, func(r roster) (voter, error) {
+	return l.changeRoster(req.Context(), p.Name, func(_ roster, rs reports) (voter, error) {
 		asking := l.ask(req.Context(), p)
 		if asking.Peer != p || asking.Phase != waiting {
 			return voter{}, fmt.Errorf("%w: no node %s is waiting at %s; start it first, with %[2]s=%[3]s in its --cluster", ErrInvalid, p.Name, p.Addr)
 		}
+		rs[p.Name] = asking
 		return asking.voter, nil
 	})
 }
 
 func (l *Ledger) serveRemove(_ http.ResponseWriter, req *http.Request) error {
 	name := req.FormValue("name")
-	return l.changeRoster(req.Context(), name, func(r roster) (voter, error) {
+	return l.changeRoster(req.Context(), name, func(r roster, _ reports) (voter, error) {
 		if r.voter(name) == (voter{}) {
 			return voter{}, fmt.Errorf("%w: %q is not a member", ErrInvalid, name)
 		}
@@ -124,7 +127,7 @@ func (l *Ledger) serveRemove(_ http.ResponseWriter, req *http.Request) error {
 
 // changeRoster replaces the named voter by the one that choose returns, unless that would lose the quorum. It
 // retries through an election; otherwise the operator could not tell whether the change had been made.
-func (l *Ledger) changeRoster(ctx context.Context, name string, choose func(roster) (voter, error)) error {
+func (l *Ledger) changeRoster(ctx context.Context, name string, choose func(roster, reports) (voter, error)) error {
 	var proposed *voter
 	try := func() error {
 		m, err := l.current(ctx)
@@ -139,11 +142,14 @@ func (l *Ledger) changeRoster(ctx context.Context, name string, choose func(rost
 			return m.finishChange(ctx, r)
 		}
 		rs := l.pollPeers(ctx, r.peers())
-		in, err := choose(r)
+		in, err := choose(r, rs)
 		if err != nil {
 			return err
 		}
 		if err := checkQuorumAfter(r, name, in, rs); err != nil {
+			return err
+		}
+		if err := checkListed(r, in, rs); err != nil {
 			return err
 		}
 		proposed = &in
@@ -180,6 +186,29 @@ func checkQuorumAfter(r roster, name string, in voter, rs reports) error {
 		kind = ErrUnavailable
 	}
 	return fmt.Errorf("%w: only %d of the %d nodes would be ready; bring the others back first", kind, ready, len(next.Voters))
+}
+
+// checkListed fails unless the command lines will name every node once in has joined r. A node that loses its
+// disk knows only its command line, so it must learn there whom to wait for.
+func checkListed(r roster, in voter, rs reports) error {
+	if in == (voter{}) {
+		return nil
+	}
+	nodes, affected := r.peers(), []Peer{in.Peer}
+	if !hasName(nodes, in.Name) {
+		nodes = append(nodes, in.Peer)
+		affected = nodes
+	}
+	if silent := rs.silent(affected); len(silent) > 0 {
+		return fmt.Errorf("%w: no answer from %s, whose --cluster must be checked; bring it back or remove it first", ErrInvalid, strings.Join(silent, ", "))
+	}
+	for _, p := range affected {
+		if names := rs[p.Name].Status.Unlisted(nodes); len(names) > 0 {
+			return fmt.Errorf("%w: the --cluster of %s does not list %s, so on an empty disk it could start a second ledger; "+
+				"first restart each node, one at a time, with this release and all the nodes in its --cluster", ErrInvalid, p.Name, strings.Join(names, ", "))
+		}
+	}
+	return nil
 }
 
 func (l *Ledger) serveOverride(_ http.ResponseWriter, r *http.Request) error {

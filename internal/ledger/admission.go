@@ -40,7 +40,7 @@ func (l *Ledger) run(ctx context.Context) {
 // Status says what the node is waiting for.
 func (l *Ledger) awaitAdmission(ctx context.Context, id raftID) (roster, error) {
 	var known []Peer // the command line may be older than the roster
-	for ; ctx.Err() == nil; sleep(ctx, waitingPoll) {
+	for began := time.Now(); ctx.Err() == nil; sleep(ctx, waitingPoll) {
 		rs := l.pollPeers(ctx, known)
 		asked := slices.Concat(known, l.cfg.Cluster)
 		known = nil
@@ -60,6 +60,7 @@ func (l *Ledger) awaitAdmission(ctx context.Context, id raftID) (roster, error) 
 				live = append(live, r)
 			}
 		}
+		known = append(known, l.knownCallers()...)
 		switch {
 		case len(donors) > 0: // Map order is random, so one bad donor cannot block us for long.
 			r, err := l.copyFrom(ctx, donors[0], id)
@@ -82,6 +83,8 @@ func (l *Ledger) awaitAdmission(ctx context.Context, id raftID) (roster, error) 
 				l.notReady(err.Error())
 			} else if plan.source != l.cfg.Name {
 				l.notReady("waiting for " + plan.source + ", which holds the best log, to start the cluster")
+			} else if plan.roster.Generation == 1 && l.cfg.mayHaveGrown() && time.Since(began) < callWithin {
+				l.notReady("listening for a cluster that it may belong to, before it starts a new ledger")
 			} else if l.claimBootstrap(ctx, rs) {
 				l.notReady("starting the cluster from its own disk, the best of all")
 				return plan.roster, l.disk.bootstrap(id, plan.roster, rs[l.cfg.Name].DiskState.End)

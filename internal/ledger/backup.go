@@ -26,6 +26,10 @@ type backupLine struct {
 	Total  *uint64 `json:"total,omitempty"`
 }
 
+func lineOf(stream string, e Entry) backupLine {
+	return backupLine{Stream: stream, Seq: e.Seq, Hash: hex.EncodeToString(e.Hash[:]), Data: e.Data}
+}
+
 // writeBackup writes the entries that walk visits. It writes the last line only if walk succeeds, so a failed
 // backup cannot be mistaken for a shorter ledger.
 func writeBackup(w io.Writer, walk func(visitor) error) error {
@@ -41,7 +45,7 @@ func writeBackup(w io.Writer, walk func(visitor) error) error {
 			return nil
 		}
 		total++
-		return write(backupLine{Stream: stream, Seq: e.Seq, Hash: hex.EncodeToString(e.Hash[:]), Data: e.Data})
+		return write(lineOf(stream, e))
 	})
 	if err != nil {
 		return err

@@ -28,7 +28,9 @@ const seedTerm = 1
 type diskState struct {
 	Roster roster   `json:"roster,omitzero"`
 	End    position `json:"end,omitzero"`
-	Damage string   `json:"damage,omitempty"` // if set, the rest is zero
+	// Removed names the nodes that were in an earlier roster, and are not in this one.
+	Removed []string `json:"removed,omitempty"`
+	Damage  string   `json:"damage,omitempty"` // if set, the rest is zero
 }
 
 // bootstrapPlan is the decision to start a new generation of the cluster from the disk of the node named
@@ -41,8 +43,8 @@ type bootstrapPlan struct {
 const overrideHint = "if that cannot be mended, `replayaudit ledger override` starts from the best disk that answers, and may lose acknowledged entries"
 
 // planBootstrap decides how a cluster without a quorum starts again, or returns an error that says why it
-// must wait. Nodes that see the same reports choose the same source. configured is the list of nodes to use
-// if the best disk has no roster.
+// must wait. Nodes that see the same reports choose the same source. configured is the list on the command
+// line, which is the roster if the best disk has none.
 //
 // An acknowledged entry was on a majority of the disks. But any disk may since have been rolled back without
 // knowing it, so only the longest log among all the voters is sure to contain that entry.
@@ -62,12 +64,12 @@ func planBootstrap(rs reports, configured []Peer) (bootstrapPlan, error) {
 	if len(peers) == 0 {
 		peers = configured
 	}
-	if !slices.ContainsFunc(peers, func(p Peer) bool { return p.Name == best.Name }) {
+	if !hasName(peers, best.Name) {
 		peers = append(slices.Clone(peers), best.Peer) // it was being removed, yet holds the best log
 	}
 
 	next := roster{History: cmp.Or(history, rand.Text()[:8]), ClusterID: uint64(newRaftID())}
-	if doubt := checkNothingLost(rs, peers, best); doubt != nil {
+	if doubt := cmp.Or(checkNothingLost(rs, peers, best), checkNoLaterNodes(rs, configured, best)); doubt != nil {
 		if !rs.overridden() {
 			return bootstrapPlan{}, fmt.Errorf("%w; %s", doubt, overrideHint)
 		}
@@ -157,6 +159,23 @@ func checkNothingLost(rs reports, peers []Peer, best report) error {
 	}
 	if len(lost) >= majority(len(peers)) && !unused {
 		return errors.New("a majority of the disks is lost (" + strings.Join(lost, "; ") + "): bring one back, or restore a backup")
+	}
+	return nil
+}
+
+// checkNoLaterNodes returns an error if a node on the command line is silent, and may have joined since the
+// roster of best was written. That disk could then be an old one, and the silent node hold all that followed.
+//
+// A node that best records as removed may stay silent, but only while a majority answers: it may have been
+// added again, and a minority of old disks would not know.
+func checkNoLaterNodes(rs reports, configured []Peer, best report) error {
+	silent := rs.silent(configured)
+	if len(configured)-len(silent) >= majority(len(configured)) {
+		silent = slices.DeleteFunc(silent, func(name string) bool { return slices.Contains(best.DiskState.Removed, name) })
+	}
+	if len(silent) > 0 {
+		return fmt.Errorf("no quorum, and no answer from %s, which --cluster lists and which may hold a newer ledger: "+
+			"start it or, if it is surely no member, drop it from --cluster", strings.Join(silent, ", "))
 	}
 	return nil
 }

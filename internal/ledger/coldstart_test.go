@@ -34,6 +34,35 @@ func stopped(disks string) (reports, []Peer) {
 	return rs, all.peers()
 }
 
+// The disks hold a roster of the first few nodes only, while the command line lists them all.
+func TestPlanBootstrapWithMoreNodesOnTheCommandLine(t *testing.T) {
+	for _, each := range []struct {
+		disks   string
+		voters  int
+		removed string
+		starts  bool
+	}{
+		{"h:5:9 - -", 1, "", false},
+		{"h:5:9 empty -", 1, "", false},
+		{"h:5:9 empty empty", 1, "", true},
+		{"h:5:9 h:5:9 h:5:9 -", 3, "", false},
+		{"h:5:9 h:5:9 h:5:9 -", 3, "n3", true},
+		{"h:5:9 h:5:9 h:5:9 - -", 3, "n3", false},
+		{"h:5:9 - -", 1, "n1 n2", false}, // they may have been added again
+		{"h:5:9! - -", 1, "", true},
+	} {
+		rs, peers := stopped(each.disks)
+		for _, r := range rs {
+			if h := r.DiskState; h.Roster.History != "" {
+				h.Roster.Voters, h.Removed = h.Roster.Voters[:each.voters], strings.Fields(each.removed)
+			}
+		}
+		if plan, err := planBootstrap(rs, peers); (err == nil) != each.starts || err == nil && len(plan.roster.Voters) != each.voters {
+			t.Errorf("%v: got %d voters, %v", each, len(plan.roster.Voters), err)
+		}
+	}
+}
+
 func TestPlanBootstrap(t *testing.T) {
 	for disks, want := range map[string]string{
 		"empty empty empty":             "n0 bootstraps",

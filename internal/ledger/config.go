@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -28,6 +29,12 @@ type Config struct {
 type Peer struct {
 	Name string `json:"name"`
 	Addr string `json:"addr"`
+}
+
+func (p Peer) query() string { return url.Values{"name": {p.Name}, "addr": {p.Addr}}.Encode() }
+
+func hasName(peers []Peer, name string) bool {
+	return slices.ContainsFunc(peers, func(p Peer) bool { return p.Name == name })
 }
 
 // ParseCluster reads "n0=HOST:PORT,n1=HOST:PORT,...". The empty string is a node on its own.
@@ -77,6 +84,10 @@ func (c Config) withDefaults() (Config, error) {
 	}
 	return c, checkPeers(c.Cluster)
 }
+
+// mayHaveGrown reports whether the command line may date from before the cluster grew, and name too few nodes
+// to be a majority of it.
+func (c Config) mayHaveGrown() bool { return c.PeerListen != "" && len(c.Cluster) < 3 }
 
 func (c Config) self() Peer {
 	for _, p := range c.Cluster {

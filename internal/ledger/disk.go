@@ -26,6 +26,7 @@ const (
 	currentDir  = "current" // an etcd data directory, and historyFile
 	trashDir    = "trash"
 	historyFile = "history"
+	keepOldFile = "keep-old" // beside historyFile: the copy that this one replaces holds entries that it lacks
 	formatFile  = "format-%d"
 )
 
@@ -127,11 +128,18 @@ func (d *disk) bootstrap(id raftID, r roster, end position) error {
 // adopt verifies another member's database as read from from, and makes it this node's.
 func (d *disk) adopt(id raftID, from io.Reader) (roster, error) {
 	return d.replace(id, func(db string) (roster, error) {
-		if err := writeFile(db, from); err != nil {
+		surveyed := make(chan *holdings, 1)
+		go func() { surveyed <- d.survey() }()
+		err := writeFile(db, from)
+		old := <-surveyed
+		if err != nil {
 			return roster{}, err
 		}
-		c := newChainVerifier(func(string, Entry) error { return nil })
+		c := newChainVerifier(old.tickOff)
 		if _, err := c.readDatabase(db); err != nil {
+			return roster{}, err
+		}
+		if err := d.keep(old); err != nil {
 			return roster{}, err
 		}
 		return decodeRoster(c.roster)
@@ -175,9 +183,8 @@ func (d *disk) writeLog(dir string, id raftID, r roster) error {
 	return err
 }
 
-// finishReplace completes or discards an interrupted replacement. The old copy is deleted if it has the same
-// history as the new one, which then contains all that was acknowledged. A copy of another history may be the
-// only one left, so it is set aside instead.
+// finishReplace completes or discards an interrupted replacement. The old copy is deleted only if the new one
+// has its history and its entries. Otherwise it may be the only one left, so it is set aside.
 func (d *disk) finishReplace() error {
 	if err := errors.Join(os.RemoveAll(d.path(partialDir)), os.RemoveAll(d.path(trashDir))); err != nil {
 		return err
@@ -189,8 +196,9 @@ func (d *disk) finishReplace() error {
 		return err
 	}
 	old := trashDir
-	if current, _ := os.ReadFile(d.path(currentDir, historyFile)); string(current) != string(next) {
-		old = "aside-" + time.Now().UTC().Format("20060102-150405.000")
+	_, err = os.Stat(d.path(nextDir, keepOldFile))
+	if current, _ := os.ReadFile(d.path(currentDir, historyFile)); string(current) != string(next) || !errors.Is(err, fs.ErrNotExist) {
+		old = "aside-" + timestamp()
 	}
 	if err := d.rename(currentDir, old); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -200,6 +208,8 @@ func (d *disk) finishReplace() error {
 	}
 	return os.RemoveAll(d.path(trashDir))
 }
+
+func timestamp() string { return time.Now().UTC().Format("20060102-150405.000") }
 
 func (d *disk) rename(from, to string) error {
 	if err := os.Rename(d.path(from), d.path(to)); err != nil {

@@ -68,6 +68,65 @@ func TestHistoriesAreLinearizable(t *testing.T) {
 	}
 }
 
+// The cluster wanders between one member and five. After each change a minority may go back to its disks from
+// any earlier size, and is then up first after a power cut.
+func TestHistoriesAreLinearizableWhileNodesChange(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	openReady(t, Config{Dir: c.nodes[0].Dir}).Close()
+	oldDisks := map[*node][]func(){c.nodes[0]: {c.snapshotDisk(c.nodes[0])}}
+	members, spares := slices.Clone(c.nodes[:1]), slices.Clone(c.nodes[1:])
+	c.start(c.nodes...)
+	c.awaitReady(members...)
+	stop := c.load()
+	defer stop()
+	random := rand.New(rand.NewPCG(*faultSeed, 0))
+	grow := func() {
+		n := spares[0]
+		n.awaitReason("ledger add")
+		must(members[0].remote().Add(t.Context(), n.Peer))
+		members, spares = append(members, n), spares[1:]
+	}
+	for done := range *faultCount / 2 {
+		if len(members) == 1 || done == 1 || len(spares) > 0 && random.IntN(2) == 0 {
+			grow()
+		} else {
+			must(members[0].remote().Remove(t.Context(), members[1].Peer.Name))
+			spares = append(spares, members[1])
+			members = slices.Delete(members, 1, 2)
+		}
+		c.awaitReady(members...)
+		random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+		forgetful := members[:(len(members)-1)/2]
+
+		c.kill(c.nodes...)
+		for _, n := range members {
+			if len(oldDisks[n]) < 4 && !slices.Contains(forgetful, n) {
+				oldDisks[n] = append(oldDisks[n], c.snapshotDisk(n))
+			}
+		}
+		for _, n := range forgetful {
+			if disk := random.IntN(len(oldDisks[n]) + 1); disk < len(oldDisks[n]) {
+				oldDisks[n][disk]()
+			} else {
+				n.wipe()
+			}
+		}
+		c.start(forgetful...)
+		time.Sleep(time.Duration(random.Int64N(int64(3 * time.Second))))
+		c.start(slices.Concat(members[len(forgetful):], spares)...)
+		c.awaitReady(members...)
+	}
+	for len(spares) > 0 { // so that all five can be compared
+		grow()
+		c.awaitReady(members...)
+	}
+	history := stop()
+	for _, stream := range historyStreams {
+		c.check(stream, history)
+	}
+}
+
 // inflict stages one fault and heals it. Any nodes may stop, but only a minority loses its disks.
 func (c *cluster) inflict(random *rand.Rand, rollBack map[*node]func()) {
 	nodes := c.roles()

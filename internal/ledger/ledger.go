@@ -37,6 +37,7 @@ type Ledger struct {
 	diskState     *diskState
 	member        *member
 	overrideUntil time.Time
+	callers       map[Peer]time.Time // when each last fetched our report
 }
 
 // Status is a node's own view of itself and the cluster. It may be stale.
@@ -48,8 +49,20 @@ type Status struct {
 	Reason    string `json:"reason,omitempty"` // why not, for a person to read
 	Leader    Peer   `json:"leader,omitzero"`
 	Members   []Peer `json:"members"`
+	Cluster   []Peer `json:"cluster,omitempty"` // as on its command line
 	SizeBytes int64  `json:"size_bytes"`
 	DiskFull  bool   `json:"disk_full,omitempty"` // this node refuses appends, though it still stores those of others
+}
+
+// Unlisted names those of the given nodes that this node's command line lacks. On an empty or old disk it
+// would know nothing of them, and could start a second ledger without them.
+func (s Status) Unlisted(nodes []Peer) (names []string) {
+	for _, p := range nodes {
+		if !hasName(s.Cluster, p.Name) {
+			names = append(names, p.Name)
+		}
+	}
+	return names
 }
 
 // Open starts a node. It returns at once and joins the cluster in the background; until it has, calls fail
@@ -61,7 +74,8 @@ func Open(ctx context.Context, cfg Config) (*Ledger, error) {
 	}
 	l := &Ledger{
 		cfg: cfg, net: peerNet{cfg.Credential}, mux: http.NewServeMux(), done: make(chan struct{}), changed: make(chan struct{}),
-		status: Status{Name: cfg.Name, Release: version.Release, Format: version.Ledger, Reason: "starting", Members: cfg.Cluster}, phase: busy,
+		status: Status{Name: cfg.Name, Release: version.Release, Format: version.Ledger, Reason: "starting", Members: cfg.Cluster, Cluster: cfg.Cluster},
+		phase:  busy, callers: map[Peer]time.Time{},
 		backups: make(chan struct{}, maxBackups), justAsked: make(chan struct{}, 1),
 	}
 	if l.client, err = l.net.client(cfg.Name); err != nil {

@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -113,11 +115,25 @@ func TestGrowReplaceAndShrink(t *testing.T) {
 		}
 		c.start(n)
 		n.awaitReason("replayaudit ledger add")
+		members := c.nodes[:len(c.nodes)-1]
+		for _, old := range members {
+			if err := c.nodes[0].remote().Add(ctx, n.Peer); err == nil || !strings.Contains(err.Error(), "--cluster of "+old.Peer.Name) {
+				t.Fatalf("%s does not list %s, and adding it gave: %v", old.Peer.Name, n.Peer.Name, err)
+			}
+			c.signal(syscall.SIGTERM, old)
+			<-old.exited
+			old.Cluster = n.Cluster
+			c.start(old)
+			c.expect("first", members...)
+		}
 		must(c.nodes[0].remote().Add(ctx, n.Peer))
 		c.expect("first", c.nodes...)
 	}
 
-	// Upgrade the four one at a time. Most command lines now name too few nodes.
+	// Upgrade the four one at a time. Let most command lines name too few nodes.
+	for i, n := range c.nodes {
+		n.Cluster = n.Cluster[:i+1]
+	}
 	for _, n := range c.nodes {
 		c.signal(syscall.SIGTERM, n)
 		<-n.exited
@@ -174,6 +190,109 @@ func TestALoneNodeGrowsAndANodeMoves(t *testing.T) {
 	c.kill(c.nodes...)
 	c.start(first, c.nodes[1], moved) // two command lines still give the old address
 	c.expect("first", first, c.nodes[1], moved)
+}
+
+// grown returns three nodes that began as one, and a function that takes the first disk back to that time.
+// Only "first" was written before the cluster grew.
+func grown(t *testing.T) (c *cluster, rollBack func()) {
+	c = newCluster(t, 3)
+	first := c.nodes[0]
+	alone := openReady(t, Config{Dir: first.Dir})
+	_, err := alone.Append(t.Context(), "s", Head{}, []byte("first"))
+	must(err)
+	alone.Close()
+	rollBack = c.snapshotDisk(first)
+	c.start(c.nodes...)
+	c.awaitReady(first)
+	for _, n := range c.nodes[1:] {
+		n.awaitReason("ledger add")
+		must(first.remote().Add(t.Context(), n.Peer))
+		c.awaitReady(first, n)
+	}
+	first.write("guilty")
+	return c, rollBack
+}
+
+// An earlier release let a cluster grow while its first node listed only itself.
+func TestAnEmptyNodeThatListsOnlyItselfRejoins(t *testing.T) {
+	t.Parallel()
+	c, _ := grown(t)
+	first := c.nodes[0]
+	c.kill(first)
+	first.wipe()
+	first.Cluster = first.Cluster[:1]
+	c.awaitReady(c.nodes[1:]...)
+	c.start(first)
+	c.expect("first guilty", c.nodes...)
+}
+
+func TestADiskFromBeforeTheGrowthDoesNotStartAlone(t *testing.T) {
+	t.Parallel()
+	c, rollBack := grown(t)
+	c.kill(c.nodes...)
+	rollBack()
+	c.start(c.nodes[0])
+	c.refuse(afterFirst, c.nodes[0])
+	c.nodes[0].awaitReason("no answer from n1, n2")
+	c.start(c.nodes[1:]...)
+	c.expect("first guilty", c.nodes...)
+	if aside, _ := filepath.Glob(filepath.Join(c.dir, "*", "aside-*")); len(aside) > 0 {
+		t.Errorf("nothing was missing, and yet these were set aside: %v", aside)
+	}
+}
+
+func TestADiskWithEntriesThatTheClusterLacksIsSetAside(t *testing.T) {
+	t.Parallel()
+	c, rollBack := grown(t)
+	first, second := c.nodes[0], c.nodes[1]
+	c.expect("first guilty", second)
+	c.kill(c.nodes...)
+	rollBack()
+	first.Cluster, second.Cluster = first.Cluster[:2], first.Cluster[:2] // The operator drops n2, and n1's disk turns up only later.
+	must(os.Rename(second.Dir, second.Dir+".away"))
+	c.start(first, second)
+	c.awaitReady(first)
+	c.kill(second)
+	second.wipe()
+	must(os.Rename(second.Dir+".away", second.Dir))
+	c.start(second)
+	second.awaitReason("ledger add")
+	must(first.remote().Add(t.Context(), second.Peer))
+	c.expect("first", second)
+
+	aside, _ := filepath.Glob(filepath.Join(second.Dir, "aside-*"))
+	if len(aside) != 1 {
+		t.Fatalf("set aside: %v", aside)
+	}
+	d, held := &disk{dir: t.TempDir(), log: zap.NewNop()}, false
+	must(os.Rename(aside[0], d.path(currentDir)))
+	if _, err := d.scan(func(_ string, e Entry) error { held = held || string(e.Data) == "guilty"; return nil }); err != nil || !held {
+		t.Errorf("the copy that was set aside lacks the entry: %v", err)
+	}
+}
+
+func TestAnUnacknowledgedAppendIsKeptWithoutACopyOfTheDisk(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	roles := c.roles()
+	old := roles[0]
+	old.write("first")
+	c.signal(syscall.SIGSTOP, roles[1:]...)
+	old.side.Store(1)
+	old.do(request{Op: "append", Stream: "s", After: afterFirst, Data: []byte("alone")})
+	c.kill(old)
+	d, logged := &disk{dir: old.Dir, log: zap.NewNop()}, 0 // none if it had lost the lead before the append
+	_, err := d.scan(func(_ string, e Entry) error { logged += strings.Count(string(e.Data), "alone"); return nil })
+	must(err)
+	c.signal(syscall.SIGCONT, roles[1:]...)
+	roles[1].write("second")
+	old.side.Store(0)
+	c.start(old)
+	c.expect("first second", old)
+	aside, _ := filepath.Glob(filepath.Join(old.Dir, "aside-*"))
+	if kept, _ := filepath.Glob(filepath.Join(old.Dir, "unconfirmed-*")); len(kept) != logged || len(aside) > 0 {
+		t.Errorf("%d entries were only in the log; kept %v and %v", logged, kept, aside)
+	}
 }
 
 func TestAChangeOfNodesWaitsForAnElection(t *testing.T) {

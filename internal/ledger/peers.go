@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -92,7 +93,7 @@ func (l *Ledger) pollPeers(ctx context.Context, peers []Peer) reports {
 func (l *Ledger) ask(ctx context.Context, p Peer) (r report) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	body, err := call(ctx, l.client, http.MethodGet, l.PeerURL(p)+"/ledger/report")
+	body, err := call(ctx, l.client, http.MethodGet, l.PeerURL(p)+"/ledger/report?"+l.cfg.self().query())
 	if err != nil {
 		return report{}
 	}
@@ -101,6 +102,31 @@ func (l *Ledger) ask(ctx context.Context, p Peer) (r report) {
 		return report{}
 	}
 	return r
+}
+
+const (
+	// callWithin is how soon the members of a cluster fetch the report of one that has come back.
+	callWithin = idlePollInterval + steadyPoll + pollTimeout
+	maxCallers = 16
+)
+
+// noteCaller remembers a node that has fetched our report, if our command line may be too old to name it.
+func (l *Ledger) noteCaller(p Peer) {
+	if !l.cfg.mayHaveGrown() || hasName(l.cfg.Cluster, p.Name) || checkPeers([]Peer{p}) != nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.DeleteFunc(l.callers, func(_ Peer, at time.Time) bool { return time.Since(at) > callWithin })
+	if len(l.callers) < maxCallers {
+		l.callers[p] = time.Now()
+	}
+}
+
+func (l *Ledger) knownCallers() []Peer {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Collect(maps.Keys(l.callers))
 }
 
 func (l *Ledger) report() report {

@@ -49,7 +49,7 @@ func (r *Remote) Backup(ctx context.Context) (io.ReadCloser, error) {
 // Add adds node p, which must be up and waiting to be admitted. If its name is a member's, that member moves
 // to p's address.
 func (r *Remote) Add(ctx context.Context, p Peer) error {
-	return r.post(ctx, "add?"+url.Values{"name": {p.Name}, "addr": {p.Addr}}.Encode())
+	return r.post(ctx, "add?"+p.query())
 }
 
 // Remove removes the named node. It must be sent to another node than that one.

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"runtime/debug"
+	"slices"
 
 	"github.com/replayaudit/replayaudit/internal/ledger/etcd"
 )
@@ -98,16 +99,19 @@ func (c *chainVerifier) replay(e etcd.LogEntry, applied bool) error {
 // scan verifies and visits all that a stopped node holds: its database, and then the rest of its log.
 func (d *disk) scan(visit visitor) (h diskState, err error) {
 	dir := d.path(currentDir)
-	c := newChainVerifier(visit)
+	members := map[string]bool{} // of any roster
+	c := newChainVerifier(func(stream string, e Entry) error {
+		if stream == rosterStream {
+			r, _ := decodeRoster(e.Data) // its hash has been checked
+			for _, s := range r.Voters {
+				members[s.Name] = true
+			}
+		}
+		return visit(stream, e)
+	})
 	var log []etcd.LogEntry
 	logErr := recoverDamage(func() (err error) { h.End, log, err = d.readLog(dir); return err })
-
-	// A snapshot from the leader is in the log a moment before its database takes the old one's place.
-	db := etcd.ReceivedDatabasePath(dir, h.End.Index)
-	if _, err := os.Stat(db); err != nil {
-		db = etcd.DatabasePath(dir)
-	}
-	applied, err := c.readDatabase(db)
+	applied, err := c.readDatabase(databaseAt(dir, h.End))
 	switch {
 	case err != nil:
 		return h, err
@@ -126,7 +130,18 @@ func (d *disk) scan(visit visitor) (h diskState, err error) {
 		h.End = position{Term: e.Term, Index: e.Index}
 	}
 	h.Roster, err = decodeRoster(c.roster)
+	h.Removed = slices.DeleteFunc(slices.Sorted(maps.Keys(members)), func(name string) bool { return h.Roster.voter(name) != voter{} })
 	return h, err
+}
+
+// databaseAt returns the path of the database that goes with a log that begins at start. A snapshot from the
+// leader is in the log a moment before its database takes the old one's place.
+func databaseAt(dir string, start position) string {
+	received := etcd.ReceivedDatabasePath(dir, start.Index)
+	if _, err := os.Stat(received); err == nil {
+		return received
+	}
+	return etcd.DatabasePath(dir)
 }
 
 func (d *disk) readLog(dir string) (position, []etcd.LogEntry, error) {
