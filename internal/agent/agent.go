@@ -54,7 +54,7 @@ var ErrRunning = errors.New("another agent is shipping this spool")
 type Config struct {
 	// Spool is the path of the spool's folder.
 	Spool string
-	// Service is the client through which records are sent.
+	// Service is the client through which records are sent, unless their job has named another service.
 	Service *client.Client
 	// Key is the private key of the agent's credential, if it has one. See tags.go.
 	Key []byte

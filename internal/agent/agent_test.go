@@ -87,6 +87,25 @@ func TestNothingBlocksAnotherRecord(t *testing.T) {
 	})
 }
 
+func TestEachRunsRecordsGoToTheServiceThatItsJobNamed(t *testing.T) {
+	only := func(run string, taken *atomic.Int32) agent.Config {
+		return scripted(t, func(_ context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
+			if request.Run != run {
+				t.Errorf("the service of %s heard of %s", run, request.Run)
+			}
+			taken.Add(int32(len(request.Records)))
+			return all(api.Receipt_settled, request), nil
+		})
+	}
+	var byTrial, byReal atomic.Int32
+	trial, real := only("first", &byTrial), only("second", &byReal)
+	start(t, trial)
+	notes := filepath.Join(trial.Spool, "services")
+	fixture.Must(t, errors.Join(os.Mkdir(notes, 0o777), os.WriteFile(filepath.Join(notes, "second"), []byte(real.Service.Addresses()[0]), 0o666)))
+	fixture.Spool(t, trial.Spool, fixture.Inquest("first", 1, 2)[0], fixture.Inquest("second", 1, 2)[0])
+	fixture.Eventually(t, "each service has its record", func() bool { return byTrial.Load() > 0 && byReal.Load() > 0 })
+}
+
 func TestRecordsOutlastAnOutageAndThenTheAgentLeaves(t *testing.T) {
 	var calls atomic.Int32
 	config := scripted(t, func(_ context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -27,6 +28,15 @@ func IsRunning(spool string) bool {
 	}
 	defer lock.Close()
 	return syscall.Flock(int(lock.Fd()), syscall.LOCK_SH|syscall.LOCK_NB) == syscall.EWOULDBLOCK
+}
+
+// Service returns the addresses that the running agent of the spool at the given path was started with, if known.
+func Service(spool string) []string {
+	addresses, _ := os.ReadFile(filepath.Join(spool, serviceFile))
+	if len(addresses) == 0 || !IsRunning(spool) {
+		return nil
+	}
+	return strings.Split(string(addresses), ",")
 }
 
 // Trouble returns why the agent of the spool at the given path cannot reach the service, or "" if it can or

@@ -18,6 +18,7 @@ type outbox interface {
 	remove(name string)
 	setAside(name, reason string)
 	asideCount() uint32
+	serviceOf(run string) (string, error)
 	writeFeedback(run string, feedback *pb.Feedback) error
 }
 
@@ -108,3 +109,5 @@ func (m *Memory) writeFeedback(_ string, feedback *pb.Feedback) error {
 	m.onFeedback(feedback)
 	return nil
 }
+
+func (m *Memory) serviceOf(string) (string, error) { return "", nil }

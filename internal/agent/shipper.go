@@ -58,7 +58,9 @@ type shipper struct {
 	newsAt  time.Time
 	jobSize senders // of the newest report
 
-	epoch        string // of the judge that holds our records
+	named        string         // the service that the job named, if any
+	service      *client.Client // of that, or else the agent's own
+	epoch        string         // of the judge that holds our records
 	feedback     *pb.Feedback
 	namedVersion string // of feedback.Named
 	batchBytes   int
@@ -122,7 +124,9 @@ func (s *shipper) ship(ctx context.Context) {
 			return
 		}
 		var pause time.Duration
-		if err != nil {
+		if records, _ := s.waiting(); err != nil && len(records) == 0 && s.service != s.Service {
+			pause = s.pause() // An earlier job's service may be gone for good, and no evidence waits for it.
+		} else if err != nil {
 			// Log a refusal even after other failures, because retrying will not fix it.
 			code := connect.CodeOf(err)
 			refusal := code == connect.CodePermissionDenied || code == connect.CodeInvalidArgument
@@ -216,9 +220,12 @@ func (s *shipper) submit(ctx context.Context) error {
 	request := &api.SubmitRequest{Run: s.run, Agent: s.id, SetAside: s.spool.asideCount(), Checked: s.checkFiles(ctx), NamedVersion: s.namedVersion}
 	batch, bytes := s.fill(request)
 	request.Membership = s.membership.Load()
+	if err := s.chooseService(); err != nil {
+		return fmt.Errorf("cannot tell which service the job named: %w", err)
+	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(bytes)*time.Second/slowestBytesPerS)
 	defer cancel()
-	response, err := client.Call(ctx, s.Service, apiconnect.AuditClient.Submit, request)
+	response, err := client.Call(ctx, s.service, apiconnect.AuditClient.Submit, request)
 	if err != nil && ctx.Err() != nil {
 		return fmt.Errorf("%w: %s", ctx.Err(), client.Message(err))
 	} else if err != nil {
@@ -239,6 +246,26 @@ func (s *shipper) submit(ctx context.Context) error {
 		s.applyReceipt(r, response.Receipts[i])
 	}
 	s.monitor(response.Check)
+	return nil
+}
+
+// chooseService follows what the run's job has named. An agent outlives the job that started it, so its own
+// service may be another's. A job names its service before it writes a record, so this comes after reading them.
+func (s *shipper) chooseService() error {
+	named, err := s.spool.serviceOf(s.run)
+	if err != nil || s.service != nil && named == s.named {
+		return err
+	}
+	service := s.Service
+	if named != "" {
+		if service, err = s.Service.To(named); err != nil {
+			return err
+		}
+	}
+	if service != s.Service {
+		s.Log.Info("this run's evidence goes to the service that its job named", "run", s.run, "service", named)
+	}
+	s.named, s.service, s.namedVersion = named, service, ""
 	return nil
 }
 

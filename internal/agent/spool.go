@@ -75,6 +75,7 @@ func decode(data []byte) (run string, body []byte, err error) {
 // spool is the folder that a host's workers share with its agent; see docs/protocol.md.
 type spool struct {
 	outbox, runs, aside string
+	services            string
 	lock                *os.File
 	setAsideCount       atomic.Uint32
 	log                 *slog.Logger
@@ -95,6 +96,7 @@ func openSpool(dir string, log *slog.Logger) (*spool, error) {
 			return nil, err
 		}
 	}
+	s.services = filepath.Join(dir, "services")
 	s.countSetAside()
 	var err error
 	s.lock, err = os.OpenFile(filepath.Join(dir, lockFile), os.O_CREATE|os.O_RDWR, 0o666)
@@ -190,6 +192,15 @@ func (s *spool) countSetAside() int {
 	entries, _ := os.ReadDir(s.aside)
 	s.setAsideCount.Store(uint32(len(entries)))
 	return len(entries)
+}
+
+// serviceOf returns the addresses that a run's job was given, or "" if it left the choice to the agent.
+func (s *spool) serviceOf(run string) (string, error) {
+	addresses, err := readAtMost(filepath.Join(s.services, run), 4096)
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	}
+	return strings.TrimSpace(string(addresses)), err
 }
 
 // writeMembership saves a run's membership, so that an agent that restarts can call the service before the

@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -72,6 +73,7 @@ func retryDamaged(call connect.UnaryFunc) connect.UnaryFunc {
 
 // Client is a client of all the service's nodes; use it through Call. It is safe for concurrent use.
 type Client struct {
+	own       *credential.Credential
 	addresses []string
 	nodes     []apiconnect.AuditClient
 	preferred atomic.Int64
@@ -83,7 +85,7 @@ func New(service string) (*Client, error) { return NewAs(nil, service) }
 // NewAs returns a client of the nodes listed in service, as HOST:PORT,HOST:PORT,... own is the caller's
 // credential, or nil without TLS.
 func NewAs(own *credential.Credential, service string) (*Client, error) {
-	c := &Client{}
+	c := &Client{own: own}
 	for address := range strings.SplitSeq(service, ",") {
 		address = strings.TrimPrefix(strings.TrimSpace(address), "http://")
 		if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
@@ -98,6 +100,15 @@ func NewAs(own *credential.Credential, service string) (*Client, error) {
 
 // Addresses lists the nodes, each as HOST:PORT.
 func (c *Client) Addresses() []string { return c.addresses }
+
+// To returns a client of the given service with the same credential. That is c itself if they share a node.
+func (c *Client) To(service string) (*Client, error) {
+	other, err := NewAs(c.own, service)
+	if err == nil && slices.ContainsFunc(other.addresses, func(address string) bool { return slices.Contains(c.addresses, address) }) {
+		return c, nil
+	}
+	return other, err
+}
 
 // Prefer makes calls begin at the node with this index, until another node gives the answer.
 func (c *Client) Prefer(node int) { c.preferred.Store(int64(node)) }

@@ -66,8 +66,8 @@ type Finding struct {
 // folder if they are missing.
 func Examine(ctx context.Context, c Config) []Finding {
 	findings := slices.Concat(c.checkService(ctx), c.checkCredential())
-	// An agent that is running has a credential of its own, and the job needs none.
-	if c.Credential == nil && c.Spool != "" && agent.IsRunning(c.Spool) {
+	// An agent that is running for this service has a credential of its own, and the job needs none.
+	if c.Credential == nil && c.Spool != "" && agent.IsRunning(c.Spool) && !c.hasForeignAgent() {
 		for i, f := range findings {
 			if f.Level == Failure {
 				findings[i] = Finding{f.Check, Warning, f.Text + " (the spool's agent is running, and may have one)"}
@@ -84,6 +84,12 @@ func Examine(ctx context.Context, c Config) []Finding {
 		findings = append(findings, found("versions", Warning, "the library is release %s, and this command %s; install both from one package", c.Library, version.Release))
 	}
 	return findings
+}
+
+// hasForeignAgent reports whether the spool's agent was started for another service.
+func (c Config) hasForeignAgent() bool {
+	its := agent.Service(c.Spool)
+	return len(its) > 0 && len(c.Nodes) > 0 && !slices.ContainsFunc(its, func(address string) bool { return slices.Contains(c.Nodes, address) })
 }
 
 func found(check string, level Level, format string, args ...any) Finding {

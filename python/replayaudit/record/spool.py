@@ -64,6 +64,10 @@ def find_command() -> str:
     return shutil.which("replayaudit", path=Path(sys.executable).parent) or "replayaudit"
 
 
+def _nodes(service: str) -> set[str]:
+    return {each.strip().removeprefix("http://") for each in service.split(",")}
+
+
 class Spool:
     """One worker's handle on its host's spool. It also starts the host's agent when needed."""
 
@@ -90,6 +94,7 @@ class Spool:
         for name in ("outbox", "claims"):  # private, since records hold the proof of membership
             with contextlib.suppress(OSError):  # every write reports it
                 (folder / name).mkdir(0o770, parents=True, exist_ok=True)
+        self._name_service()
         with contextlib.suppress(OSError):
             fill_reserve(folder / "reserve", RESERVE_FILES, RESERVE_FILE_BYTES)
 
@@ -200,6 +205,29 @@ class Spool:
                 done = subprocess.run(command, capture_output=True, timeout=COMMAND_TIMEOUT_S)
                 attempts += [r.get("attempt", 0) for r in json.loads(done.stdout).get("runs", ())]
         return max(attempts)
+
+    def _name_service(self) -> None:
+        """Tells the agent where this run's evidence must go, since it may be an earlier job's.
+
+        Raises ValueError if that fails and the evidence could go elsewhere.
+        """
+        note = self._folder / "services" / self._run
+        noted = ""
+        try:
+            with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+                noted = note.read_text(errors="replace")
+            if noted and not self._service:
+                note.unlink(missing_ok=True)
+            elif noted != self._service:
+                note.parent.mkdir(0o770, exist_ok=True)
+                write_file(note, self._service.encode())
+        except OSError as error:
+            other = noted or self.agents_service()
+            if self._service and other and not _nodes(other) & _nodes(self._service):
+                raise ValueError(
+                    f"the agent of {self._folder} would send this job's evidence to {other}, and "
+                    f"cannot be told of {self._service}: {error}"
+                ) from error
 
     def _ensure_agent(self, folder: Path) -> None:
         if not self._service or (folder in self._agents and self._agents[folder].poll() is None):
