@@ -18,7 +18,8 @@ func init() {
 		Short: "Print the path of the checkpoint to resume from",
 		Long: `Print the path of the newest checkpoint whose files are intact, and nothing else. By default
 it has the best grade that the run has earned: clean if there is one, else screened, else sampled.
-Its grade and other explanations go to standard error. If this machine can see the files, it reads them once more.
+Its grade and other explanations go to standard error. If this machine can see the files, it reads them once more,
+also those that the service takes for lost.
 Of a checkpoint over 1 GiB it reads only the manifest: the ranks hash the rest as they load it, and
 mark it if it has rotted, so that it is passed over from then on.
 
@@ -60,7 +61,7 @@ Exit codes:
 			fmt.Fprintf(q.err, "But %s.\n", explainRival(answer.Rival))
 		}
 		if !verified {
-			fmt.Fprintln(q.err, "This machine cannot see the run's folder, so the files were not checked here.")
+			fmt.Fprintln(q.err, "This machine cannot see the run's folder or may not read it, so the files were not checked here.")
 		}
 		return q.print(answer, func() { fmt.Fprintln(q.out, answer.Path) }, nil)
 	})

@@ -361,10 +361,9 @@ func (s *shipper) checkFiles(ctx context.Context) (checked []*api.FileCheck) {
 	ctx, cancel := context.WithTimeout(ctx, checkWait)
 	defer cancel()
 	for id, monitor := range s.monitors {
-		// Every host of a run can see its folder, so here a folder that cannot be seen counts as lost.
 		if err := monitor.Check(ctx); err == nil {
 			checked = append(checked, &api.FileCheck{Id: id})
-		} else if !errors.Is(err, checkpoint.ErrUnfinished) {
+		} else if !errors.Is(err, checkpoint.ErrUnfinished) && !errors.Is(err, checkpoint.ErrUnseen) {
 			checked = append(checked, &api.FileCheck{Id: id, Problem: err.Error()})
 		}
 	}

@@ -564,7 +564,10 @@ type NewestCleanRequest struct {
 	// Also list the files, so that the caller can check them.
 	WithFiles bool `protobuf:"varint,3,opt,name=with_files,json=withFiles,proto3" json:"with_files,omitempty"`
 	// Checkpoints that the caller found damaged, at most 4,096. They are skipped in this answer only.
-	Unusable      []*FileCheck `protobuf:"bytes,4,rep,name=unusable,proto3" json:"unusable,omitempty"`
+	Unusable []*FileCheck `protobuf:"bytes,4,rep,name=unusable,proto3" json:"unusable,omitempty"`
+	// The caller will read the files itself, so do not skip a checkpoint that the service takes for lost.
+	// Such a one is given as `available`, with what was found in `problem`.
+	Recheck       bool `protobuf:"varint,33,opt,name=recheck,proto3" json:"recheck,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -625,6 +628,13 @@ func (x *NewestCleanRequest) GetUnusable() []*FileCheck {
 		return x.Unusable
 	}
 	return nil
+}
+
+func (x *NewestCleanRequest) GetRecheck() bool {
+	if x != nil {
+		return x.Recheck
+	}
+	return false
 }
 
 // The checkpoint with the highest (attempt, step) that has the grade asked for and usable files.
@@ -3942,13 +3952,14 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\brejected\x10\x02\"5\n" +
 	"\tFileCheck\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
-	"\aproblem\x18\x02 \x01(\tR\aproblem\"\xa9\x01\n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblem\"\xc3\x01\n" +
 	"\x12NewestCleanRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12*\n" +
 	"\x06accept\x18\x02 \x01(\x0e2\x12.replayaudit.GradeR\x06accept\x12\x1d\n" +
 	"\n" +
 	"with_files\x18\x03 \x01(\bR\twithFiles\x126\n" +
-	"\bunusable\x18\x04 \x03(\v2\x1a.replayaudit.api.FileCheckR\bunusable\"\xd8\x04\n" +
+	"\bunusable\x18\x04 \x03(\v2\x1a.replayaudit.api.FileCheckR\bunusable\x12\x18\n" +
+	"\arecheck\x18! \x01(\bR\arecheck\"\xd8\x04\n" +
 	"\x13NewestCleanResponse\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12(\n" +

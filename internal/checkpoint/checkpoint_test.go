@@ -34,7 +34,9 @@ func TestDamageIsFound(t *testing.T) {
 		do         func(*pb.Checkpoint) error
 	}{
 		{"deleted", "missing", func(c *pb.Checkpoint) error { return os.RemoveAll(c.Path) }},
-		{"the run's folder deleted", "missing", func(c *pb.Checkpoint) error { return os.RemoveAll(filepath.Dir(c.Path)) }},
+		{"one file deleted", "state is missing", func(c *pb.Checkpoint) error { return os.Remove(file(c)) }},
+		// That looks just like an outage of the storage, so it is neither usable nor lost.
+		{"the run's folder deleted", checkpoint.ErrUnseen.Error(), func(c *pb.Checkpoint) error { return os.RemoveAll(filepath.Dir(c.Path)) }},
 		{"torn", "has 3 bytes", func(c *pb.Checkpoint) error { return os.Truncate(file(c), 3) }},
 		{"altered with its time put back", "has changed", func(c *pb.Checkpoint) error { fixture.Rot(t, c); return nil }},
 		{"marked by the job's ranks", "h1 found rot", func(c *pb.Checkpoint) error {
@@ -85,6 +87,45 @@ func TestAFolderThatWasNeverSeenIsNotCalledLost(t *testing.T) {
 	c := fixture.Checkpoint(t, t.TempDir(), 1)
 	c.Path = "/no/such/mount/step-1"
 	if err := checkpoint.NewMonitor(c).Check(t.Context()); !errors.Is(err, checkpoint.ErrUnseen) {
+		t.Error(err)
+	}
+}
+
+func TestWhatCannotBeReadIsNotCalledLost(t *testing.T) {
+	storage := t.TempDir()
+	run := filepath.Join(storage, "run")
+	fixture.Must(t, os.Mkdir(run, 0o777))
+	c := fixture.Checkpoint(t, run, 1)
+	monitor := checkpoint.NewMonitor(c)
+	fixture.Must(t, monitor.Check(t.Context()))
+	unseen := func(what string) {
+		t.Helper()
+		if err := checkpoint.Verify(c); !errors.Is(err, checkpoint.ErrUnseen) {
+			t.Errorf("%s: %v", what, err)
+		}
+		fixture.Eventually(t, "the monitor cannot tell", func() bool { return errors.Is(monitor.Check(t.Context()), checkpoint.ErrUnseen) })
+	}
+	fixture.Must(t, os.Rename(run, run+".away"))
+	unseen("in an outage")
+	fixture.Must(t, os.Symlink(run, run)) // an error that root gets too
+	unseen("with a failing path")
+	fixture.Must(t, errors.Join(os.Remove(run), os.Rename(run+".away", run)))
+	fixture.Eventually(t, "it is usable again", func() bool { return monitor.Check(t.Context()) == nil })
+
+	file := filepath.Join(c.Path, "state")
+	fixture.Must(t, os.Chmod(file, 0))
+	if _, err := os.ReadFile(file); err != nil { // not for root
+		unseen("without permission")
+	}
+}
+
+func TestACheckpointThatWentWithItsParentIsLost(t *testing.T) {
+	run := t.TempDir()
+	parent := filepath.Join(run, "version-1", "checkpoints")
+	fixture.Must(t, errors.Join(os.MkdirAll(parent, 0o777), os.WriteFile(filepath.Join(run, "run.json"), nil, 0o666)))
+	c := fixture.Checkpoint(t, parent, 1)
+	fixture.Must(t, os.RemoveAll(filepath.Dir(parent)))
+	if err := checkpoint.Verify(c); !errors.Is(err, checkpoint.ErrGone) {
 		t.Error(err)
 	}
 }

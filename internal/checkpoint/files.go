@@ -35,21 +35,50 @@ const (
 
 // Visible reports whether this machine can see the folder that holds the run's checkpoints.
 // Only then does a missing checkpoint mean that it is gone.
+//
+// Retention may delete a checkpoint together with the folder around it, so a folder further up will do if it
+// is the run's.
 func Visible(c *pb.Checkpoint) bool {
 	if !filepath.IsAbs(c.GetPath()) {
 		return false
 	}
 	// A checkpoint that was moved aside has a folder of its own, which is deleted with it.
-	path, _, _ := strings.Cut(filepath.Clean(c.GetPath()), "/"+movedAside+"/")
-	if path == filepath.Clean(c.GetPath()) {
-		path = filepath.Dir(path)
+	parent, _, moved := strings.Cut(filepath.Clean(c.GetPath()), "/"+movedAside+"/")
+	if !moved {
+		parent = filepath.Dir(parent)
 	}
-	info, err := os.Stat(path)
-	return err == nil && info.IsDir()
+	if info, err := os.Stat(parent); err == nil && info.IsDir() {
+		return true
+	}
+	for folder := parent; folder != filepath.Dir(folder); folder = filepath.Dir(folder) {
+		if exists(folder, "run.json") || exists(folder, "replayaudit", "run.json") {
+			return true
+		}
+	}
+	return false
 }
 
-// Verify returns why checkpoint c cannot be used, or nil if it can. It checks every file's size, and every
-// file's digest unless the total exceeds MaxHashedBytes.
+func exists(names ...string) bool {
+	_, err := os.Lstat(filepath.Join(names...))
+	return err == nil
+}
+
+// explain says what it means that the named file of c could not be read. Only a file that is missing from a
+// folder that can be seen is lost. Any other failure is this machine's, and an ErrUnseen.
+func explain(c *pb.Checkpoint, name string, err error) error {
+	switch missing := errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR); {
+	case !missing:
+		return fmt.Errorf("%w: %s: %w", ErrUnseen, name, err)
+	case !Visible(c):
+		return errNoFolder
+	case !exists(c.Path):
+		return ErrGone
+	}
+	return fmt.Errorf("%s is missing", name)
+}
+
+// Verify returns why checkpoint c cannot be used, nil if it can, or an ErrUnseen. It checks every file's size,
+// and every file's digest unless the total exceeds MaxHashedBytes.
 func Verify(c *pb.Checkpoint) error {
 	if _, err := statFiles(c); err != nil {
 		return err
@@ -78,6 +107,9 @@ type stamp struct {
 
 // statFiles checks that every file exists and has its certified size, and returns their stamps.
 func statFiles(c *pb.Checkpoint) ([]stamp, error) {
+	if !Visible(c) {
+		return nil, errNoFolder
+	}
 	if len(c.GetFiles()) == 0 {
 		return nil, errors.New("it has no files")
 	}
@@ -93,13 +125,8 @@ func statFiles(c *pb.Checkpoint) ([]stamp, error) {
 		var st unix.Stat_t
 		err := unix.Lstat(locate(c.Path, f.Name), &st)
 		switch {
-		case errors.Is(err, fs.ErrNotExist):
-			if _, err := os.Stat(c.Path); errors.Is(err, fs.ErrNotExist) {
-				return nil, ErrGone
-			}
-			return nil, fmt.Errorf("%s is missing", f.Name)
 		case err != nil:
-			return nil, fmt.Errorf("%s: %w", f.Name, err)
+			return nil, explain(c, f.Name, err)
 		case st.Mode&unix.S_IFMT != unix.S_IFREG:
 			return nil, fmt.Errorf("%s is not a regular file", f.Name)
 		case uint64(st.Size) != f.SizeBytes:
@@ -112,16 +139,20 @@ func statFiles(c *pb.Checkpoint) ([]stamp, error) {
 
 // markedDamaged returns what the job's ranks found wrong with a checkpoint, if anything.
 func markedDamaged(folder string) error {
-	file, err := open(locate(folder, DamageMarker))
-	if err != nil {
+	marker := locate(folder, DamageMarker)
+	if !exists(marker) {
 		return nil // If the folder itself is unreadable, checking its files reports that.
 	}
-	defer file.Close()
-	reason, _ := io.ReadAll(io.LimitReader(file, maxReasonBytes))
+	var reason []byte
+	if file, err := open(marker); err == nil {
+		defer file.Close()
+		reason, _ = io.ReadAll(io.LimitReader(file, maxReasonBytes))
+	}
 	return fmt.Errorf("the job could not load it, and wrote in %s: %q", DamageMarker, reason)
 }
 
-func hashFiles(c *pb.Checkpoint) error {
+// hashFiles goes on past a file that it cannot read, since another may show damage.
+func hashFiles(c *pb.Checkpoint) (unread error) {
 	tooLarge := totalBytes(c) > MaxHashedBytes
 	for _, f := range c.Files {
 		if tooLarge && f.Name != manifest {
@@ -129,13 +160,14 @@ func hashFiles(c *pb.Checkpoint) error {
 		}
 		digest, err := Digest(locate(c.Path, f.Name))
 		if err != nil {
-			return err
-		}
-		if digest != f.Digest {
+			if unread = explain(c, f.Name, err); !errors.Is(unread, ErrUnseen) {
+				return unread
+			}
+		} else if digest != f.Digest {
 			return fmt.Errorf("%s has changed since it was certified", f.Name)
 		}
 	}
-	return nil
+	return unread
 }
 
 func totalBytes(c *pb.Checkpoint) (total uint64) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"slices"
 	"sync"
@@ -14,8 +13,9 @@ import (
 )
 
 var (
-	// ErrUnseen means that this machine cannot see the run's folder, so it cannot tell.
-	ErrUnseen = errors.New("the run's folder cannot be seen")
+	// ErrUnseen means that this machine cannot see the run's folder or cannot read a file, so it cannot tell.
+	ErrUnseen   = errors.New("its files cannot be read here")
+	errNoFolder = fmt.Errorf("%w: the run's folder is not there", ErrUnseen)
 	// ErrGone means that the whole checkpoint was deleted, as retention does.
 	ErrGone = errors.New("its folder is missing")
 	// ErrUnfinished means that the check goes on in the background. Ask again.
@@ -42,8 +42,6 @@ type Monitor struct {
 	// These belong to the look in progress. Until list has been called, checkpoint has only its path.
 	checkpoint *pb.Checkpoint
 	list       func() (*pb.Checkpoint, error)
-	// seen is set once the folder has been visible. If it then disappears, the checkpoint is lost.
-	seen bool
 
 	mu         sync.Mutex
 	looking    chan struct{} // closed when the look in progress ends; nil if there is none
@@ -102,9 +100,6 @@ func (m *Monitor) look(hashed hashResult) {
 	if changed {
 		hashed = m.hash(stamps)
 	}
-	if m.seen = m.seen || err == nil || Visible(m.checkpoint); !m.seen {
-		err = ErrUnseen
-	}
 
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -125,8 +120,8 @@ func (m *Monitor) look(hashed hashResult) {
 
 func (m *Monitor) stat() ([]stamp, error) {
 	if m.list != nil {
-		if _, err := os.Stat(m.checkpoint.Path); errors.Is(err, fs.ErrNotExist) {
-			return nil, ErrGone
+		if _, err := os.Stat(m.checkpoint.Path); err != nil {
+			return nil, explain(m.checkpoint, "its folder", err)
 		}
 		listed, err := m.list()
 		if err != nil {

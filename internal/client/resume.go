@@ -1,7 +1,9 @@
 package client
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/checkpoint"
@@ -11,11 +13,15 @@ import (
 // Best, as the grade to accept, means the best grade of which the run has a usable checkpoint.
 const Best = pb.Grade_pending
 
+// maxRechecks bounds how many lost checkpoints of a grade are read again, at one call each.
+const maxRechecks = 256
+
 // Resume finds the checkpoint of grade accept or better from which run should resume. ask calls the service's
 // NewestClean.
 //
 // The service's knowledge of the files may be out of date. So if this machine can see them, Resume checks
-// them too, skips any checkpoint that is damaged, and sets verified.
+// them too, skips any checkpoint that is damaged, and sets verified. It also reads those that the service
+// calls lost, since they may be back.
 func Resume(run string, accept pb.Grade, ask func(*api.NewestCleanRequest) (*api.NewestCleanResponse, error),
 ) (answer *api.NewestCleanResponse, verified bool, err error) {
 	if accept != Best {
@@ -32,22 +38,37 @@ func Resume(run string, accept pb.Grade, ask func(*api.NewestCleanRequest) (*api
 func resumeAt(run string, accept pb.Grade, ask func(*api.NewestCleanRequest) (*api.NewestCleanResponse, error),
 ) (answer *api.NewestCleanResponse, verified bool, err error) {
 	request := &api.NewestCleanRequest{Run: run, Accept: accept, WithFiles: true}
-	for {
+	for rechecks := 0; ; {
 		if answer, err = ask(request); err != nil {
 			return nil, false, err
 		}
+		if rechecks == 0 && slices.ContainsFunc(answer.Lost, isVisible) {
+			request.Recheck, rechecks = true, 1
+			continue
+		}
 		files := &pb.Checkpoint{Path: answer.Path, Files: answer.Files}
-		answer.Files = nil
-		if !answer.Available || !checkpoint.Visible(files) {
+		if answer.Files = nil; !answer.Available {
 			return answer, false, nil
 		}
 		problem := checkpoint.Verify(files)
-		if problem == nil {
+		switch unseen := errors.Is(problem, checkpoint.ErrUnseen); {
+		case problem == nil:
+			answer.Problem = ""
 			return answer, true, nil
+		case unseen && answer.Problem == "":
+			return answer, false, nil
+		case unseen:
+			problem = errors.New(answer.Problem)
 		}
 		if len(request.Unusable) == api.MaxUnusable {
 			return nil, false, fmt.Errorf("the newest %d checkpoints cannot be used on this machine; in the last, %w", api.MaxUnusable, problem)
 		}
 		request.Unusable = append(request.Unusable, &api.FileCheck{Id: checkpoint.ID(files), Problem: problem.Error()})
+		if answer.Problem != "" {
+			rechecks++
+			request.Recheck = rechecks <= maxRechecks
+		}
 	}
 }
+
+func isVisible(c *api.CheckpointStatus) bool { return checkpoint.Visible(&pb.Checkpoint{Path: c.Path}) }

@@ -25,10 +25,11 @@ const (
 	// If the leader cannot see a run's files, one agent checks them. Another takes over once that agent has
 	// been silent for checkerTimeout.
 	checkerTimeout = 5 * time.Second
-	// The files of this many usable checkpoints of each grade, and of this many lost ones, are checked again
-	// and again.
+	// Of each grade, the files of this many usable checkpoints and of this many lost ones are checked again
+	// and again. If a grade has no usable one, the older lost ones take turns of lostTurn.
 	watchedUsable   = 4
 	watchedLost     = 8
+	lostTurn        = 2 * time.Second
 	maxProblemBytes = 512
 )
 
@@ -124,17 +125,23 @@ func (s *server) refreshPins(ctx context.Context, r *run, checked []*api.FileChe
 
 // watched returns the checkpoints that are, or could soon be, a resume point.
 func (r *run) watched() (watched []judge.Checkpoint) {
-	usable, lost, enough := map[pb.Grade]int{}, 0, map[pb.Grade]bool{}
+	usable, lost, enough := map[pb.Grade]int{}, map[pb.Grade][]judge.Checkpoint{}, map[pb.Grade]bool{}
 	for c := range r.resumable(pb.Grade_sampled, enough) {
 		if r.files.reported(c) == nil {
 			usable[c.Grade]++
 			watched = append(watched, c)
-		} else if lost++; lost <= watchedLost {
+		} else if lost[c.Grade] = append(lost[c.Grade], c); len(lost[c.Grade]) <= watchedLost {
 			watched = append(watched, c)
 		}
 		// Stop early if many are lost: a job that keeps only a few checkpoints has deleted all older ones.
-		if usable[c.Grade] == watchedUsable || usable[c.Grade] > 0 && lost > watchedLost {
+		if usable[c.Grade] == watchedUsable || usable[c.Grade] > 0 && len(lost[c.Grade]) > watchedLost {
 			enough[c.Grade] = true
+		}
+	}
+	for grade, all := range lost {
+		if usable[grade] == 0 && len(all) > watchedLost {
+			turns := slices.Collect(slices.Chunk(all[watchedLost:], watchedLost))
+			watched = append(watched, turns[time.Now().UnixNano()/int64(lostTurn)%int64(len(turns))]...)
 		}
 	}
 	return watched

@@ -8,6 +8,7 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/agent"
 	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/checkpoint"
 	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/fixture"
 	"github.com/replayaudit/replayaudit/internal/pb"
@@ -98,6 +99,60 @@ func TestResumeReadsTheFilesItself(t *testing.T) {
 	}
 	if got := n.newest(pb.Grade_clean); got.Step != 20 {
 		t.Errorf("a reader's word changed the answer for others: %v", got)
+	}
+}
+
+// reportAs plays the agent that checks the files, until the ledger has its finding for each checkpoint.
+func (n *node) reportAs(problem string, checkpoints ...*pb.Checkpoint) {
+	n.t.Helper()
+	request := &api.SubmitRequest{Run: "run", Agent: "checker"}
+	for _, c := range checkpoints {
+		request.Checked = append(request.Checked, &api.FileCheck{Id: checkpoint.ID(c), Problem: problem})
+	}
+	fixture.Eventually(n.t, "the findings are recorded", func() bool {
+		_, err := n.Submit(n.t.Context(), request)
+		fixture.Must(n.t, err)
+		page, err := n.Checkpoints(n.t.Context(), &api.CheckpointsRequest{Run: "run"})
+		fixture.Must(n.t, err)
+		return !slices.ContainsFunc(page.Checkpoints, func(status *api.CheckpointStatus) bool {
+			return status.Problem != problem && slices.ContainsFunc(checkpoints, func(c *pb.Checkpoint) bool { return c.Path == status.Path })
+		})
+	})
+}
+
+func TestResumeReadsAgainWhatTheServiceCallsLost(t *testing.T) {
+	t.Parallel()
+	n, folder := startNode(t, openLedger(t), server.Config{NoFileChecks: true}), t.TempDir()
+	var all []*pb.Checkpoint
+	for step := range uint32(20) {
+		all = append(all, n.certify(folder, 1+step, pb.Grade_clean))
+	}
+	n.reportAs("away", all[1:]...)
+	for _, c := range all[2:19] {
+		fixture.Must(t, os.RemoveAll(c.Path))
+	}
+	for _, want := range []*pb.Checkpoint{all[19], all[1], all[0]} {
+		got, verified, err := client.Resume("run", client.Best, func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
+			return n.NewestClean(t.Context(), request)
+		})
+		if err != nil || !verified || !got.Available || got.Path != want.Path || got.Problem != "" {
+			t.Fatalf("want %s, got %v, verified %v, %v", want.Path, got, verified, err)
+		}
+		fixture.Rot(t, want)
+	}
+}
+
+func TestALostCheckpointIsFoundAgainBehindManyDeletedOnes(t *testing.T) {
+	t.Parallel()
+	for _, grade := range []pb.Grade{pb.Grade_screened, pb.Grade_clean} {
+		n, folder := startNode(t, openLedger(t), server.Config{NoFileChecks: true}), t.TempDir()
+		all := []*pb.Checkpoint{n.certify(folder, 1, pb.Grade_clean)}
+		for step := range uint32(12) {
+			all = append(all, n.certify(folder, 2+step, grade))
+		}
+		n.reportAs("away", all...)
+		n.reportAs("", all[0])
+		n.recommends(all[0])
 	}
 }
 

@@ -32,27 +32,32 @@ func (s *server) NewestClean(ctx context.Context, request *api.NewestCleanReques
 	if len(request.Unusable) > api.MaxUnusable {
 		return nil, invalid(fmt.Errorf("list at most %d checkpoints as unusable", api.MaxUnusable))
 	}
-	unusable := map[string]error{}
-	for _, check := range request.Unusable {
-		unusable[check.Id] = errors.New(check.Problem)
-	}
 	r, stale, err := s.runForReading(ctx, request.Run)
 	if err != nil {
 		return nil, err
 	}
-	response := r.newest(ctx, accept, unusable, request.WithFiles)
+	response := r.newest(ctx, accept, request)
 	response.Stale, response.Doubtful = response.Stale || stale, r.doubtful()
 	return response, nil
 }
 
 // newest finds the newest usable checkpoint of grade accept or better, skipping those that the caller found
 // unusable. If there is none, it describes the newest certified one and says why that cannot be used.
-func (r *run) newest(ctx context.Context, accept pb.Grade, unusable map[string]error, withFiles bool) *api.NewestCleanResponse {
+func (r *run) newest(ctx context.Context, accept pb.Grade, request *api.NewestCleanRequest) *api.NewestCleanResponse {
+	unusable := map[string]error{}
+	for _, check := range request.GetUnusable() {
+		unusable[check.Id] = errors.New(check.Problem)
+	}
 	response, unfinished := &api.NewestCleanResponse{}, 0
 	for c := range r.resumable(accept, nil) {
-		err := cmp.Or(unusable[c.FolderID], r.files.check(ctx, c))
+		err, heldAgainst := unusable[c.FolderID], ""
+		if err == nil {
+			if err = r.files.check(ctx, c); err != nil && request.GetRecheck() && !errors.Is(err, checkpoint.ErrUnfinished) {
+				err, heldAgainst = nil, err.Error()
+			}
+		}
 		var folder *pb.Checkpoint
-		if withFiles && (err == nil || response.Path == "") {
+		if request.GetWithFiles() && (err == nil || response.Path == "") {
 			var unread error
 			if folder, unread = r.folderOf(ctx, c); unread != nil {
 				err = cmp.Or(err, checkpoint.ErrUnfinished)
@@ -65,7 +70,7 @@ func (r *run) newest(ctx context.Context, accept pb.Grade, unusable map[string]e
 			response.Files = folder.GetFiles()
 		}
 		if response.Available = err == nil; response.Available {
-			response.Rival = r.rivalOf(c)
+			response.Rival, response.Problem = r.rivalOf(c), heldAgainst
 			return response
 		}
 		if len(response.Lost) < maxLostListed {
@@ -158,7 +163,7 @@ func (s *server) Checkpoints(ctx context.Context, request *api.CheckpointsReques
 		status.Available, status.Disputed = status.Problem == "", c.Dispute != ""
 		if status.Problem == checkpoint.ErrGone.Error() { // An agent's finding comes as text.
 			if newest[c.Grade] == nil {
-				newest[c.Grade] = r.newest(ctx, c.Grade, nil, false)
+				newest[c.Grade] = r.newest(ctx, c.Grade, nil)
 			}
 			if n := newest[c.Grade]; n.Available && isAfter(n, c) {
 				status.Removed, status.Problem = true, "deleted, as retention does; a newer checkpoint is usable"

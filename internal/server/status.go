@@ -163,7 +163,7 @@ func (r *run) status(fleet *machines) *api.RunStatus {
 // addBestResume adds to status the newest usable checkpoint of the best grade that has one.
 func (r *run) addBestResume(ctx context.Context, status *api.RunStatus) {
 	for _, grade := range []pb.Grade{pb.Grade_clean, pb.Grade_screened, pb.Grade_sampled} {
-		c := r.newest(ctx, grade, nil, false)
+		c := r.newest(ctx, grade, nil)
 		if status.Lost, status.Rival = c.Lost, c.Rival; c.Available {
 			status.Resume = &api.CheckpointStatus{
 				Attempt: c.Attempt, Step: c.Step, Grade: c.Grade, Path: c.Path, Available: true, State: c.State, MissChance: c.MissChance,
