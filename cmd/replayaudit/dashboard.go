@@ -35,11 +35,11 @@ The address holds a secret. Whoever has it can read and change the job's ledger 
 			return exitError{exitUnknownRun, fmt.Errorf("%s holds no job with a service of its own; for a shared service, browse to any of its nodes", folder)}
 		}
 		slog.SetLogLoggerLevel(slog.LevelError)
-		_, stop, err := embedded.Reach(ctx, folder, slog.Default())
+		access, err := embedded.Reach(ctx, folder, 5*time.Second, cmd.ErrOrStderr())
 		if err != nil {
-			return exitError{exitUnreachable, fmt.Errorf("the run's own service did not start: %w", err)}
+			return ownServiceError(err)
 		}
-		defer stop()
+		defer access.Close()
 		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", *port))
 		if err != nil {
 			return err

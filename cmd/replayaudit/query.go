@@ -70,6 +70,7 @@ type query struct {
 	folder string
 	// ownService is the folder whose embedded service is asked, if one is.
 	ownService string
+	access     *embedded.Access
 }
 
 // addQuery adds to root a command that queries the service. It gives cmd the shared flags and help. If the
@@ -99,12 +100,11 @@ func addQuery(cmd *cobra.Command, run func(ctx context.Context, q *query, args [
 		}
 		if strings.Contains(service, "/") && embedded.Exists(service) {
 			slog.SetLogLoggerLevel(slog.LevelError)
-			own, stop, err := embedded.Reach(cmd.Context(), service, slog.Default())
-			if err != nil {
-				return exitError{exitUnreachable, fmt.Errorf("the run's own service did not start: %w", err)}
+			if q.access, err = embedded.Reach(cmd.Context(), service, q.timeout, q.err); err != nil {
+				return ownServiceError(err)
 			}
-			defer stop()
-			q.service, q.ownService = own, service
+			defer q.access.Close()
+			q.service, q.ownService = embedded.Client(service), service
 		} else if q.service, err = client.NewAs(ownCredential, service); err != nil {
 			return err
 		}
@@ -117,6 +117,10 @@ func addQuery(cmd *cobra.Command, run func(ctx context.Context, q *query, args [
 		return run(cmd.Context(), q, args)
 	}
 	root.AddCommand(cmd)
+}
+
+func ownServiceError(err error) error {
+	return exitError{exitUnreachable, fmt.Errorf("the run's own service did not answer: %w", err)}
 }
 
 // auditFolder returns the audit's own folder, if folder is a framework's output folder that holds one.
@@ -142,10 +146,10 @@ func (q *query) runIn(ctx context.Context, folder string) (string, error) {
 
 // ask calls the service, and retries until the timeout so that a script gets through an election. After the
 // timeout it returns a stale answer if it got one.
-func ask[Request, Response any](ctx context.Context, q *query,
+func ask[Request, Response any](outer context.Context, q *query,
 	method func(apiconnect.AuditClient, context.Context, *Request) (*Response, error), request *Request,
 ) (*Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, q.timeout)
+	ctx, cancel := context.WithTimeout(outer, q.timeout)
 	defer cancel()
 	var stale *Response
 	var failure error
@@ -162,6 +166,14 @@ func ask[Request, Response any](ctx context.Context, q *query,
 			return nil, exitError{exitUsage, fmt.Errorf("%s", client.Message(err))}
 		case failure == nil || ctx.Err() == nil:
 			failure = err
+		}
+		// A run's own service moves when the process that ran it ends. Its start is not part of the timeout.
+		if q.access != nil && err != nil && ctx.Err() == nil {
+			if moved, err := q.access.Await(); err != nil {
+				return nil, ownServiceError(err)
+			} else if moved {
+				return ask(outer, q, method, request)
+			}
 		}
 		select {
 		case <-time.After(200 * time.Millisecond):

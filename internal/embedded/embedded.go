@@ -18,6 +18,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -34,7 +35,9 @@ const (
 	// settleWithin is how long to wait for the next old record to settle. A job that died may leave some that
 	// never do.
 	settleWithin = 5 * time.Second
-	quotaBytes   = 2 << 30
+	// loadWithin is how long a service whose ledger is ready may take to give a fresh answer.
+	loadWithin = time.Minute
+	quotaBytes = 2 << 30
 )
 
 // Exists reports whether the run in this folder has an embedded service.
@@ -46,6 +49,11 @@ func Exists(folder string) bool {
 // Serve runs the service for the run in folder until ctx ends. If another process is running it, Serve waits
 // to take over.
 func Serve(ctx context.Context, folder string, log *slog.Logger) error {
+	return serve(ctx, folder, log, func(progress) {})
+}
+
+// serve also gives its progress to tell, since a full disk may not take the file that has it.
+func serve(ctx context.Context, folder string, log *slog.Logger, tell func(progress)) error {
 	dir := dirOf(folder)
 	lock, err := os.OpenFile(filepath.Join(dir, "lock"), os.O_CREATE|os.O_RDWR, 0o600)
 	if err != nil {
@@ -58,6 +66,7 @@ func Serve(ctx context.Context, folder string, log *slog.Logger) error {
 		}
 	}
 	os.Remove(addressFile(folder))
+	os.Remove(progressFile(folder))
 	listener, entrance, err := listen()
 	if err != nil {
 		return err
@@ -76,29 +85,18 @@ func Serve(ctx context.Context, folder string, log *slog.Logger) error {
 	defer cancel()
 	running.Go(func() { ship(ctx, dir, service, log) })
 	running.Go(func() {
-		if awaitSpools(ctx, dir, service) && entrance.publish(folder) == nil {
-			<-ctx.Done()
-			os.Remove(addressFile(folder))
+		ready := awaitSpools(ctx, dir, l, service, func(p progress) { tell(p); p.write(folder) })
+		os.Remove(progressFile(folder))
+		for ; ready; ready = pause(ctx) {
+			if err := entrance.publish(folder); err != nil {
+				tell(progress{Text: "it cannot write its address: " + err.Error()})
+			} else {
+				<-ctx.Done()
+			}
 		}
+		os.Remove(addressFile(folder))
 	})
 	return server.Serve(ctx, listener, l, server.Config{Log: log, SilentAfter: server.DefaultSilentAfter})
-}
-
-// Reach returns a client of the service for the run in folder, and starts that service in this process
-// unless another is running it. The caller must call stop when it is done.
-func Reach(ctx context.Context, folder string, log *slog.Logger) (service *client.Client, stop func(), err error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	var running sync.WaitGroup
-	running.Go(func() { cancel(Serve(ctx, folder, log)) })
-	stop = func() { cancel(nil); running.Wait() }
-	for pause(ctx) { // The first pause lets Serve remove an address that a crash left.
-		if conn, err := dialer(folder)(ctx, "", ""); err == nil {
-			conn.Close()
-			return Client(folder), stop, nil
-		}
-	}
-	stop()
-	return nil, nil, context.Cause(ctx)
 }
 
 // Proxy passes requests on to the service of the run in folder, for a browser. It serves only under the path
@@ -138,14 +136,40 @@ func ship(ctx context.Context, dir string, service *client.Client, log *slog.Log
 	}
 }
 
-// awaitSpools waits until the service answers, and has the evidence that was waiting for it.
-func awaitSpools(ctx context.Context, dir string, service *client.Client) bool {
+// awaitSpools waits until the service answers, and has the evidence that was waiting for it. Meanwhile it
+// keeps telling how that goes.
+func awaitSpools(ctx context.Context, dir string, l *ledger.Ledger, service *client.Client, tell func(progress)) bool {
 	waiting, _ := filepath.Glob(filepath.Join(escaped(dir), "spools", "*", "outbox", "*.ev"))
+	var answeredAt atomic.Int64 // in nanoseconds since began
+	var telling sync.WaitGroup
+	defer telling.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	began := time.Now()
+	telling.Go(func() {
+		for beat := 1; pause(ctx); beat++ {
+			switch status := l.Status(); {
+			case status.Failure != "":
+				tell(progress{Text: "its ledger does not start: " + status.Failure})
+			case !status.Ready:
+				answeredAt.Store(int64(time.Since(began)))
+				tell(progress{beat, "its ledger is not ready yet: " + status.Reason})
+			case time.Since(began)-time.Duration(answeredAt.Load()) > loadWithin:
+				tell(progress{Text: "its ledger runs, but it gives no fresh answer"})
+			default:
+				tell(progress{beat, "it is reading the evidence that waited for it"})
+			}
+		}
+	})
 	for changedAt := time.Now(); pause(ctx); {
 		before := len(waiting)
 		waiting = slices.DeleteFunc(waiting, func(path string) bool { _, err := os.Stat(path); return err != nil })
 		status, err := client.Call(ctx, service, apiconnect.AuditClient.Status, &api.StatusRequest{})
-		if err != nil || status.Stale || len(waiting) < before {
+		fresh := err == nil && !status.Stale
+		if fresh {
+			answeredAt.Store(int64(time.Since(began)))
+		}
+		if !fresh || len(waiting) < before {
 			changedAt = time.Now()
 		} else if len(waiting) == 0 || time.Since(changedAt) > settleWithin {
 			return true

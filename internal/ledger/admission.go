@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -28,7 +29,7 @@ func (l *Ledger) run(ctx context.Context) {
 		if err == nil {
 			err = l.serve(ctx, r)
 		}
-		l.notReady(err.Error())
+		l.failed(err.Error())
 		if !errors.Is(err, errStoppedForColdStart) {
 			sleep(ctx, retryPause)
 		}
@@ -79,8 +80,11 @@ func (l *Ledger) awaitAdmission(ctx context.Context, id raftID) (roster, error) 
 			// Poll the nodes that we have just learned of before concluding that they are down.
 		default:
 			plan, err := planBootstrap(rs, l.cfg.Cluster)
-			if err != nil {
-				l.notReady(err.Error())
+			if damage := rs[l.cfg.Name].DiskState.Damage; err != nil && damage != "" && l.cfg.PeerListen == "" {
+				l.failed(fmt.Sprintf("its only copy cannot be used (%s); to go on with the entries before any damage, and lose later verdicts, run `replayaudit ledger backup FILE --data %[2]s`, "+
+					"move %[3]s away, and run `replayaudit ledger restore FILE --data %[2]s`", damage, filepath.Dir(l.cfg.Dir), l.cfg.Dir))
+			} else if err != nil {
+				l.failed(err.Error())
 			} else if plan.source != l.cfg.Name {
 				l.notReady("waiting for " + plan.source + ", which holds the best log, to start the cluster")
 			} else if plan.roster.Generation == 1 && l.cfg.mayHaveGrown() && time.Since(began) < callWithin {

@@ -47,6 +47,7 @@ type Status struct {
 	Format    uint32 `json:"format,omitempty"` // the newest format of a disk that it reads
 	Ready     bool   `json:"ready"`            // admitted, caught up, and in touch with a leader
 	Reason    string `json:"reason,omitempty"` // why not, for a person to read
+	Failure   string `json:"-"`                // why its last try to start failed, until it is ready
 	Leader    Peer   `json:"leader,omitzero"`
 	Members   []Peer `json:"members"`
 	Cluster   []Peer `json:"cluster,omitempty"` // as on its command line
@@ -138,6 +139,14 @@ func (l *Ledger) update(change func()) {
 
 func (l *Ledger) notReady(reason string) { l.setLeader(Peer{}, reason) }
 
+// failed is notReady for a reason that may not pass by itself.
+func (l *Ledger) failed(reason string) {
+	if l.Status().Failure != reason {
+		l.update(func() { l.status.Failure = reason })
+	}
+	l.notReady(reason)
+}
+
 // setLeader updates the status. The node is ready if reason is empty.
 func (l *Ledger) setLeader(leader Peer, reason string) {
 	if reason == context.Canceled.Error() {
@@ -148,6 +157,7 @@ func (l *Ledger) setLeader(leader Peer, reason string) {
 	}
 	l.update(func() { l.status.Ready, l.status.Leader, l.status.Reason = reason == "", leader, reason })
 	if reason == "" {
+		l.update(func() { l.status.Failure = "" })
 		l.cfg.Log.Info("ledger: ready", "leader", leader.Name)
 	} else {
 		l.cfg.Log.Info("ledger: not ready", "reason", reason)

@@ -1,0 +1,82 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/replayaudit/replayaudit/internal/fixture"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// finishedJob returns the folder of a job that had its own service, and has a clean checkpoint.
+func finishedJob(t *testing.T) string {
+	t.Parallel()
+	folder := t.TempDir()
+	job := fixture.NewJob(t, "job", folder)
+	reports := fixture.Reports(job.Run, 10, pb.Grade_clean, fixture.Checkpoint(t, folder, 10))
+	fixture.Spool(t, filepath.Join(folder, "service", "spools", "h0"), job.Own(reports...)...)
+	expect(t, "resume "+folder, 0, "step-10")
+	return folder
+}
+
+// givesUp checks that status ends by itself, and says why it has no answer.
+func givesUp(t *testing.T, folder string, texts ...string) {
+	t.Helper()
+	var said strings.Builder
+	cmd := command("status", folder, "--timeout=1s")
+	cmd.Stderr = &said
+	fixture.Must(t, cmd.Start())
+	defer time.AfterFunc(time.Minute, func() { _ = cmd.Process.Kill() }).Stop()
+	_ = cmd.Wait()
+	for _, text := range texts {
+		if code := cmd.ProcessState.ExitCode(); code != exitUnreachable || !strings.Contains(said.String(), text) {
+			t.Errorf("want %q, got exit %d and %s", text, code, &said)
+		}
+	}
+}
+
+func TestAnOwnServiceOnAnotherMachineIsNotWaitedFor(t *testing.T) {
+	folder := finishedJob(t)
+	lock, err := os.Open(filepath.Join(folder, "service", "lock"))
+	fixture.Must(t, err)
+	defer lock.Close()
+	fixture.Must(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
+	fixture.Must(t, os.WriteFile(filepath.Join(folder, "service", "address"), []byte("127.0.0.1:1\nkey"), 0o600))
+	givesUp(t, folder, "another machine")
+}
+
+func TestAnOwnServiceWithADamagedLedgerSaysHowToGoOn(t *testing.T) {
+	folder := finishedJob(t)
+	expect(t, "resume "+folder, 0) // This start moves the entries from the log to the database.
+	data := filepath.Join(folder, "service")
+	database := filepath.Join(data, "ledger", "current", "member", "snap", "db")
+	contents, err := os.ReadFile(database)
+	fixture.Must(t, errors.Join(err, os.WriteFile(database, bytes.ReplaceAll(contents, []byte("step-10"), []byte("step-11")), 0o600)))
+	givesUp(t, folder, "does not match its hash", "ledger backup FILE --data "+data)
+
+	// The reason is known too if it is the job that tries to run the service.
+	job := command("embedded", folder)
+	input, err := job.StdinPipe()
+	fixture.Must(t, errors.Join(err, os.RemoveAll(filepath.Join(data, "starting")), job.Start()))
+	fixture.Eventually(t, "the job has the service", func() bool { _, err := os.Stat(filepath.Join(data, "starting")); return err == nil })
+	givesUp(t, folder, "does not match its hash")
+	fixture.Must(t, errors.Join(input.Close(), job.Wait()))
+}
+
+// A record that never settles makes each start take longer than the timeout.
+func TestCommandsAtOnceFollowAnOwnServiceThatMoves(t *testing.T) {
+	folder := finishedJob(t)
+	fixture.Spool(t, filepath.Join(folder, "service", "spools", "h0"), fixture.NewJob(t, "other", t.TempDir()).Own(fixture.Inquest("other", 5, 2)[0])...)
+	var commands sync.WaitGroup
+	for _, name := range []string{"resume", "checkpoints", "resume"} {
+		commands.Go(func() { expect(t, name+" "+folder+" --timeout=4s", 0, "10") })
+	}
+	commands.Wait()
+}
