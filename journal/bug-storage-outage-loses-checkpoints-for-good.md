@@ -9,4 +9,5 @@ That covers old findings, and an empty mount point, which does look like a folde
 
 **Tests.** `TestResumeReadsAgainWhatTheServiceCallsLost` and `TestWhatCannotBeReadIsNotCalledLost`.
 
-**Cost.** The service cannot tell that a run's whole folder was deleted, and goes on listing its checkpoints. `resume` makes one more call for each lost checkpoint.
+**Cost.** The service cannot tell that a run's whole folder was deleted, and goes on listing its checkpoints. `resume` refuses them only if both it and a node that saw the folder
+now miss it. It makes one more call for each lost checkpoint.

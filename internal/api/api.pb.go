@@ -665,6 +665,8 @@ type NewestCleanResponse struct {
 	// A checkpoint of an older attempt that is further on than this one, and was certified after it.
 	// That happens when two jobs train in one folder. Its files were not looked at.
 	Rival *CheckpointStatus `protobuf:"bytes,20,opt,name=rival,proto3" json:"rival,omitempty"`
+	// With `with_files`: this node has seen the checkpoint's folder, and no longer does. That may be an outage.
+	Vanished bool `protobuf:"varint,33,opt,name=vanished,proto3" json:"vanished,omitempty"`
 	// As in CheckpointStatus.
 	Doubt string `protobuf:"bytes,60,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	// All of the run's doubtful checkpoints, if it has any.
@@ -799,6 +801,13 @@ func (x *NewestCleanResponse) GetRival() *CheckpointStatus {
 		return x.Rival
 	}
 	return nil
+}
+
+func (x *NewestCleanResponse) GetVanished() bool {
+	if x != nil {
+		return x.Vanished
+	}
+	return false
 }
 
 func (x *NewestCleanResponse) GetDoubt() string {
@@ -3959,7 +3968,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\n" +
 	"with_files\x18\x03 \x01(\bR\twithFiles\x126\n" +
 	"\bunusable\x18\x04 \x03(\v2\x1a.replayaudit.api.FileCheckR\bunusable\x12\x18\n" +
-	"\arecheck\x18! \x01(\bR\arecheck\"\xd8\x04\n" +
+	"\arecheck\x18! \x01(\bR\arecheck\"\xf4\x04\n" +
 	"\x13NewestCleanResponse\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12(\n" +
@@ -3976,7 +3985,8 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x05files\x18\v \x03(\v2\x11.replayaudit.FileR\x05files\x12.\n" +
 	"\x04time\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x124\n" +
 	"\tscreening\x18\r \x01(\v2\x16.replayaudit.ScreeningR\tscreening\x127\n" +
-	"\x05rival\x18\x14 \x01(\v2!.replayaudit.api.CheckpointStatusR\x05rival\x12\x14\n" +
+	"\x05rival\x18\x14 \x01(\v2!.replayaudit.api.CheckpointStatusR\x05rival\x12\x1a\n" +
+	"\bvanished\x18! \x01(\bR\bvanished\x12\x14\n" +
 	"\x05doubt\x18< \x01(\tR\x05doubt\x125\n" +
 	"\bdoubtful\x18= \x01(\v2\x19.replayaudit.api.DoubtfulR\bdoubtfulJ\x04\b\x1e\x10\x1f\"\x92\x04\n" +
 	"\x10CheckpointStatus\x12\x18\n" +

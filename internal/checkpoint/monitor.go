@@ -16,6 +16,8 @@ var (
 	// ErrUnseen means that this machine cannot see the run's folder or cannot read a file, so it cannot tell.
 	ErrUnseen   = errors.New("its files cannot be read here")
 	errNoFolder = fmt.Errorf("%w: the run's folder is not there", ErrUnseen)
+	// ErrVanished is an ErrUnseen from a monitor that did see the folder before. It was deleted, or its storage is away.
+	ErrVanished = fmt.Errorf("%w any more", errNoFolder)
 	// ErrGone means that the whole checkpoint was deleted, as retention does.
 	ErrGone = errors.New("its folder is missing")
 	// ErrUnfinished means that the check goes on in the background. Ask again.
@@ -42,6 +44,7 @@ type Monitor struct {
 	// These belong to the look in progress. Until list has been called, checkpoint has only its path.
 	checkpoint *pb.Checkpoint
 	list       func() (*pb.Checkpoint, error)
+	seen       bool // the folder has been visible
 
 	mu         sync.Mutex
 	looking    chan struct{} // closed when the look in progress ends; nil if there is none
@@ -99,6 +102,9 @@ func (m *Monitor) look(hashed hashResult) {
 	changed := err == nil && !slices.Equal(stamps, hashed.stamps)
 	if changed {
 		hashed = m.hash(stamps)
+	}
+	if m.seen = m.seen || !errors.Is(err, ErrUnseen); m.seen && errors.Is(err, errNoFolder) {
+		err = ErrVanished
 	}
 
 	m.mu.Lock()

@@ -3,10 +3,12 @@ package client
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/checkpoint"
+	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -55,6 +57,9 @@ func resumeAt(run string, accept pb.Grade, ask func(*api.NewestCleanRequest) (*a
 		case problem == nil:
 			answer.Problem = ""
 			return answer, true, nil
+		case unseen && answer.Vanished && identity.Look(filepath.Dir(answer.Path)).Missing:
+			answer.Available, answer.Problem = false, "the run's folder is missing, both here and on the service's node"
+			return answer, false, nil
 		case unseen && answer.Problem == "":
 			return answer, false, nil
 		case unseen:

@@ -71,6 +71,7 @@ func (r *run) newest(ctx context.Context, accept pb.Grade, request *api.NewestCl
 		}
 		if response.Available = err == nil; response.Available {
 			response.Rival, response.Problem = r.rivalOf(c), heldAgainst
+			response.Vanished = request.GetWithFiles() && errors.Is(r.files.checkLocally(ctx, c), checkpoint.ErrVanished)
 			return response
 		}
 		if len(response.Lost) < maxLostListed {
