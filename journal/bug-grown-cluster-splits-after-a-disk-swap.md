@@ -5,10 +5,11 @@ and cleared a named host.
 
 **Cause.** A node with an empty disk knows only its `--cluster`, and nothing made that list keep up with the roster.
 
-**Fix.** `ledger add` refuses until every node answers and lists every node. A majority would prevent the split, but two empty disks of three must wait too.
+**Fix.** `ledger add` refuses until every node lists every node. The roster records each list, for a node that is down.
+A majority would prevent the split, but two empty disks of three must wait too.
 For clusters that have already grown, `ledger members` reports a short list. And a node that lists fewer than three learns of the others from their calls,
 and listens for 5 s before it starts a new ledger. That last defence fails in a partition; only a correct list holds there.
 
 **Tests.** `TestGrowReplaceAndShrink` and `TestAnEmptyNodeThatListsOnlyItselfRejoins` in `internal/ledger`.
 
-**Cost.** Adding nodes takes a rolling restart, and no node may be down. The first start of one or two nodes with a peer port takes 5 s longer.
+**Cost.** Adding nodes takes a rolling restart. The roster has one more field, which older releases ignore. The first start of one or two nodes with a peer port takes 5 s longer.

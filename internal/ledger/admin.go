@@ -149,8 +149,11 @@ func (l *Ledger) changeRoster(ctx context.Context, name string, choose func(rost
 		if err := checkQuorumAfter(r, name, in, rs); err != nil {
 			return err
 		}
-		if err := checkListed(r, in, rs); err != nil {
-			return err
+		if in != (voter{}) {
+			r = r.noting(rs[name])
+			if err := checkListed(r, in.Peer, rs); err != nil {
+				return err
+			}
 		}
 		proposed = &in
 		return m.changeVoter(ctx, r, head, name, in)
@@ -190,20 +193,18 @@ func checkQuorumAfter(r roster, name string, in voter, rs reports) error {
 
 // checkListed fails unless the command lines will name every node once in has joined r. A node that loses its
 // disk knows only its command line, so it must learn there whom to wait for.
-func checkListed(r roster, in voter, rs reports) error {
-	if in == (voter{}) {
-		return nil
-	}
-	nodes, affected := r.peers(), []Peer{in.Peer}
+func checkListed(r roster, in Peer, rs reports) error {
+	nodes, affected := r.peers(), []Peer{in}
 	if !hasName(nodes, in.Name) {
-		nodes = append(nodes, in.Peer)
+		nodes = append(nodes, in)
 		affected = nodes
 	}
-	if silent := rs.silent(affected); len(silent) > 0 {
-		return fmt.Errorf("%w: no answer from %s, whose --cluster must be checked; bring it back or remove it first", ErrInvalid, strings.Join(silent, ", "))
-	}
 	for _, p := range affected {
-		if names := rs[p.Name].Status.Unlisted(nodes); len(names) > 0 {
+		status := rs[p.Name].Status
+		if _, answers := rs[p.Name]; !answers {
+			status.Cluster = r.Clusters[p.Name]
+		}
+		if names := status.Unlisted(nodes); len(names) > 0 {
 			return fmt.Errorf("%w: the --cluster of %s does not list %s, so on an empty disk it could start a second ledger; "+
 				"first restart each node, one at a time, with this release and all the nodes in its --cluster", ErrInvalid, p.Name, strings.Join(names, ", "))
 		}

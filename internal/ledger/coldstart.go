@@ -84,7 +84,7 @@ func planBootstrap(rs reports, configured []Peer) (bootstrapPlan, error) {
 	for _, p := range peers {
 		s := voter{p, newRaftID()} // No node has this ID. An absent node is admitted under its own when it returns.
 		if r, ok := rs[p.Name]; ok {
-			s = r.voter
+			s, next = r.voter, next.noting(r)
 		}
 		if next, err = next.with(p.Name, s); err != nil {
 			return bootstrapPlan{}, err

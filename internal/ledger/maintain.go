@@ -96,6 +96,7 @@ func (l *Ledger) admitWaiting(m *member, r roster, head Head) error {
 	for _, s := range r.Voters {
 		if asking := rs[s.Name]; asking.Phase == waiting && asking.RaftID != s.RaftID {
 			l.cfg.Log.Info("ledger: admitting a node", "node", s.Name)
+			r = r.noting(asking)
 			if err := m.changeVoter(m.ctx, r, head, s.Name, asking.voter); err != nil {
 				return err
 			}

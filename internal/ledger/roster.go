@@ -46,6 +46,8 @@ type roster struct {
 	Generation uint64  `json:"generation"`
 	ClusterID  uint64  `json:"cluster_id"`
 	Voters     []voter `json:"seats"`
+	// Clusters has each voter's command line as of its last start, for when it does not answer.
+	Clusters map[string][]Peer `json:"clusters,omitempty"`
 	// Out and In are the voters that the last change removed and added. Either may be zero.
 	Out voter `json:"out,omitzero"`
 	In  voter `json:"in,omitzero"`
@@ -89,6 +91,16 @@ func (r roster) with(name string, in voter) (roster, error) {
 		r.Voters[i] = in
 	}
 	return r, checkPeers(r.peers())
+}
+
+// noting returns r with the command line that a node has reported.
+func (r roster) noting(node report) roster {
+	clusters := map[string][]Peer{}
+	for _, s := range r.Voters {
+		clusters[s.Name] = r.Clusters[s.Name]
+	}
+	clusters[node.Name], r.Clusters = node.Status.Cluster, clusters
+	return r
 }
 
 func (r roster) encode() []byte {
