@@ -9,8 +9,11 @@ import (
 	"slices"
 	"testing"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/fixture"
 	"github.com/replayaudit/replayaudit/internal/ledger"
 	"github.com/replayaudit/replayaudit/internal/pb"
@@ -53,6 +56,25 @@ func TestBackUpVerifyAndRestore(t *testing.T) {
 	expect(t, "ledger verify "+backup, exitFinding, "WRONG", "names h3w0")
 	fixture.Must(t, os.WriteFile(backup, saved[:len(saved)/2], 0o600))
 	expect(t, "ledger verify "+backup, exitFinding, "damaged")
+}
+
+func TestAFullLedgerIsTrouble(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.certify("run", 10, pb.Grade_clean)
+	c.restartWith("--quota-gib=0.000001")
+	job := c.job("run")
+	conviction := &api.SubmitRequest{Run: job.Run, Membership: job.Membership}
+	for _, claim := range job.Own(fixture.Inquest("run", 5, 2)...) {
+		record, err := proto.Marshal(claim)
+		fixture.Must(t, err)
+		conviction.Records = append(conviction.Records, record)
+	}
+	fixture.Eventually(t, "the conviction is refused", func() bool {
+		_, err := client.Node(c.addresses[0]).Submit(t.Context(), conviction)
+		return connect.CodeOf(err) == connect.CodeResourceExhausted
+	})
+	fixture.StillOpen(t, command("status", c.service[1:]).Run() == nil)
 }
 
 // forge changes the verdicts of a backup, and mends its chains.

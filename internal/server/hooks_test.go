@@ -1,0 +1,50 @@
+package server_test
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/fixture"
+	"github.com/replayaudit/replayaudit/internal/hook"
+	"github.com/replayaudit/replayaudit/internal/server"
+)
+
+func TestAHooksLimitIsNotSavedUpWhileItFails(t *testing.T) {
+	t.Parallel()
+	var tried sync.Map
+	var tries atomic.Int32
+	failing := hook.Hook{Name: "command", HostsPerHour: 1, Tell: func(_ context.Context, v *api.Verdict) error {
+		tried.Store(v.Host, nil)
+		tries.Add(1)
+		return errors.New("the scheduler is away")
+	}}
+	l := openLedger(t)
+	n := startNode(t, l, server.Config{Hooks: []hook.Hook{failing}})
+	n.submit(fixture.Inquest("run", 5, 2)...)
+	fixture.Eventually(t, "h2 has used up this hour's limit", func() bool { return tries.Load() > 0 })
+	n.submit(fixture.Inquest("run", 6, 3)...)
+	named, err := n.Verdicts(t.Context(), &api.VerdictsRequest{Run: "run"})
+	if err != nil || len(named.Verdicts) != 2 {
+		t.Fatal(named, err)
+	}
+
+	// Say that the delivery of h3 began in an earlier hour.
+	began, err := proto.Marshal(&api.Delivery{Verdict: named.Verdicts[1].Id, Host: "h3", Time: timestamppb.New(time.Now().Add(-2 * time.Hour))})
+	fixture.Must(t, err)
+	head, err := l.Head(t.Context(), "sent/command")
+	fixture.Must(t, err)
+	_, err = l.Append(t.Context(), "sent/command", head, began)
+	fixture.Must(t, err)
+	before := tries.Load()
+	fixture.Eventually(t, "a whole round has passed", func() bool { return tries.Load() > before+2 })
+	_, overLimit := tried.Load("h3")
+	fixture.StillOpen(t, overLimit)
+}
