@@ -216,7 +216,7 @@ func (c Config) resumePoint(ctx context.Context) (string, error) {
 	if err != nil || answer.Available {
 		return answer.GetPath(), err
 	}
-	lowest, err := newest(&api.NewestCleanRequest{Run: run, Accept: pb.Grade_sampled})
+	lowest, _, err := client.Resume(run, pb.Grade_sampled, newest)
 	if err != nil || lowest.Path == "" {
 		return "", err
 	}
