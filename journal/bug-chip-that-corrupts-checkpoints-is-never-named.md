@@ -6,7 +6,7 @@
 
 **Fix.** The replicas copy that shard out too, and vote against the bytes that the writer had in memory. A fault of the storage or of the reader therefore accuses nobody.
 The case has a new kind of work, `shard`, which spoils no step. Then the state is written again, without the convicted chip, or else without the hosts that wrote or read a wrong file.
-That happens under a new attempt, because a certificate is final.
+That happens under a new attempt, because a certificate is final. If every shard is wrong at once, the vote waits for the second try.
 
 **Test.** `tests/exact/test_bad_checkpoints.py`.
 

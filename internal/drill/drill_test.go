@@ -43,7 +43,7 @@ var checks = map[string]want{
 	"damaged-tally":  {named: "h2w0"},
 	"damaged-keys":   {named: "h2w0", resumedFrom: []int{129}},
 	"bad-replica":    {named: "h0w0 h2w0 h3w0", resumedFrom: []int{}},
-	"bad-checkpoint": {resumePoint: 250},
+	"bad-checkpoint": {named: "h0w0", resumedFrom: []int{}},
 	"continue":       {named: "h2w0", resumePoint: 129, state: "other"},
 	"bad-links":      {named: "h0w0 h2w0", resumedFrom: []int{59, 84, 109, 179, 204, 229}},
 	"odd-data":       {state: "other", also: noAlarm},

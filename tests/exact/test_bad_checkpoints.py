@@ -39,6 +39,11 @@ def test_a_chip_that_spoils_checkpoints_is_named_and_others_write_them(
     assert "tainted" not in run.status
 
 
+def test_a_last_checkpoint_that_is_spoilt_does_not_keep_the_job_from_finishing(tmp_path, service):
+    run, named, clean = judged(tmp_path, service, bad_copy("h2w0", steps=[12]))
+    assert (run.record.codes, named, clean) == ({FINISHED}, [("h2w0", 12)], [0, 4, 8, 12])
+
+
 def test_two_hosts_list_the_bad_writer_as_a_suspect_and_still_save(tmp_path, service):
     run, named, clean = judged(tmp_path, service, bad_copy("h1w0"), hosts=2, workers_per_host=2)
     assert (named, clean) == ([], [0, 4, 8, 12])
@@ -50,7 +55,7 @@ def test_a_spoilt_rescue_is_written_again(tmp_path, service, policy):
     faults = fault("weight_grad", ["h2w0"]), bad_copy("h0w0", steps=[5])
     _, named, clean = judged(tmp_path, service, *faults, on_named=policy, steps=6)
     assert sorted(named) == [("h0w0", 5), ("h2w0", 6)]
-    assert clean == ([0, 4, 5, 6] if policy == "repair" else [0, 4, 5])
+    assert clean == [0, 4, 5]
 
 
 def test_a_state_that_changes_before_its_checkpoint_is_saved_by_the_others(

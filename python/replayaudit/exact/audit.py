@@ -148,9 +148,9 @@ class Audit:
         """
         stepper = self._joined()
         try:
+            stepper.respond_to_bad_writers()  # only now, so that a job that is done can finish
             stepper.step()
             self._checkpoint_if_due()
-            stepper.respond_to_bad_writers()
             stepper.manager.end_window()
         except StoppedError:
             with contextlib.suppress(PeerLostError):

@@ -65,8 +65,11 @@ class Saver:
             log.warning(text, world.lineage.step, wrong[0].name, wrong[0].writer_host)
         # A replica whose state is damaged has no vote. The next step's update will convict it.
         voters, inquest = self._fit(), ExactInquest(world, "", lambda _chips: None)
-        for shard, writer in enumerate(writers):
-            if writer in voters and any(f.name == checkpoint.shard_name(shard) for f in wrong):
+        names = {file.name for file in wrong}
+        shards = [shard for shard in range(len(writers)) if checkpoint.shard_name(shard) in names]
+        # What strikes every writer at once is hardly their chips' doing, unless it comes again.
+        for shard in shards if again or len(shards) < len(writers) else ():
+            if writers[shard] in voters:
                 inquest.examine_shard(shard, writers, voters, exported)
         self.convicted |= inquest.finding.convicted
         self._bad_writers |= inquest.finding.convicted.keys()
