@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -18,6 +19,7 @@ func init() {
 		Short: "Print the path of the checkpoint to resume from",
 		Long: `Print the path of the newest checkpoint whose files are intact, and nothing else. By default
 it has the best grade that the run has earned: clean if there is one, else screened, else sampled.
+A checkpoint of step 0 is given only if there is no other, and none that the run's folder notes as withdrawn.
 Its grade and other explanations go to standard error. If this machine can see the files, it reads them once more,
 also those that the service takes for lost.
 Of a checkpoint over 1 GiB it reads only the manifest: the ranks hash the rest as they load it, and
@@ -25,8 +27,8 @@ mark it if it has rotted, so that it is passed over from then on.
 
 Exit codes:
   0  a path was printed
-  1  there is no usable checkpoint of that grade`,
-		Example: `  train.py --resume "$(replayaudit resume my-run)"
+  1  there is no usable checkpoint of that grade, or the folder has checkpoints that the service does not know`,
+		Example: `  path=$(replayaudit resume my-run) && train.py --resume "$path"
   replayaudit resume my-run --accept clean --json`,
 		Args: oneRun,
 	}
@@ -36,9 +38,7 @@ Exit codes:
 		if err != nil {
 			return err
 		}
-		answer, verified, err := client.Resume(args[0], grade, func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
-			return ask(ctx, q, apiconnect.AuditClient.NewestClean, request)
-		})
+		answer, verified, err := q.resume(ctx, args[0], grade)
 		if err != nil {
 			return err
 		}
@@ -65,6 +65,27 @@ Exit codes:
 		}
 		return q.print(answer, func() { fmt.Fprintln(q.out, answer.Path) }, nil)
 	})
+}
+
+// resume asks where a run should resume, and holds the answer against the run's folder.
+func (q *query) resume(ctx context.Context, run string, accept pb.Grade) (answer *api.NewestCleanResponse, verified bool, err error) {
+	folder := q.folder
+	if folder == "" {
+		status, err := ask(ctx, q, apiconnect.AuditClient.Status, &api.StatusRequest{Run: run})
+		if err != nil {
+			return nil, false, err
+		}
+		for _, each := range status.Runs {
+			folder = each.Folder
+		}
+	}
+	answer, verified, err = client.Resume(run, accept, client.HeedingFolder(folder, func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
+		return ask(ctx, q, apiconnect.AuditClient.NewestClean, request)
+	}))
+	if exit := (exitError{}); errors.As(err, &exit) && exit.code == exitUnknownRun && client.HasCheckpoints(folder) {
+		err = exitError{exitFinding, fmt.Errorf("%s has checkpoints, but %w", folder, err)}
+	}
+	return answer, verified, err
 }
 
 func explainRival(c *api.CheckpointStatus) string {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/supervisor"
 )
@@ -28,9 +29,14 @@ so is one that fails for another reason, up to twice from one place.
 If an unresolved case suspects one host alone, that host is left out without a verdict, while spares last.
 
 COMMAND starts the whole job and ends with it. It finds in its environment:
-  REPLAYAUDIT_RUN     the run's name
-  REPLAYAUDIT_HOSTS   the hosts to use, as A,B,...
-  REPLAYAUDIT_RESUME  the checkpoint to resume from; empty for step 0
+  REPLAYAUDIT_RUN         the run's name
+  REPLAYAUDIT_HOSTS       the hosts to use, as A,B,...
+  REPLAYAUDIT_RESUME      the checkpoint to resume from; empty if the service knows of none
+  REPLAYAUDIT_OFFERED     the same, which tells the library that the job is supervised
+  REPLAYAUDIT_OFFERED_BY  the service that was asked
+  REPLAYAUDIT_ACCEPT      the lowest grade to resume from, if one is known
+It must pass them all on to its workers. A PyTorch job asks the service again whenever its workers
+start, and begins at step 0 only in a folder without checkpoints.
 
 With --verify, COMMAND also runs on N of the spare hosts, as 'replayaudit verify --follow' would run it.
 The job has then ended well only once its last checkpoint is clean.
@@ -42,7 +48,7 @@ Exit codes:
 		Example: `  replayaudit supervise my-run --hosts h0,h1,h2,h3,h4,h5 --need 4 -- \
       sh -c 'exec srun --nodelist "$REPLAYAUDIT_HOSTS" train.py --resume "$REPLAYAUDIT_RESUME"'`,
 	}
-	service, accept, flags := serviceFlag(cmd), acceptFlag(cmd), cmd.Flags()
+	addresses, accept, flags := serviceAddresses(cmd), acceptFlag(cmd), cmd.Flags()
 	flags.StringSliceVar(&config.Hosts, "hosts", nil, "the hosts that the job may use, spares last, named as their workers name them")
 	flags.StringVar(&config.Folder, "folder", "", "the run's folder, so that no other job with the same name is taken for this one")
 	flags.IntVar(&config.Need, "need", 0, "how many of them it runs on")
@@ -63,7 +69,8 @@ Exit codes:
 				return err
 			}
 		}
-		if config.Service, err = service(); err != nil {
+		config.Addresses = addresses()
+		if config.Service, err = client.NewAs(ownCredential, config.Addresses); err != nil {
 			return err
 		}
 		if config.Accept, err = accept(); err != nil || identity.CheckRun(config.Run) != nil {

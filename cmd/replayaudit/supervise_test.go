@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -120,4 +121,91 @@ func TestALateTaintStopsTheJobThatDescendsFromIt(t *testing.T) {
 	if !startedFrom(newer.Path, older.Path) {
 		t.Error("the new job was stopped for the old one's taint")
 	}
+}
+
+func TestNobodyStartsOverInAFolderThatTheServiceDoesNotKnow(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	folder := filepath.Join(t.TempDir(), "checkpoints")
+	fixture.NewJob(t, "run", folder)
+	supervise := "supervise run --hosts h0 --need 1 --settle 0s --accept sampled --folder " + folder + c.service
+	expect(t, "resume "+folder+c.service, exitUnknownRun)
+	expect(t, supervise+" -- printenv REPLAYAUDIT_ACCEPT REPLAYAUDIT_OFFERED_BY", 0, "sampled\n"+c.addresses[0])
+
+	fixture.Must(t, os.Mkdir(filepath.Join(folder, "attempt-1-step-10"), 0o777))
+	expect(t, "resume "+folder+c.service, exitFinding, "has checkpoints")
+	expect(t, supervise+" -- true", exitFinding, "nowhere to resume from")
+
+	// Without its label the folder leads to no run at all.
+	fixture.Must(t, os.Remove(filepath.Join(folder, "run.json")))
+	batch := exec.Command("bash", "-c", `replayaudit() { return 4; }; scontrol() { :; }; srun() { echo started; }; . "$0"`,
+		inRepository(t, "examples/slurm/train.sbatch"))
+	batch.Dir = filepath.Dir(folder)
+	if output, err := batch.CombinedOutput(); err == nil || len(output) > 0 {
+		t.Errorf("train.sbatch ended with %v, and said: %s", err, output)
+	}
+}
+
+func TestASupervisorDoesNotStartOverIfEveryCheckpointIsWithdrawn(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.screenBetweenSamples()
+	records := untraced("run", 55, 2)
+	records[0].GetCaseFile().Doubts = []*pb.Doubt{{
+		Chip: fixture.Chip("run", 2), At: &pb.Point{Attempt: 1, Step: 55}, FirstAttempt: 1, LastPassedSample: &pb.Point{Attempt: 1, Step: 1},
+	}}
+	c.write(records...)
+	c.drain()
+	expect(t, "supervise run --hosts h0 --need 1 --grace 0s --settle 0s"+c.service+" -- true", exitFinding, "nowhere to resume from", "withdrawn")
+}
+
+func TestTheGradeOfStepZeroIsNotTheRuns(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	start := c.certify("run", 0, pb.Grade_screened)
+	expect(t, "resume run"+c.service, 0, start.Path)
+	newest := c.certify("run", 20, pb.Grade_sampled)
+	expect(t, "resume run"+c.service, 0, newest.Path)
+	expect(t, "status run"+c.service, 0, "step 20 of attempt 1")
+	expect(t, "resume run --accept screened"+c.service, 0, start.Path)
+}
+
+func TestWhatTheJobHasWithdrawnIsNotOfferedBeforeTheServiceHearsOfIt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	paths := c.screenBetweenSamples()
+	fixture.Must(t, os.MkdirAll(filepath.Join(c.job("run").Membership.Folder, "withdrawn", "1-25-1"), 0o777))
+	expect(t, "resume run"+c.service, 0, paths[20]+"\n")
+	expect(t, "supervise run --hosts h0 --need 1 --settle 0s"+c.service+" -- printenv REPLAYAUDIT_RESUME", 0, paths[20]+"\n")
+}
+
+// This is an expected failure: it passes while the bug shows, and fails once it is mended.
+func TestKnownBugASupervisorCallsAJobThatItKnowsNothingOfASuccess(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	fixture.StillOpen(t, command(strings.Fields("supervise run --hosts h0 --need 1 --settle 0s"+c.service+" -- true")...).Run() == nil)
+}
+
+// This is an expected failure: it passes while the bug shows, and fails once it is mended.
+func TestKnownBugASupervisorGivesUpOnAJobThatAdvancesUnderOneName(t *testing.T) {
+	t.Parallel()
+	c, dir := startCluster(t, 1), t.TempDir()
+	saved := fixture.Checkpoint(t, c.job("run").Membership.Folder, 10)
+	certify := func(step uint32) {
+		c.write(fixture.Reports("run", step, pb.Grade_clean, saved)...)
+		c.drain()
+	}
+	certify(10)
+	// Each start waits for a newer certificate of the same path, and fails. The fourth would succeed.
+	job := `n=$(ls | grep -c started); [ $n = 3 ] && exit; touch started$n; until [ -e saved$n ]; do sleep 0.1; done; exit 1`
+	cmd := command(append(strings.Fields("supervise run --hosts h0 --need 1 --settle 0s"+c.service+" -- sh -c"), job)...)
+	var said strings.Builder
+	cmd.Dir, cmd.Stderr = dir, &said
+	fixture.Must(t, cmd.Start())
+	for n := range uint32(3) {
+		fixture.Eventually(t, "the job runs", func() bool { _, err := os.Stat(fmt.Sprint(dir, "/started", n)); return err == nil })
+		certify(20 + 10*n)
+		fixture.Must(t, os.WriteFile(fmt.Sprint(dir, "/saved", n), nil, 0o666))
+	}
+	fixture.StillOpen(t, cmd.Wait() != nil && strings.Contains(said.String(), "no newer checkpoint"))
 }

@@ -10,11 +10,13 @@
 set -u
 
 resume=$(replayaudit resume ./checkpoints --timeout 10m)
-case $? in
-0) ;;
-4) resume= ;; # The run has not begun.
-*) exit 1 ;;  # To start over is for a person to decide.
-esac
+answer=$?
+# 4 says that the service does not know the run. It has not begun only if its folder has no checkpoint either.
+if [ $answer = 4 ] && ! compgen -G './checkpoints/attempt-*-step-[1-9]*' >/dev/null; then
+    resume=
+elif [ $answer != 0 ]; then
+    exit 1 # To start over is for a person to decide.
+fi
 
 # Put your own training command here. Its workers must call each host what Slurm calls it.
 export COORDINATOR=${COORDINATOR:-$(scontrol show hostnames | head -1):7400} SPOOL=${SPOOL:-/var/lib/replayaudit-spool}

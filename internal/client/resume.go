@@ -29,12 +29,21 @@ func Resume(run string, accept pb.Grade, ask func(*api.NewestCleanRequest) (*api
 	if accept != Best {
 		return resumeAt(run, accept, ask)
 	}
+	// A checkpoint of step 0 has no step that could have lowered its grade, so that says nothing of the run's.
+	var start *api.NewestCleanResponse
+	var startVerified bool
 	for _, grade := range []pb.Grade{pb.Grade_clean, pb.Grade_screened, pb.Grade_sampled} {
-		if answer, verified, err = resumeAt(run, grade, ask); err != nil || answer.Available || answer.Stale {
-			break
+		if answer, verified, err = resumeAt(run, grade, ask); err != nil || answer.Stale || answer.Available && answer.Step > 0 {
+			return answer, verified, err
+		}
+		if answer.Available && start == nil {
+			start, startVerified = answer, verified
 		}
 	}
-	return answer, verified, err
+	if start != nil {
+		return start, startVerified, nil
+	}
+	return answer, verified, nil
 }
 
 func resumeAt(run string, accept pb.Grade, ask func(*api.NewestCleanRequest) (*api.NewestCleanResponse, error),

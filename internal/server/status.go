@@ -160,16 +160,22 @@ func (r *run) status(fleet *machines) *api.RunStatus {
 	return status
 }
 
-// addBestResume adds to status the newest usable checkpoint of the best grade that has one.
+// addBestResume adds to status the newest usable checkpoint of the best grade that has one. As in
+// client.Resume, that of step 0 counts only if there is no other.
 func (r *run) addBestResume(ctx context.Context, status *api.RunStatus) {
 	for _, grade := range []pb.Grade{pb.Grade_clean, pb.Grade_screened, pb.Grade_sampled} {
 		c := r.newest(ctx, grade, nil)
+		if status.Resume != nil && (!c.Available || c.Step == 0) {
+			continue
+		}
 		if status.Lost, status.Rival = c.Lost, c.Rival; c.Available {
 			status.Resume = &api.CheckpointStatus{
 				Attempt: c.Attempt, Step: c.Step, Grade: c.Grade, Path: c.Path, Available: true, State: c.State, MissChance: c.MissChance,
 				Screening: c.Screening, Time: c.Time, Doubt: c.Doubt,
 			}
-			return
+			if c.Step > 0 {
+				return
+			}
 		}
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/replayaudit/replayaudit/internal/client"
 )
 
 // job is the command and all that it starts: a process group.
@@ -19,6 +21,12 @@ type job struct {
 func (c Config) launch(s start) (*job, error) {
 	j := &job{cmd: exec.Command(c.Command[0], c.Command[1:]...), ended: make(chan struct{})}
 	j.cmd.Env = append(os.Environ(), "REPLAYAUDIT_RUN="+c.Run, "REPLAYAUDIT_HOSTS="+strings.Join(s.hosts, ","), "REPLAYAUDIT_RESUME="+s.resume)
+	// These tell the library that REPLAYAUDIT_RESUME is no person's order. A PyTorch job then asks the service
+	// itself, each time that its workers start.
+	j.cmd.Env = append(j.cmd.Env, "REPLAYAUDIT_OFFERED="+s.resume, "REPLAYAUDIT_OFFERED_BY="+c.Addresses)
+	if s.accept != client.Best {
+		j.cmd.Env = append(j.cmd.Env, "REPLAYAUDIT_ACCEPT="+s.accept.String())
+	}
 	j.cmd.Stdout, j.cmd.Stderr, j.cmd.SysProcAttr = os.Stdout, os.Stderr, &syscall.SysProcAttr{Setpgid: true}
 	if err := j.cmd.Start(); err != nil {
 		return nil, fmt.Errorf("cannot start the job: %w", err)

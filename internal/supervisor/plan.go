@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -140,7 +141,11 @@ func (c Config) plan(ctx context.Context) (s start, err error) {
 	good, err := c.goodHosts(ctx)
 	if err == nil {
 		s.hosts, s.spares = good[:c.Need], good[c.Need:]
-		s.resume, err = c.resumePoint(ctx)
+		var offer *api.NewestCleanResponse
+		offer, err = c.resumePoint(ctx)
+		if s.resume, s.accept = offer.GetPath(), c.Accept; offer.GetStep() > 0 && c.Accept == client.Best {
+			s.accept = offer.Grade
+		}
 	}
 	return s, err
 }
@@ -201,28 +206,38 @@ func (c Config) goodHosts(ctx context.Context) (good []string, err error) {
 	return good, nil
 }
 
-// resumePoint returns the path of the checkpoint to resume from, or "" for step 0. It goes back to step 0
-// only if nothing was ever certified or the run's folder was deleted, because discarding a run's work is for
-// a person to decide.
-func (c Config) resumePoint(ctx context.Context) (string, error) {
-	run, err := c.findRun(ctx)
-	if run == "" {
-		return "", err
+// resumePoint returns the checkpoint to resume from, or nil if the run has none yet or its folder was deleted.
+// Any other lack of one is an error, because discarding a run's work is for a person to decide.
+func (c Config) resumePoint(ctx context.Context) (*api.NewestCleanResponse, error) {
+	status, err := c.status(ctx)
+	if err != nil {
+		return nil, err
 	}
-	newest := func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
-		return ask(ctx, c, apiconnect.AuditClient.NewestClean, request)
+	folder, problem := cmp.Or(c.Folder, status.GetFolder()), "the service does not know the run"
+	if status != nil {
+		run := identity.Exact(status.FullName)
+		newest := client.HeedingFolder(folder, func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
+			return ask(ctx, c, apiconnect.AuditClient.NewestClean, request)
+		})
+		answer, _, err := client.Resume(run, c.Accept, newest)
+		if err != nil || answer.Available {
+			return answer, err
+		}
+		lowest, _, err := client.Resume(run, pb.Grade_sampled, newest)
+		if err != nil {
+			return nil, err
+		}
+		problem = answer.Problem
+		if certified := cmp.Or(lowest.Path, lowest.GetDoubtful().GetNewest().GetPath()); certified != "" {
+			if !lowest.Available && identity.Look(filepath.Dir(certified)).Missing && !client.HasCheckpoints(folder) {
+				c.Log.Warn("the run's folder has been deleted; beginning a new run", "folder", filepath.Dir(certified))
+				return nil, nil
+			}
+			return nil, fmt.Errorf("there is nowhere to resume from: %s; see 'replayaudit checkpoints %s', and --accept", problem, c.Run)
+		}
 	}
-	answer, _, err := client.Resume(run, c.Accept, newest)
-	if err != nil || answer.Available {
-		return answer.GetPath(), err
+	if client.HasCheckpoints(folder) {
+		return nil, fmt.Errorf("there is nowhere to resume from: %s, though %s has checkpoints; start the job once by hand", problem, folder)
 	}
-	lowest, _, err := client.Resume(run, pb.Grade_sampled, newest)
-	if err != nil || lowest.Path == "" {
-		return "", err
-	}
-	if !lowest.Available && identity.Look(filepath.Dir(lowest.Path)).Missing {
-		c.Log.Warn("the run's folder has been deleted; beginning a new run", "folder", filepath.Dir(lowest.Path))
-		return "", nil
-	}
-	return "", fmt.Errorf("there is nowhere to resume from: %s; see 'replayaudit checkpoints %s', and --accept", answer.Problem, c.Run)
+	return nil, nil
 }

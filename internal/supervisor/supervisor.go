@@ -30,6 +30,8 @@ type Config struct {
 	// Folder is the run's folder. If it is given, another job with the same name cannot be taken for this one.
 	Folder  string
 	Service *client.Client
+	// Addresses are those of Service, for the job.
+	Addresses string
 	// Command starts the whole job, and ends when the job does.
 	Command []string
 	// Hosts are those that the job may use, best first. It takes Need of them.
@@ -54,7 +56,8 @@ type Config struct {
 // start is the hosts and the checkpoint for one start of the job.
 type start struct {
 	hosts, spares []string
-	resume        string // Empty for step 0.
+	resume        string   // Empty if the service offers none.
+	accept        pb.Grade // The lowest grade that the job may resume from, or client.Best.
 }
 
 // Run supervises the job until it succeeds, untainted and with none of its hosts named, and then returns nil.

@@ -5,6 +5,10 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
+#: Variables that `supervise` sets: the checkpoint that it chose at the launch, which may be none,
+#: and the service that it asked.
+OFFERED, OFFERED_BY = "REPLAYAUDIT_OFFERED", "REPLAYAUDIT_OFFERED_BY"
+
 
 @dataclass(frozen=True, kw_only=True)
 class Settings:

@@ -3,7 +3,7 @@
 import pytest
 import torch
 
-from tests.support.framework_jobs import EXAMPLES, Job, fault
+from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
 
 SCRIPT = EXAMPLES / "deepspeed_zero.py"
 
@@ -36,3 +36,10 @@ def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(
         verifier = {"REPLAYAUDIT_VERIFY": str(output / name), "REPLAYAUDIT_HOST": "v{rank}"}
         assert {each.error for each in job.train(output, stage, **verifier)} == {""}
         assert job.grades[name] == "clean"
+
+
+def test_experiments_from_one_base_checkpoint_are_not_taken_for_one_run(tmp_path, service):
+    edits = {"load_checkpoint(output)": 'load_checkpoint(output.with_name("base"))'}
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=1)
+    assert job.train(tmp_path / "first", 1)[0].error == ""
+    assert "saved in another folder" in job.train(tmp_path / "second", 1)[0].error

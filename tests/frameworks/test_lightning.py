@@ -145,3 +145,10 @@ def test_a_save_on_the_audits_own_stop_leaves_a_resume_point(tmp_path, service):
         assert ending.error == "StoppedError: replays went against h1/cpu1"
     listed = json.loads(service.command("checkpoints", job.run, "--json").stdout)["checkpoints"]
     assert next(each["step"] for each in listed if each.get("available")) == 6
+
+
+def test_a_job_with_max_steps_restarts_bit_for_bit(tmp_path, service, unaudited):
+    edits = {"max_epochs=4": 'max_steps=int(os.environ["STEPS"])'}
+    job, output = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits)), tmp_path / "out"
+    outcome(output, job.train(output, STEPS="6"))
+    assert outcome(output, job.train(output, STEPS="12"), version=1)[0] == unaudited[0]

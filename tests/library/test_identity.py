@@ -133,3 +133,23 @@ def test_a_claim_of_another_release_is_not_reopened(tmp_path, monkeypatch):
     assert folder.open_claims() == [claim]
     monkeypatch.setattr(formats, "CLAIMS", formats.CLAIMS + 1)
     assert folder.open_claims() == []
+
+
+@pytest.mark.parametrize("left", [None, b"", bytes(32)])
+def test_a_damaged_secret_does_not_make_the_folder_another_run(tmp_path, left):
+    folder, secret = RunFolder(tmp_path), tmp_path / "secret"
+    identity, right = folder.identify("name"), secret.read_bytes()
+    folder.new_attempt()
+    secret.unlink() if left is None else secret.write_bytes(left)
+    with pytest.raises(ValueError, match="secret was lost or damaged"):
+        folder.identify("name")
+    assert json.loads((tmp_path / "run.json").read_text())["run"] == identity[0]
+    secret.write_bytes(right)
+    assert folder.identify("name") == identity
+
+
+def test_a_supervised_job_does_not_start_over_among_checkpoints(job, monkeypatch):
+    monkeypatch.setenv("REPLAYAUDIT_OFFERED", "")
+    job("run", 2)
+    with pytest.raises(ValueError, match="the supervisor offers no checkpoint"):
+        job("run", 2)

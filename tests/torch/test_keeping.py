@@ -141,7 +141,7 @@ def test_starting_again_destroys_none_of_the_earlier_training(tmp_path, service)
     job, output = trainer_job(tmp_path, service, {"3e-3": "float(sys.argv[2])"}), tmp_path / "out"
     job.train(output, 1e-3)
     weights = (output / "checkpoint-12" / "model.safetensors").read_bytes()
-    assert job.train(output, 0.1, REPLAYAUDIT_RESUME="")[0].error == ""
+    assert job.train(output, 0.1, REPLAYAUDIT_RESUME="from-scratch")[0].error == ""
     copies = [each.read_bytes() for each in output.glob("**/checkpoint-12/model.safetensors")]
     assert len({*copies}) == 2 and weights in copies
 

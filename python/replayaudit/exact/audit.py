@@ -4,6 +4,7 @@ It joins a group, steps until done, and finishes.
 """
 
 import contextlib
+import os
 from pathlib import Path
 
 from replayaudit.doctor import check_set_up
@@ -20,7 +21,7 @@ from replayaudit.record import checkpoint, reporting
 from replayaudit.record.folder import RunFolder
 from replayaudit.record.spool import Spool
 from replayaudit.replay.sampling import Sampling
-from replayaudit.settings import Settings
+from replayaudit.settings import OFFERED, Settings
 
 _NEW, _LOADED, _TRAINED = range(3)
 
@@ -103,6 +104,7 @@ class Audit:
         """
         world, on_disk = self._form(group)
         admit(world, self._settings)
+        _refuse_to_start_over(world)
         new_data = on_disk and data_has_changed(world)
         open_claims = reopening.reopen_cases(
             world, self._settings, self._sampling, trains_next=True
@@ -212,3 +214,16 @@ class Audit:
         if stepper.manager.checkpoint_is_due(self.lineage.step):
             stepper.manager.save()
         stepper.save_again_if_spoilt()
+
+
+def _refuse_to_start_over(world: ExactWorld) -> None:
+    """A supervisor whose service knows of no checkpoint has not ordered a start at step 0."""
+    if not world.lineage.attempt:
+        looks = world.rank == 0 and OFFERED in os.environ
+        found = world.folder.unrelated_checkpoints(world.lineage) if looks else []
+        if world.side_channel.all_reduce(b"y" * bool(found)):
+            world.leave()
+            raise ValueError(
+                f"the supervisor offers no checkpoint, but {world.folder.path} has some. Start the "
+                "job once by hand, from one of them or from step 0"
+            )

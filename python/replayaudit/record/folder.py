@@ -4,6 +4,7 @@ attempt-A-step-S/   checkpoints
 attempts/           one file for each attempt, so that no number is used twice
 launches/           the chips of each start of the job, and the last sample that they passed
 convicted           the chips that the run's inquests have convicted
+withdrawn/          one empty file for each stretch of steps that a failed sample put in doubt
 open-claims/        disputed claims whose cases are not yet decided
 evidence/           the calls that chips were convicted for
 spools/             evidence that did not fit in a host's own spool
@@ -103,15 +104,25 @@ class RunFolder:
         The ID comes from the name, the folder's path and its secret. So a folder that was deleted
         and made again, or a copy of one, is another run. The folder gets a label with the full
         name, from which commands can tell whose it is.
+
+        Raises ValueError if the run has begun, and the secret no longer fits that label.
         """
         label, folder, old = self.path / "run.json", str(self.path), {}
         with contextlib.suppress(OSError, ValueError, KeyError, TypeError):
             old = json.loads(label.read_bytes())
             if self.path.samefile(old["folder"]):  # the same folder by another path
                 folder = old["folder"]
-        token = hmac.digest(self.secret(), f"service\0{name}\0{folder}".encode(), "sha256")
-        run_id = hashlib.sha256(f"{name}\0{folder}\0".encode() + token).hexdigest()[:_ID_DIGITS]
-        new = {"run": f"{name}@{run_id}", "folder": folder}
+        secret = self.secret()
+        run, token = _identity(name, folder, secret)
+        new = {"run": run, "folder": folder}
+        if isinstance(old, dict) and old.get("folder") == folder and self.has_begun():
+            earlier = str(old.get("run"))
+            if _identity(earlier.rpartition("@")[0], folder, secret)[0] != earlier:
+                raise ValueError(
+                    f"{self.path / 'secret'} was lost or damaged, and no longer gives the run "
+                    f"{earlier}. Restore it. Or note what `replayaudit resume {self.path}` prints, "
+                    f"delete {label}, and resume from that path as a new run"
+                )
         if new != old:
             write_file(label, json.dumps(new).encode())
         return new["run"], Membership(folder=folder, token=token)
@@ -169,6 +180,23 @@ class RunFolder:
 
     def forget_convicted(self, serials: Collection[str]) -> None:
         self._set_convicted(self.convicted().difference(serials))
+
+    def note_withdrawn(self, after: Point, last_attempt: int) -> None:
+        """Records that a failed sample withdraws all checkpoints from a step to an attempt's end.
+
+        A restart may ask the service before that has heard of it. internal/client reads this too.
+        """
+        try:
+            (folder := self.path / "withdrawn").mkdir(exist_ok=True)
+            write_file(folder / f"{after.attempt}-{after.step}-{last_attempt}", b"")
+        except OSError as error:
+            log.warning("only the service will know which checkpoints are withdrawn: %s", error)
+
+    def is_withdrawn(self, point: tuple[int, int]) -> bool:
+        """Whether `note_withdrawn` covers the checkpoint of this attempt and step."""
+        names = (each.name for each in self.path.glob("withdrawn/*"))
+        spans = filter(None, (re.fullmatch(r"(\d+)-(\d+)-(\d+)", name) for name in names))
+        return any((int(s[1]), int(s[2])) < point and point[0] <= int(s[3]) for s in spans)
 
     def note_training(self, attempt: int) -> None:
         """Lets the service see that a run goes on, even if none of its evidence gets through."""
@@ -368,6 +396,13 @@ class RunFolder:
         """A claim of another format has another name, and so is never reopened."""
         name = digest(formats.CLAIMS, claim.SerializeToString(deterministic=True)).hex()
         return self._open / f"{claim.work.attempt:08d}-{name}.claim"
+
+
+def _identity(name: str, folder: str, secret: bytes) -> tuple[str, bytes]:
+    """A run's full name, and its members' token."""
+    token = hmac.digest(secret, f"service\0{name}\0{folder}".encode(), "sha256")
+    run_id = hashlib.sha256(f"{name}\0{folder}\0".encode() + token).hexdigest()[:_ID_DIGITS]
+    return f"{name}@{run_id}", token
 
 
 def _joined(serials: Iterable[str]) -> bytes:

@@ -191,11 +191,9 @@ class Audit(StepAudit):
 
     def _resume_point(self) -> Path | None:
         world, settings = self._world, self._settings
-        if settings.resume != "recommended":
-            return Path(settings.resume).resolve() if settings.resume else None
-        if settings.report_only:
+        if settings.report_only and not restart.is_ordered(settings):
             return restart.newest(world)
-        return restart.recommended(world, settings)
+        return restart.choose(world, settings)
 
     def _checkpoint_if_due(self, step: int) -> None:
         if self._proof or not self._may_go_on("a checkpoint", "between steps"):

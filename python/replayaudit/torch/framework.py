@@ -9,7 +9,7 @@ import copy
 import logging
 from collections.abc import Iterator, Mapping
 from pathlib import Path
-from typing import Any
+from typing import Any, ClassVar
 
 import torch
 
@@ -28,6 +28,12 @@ from replayaudit.torch.preflight import refuse
 from replayaudit.torch.replay import private_files, step_log
 from replayaudit.torch.replay.framework_proof import CopyToProve
 from replayaudit.torch.step_audit import Models, StepAudit
+
+_SECOND_FIT = (
+    "this process has trained before, and its next model would be replaced by a checkpoint of that "
+    "training. Give each model an output folder of its own, and set neither REPLAYAUDIT_RESUME nor "
+    "REPLAYAUDIT_FOLDER. To go on with the same model, have the script ask for its checkpoint"
+)
 
 log = logging.getLogger("replayaudit")
 
@@ -52,10 +58,14 @@ class FrameworkAudit(StepAudit):
         ValueError: If a setting is invalid, or differs between ranks.
     """
 
+    #: The run folders that this process has audited in, and the checkpoints that it resumed from.
+    _taken: ClassVar[frozenset[Path | None]] = frozenset()
+
     def __init__(
         self, framework: Framework, device: torch.device, *, folder: Path | str, **options: Any
     ) -> None:
         self._framework, self._rescuing = framework, False
+        self._taken_before = FrameworkAudit._taken
         self._resumed: Path | None = None
         self._pending: list[Pending] = []
         self._written: tuple[Path, int] | None = None
@@ -337,14 +347,25 @@ class FrameworkAudit(StepAudit):
         if self.verifying:
             self._copy = CopyToProve(self._world, Path(settings.verify).resolve())
             return self._copy.start
-        if settings.resume != "recommended":
-            return Path(settings.resume).resolve() if settings.resume else None
-        if settings.report_only or (asked and not newest):
-            return asked
-        path = restart.recommended(self._world, settings)
-        if not path and asked and foreign.has_manifest(self._world, asked):
-            refuse(self._world, f"{asked} is tainted, and none is older. {restart.HOW}")
-        return path or asked
+        world, ordered = self._world, restart.is_ordered(settings)
+        guarded, folder = not (ordered or settings.report_only), settings.folder.resolve()
+        if guarded and not asked:
+            again = folder in self._taken_before and world.rank == 0
+            refuse(world, _SECOND_FIT if again and restart.has_checkpoints(world) else "")
+        origin = self._keeper.origin() if world.rank == 0 and world.folder.has_begun() else None
+        began_from = origin[1] if origin and origin[1].is_absolute() else None
+        path = restart.choose(world, settings, asked, newest, began_from)
+        if path and ordered:
+            refuse(world, _SECOND_FIT if path != asked and path in self._taken_before else "")
+        elif guarded and not path:
+            found = self._framework.existing() if world.rank == 0 else None
+            with contextlib.suppress(ValueError):  # A damaged manifest may hide a sound one.
+                if found and world.folder.has_begun() and not foreign.is_sound(found):
+                    found = None  # This run's own, which was cut short or is tainted.
+            problem = f"this job would begin at step 0, but its folder holds {found}. {restart.HOW}"
+            refuse(world, problem if found else "")
+        FrameworkAudit._taken |= {folder, path}
+        return path
 
     def _lineage_of(self, path: Path, step: int) -> Lineage:
         """The lineage of the checkpoint that the framework has just loaded."""

@@ -27,14 +27,16 @@ class TorchSettings(Settings):
 
     It also has all fields of `Settings`. `run`, `service`, `resume`, `accept`, `on_error`,
     `screen`, `replay_share`, `report_only` and `check_data` default to the environment variables
-    `REPLAYAUDIT_RUN`, `REPLAYAUDIT_SERVICE` and so on. `spool` defaults to a folder for this host
-    in `REPLAYAUDIT_SPOOL` or under /var/tmp, and `listen_host` to this host's address.
+    `REPLAYAUDIT_RUN`, `REPLAYAUDIT_SERVICE` and so on. `spool` defaults to `REPLAYAUDIT_SPOOL` if
+    an agent has run there, and else to a folder for this host in it or under /var/tmp.
+    `listen_host` defaults to this host's address.
 
     Attributes:
         screen: Which alarms are on: "light", "standard", "full", or a `Level`. With None, only
             samples and votes are left. See docs/screen.md.
         resume: Where to start. "recommended" asks the service for a checkpoint if the run has begun
-            before, a path gives one, and None starts at step 0.
+            before, a path gives one, and None or "from-scratch" starts at step 0. An empty path is
+            refused if the run has checkpoints.
         accept: The lowest grade that a recommended checkpoint may have: "clean", "screened" or
             "sampled". "best" is the highest that this job can earn.
         report_only: Never stop training, whatever the audit finds and even if the audit itself
@@ -84,8 +86,9 @@ class TorchSettings(Settings):
         if os.environ.get("REPLAYAUDIT_SPOOL") == "":
             raise ValueError("REPLAYAUDIT_SPOOL is empty: give a folder, or unset it")
         spools = os.environ.get("REPLAYAUDIT_SPOOL", DEFAULT_SPOOLS)
+        standing = "REPLAYAUDIT_SPOOL" in os.environ and (Path(spools) / "agent.lock").exists()
         defaults: dict[str, Any] = {
-            "spool": Path(spools) / chip.host,
+            "spool": Path(spools) if standing else Path(spools) / chip.host,
             "service": os.environ.get("REPLAYAUDIT_SERVICE", ""),
             "check_data": switch("REPLAYAUDIT_CHECK_DATA", True),
         }

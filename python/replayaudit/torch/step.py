@@ -158,6 +158,7 @@ class Stepper:
         world, runner, gradient = self._world, self._runner, self.current
         self._watching.close()
         gradient.close()
+        gradient.follow_bucket_views(restarted=world.step == self._first_step > 1)
         run, self._run = self._run, None
         changed = self._tally_gradient(run)
         if world.step == self._first_step:

@@ -123,6 +123,11 @@ def with_defaults(options: dict[str, Any], output: Path | str) -> dict[str, Any]
     return {"run": run, "folder": folder} | dict(ChainMap(*reversed(_given))) | options
 
 
+def chosen_folder() -> Any:
+    """The audit's folder, if the user has chosen one by `install` or in the environment."""
+    return ChainMap(*reversed(_given)).get("folder") or os.environ.get("REPLAYAUDIT_FOLDER")
+
+
 def _make_repeatable() -> None:
     os.environ.setdefault("CUBLAS_WORKSPACE_CONFIG", ":4096:8")
     torch.use_deterministic_algorithms(True)

@@ -5,9 +5,9 @@ cannot be run again or repaired, and the script must resume by itself, with `loa
 """
 
 import atexit
+import contextlib
 import functools
 import importlib
-import os
 from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
@@ -15,6 +15,7 @@ from typing import Any
 import torch
 from torch import nn
 
+from replayaudit.record.files import write_file
 from replayaudit.torch import adapters
 from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.checkpoint.formats import read_torch
@@ -22,6 +23,14 @@ from replayaudit.torch.framework import FrameworkAudit
 from replayaudit.torch.preflight import SetupError
 
 _WRAPPED = ("forward", "step", "load_checkpoint", "save_checkpoint")
+#: The engine does not know where the script will save, so a run is known by the folder that it
+#: loads. This file in the audit's folder says that a job saved in another. The next job that loads
+#: from there may then be a restart, or another experiment.
+_SAVED_ELSEWHERE = "saved-elsewhere"
+_WHICH_RUN = (
+    "an earlier job loaded from {} too, and saved in another folder. For a new experiment, set "
+    "REPLAYAUDIT_FOLDER to a folder of its own. To go on with the earlier one, set it to {}"
+)
 #: The classes in DeepSpeed's checkpoints, by module.
 _SAVED = {
     "deepspeed.runtime.fp16.loss_scaler": ("LossScaler", "DynamicLossScaler", "LossScaleConfig"),
@@ -79,6 +88,8 @@ class AuditedEngine(Framework):
         self._engine, self._options = engine, options
         self._client_state: dict[str, Any] = {}
         self._started = self._in_step = False
+        #: The folder that the script loads from, if the run is known by nothing else.
+        self._home: Path | None = None
 
     def contents(self) -> Mapping[str, Any]:
         engine, scheduler = self._engine, self._engine.lr_scheduler
@@ -160,6 +171,10 @@ class AuditedEngine(Framework):
         if self._started:
             raise SetupError("load the checkpoint once, before the first step")
         self._make_audit(load_dir)
+        if not self._chosen_folder():
+            self._home = Path(load_dir).resolve()
+            mixed = (self._folder / _SAVED_ELSEWHERE).exists() and not self.audit.verifying
+            self.audit.refuse(_WHICH_RUN.format(load_dir, self._folder) if mixed else "")
         latest = Path(load_dir) / "latest"
         newest = latest.read_text().strip() if latest.is_file() else None
         asked = newest if tag is None else str(tag)
@@ -174,11 +189,16 @@ class AuditedEngine(Framework):
         self._start()
         name = f"global_step{self._engine.global_steps}" if tag is None else str(tag)
         self._client_state = dict(args[0] if args else kwargs.get("client_state", {}))
+        elsewhere = self._home and Path(save_dir).resolve() != self._home
+        if elsewhere and self._engine.global_rank == 0 and not self.audit.verifying:
+            with contextlib.suppress(OSError) if self.audit.failure else contextlib.nullcontext():
+                write_file(self._folder / _SAVED_ELSEWHERE, b"")
         with self.audit.saving(Path(save_dir) / name):
             return self.audit.verifying or save(save_dir, tag, *args, **kwargs)
 
     def _make_audit(self, checkpoints: Any) -> None:
         options = adapters.with_defaults(self._options, checkpoints)
+        self._folder = Path(options["folder"]).absolute()
         self.audit = FrameworkAudit(self, self._engine.device, **options)
         atexit.register(self.audit.close)
         self.audit.refuse(self._unsupported())
@@ -194,8 +214,11 @@ class AuditedEngine(Framework):
                 model = nn.ModuleDict({f"rank{engine.global_rank}": nn.ParameterList(shards)})
             self.audit.start(model, self._masters, engine.global_steps, {"engine": self})
 
+    def _chosen_folder(self) -> Any:
+        return self._options.get("folder") or adapters.chosen_folder()
+
     def _given_folder(self) -> Any:
-        folder = self._options.get("folder") or os.environ.get("REPLAYAUDIT_FOLDER")
+        folder = self._chosen_folder()
         if not folder:
             raise SetupError(
                 "the audit needs a folder: call engine.load_checkpoint(FOLDER) before the first "

@@ -4,6 +4,7 @@ import contextlib
 import copy
 import functools
 import importlib
+import re
 import shutil
 from collections import OrderedDict
 from collections.abc import Callable, Iterator, Mapping
@@ -26,6 +27,8 @@ RANDOM_STATES = "replayaudit_random_states"
 
 #: A metric's count of updates, and the value that is logged for the step.
 _BESIDE_TOTALS = "_update_count", "_forward_cache"
+#: The names that `ModelCheckpoint` gives the newest checkpoint.
+_LAST = re.compile(r"(^|/)last(-v\d+)?\.ckpt$")
 _STRATEGIES = ("SingleDeviceStrategy", "DDPStrategy")
 
 
@@ -111,6 +114,13 @@ class AuditedFit(Framework):
         whole = _training_state(self._trainer._checkpoint_connector.dump_checkpoint(False))
         return whole if self._trainer.is_global_zero else {}
 
+    def existing(self) -> Path | None:
+        savers = [
+            each for each in self._trainer.checkpoint_callbacks if getattr(each, "dirpath", "")
+        ]
+        found = (p for each in savers for p in Path(each.dirpath).glob(f"*{each.FILE_EXTENSION}"))
+        return max(found, key=lambda path: path.lstat().st_mtime, default=None)
+
     def _unsupported(self) -> str:
         trainer, strategy = self._trainer, self._trainer.strategy
         if type(strategy).__name__ not in _STRATEGIES:
@@ -122,7 +132,7 @@ class AuditedFit(Framework):
         return ""
 
     def _select(self, select: Callable[..., Any], stage: Any, asked: Any, **kwargs: Any) -> Any:
-        self._asked_for_newest = asked in (None, "last", "hpc")
+        self._asked_for_newest = asked in (None, "last", "hpc") or bool(_LAST.search(str(asked)))
         return select(stage, asked, **kwargs)
 
     def _restore(self, restore: Callable[..., None], asked: Any, *args: Any) -> None:
@@ -142,6 +152,7 @@ class AuditedFit(Framework):
         trainer = self._trainer
         if self._random_states is not None and len(self._random_states) == trainer.world_size:
             torch.set_rng_state(self._random_states[trainer.global_rank].clone())
+        _leave_finished_epoch(trainer.fit_loop)
         scaler = getattr(trainer.precision_plugin, "scaler", None)
         extra = {"scaler": scaler} if scaler else {}
         self.audit.start(trainer.strategy.model, trainer.optimizers, trainer.global_step, extra)
@@ -259,6 +270,19 @@ class AuditedFit(Framework):
         if metrics and self._trainer.training:
             metrics = metrics | self.audit.metrics()
         log(metrics, *args, **kw)
+
+
+def _leave_finished_epoch(loop: Any) -> None:
+    """Has a job with `max_steps` go on from the end of an epoch as one with `max_epochs` does.
+
+    Lightning would take the epoch for unfinished, and run one more batch in it.
+    """
+    epochs = loop.epoch_progress.current
+    finished = epochs.ready == epochs.started == epochs.processed
+    if loop.restarting and finished and loop.epoch_loop.batch_progress.is_last_batch:
+        # The setter of the loop's own class would ignore the value.
+        base = importlib.import_module("lightning.pytorch.loops.loop")._Loop
+        base.restarting.fset(loop, False)
 
 
 def _training_state(saved: dict[str, Any]) -> dict[str, Any]:

@@ -179,6 +179,12 @@ class AuditedLoop(Framework):
         self.audit.refuse("load a checkpoint only once, before the first step" * again)
         path = self.audit.resume_point(call["checkpoint_dir"])
         self.audit.refuse("" if path else "to start again, the script must not load a checkpoint")
+        # By default all jobs in one working directory are one run, which may be a mistake.
+        guessed = not (self._options.get("folder") or adapters.chosen_folder())
+        if guessed and path and not self.audit.verifying:
+            beside = Path(call["checkpoint_dir"]).resolve().parent in path.resolve().parents
+            advice = "Set REPLAYAUDIT_FOLDER: to ./replayaudit for that run, or to a new folder"
+            self.audit.refuse("" if beside else f"this run's checkpoint is {path}. {advice}")
         loaded = load(**call | {"checkpoint_dir": str(path or call["checkpoint_dir"])})
         self._loaded_step = 0
         with contextlib.suppress(ValueError):

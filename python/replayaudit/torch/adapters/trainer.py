@@ -92,12 +92,16 @@ class AuditedTrainer(Framework):
 
     def resume_point(self, asked: Any) -> str | None:
         self.audit.refuse(self._unsupported())
-        output = Path(self._args.output_dir)
-        last = trainer_utils.get_last_checkpoint(output) if output.is_dir() else None  # type: ignore[no-untyped-call]
+        last = self.existing()
         asked = last if asked is True else asked
         newest = bool(asked and last and Path(asked).resolve() == Path(last).resolve())
         path = self.audit.resume_point(asked or None, newest)
         return str(path) if path else None
+
+    def existing(self) -> Path | None:
+        output = Path(self._args.output_dir)
+        last = trainer_utils.get_last_checkpoint(output) if output.is_dir() else None  # type: ignore[no-untyped-call]
+        return Path(last) if last else None
 
     def contents(self) -> Mapping[str, Any]:
         trainer = self._trainer

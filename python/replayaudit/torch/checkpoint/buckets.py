@@ -4,12 +4,17 @@ DDP uses other buckets in its first step than in later ones, and the buckets dec
 sums. So the first step after a restart would round differently from a job that never stopped. A
 step that can be run again is simply run twice. For any other, a backward pass of zeros, in the
 recorded order, makes DDP rebuild its earlier buckets.
+
+With `gradient_as_bucket_view`, DDP also divides a gradient that lies in its bucket by the number of
+ranks, and multiplies any other by the reciprocal. Those round differently, and gradients that were
+loaded lie in no bucket. Either way of running a first pass moves them there.
 """
 
 import contextlib
 import json
 
 import torch
+from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit.group.world import World
 from replayaudit.record.files import write_file
@@ -37,15 +42,30 @@ def restore(world: World, state: State) -> None:
     with contextlib.suppress(OSError):
         text = (world.folder.path / _NAME).read_bytes() if world.rank == 0 else b""
     orders = json.loads(world.side_channel.all_reduce(text) or b"[]")
-    for ddp, order in zip(ddp_wrappers(state.models), orders, strict=False):
+    wrappers = ddp_wrappers(state.models)
+    for ddp, order in zip(wrappers, orders + [[]] * len(wrappers), strict=False):
         weights = list(ddp.parameters())
-        trained = {place for place, weight in enumerate(weights) if weight.requires_grad}
-        if rebuilt_buckets(ddp) or ddp.find_unused_parameters or set(order) != trained:
+        trained = [place for place, weight in enumerate(weights) if weight.requires_grad]
+        if rebuilt_buckets(ddp):
             continue
-        if any(weight.grad is not None for weight in weights):
-            continue
-        ddp.reducer.prepare_for_forward()
-        ddp.reducer.prepare_for_backward([])
-        for place in order:
-            weights[place].backward(torch.zeros_like(weights[place]))
-        ddp.zero_grad()
+        if ddp.find_unused_parameters:  # It never rebuilds its buckets.
+            if ddp.gradient_as_bucket_view and any(each.grad is not None for each in weights):
+                _warm_up(ddp, [weights[place] for place in trained])
+        elif sorted(order) == trained:
+            _warm_up(ddp, [weights[place] for place in order])
+
+
+def _warm_up(ddp: DistributedDataParallel, weights: list[torch.nn.Parameter]) -> None:
+    """Runs a backward pass of zeros in this order. The gradients keep their values."""
+    before = [weight.grad for weight in weights]
+    ddp.zero_grad()
+    outputs = [weight.view_as(weight) for weight in weights]
+    ddp.reducer.prepare_for_forward()
+    ddp.reducer.prepare_for_backward(outputs if ddp.find_unused_parameters else [])
+    for output in outputs:
+        output.backward(torch.zeros_like(output))
+    for weight, gradient in zip(weights, before, strict=True):
+        if ddp.gradient_as_bucket_view and gradient is not None and weight.grad is not None:
+            weight.grad.copy_(gradient)
+        else:
+            weight.grad = gradient

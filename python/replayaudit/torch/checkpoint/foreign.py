@@ -83,6 +83,15 @@ class Framework(abc.ABC):
         """
         return {}
 
+    def existing(self) -> Path | None:
+        """Looks for earlier training where this job will save. Only rank 0 calls it.
+
+        Returns:
+            The newest checkpoint there, if any. The job then begins at step 0 only if it is told
+            to. A framework that always resumes from its newest checkpoint need not look.
+        """
+        return None
+
     def rescue(self) -> None:  # noqa: B027
         """Writes a checkpoint of the last finished step, within `FrameworkAudit.saving`.
 

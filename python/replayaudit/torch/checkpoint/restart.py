@@ -1,43 +1,81 @@
-"""Chooses the checkpoint to resume from, and checks that the data loader resumed with it."""
+"""Chooses the checkpoint to resume from, and checks that the data loader resumed with it.
+
+Every PyTorch job goes through `choose`, which keeps two rules. A job begins at step 0 only in a
+folder without checkpoints, or by a person's order. And it takes from the service only an answer
+that is up to date, and that the run's own folder does not contradict.
+"""
 
 import contextlib
 import json
 import logging
+import os
 import re
 import subprocess
 from pathlib import Path
 
-from replayaudit.evidence_pb2 import Grade
+from replayaudit.evidence_pb2 import Grade, Lineage
 from replayaudit.group.world import World
 from replayaudit.record import checkpoint
 from replayaudit.record.files import write_file
 from replayaudit.record.spool import find_command
+from replayaudit.settings import OFFERED, OFFERED_BY
 from replayaudit.torch.check.fingerprint import combine
 from replayaudit.torch.check.levels import level_of
+from replayaudit.torch.checkpoint import foreign
 from replayaudit.torch.checkpoint.state import resolved
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.step_log import StepLog
 from replayaudit.torch.settings import TorchSettings
 
-HOW = "Give resume=PATH or set REPLAYAUDIT_RESUME=PATH. An empty path starts again"
+#: As `resume`, the order to begin at step 0. An empty value is no order: it is what a failed
+#: `$(replayaudit resume RUN)` gives.
+FROM_SCRATCH = "from-scratch"
+HOW = f"Set REPLAYAUDIT_RESUME to a checkpoint's path, or to {FROM_SCRATCH} to start again"
 _GRADES = "clean", "screened", "sampled"
+_UNKNOWN_RUN = 4  # an exit code of the command
 
 log = logging.getLogger("replayaudit")
 
 
-def recommended(world: World, settings: TorchSettings) -> Path | None:
-    """The checkpoint that the service recommends, or None for a new run. All ranks call it.
+def is_ordered(settings: TorchSettings) -> bool:
+    """Whether a person has said where to begin. What `supervise` passes on is only an offer."""
+    given, offered = _given(settings), os.environ.get(OFFERED)
+    if offered is not None and (settings.resume is None or Path(given) == Path(offered)):
+        return False
+    return given not in ("", "recommended")
 
-    Raises SetupError if the run has checkpoints and the service offers none, rather than silently
-    starting again.
+
+def choose(
+    world: World,
+    settings: TorchSettings,
+    asked: Path | None = None,
+    newest: bool = True,
+    origin: Path | None = None,
+) -> Path | None:
+    """The checkpoint to resume from, or None for step 0. All ranks call it.
+
+    `asked` is the one that a framework's script would load, and `newest` says that the script only
+    wants the newest. `origin` is the one that the run began from, which only rank 0 need know.
+
+    Raises SetupError if the run has checkpoints and none can be trusted.
     """
+    if is_ordered(settings):
+        given = _given(settings)
+        return None if given == FROM_SCRATCH else Path(given).resolve()
+    if settings.report_only:
+        return asked
     path = problem = ""
-    if world.rank == 0 and (last := _last_untainted(world)):
-        path, problem = _ask(settings, _acceptable(settings, last))
+    if world.rank == 0:
+        path, problem = _look_up(world, settings, asked, newest, origin)
     refuse(world, problem)
     path = world.side_channel.all_reduce(path.encode()).decode()
     return Path(path) if path else None
+
+
+def has_checkpoints(world: World) -> bool:
+    """Whether the run has one after step 0 that is not known to be tainted. It is for rank 0."""
+    return _last_untainted(world) is not None
 
 
 def newest(world: World) -> Path | None:
@@ -51,14 +89,81 @@ def newest(world: World) -> Path | None:
     return Path(path) if path else None
 
 
-def _last_untainted(world: World) -> StepLog | None:
-    """Rank 0's step log for the newest checkpoint after step 0 that is not known to be tainted."""
+def _given(settings: TorchSettings) -> str:
+    if settings.resume is None:
+        return FROM_SCRATCH
+    return "" if Path(settings.resume) == Path() else str(settings.resume)
+
+
+def _look_up(
+    world: World, settings: TorchSettings, asked: Path | None, newest: bool, origin: Path | None
+) -> tuple[str, str]:
+    """Rank 0's part of `choose`. Returns the path, and why the job must not start or ""."""
+    supervised, own = OFFERED in os.environ, asked and _own_lineage(world, asked)
+    if asked and not (newest or supervised or (own and _is_newest(world, own))):
+        return str(asked), _objection(world, settings, asked, own) if own else ""
+    if not (last := _last_untainted(world)):
+        if own and not origin:
+            return "", f"{asked} is tainted, and none is older. {HOW}"
+        return str(origin or asked or ""), ""
+    if not (_given(settings) or supervised):
+        return "", f"the path to resume from is empty, but the run has checkpoints. {HOW}"
+    return _ask(world, settings, _acceptable(settings, last))
+
+
+def _own_lineage(world: World, path: Path) -> Lineage | None:
+    """The lineage of a framework's checkpoint, if this run has audited it."""
+    notes = foreign.sidecar_folder(path)
+    with contextlib.suppress(ValueError):
+        if checkpoint.read_manifest(notes).get("run") == foreign.run_of(world):
+            return checkpoint.read_lineage(notes)
+    return None
+
+
+def _points(world: World) -> list[tuple[int, int]]:
+    """The attempt and step of each checkpoint after step 0 that the run has begun to write."""
     folder = world.folder.path
     names = {each.name for each in (*folder.glob("attempt-*"), *folder.glob("trails/attempt-*"))}
     found = filter(None, (re.fullmatch(r"attempt-(\d+)-step-([1-9]\d*)", name) for name in names))
-    for name in sorted(found, key=lambda name: (int(name[1]), int(name[2])), reverse=True):
+    return sorted((int(name[1]), int(name[2])) for name in found)
+
+
+def _is_newest(world: World, lineage: Lineage) -> bool:
+    """Whether a checkpoint was written last, or is the furthest on."""
+    points = _points(world)
+    last = all(point <= (lineage.attempt, lineage.step) for point in points)
+    return last or all(step <= lineage.step for _, step in points)
+
+
+def _objection(world: World, settings: TorchSettings, path: Path, lineage: Lineage) -> str:
+    """Says why a script may not go on from an older checkpoint that it names, or gives "".
+
+    A checkpoint's own manifest cannot say what was found out after it was written.
+    """
+    point = lineage.attempt, lineage.step
+    if lineage.grade == Grade.tainted:
+        return f"{path} is tainted. {HOW}"
+    if lineage.grade != Grade.clean and world.folder.is_withdrawn(point):
+        return f"{path} is withdrawn, since a later sample failed. {HOW}"
+    listed = _run(world, settings, "checkpoints", "--json", "--limit", "100000")
+    if listed is None or listed.returncode == _UNKNOWN_RUN:
+        return ""
+    if listed.returncode not in (0, 1) or not listed.stdout:
+        return f"cannot tell whether {path} is still sound: {listed.stderr.strip()} {HOW}"
+    for each in json.loads(listed.stdout).get("checkpoints", ()):
+        bad = each.get("withdrawn") or each.get("disputed") or each.get("grade") == "tainted"
+        same = (each.get("attempt"), each.get("step")) == point
+        if bad and same and (lineage.grade != Grade.clean or each.get("grade") == "clean"):
+            return f"{path} cannot be trusted: {each.get('problem')}. {HOW}"
+    return ""
+
+
+def _last_untainted(world: World) -> StepLog | None:
+    """Rank 0's step log for the newest checkpoint after step 0 that is not known to be tainted."""
+    folder = world.folder
+    for point in reversed(_points(world)):
         try:
-            step_log = StepLog.read(folder, name[0], 0)
+            step_log = StepLog.read(folder.path, folder.checkpoint_path(*point).name, 0)
         except ValueError:  # Its grade is unknown, so the service must be asked.
             return StepLog("", "", world.chip, {})
         if step_log.lineage.grade != Grade.tainted:
@@ -79,28 +184,36 @@ def _acceptable(settings: TorchSettings, last: StepLog) -> tuple[str, ...]:
     return _GRADES[_GRADES.index(Grade.Name(best)) :]
 
 
-def _ask(settings: TorchSettings, grades: tuple[str, ...]) -> tuple[str, str]:
-    """Runs `replayaudit resume`.
-
-    Returns the recommended path and "", or "" and why there is none.
-    """
-    if not settings.has_service:
-        return "", f"the run in {settings.folder} has checkpoints, but no service is set. {HOW}"
-    command = [find_command(), "resume", str(settings.folder), "--timeout", "30s"]
-    if settings.service:
-        command += "--service", settings.service
+def _ask(world: World, settings: TorchSettings, grades: tuple[str, ...]) -> tuple[str, str]:
+    """Returns the recommended path and "", or "" and why there is none."""
+    said = ""
     for grade in grades:
-        try:
-            asked = subprocess.run([*command, "--accept", grade], capture_output=True, text=True)
-        except OSError as error:
-            return "", f"cannot ask the service where to resume: {error}. {HOW}"
-        if asked.stdout:
-            log.warning("replayaudit: %s", asked.stderr.strip())
+        asked = _run(world, settings, "resume", "--accept", grade)
+        if asked is None:
+            return "", f"the run in {settings.folder} has checkpoints, but no service is set. {HOW}"
+        said = asked.stderr.strip()
+        if asked.returncode == 0:  # A stale answer has a path too, and another code.
+            log.warning("replayaudit: %s", said)
             return asked.stdout.strip(), ""
-        # The service did not answer. 1 means that it has no such checkpoint.
-        if asked.returncode != 1:
+        if asked.returncode != 1:  # 1 means that the service has no such checkpoint.
             break
-    return "", f"{asked.stderr.strip()} {HOW}"
+    return "", f"{said} {HOW}"
+
+
+def _run(
+    world: World, settings: TorchSettings, *arguments: str
+) -> subprocess.CompletedProcess[str] | None:
+    """Runs a command that asks the service about this run. None if the job knows of no service."""
+    command = [find_command(), *arguments, str(settings.folder), "--timeout", "30s"]
+    if settings.service or not settings.embedded:
+        service = settings.service or world.spool.agents_service() or os.environ.get(OFFERED_BY)
+        if not service:
+            return None
+        command += "--service", service
+    try:
+        return subprocess.run(command, capture_output=True, text=True)
+    except OSError as error:
+        return subprocess.CompletedProcess(command, 127, "", f"cannot ask the service: {error}.")
 
 
 class DataPosition:

@@ -120,6 +120,19 @@ class Gradient:
         """Call it as the first run ends."""
         self._last_changes = self._changes_since()
 
+    def follow_bucket_views(self, restarted: bool) -> None:
+        """Lets reruns use the views that DDP has put in place of the gradients in the first run.
+
+        DDP rounds a gradient in its bucket differently from any other. See checkpoint/buckets.py.
+        """
+        wrappers = (ddp for ddp in ddp_wrappers(self._state.models) if ddp.gradient_as_bucket_view)
+        viewed = {id(weight) for ddp in wrappers for weight in ddp.parameters()}
+        for place, weight in enumerate(self._state.parameters.values() if viewed else ()):
+            before = self._gradients[place]
+            view = weight.grad if id(weight) in viewed else None
+            if before and view is not None and (restarted or before[0]._base is not None):
+                self._gradients[place] = view, before[1]
+
     def rewind(self) -> None:
         """Undoes the last run."""
         assert self._before

@@ -1,0 +1,168 @@
+"""Where a job begins: at step 0 only in a folder without checkpoints, and never on a stale word."""
+
+import json
+import shutil
+from functools import partial
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+import torch
+from torch import nn
+from torch.nn.parallel import DistributedDataParallel
+
+from replayaudit.evidence_pb2 import Chip, Grade, Lineage, Point, Work
+from replayaudit.record.folder import RunFolder
+from replayaudit.replay.doubts import doubts_about
+from replayaudit.torch import Audit, FrameworkAudit, SetupError
+from replayaudit.torch.checkpoint import restart
+from tests.support.framework_jobs import EXAMPLES, Job, edited
+from tests.support.ranks import on_ranks, start_rank
+from tests.support.service import spooled
+
+
+@pytest.fixture
+def job(tmp_path, service):
+    """It saves after every second step."""
+    return Job(tmp_path, service, Path(__file__).with_name("own_framework.py"), ranks=1)
+
+
+def begins_at(job, *args, **env):
+    """The step that the job resumed after, or why it was refused."""
+    [ending] = job.train(job.root / "out", *args, **env)
+    return ending.error or json.loads((job.root / "out" / "end.json").read_text())["first"]
+
+
+def test_an_empty_variable_is_no_order_to_start_again(job):
+    assert begins_at(job, 2, REPLAYAUDIT_RESUME="") == 0
+    assert "is empty, but the run has checkpoints" in begins_at(job, 2, REPLAYAUDIT_RESUME="")
+    assert begins_at(job, 1, REPLAYAUDIT_RESUME="from-scratch") == 0
+
+
+def test_a_supervised_job_asks_again_whenever_its_workers_start(job):
+    def supervised(offer, **env):
+        return begins_at(job, 5, REPLAYAUDIT_RESUME=offer, REPLAYAUDIT_OFFERED=offer, **env)
+
+    assert supervised("") == 0
+    assert supervised("") == 4
+    assert supervised(str(job.root / "out" / "step-2")) == 4
+    assert "only screened" in supervised("", REPLAYAUDIT_ACCEPT="clean")
+
+
+def test_a_run_that_began_from_a_checkpoint_does_not_go_back_to_step_0(job, tmp_path):
+    begins_at(job, 2)
+    (new := tmp_path / "new").mkdir()
+    other = Job(new, job.service, job.script, ranks=1)
+    assert begins_at(other, 3, REPLAYAUDIT_RESUME=str(job.root / "out" / "step-2")) == 2
+    assert begins_at(other, 3) == 2
+
+
+def answer_with(command):
+    restart.find_command = lambda: str(command)
+
+
+def test_a_stale_answer_is_not_taken(job):
+    begins_at(job, 2)
+    command = job.root / "cut-off"
+    command.write_text(f"#!/bin/sh\necho {job.root}/out/step-2; echo out of date >&2; exit 5\n")
+    command.chmod(0o755)
+    job.prepare = partial(answer_with, command)
+    assert "out of date" in begins_at(job, 3)
+
+
+def fail_a_sample(folder, passed, failed):
+    """Does all that a job does about it, except to tell the service."""
+    lineage = Lineage(grade=Grade.screened, last_passed_sample=Point(attempt=1, step=passed))
+    alone = SimpleNamespace(all_reduce=lambda mine: mine)
+    world = SimpleNamespace(rank=0, folder=RunFolder(folder), lineage=lineage, side_channel=alone)
+    chip = Chip(host="h0", name="h0/cpu0", serial="h0/cpu0")
+    doubts_about(world, Work(attempt=1, step=failed), [chip], by_sample=True)
+
+
+def ask_for(path):
+    choose = FrameworkAudit.resume_point
+    FrameworkAudit.resume_point = lambda audit: choose(audit, path, newest=False)
+
+
+def test_a_restart_does_not_outrun_the_evidence_even_if_the_script_names_a_path(job):
+    begins_at(job, 7)
+    fail_a_sample(job.root / "out" / "replayaudit", passed=3, failed=7)
+    assert begins_at(job, 3) == 2
+    job.prepare = partial(ask_for, job.root / "out" / "step-6")  # the newest, by its lineage
+    assert begins_at(job, 3) == 2
+    job.prepare = partial(ask_for, job.root / "out" / "step-4")
+    assert "step-4 is withdrawn" in begins_at(job, 5)
+    job.prepare = partial(ask_for, job.root / "out" / "step-2")
+    assert begins_at(job, 3) == 2
+
+
+def test_a_trainer_takes_no_other_models_weights_and_does_not_train_over_them(tmp_path, service):
+    second = "Trainer(LlamaForCausalLM(config), arguments, train_dataset=texts).train()"
+    edits = {"max_steps=STEPS": "max_steps=3", "trainer.save_model()": second}
+    job = Job(tmp_path, service, edited(EXAMPLES / "trainer.py", tmp_path, edits), ranks=1)
+    assert "its next model would be replaced" in job.train(tmp_path / "out")[0].error
+
+    shutil.rmtree(tmp_path / "out" / "replayaudit")
+    assert "would begin at step 0, but its folder holds" in job.train(tmp_path / "out")[0].error
+
+
+def test_the_spool_of_a_standing_agent_is_used_as_it_is(job):
+    (spool := job.root / "standing").mkdir()
+    (spool / "agent.lock").touch()
+    assert begins_at(job, 2, REPLAYAUDIT_SPOOL=str(spool), REPLAYAUDIT_SERVICE="") == 0
+    assert any(each.report.HasField("checkpoint") for each in spooled(job.root, "standing"))
+
+
+@pytest.mark.xfail(strict=True, reason="the step log is taken for a good checkpoint")
+def test_a_job_whose_first_save_was_cut_short_begins_again(job):
+    job.prepare = cut_the_save_short
+    assert begins_at(job, 3).startswith("SetupError: the disk is full")
+    job.prepare = None
+    assert begins_at(job, 3) == 0
+
+
+def cut_the_save_short():
+    def save(*_, **__):
+        raise SetupError("the disk is full")
+
+    torch.distributed.checkpoint.async_save = save
+
+
+def train_with_kept_gradients(rank, folder, steps, marks, resume, **ddp):
+    torch.manual_seed(0)
+    layers = nn.Sequential(nn.Linear(16, 32), nn.Tanh(), nn.Linear(32, 16))
+    model = DistributedDataParallel(layers, **ddp)
+    optimizer = torch.optim.AdamW(model.parameters(), 1e-2)
+    audit = Audit(model, optimizer, run="r", folder=folder, checkpoint_every=3, resume=resume)
+
+    def work(batch):
+        model(batch).square().mean().backward()
+
+    for step in audit.steps(steps):
+        batch = torch.randn(8, 16, generator=torch.Generator().manual_seed(100 * step + rank))
+        if marks:
+            audit.begin_gradient(batch)
+            work(batch)
+            audit.end_gradient()
+        else:
+            audit.gradient(work)(batch)
+        optimizer.step()
+        optimizer.zero_grad(set_to_none=False)
+    return [each.tolist() for each in model.parameters()]
+
+
+def restarts_that_differ(rank, coordinator, root):
+    start_rank(rank, coordinator, root)
+    views, unused = {"gradient_as_bucket_view": True}, {"find_unused_parameters": True}
+    differ = []
+    for marks in False, True:
+        for number, ddp in enumerate([{}, views, views | unused]):
+            train = partial(train_with_kept_gradients, rank, root / f"{marks}{number}", 5, marks)
+            unbroken = train(None, **ddp)
+            if train(root / f"{marks}{number}" / "attempt-1-step-3", **ddp) != unbroken:
+                differ.append((marks, ddp))
+    return differ
+
+
+def test_a_restart_has_the_same_bits_if_gradients_are_zeroed_in_place(tmp_path):
+    assert on_ranks(3, restarts_that_differ, tmp_path) == [[]] * 3
