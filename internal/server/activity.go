@@ -137,7 +137,13 @@ func (h *heartbeats) next(recorded *pb.Activity, reached *pb.Point, since, now t
 func (r *run) recordHeartbeats(evidence map[*api.Receipt]*pb.Evidence) {
 	for receipt, e := range evidence {
 		report := e.GetReport()
-		if report == nil || receipt.Outcome != api.Receipt_settled || !r.accepts(e) {
+		if report == nil || receipt.Outcome != api.Receipt_settled {
+			continue
+		}
+		if !r.accepts(e) {
+			if report.Ended && report.Hosts > 1 { // It will count once a second host has reached its attempt.
+				receipt.Outcome = api.Receipt_held
+			}
 			continue
 		}
 		r.heartbeats.record(e.Sender.Host, report, time.Now())

@@ -72,3 +72,13 @@ func TestTheStatusOfAnEndedRunDoesNotRestOnTheLeadersMemory(t *testing.T) {
 		}
 	}
 }
+
+func TestALastReportThatComesAheadOfTheOtherHostsIsNotLost(t *testing.T) {
+	n := alone(t)
+	n.certify(t.TempDir(), 100, pb.Grade_clean)
+	last := fixture.Reports("run", 150, pb.Grade_clean, nil)[0]
+	last.GetReport().Ended, last.GetReport().Lineage.Attempt = true, 4
+	if outcome := n.submit(last).Receipts[0].Outcome; outcome != api.Receipt_held {
+		t.Errorf("it is %s, so its agent deletes it, though it has not counted towards the run's end", outcome)
+	}
+}
