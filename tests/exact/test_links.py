@@ -194,6 +194,42 @@ def test_a_faulty_switch_whose_first_faults_strike_one_chip_gets_nobody_named(
     assert not judged(tmp_path, service, hosts=6, workers_per_host=1, on_named="repair")[1]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a chip's links are counted in each direction apart"
+)
+def test_a_chip_that_damages_both_ways_is_named_by_its_fourth_fault(tmp_path, service):
+    both = fault("sent", steps=[3, 7]), fault("received", steps=[5, 9])
+    _, named = judged(tmp_path, service, *both, hosts=6, on_named="repair")
+    assert [chip for chip, _ in named] == ["h2w1"]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="nothing tests a suspect, so its faults come no sooner",
+)
+def test_a_chip_whose_faults_follow_its_traffic_is_named_in_time(tmp_path, service, monkeypatch):
+    """Promise 3 in small: 20 steps' ordinary traffic brings two faults, and a third is near."""
+    sent, due = [0, 0], [3, 12, 23, 26]  # bytes in the first step and in all; in steps' traffic
+
+    def by_traffic(group, outgoing, _):
+        if group.rank != 2 or not outgoing:
+            return (), ()
+        sent[1] += sum(each.nbytes for each in outgoing.values())
+        if group._step == 1:
+            sent[0] = sent[1]
+        elif due and sent[1] > due[0] * sent[0]:
+            due.pop(0)
+            return [min(outgoing)], ()
+        return (), ()
+
+    damage_in_transit(monkeypatch, by_traffic)
+    run, named = judged(tmp_path, service, workers_per_host=1, steps=20, on_named="repair")
+    if len(accused(run)) < 2:
+        pytest.fail("the faults did not fire")
+    assert [chip for chip, _ in named] == ["h2w0"]
+
+
 def test_two_bad_senders_never_frame_a_receiver(tmp_path, service, monkeypatch):
     """The second of them is the worst that it could be: the relay that rank 0 is given."""
     senders, reroute = [3], Butterfly.reroute

@@ -337,6 +337,16 @@ def test_a_damaged_tally_is_counted_again_and_a_damaged_file_spoils_one_checkpoi
     assert [job.grades[f"attempt-1-step-{step}"] for step in (2, 4)] == ["tainted", "screened"]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a PyTorch job only warns of a failed read-back"
+)
+def test_a_chip_that_spoils_every_checkpoint_is_at_least_a_suspect(tmp_path, service):
+    job = Job(tmp_path, service, "ddp")
+    job.train(fault("h1w0", 2, output="checkpoint", steps=[2, 4]))
+    assert "h1w0" in job.suspects | {chip for chip, _ in job.named}
+    assert any(grade == "screened" and name[-1] != "0" for name, grade in job.grades.items())
+
+
 @pytest.mark.parametrize(
     ("parallel", "output"),
     [("fsdp", "reduction_sum"), ("ddp", "grad_after_evidence")],  # DDP sums in place

@@ -1,0 +1,101 @@
+"""What an exact job meets when it starts again: dead hosts, restored folders, many attempts."""
+
+import ctypes
+import shutil
+import socket
+import struct
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from replayaudit.group import rendezvous
+from replayaudit.standin import links
+from replayaudit.standin.local import free_address
+from replayaudit.standin.model import Model
+from tests.exact.runs import Run, fault
+
+SO_ATTACH_FILTER = 26
+
+
+def cut_power(line):
+    """Has the kernel drop all that comes on a connection, so that not even a reset goes back."""
+    drop_all = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
+    program = struct.pack("HP", 1, ctypes.addressof(drop_all))
+    line.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, program)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="it needs a socket filter")
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="it waits an hour on the dead line")
+def test_a_worker_registers_again_when_the_coordinator_loses_power(monkeypatch):
+    monkeypatch.setattr(links, "KEEPALIVE_S", 1, raising=False)
+    address = free_address()
+    with ThreadPoolExecutor() as pool, socket.create_server(address) as coordinator:
+        coordinator.settimeout(12)
+        registered = pool.submit(links._register, address, "r", 1, ("here", 1))
+        with coordinator.accept()[0] as dead:
+            dead.recv(4096)
+            cut_power(dead)
+            with coordinator.accept()[0] as replacement:
+                replacement.sendall(b"[]\n")
+                registered.result()[1].close()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a job takes one more than the newest attempt that it finds",
+)
+def test_a_restored_folder_reuses_no_attempt_though_the_service_cannot_be_asked(tmp_path):
+    folder, job = tmp_path / "r", {"workers_per_host": 1, "checkpoint_keep": 0}
+    Run(tmp_path, steps=4, **job)
+    shutil.copytree(folder, tmp_path / "snapshot")
+    lost = Run(tmp_path, resume=folder / "attempt-1-step-4", **job)
+    shutil.rmtree(folder)
+    shutil.rmtree(lost.spools)  # The hosts are new.
+    (tmp_path / "snapshot").rename(folder)
+    again = Run(tmp_path, resume=folder / "attempt-1-step-4", **job)
+    assert again.record.of("attempt")[0]["attempt"] > lost.record.of("attempt")[0]["attempt"]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a copy is accused only if it changed after it arrived",
+)
+def test_a_chip_that_always_gets_one_totals_checksum_wrong_is_convicted(tmp_path, monkeypatch):
+    here, trigger = threading.local(), []
+    gradient, update, stored = Model.gradient, Model.update, Model._stored
+
+    def noting(model, step, rank):
+        here.faulty, here.step = rank == 2, 0
+        return gradient(model, step, rank)
+
+    def updating(model, step, total):
+        here.step = step
+        return update(model, step, total)
+
+    def storing(model, checksum):
+        faulty = getattr(here, "faulty", False)
+        if faulty and here.step == 6 and not trigger:
+            trigger.append(checksum)
+        return stored(model, checksum ^ (faulty and checksum in trigger))
+
+    for name, patched in ("gradient", noting), ("update", updating), ("_stored", storing):
+        monkeypatch.setattr(Model, name, patched)
+    run = Run(tmp_path, workers_per_host=1, on_named="repair")
+    if not run.record.of("alarm"):
+        pytest.fail("the fault did not fire")
+    assert run.convicted == {"h2w0"}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="old attempts look like another run's"
+)
+def test_retention_goes_on_through_more_attempts_than_a_lineage_lists(tmp_path, monkeypatch):
+    monkeypatch.setattr(rendezvous, "MAX_ANCESTORS", 2)
+    always = fault("weight_grad", ["h2w0"], steps=list(range(1, 25)))
+    job = {"workers_per_host": 1, "steps": 24, "checkpoint_keep": 2, "retention": "newest"}
+    Run(tmp_path, always, on_named="repair", **job)
+    assert len(list((tmp_path / "r").glob("attempt-*"))) <= 3
