@@ -6,6 +6,6 @@
 
 **Fix.** A command reads the address at every connection. If the service has gone, it waits for the next start, and its `--timeout` then begins again.
 
-**Test.** `TestCommandsAtOnceFollowAnOwnServiceThatMoves` in `cmd/replayaudit`.
+**Tests.** `TestACommandTakesOverAnOwnServiceThatEndsUnderIt` and `TestCommandsAtOnceFollowAnOwnServiceThatMoves` in `cmd/replayaudit`.
 
 **Cost.** None.

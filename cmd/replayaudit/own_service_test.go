@@ -70,6 +70,18 @@ func TestAnOwnServiceWithADamagedLedgerSaysHowToGoOn(t *testing.T) {
 	fixture.Must(t, errors.Join(input.Close(), job.Wait()))
 }
 
+func TestACommandTakesOverAnOwnServiceThatEndsUnderIt(t *testing.T) {
+	folder := finishedJob(t)
+	job := command("embedded", folder)
+	_, err := job.StdinPipe()
+	fixture.Must(t, errors.Join(err, job.Start()))
+	defer kill(job)
+	fixture.Eventually(t, "the job serves", func() bool { _, err := os.Stat(filepath.Join(folder, "service", "address")); return err == nil })
+	fixture.Must(t, job.Process.Signal(syscall.SIGSTOP))
+	defer time.AfterFunc(2*time.Second, func() { _ = job.Process.Kill() }).Stop()
+	expect(t, "resume "+folder+" --timeout=30s", 0, "step-10")
+}
+
 // A record that never settles makes each start take longer than the timeout.
 func TestCommandsAtOnceFollowAnOwnServiceThatMoves(t *testing.T) {
 	folder := finishedJob(t)

@@ -98,6 +98,11 @@ func TestHistoriesAreLinearizableWhileNodesChange(t *testing.T) {
 		c.awaitReady(members...)
 		random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 		forgetful := members[:(len(members)-1)/2]
+		worst := done == 1 // the disk from when n0 was alone, and time enough to start from it
+		if worst {
+			i := slices.Index(members, c.nodes[0])
+			members[0], members[i] = members[i], members[0]
+		}
 
 		c.kill(c.nodes...)
 		for _, n := range members {
@@ -106,14 +111,18 @@ func TestHistoriesAreLinearizableWhileNodesChange(t *testing.T) {
 			}
 		}
 		for _, n := range forgetful {
-			if disk := random.IntN(len(oldDisks[n]) + 1); disk < len(oldDisks[n]) {
+			if disk := random.IntN(len(oldDisks[n]) + 1); worst {
+				oldDisks[n][0]()
+			} else if disk < len(oldDisks[n]) {
 				oldDisks[n][disk]()
 			} else {
 				n.wipe()
 			}
 		}
 		c.start(forgetful...)
-		time.Sleep(time.Duration(random.Int64N(int64(3 * time.Second))))
+		if time.Sleep(time.Duration(random.Int64N(int64(3 * time.Second)))); worst {
+			time.Sleep(2 * time.Second)
+		}
 		c.start(slices.Concat(members[len(forgetful):], spares)...)
 		c.awaitReady(members...)
 	}

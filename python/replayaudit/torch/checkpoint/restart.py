@@ -34,6 +34,8 @@ FROM_SCRATCH = "from-scratch"
 HOW = f"Set REPLAYAUDIT_RESUME to a checkpoint's path, or to {FROM_SCRATCH} to start again"
 _GRADES = "clean", "screened", "sampled"
 _UNKNOWN_RUN = 4  # an exit code of the command
+#: The command bounds its own waits, to less than this. But the storage may hang under it.
+_COMMAND_LIMIT_S = 15 * 60
 
 log = logging.getLogger("replayaudit")
 
@@ -211,8 +213,8 @@ def _run(
             return None
         command += "--service", service
     try:
-        return subprocess.run(command, capture_output=True, text=True)
-    except OSError as error:
+        return subprocess.run(command, capture_output=True, text=True, timeout=_COMMAND_LIMIT_S)
+    except (OSError, subprocess.TimeoutExpired) as error:
         return subprocess.CompletedProcess(command, 127, "", f"cannot ask the service: {error}.")
 
 
