@@ -5,6 +5,7 @@ import shutil
 import sys
 from functools import partial
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -73,6 +74,23 @@ def test_a_save_as_the_job_stops_leaves_a_resume_point(tmp_path, service):
     for each in job.train(tmp_path / "out", 8, "one-name", faults=[fault(6)]):
         assert each.error.startswith("StoppedError")
     assert step_of(offer(job)) == 5
+
+
+SAVES_ALONE = """audit.finish()
+if dist.get_rank() == 0:
+    with __import__("contextlib").suppress(TimeoutError), audit.saving(output / "latest"):
+        (output / "latest" / ".metadata").write_text("another")
+"""
+
+
+def wait_briefly():
+    mock.patch("replayaudit.torch.checkpoint.keeping.WAIT_FOR_HOSTS_S", 0.1).start()
+
+
+def test_a_rank_that_saves_alone_leaves_the_good_checkpoint_where_it_is(tmp_path, service):
+    script = edited(SCRIPT, tmp_path, {"audit.finish()\n": SAVES_ALONE})
+    train(job := Job(tmp_path, service, script, wait_briefly), 2, "one-name")
+    assert offer(job) == str(tmp_path / "out" / "latest")
 
 
 def stop_in_the_first_move(after):

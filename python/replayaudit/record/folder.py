@@ -9,6 +9,7 @@ open-claims/        disputed claims whose cases are not yet decided
 evidence/           the calls that chips were convicted for
 spools/             evidence that did not fit in a host's own spool
 verifying           the path of the checkpoint that `replayaudit verify` is proving
+moves/              the hosts that have reported a checkpoint's move in mid-step
 origin, origin.report   the checkpoint that a framework's run began from, and its certificate
 key, secret         random bytes, which are made once for the run
 """

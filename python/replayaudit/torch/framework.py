@@ -248,13 +248,14 @@ class FrameworkAudit(StepAudit):
     def make_room(self, path: Path | str) -> None:
         """Moves a good checkpoint aside, before something that gets no grade is written over it.
 
-        Call it on every rank in place of `saving`, as for weights alone. No rank waits for another.
+        Call it on every rank in place of `saving`, as for weights alone. It uses no collective.
 
         Args:
             path: Where the framework will write.
 
         Raises:
-            OSError: If the checkpoint cannot be moved. With `report_only` that is only logged.
+            OSError: If the checkpoint cannot be moved, or too few hosts make this call. With
+                `report_only` the framework may write all the same.
         """
         path = _place_to_write(path)
         if self.verifying:

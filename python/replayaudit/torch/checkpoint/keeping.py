@@ -10,6 +10,7 @@ import contextlib
 import copy
 import errno
 import shutil
+import time
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -25,6 +26,8 @@ from replayaudit.torch.settings import TorchSettings
 
 #: internal/checkpoint knows this name too.
 PREVIOUS = "replayaudit-previous"
+#: How long a rank that saves in mid-step waits for other hosts to do so too.
+WAIT_FOR_HOSTS_S = 60.0
 
 
 @dataclass(slots=True)
@@ -41,6 +44,7 @@ class Keeper:
 
     def __init__(self, world: World, settings: TorchSettings) -> None:
         self._world, self._honour_pin = world, settings.honour_pin
+        self._report_only = settings.report_only
         # Waiting for certificates would fill the disk if none came, and that would stop training.
         self._waits = settings.has_service and not settings.report_only
         #: The newest good checkpoint, and the one to go back to if the next sample fails.
@@ -120,8 +124,8 @@ class Keeper:
     def make_room(self, path: Path, together: bool) -> None:
         """Moves a good checkpoint away from `path`, where the framework is about to write.
 
-        Unless all ranks are known to call it `together`, none waits for another. A rank may then
-        come after the move, and reports the new place from memory.
+        Unless all ranks are known to call it `together`, it uses no collective. A rank may then
+        come after the move, and reports the new place from memory. Raises OSError if it cannot.
         """
         world, problem = self._world, ""
         remembered = [each for each in self._good if each.path == path]
@@ -133,12 +137,14 @@ class Keeper:
             self._good = [each for each in self._good if each.path != path]
             return
         kept = Path(aside.checkpoint.path)
-        self._report(aside, together)
         if not together:
+            if aside.checkpoint.files and not (self._report_apart(aside) or self._report_only):
+                raise TimeoutError(f"only some ranks are saving, so {path} is left as it is")
             # All ranks may write into a folder, so whichever comes first moves it.
             if world.rank == 0 or path.is_dir():
                 _move(path, kept)
         else:
+            self._report(aside, together=True)
             world.side_channel.barrier()
             try:
                 if world.rank == 0:
@@ -162,6 +168,28 @@ class Keeper:
                     foreign.forget(kept)  # first, so that half a copy never looks whole
                     self._moved_at.pop(kept, None)
                 shutil.rmtree(folder)
+
+    def _report_apart(self, aside: Report) -> bool:
+        """Reports a new place without collectives. Returns whether enough hosts have done so."""
+        name = Path(aside.checkpoint.path).parent.name
+        # A report that no other host backs would stay in the spool.
+        if not self._meet(f"{name}-begun"):
+            return False
+        self._report(aside, together=False)
+        return self._meet(f"{name}-reported")
+
+    def _meet(self, name: str) -> bool:
+        """Waits for as many hosts as a certificate needs, by marks in the run's folder."""
+        world, deadline_s = self._world, time.monotonic() + WAIT_FOR_HOSTS_S
+        marks = world.folder.path / "moves" / f"{world.first_attempt}-{name}"
+        marks.mkdir(parents=True, exist_ok=True)
+        if world.rank in world.roster.reporters:
+            (marks / str(world.rank)).touch()
+        while len(list(marks.iterdir())) < min(reporting.HOSTS_TO_CERTIFY, world.roster.host_count):
+            if time.monotonic() > deadline_s:
+                return False
+            time.sleep(0.05)
+        return True
 
     def _agreed(self, path: Path) -> Report:
         """`_describe`, as rank 0 sees the files. All ranks call it."""
@@ -195,6 +223,8 @@ class Keeper:
                     own = File(name=checkpoint.MANIFEST, size_bytes=len(text), digest=digest)
                     saved = Checkpoint(files=[*foreign.watched(files), own])
                     aside = Report(lineage=lineage, checkpoint=saved)
+            if not (notes / checkpoint.MANIFEST).exists():  # Another rank has just moved it.
+                return Report()
             folder = path.parent / PREVIOUS / f"step-{step}-{digest[:12]}"
             aside.checkpoint.path = str(folder / path.name)  # A framework may rely on the name.
         if not world.folder.can_be_certified(aside.lineage):
