@@ -6,6 +6,7 @@
 
 **Fix.** Each moved checkpoint has a folder of its own, and is deleted only once it is not needed. Since it may be pinned by its old name,
 it also stays until a certificate from after the move has come.
+The newest copy always stays: a prompt certificate could otherwise leave a single checkpoint on the disk.
 
 **Test.** `tests/torch/test_keeping.py::test_one_name_keeps_the_checkpoint_before_the_last_passed_sample`, and
 `test_report_only_keeps_it_too_and_waits_for_no_certificate`

@@ -55,7 +55,7 @@ def test_one_name_keeps_the_checkpoint_before_the_last_passed_sample(job):
 
 def test_report_only_keeps_it_too_and_waits_for_no_certificate(job):
     train(job, 14, "one-name", REPLAYAUDIT_REPORT_ONLY="1", REPLAYAUDIT_SERVICE="")
-    assert kept_steps(job) == [8]
+    assert kept_steps(job) == [8, 12]
 
 
 def test_a_restart_from_a_tainted_checkpoint_leaves_the_good_one_alone(job):

@@ -157,12 +157,16 @@ class Keeper:
         self._moved_at[kept] = _point(world.lineage)
 
     def prune(self, beside: Path) -> None:
-        """Deletes the copies, moved aside next to this checkpoint, that are no longer needed."""
+        """Deletes the copies, moved aside next to this checkpoint, that are no longer needed.
+
+        The last one to be moved stays, in case the checkpoint that replaced it is lost.
+        """
+        last = next(reversed(self._moved_at), None)
         for folder in (beside.parent / PREVIOUS).glob("step-*-*/"):
             with contextlib.suppress(OSError):
                 # A single file sorts before the folder of its notes.
                 kept = min(folder.iterdir(), default=None)
-                if kept and kept.suffix != ".audit" and self.protects(kept):
+                if kept and kept.suffix != ".audit" and (kept == last or self.protects(kept)):
                     continue
                 if kept:
                     foreign.forget(kept)  # first, so that half a copy never looks whole
