@@ -38,8 +38,18 @@ func describeDoubtful(d *api.Doubtful) string {
 	if d.Withdrawn > 0 {
 		fate = fmt.Sprintf("%d withdrawn", d.Withdrawn)
 	}
-	return fmt.Sprintf("DOUBTFUL: %s (%s), %s. Of the newest: %s.\n    A PyTorch job can prove its steps on other machines: %s",
-		count(int(d.Checkpoints), "unproved checkpoint"), which, fate, d.Newest.Doubt, d.VerifyCommand)
+	suspects := ""
+	for _, chip := range d.Suspects[:min(len(d.Suspects), 16)] {
+		suspects += " " + chip.Name
+	}
+	if suspects != "" {
+		suspects = fmt.Sprintf(" Nobody is named for that (%s:%s).", count(len(d.Suspects), "suspect"), suspects)
+	}
+	if d.VerifiersAgree {
+		suspects = " Two verifiers agree on another result." + suspects
+	}
+	return fmt.Sprintf("DOUBTFUL: %s (%s), %s. Of the newest: %s.%s\n    A PyTorch job can prove its steps on other machines: %s",
+		count(int(d.Checkpoints), "unproved checkpoint"), which, fate, d.Newest.Doubt, suspects, d.VerifyCommand)
 }
 
 // printDoubtful does nothing if no checkpoint is doubtful.

@@ -19,7 +19,8 @@ func init() {
 		Use:   "machines [HOST]",
 		Short: "List every named or suspect machine over all runs, with its history",
 		Long: `List every named or suspect machine over all runs, with its verdicts, suspicions and repairs.
-A suspect is in an unresolved case. There is no verdict against it, and it may well be healthy.
+A suspect is in an unresolved case, or a verifier got another result than it did.
+There is no verdict against it, and it may well be healthy.
 
 Exit codes:
   0  no verdict stands against any of them

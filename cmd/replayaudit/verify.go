@@ -42,9 +42,9 @@ COMMAND is the job's own launch command. Start it as you started the job, with a
 that no rank is on the host that it was on. Instead of training, the job goes back to the last proved
 checkpoint and compares every step with the original, bit for bit. If all match, it writes the state
 beside the original as PATH` + verifiedSuffix + `, which is certified clean, and this command prints that path.
-(A framework's checkpoint is copied into the audit's folder instead.) If one does not, that step is
-replayed to name the chip. If that cannot settle it, the checkpoints from that step on are withdrawn
-until you verify again, on yet other hosts.
+(A framework's checkpoint is copied into the audit's folder instead.) If one does not, the checkpoints from
+that step on are withdrawn until a proof gives them back, and the chip that differs is a suspect. Nobody
+is named, since the verifier may be the one that erred, or may have been given another job.
 
 With --follow, COMMAND must start all nodes, as srun does.
 
@@ -99,15 +99,17 @@ type verifier struct {
 	command, env []string
 	wait         time.Duration
 	// The command gets the first need of the hosts, if there are any.
-	hosts []string
-	need  int
+	hosts     []string
+	need      int
+	following bool
 }
 
 // follow proves the newest checkpoint again and again. After a failure it moves every rank to another host, as
-// that can settle a difference, and waits longer each time. Once ended is closed it returns as soon as the
+// the difference may be its own, and waits longer each time. Once ended is closed it returns as soon as the
 // newest checkpoint is clean, or after a few more failures.
 func (v verifier) follow(ctx context.Context, keep int, ended <-chan struct{}) error {
 	const shortestPause, longestPause, lastTries = 250 * time.Millisecond, 10 * time.Minute, 3
+	v.following = true
 	for pause, said, triesLeft := shortestPause, "", 0; ; {
 		newest, err := v.newest(ctx)
 		if err != nil || newest.Grade == pb.Grade_clean {
@@ -201,7 +203,9 @@ func (v *verifier) newest(ctx context.Context) (_ *api.CheckpointStatus, err err
 		return nil, err
 	}
 	c := offer.Doubtful.GetNewest()
-	if c.GetWithdrawn() && (!offer.Available || cmp.Or(cmp.Compare(c.Attempt, offer.Attempt), cmp.Compare(c.Step, offer.Step)) > 0) {
+	// A job can go back only to a clean checkpoint, so prove what came before a difference that stands.
+	before := offer.Doubtful.GetVerifiersAgree() && v.following && offer.Available && offer.Step > 0 && offer.Grade != pb.Grade_clean
+	if c.GetWithdrawn() && !before && (!offer.Available || cmp.Or(cmp.Compare(c.Attempt, offer.Attempt), cmp.Compare(c.Step, offer.Step)) > 0) {
 		return c, nil
 	}
 	if !offer.Available {
@@ -247,7 +251,7 @@ func (v verifier) prove(ctx context.Context, target string) (*api.CheckpointStat
 		return nil, err
 	}
 	if err := job.Wait(); err != nil {
-		return nil, exitError{exitFinding, fmt.Errorf("%s was not proved (%w); 'replayaudit verdicts %s' shows whether a chip was named", target, err, cmp.Or(v.q.folder, v.run))}
+		return nil, exitError{exitFinding, fmt.Errorf("%s was not proved (%w); 'replayaudit status %s' shows whether it is withdrawn", target, err, cmp.Or(v.q.folder, v.run))}
 	}
 	for deadline := time.Now().Add(v.wait); time.Now().Before(deadline) && ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
 		c, err := v.find(ctx, func(c *api.CheckpointStatus) bool {

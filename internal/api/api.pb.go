@@ -1010,7 +1010,14 @@ type Doubtful struct {
 	// Proves the steps that make `newest` doubtful. It ends in a placeholder for the job's own command.
 	VerifyCommand string `protobuf:"bytes,5,opt,name=verify_command,json=verifyCommand,proto3" json:"verify_command,omitempty"`
 	// Only a verifier's dissent withdraws `newest`, and that verifier may be the one that is wrong.
-	Dissent       bool `protobuf:"varint,6,opt,name=dissent,proto3" json:"dissent,omitempty"`
+	Dissent bool `protobuf:"varint,6,opt,name=dissent,proto3" json:"dissent,omitempty"`
+	// Two verifiers on different hosts got the same other result for a step that led to `newest`.
+	VerifiersAgree bool `protobuf:"varint,20,opt,name=verifiers_agree,json=verifiersAgree,proto3" json:"verifiers_agree,omitempty"`
+	// The run's chips that verifiers differ from, in steps that are still unproved; at most 64. The
+	// verifier may have been wrong, or have had another job.
+	Suspects []*pb.Chip `protobuf:"bytes,21,rep,name=suspects,proto3" json:"suspects,omitempty"`
+	// Their host, if those that two verifiers agree against in `newest` are all on one.
+	LoneSuspect   string `protobuf:"bytes,22,opt,name=lone_suspect,json=loneSuspect,proto3" json:"lone_suspect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1085,6 +1092,27 @@ func (x *Doubtful) GetDissent() bool {
 		return x.Dissent
 	}
 	return false
+}
+
+func (x *Doubtful) GetVerifiersAgree() bool {
+	if x != nil {
+		return x.VerifiersAgree
+	}
+	return false
+}
+
+func (x *Doubtful) GetSuspects() []*pb.Chip {
+	if x != nil {
+		return x.Suspects
+	}
+	return nil
+}
+
+func (x *Doubtful) GetLoneSuspect() string {
+	if x != nil {
+		return x.LoneSuspect
+	}
+	return ""
 }
 
 type VerdictsRequest struct {
@@ -1896,7 +1924,7 @@ func (x *MachineHistory) GetSuspicions() []*Suspicion {
 	return nil
 }
 
-// Suspicion is an unresolved case in which a host is among the suspects.
+// Suspicion is an unresolved case, or a verifier's dissent, in which a host is among the suspects.
 type Suspicion struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Run    string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
@@ -4007,14 +4035,17 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\bdisputed\x18\r \x01(\bR\bdisputed\x12\x18\n" +
 	"\aremoved\x18\x0e \x01(\bR\aremoved\x12\x14\n" +
 	"\x05doubt\x18< \x01(\tR\x05doubt\x12\x1c\n" +
-	"\twithdrawn\x18= \x01(\bR\twithdrawnJ\x04\b\x1e\x10\x1f\"\x81\x02\n" +
+	"\twithdrawn\x18= \x01(\bR\twithdrawnJ\x04\b\x1e\x10\x1f\"\xfc\x02\n" +
 	"\bDoubtful\x12 \n" +
 	"\vcheckpoints\x18\x01 \x01(\rR\vcheckpoints\x12\x1c\n" +
 	"\twithdrawn\x18\x02 \x01(\rR\twithdrawn\x129\n" +
 	"\x06oldest\x18\x03 \x01(\v2!.replayaudit.api.CheckpointStatusR\x06oldest\x129\n" +
 	"\x06newest\x18\x04 \x01(\v2!.replayaudit.api.CheckpointStatusR\x06newest\x12%\n" +
 	"\x0everify_command\x18\x05 \x01(\tR\rverifyCommand\x12\x18\n" +
-	"\adissent\x18\x06 \x01(\bR\adissent\"_\n" +
+	"\adissent\x18\x06 \x01(\bR\adissent\x12'\n" +
+	"\x0fverifiers_agree\x18\x14 \x01(\bR\x0everifiersAgree\x12-\n" +
+	"\bsuspects\x18\x15 \x03(\v2\x11.replayaudit.ChipR\bsuspects\x12!\n" +
+	"\flone_suspect\x18\x16 \x01(\tR\vloneSuspect\"_\n" +
 	"\x0fVerdictsRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
@@ -4336,11 +4367,11 @@ var file_replayaudit_api_proto_goTypes = []any{
 	(*timestamppb.Timestamp)(nil), // 55: google.protobuf.Timestamp
 	(*pb.Screening)(nil),          // 56: replayaudit.Screening
 	(*pb.Point)(nil),              // 57: replayaudit.Point
-	(*pb.Work)(nil),               // 58: replayaudit.Work
-	(pb.Claim_Checks)(0),          // 59: replayaudit.Claim.Checks
-	(*pb.Claim)(nil),              // 60: replayaudit.Claim
-	(*pb.Activity)(nil),           // 61: replayaudit.Activity
-	(*pb.Chip)(nil),               // 62: replayaudit.Chip
+	(*pb.Chip)(nil),               // 58: replayaudit.Chip
+	(*pb.Work)(nil),               // 59: replayaudit.Work
+	(pb.Claim_Checks)(0),          // 60: replayaudit.Claim.Checks
+	(*pb.Claim)(nil),              // 61: replayaudit.Claim
+	(*pb.Activity)(nil),           // 62: replayaudit.Activity
 }
 var file_replayaudit_api_proto_depIdxs = []int32{
 	7,  // 0: replayaudit.api.SubmitRequest.checked:type_name -> replayaudit.api.FileCheck
@@ -4364,92 +4395,93 @@ var file_replayaudit_api_proto_depIdxs = []int32{
 	56, // 18: replayaudit.api.CheckpointStatus.screening:type_name -> replayaudit.Screening
 	10, // 19: replayaudit.api.Doubtful.oldest:type_name -> replayaudit.api.CheckpointStatus
 	10, // 20: replayaudit.api.Doubtful.newest:type_name -> replayaudit.api.CheckpointStatus
-	14, // 21: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
-	11, // 22: replayaudit.api.VerdictsResponse.doubtful:type_name -> replayaudit.api.Doubtful
-	15, // 23: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
-	58, // 24: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
-	59, // 25: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
-	55, // 26: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
-	10, // 27: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
-	11, // 28: replayaudit.api.CheckpointsResponse.doubtful:type_name -> replayaudit.api.Doubtful
-	14, // 29: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
-	29, // 30: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
-	22, // 31: replayaudit.api.MachinesResponse.machines:type_name -> replayaudit.api.MachineHistory
-	1,  // 32: replayaudit.api.MachineHistory.state:type_name -> replayaudit.api.MachineHistory.State
-	55, // 33: replayaudit.api.MachineHistory.since:type_name -> google.protobuf.Timestamp
-	14, // 34: replayaudit.api.MachineHistory.verdicts:type_name -> replayaudit.api.Verdict
-	29, // 35: replayaudit.api.MachineHistory.repairs:type_name -> replayaudit.api.Repair
-	23, // 36: replayaudit.api.MachineHistory.suspicions:type_name -> replayaudit.api.Suspicion
-	58, // 37: replayaudit.api.Suspicion.work:type_name -> replayaudit.Work
-	55, // 38: replayaudit.api.Suspicion.time:type_name -> google.protobuf.Timestamp
-	14, // 39: replayaudit.api.VerdictResponse.verdict:type_name -> replayaudit.api.Verdict
-	60, // 40: replayaudit.api.VerdictResponse.claims:type_name -> replayaudit.Claim
-	11, // 41: replayaudit.api.VerdictResponse.doubtful:type_name -> replayaudit.api.Doubtful
-	55, // 42: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
-	55, // 43: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
-	55, // 44: replayaudit.api.Revocation.time:type_name -> google.protobuf.Timestamp
-	34, // 45: replayaudit.api.RevocationsResponse.revocations:type_name -> replayaudit.api.Revocation
-	55, // 46: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
-	61, // 47: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
-	42, // 48: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
-	45, // 49: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
-	46, // 50: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
-	10, // 51: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
-	10, // 52: replayaudit.api.RunStatus.rival:type_name -> replayaudit.api.CheckpointStatus
-	47, // 53: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
-	47, // 54: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
-	31, // 55: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
-	57, // 56: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
-	10, // 57: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
-	53, // 58: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
-	10, // 59: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
-	61, // 60: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
-	11, // 61: replayaudit.api.RunStatus.doubtful:type_name -> replayaudit.api.Doubtful
-	62, // 62: replayaudit.api.RunStatus.training_on_named:type_name -> replayaudit.Chip
-	58, // 63: replayaudit.api.Case.work:type_name -> replayaudit.Work
-	62, // 64: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
-	14, // 65: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
-	10, // 66: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
-	47, // 67: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
-	10, // 68: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
-	61, // 69: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
-	2,  // 70: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
-	8,  // 71: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
-	12, // 72: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
-	16, // 73: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
-	18, // 74: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
-	20, // 75: replayaudit.api.Audit.Machines:input_type -> replayaudit.api.MachinesRequest
-	24, // 76: replayaudit.api.Audit.Verdict:input_type -> replayaudit.api.VerdictRequest
-	26, // 77: replayaudit.api.Audit.Hello:input_type -> replayaudit.api.HelloRequest
-	28, // 78: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
-	30, // 79: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
-	38, // 80: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
-	32, // 81: replayaudit.api.Audit.Revoke:input_type -> replayaudit.api.RevokeRequest
-	35, // 82: replayaudit.api.Audit.Revocations:input_type -> replayaudit.api.RevocationsRequest
-	40, // 83: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
-	43, // 84: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
-	48, // 85: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
-	5,  // 86: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
-	9,  // 87: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
-	13, // 88: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
-	17, // 89: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
-	19, // 90: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
-	21, // 91: replayaudit.api.Audit.Machines:output_type -> replayaudit.api.MachinesResponse
-	25, // 92: replayaudit.api.Audit.Verdict:output_type -> replayaudit.api.VerdictResponse
-	27, // 93: replayaudit.api.Audit.Hello:output_type -> replayaudit.api.HelloResponse
-	19, // 94: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
-	31, // 95: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
-	39, // 96: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
-	33, // 97: replayaudit.api.Audit.Revoke:output_type -> replayaudit.api.RevokeResponse
-	36, // 98: replayaudit.api.Audit.Revocations:output_type -> replayaudit.api.RevocationsResponse
-	41, // 99: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
-	44, // 100: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
-	49, // 101: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
-	86, // [86:102] is the sub-list for method output_type
-	70, // [70:86] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	58, // 21: replayaudit.api.Doubtful.suspects:type_name -> replayaudit.Chip
+	14, // 22: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
+	11, // 23: replayaudit.api.VerdictsResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	15, // 24: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
+	59, // 25: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
+	60, // 26: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
+	55, // 27: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
+	10, // 28: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
+	11, // 29: replayaudit.api.CheckpointsResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	14, // 30: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
+	29, // 31: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
+	22, // 32: replayaudit.api.MachinesResponse.machines:type_name -> replayaudit.api.MachineHistory
+	1,  // 33: replayaudit.api.MachineHistory.state:type_name -> replayaudit.api.MachineHistory.State
+	55, // 34: replayaudit.api.MachineHistory.since:type_name -> google.protobuf.Timestamp
+	14, // 35: replayaudit.api.MachineHistory.verdicts:type_name -> replayaudit.api.Verdict
+	29, // 36: replayaudit.api.MachineHistory.repairs:type_name -> replayaudit.api.Repair
+	23, // 37: replayaudit.api.MachineHistory.suspicions:type_name -> replayaudit.api.Suspicion
+	59, // 38: replayaudit.api.Suspicion.work:type_name -> replayaudit.Work
+	55, // 39: replayaudit.api.Suspicion.time:type_name -> google.protobuf.Timestamp
+	14, // 40: replayaudit.api.VerdictResponse.verdict:type_name -> replayaudit.api.Verdict
+	61, // 41: replayaudit.api.VerdictResponse.claims:type_name -> replayaudit.Claim
+	11, // 42: replayaudit.api.VerdictResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	55, // 43: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
+	55, // 44: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
+	55, // 45: replayaudit.api.Revocation.time:type_name -> google.protobuf.Timestamp
+	34, // 46: replayaudit.api.RevocationsResponse.revocations:type_name -> replayaudit.api.Revocation
+	55, // 47: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
+	62, // 48: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
+	42, // 49: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
+	45, // 50: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
+	46, // 51: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
+	10, // 52: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
+	10, // 53: replayaudit.api.RunStatus.rival:type_name -> replayaudit.api.CheckpointStatus
+	47, // 54: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
+	47, // 55: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
+	31, // 56: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
+	57, // 57: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
+	10, // 58: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
+	53, // 59: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
+	10, // 60: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
+	62, // 61: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
+	11, // 62: replayaudit.api.RunStatus.doubtful:type_name -> replayaudit.api.Doubtful
+	58, // 63: replayaudit.api.RunStatus.training_on_named:type_name -> replayaudit.Chip
+	59, // 64: replayaudit.api.Case.work:type_name -> replayaudit.Work
+	58, // 65: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
+	14, // 66: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
+	10, // 67: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
+	47, // 68: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
+	10, // 69: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
+	62, // 70: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
+	2,  // 71: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
+	8,  // 72: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
+	12, // 73: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
+	16, // 74: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
+	18, // 75: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
+	20, // 76: replayaudit.api.Audit.Machines:input_type -> replayaudit.api.MachinesRequest
+	24, // 77: replayaudit.api.Audit.Verdict:input_type -> replayaudit.api.VerdictRequest
+	26, // 78: replayaudit.api.Audit.Hello:input_type -> replayaudit.api.HelloRequest
+	28, // 79: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
+	30, // 80: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
+	38, // 81: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
+	32, // 82: replayaudit.api.Audit.Revoke:input_type -> replayaudit.api.RevokeRequest
+	35, // 83: replayaudit.api.Audit.Revocations:input_type -> replayaudit.api.RevocationsRequest
+	40, // 84: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
+	43, // 85: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
+	48, // 86: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
+	5,  // 87: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
+	9,  // 88: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
+	13, // 89: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
+	17, // 90: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
+	19, // 91: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
+	21, // 92: replayaudit.api.Audit.Machines:output_type -> replayaudit.api.MachinesResponse
+	25, // 93: replayaudit.api.Audit.Verdict:output_type -> replayaudit.api.VerdictResponse
+	27, // 94: replayaudit.api.Audit.Hello:output_type -> replayaudit.api.HelloResponse
+	19, // 95: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
+	31, // 96: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
+	39, // 97: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
+	33, // 98: replayaudit.api.Audit.Revoke:output_type -> replayaudit.api.RevokeResponse
+	36, // 99: replayaudit.api.Audit.Revocations:output_type -> replayaudit.api.RevocationsResponse
+	41, // 100: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
+	44, // 101: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
+	49, // 102: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
+	87, // [87:103] is the sub-list for method output_type
+	71, // [71:87] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_api_proto_init() }

@@ -29,5 +29,6 @@
 //   - cases.go applies those rules and proposes the entries. verdict.go builds verdicts and checks stored ones.
 //   - certify.go grades checkpoints, and disputes.go withdraws them when evidence comes late.
 //   - doubts.go holds a faulty chip's earlier, unproved steps against the checkpoints that they led to.
+//   - dissents.go does the same for steps that a verifier did not confirm.
 //   - case_index.go, checkpoint_index.go, halts.go and repairs.go hold what the ledger says so far.
 package judge

@@ -17,7 +17,7 @@ import (
 //   - If a sample found what the checks missed, those since the chip's last passed sample are withdrawn too.
 //     That begins with an open doubt, as soon as the sample fails, since its case may never be closed.
 //
-// A verifier that got another result for a step, and cannot say who is wrong, withdraws what that step led to.
+// A verifier that got another result for a step withdraws what that step led to; see dissents.go.
 //
 // Unlike a dispute, a doubt ends once a clean checkpoint proves the steps.
 
@@ -78,6 +78,8 @@ type doubts struct {
 	closed *boundedMap[point, bool]
 	// dissents are the steps that a verifier did not confirm.
 	dissents spans
+	// heard are the newest of the dissents that have suspects.
+	heard []Dissent
 	// knowingly are the attempts that trained on a chip that was named already.
 	knowingly spans
 	// proved has each attempt's last step that led to a clean checkpoint.
@@ -135,17 +137,13 @@ func namedSpan(chip string, firstAttempt, lastAttempt uint32) span {
 	return span{after: point{firstAttempt, 0}, last: point{lastAttempt, math.MaxUint32}, reason: chip + " worked on it, and is named"}
 }
 
-func dissentSpan(at point) span {
-	return span{after: point{at.attempt, at.step - 1}, last: at, reason: fmt.Sprintf("a verifier did not confirm %s, and one on yet other hosts must settle that", at)}
-}
-
 // doubtsIn returns a case file's doubts, a report's failed sample, or its dissent as a doubt without a chip.
 func doubtsIn(ev *pb.Evidence) []*pb.Doubt {
 	if d := ev.GetReport().GetFailedSample(); d != nil {
 		return []*pb.Doubt{d}
 	}
 	if at := ev.GetReport().GetDissent(); at.GetStep() > 0 {
-		return []*pb.Doubt{{At: at}}
+		return []*pb.Doubt{{At: at, Dissent: ev.GetReport().DissentDetails}}
 	}
 	return ev.GetCaseFile().GetDoubts()
 }
@@ -153,7 +151,7 @@ func doubtsIn(ev *pb.Evidence) []*pb.Doubt {
 // isNew reports whether a doubt would tell the ledger anything.
 func (ds *doubts) isNew(d *pb.Doubt) bool {
 	if d.Chip == nil {
-		return !ds.dissents.cover(dissentSpan(pointOf(d.At)))
+		return ds.isNewDissent(d)
 	}
 	open := slices.DeleteFunc(slices.Clone(ds.open), func(s span) bool { return s.sample != pointOf(d.At) })
 	if d.Open {
@@ -191,7 +189,7 @@ func (j *Judge) applyToDoubts(e *pb.Entry) {
 	ds, from := &j.doubts, point{}
 	switch d, c := e.GetDoubt(), e.GetCertificate(); {
 	case d != nil && d.Chip == nil:
-		ds.dissents = ds.dissents.with(dissentSpan(pointOf(d.At)))
+		ds.recordDissent(d, e.Time)
 	case d.GetOpen() && len(ds.open) < maxSpans:
 		ds.open = append(ds.open, missedSpan(d))
 	case d.GetOpen(): // There is no room to keep it apart, so it stands until it is proved.

@@ -790,7 +790,8 @@ type Doubt struct {
 	LastPassedSample *Point `protobuf:"bytes,4,opt,name=last_passed_sample,json=lastPassedSample,proto3" json:"last_passed_sample,omitempty"`
 	// The sample of the chip's work has failed, but no replay has shown yet whether the chip or its
 	// auditor erred. `last_passed_sample` is the older of theirs. The case's own doubts replace this one.
-	Open          bool `protobuf:"varint,70,opt,name=open,proto3" json:"open,omitempty"`
+	Open          bool     `protobuf:"varint,70,opt,name=open,proto3" json:"open,omitempty"`
+	Dissent       *Dissent `protobuf:"bytes,20,opt,name=dissent,proto3" json:"dissent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -860,6 +861,87 @@ func (x *Doubt) GetOpen() bool {
 	return false
 }
 
+func (x *Doubt) GetDissent() *Dissent {
+	if x != nil {
+		return x.Dissent
+	}
+	return nil
+}
+
+// Dissent describes a difference between a run and its proof. A verifier cannot show that it had the
+// run's inputs, so this withdraws checkpoints, and never counts towards a verdict.
+type Dissent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first step that may be behind the difference, if that is not the step where it showed.
+	Since *Point `protobuf:"bytes,1,opt,name=since,proto3" json:"since,omitempty"`
+	// The run's chips whose results differ; at most 64.
+	Suspects []*Chip `protobuf:"bytes,2,rep,name=suspects,proto3" json:"suspects,omitempty"`
+	// For each suspect, the verifier's chip that did its work again.
+	Verifiers []*Chip `protobuf:"bytes,3,rep,name=verifiers,proto3" json:"verifiers,omitempty"`
+	// A hash of what all of the verifier's ranks got.
+	Result        string `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dissent) Reset() {
+	*x = Dissent{}
+	mi := &file_replayaudit_evidence_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dissent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dissent) ProtoMessage() {}
+
+func (x *Dissent) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_evidence_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dissent.ProtoReflect.Descriptor instead.
+func (*Dissent) Descriptor() ([]byte, []int) {
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Dissent) GetSince() *Point {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *Dissent) GetSuspects() []*Chip {
+	if x != nil {
+		return x.Suspects
+	}
+	return nil
+}
+
+func (x *Dissent) GetVerifiers() []*Chip {
+	if x != nil {
+		return x.Verifiers
+	}
+	return nil
+}
+
+func (x *Dissent) GetResult() string {
+	if x != nil {
+		return x.Result
+	}
+	return ""
+}
+
 // Link records a message that left one chip as one thing and reached another as something else.
 type Link struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -879,7 +961,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[7]
+	mi := &file_replayaudit_evidence_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +973,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[7]
+	mi := &file_replayaudit_evidence_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +986,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{7}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Link) GetAt() *Point {
@@ -973,7 +1055,8 @@ type Report struct {
 	// The named chips that the job trains on; at most 64.
 	Named []*Chip `protobuf:"bytes,60,rep,name=named,proto3" json:"named,omitempty"`
 	// From `verify`: a step that led to lineage's state, and for which it could not confirm the result.
-	Dissent *Point `protobuf:"bytes,61,opt,name=dissent,proto3" json:"dissent,omitempty"`
+	Dissent        *Point   `protobuf:"bytes,61,opt,name=dissent,proto3" json:"dissent,omitempty"`
+	DissentDetails *Dissent `protobuf:"bytes,62,opt,name=dissent_details,json=dissentDetails,proto3" json:"dissent_details,omitempty"`
 	// An open doubt, sent as soon as a sample fails, in case the job dies before the case file is written.
 	FailedSample  *Doubt `protobuf:"bytes,70,opt,name=failed_sample,json=failedSample,proto3" json:"failed_sample,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -982,7 +1065,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[8]
+	mi := &file_replayaudit_evidence_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1077,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[8]
+	mi := &file_replayaudit_evidence_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1090,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{8}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Report) GetLineage() *Lineage {
@@ -1066,6 +1149,13 @@ func (x *Report) GetDissent() *Point {
 	return nil
 }
 
+func (x *Report) GetDissentDetails() *Dissent {
+	if x != nil {
+		return x.DissentDetails
+	}
+	return nil
+}
+
 func (x *Report) GetFailedSample() *Doubt {
 	if x != nil {
 		return x.FailedSample
@@ -1107,7 +1197,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[9]
+	mi := &file_replayaudit_evidence_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1209,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[9]
+	mi := &file_replayaudit_evidence_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1222,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{9}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Lineage) GetAttempt() uint32 {
@@ -1238,7 +1328,7 @@ type Screening struct {
 
 func (x *Screening) Reset() {
 	*x = Screening{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[10]
+	mi := &file_replayaudit_evidence_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1340,7 @@ func (x *Screening) String() string {
 func (*Screening) ProtoMessage() {}
 
 func (x *Screening) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[10]
+	mi := &file_replayaudit_evidence_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1353,7 @@ func (x *Screening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Screening.ProtoReflect.Descriptor instead.
 func (*Screening) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{10}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Screening) GetCoverage() float64 {
@@ -1306,7 +1396,7 @@ type Point struct {
 
 func (x *Point) Reset() {
 	*x = Point{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[11]
+	mi := &file_replayaudit_evidence_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1408,7 @@ func (x *Point) String() string {
 func (*Point) ProtoMessage() {}
 
 func (x *Point) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[11]
+	mi := &file_replayaudit_evidence_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1421,7 @@ func (x *Point) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Point.ProtoReflect.Descriptor instead.
 func (*Point) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{11}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Point) GetAttempt() uint32 {
@@ -1361,7 +1451,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[12]
+	mi := &file_replayaudit_evidence_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1463,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[12]
+	mi := &file_replayaudit_evidence_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1476,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{12}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Checkpoint) GetPath() string {
@@ -1428,7 +1518,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[13]
+	mi := &file_replayaudit_evidence_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1530,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[13]
+	mi := &file_replayaudit_evidence_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1543,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{13}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *File) GetName() string {
@@ -1517,7 +1607,7 @@ type Feedback struct {
 
 func (x *Feedback) Reset() {
 	*x = Feedback{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[14]
+	mi := &file_replayaudit_evidence_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1619,7 @@ func (x *Feedback) String() string {
 func (*Feedback) ProtoMessage() {}
 
 func (x *Feedback) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[14]
+	mi := &file_replayaudit_evidence_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1632,7 @@ func (x *Feedback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feedback.ProtoReflect.Descriptor instead.
 func (*Feedback) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{14}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Feedback) GetPinned() []string {
@@ -1640,13 +1730,19 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\bsuspects\x18\x03 \x03(\v2\x11.replayaudit.ChipR\bsuspects\x12\x12\n" +
 	"\x04note\x18\x04 \x01(\tR\x04note\x12'\n" +
 	"\x05links\x18\x0f \x03(\v2\x11.replayaudit.LinkR\x05links\x12*\n" +
-	"\x06doubts\x18< \x03(\v2\x12.replayaudit.DoubtR\x06doubts\"\xcd\x01\n" +
+	"\x06doubts\x18< \x03(\v2\x12.replayaudit.DoubtR\x06doubts\"\xfd\x01\n" +
 	"\x05Doubt\x12%\n" +
 	"\x04chip\x18\x01 \x01(\v2\x11.replayaudit.ChipR\x04chip\x12\"\n" +
 	"\x02at\x18\x02 \x01(\v2\x12.replayaudit.PointR\x02at\x12#\n" +
 	"\rfirst_attempt\x18\x03 \x01(\rR\ffirstAttempt\x12@\n" +
 	"\x12last_passed_sample\x18\x04 \x01(\v2\x12.replayaudit.PointR\x10lastPassedSample\x12\x12\n" +
-	"\x04open\x18F \x01(\bR\x04open\"\xa8\x02\n" +
+	"\x04open\x18F \x01(\bR\x04open\x12.\n" +
+	"\adissent\x18\x14 \x01(\v2\x14.replayaudit.DissentR\adissent\"\xab\x01\n" +
+	"\aDissent\x12(\n" +
+	"\x05since\x18\x01 \x01(\v2\x12.replayaudit.PointR\x05since\x12-\n" +
+	"\bsuspects\x18\x02 \x03(\v2\x11.replayaudit.ChipR\bsuspects\x12/\n" +
+	"\tverifiers\x18\x03 \x03(\v2\x11.replayaudit.ChipR\tverifiers\x12\x16\n" +
+	"\x06result\x18\x04 \x01(\tR\x06result\"\xa8\x02\n" +
 	"\x04Link\x12\"\n" +
 	"\x02at\x18\x01 \x01(\v2\x12.replayaudit.PointR\x02at\x12)\n" +
 	"\x06sender\x18\x02 \x01(\v2\x11.replayaudit.ChipR\x06sender\x12-\n" +
@@ -1654,7 +1750,7 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\x04sent\x18\x04 \x01(\tR\x04sent\x12\x18\n" +
 	"\aarrived\x18\x05 \x01(\tR\aarrived\x12;\n" +
 	"\x0freceiver_chosen\x18\x06 \x01(\v2\x12.replayaudit.PointR\x0ereceiverChosen\x127\n" +
-	"\rsender_chosen\x18\a \x01(\v2\x12.replayaudit.PointR\fsenderChosen\"\xe8\x02\n" +
+	"\rsender_chosen\x18\a \x01(\v2\x12.replayaudit.PointR\fsenderChosen\"\xa7\x03\n" +
 	"\x06Report\x12.\n" +
 	"\alineage\x18\x01 \x01(\v2\x14.replayaudit.LineageR\alineage\x12\x14\n" +
 	"\x05hosts\x18\x02 \x01(\rR\x05hosts\x12\x14\n" +
@@ -1665,7 +1761,8 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"checkpoint\x12\x14\n" +
 	"\x05ended\x18\x14 \x01(\bR\x05ended\x12'\n" +
 	"\x05named\x18< \x03(\v2\x11.replayaudit.ChipR\x05named\x12,\n" +
-	"\adissent\x18= \x01(\v2\x12.replayaudit.PointR\adissent\x127\n" +
+	"\adissent\x18= \x01(\v2\x12.replayaudit.PointR\adissent\x12=\n" +
+	"\x0fdissent_details\x18> \x01(\v2\x14.replayaudit.DissentR\x0edissentDetails\x127\n" +
 	"\rfailed_sample\x18F \x01(\v2\x12.replayaudit.DoubtR\ffailedSample\"\xde\x03\n" +
 	"\aLineage\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
@@ -1731,7 +1828,7 @@ func file_replayaudit_evidence_proto_rawDescGZIP() []byte {
 }
 
 var file_replayaudit_evidence_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_replayaudit_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_replayaudit_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_replayaudit_evidence_proto_goTypes = []any{
 	(Grade)(0),         // 0: replayaudit.Grade
 	(Work_Kind)(0),     // 1: replayaudit.Work.Kind
@@ -1743,20 +1840,21 @@ var file_replayaudit_evidence_proto_goTypes = []any{
 	(*Claim)(nil),      // 7: replayaudit.Claim
 	(*CaseFile)(nil),   // 8: replayaudit.CaseFile
 	(*Doubt)(nil),      // 9: replayaudit.Doubt
-	(*Link)(nil),       // 10: replayaudit.Link
-	(*Report)(nil),     // 11: replayaudit.Report
-	(*Lineage)(nil),    // 12: replayaudit.Lineage
-	(*Screening)(nil),  // 13: replayaudit.Screening
-	(*Point)(nil),      // 14: replayaudit.Point
-	(*Checkpoint)(nil), // 15: replayaudit.Checkpoint
-	(*File)(nil),       // 16: replayaudit.File
-	(*Feedback)(nil),   // 17: replayaudit.Feedback
+	(*Dissent)(nil),    // 10: replayaudit.Dissent
+	(*Link)(nil),       // 11: replayaudit.Link
+	(*Report)(nil),     // 12: replayaudit.Report
+	(*Lineage)(nil),    // 13: replayaudit.Lineage
+	(*Screening)(nil),  // 14: replayaudit.Screening
+	(*Point)(nil),      // 15: replayaudit.Point
+	(*Checkpoint)(nil), // 16: replayaudit.Checkpoint
+	(*File)(nil),       // 17: replayaudit.File
+	(*Feedback)(nil),   // 18: replayaudit.Feedback
 }
 var file_replayaudit_evidence_proto_depIdxs = []int32{
 	5,  // 0: replayaudit.Evidence.sender:type_name -> replayaudit.Chip
 	7,  // 1: replayaudit.Evidence.claim:type_name -> replayaudit.Claim
 	8,  // 2: replayaudit.Evidence.case_file:type_name -> replayaudit.CaseFile
-	11, // 3: replayaudit.Evidence.report:type_name -> replayaudit.Report
+	12, // 3: replayaudit.Evidence.report:type_name -> replayaudit.Report
 	4,  // 4: replayaudit.Evidence.membership:type_name -> replayaudit.Membership
 	1,  // 5: replayaudit.Work.kind:type_name -> replayaudit.Work.Kind
 	6,  // 6: replayaudit.Claim.work:type_name -> replayaudit.Work
@@ -1765,33 +1863,38 @@ var file_replayaudit_evidence_proto_depIdxs = []int32{
 	6,  // 9: replayaudit.CaseFile.work:type_name -> replayaudit.Work
 	7,  // 10: replayaudit.CaseFile.claims:type_name -> replayaudit.Claim
 	5,  // 11: replayaudit.CaseFile.suspects:type_name -> replayaudit.Chip
-	10, // 12: replayaudit.CaseFile.links:type_name -> replayaudit.Link
+	11, // 12: replayaudit.CaseFile.links:type_name -> replayaudit.Link
 	9,  // 13: replayaudit.CaseFile.doubts:type_name -> replayaudit.Doubt
 	5,  // 14: replayaudit.Doubt.chip:type_name -> replayaudit.Chip
-	14, // 15: replayaudit.Doubt.at:type_name -> replayaudit.Point
-	14, // 16: replayaudit.Doubt.last_passed_sample:type_name -> replayaudit.Point
-	14, // 17: replayaudit.Link.at:type_name -> replayaudit.Point
-	5,  // 18: replayaudit.Link.sender:type_name -> replayaudit.Chip
-	5,  // 19: replayaudit.Link.receiver:type_name -> replayaudit.Chip
-	14, // 20: replayaudit.Link.receiver_chosen:type_name -> replayaudit.Point
-	14, // 21: replayaudit.Link.sender_chosen:type_name -> replayaudit.Point
-	12, // 22: replayaudit.Report.lineage:type_name -> replayaudit.Lineage
-	15, // 23: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
-	5,  // 24: replayaudit.Report.named:type_name -> replayaudit.Chip
-	14, // 25: replayaudit.Report.dissent:type_name -> replayaudit.Point
-	9,  // 26: replayaudit.Report.failed_sample:type_name -> replayaudit.Doubt
-	0,  // 27: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
-	14, // 28: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
-	14, // 29: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
-	13, // 30: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
-	14, // 31: replayaudit.Lineage.last_passed_sample:type_name -> replayaudit.Point
-	16, // 32: replayaudit.Checkpoint.files:type_name -> replayaudit.File
-	14, // 33: replayaudit.Feedback.certified:type_name -> replayaudit.Point
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	15, // 15: replayaudit.Doubt.at:type_name -> replayaudit.Point
+	15, // 16: replayaudit.Doubt.last_passed_sample:type_name -> replayaudit.Point
+	10, // 17: replayaudit.Doubt.dissent:type_name -> replayaudit.Dissent
+	15, // 18: replayaudit.Dissent.since:type_name -> replayaudit.Point
+	5,  // 19: replayaudit.Dissent.suspects:type_name -> replayaudit.Chip
+	5,  // 20: replayaudit.Dissent.verifiers:type_name -> replayaudit.Chip
+	15, // 21: replayaudit.Link.at:type_name -> replayaudit.Point
+	5,  // 22: replayaudit.Link.sender:type_name -> replayaudit.Chip
+	5,  // 23: replayaudit.Link.receiver:type_name -> replayaudit.Chip
+	15, // 24: replayaudit.Link.receiver_chosen:type_name -> replayaudit.Point
+	15, // 25: replayaudit.Link.sender_chosen:type_name -> replayaudit.Point
+	13, // 26: replayaudit.Report.lineage:type_name -> replayaudit.Lineage
+	16, // 27: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
+	5,  // 28: replayaudit.Report.named:type_name -> replayaudit.Chip
+	15, // 29: replayaudit.Report.dissent:type_name -> replayaudit.Point
+	10, // 30: replayaudit.Report.dissent_details:type_name -> replayaudit.Dissent
+	9,  // 31: replayaudit.Report.failed_sample:type_name -> replayaudit.Doubt
+	0,  // 32: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
+	15, // 33: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
+	15, // 34: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
+	14, // 35: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
+	15, // 36: replayaudit.Lineage.last_passed_sample:type_name -> replayaudit.Point
+	17, // 37: replayaudit.Checkpoint.files:type_name -> replayaudit.File
+	15, // 38: replayaudit.Feedback.certified:type_name -> replayaudit.Point
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_evidence_proto_init() }
@@ -1810,7 +1913,7 @@ func file_replayaudit_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replayaudit_evidence_proto_rawDesc), len(file_replayaudit_evidence_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

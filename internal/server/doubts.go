@@ -5,30 +5,46 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/judge"
+	"github.com/replayaudit/replayaudit/internal/pb"
 )
+
+const maxSuspectsListed = 64
 
 var plainWord = regexp.MustCompile(`^[\w@./-]+$`)
 
 // doubtful sums up the run's doubtful checkpoints, or returns nil if it has none.
 func (r *run) doubtful() *api.Doubtful {
 	r.entries.RLock()
-	sum := r.judge.Doubtful()
+	sum, dissents := r.judge.Doubtful(), r.judge.Dissents()
 	r.entries.RUnlock()
 	if sum.Checkpoints == 0 {
 		return nil
 	}
 	// The folder also leads to a run that has its own service.
 	run := cmp.Or(r.describe().Folder, identity.Exact(r.name))
-	return &api.Doubtful{
+	shown := &api.Doubtful{
 		Checkpoints: sum.Checkpoints, Withdrawn: sum.Withdrawn, Dissent: sum.Newest.Doubt.Dissent,
 		Oldest: showWithDoubt(sum.Oldest, withdrawal(sum.Oldest)), Newest: showWithDoubt(sum.Newest, withdrawal(sum.Newest)),
 		VerifyCommand: fmt.Sprintf("replayaudit verify %s --checkpoint %s -- YOUR TORCHRUN COMMAND", shellWord(run), shellWord(sum.ToProve.Path)),
 	}
+	for _, d := range slices.Backward(dissents) {
+		for _, chip := range d.Suspects {
+			listed := func(other *pb.Chip) bool { return other.Name == chip.Name }
+			if len(shown.Suspects) < maxSuspectsListed && !slices.ContainsFunc(shown.Suspects, listed) {
+				shown.Suspects = append(shown.Suspects, chip)
+			}
+		}
+		if d.Confirmed && d.LedTo(sum.Newest) && !shown.VerifiersAgree {
+			shown.VerifiersAgree, shown.LoneSuspect = true, showCase(&pb.Case{Suspects: d.Suspects}).LoneSuspect
+		}
+	}
+	return shown
 }
 
 func showWithDoubt(c judge.Checkpoint, problem error) *api.CheckpointStatus {
@@ -51,4 +67,12 @@ func shellWord(text string) string {
 		return text
 	}
 	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
+}
+
+// asCase lets a dissent be listed with the cases in a machine's history.
+func asCase(d judge.Dissent) *pb.Case {
+	return &pb.Case{
+		Work: &pb.Work{Attempt: d.At.Attempt, Step: d.At.Step}, Outcome: pb.Case_unresolved, Suspects: d.Suspects, Time: d.Time,
+		Reason: "a verifier got another result, which may be its own fault or that of a changed job",
+	}
 }

@@ -72,6 +72,9 @@ func (r *run) hosts(silentAfter time.Duration) map[string]*api.Host {
 			suspects = append(suspects, c.Suspects...)
 		}
 	}
+	for _, d := range r.judge.Dissents() {
+		suspects = append(suspects, d.Suspects...)
+	}
 	var lastTwo []*pb.Certificate
 	for c := range r.judge.Checkpoints() {
 		if lastTwo = append(lastTwo, c.Certificate); len(lastTwo) == 2 {

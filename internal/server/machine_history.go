@@ -33,6 +33,9 @@ func (s *server) Machines(ctx context.Context, request *api.MachinesRequest) (*a
 	for _, r := range s.recordedRuns() {
 		r.entries.RLock()
 		verdicts, cases := r.verdicts, r.judge.Cases()
+		for _, d := range r.judge.Dissents() {
+			cases = append(cases, asCase(d))
+		}
 		r.entries.RUnlock()
 		for _, v := range s.machines.markRepaired(verdicts) {
 			if r.members.has(v.Host) {

@@ -120,7 +120,16 @@ func (c Config) reasonToStop(ctx context.Context, hosts []string, before *api.Ru
 	if c := now.GetDoubtful().GetNewest(); c.GetWithdrawn() && !now.Doubtful.Dissent && ofThisJob(c.Attempt) {
 		return "its newest checkpoint is " + c.Problem
 	}
+	if d := now.GetDoubtful(); d.GetVerifiersAgree() && ofThisJob(d.Newest.Attempt) && c.offersClean(ctx, now.FullName) {
+		return "two verifiers agree on another result, and what came before it is proved"
+	}
 	return ""
+}
+
+// offersClean reports whether the best checkpoint that is not withdrawn is a clean one.
+func (c Config) offersClean(ctx context.Context, run string) bool {
+	offer, _ := ask(ctx, c, apiconnect.AuditClient.NewestClean, &api.NewestCleanRequest{Run: run, Accept: pb.Grade_sampled})
+	return offer.GetAvailable() && offer.Grade == pb.Grade_clean
 }
 
 // status returns the run's status, or nil if the ledger does not know the run yet.
@@ -203,7 +212,13 @@ func (c Config) goodHosts(ctx context.Context) (good []string, err error) {
 			c.Log.Warn("leaving out the lone suspect of an unresolved case; there is no verdict against it", why...)
 		}
 	}
-	return good, nil
+	// A host that two verifiers agree against may be healthy too. It becomes the last spare, so that enough
+	// are left to verify with.
+	status, err := c.status(ctx)
+	if i := slices.Index(good, status.GetDoubtful().GetLoneSuspect()); i >= 0 {
+		good = slices.Concat(good[:i], good[i+1:], good[i:i+1])
+	}
+	return good, err
 }
 
 // resumePoint returns the checkpoint to resume from, or nil if the run has none yet or its folder was deleted.

@@ -146,7 +146,11 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 		select {
 		case <-verified:
 			sleep(ctx, c.Settle)
-		case <-mustStop:
+			reason = c.reasonToStop(ctx, s.hosts, before)
+		case reason = <-mustStop:
+		}
+		if reason != "" {
+			c.Log.Warn("the job must go back", "reason", reason)
 			return false, nil
 		}
 	}

@@ -143,18 +143,32 @@ class CaseFile(_message.Message):
     def __init__(self, work: _Optional[_Union[Work, _Mapping]] = ..., claims: _Optional[_Iterable[_Union[Claim, _Mapping]]] = ..., suspects: _Optional[_Iterable[_Union[Chip, _Mapping]]] = ..., note: _Optional[str] = ..., links: _Optional[_Iterable[_Union[Link, _Mapping]]] = ..., doubts: _Optional[_Iterable[_Union[Doubt, _Mapping]]] = ...) -> None: ...
 
 class Doubt(_message.Message):
-    __slots__ = ("chip", "at", "first_attempt", "last_passed_sample", "open")
+    __slots__ = ("chip", "at", "first_attempt", "last_passed_sample", "open", "dissent")
     CHIP_FIELD_NUMBER: _ClassVar[int]
     AT_FIELD_NUMBER: _ClassVar[int]
     FIRST_ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     LAST_PASSED_SAMPLE_FIELD_NUMBER: _ClassVar[int]
     OPEN_FIELD_NUMBER: _ClassVar[int]
+    DISSENT_FIELD_NUMBER: _ClassVar[int]
     chip: Chip
     at: Point
     first_attempt: int
     last_passed_sample: Point
     open: bool
-    def __init__(self, chip: _Optional[_Union[Chip, _Mapping]] = ..., at: _Optional[_Union[Point, _Mapping]] = ..., first_attempt: _Optional[int] = ..., last_passed_sample: _Optional[_Union[Point, _Mapping]] = ..., open: _Optional[bool] = ...) -> None: ...
+    dissent: Dissent
+    def __init__(self, chip: _Optional[_Union[Chip, _Mapping]] = ..., at: _Optional[_Union[Point, _Mapping]] = ..., first_attempt: _Optional[int] = ..., last_passed_sample: _Optional[_Union[Point, _Mapping]] = ..., open: _Optional[bool] = ..., dissent: _Optional[_Union[Dissent, _Mapping]] = ...) -> None: ...
+
+class Dissent(_message.Message):
+    __slots__ = ("since", "suspects", "verifiers", "result")
+    SINCE_FIELD_NUMBER: _ClassVar[int]
+    SUSPECTS_FIELD_NUMBER: _ClassVar[int]
+    VERIFIERS_FIELD_NUMBER: _ClassVar[int]
+    RESULT_FIELD_NUMBER: _ClassVar[int]
+    since: Point
+    suspects: _containers.RepeatedCompositeFieldContainer[Chip]
+    verifiers: _containers.RepeatedCompositeFieldContainer[Chip]
+    result: str
+    def __init__(self, since: _Optional[_Union[Point, _Mapping]] = ..., suspects: _Optional[_Iterable[_Union[Chip, _Mapping]]] = ..., verifiers: _Optional[_Iterable[_Union[Chip, _Mapping]]] = ..., result: _Optional[str] = ...) -> None: ...
 
 class Link(_message.Message):
     __slots__ = ("at", "sender", "receiver", "sent", "arrived", "receiver_chosen", "sender_chosen")
@@ -175,7 +189,7 @@ class Link(_message.Message):
     def __init__(self, at: _Optional[_Union[Point, _Mapping]] = ..., sender: _Optional[_Union[Chip, _Mapping]] = ..., receiver: _Optional[_Union[Chip, _Mapping]] = ..., sent: _Optional[str] = ..., arrived: _Optional[str] = ..., receiver_chosen: _Optional[_Union[Point, _Mapping]] = ..., sender_chosen: _Optional[_Union[Point, _Mapping]] = ...) -> None: ...
 
 class Report(_message.Message):
-    __slots__ = ("lineage", "hosts", "chips", "chips_counted", "checkpoint", "ended", "named", "dissent", "failed_sample")
+    __slots__ = ("lineage", "hosts", "chips", "chips_counted", "checkpoint", "ended", "named", "dissent", "dissent_details", "failed_sample")
     LINEAGE_FIELD_NUMBER: _ClassVar[int]
     HOSTS_FIELD_NUMBER: _ClassVar[int]
     CHIPS_FIELD_NUMBER: _ClassVar[int]
@@ -184,6 +198,7 @@ class Report(_message.Message):
     ENDED_FIELD_NUMBER: _ClassVar[int]
     NAMED_FIELD_NUMBER: _ClassVar[int]
     DISSENT_FIELD_NUMBER: _ClassVar[int]
+    DISSENT_DETAILS_FIELD_NUMBER: _ClassVar[int]
     FAILED_SAMPLE_FIELD_NUMBER: _ClassVar[int]
     lineage: Lineage
     hosts: int
@@ -193,8 +208,9 @@ class Report(_message.Message):
     ended: bool
     named: _containers.RepeatedCompositeFieldContainer[Chip]
     dissent: Point
+    dissent_details: Dissent
     failed_sample: Doubt
-    def __init__(self, lineage: _Optional[_Union[Lineage, _Mapping]] = ..., hosts: _Optional[int] = ..., chips: _Optional[int] = ..., chips_counted: _Optional[int] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., ended: _Optional[bool] = ..., named: _Optional[_Iterable[_Union[Chip, _Mapping]]] = ..., dissent: _Optional[_Union[Point, _Mapping]] = ..., failed_sample: _Optional[_Union[Doubt, _Mapping]] = ...) -> None: ...
+    def __init__(self, lineage: _Optional[_Union[Lineage, _Mapping]] = ..., hosts: _Optional[int] = ..., chips: _Optional[int] = ..., chips_counted: _Optional[int] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., ended: _Optional[bool] = ..., named: _Optional[_Iterable[_Union[Chip, _Mapping]]] = ..., dissent: _Optional[_Union[Point, _Mapping]] = ..., dissent_details: _Optional[_Union[Dissent, _Mapping]] = ..., failed_sample: _Optional[_Union[Doubt, _Mapping]] = ...) -> None: ...
 
 class Lineage(_message.Message):
     __slots__ = ("attempt", "step", "state", "digest", "grade", "ancestors", "first_bad", "replay_share", "convicted", "not_deterministic", "screening", "last_passed_sample")

@@ -116,7 +116,7 @@ def test_a_sample_catches_what_the_alarms_missed_and_leaves_no_trace(tmp_path, s
     assert "h1/cpu1: it got another result" in service.command("status", job.run).stdout
 
 
-def test_verify_has_other_pipelines_replay_what_the_alarms_missed(tmp_path, service):
+def test_verify_suspects_only_the_stage_whose_error_the_alarms_missed(tmp_path, service):
     """Three interleaved pipelines of two stages, whose ends share the embedding."""
     changes = {
         "TransformerConfig": {"batch_p2p_comm": False, "overlap_p2p_comm": True},
@@ -130,7 +130,7 @@ def test_verify_has_other_pipelines_replay_what_the_alarms_missed(tmp_path, serv
 
 
 def test_two_verifiers_refuse_what_the_alarms_missed(tmp_path, service, unaudited):
-    """A step cannot be run again here, so there are no witnesses. One host cannot count twice."""
+    """A step cannot be run again here. Even verifiers that agree name nobody."""
     job = Megatron(tmp_path, service)
     job.env["SUMS_ITSELF"] = "1"
     good, bad = job.output / "iter_4", job.output / "iter_8"

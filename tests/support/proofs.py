@@ -65,11 +65,11 @@ def prove_refuse_and_resume(job, errors, good, bad, flip_step, verifiers=("w",),
     if not late:
         assert errors(REPLAYAUDIT_VERIFY=str(good), REPLAYAUDIT_HOST="v{rank}") == {""}
     with following(job, errors) as verify:
-        for hosts in verifiers[:-1]:
+        for hosts in (*verifiers, *"x" * late):  # Once two agree, the follower turns to `good`.
             [error] = verify(bad, hosts)
-            assert "are withdrawn" in error and offer().endswith(f"/{good.name}") and not job.named
-        assert verify(bad, verifiers[-1]) == NAMED
-        assert job.named == [("h1/cpu1", flip_step)]
+            assert f"step {flip_step} differs" in error and "are withdrawn" in error
+            assert offer().endswith(f"/{good.name}") and not job.named
+            assert job.service.dissent_suspects(job.run) == ["h1/cpu1"]
         if late:
             assert verify(good, "v") == {""}
     assert files_in(job.output) == before

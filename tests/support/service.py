@@ -47,6 +47,12 @@ class Service:
         verdicts = json.loads(self.command("verdicts", run, "--json").stdout).get("verdicts", [])
         return [(each["chip"], each["step"]) for each in verdicts]
 
+    def dissent_suspects(self, run):
+        """The chips that verifiers differ from. No case may be open, and nothing tainted."""
+        [status] = json.loads(self.command("status", run, "--json").stdout)["runs"]
+        assert not any(map(status.get, ("unresolved", "open", "first_bad", "disputed"))), status
+        return sorted(chip["name"] for chip in status.get("doubtful", {}).get("suspects", ()))
+
     def repair(self, machine):
         """Records a repair, without which no job starts on a named chip."""
         assert self.command("repair", machine, "--note", "mended").returncode == 0

@@ -73,6 +73,10 @@ class Job:
         return {chip["name"] for case in run.get("unresolved", ()) for chip in case["suspects"]}
 
     @property
+    def dissent_suspects(self):
+        return self.service.dissent_suspects(self.run)
+
+    @property
     def grades(self):
         return self.service.grades(self.run)
 

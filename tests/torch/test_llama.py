@@ -377,21 +377,22 @@ def test_only_those_in_a_wrong_collective_are_suspected(
 
 
 @pytest.mark.parametrize(
-    ("parallel", "how", "named"),
+    ("parallel", "how", "suspects"),
     [
-        ("ddp", LOWEST | {"on_recompute": "identical"}, [("h1w0", 3)]),
-        ("pp", LOWEST | {"on_recompute": "identical"}, []),  # No other replica can be a witness.
-        ("ddp", {"output": "reduction_sum", "bits": [0], "elements": 64}, []),
+        ("ddp", LOWEST | {"on_recompute": "identical"}, ["h1w0"]),
+        ("pp", LOWEST | {"on_recompute": "identical"}, ["h1w0"]),
+        # No claim holds a sum, and every replica has applied it.
+        ("ddp", {"output": "reduction_sum", "bits": [0], "elements": 64}, ["h0w0", "h1w0", "h2w0"]),
     ],
 )
-def test_verify_finds_what_the_screen_misses(tmp_path, service, parallel, how, named):
+def test_verify_finds_what_the_screen_misses(tmp_path, service, parallel, how, suspects):
     job = Job(tmp_path, service, parallel, steps=6)
     spare_from_samples(job, 3)
     assert not job.train(fault("h1w0", 3, **how)).of("alarm")
     assert job.train(verify="attempt-1-step-2").codes == {FINISHED}
     record = job.train(verify="attempt-1-step-6")
     assert (record.codes, record.of("stopped")[0]["step"]) == ({STOPPED}, 3)
-    assert job.named == named
+    assert (job.named, job.dissent_suspects) == ([], suspects)
     clean = [name for name, grade in job.grades.items() if grade == "clean"]
     assert clean == ["attempt-1-step-2-verified"]
     assert "attempt-1-step-2" in service.command("resume", job.run, "--accept", "screened").stdout
@@ -403,4 +404,8 @@ def test_a_faulty_verifier_gets_nobody_named_and_nothing_certified(tmp_path, ser
     wrong = fault("v1w0", 2, on_recompute="identical", **LOWEST)
     assert job.train(wrong, verify="attempt-1-step-2").codes == {STOPPED}
     assert (job.named, set(job.grades.values())) == ([], {"screened"})
+    assert job.dissent_suspects == ["h1w0"]
+    assert "attempt-1-step-0" in service.command("resume", job.run, "--accept", "screened").stdout
+    assert job.train(verify="attempt-1-step-2").codes == {FINISHED}
     assert "attempt-1-step-2" in service.command("resume", job.run, "--accept", "screened").stdout
+    assert job.dissent_suspects == []

@@ -1,4 +1,4 @@
-"""`verify` holds against the original only what cannot be the fault of the verifiers' side."""
+"""Whatever differs between a run and its proof, `verify` withdraws, and accuses nobody."""
 
 import contextlib
 import os
@@ -109,32 +109,26 @@ def accusations(root):
 
 def test_nothing_on_the_verifiers_side_is_held_against_a_sound_run(tmp_path):
     assert run(tmp_path) == ""
-    assert "verify again" in run(tmp_path, (1, "train"), verify=2)
+    assert "Verify again" in run(tmp_path, (1, "train"), verify=2)
     assert "written wrongly" in run(tmp_path, "file", verify=2)
     assert run(tmp_path, verify=2) == ""
-    for flaw, reason in {
-        "option": "code is not what it was",
-        "view": "code is not what it was",
-        "operand": "code is not what it was",
-        "table": "code is not what it was",
-        "kernel": "verify again",
-        "sine": "Nothing is recorded",
-        (4, "train"): "verify again",
-        (4, "update"): "all steps match, but not",
-    }.items():
-        assert reason in run(tmp_path, flaw, verify=4), flaw
+    for flaw in "option", "view", "operand", "table", "kernel", "sine", (4, "train"):
+        assert "are withdrawn" in run(tmp_path, flaw, verify=4), flaw
+    assert "all steps match, but not" in run(tmp_path, (4, "update"), verify=4)
     assert run(tmp_path, verify=4) == ""
     assert not accusations(tmp_path)
 
 
-def test_a_proofs_first_step_names_a_chip_whose_peer_matches(tmp_path):
+def test_a_proofs_first_step_suspects_a_chip_whose_peer_matches(tmp_path):
     keys = (bytes([n]) * 16 for n in range(256))
     (tmp_path / "run").mkdir()
     (tmp_path / "run" / "key").write_bytes(next(k for k in keys if draw(k, "sample", 0) % 100 > 4))
     alike = partial(run, tmp_path, by_rank=False)  # or no witness could replay another's batch
     assert (alike("product"), alike(verify=2)) == ("", "")
-    assert alike(verify=4) == "replays went against h1/cpu1"
-    assert accusations(tmp_path)
+    assert "Checkpoints from step 3 are withdrawn" in alike(verify=4)
+    assert not accusations(tmp_path)
+    dissents = (each.report.dissent_details for each in spooled(tmp_path / "spools"))
+    assert {chip.name for each in dissents for chip in each.suspects} == {"h1/cpu1"}
 
 
 def test_a_script_that_depends_on_its_rank_does_not_hide_a_sampled_error(tmp_path):

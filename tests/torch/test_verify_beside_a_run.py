@@ -1,8 +1,10 @@
-"""A verifier leaves the run's files alone, a second one settles a difference, and one follows."""
+"""A verifier leaves the run's files alone, only withdraws what differs, and one follows."""
 
+import contextlib
 import logging
 import os
 import queue
+import re
 import subprocess
 import sys
 import threading
@@ -81,7 +83,7 @@ def test_a_script_that_wipes_its_output_cannot_harm_the_run(tmp_path, service):
     assert [each.claim for each in log.entries] == [""] * 3
 
 
-def test_a_verifier_with_other_arguments_holds_nothing_against_the_run(tmp_path, service):
+def test_a_verifier_with_other_arguments_withdraws_only_until_a_proof(tmp_path, service):
     script = edited(EXAMPLES / "trainer.py", tmp_path, {"3e-3": "float(sys.argv[2])"})
     job, output = Job(tmp_path, service, script), tmp_path / "out"
     assert {each.error for each in job.train(output, 3e-3)} == {""}
@@ -91,11 +93,13 @@ def test_a_verifier_with_other_arguments_holds_nothing_against_the_run(tmp_path,
         return job.train(output, rate, REPLAYAUDIT_VERIFY=target, REPLAYAUDIT_HOST=hosts)[0].error
 
     for hosts in "u{rank}", "v{rank}":
-        assert "the script's arguments have changed" in verify(hosts, 1e-3)
-    assert service.command("resume", job.run).stdout == target + "\n"
+        assert "are withdrawn" in verify(hosts, 1e-3)
+    assert not (service.command("resume", job.run).stdout or job.named)
+    assert service.dissent_suspects(job.run)
     forgotten = service.command("verify", job.run, "--", *TORCHRUN, script, output, "3e-3")
     assert "put -m replayaudit.launch before the script" in forgotten.stderr
     assert verify("w{rank}", 3e-3) == "" and job.grades["checkpoint-12"] == "clean"
+    assert not service.dissent_suspects(job.run)
 
 
 #: A layer's scale rises once, on one rank only, as dynamic RoPE's does. No checkpoint holds it.
@@ -123,10 +127,10 @@ def test_state_that_no_checkpoint_holds_gets_no_chip_named(tmp_path, service):
 
     assert verify(3, "u{rank}") == ""
     for hosts in "v{rank}", "w{rank}":
-        assert "so did the script's own variables" in verify(12, hosts)
-    assert not job.named
+        assert "Checkpoints from step 4 are withdrawn" in verify(12, hosts)
+    assert not job.named and service.dissent_suspects(job.run) == ["h1/cpu1"]
     offer = service.command("resume", job.run, "--accept", "screened").stdout
-    assert offer == f"{output}/checkpoint-12\n"
+    assert offer.endswith("-verified/checkpoint-3\n")
 
 
 #: On one rank, from step 5, a layer's scale is what the original and its verifier differ in.
@@ -155,9 +159,48 @@ def test_a_variable_that_matters_only_later_withdraws_but_names_nobody(tmp_path,
     assert {each.error for each in job.train(output)} == {""}
     verifier = {"REPLAYAUDIT_VERIFY": str(output / "checkpoint-12"), "REPLAYAUDIT_HOST": "v{rank}"}
     assert "step 5 differs" in job.train(output, **verifier, **{variable: "2"})[0].error
-    assert not job.named
+    assert not job.named and service.dissent_suspects(job.run) == ["h1/cpu1"]
     offer = service.command("resume", job.run, "--accept", "screened").stdout
     assert offer == f"{output}/checkpoint-3\n"
+
+
+def clamped(rank, coordinator, root, hosts, verify):
+    """Only rank 1's batch in step 3 reaches the limit, which is read from a file."""
+    join(rank, coordinator, root, hosts)
+    layers = nn.ModuleList(nn.Linear(8, 8) for _ in range(3))
+    optimizer = torch.optim.SGD(layers.parameters(), 1e-3)
+    audit = Audit(
+        layers, optimizer, run=root.name, folder=root / "run", checkpoint_every=2, verify=verify
+    )
+
+    @audit.gradient
+    def gradient(rows):
+        hidden = layers[1](layers[0](rows)).clamp(max=float((root / "limit").read_text()))
+        layers[2](hidden).square().mean().backward()
+        for each in layers.parameters():
+            torch.distributed.all_reduce(each.grad)
+
+    with contextlib.suppress(StoppedError, SystemExit):
+        for done in audit.steps(4):
+            gradient(torch.randn(8, 8) * (60 if (rank, done) == (1, 2) else 1))
+            optimizer.step()
+            optimizer.zero_grad()
+
+
+def test_an_edited_file_withdraws_until_it_is_put_back(tmp_path, service):
+    target = str(tmp_path / "run/attempt-1-step-4")
+
+    def run(hosts, limit, verify=target):
+        (tmp_path / "limit").write_text(limit)
+        on_ranks(3, clamped, tmp_path, hosts, verify)
+        service.catch_up(tmp_path / "spools")
+        offer = Path(service.command("resume", tmp_path.name).stdout.strip()).name
+        return offer, service.named(tmp_path.name), service.dissent_suspects(tmp_path.name)
+
+    assert run("h", "9", verify="") == ("attempt-1-step-4", [], [])
+    for hosts in "uv":
+        assert run(hosts, "6") == ("attempt-1-step-2", [], [f"h1.{tmp_path.name}/cpu1"])
+    assert run("w", "9") == ("attempt-1-step-4-verified", [], [])
 
 
 def train_alone(rank, errs, **options):
@@ -189,7 +232,7 @@ def lone_replica(rank, coordinator, root, hosts, wrong_rank, verify):
 
 
 @pytest.mark.parametrize("original_errs", [True, False])
-def test_one_verifier_withdraws_a_checkpoint_and_a_second_settles_it(
+def test_one_verifier_withdraws_a_checkpoint_and_only_a_proof_gives_it_back(
     tmp_path, service, original_errs
 ):
     def run(hosts, wrong_rank=None, verify="attempt-1-step-4"):
@@ -203,12 +246,15 @@ def test_one_verifier_withdraws_a_checkpoint_and_a_second_settles_it(
     for hosts, wrong_rank in ("u", 0), ("u", 0), ("v", None if original_errs else 2):
         said, offer = run(hosts, wrong_rank)
         assert "are withdrawn" in said and offer == "attempt-1-step-2"
-        assert "DOUBTFUL: 1 unproved" in service.command("status", tmp_path.name).stdout
+        status = service.command("status", tmp_path.name).stdout
+        assert "DOUBTFUL: 1 unproved" in status and "verifiers agree" not in status
     said, offer = run("w")
     if original_errs:
-        assert "/cpu1: two verifiers agree" in said and offer == "attempt-1-step-2"
+        assert "are withdrawn" in said and offer == "attempt-1-step-2"
+        assert "Two verifiers agree" in service.command("status", tmp_path.name).stdout
     else:
         assert (said, offer) == ("", "attempt-1-step-4-verified")
+        assert service.dissent_suspects(tmp_path.name) == []
     assert service.named(tmp_path.name) == []
 
 
@@ -267,7 +313,10 @@ def test_supervise_proves_a_run_and_takes_it_back_from_an_unseen_fault(tmp_path,
     flags = "--hosts=h0,h1,h2,h3,h4,h5,h6", "--need=3", "--verify", "--settle=1s", "--folder=run"
     done = service.command("supervise", "r", *flags, "--", *TORCHRUN, script, env=env, cwd=tmp_path)
     assert done.returncode == 0, done.stderr
-    assert "are withdrawn" in done.stderr and "h1/cpu1: two verifiers agree" in done.stderr
+    assert "are withdrawn" in done.stderr and "two verifiers agree" in done.stderr
+    assert not service.named(tmp_path / "run")
+    assert service.dissent_suspects(tmp_path / "run") == ["h1/cpu1"]
+    assert re.search("starting the job.*attempt-1-step-2-verified", done.stderr)
     assert "stopped the proof at step 3" in done.stderr
     assert done.stderr.count("starting the job") == 2
     offer = service.command("resume", tmp_path / "run", "--accept", "clean").stdout
@@ -296,3 +345,4 @@ def test_matching_steps_do_not_prove_a_checkpoint_that_holds_something_else(tmp_
     [error] = {each.error for each in job.train(output, **verifier)}
     assert "all steps match, but not the checkpoint" in error and ".lr" in error
     assert job.grades["checkpoint-12"] == "screened"
+    assert "checkpoint-12" not in service.command("resume", job.run).stdout

@@ -22,6 +22,8 @@ FAULTS = {
     "weights": 0,
     "first mean": 0,
 }
+#: Faults in the last thing that is computed before a checkpoint.
+MEANS = {"saved mean": ("running mean", 2), "last mean": ("running mean", 4)}
 
 
 def script(rank, coordinator, root, fault, verify=None):
@@ -30,7 +32,8 @@ def script(rank, coordinator, root, fault, verify=None):
     with Chip() as chip:
 
         def site(name, operator, step=0):
-            return chip.wrong(operator, (name, step, rank) == (fault, FAULTS[name], 1))
+            due = MEANS.get(fault, (fault, FAULTS.get(fault)))
+            return chip.wrong(operator, (name, step, rank) == (*due, 1))
 
         try:
             train(rank, site, run=root.name, folder=root / "run", verify=str(verify or ""))
@@ -94,7 +97,7 @@ def train_and_verify(root, service, fault, *steps):
     paths = [root / "run" / f"attempt-1-step-{step}" for step in steps]
     ends = [on_ranks(RANKS, script, root, "", path)[0] for path in paths]
     service.catch_up(root / "spools")
-    assert all(chip.startswith("h1.") for chip, _ in service.named(root.name))
+    assert not service.named(root.name)
     return ends, [name for name, grade in service.grades(root.name).items() if grade == "clean"]
 
 
@@ -103,9 +106,21 @@ def test_one_wrong_operator_anywhere_keeps_a_checkpoint_from_being_proved(tmp_pa
     [end], clean = train_and_verify(tmp_path, service, fault, 4)
     assert end != "proved"
     assert not clean
-    if FAULTS[fault]:  # Otherwise the script may just not be seeded.
-        offer = service.command("resume", tmp_path.name).stdout
-        assert offer.endswith(f"-step-{FAULTS[fault] - 1}\n")
+    offer = service.command("resume", tmp_path.name).stdout
+    assert offer.endswith(f"-step-{max(FAULTS[fault] - 1, 0)}\n")
+
+
+def test_a_proof_of_an_earlier_checkpoint_does_not_give_back_a_refuted_one(tmp_path, service):
+    ends, clean = train_and_verify(tmp_path, service, "last mean", 4, 2)
+    assert "all steps match, but not" in ends[0] and clean == ["attempt-1-step-2-verified"]
+    assert service.command("resume", tmp_path.name).stdout.endswith("-step-2-verified\n")
+    assert service.dissent_suspects(tmp_path.name) == [f"h1.{tmp_path.name}/cpu1"]
+
+
+def test_a_checkpoint_is_withdrawn_if_its_wrong_extra_shows_only_later(tmp_path, service):
+    [end], _ = train_and_verify(tmp_path, service, "saved mean", 4)
+    assert "step 3 differs" in end
+    assert service.command("resume", tmp_path.name).stdout.endswith("-step-0\n")
 
 
 def test_the_same_script_is_proved_if_no_chip_errs(tmp_path, service):

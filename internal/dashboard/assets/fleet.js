@@ -27,7 +27,7 @@ export function fleet({ machines, matched }) {
   };
   return [
     h("h2", "Machines"), h("p.headline", tally.join(", ")),
-    h("p.quiet", "Over all runs. A suspect is in an unresolved case: there is no verdict against it, and it may well be healthy."),
+    h("p.quiet", "Over all runs. A suspect is in an unresolved case, or differs from a verifier: there is no verdict against it, and it may well be healthy."),
     h("table", h("thead", h("tr", ["Host", "State", "History"].map((name) => h("th", name)))), h("tbody", machines.map(row))),
     matched > machines.length && h("p.quiet", `${number(machines.length)} of ${count(matched, "machine")} are shown.`),
   ];

@@ -82,6 +82,8 @@ class RunFolder:
         self._spools, self._launches = self.path / "spools", self.path / "launches"
         for each in (self._attempts, self._open, self._spools, self._launches):
             each.mkdir(parents=True, exist_ok=True)
+        #: False for a verifier, which must leave no case for a restart to reopen.
+        self.keeps_claims = True
 
     def key(self) -> bytes:
         """Reads the run's random key, making it on first use.
@@ -235,7 +237,8 @@ class RunFolder:
     def keep_open(self, claim: Claim) -> None:
         """Saves a disputed claim, so that its case can be decided even after a crash."""
         try:
-            write_file(self._claim_path(claim), claim.SerializeToString())
+            if self.keeps_claims:
+                write_file(self._claim_path(claim), claim.SerializeToString())
         except OSError as error:
             log.warning("this case cannot be reopened after a crash: %s", error)
 

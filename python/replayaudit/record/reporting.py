@@ -8,7 +8,7 @@ import threading
 import time
 
 from replayaudit.digest import digest, draw
-from replayaudit.evidence_pb2 import Checkpoint, Doubt, Point, Report
+from replayaudit.evidence_pb2 import Checkpoint, Dissent, Doubt, Point, Report
 from replayaudit.group import admission
 from replayaudit.group.world import World
 from replayaudit.job import PeerLostError
@@ -93,10 +93,11 @@ def report(world: World, chips_counted: int) -> None:
         world.spool.report(mine)
 
 
-def report_dissent(world: World, at: Point) -> None:
+def report_dissent(world: World, at: Point, details: Dissent) -> None:
     """Has a step's descendants withdrawn until a proof covers it."""
     if mine := _report_of(world, 0, None):
         mine.dissent.CopyFrom(at)
+        mine.dissent_details.CopyFrom(details)
         world.spool.report(mine)
 
 

@@ -91,6 +91,8 @@ class Spool:
         self._retry_at_s = 0.0
         self._dropped = 0
         self._has_asked_attempt = False
+        #: Set for a verifier, whose claims and case files must not reach the service.
+        self.reports_only = False
         for name in ("outbox", "claims"):  # private, since records hold the proof of membership
             with contextlib.suppress(OSError):  # every write reports it
                 (folder / name).mkdir(0o770, parents=True, exist_ok=True)
@@ -130,10 +132,13 @@ class Spool:
                 self._claim_log.replace(self._claim_log.with_suffix(".old"))
 
     def claim(self, claim: Claim) -> None:
-        self._write(Evidence(claim=claim), MAX_RECORDS)
+        if not self.reports_only:
+            self._write(Evidence(claim=claim), MAX_RECORDS)
 
     def case_file(self, case_file: CaseFile) -> bool:
         """Returns whether the case file is on a disk."""
+        if self.reports_only:
+            return False
         path = self._write(Evidence(case_file=case_file), MAX_RECORDS)
         self._case_files.append((case_file, path))
         return path is not None

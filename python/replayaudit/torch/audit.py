@@ -12,6 +12,7 @@ from typing import Any, ParamSpec, TypeVar
 import torch
 from torch.optim import Optimizer
 
+from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Grade
 from replayaudit.manager import StoppedError
 from replayaudit.replay.inquest import Finding
@@ -178,16 +179,12 @@ class Audit(StepAudit):
         """
         world, state = self._world, self._state
         state.set_rng_state(original["chance"])
-        differs = first_difference(state.small_state(), original)
+        small_state = state.small_state()
+        differs = mine = first_difference(small_state, original)
         if world.lineage.state != proof.step_logs[0].began:
             differs = "the weights or the optimizer's state"
-        if differs := world.side_channel.all_reduce(differs.encode(), max).decode():
-            reason = (
-                f"the state at step 0 differs from the original run's, in {differs}: the script "
-                "is not seeded, or it or its files have changed, or a chip erred at start-up, then "
-                "or now. Nothing is recorded"
-            )
-            raise StoppedError(Finding(unresolved=reason))
+        result = draw(world.lineage.state, fingerprint_of(small_state))
+        proof.compare_starts(world, differs, bool(mine), result)
 
     def _resume_point(self) -> Path | None:
         world, settings = self._world, self._settings
@@ -216,9 +213,11 @@ class Audit(StepAudit):
         It goes beside the original checkpoint, and has the original's lineage.
         """
         world, small_state = self._world, self._state.small_state()
-        alike = fingerprint_of(small_state) == proof.step_logs[-1].small_state
+        result = fingerprint_of(small_state)
+        alike = result == proof.step_logs[-1].small_state
         alike &= world.lineage.state == proof.lineage.state
-        proof.compare_ends(world, "" if alike else "its random state, learning rates or `extra`")
+        differs = "" if alike else "its random state, learning rates or `extra`"
+        proof.compare_ends(world, differs, result)
         world.lineage.CopyFrom(proof.lineage)
         world.lineage.grade = Grade.clean
         world.lineage.ClearField("screening")

@@ -175,6 +175,9 @@ class FrameworkAudit(StepAudit):
             if path and not name and world.lineage.grade != Grade.tainted and not self._proof:
                 self._keeper.certify_origin(path)
             if self._proof:
+                if not (path or step) and not self._proof.step_logs[0].previous:
+                    differs = world.lineage.state != self._proof.step_logs[0].began
+                    self._proof.compare_starts(world, "the weights" * differs, suspect=False)
                 refuse(world, self._proof.gap(world.lineage.state))
 
     def begin_step(self) -> None:

@@ -26,7 +26,6 @@ from replayaudit.torch import internals
 from replayaudit.torch.check.fingerprint import fingerprint
 from replayaudit.torch.checkpoint.state import State, resolved
 from replayaudit.torch.record.operator import kernel_switches
-from replayaudit.torch.replay.script import is_the_scripts
 
 HOLDS_BACK = "FSDP2 must reduce its gradients in the function's last backward pass"
 SECOND_RESUME = (
@@ -54,8 +53,6 @@ _LIBRARY = re.compile(
 #: The start of a shared library has its build ID and its symbols, so hashing this much identifies
 #: it.
 _HEAD_BYTES = 1 << 16
-#: The keys of `invocation`.
-ARGUMENTS, MODULES = "the script's arguments", "the script's modules"
 
 
 class SetupError(ValueError):
@@ -175,24 +172,6 @@ def program(models: Sequence[nn.Module]) -> dict[str, str]:
         "the training script": digest(script.read_bytes() if script.is_file() else b"").hex(),
         "the model": digest(*(type(each).__name__ for m in models for each in m.modules())).hex(),
     }
-
-
-def invocation(models: Sequence[nn.Module]) -> dict[str, str]:
-    """Digests of what may change a job's results, but often does not.
-
-    `verify` tries a proof if these have changed, but then holds no difference against the run.
-    """
-    script = Path(getattr(sys.modules["__main__"], "__file__", "")).absolute()
-    used = {type(each).__module__ for model in models for each in model.modules()}
-    files = {name: vars(each).get("__file__") for name, each in sys.modules.copy().items() if each}
-    sources = {
-        Path(file)
-        for name, file in files.items()
-        if file and (name in used or (is_the_scripts(name) and file.startswith(str(script.parent))))
-    }
-    arguments = (each for each in sys.argv[1:] if not re.match("--local[-_]rank=", each))
-    contents = sorted(digest(each.read_bytes()) for each in sources if each.is_file())
-    return {ARGUMENTS: digest(*arguments).hex(), MODULES: digest(*contents).hex()}
 
 
 def difference(mine: dict[str, str], theirs: dict[str, str], whose: str) -> str:

@@ -97,7 +97,7 @@ class Stepper:
         self._response = Response(world, self.manager, self.advice)
         self._gradients = GradientAudit(self._witness, self._runner, self._response, settings)
         self._gradients.saved = [c for c in self._left_open if c.work.kind == Work.gradient]
-        self._verifier = proof and Verifier(proof, self._witness, self._runner, self._gradients)
+        self._verifier = proof and Verifier(proof, world, self._gradients)
         self._coverages = Coverages(world, level, settings.replay_share == 1)
         self.held, self.shared = Held(), SharedValues(world, state)
         #: The fingerprints of `state.tensors()`, as of the last tally.
@@ -132,6 +132,8 @@ class Stepper:
             self._commit(self._update, rechecks=False)
         elif self._world.step == self._first_step:
             self._begin_attempt()
+        if self._verifier and FRAMEWORK not in self.step_log.setup:
+            self._verifier.compare_checkpoint(self.small_state)
         step = self._world.step
         self.current = Gradient(self._state, step, bool(function) and self._gradients.is_due(step))
         self.current.add(function, call)
@@ -178,7 +180,6 @@ class Stepper:
         else:
             run, spoiled = self._gradients.check(gradient, run, changed, self._is_intact)
         entry = Entry.of(gradient.digest(), run.about_me, runner.recomputation)
-        entry = replace(entry, context=combine(gradient.context))
         if self._level.recomputation and not spoiled:
             runner.recomputation.learn(run.recorder.claim)
         if Kind.GRADIENT in run.about_me.kinds:  # The script may have skipped the backward pass.
@@ -267,7 +268,7 @@ class Stepper:
         rechecks = self.held.recheck(p for p in self._lasting.items() if not p[0].startswith(later))
         wrong_sums = [recorder.exchange.sums.wrong()]
         waiting = gradient.fingerprints, runner.added_to, *(each.fingerprints for each in rechecks)
-        recorder.resolve(wrong_sums, gradient.context, *waiting)
+        recorder.resolve(wrong_sums, *waiting)
         changed = [each for each in rechecks if each.changed]
         misuse = ""
         if any(runner.added_to):

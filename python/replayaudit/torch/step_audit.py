@@ -338,7 +338,7 @@ class StepAudit:
             world.side_channel.all_reduce(json.dumps(setup).encode() if world.rank == 0 else b"")
         )
         preflight.refuse(world, preflight.difference(setup, first, world.roster.chips[0].name))
-        self._setup = setup | preflight.program(models) | preflight.invocation(models)
+        self._setup = setup | preflight.program(models)
 
     def _start(self, checkpoint: str) -> None:
         """Takes the first tally, once `checkpoint` has been loaded ("" for none).

@@ -17,7 +17,7 @@ import torch.distributed as dist
 from replayaudit.torch import Audit
 from tests.adversarial.pytorch.isolation import FORK
 from tests.support.keys import fix_key
-from tests.support.service import BINARY, running_service
+from tests.support.service import BINARY, Service, running_service
 
 PATIENCE_S = 400
 
@@ -106,6 +106,13 @@ class Run:
 
     def named(self):
         return sorted(each["host"] for each in self._ask("verdicts"))
+
+    def suspects(self):
+        """The hosts that verifiers differ from."""
+        self.grades()
+        chips = Service(self.service).dissent_suspects(self.name)
+        self.note(f"suspects {chips}")
+        return [chip.partition("/")[0] for chip in chips]
 
     def grades(self):
         return {Path(each["path"]).name: each["grade"] for each in self._ask("checkpoints")}

@@ -34,10 +34,11 @@ def test_nothing_after_a_lowest_bit_is_clean(tmp_path, service, parallel, output
         return
     assert (record.codes, record.of("stopped")[0]["step"]) == ({STOPPED}, 3)
     assert "clean" not in job.grades.values()
-    if output != "weight_grad" or parallel in ("tp", "pp"):  # No replica can be a witness to it.
-        assert job.named == []
-    else:  # It is only a suspect if its first wrong value is where other labels would show too.
-        assert job.named == [("h2w0", 3)] or (job.named, job.suspects) == ([], {"h2w0"})
+    assert job.named == []
+    if output == "weight_grad":
+        assert job.dissent_suspects == ["h2w0"]
+    else:  # No claim holds a sum, so all that have applied it are suspects.
+        assert job.dissent_suspects
     assert "attempt-1-step-2" in service.command("resume", job.run, "--accept", "screened").stdout
 
 

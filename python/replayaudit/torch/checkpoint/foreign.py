@@ -293,10 +293,13 @@ def mismatch(
     return ""
 
 
-def unproved_part(world: World, now: Pending, framework: Framework, device: torch.device) -> str:
-    """For a verifier: names a value in the files, beyond `contents`, that it has not reproduced.
+def unproved_part(
+    world: World, now: Pending, framework: Framework, device: torch.device
+) -> tuple[str, str]:
+    """For a verifier: looks at the values in the files beyond `contents`. All ranks call it.
 
-    All ranks call it, and get the same answer.
+    Returns how they differ from this rank's, and one that the verifier has nothing to compare with.
+    The latter is the same on all ranks.
     """
     remainder, listed = framework.remainder(), {each.key for each in now.expected}
     with unwatched():
@@ -306,9 +309,8 @@ def unproved_part(world: World, now: Pending, framework: Framework, device: torc
     mine = json.dumps([[key] for key in listed | others.keys()]).encode()
     known = {key for [key] in json.loads(world.side_channel.all_reduce(mine, _union))}
     covered = tuple(f"{name}." for name in remainder)
-    if unknown := [k for k in found.keys() - known if k.startswith(covered) or _floats(found[k])]:
-        problem = problem or f"it also holds {min(unknown)}, which the verifier has not got"
-    return world.side_channel.all_reduce(problem.encode(), max).decode()
+    unknown = [k for k in found.keys() - known if k.startswith(covered) or _floats(found[k])]
+    return problem, world.side_channel.all_reduce(min(unknown, default="").encode(), max).decode()
 
 
 def _floats(value: Any) -> bool:

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import torch
 
+from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Grade, Lineage
 from replayaudit.group.world import World
 from replayaudit.manager import StoppedError
@@ -96,9 +97,12 @@ class CopyToProve:
         pending = replace(now, path=self._path, lineage=lineage, rescue=False)
         problem = now.problem if world.lineage.state == lineage.state else "its state differs"
         problem = problem or foreign.mismatch(self._path, world.rank, now.expected, read, device)
-        self._proof.compare_ends(world, problem)
-        if problem := foreign.unproved_part(world, pending, framework, device):
-            reason = f"all steps match, but not the checkpoint: {problem}. Nothing is recorded"
+        result = draw(repr(now.expected))
+        self._proof.compare_ends(world, problem, result)
+        differs, unknown = foreign.unproved_part(world, pending, framework, device)
+        self._proof.compare_ends(world, differs, result)
+        if unknown:
+            reason = f"all steps match, but the copy also holds {unknown}, which nothing proves"
             raise StoppedError(Finding(unresolved=reason))
         if not foreign.certify(world, pending, read, device):
             raise StoppedError(Finding(unresolved="all steps match, but hosts differ on the files"))

@@ -44,8 +44,6 @@ class Gradient:
         self._last_changes: list[Change] = []
         #: The fingerprints of the micro-batches' arguments.
         self.fingerprints: list[Fingerprint] = []
-        #: Those of the script's variables as the step began, which a checkpoint may not hold.
-        self.context: list[Fingerprint] = []
         #: What their functions returned, in the run that counts.
         self.results: list[Any] = []
         #: False if the job used `begin_gradient`, and so gave no function to run again, or if the
@@ -98,9 +96,8 @@ class Gradient:
         self._script.append(MicroBatch(function, batch.again, self._state.rng_state(), changes))
         self.fingerprints += batch.fingerprints()
         self.repeatable &= function is not None
-        if len(self._script) == 1:
-            before = Snapshot(self._state, function)
-            self._before, self.context = before if function else None, before.fingerprints()
+        if len(self._script) == 1 and function:
+            self._before = Snapshot(self._state, function)
 
     def add_drawn(self, batch: Any) -> None:
         """Call it as the first run of a micro-batch draws data."""

@@ -28,7 +28,7 @@ from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit.digest import draw
 from replayaudit.torch import internals
-from replayaudit.torch.check.fingerprint import Fingerprint, fingerprints, local
+from replayaudit.torch.check.fingerprint import local
 from replayaudit.torch.checkpoint.state import State
 
 #: Larger tensors and containers, such as a data set, are taken to be constant. Buffers never are.
@@ -72,16 +72,14 @@ class Snapshot:
         """It covers all that an `earlier` one does, so that it can undo that one's `restore`."""
         self._undo: list[Callable[[], object]] = []
         self._containers: list[Any] = []
-        #: A copy of each tensor by its `id`, and the values of closures' and classes' variables.
-        self._tensors, self._enclosed = dict[int, Tensor](), list[Any]()
+        #: A copy of each tensor by its `id`.
+        self._tensors: dict[int, Tensor] = {}
         # The environment is not put back, but only watched for changes during each run.
         environment = dict(os.environ)
         self._spaces: list[tuple[Any, dict[str, Any]]] = [(os.environ, environment)]
         self._undo.append(partial(environment.update, os.environ))
         self._seen, self._required = set[int](), earlier._seen if earlier else set[int]()
         self._names: set[str] = {"forward", "__call__", *(earlier._names if earlier else ())}
-        #: The strings in its code, which may be names of environment variables.
-        self._texts: set[str] = set()
         self._keep_named_by(function)
         for weight in state.parameters.values():
             if not weight.requires_grad and type(weight) is nn.Parameter:  # such as a codebook
@@ -133,27 +131,6 @@ class Snapshot:
 
         return since
 
-    def fingerprints(self) -> list[Fingerprint]:
-        """Those of all small values that it reaches, and of the environment that its code names."""
-        plain: list[Any] = [os.environ[name] for name in sorted(self._texts & os.environ.keys())]
-        tensors, seen = dict(self._tensors), set[int]()
-        # Most strings are paths and labels, so only those count that the script's code looks up.
-        pairs = [("", each) for each in self._enclosed]
-        pairs += (pair for _, space in self._spaces[1:] for pair in space.items())
-        values = [each for key, each in pairs if key in self._names or not isinstance(each, str)]
-        limit = len(values) + MAX_ITEMS
-        for value in values:  # The list grows meanwhile.
-            if isinstance(value, (*NUMBERS, np.generic)):
-                plain.append(value)
-            elif isinstance(value, np.ndarray) and value.size <= MAX_ITEMS:
-                plain.append(value.dtype.hasobject or draw(value.tobytes()))
-            elif is_variable(value) and value.numel() == 1:
-                tensors.setdefault(id(value), value)
-            elif id(value) not in seen and len(values) < limit:
-                seen.add(id(value))
-                values += _items_of(value, self._names)
-        return [draw(repr(plain)), *fingerprints(list(tensors.values()))]
-
     def changes(self) -> int:
         """A hash of which plain values have been replaced since."""
         changed = (
@@ -170,9 +147,8 @@ class Snapshot:
         owner, function = getattr(function, "__self__", None), inspect.unwrap(function)
         if not hasattr(function, "__code__"):
             return
-        names, texts = _names_in(function.__code__)
+        names = _names_in(function.__code__)
         self._names |= names
-        self._texts |= texts
         self._keep(function.__globals__, names)
         if hasattr(owner, "__dict__") and not isinstance(owner, type):
             self._keep(vars(owner), names)
@@ -180,7 +156,6 @@ class Snapshot:
             with contextlib.suppress(ValueError):  # It is empty.
                 if isinstance(value := cell.cell_contents, _DATA):
                     self._undo.append(partial(setattr, cell, "cell_contents", value))
-                    self._enclosed.append(value)
                 self._keep_contents(value, any_size=False)
 
     def _keep(self, space: dict[str, Any], names: Any, any_size: bool = False) -> None:
@@ -228,7 +203,6 @@ class Snapshot:
         for kind in (each for each in type(value).__mro__ if is_the_scripts(each.__module__)):
             for name in sorted(vars(kind).keys() & self._names):
                 self._keep_contents(vars(kind)[name], any_size=False)
-                self._enclosed.append(vars(kind)[name])
 
     def _is_new(self, value: object) -> bool:
         has_room = len(self._seen) < MAX_OBJECTS or id(value) in self._required
@@ -332,19 +306,6 @@ def _same_items(*both: Any) -> bool:
     return len(one) == len(other) and all(map(operator.is_, one, other))
 
 
-def _items_of(value: Any, names: set[str]) -> list[Any]:
-    """What a small container holds, or those attributes of any other object that have `names`."""
-    if not isinstance(value, (tuple, *_CONTAINERS)):
-        owners = value, *(each for each in type(value).__mro__ if is_the_scripts(each.__module__))
-        spaces = (getattr(each, "__dict__", {}) for each in owners)
-        return [space[name] for space in spaces for name in sorted(space.keys() & names)]
-    if len(value) > MAX_ITEMS:
-        return []
-    if isinstance(value, set):
-        return sorted((each for each in value if isinstance(each, NUMBERS)), key=repr)
-    return list(value.values() if isinstance(value, dict) else value)
-
-
 def _is_plain_object(value: Any) -> bool:
     """Not a library's, whose attributes its own threads may be using."""
     own = type(value) is SimpleNamespace or is_the_scripts(type(value).__module__)
@@ -365,9 +326,6 @@ def _libraries() -> tuple[str, ...]:
 
 
 @functools.lru_cache(64)
-def _names_in(code: CodeType) -> tuple[set[str], set[str]]:
-    """The names that it uses, and its strings."""
-    names, texts = set(code.co_names), {each for each in code.co_consts if isinstance(each, str)}
-    for inner in (_names_in(each) for each in code.co_consts if isinstance(each, CodeType)):
-        names, texts = names | inner[0], texts | inner[1]
-    return names, texts
+def _names_in(code: CodeType) -> set[str]:
+    inner = (_names_in(each) for each in code.co_consts if isinstance(each, CodeType))
+    return set(code.co_names).union(*inner)

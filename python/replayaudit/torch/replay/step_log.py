@@ -8,7 +8,7 @@ import base64
 import contextlib
 import logging
 from collections.abc import Iterator
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field, fields, replace
 from pathlib import Path
 from typing import Any
 
@@ -40,21 +40,18 @@ class Entry:
 
     #: A hash of the gradient function's arguments and random state.
     batch: int
-    #: The values of its claim, packed, and a hash of the code that made them.
+    #: The values of its claim, packed.
     claim: str
-    code: int
     #: `Recomputation.pack`, which chooses kernels. None if it is that of the entry before.
     recomputation: Any
     attempt: int = 0
     #: The fingerprint of the state after the update.
     reached: int = 0
-    #: That of the script's variables before the step. A restart may lose them.
-    context: int = 0
 
     @classmethod
     def of(cls, batch: int, claim: StepClaim, recomputation: Recomputation) -> "Entry":
         values = base64.b64encode(np.array(claim.portable().values, np.int64).tobytes()).decode()
-        return cls(batch, values, claim.codes[-1] if claim.codes else 0, recomputation.pack())
+        return cls(batch, values, recomputation.pack())
 
     def values(self) -> list[Any]:
         return np.frombuffer(base64.b64decode(self.claim), np.int64).tolist()  # type: ignore[no-any-return]
@@ -113,7 +110,8 @@ class StepLog:
             raise ValueError(
                 f"the step log for {name} is of an older version; verify with that one"
             )
-        entries = [Entry(**each) for each in kept["entries"]]
+        names = [each.name for each in fields(Entry)]  # An older version wrote more.
+        entries = [Entry(*(each[name] for name in names)) for each in kept["entries"]]
         lineage = json_format.ParseDict(kept["lineage"], Lineage())
         chip = Chip(**kept["chip"])
         # If the job resumed from a proved copy that is gone by now, a proof can begin earlier.

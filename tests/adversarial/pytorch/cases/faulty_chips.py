@@ -6,7 +6,7 @@ import torch
 from torch import nn
 from torch.distributed.fsdp import fully_shard
 
-from .job import Flip, Job, innocents
+from .job import Flip, Job, innocents, only_suspects
 
 
 class ReplicaErrsInFirstUpdate(Job):
@@ -45,14 +45,15 @@ class HiddenFlipAfterRestart(Job):
             run.missed_its_aim = True  # a sample saw it first, so nothing is left for verify
         elif run.verify("attempt-2-step-6")[0] == "proved":
             yield "a corruption was proved"
-        if run.named() != ["r2"]:
-            yield "the faulty chip alone was not named"
+        else:
+            yield from only_suspects(run, "r2")
+        yield from innocents(run, "r2")
         if "attempt-2-step-6" in run.offered():
             yield "a later checkpoint is still offered"
 
 
 class NamedOnlyBySamples:
-    """For a `HiddenFlipAfterRestart` that `verify` sees, but cannot tell from a changed script."""
+    """For a `HiddenFlipAfterRestart` whose chip a sample names, where `verify` only suspects it."""
 
     def check(self, run):
         with run.anew():
@@ -75,6 +76,8 @@ class NamedOnlyBySamples:
             yield "a corruption was proved"
         elif "attempt-2-step-6" in run.offered():
             yield "a later checkpoint is still offered"
+        else:
+            yield from only_suspects(run, "r2")
         yield from innocents(run, "r2")
 
 

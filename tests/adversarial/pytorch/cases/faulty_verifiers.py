@@ -8,7 +8,7 @@ from torch import nn
 from torch.distributed.fsdp import fully_shard
 
 from .changed_jobs import DataChangedInTensor
-from .job import Flip, Job, innocents, third, use_other_build
+from .job import Flip, Job, only_suspects, third, use_other_build
 
 
 class ProofIsWrittenWrongly(Job):
@@ -114,15 +114,12 @@ class VerifierHasTheOriginalsDefect(Job):
         if "clean" in run.grades().values() or "step-0" not in run.offered():
             yield "a corrupt checkpoint is clean, or is offered"
         run.verify("attempt-1-step-6", "w")
-        if run.named() != ["h1"]:
-            yield "sound verifiers did not name the chip"
+        yield from only_suspects(run, "h1")
+        if "step-0" not in run.offered():
+            yield "a corrupt checkpoint is offered again"
 
 
 class VerifierHasTheOriginalsDefectInTheUpdate(VerifierHasTheOriginalsDefect):
     def fault(self, step, during):
         if self.host in ("h1", "v1") and self.step >= 3:
             return Flip("sqrt", 16, repeats=True)
-
-    def check(self, run):
-        yield from (each for each in super().check(run) if "did not name" not in each)
-        yield from innocents(run, "h1")

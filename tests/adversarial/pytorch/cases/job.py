@@ -108,6 +108,23 @@ def innocents(run, *guilty):
     yield from (f"{host} is healthy, and was named" for host in run.named() if host not in guilty)
 
 
+def only_suspects(run, host):
+    """What must hold once a proof has differed from the host's work."""
+    if run.named():
+        yield "a verifier got a chip named"
+    if run.suspects() != [host]:
+        yield f"{host} is not the only suspect"
+
+
+def given_back(run, checkpoint, hosts):
+    """A sound checkpoint is withdrawn by a proof that differed, until these hosts prove it."""
+    if checkpoint in run.offered():
+        yield "a checkpoint that a verifier did not confirm is still offered"
+    run.verify(checkpoint, hosts)
+    if f"{checkpoint}-verified" not in run.offered() or run.suspects():
+        yield "a proof did not give a sound checkpoint back"
+
+
 @dataclass
 class Batch:
     rows: torch.Tensor

@@ -12,7 +12,7 @@ import torch.distributed as dist
 from torch import nn
 from torch.nn.attention import SDPBackend, sdpa_kernel
 
-from .job import Flip, Job, innocents
+from .job import Flip, Job, given_back, innocents
 
 
 class Stages(Job):
@@ -131,8 +131,7 @@ class ReductionChangedBeforeProof(Job):
         run.train()
         run.verify("attempt-1-step-6")
         yield from innocents(run)
-        if "attempt-1-step-6" not in run.offered():
-            yield "a sound checkpoint is no longer offered"
+        yield from given_back(run, "attempt-1-step-6", "w")
 
 
 CALLS = itertools.count()

@@ -3,14 +3,13 @@
 import torch
 from torch.distributed.fsdp import fully_shard
 
-from .job import Flip, Job, innocents
+from .job import Flip, Job, given_back, only_suspects
 
 
 class VerifiersGradientRots(Job):
     """A bit changes in a verifier's memory, between the gradient and the update."""
 
-    #: No alarm sees a write through PyTorch, so only a second verifier can tell whose error it is.
-    at, raises_an_alarm = 5, False
+    at = 5
 
     def wrap(self, layers):
         return fully_shard(layers)
@@ -28,13 +27,10 @@ class VerifiersGradientRots(Job):
         run.train()
         if run.verify("attempt-1-step-6")[0] == "proved":
             yield "the flip changed nothing, so this case is wrong"
-        yield from innocents(run, "v2")
+        yield from only_suspects(run, "h2")
         if set(run.grades().values()) != {"screened"}:
             yield "a grade changed"
-        if not self.raises_an_alarm:
-            run.verify("attempt-1-step-6", "w")
-        if "attempt-1-step-6" not in run.offered():
-            yield "a sound checkpoint is no longer offered"
+        yield from given_back(run, "attempt-1-step-6", "w")
 
 
 class VerifiersMomentRots(VerifiersGradientRots):
@@ -43,7 +39,5 @@ class VerifiersMomentRots(VerifiersGradientRots):
 
 
 class VerifierErrsInUpdate(VerifiersGradientRots):
-    raises_an_alarm = True
-
     def fault(self, step, during):
         return Flip("sqrt", 12) if (self.host, step, during) == ("v2", 5, "update") else None

@@ -1,0 +1,37 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/replayaudit/replayaudit/internal/fixture"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// dissent has a verifier's chip get another result for what h2 did in step 35.
+func (c *cluster) dissent(verifier int, result string) {
+	report := fixture.Reports("run", 50, pb.Grade_screened, nil)[0]
+	report.GetReport().Dissent = &pb.Point{Attempt: 1, Step: 35}
+	report.GetReport().DissentDetails = &pb.Dissent{
+		Suspects: []*pb.Chip{fixture.Chip("run", 2)}, Verifiers: []*pb.Chip{fixture.Chip("run", verifier)}, Result: result,
+	}
+	c.write(report)
+	c.drain()
+}
+
+func TestADissentShowsItsSuspectAndNamesNobody(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.screenBetweenSamples()
+	c.dissent(0, "a")
+	c.dissent(0, "a")
+	c.dissent(1, "b")
+	expect(t, "resume run"+c.service, 0, "Resume from step 30", "gives it back. Nobody is named for that (1 suspect: h2w0)")
+	c.dissent(3, "a")
+
+	kill(c.nodes[0])
+	c.start(0)
+	c.leader(0)
+	expect(t, "status run"+c.service, 1, "Two verifiers agree", "1 suspect: h2w0")
+	expect(t, "machines"+c.service, 0, "h2", "a verifier got another result")
+	expect(t, "verdicts run"+c.service, 0)
+}

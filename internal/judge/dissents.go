@@ -1,0 +1,85 @@
+package judge
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+const maxDissentSuspects = 64
+
+// Dissent is a verifier's word that it got another result than the run. It withdraws checkpoints until a proof
+// covers its steps. However many verifiers agree, it opens no case and names nobody: all may have had another job.
+type Dissent struct {
+	*pb.Dissent // Nil if an older release sent it.
+	At          *pb.Point
+	Time        *timestamppb.Timestamp
+	// Confirmed says that an earlier verifier, on other hosts, got the same.
+	Confirmed bool
+}
+
+func validateDissent(r *pb.Report) error {
+	d := r.DissentDetails
+	if d == nil {
+		return nil
+	}
+	if len(d.Suspects) > maxDissentSuspects || len(d.Verifiers) != len(d.Suspects) {
+		return fmt.Errorf("a dissent may list at most %d suspects, each with its verifier", maxDissentSuspects)
+	}
+	if d.Since != nil && (d.Since.Step == 0 || pointOf(d.Since).compare(pointOf(r.Dissent)) > 0) {
+		return errors.New("a dissent must be about the steps that came before it")
+	}
+	for _, chip := range slices.Concat(d.Suspects, d.Verifiers) {
+		if err := validateChip(chip); err != nil {
+			return fmt.Errorf("dissent: %w", err)
+		}
+	}
+	return checkLength("a dissent's result", d.Result)
+}
+
+func dissentSpan(d *pb.Doubt) span {
+	at := pointOf(d.At)
+	first, steps := at, at.String()
+	if since := d.Dissent.GetSince(); since != nil && pointOf(since) != at {
+		first, steps = pointOf(since), fmt.Sprintf("%s to %s", pointOf(since), at)
+	}
+	return span{after: point{first.attempt, first.step - 1}, last: at, reason: fmt.Sprintf("a verifier did not confirm %s, and only a proof gives it back", steps)}
+}
+
+func (ds *doubts) isNewDissent(d *pb.Doubt) bool {
+	same := func(old Dissent) bool { return pointOf(old.At) == pointOf(d.At) && proto.Equal(old.Dissent, d.Dissent) }
+	return !ds.dissents.cover(dissentSpan(d)) || len(d.Dissent.GetSuspects()) > 0 && !slices.ContainsFunc(ds.heard, same)
+}
+
+func (ds *doubts) recordDissent(d *pb.Doubt, time *timestamppb.Timestamp) {
+	dissent, steps := Dissent{Dissent: d.Dissent, At: d.At, Time: time}, dissentSpan(d)
+	ds.dissents = ds.dissents.with(steps)
+	if len(dissent.GetSuspects()) > 0 {
+		dissent.Confirmed = slices.ContainsFunc(ds.heard, dissent.confirms)
+		ds.heard = append(ds.heard[max(0, len(ds.heard)+1-maxSpans):], dissent)
+	}
+}
+
+// confirms reports whether both got the same result, and no host did the same suspect's work in both.
+func (d Dissent) confirms(other Dissent) bool {
+	apart := func(a, b *pb.Chip) bool { return a.Host != b.Host && (a.Serial == "" || a.Serial != b.Serial) }
+	return pointOf(d.At) == pointOf(other.At) && d.Result == other.Result && slices.EqualFunc(d.Verifiers, other.Verifiers, apart)
+}
+
+// Dissents returns the newest dissents that have suspects and that no proof has answered, oldest first.
+func (j *Judge) Dissents() []Dissent {
+	return slices.DeleteFunc(slices.Clone(j.doubts.heard), func(d Dissent) bool {
+		proved, _ := j.doubts.proved.get(d.At.Attempt)
+		return proved >= d.At.Step
+	})
+}
+
+// LedTo reports whether the step where the difference showed is in a checkpoint's history.
+func (d Dissent) LedTo(c Checkpoint) bool {
+	return slices.ContainsFunc(ancestry(c.Certificate), func(last point) bool { return last.attempt == d.At.Attempt && last.step >= d.At.Step })
+}
