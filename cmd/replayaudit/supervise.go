@@ -35,6 +35,7 @@ COMMAND starts the whole job and ends with it. It finds in its environment:
   REPLAYAUDIT_OFFERED     the same, which tells the library that the job is supervised
   REPLAYAUDIT_OFFERED_BY  the service that was asked
   REPLAYAUDIT_ACCEPT      the lowest grade to resume from, if one is known
+  REPLAYAUDIT_VERIFY      only for a verifier: the checkpoint to prove
 It must pass them all on to its workers. A PyTorch job asks the service again whenever its workers
 start, and begins at step 0 only in a folder without checkpoints.
 
@@ -87,7 +88,7 @@ Exit codes:
 				return verifier{
 					q:   &query{service: config.Service, folder: config.Folder, timeout: time.Minute, out: os.Stdout, err: os.Stderr},
 					run: config.Run, service: cmd.Flag("service").Value.String(), wait: time.Minute, hosts: spares, need: config.Need,
-					command: config.Command, env: []string{"REPLAYAUDIT_RUN=" + config.Run, "REPLAYAUDIT_RESUME="},
+					command: config.Command, env: []string{"REPLAYAUDIT_RUN=" + config.Run},
 				}.follow(ctx, keptCopies, ended)
 			}
 		}

@@ -5,11 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -20,19 +19,27 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/proof"
+	"github.com/replayaudit/replayaudit/internal/view"
 )
 
 const (
-	// verifiedSuffix is added to a checkpoint's path for the copy that the library writes once it has proved it.
-	verifiedSuffix = "-verified"
-	keptCopies     = 3
-	mostListed     = 4096
+	keptCopies = 3
+	mostListed = 4096
 )
 
-// ownGroup starts a verifier's job in a process group of its own.
-var ownGroup = &syscall.SysProcAttr{Setpgid: true}
-
 func init() {
+	var places view.Places
+	enter := &cobra.Command{
+		Use: "private-view -- COMMAND...", Short: "Run a verifier's command in its private view of the files", Hidden: true,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error { return view.Exec(places, args) },
+	}
+	enter.Flags().StringVar(&places.Run, "run", "", "the run's folder")
+	enter.Flags().StringVar(&places.Output, "output", "", "the folder that holds the checkpoint")
+	enter.Flags().StringVar(&places.Proof, "proof", "", "the proof's folder")
+	root.AddCommand(enter)
+
 	cmd := &cobra.Command{
 		Use:   "verify RUN [--checkpoint PATH | --follow] -- COMMAND...",
 		Short: "Prove a PyTorch job's checkpoint by running its steps again on other machines",
@@ -41,15 +48,18 @@ func init() {
 COMMAND is the job's own launch command. Start it as you started the job, with as many ranks, but so
 that no rank is on the host that it was on. Instead of training, the job goes back to the last proved
 checkpoint and compares every step with the original, bit for bit. If all match, it writes the state
-beside the original as PATH` + verifiedSuffix + `, which is certified clean, and this command prints that path.
+beside the original as PATH-verified, which is certified clean, and this command prints that path.
 (A framework's checkpoint is copied into the audit's folder instead.) If one does not, the checkpoints from
 that step on are withdrawn until a proof gives them back, and the chip that differs is a suspect. Nobody
 is named, since the verifier may be the one that erred, or may have been given another job.
 
+COMMAND runs in a private view of the files, where what it writes is lost. If it starts workers on other
+machines, it must pass REPLAYAUDIT_VERIFY and REPLAYAUDIT_RESUME on to them.
+
 With --follow, COMMAND must start all nodes, as srun does.
 
 Exit codes:
-  0  the checkpoint is clean
+  0  the checkpoint has a clean copy, whose files are intact
   1  it was not proved; the job says why`,
 		Example: "  replayaudit verify my-run -- torchrun --nnodes 4 --nproc-per-node 8 train.py",
 		Args: func(cmd *cobra.Command, args []string) error {
@@ -92,7 +102,7 @@ Exit codes:
 }
 
 // verifier runs a job's command to prove its checkpoints. It keeps nothing that a restart would need: the
-// service knows what to prove, and the run's folder what has been proved.
+// service knows what to prove, and what has been proved.
 type verifier struct {
 	q            *query
 	run, service string
@@ -142,44 +152,30 @@ func (v verifier) follow(ctx context.Context, keep int, ended <-chan struct{}) e
 
 func (v verifier) proveAndPrune(ctx context.Context, target *api.CheckpointStatus, keep int) error {
 	proved, err := v.prove(ctx, target.Path)
-	if pruning := v.prune(ctx, keep, target); err == nil {
+	run, pruning := v.look(ctx)
+	if pruning == nil {
+		pruning = run.Prune(keep)
+	}
+	if err == nil {
 		return errors.Join(v.print(proved), pruning)
 	}
 	return err
 }
 
-// prune deletes all but the newest clean copies, and what failed or interrupted proofs have left. That includes a
-// copy of tried that has the mark of a proof but no certificate, as the mark would keep it from getting one.
-func (v verifier) prune(ctx context.Context, keep int, tried *api.CheckpointStatus) error {
+// look returns the run's folder and its checkpoints, if the service is up to date.
+func (v verifier) look(ctx context.Context) (proof.Run, error) {
 	all, err := listCheckpoints(ctx, v.q, v.run, mostListed)
-	folder := v.folder(ctx)
-	if err != nil || all.Stale || folder == "" {
-		return err
+	if err != nil {
+		return proof.Run{}, err
 	}
-	mark := func(name string) string { return filepath.Join(folder, name, "proved") }
-	marked := func(name string) bool { _, err := os.Stat(mark(name)); return err == nil }
-	spared, kept := map[string]bool{}, 0
-	enough := func() bool { return keep > 0 && kept == keep }
-	for _, c := range all.Checkpoints {
-		if name := copyName(c); c.Grade == pb.Grade_clean && !spared[name] && !enough() {
-			if spared[name] = true; marked(name) {
-				kept++
-			}
-		}
+	if all.Stale {
+		return proof.Run{}, exitError{exitStale, errors.New("the service cannot tell which copies are clean now; 'replayaudit status' says why")}
 	}
-	copies, err := fs.Glob(os.DirFS(folder), "attempt-*-step-*"+verifiedSuffix)
-	for _, name := range copies {
-		if !spared[name] && (enough() || !marked(name) || name == copyName(tried)) {
-			// The mark goes first, so that no later proof begins at half a copy.
-			err = errors.Join(err, os.RemoveAll(mark(name)), os.RemoveAll(filepath.Join(folder, name)))
-		}
+	run := proof.Run{Folder: v.folder(ctx), Checkpoints: all.Checkpoints}
+	if _, err := os.Stat(run.Folder); err != nil {
+		return run, exitError{exitFinding, fmt.Errorf("a verifier must see the run's folder: %w", err)}
 	}
-	return err
-}
-
-// copyName names the folder, within the run's, that has the proved copy of a checkpoint.
-func copyName(c *api.CheckpointStatus) string {
-	return fmt.Sprintf("attempt-%d-step-%d%s", c.GetAttempt(), c.GetStep(), verifiedSuffix)
+	return run, nil
 }
 
 // folder returns the run's folder, or "" if the service does not say.
@@ -216,96 +212,104 @@ func (v *verifier) newest(ctx context.Context) (_ *api.CheckpointStatus, err err
 	}, nil
 }
 
-// prove runs the job, waits until the copy that it leaves has its final grade, and returns it if that is clean.
-func (v verifier) prove(ctx context.Context, target string) (*api.CheckpointStatus, error) {
-	target, err := filepath.Abs(resolved(target))
+// prove runs the job, waits until the copy that it leaves has its final grade, and returns it if that is clean
+// and intact.
+func (v verifier) prove(ctx context.Context, path string) (*api.CheckpointStatus, error) {
+	run, err := v.look(ctx)
 	if err != nil {
 		return nil, err
 	}
-	target = resolved(target)
-	if folder := v.folder(ctx); folder != "" {
-		if filepath.Dir(target) != resolved(folder) && lacksLauncher(v.command) {
-			return nil, errors.New("this command would train, and overwrite the run's checkpoints; put -m replayaudit.launch before the script")
-		}
-		// A framework's retention spares the checkpoint that this file names. The job says so if that failed.
-		pin := filepath.Join(folder, "verifying")
-		_ = os.WriteFile(pin, []byte(target), 0o666)
-		defer os.Remove(pin)
+	target, err := findCheckpoint(run, path)
+	if err != nil {
+		return nil, err
 	}
-	job := exec.CommandContext(ctx, v.command[0], v.command[1:]...)
-	job.SysProcAttr, job.WaitDelay = ownGroup, time.Minute
+	for _, c := range run.Usable() {
+		if c.Attempt == target.Attempt && c.Step == target.Step {
+			fmt.Fprintf(v.q.err, "The checkpoint at %s is clean already.\n", describeStep(c))
+			return c, nil
+		}
+	}
+	// A framework's retention spares the checkpoint that this file names. The job says so if that failed.
+	pin := filepath.Join(run.Folder, "verifying")
+	_ = os.WriteFile(pin, []byte(target.Path), 0o666)
+	defer os.Remove(pin)
+	folder, err := run.Begin(target.Attempt, target.Step)
+	if err != nil {
+		return nil, exitError{exitFinding, err}
+	}
+	if err := v.runJob(ctx, run.Folder, target.Path, folder); err != nil {
+		folder.End()
+		return nil, exitError{exitFinding, fmt.Errorf("%s was not proved (%w); 'replayaudit status %s' shows whether it is withdrawn", target.Path, err, cmp.Or(v.q.folder, v.run))}
+	}
+	defer folder.End()
+	problem := "has no certificate; does the job use replayaudit.torch or -m replayaudit.launch, with this run's name?"
+	for deadline := time.Now().Add(v.wait); time.Now().Before(deadline) && ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
+		all, err := listCheckpoints(ctx, v.q, v.run, mostListed)
+		if err != nil {
+			return nil, err
+		}
+		i := slices.IndexFunc(all.Checkpoints, folder.Holds)
+		if i < 0 || all.Checkpoints[i].Grade == pb.Grade_pending {
+			continue
+		}
+		switch c := all.Checkpoints[i]; {
+		case c.Grade != pb.Grade_clean:
+			return nil, exitError{exitFinding, fmt.Errorf("%s is %s: %s", c.Path, c.Grade, c.Problem)}
+		case c.Available:
+			fmt.Fprintf(v.q.err, "Other machines reproduced %s bit for bit. It is clean.\n", describeStep(c))
+			return c, nil
+		default: // The service may not have seen its files yet.
+			problem = "cannot be used: " + c.Problem
+		}
+	}
+	return nil, exitError{exitFinding, fmt.Errorf("the job ended, but the copy of %s %s", target.Path, problem)}
+}
+
+// findCheckpoint returns the run's newest checkpoint at a path, however that is spelt.
+func findCheckpoint(run proof.Run, path string) (*api.CheckpointStatus, error) {
+	// The checkpoint itself may have been pruned. Its step logs are enough for a proof.
+	within, name := filepath.Split(strings.TrimRight(path, "/"))
+	parent, _ := os.Stat(within + ".")
+	whole, _ := os.Stat(path)
+	for _, c := range run.Checkpoints {
+		theirParent, _ := os.Stat(filepath.Dir(c.Path))
+		theirs, _ := os.Stat(c.Path)
+		if c.Path == path || os.SameFile(whole, theirs) || filepath.Base(c.Path) == name && os.SameFile(parent, theirParent) {
+			return c, nil
+		}
+	}
+	// Its certificate may be on its way, or too old to be listed.
+	own := &api.CheckpointStatus{Path: filepath.Join(run.Folder, name)}
+	folder, _ := os.Stat(run.Folder)
+	if _, err := fmt.Sscanf(name, "attempt-%d-step-%d", &own.Attempt, &own.Step); err != nil || !os.SameFile(parent, folder) {
+		return nil, exitError{exitFinding, fmt.Errorf("the service knows no checkpoint of this run at %s", path)}
+	}
+	return own, nil
+}
+
+// runJob runs the command in its private view of the files.
+func (v verifier) runJob(ctx context.Context, runFolder, target string, folder *proof.Folder) error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	inView := []string{"private-view", "--run", runFolder, "--output", filepath.Dir(target), "--proof", folder.Path, "--"}
+	job := exec.CommandContext(ctx, self, slices.Concat(inView, v.command)...)
+	job.SysProcAttr, job.WaitDelay = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}, time.Minute
+	view.MayMount(job.SysProcAttr)
 	job.Cancel = func() error { return syscall.Kill(-job.Process.Pid, syscall.SIGTERM) } // so that torchrun ends its workers
-	job.Env = slices.Concat(os.Environ(), v.env, []string{"REPLAYAUDIT_VERIFY=" + target})
+	// If a worker gets only the second of these, it refuses to train.
+	job.Env = slices.Concat(os.Environ(), v.env, []string{"REPLAYAUDIT_VERIFY=" + target, "REPLAYAUDIT_RESUME=verify-only"})
 	if v.service != "" {
 		job.Env = append(job.Env, "REPLAYAUDIT_SERVICE="+v.service)
 	}
 	if v.need > 0 {
 		job.Env = append(job.Env, "REPLAYAUDIT_HOSTS="+strings.Join(v.hosts[:v.need], ","))
 	}
-	job.Stdout, job.Stderr = v.q.err, v.q.err
-	// A framework's checkpoint is copied into the audit's folder, under a name that tells its attempt and step.
-	// Look those up now, since the run may write another checkpoint to the same path.
-	original, _ := v.find(ctx, func(c *api.CheckpointStatus) bool { return resolved(c.Path) == target })
-	inFolder := "/" + copyName(original) + "/" + filepath.Base(target)
-	if err := job.Start(); err != nil {
-		return nil, err
-	}
-	if err := job.Wait(); err != nil {
-		return nil, exitError{exitFinding, fmt.Errorf("%s was not proved (%w); 'replayaudit status %s' shows whether it is withdrawn", target, err, cmp.Or(v.q.folder, v.run))}
-	}
-	for deadline := time.Now().Add(v.wait); time.Now().Before(deadline) && ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
-		c, err := v.find(ctx, func(c *api.CheckpointStatus) bool {
-			return (c.Path == target+verifiedSuffix || strings.HasSuffix(c.Path, inFolder)) && c.Grade != pb.Grade_pending
-		})
-		switch {
-		case err != nil:
-			return nil, err
-		case c == nil:
-		case c.Grade != pb.Grade_clean:
-			return nil, exitError{exitFinding, fmt.Errorf("%s is %s: %s", c.Path, c.Grade, c.Problem)}
-		default:
-			fmt.Fprintf(v.q.err, "Other machines reproduced %s bit for bit. It is clean.\n", describeStep(c))
-			return c, nil
-		}
-	}
-	return nil, exitError{exitFinding, fmt.Errorf("the job ended, but the copy of %s has no certificate; does the job use replayaudit.torch, with this run's name?", target)}
-}
-
-// resolved spells a path as the library does, without links or "..", if this machine can see it.
-func resolved(path string) string {
-	if spelt, err := filepath.EvalSymlinks(path); err == nil {
-		return spelt
-	}
-	return path
-}
-
-var (
-	torchrunScript = regexp.MustCompile(`(?:torchrun|torch\.distributed\.run) (?:\S+ )*?(\S+\.py\b|-m )`)
-	usesLauncher   = regexp.MustCompile(`(-m|--module) ?replayaudit\.`)
-	usesLibrary    = regexp.MustCompile(`(?m)^\s*(import|from) replayaudit`)
-)
-
-// lacksLauncher reports whether a command has torchrun start a module, or a script that knows nothing of the audit, without the launcher.
-func lacksLauncher(command []string) bool {
-	line := strings.Join(command, " ")
-	found := torchrunScript.FindStringSubmatch(line)
-	if found == nil || usesLauncher.MatchString(line) {
-		return false
-	}
-	script, err := os.ReadFile(found[1])
-	return found[1] == "-m " || err == nil && !usesLibrary.Match(script)
-}
-
-// find returns the run's newest checkpoint that fits, or nil.
-func (v verifier) find(ctx context.Context, fits func(*api.CheckpointStatus) bool) (*api.CheckpointStatus, error) {
-	all, err := listCheckpoints(ctx, v.q, v.run, mostListed)
-	if err != nil {
-		return nil, err
-	}
-	if i := slices.IndexFunc(all.Checkpoints, fits); i >= 0 {
-		return all.Checkpoints[i], nil
-	}
-	return nil, nil
+	job.Stdout, job.Stderr, job.ExtraFiles = v.q.err, v.q.err, []*os.File{folder.Lock}
+	runtime.LockOSThread() // Pdeathsig goes by the thread that started the job.
+	defer runtime.UnlockOSThread()
+	return job.Run()
 }
 
 func (v verifier) print(c *api.CheckpointStatus) error {

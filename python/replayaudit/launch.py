@@ -9,11 +9,9 @@ import os
 import runpy
 import sys
 import time
-from pathlib import Path
 from typing import Any
 
 from replayaudit.torch import adapters
-from replayaudit.torch.replay.framework_proof import isolate
 
 
 def main(argv: list[str], **options: Any) -> None:
@@ -21,8 +19,6 @@ def main(argv: list[str], **options: Any) -> None:
     is_module = argv[:1] == ["-m"]
     if len(argv) <= is_module or argv[0] in ("-h", "--help"):
         sys.exit(__doc__)
-    if target := os.environ.get("REPLAYAUDIT_VERIFY"):
-        isolate(Path(target).absolute())
     adapters.install(**options)
     # Few scripts destroy their process group. Gloo's threads then abort the process, if they have
     # not freed the last collective's tensors by the time that Python shuts down.
@@ -36,12 +32,4 @@ def main(argv: list[str], **options: Any) -> None:
 
 
 if __name__ == "__main__":
-    if (
-        os.environ.get("REPLAYAUDIT_VERIFY")
-        and os.geteuid()
-        and "REPLAYAUDIT_MAY_MOUNT" not in os.environ
-    ):
-        # Only root may mount, except in a user namespace, which a process with threads cannot make.
-        command = ["unshare", "--map-current-user", "--keep-caps", "--mount", *sys.orig_argv]
-        os.execvpe(command[0], command, os.environ | {"REPLAYAUDIT_MAY_MOUNT": "1"})
     main(sys.argv[1:])

@@ -16,7 +16,6 @@ import torch
 from torch import nn
 
 from replayaudit.torch import Audit, StoppedError
-from replayaudit.torch.replay.step_log import StepLog
 from tests.support.faulty_chip import join
 from tests.support.framework_jobs import EXAMPLES, Job, edited
 from tests.support.proofs import files_in
@@ -38,7 +37,7 @@ PACED = f"""
 import os, pathlib, runpy, sys, time, transformers
 step, verifying = transformers.Trainer.training_step, "REPLAYAUDIT_VERIFY" in os.environ
 def wait(gate):
-    while not os.path.exists(gate):
+    while gate not in os.listdir():  # An overlay would remember that a name is not there.
         time.sleep(0.1)
 def paced(trainer, *args, **kwargs):
     if not verifying and (done := trainer.state.global_step) in (3, 9):
@@ -46,9 +45,7 @@ def paced(trainer, *args, **kwargs):
         wait(f"go-{{done}}")
     return step(trainer, *args, **kwargs)
 if verifying:
-    from replayaudit.torch.replay.private_files import real_files
-    with real_files():
-        wait("at-9")
+    wait("at-9")
 transformers.Trainer.training_step = paced
 sys.path.insert(0, {str(EXAMPLES)!r})
 runpy.run_path({str(EXAMPLES / "trainer.py")!r}, run_name="__main__")
@@ -75,12 +72,12 @@ def test_a_script_that_wipes_its_output_cannot_harm_the_run(tmp_path, service):
     )
     assert {each.error for each in job.train(output)} == {""}
     before, target = files_in(output), str(output / "checkpoint-12")
+    logs = files_in(output / "replayaudit/trails")
     verifier = {"REPLAYAUDIT_VERIFY": target, "REPLAYAUDIT_HOST": "v{rank}", "FAR_LOG": str(far)}
     assert {each.error for each in job.train(output, **verifier)} == {""}
     assert files_in(output) == before and not far.exists()
     assert job.grades["checkpoint-12"] == "clean"
-    log = StepLog.read(output / "replayaudit", "attempt-1-step-6", 1)
-    assert [each.claim for each in log.entries] == [""] * 3
+    assert files_in(output / "replayaudit/trails") == logs
 
 
 def test_a_verifier_with_other_arguments_withdraws_only_until_a_proof(tmp_path, service):
@@ -96,8 +93,9 @@ def test_a_verifier_with_other_arguments_withdraws_only_until_a_proof(tmp_path, 
         assert "are withdrawn" in verify(hosts, 1e-3)
     assert not (service.command("resume", job.run).stdout or job.named)
     assert service.dissent_suspects(job.run)
-    forgotten = service.command("verify", job.run, "--", *TORCHRUN, script, output, "3e-3")
-    assert "put -m replayaudit.launch before the script" in forgotten.stderr
+    before, command = files_in(output), [*TORCHRUN, script, output, "3e-3"]
+    forgotten = service.command("verify", job.run, "--wait=0s", "--", *command)
+    assert "-m replayaudit.launch" in forgotten.stderr and files_in(output) == before
     assert verify("w{rank}", 3e-3) == "" and job.grades["checkpoint-12"] == "clean"
     assert not service.dissent_suspects(job.run)
 

@@ -25,6 +25,7 @@ from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.checkpoint.state import Variables
 from replayaudit.torch.framework import FrameworkAudit
 from replayaudit.torch.preflight import SetupError
+from replayaudit.torch.replay.isolation import isolate
 from replayaudit.torch.settings import TorchSettings
 from replayaudit.torch.step_audit import StepAudit
 
@@ -40,3 +41,5 @@ __all__ = [
     "TorchSettings",
     "Variables",
 ]
+
+isolate(may_restart=True)  # A script may open its log before it makes its `Audit`.

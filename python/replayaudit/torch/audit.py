@@ -19,8 +19,9 @@ from replayaudit.replay.inquest import Finding
 from replayaudit.torch import preflight
 from replayaudit.torch.check.fingerprint import local
 from replayaudit.torch.checkpoint import restart, saving
-from replayaudit.torch.checkpoint.state import fingerprint_of, first_difference
-from replayaudit.torch.replay import step_log
+from replayaudit.torch.checkpoint.objects import whole_fingerprint
+from replayaudit.torch.checkpoint.state import first_difference
+from replayaudit.torch.replay.proof_folder import ProofFolder
 from replayaudit.torch.replay.verify import Proof
 from replayaudit.torch.step_audit import Models, StepAudit, as_list
 
@@ -158,19 +159,23 @@ class Audit(StepAudit):
         world, settings = self._world, self._settings
         if not settings.verify:
             return saving.resume(world, self._state, self._resume_point)
-        self._proof = proof = Proof(world, Path(settings.verify).resolve(), self._setup)
-        if proof.start.name.endswith(step_log.VERIFIED):
-            world.lineage, problem = saving.load(world, self._state, proof.start)
+        self._proof_folder = ProofFolder(world, Path(settings.verify).resolve())
+        self._proof = proof = Proof(world, self._proof_folder, self._setup)
+        unknown = "an older version wrote it, or `extra` has something that cannot be fingerprinted"
+        preflight.refuse(world, unknown, when=not proof.step_logs[-1].small_state)
+        start = proof.start or world.folder.path / proof.step_logs[0].previous
+        if proof.start:
+            world.lineage, problem = saving.load(world, self._state, start)
             advice = ". If it is damaged, remove it, and the proof will begin earlier"
             preflight.refuse(world, problem and problem + advice)
             preflight.refuse(world, proof.gap(world.lineage.state))
         else:  # Nothing has proved checkpoint 0, so keep the state that the script has built.
             world.lineage, self._first_small_state = saving.read_start(
-                world, self._state.device, proof.start
+                world, self._state.device, start
             )
             preflight.refuse(world, proof.gap(world.lineage.state))
             world.lineage.state = ""  # The first tally fills it in.
-        return proof.start
+        return start
 
     def _compare_starts(self, proof: Proof, original: dict[str, Any]) -> None:
         """Begins a proof at step 0, if the script has built what it built in the original run.
@@ -183,7 +188,7 @@ class Audit(StepAudit):
         differs = mine = first_difference(small_state, original)
         if world.lineage.state != proof.step_logs[0].began:
             differs = "the weights or the optimizer's state"
-        result = draw(world.lineage.state, fingerprint_of(small_state))
+        result = draw(world.lineage.state, whole_fingerprint(small_state))
         proof.compare_starts(world, differs, bool(mine), result)
 
     def _resume_point(self) -> Path | None:
@@ -213,7 +218,7 @@ class Audit(StepAudit):
         It goes beside the original checkpoint, and has the original's lineage.
         """
         world, small_state = self._world, self._state.small_state()
-        result = fingerprint_of(small_state)
+        result = whole_fingerprint(small_state)
         alike = result == proof.step_logs[-1].small_state
         alike &= world.lineage.state == proof.lineage.state
         differs = "" if alike else "its random state, learning rates or `extra`"
@@ -221,10 +226,11 @@ class Audit(StepAudit):
         world.lineage.CopyFrom(proof.lineage)
         world.lineage.grade = Grade.clean
         world.lineage.ClearField("screening")
-        path = proof.target.with_name(proof.target.name + step_log.VERIFIED)
+        path = proof.folder.path
+        proof.folder.note_writing()
         if not saving.save(
             world, self._state, self._stepper.state_fingerprints, small_state, path, rescue=False
         ):
-            reason = f"{path} was written wrongly; verify a later checkpoint, on other machines"
+            reason = f"{path} was written wrongly; verify again, on other machines"
             raise StoppedError(Finding(unresolved=reason))
-        proof.note_proved(world)
+        proof.folder.note_proved()

@@ -26,7 +26,7 @@ from replayaudit.torch.checkpoint.keeping import Keeper
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.replay import private_files, step_log
-from replayaudit.torch.replay.framework_proof import CopyToProve
+from replayaudit.torch.replay.framework_proof import CopyToProve, folder_for
 from replayaudit.torch.step_audit import Models, StepAudit
 
 _SECOND_FIT = (
@@ -71,17 +71,14 @@ class FrameworkAudit(StepAudit):
         self._written: tuple[Path, int] | None = None
         if type(framework).rescue is Framework.rescue:
             options["rescue"] = False
-        if private_files.is_on():  # A verifier that went on without its audit would only train.
-            options["report_only"] = False
-        with private_files.real_files():
-            super().__init__(device, folder=folder, **options)
+        super().__init__(device, folder=folder, **options)
         if self._joined:
             self._keeper = Keeper(self._world, self._settings)
         if self.verifying:
-            unable = "" if private_files.is_on() else "start a verifier with -m replayaudit.launch"
+            unable = "" if private_files.is_on() else "start a verifier with `replayaudit verify`"
             self.refuse(unable if framework.verifiable else "this framework cannot be verified")
-            for each in self._settings.folder, self._settings.spool:
-                private_files.share(Path(each))
+            for name in "key", "attempts", "batches", "trails":  # They may be hidden, or wiped.
+                private_files.share(self._world.folder.path / name, writable=False)
 
     @property
     def verifying(self) -> bool:
@@ -349,7 +346,9 @@ class FrameworkAudit(StepAudit):
     def _choose(self, asked: Path | None, newest: bool) -> Path | None:
         settings = self._settings
         if self.verifying:
-            self._copy = CopyToProve(self._world, Path(settings.verify).resolve())
+            target = Path(settings.verify).resolve()
+            self._proof_folder = folder_for(self._world, target)
+            self._copy = CopyToProve(self._world, target, self._proof_folder, self._framework)
             return self._copy.start
         world, ordered = self._world, restart.is_ordered(settings)
         guarded, folder = not (ordered or settings.report_only), settings.folder.resolve()

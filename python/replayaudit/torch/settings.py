@@ -50,7 +50,8 @@ class TorchSettings(Settings):
         max_spare_bytes: A rank whose state and gradients fit in this keeps a spare copy of them. A
             value that is corrupted in memory can then be restored, and its chip named, even if no
             replica has that value.
-        verify: A checkpoint to prove, in place of training. `replayaudit verify` sets it.
+        verify: A checkpoint to prove, in place of training. `replayaudit verify` sets it through
+            REPLAYAUDIT_VERIFY, which also gives the script a private view of the files.
 
     Raises:
         ValueError: If a value is out of range.

@@ -29,11 +29,11 @@ from replayaudit.torch.check.held import Held, Recheck
 from replayaudit.torch.check.levels import Level
 from replayaudit.torch.check.update import UpdateCheck
 from replayaudit.torch.checkpoint import saving
+from replayaudit.torch.checkpoint.objects import whole_fingerprint
 from replayaudit.torch.checkpoint.shared import SharedValues
 from replayaudit.torch.checkpoint.state import (
     SmallState,
     State,
-    fingerprint_of,
     fingerprints_of,
     resolved,
 )
@@ -431,7 +431,8 @@ class Stepper:
         self._coverages.enter_in_lineage()
         with self.held.reading():
             if path.name != step_log.previous:  # A framework may save one step under two names.
-                step_log.write(world, path.name, fingerprint_of(self.small_state))
+                own = FRAMEWORK not in step_log.setup  # or a proof compares the files instead
+                step_log.write(world, path.name, whole_fingerprint(self.small_state) if own else 0)
             self.save(self.state_fingerprints, self.small_state, path, rescue)
         self.step_log = replace(step_log, previous=path.name, began=world.lineage.state, entries=[])
         return True

@@ -8,6 +8,7 @@ import atexit
 import contextlib
 import json
 import logging
+import os
 import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
@@ -34,6 +35,9 @@ from replayaudit.torch.check.levels import level_of
 from replayaudit.torch.checkpoint import buckets, restart
 from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.group import GlooGroup
+from replayaudit.torch.replay import private_files
+from replayaudit.torch.replay.isolation import isolate
+from replayaudit.torch.replay.proof_folder import ProofFolder
 from replayaudit.torch.replay.runner import InnerMode
 from replayaudit.torch.replay.step_log import StepLog
 from replayaudit.torch.replay.verify import Proof
@@ -98,9 +102,13 @@ class StepAudit:
         inner_mode: InnerMode = lambda _step, _during: contextlib.nullcontext(),
         **options: Any,
     ) -> None:
+        isolate()
+        if options.get("verify") or os.environ.get("REPLAYAUDIT_VERIFY"):
+            options["report_only"] = False  # Without its audit, a verifier would only train.
         self.report_only, self._inner_mode = is_report_only(options), inner_mode
         self.failure: Exception | None = None
         self._proof: Proof | None = None
+        self._proof_folder: ProofFolder | None = None
         self._service: EmbeddedService | None = None
         self._joined = self._watching = self._finished = False
         self._stage = "not started"  # then "between steps", "begun", "gradient" and "update"
@@ -109,7 +117,7 @@ class StepAudit:
         self._depth = 0
         self._steps_run = 0
         StepAudit.active.append(self)
-        with self._auditing():
+        with private_files.real_files(), self._auditing():
             self._group = group = GlooGroup(options.get("deadline_s", TorchSettings.deadline_s))
             chip = chip or this_chip(device)
             self._settings = TorchSettings.of(group, chip, folder, options)
@@ -118,9 +126,13 @@ class StepAudit:
             admit(self._world, self._settings)
             self._joined = True
             if group.rank == 0 and self._settings.embedded:
-                self._service = EmbeddedService(self._settings.folder)
+                if not private_files.inherited():  # There it would write a ledger that is lost.
+                    self._service = EmbeddedService(self._settings.folder)
             elif group.rank == 0 and not self._settings.service:
                 log.warning("replayaudit: nothing is certified until REPLAYAUDIT_SERVICE is set")
+        if private_files.is_on():
+            private_files.share(self._settings.spool)
+            private_files.share(self._world.folder.overflow_spool(self._world.chip.host).parent)
 
     @property
     def lineage(self) -> Lineage:
@@ -417,6 +429,8 @@ class StepAudit:
             return
         self.failure = error if isinstance(error, Exception) else RuntimeError(repr(error))
         self._unwatch()
+        if self._proof_folder:
+            self._proof_folder.abandon()
         if isinstance(error, StoppedError):
             stopping.hide_traceback(error)
         if isinstance(error, StoppedError) and self._joined:

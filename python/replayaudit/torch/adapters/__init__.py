@@ -28,7 +28,7 @@ from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from replayaudit.environment import switch
 from replayaudit.torch.preflight import SetupError
-from replayaudit.torch.replay import private_files
+from replayaudit.torch.replay.isolation import isolate
 from replayaudit.torch.settings import is_report_only
 from replayaudit.torch.step_audit import StepAudit
 
@@ -73,8 +73,7 @@ def install(**options: Any) -> None:
             lacks what its adapter needs. From now on it is also raised if an
             optimizer steps outside an audit, so that a job cannot go unaudited by mistake.
     """
-    if os.environ.get("REPLAYAUDIT_VERIFY") and not private_files.is_on():
-        raise SetupError("start a verifier with -m replayaudit.launch")
+    isolate()
     _given.append(options)
     if len(_given) > 1:  # The script calls it, and so has the launcher.
         return

@@ -83,6 +83,7 @@ class AuditedEngine(Framework):
 
     audit: FrameworkAudit
     verifiable = True
+    compared_files = "*mp_rank_*_model_states.pt", "*mp_rank_*_optim_states.pt"
 
     def __init__(self, engine: Any, options: dict[str, Any]) -> None:
         self._engine, self._options = engine, options

@@ -67,6 +67,7 @@ class AuditedLoop(Framework):
 
     audit: FrameworkAudit
     verifiable = True
+    compared_files = ".metadata", "*.distcp", "common.pt", "metadata.json"
 
     def __init__(self, options: dict[str, Any]) -> None:
         self._options = options

@@ -53,6 +53,7 @@ class AuditedTitan(Framework):
     """
 
     verifiable = True
+    compared_files = ".metadata", "*.distcp"
 
     def __init__(self, trainer: Any, options: dict[str, Any]) -> None:
         self._trainer, self._engine, self._config = trainer, trainer.engine, trainer.config

@@ -64,6 +64,16 @@ class AuditedTrainer(Framework):
     """
 
     verifiable = True
+    compared_files = (
+        *("model.safetensors", "model-*-of-*.safetensors", "adapter_model.safetensors"),
+        *("model.safetensors.index.json", "trainer_state.json", "rng_state*.pth"),
+        *("optimizer.pt", "scheduler.pt", "scaler.pt", "optimizer.bin", "pytorch_model_fsdp.bin"),
+        *("*_0/.metadata", "pytorch_model_fsdp_0/*.distcp", "optimizer_0/*.distcp"),
+    )
+    descriptive_files = (
+        *("*config.json", "training_args.bin", "README.md", "*.py", "*.jinja"),
+        *("tokenizer*", "*_tokens*.json", "vocab*", "merges.txt", "*.model"),
+    )
 
     def __init__(self, trainer: Any, options: dict[str, Any]) -> None:
         self._trainer, self._args = trainer, trainer.args

@@ -27,6 +27,7 @@ from replayaudit.record import checkpoint, reporting
 from replayaudit.record.files import sync_folder, write_file
 from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, local
 from replayaudit.torch.checkpoint import copies
+from replayaudit.torch.checkpoint.objects import is_opaque, opened, whole_fingerprint
 from replayaudit.torch.checkpoint.state import TRIES, State, fingerprint_of, leaves_of, resolved
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import refuse
@@ -46,6 +47,12 @@ class Framework(abc.ABC):
     #: Whether `replayaudit verify` can prove them. The adapter must then load whichever folder
     #: `resume_point` gives, and write no checkpoint while `FrameworkAudit.verifying`.
     verifiable = False
+    #: Patterns for the files that `read` reads, if a checkpoint is a folder. A clean copy has only
+    #: these.
+    compared_files: tuple[str, ...] = ()
+    #: Patterns for files that no restart needs, which a clean copy leaves out. A checkpoint with a
+    #: file of neither kind cannot be proved.
+    descriptive_files: tuple[str, ...] = ()
 
     @abc.abstractmethod
     def contents(self) -> Mapping[str, Any]:
@@ -302,10 +309,16 @@ def unproved_part(
     The latter is the same on all ranks.
     """
     remainder, listed = framework.remainder(), {each.key for each in now.expected}
+    contents = framework.contents()
     with unwatched():
         found = dict(leaves_of("", framework.read(now.path, world.rank)))
     others = {k: v for k, v in leaves_of("", remainder) if k in found and k not in listed}
     problem = mismatch(now.path, world.rank, expect(others, world.rank), framework.read, device)
+    for key, mine in (*leaves_of("", contents), *others.items()):
+        theirs = found.get(key)
+        opaque = is_opaque(mine) or (is_opaque(theirs) and not callable(theirs))
+        if opaque and not 0 != whole_fingerprint(mine) == whole_fingerprint(theirs):
+            problem = problem or f"its {key} is not that of rank {world.rank}"
     mine = json.dumps([[key] for key in listed | others.keys()]).encode()
     known = {key for [key] in json.loads(world.side_channel.all_reduce(mine, _union))}
     covered = tuple(f"{name}." for name in remainder)
@@ -316,6 +329,8 @@ def unproved_part(
 def _floats(value: Any) -> bool:
     if isinstance(value, Tensor):
         return value.is_floating_point() and value.numel() > 0
+    if is_opaque(value) and not callable(value):
+        return any(_floats(leaf) for _, leaf in leaves_of("", opened(value)))
     numbers = isinstance(value, float | list | tuple | np.ndarray | np.generic)
     return bool(numbers and np.size(value) and np.asarray(value).dtype.kind == "f")
 

@@ -7,6 +7,7 @@ prune it. If the copy holds what the verifier would have saved, it is certified 
 import copy
 import shutil
 from dataclasses import replace
+from fnmatch import fnmatch
 from pathlib import Path
 
 import torch
@@ -16,56 +17,37 @@ from replayaudit.evidence_pb2 import Grade, Lineage
 from replayaudit.group.world import World
 from replayaudit.manager import StoppedError
 from replayaudit.record import checkpoint
-from replayaudit.record.folder import RunFolder
 from replayaudit.replay.inquest import Finding
 from replayaudit.torch.checkpoint import foreign
-from replayaudit.torch.preflight import SetupError, refuse
+from replayaudit.torch.preflight import refuse
 from replayaudit.torch.replay import private_files
-from replayaudit.torch.replay.step_log import PROVED, VERIFIED, has_proof, unproved
+from replayaudit.torch.replay.proof_folder import OWN_FILES, ProofFolder
 from replayaudit.torch.replay.verify import Proof
 
 
-def isolate(target: Path) -> None:
-    """Keeps the script, which has not begun yet, from changing any of the run's files."""
-    notes = foreign.sidecar_folder(target)
+def folder_for(world: World, target: Path) -> ProofFolder:
+    """Takes a folder for the proof of a framework's checkpoint. All ranks call it."""
+    lineage, problem = Lineage(), ""
     try:
-        if "folder" not in (manifest := checkpoint.read_manifest(notes)):
-            raise ValueError("an older version wrote it, or a job that needs no launcher")
-        folder = RunFolder(manifest["folder"])
-        name = _named(folder, checkpoint.read_lineage(notes)).name
-        logs = [step_log for _, step_log in unproved(folder.path, name, 0)]
-        output, hidden = target.resolve().parent, []
-        if logs and not (logs[-1].previous and has_proof(folder.path / logs[-1].previous)):
-            # The proof begins at step 0, so the script must not find anything to resume from.
-            began = (folder.path / "key").stat().st_mtime
-            hidden = [each for each in output.iterdir() if _mtime(each) > began]
-        private_files.enter([output, folder.path.parent], hidden)
+        with private_files.real_files():
+            lineage = checkpoint.read_lineage(foreign.sidecar_folder(target))
     except ValueError as error:
-        raise SetupError(f"{target} cannot be verified: {error}") from None
-    except OSError as error:
-        raise SetupError(
-            "to protect the run's files from its script, a verifier needs Linux 5.12, and leave to "
-            f"make a mount namespace with overlays: {error}"
-        ) from None
+        problem = str(error)
+    refuse(world, problem)
+    return ProofFolder(world, world.folder.checkpoint_path(lineage.attempt, lineage.step))
 
 
 class CopyToProve:
     """A copy of the `target`, taken as the verifier starts. All ranks make the same calls."""
 
-    def __init__(self, world: World, target: Path) -> None:
-        self._world, lineage, problem = world, Lineage(), ""
+    def __init__(
+        self, world: World, target: Path, folder: ProofFolder, framework: foreign.Framework
+    ) -> None:
+        self._world, self._proof, problem = world, Proof(world, folder, {}), ""
+        self._path = path = folder.path / target.name
         try:
-            with private_files.real_files():
-                lineage = checkpoint.read_lineage(foreign.sidecar_folder(target))
-        except ValueError as error:
-            problem = str(error)
-        refuse(world, problem)
-        self._proof = proof = Proof(world, _named(world.folder, lineage), {})
-        self._path = path = proof.target.with_name(proof.target.name + VERIFIED) / target.name
-        try:
-            if world.rank == 0 and path.resolve() != target.resolve():
+            if world.rank == 0:
                 with private_files.real_files():
-                    shutil.rmtree(path.parent, ignore_errors=True)
                     notes = foreign.sidecar_folder(target)
                     shutil.copytree(notes, path.with_name(notes.name))
                     if notes != target:  # It is a single file.
@@ -74,14 +56,17 @@ class CopyToProve:
             problem = f"cannot copy {target}: {error}"
         refuse(world, problem)
         refuse(world, foreign.find_damage(world, path))
-        proved = proof.start.iterdir() if proof.start.name.endswith(VERIFIED) else ()
-        #: The checkpoint that the framework must load, or None to start at step 0. A single file
-        #: sorts before the folder of its notes.
-        self.start = min((each for each in proved if each.name != PROVED), default=None)
+        refuse(world, _keep_only_compared(path, framework) if world.rank == 0 else "")
+        #: The checkpoint that the framework must load, or None to start at step 0.
+        self.start = None
+        if proved := self._proof.start:
+            private_files.share(proved, writable=False)
+            # A single file sorts before the folder of its notes.
+            self.start = min(each for each in proved.iterdir() if each.name not in OWN_FILES)
 
     def begin(self, loaded: Path | None, step: int, setup: dict[str, str]) -> Proof:
         """Returns the proof, once the job is known to begin at a proved checkpoint or at step 0."""
-        self._proof = proof = Proof(self._world, self._proof.target, setup)
+        self._proof = proof = Proof(self._world, self._proof.folder, setup)
         elsewhere = (loaded, step) != (self.start, proof.first_step) or bool(step and not loaded)
         reason = "a proof must begin at step 0 or at a proved checkpoint, and this job does not"
         refuse(self._world, reason, when=elsewhere)
@@ -104,18 +89,23 @@ class CopyToProve:
         if unknown:
             reason = f"all steps match, but the copy also holds {unknown}, which nothing proves"
             raise StoppedError(Finding(unresolved=reason))
+        self._proof.folder.note_writing()
         if not foreign.certify(world, pending, read, device):
             raise StoppedError(Finding(unresolved="all steps match, but hosts differ on the files"))
-        self._proof.note_proved(world)
+        self._proof.folder.note_proved()
 
 
-def _named(folder: RunFolder, lineage: Lineage) -> Path:
-    return folder.checkpoint_path(lineage.attempt, lineage.step)
-
-
-def _mtime(path: Path) -> float:
-    """0 if the run has just pruned it."""
-    try:
-        return path.lstat().st_mtime
-    except FileNotFoundError:
-        return 0
+def _keep_only_compared(path: Path, framework: foreign.Framework) -> str:
+    """Deletes the files that a proof does not compare. Objects to any that a restart may need."""
+    notes = path / checkpoint.MANIFEST, path / checkpoint.DAMAGED
+    for file in sorted(each for each in path.rglob("*") if each.is_file() and each not in notes):
+        name = file.relative_to(path)
+        if any(fnmatch(str(name), each) for each in framework.compared_files):
+            continue
+        if not any(fnmatch(str(name), each) for each in framework.descriptive_files):
+            return (
+                f"no proof covers the checkpoint's file {name}, and a restart may need it. Keep "
+                "such state where the framework saves it, or outside the checkpoint"
+            )
+        file.unlink()
+    return ""

@@ -1,25 +1,26 @@
-"""Gives a verifier a private view of the files, so that its script cannot change the run's.
+"""Keeps a verifier in a private view of the files, so that its script cannot change the run's.
 
-A framework's script saves, prunes and logs wherever it likes. So in the verifier's mount namespace
-every file system is read-only. The usual places to write (the run's output, the working folder, the
-home, temporary and cache folders) get an overlay, whose changes are kept in memory and then lost.
+internal/view describes and makes that view. `replayaudit verify` starts its command in one, but a
+view does not cross `srun` or `ssh`. So a worker that finds itself outside one enters its own.
 """
 
 import contextlib
 import ctypes
 import os
-import stat
-import tempfile
-from collections.abc import Iterator, Sequence
+import subprocess
+import sys
+from collections.abc import Collection, Iterator
 from pathlib import Path
 
-_CLONE_FS, _CLONE_NEWNS, _MS_REC, _MS_PRIVATE = 0x200, 0x20000, 0x4000, 1 << 18
-_OPEN_TREE, _MOVE_MOUNT, _MOUNT_SETATTR, _AT_FDCWD, _AT_RECURSIVE = 428, 429, 442, -100, 0x8000
+from replayaudit.record.spool import find_command
+
+_CLONE_FS, _CLONE_NEWNS, _CAP_SYS_ADMIN = 0x200, 0x20000, 21
+_OPEN_TREE, _MOVE_MOUNT, _MOUNT_SETATTR = 428, 429, 442
+_AT_FDCWD, _AT_EMPTY_PATH, _AT_RECURSIVE = -100, 0x1000, 0x8000
 _OPEN_TREE_CLONE, _MOVE_MOUNT_F_EMPTY_PATH = 1, 4
-_CACHES = "TORCH_EXTENSIONS_DIR", "TORCHINDUCTOR_CACHE_DIR", "TRITON_CACHE_DIR", "HF_HOME"
 
 _libc = ctypes.CDLL(None, use_errno=True)
-#: Once `enter` has succeeded: the real mount namespace, and the private one.
+#: Once `enter` has succeeded: the mount namespace that this process began in, and its own.
 _namespaces: list[int] = []
 
 
@@ -27,67 +28,98 @@ def is_on() -> bool:
     return bool(_namespaces)
 
 
-def enter(outputs: Sequence[Path], hidden: Sequence[Path]) -> None:
-    """Moves this thread, and all that it starts, into the private view. Raises OSError.
+def inherited() -> bool:
+    """Whether this process was started in a view, which it then cannot leave."""
+    with real_files(), contextlib.suppress(OSError):
+        return "\nreplayaudit-view " in Path("/proc/thread-self/mounts").read_text()
+    return False
 
-    `hidden` are files and folders in `outputs` that the script must not find.
-    """
-    real, here = _namespace(), Path.cwd()
-    _check(_libc.unshare(_CLONE_NEWNS))
-    _check(_libc.mount(None, b"/", None, ctypes.c_ulong(_MS_REC | _MS_PRIVATE), None))
-    caches = (Path(os.environ[name]) for name in _CACHES if name in os.environ)
-    usual = here, Path.home(), Path(tempfile.gettempdir()), *caches
-    places = {each.resolve() for each in (*outputs, *usual)}
-    mounts = [Path(line.split()[1]) for line in Path("/proc/mounts").read_text().splitlines()]
-    # An overlay would hide what is mounted beneath it. Such a place stays read-only.
-    places = {p for p in places if p.is_dir() and not any(p in each.parents for each in mounts)}
-    _set_read_only("/", True)
-    for devices in "/dev", "/proc":
-        _set_read_only(devices, False)
-    for place in (each for each in places if places.isdisjoint(each.parents)):
-        # The overlay's own folders lie in a tmpfs, which the overlay then covers.
-        lower = os.open(place, os.O_PATH)
-        _check(_libc.mount(b"tmpfs", bytes(place), b"tmpfs", ctypes.c_ulong(0), None))
-        os.chdir(place)
-        for name in "upper", "work":
-            os.mkdir(name)
-        for each in (each for each in hidden if place in each.parents):
-            whiteout = "upper" / each.relative_to(place)
-            whiteout.parent.mkdir(parents=True, exist_ok=True)
-            os.mknod(whiteout, stat.S_IFCHR)
-        layers = b"lowerdir=/proc/self/fd/%d,upperdir=upper,workdir=work,userxattr" % lower
-        _check(_libc.mount(b"overlay", bytes(place), b"overlay", ctypes.c_ulong(0), layers))
-        os.close(lower)
+
+def get_leave_to_mount() -> None:
+    """May start this process again, in a user namespace. One with threads cannot enter that."""
+    held = Path("/proc/self/status").read_text().partition("CapEff:")[2].split()[0]
+    if not int(held, 16) >> _CAP_SYS_ADMIN & 1 and "REPLAYAUDIT_MAY_MOUNT" not in os.environ:
+        command = ["unshare", "--map-current-user", "--keep-caps", "--mount"]
+        command += [sys.executable, *sys.orig_argv[1:]]
+        os.execvpe(command[0], command, os.environ | {"REPLAYAUDIT_MAY_MOUNT": "1"})
+
+
+def enter(folder: Path, output: Path) -> None:
+    """Moves this thread, and all that it starts, into a view of its own. Raises OSError."""
+    outer = _namespace("thread-self")
+    if inherited():
+        _check(_libc.unshare(_CLONE_NEWNS))
+        inner = _namespace("thread-self")
+    else:
+        command = [find_command(), "private-view", f"--run={folder}", f"--output={output}", "--"]
+        pipe = subprocess.PIPE
+        waits = "/bin/sh", "-c", "echo; read _"
+        with subprocess.Popen([*command, *waits], stdin=pipe, stdout=pipe, stderr=pipe) as holder:
+            assert holder.stdout
+            if not holder.stdout.readline():
+                raise OSError(holder.communicate()[1].decode().strip())
+            inner = _namespace(str(holder.pid))
+        _switch(inner)
+    _namespaces[:] = outer, inner
+
+
+def show_only(output: Path, shown: Collection[Path]) -> None:
+    """Covers a folder with one in memory, through which only these of its entries show."""
+    here = Path.cwd()
+    links = {each: each.readlink() for each in shown if each.is_symlink()}
+    trees = {each: (_clone(each), each.is_dir()) for each in shown if each not in links}
+    _check(_libc.mount(b"tmpfs", bytes(output), b"tmpfs", ctypes.c_ulong(0), None))
+    for link, target in links.items():
+        link.symlink_to(target)
+    for path, (tree, is_folder) in trees.items():
+        _attach(tree, path, is_folder)
     os.chdir(here)
-    _namespaces[:] = real, _namespace()
 
 
 @contextlib.contextmanager
 def real_files() -> Iterator[None]:
-    """Leaves the private view, if any, for a while. Threads and processes begun here stay out."""
+    """Leaves this process's own view for a while. Threads and processes begun here stay out."""
     if not is_on():
         yield
         return
+    before = _namespace("thread-self")
     _switch(_namespaces[0])
     try:
         yield
     finally:
-        _switch(_namespaces[1])
+        _switch(before)
+        os.close(before)
 
 
-def share(folder: Path) -> None:
-    """Lets the real folder show through, and be written. It is for the audit's own folders."""
+def share(path: Path, writable: bool = True) -> None:
+    """Lets one of the audit's own files or folders show through, as `real_files` has it."""
     with real_files():
-        flags = _OPEN_TREE_CLONE | os.O_CLOEXEC
-        tree = _check(_libc.syscall(_OPEN_TREE, _AT_FDCWD, bytes(folder), flags))
-    folder.mkdir(parents=True, exist_ok=True)
-    to = bytes(folder.resolve())
+        if not (is_on() and path.exists()):
+            return
+        tree, is_folder = _clone(path), path.is_dir()
+    if not writable:
+        change, flags = (ctypes.c_uint64 * 4)(1), _AT_EMPTY_PATH | _AT_RECURSIVE
+        size = ctypes.c_size_t(ctypes.sizeof(change))
+        _check(_libc.syscall(_MOUNT_SETATTR, tree, b"", flags, change, size))
+    _attach(tree, path, is_folder)
+
+
+def _clone(path: Path) -> int:
+    flags = _OPEN_TREE_CLONE | _AT_RECURSIVE | os.O_CLOEXEC
+    return _check(_libc.syscall(_OPEN_TREE, _AT_FDCWD, bytes(path), flags))
+
+
+def _attach(tree: int, path: Path, is_folder: bool) -> None:
+    if not path.exists():
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.mkdir(exist_ok=True) if is_folder else path.touch()
+    to = bytes(path.resolve())
     _check(_libc.syscall(_MOVE_MOUNT, tree, b"", _AT_FDCWD, to, _MOVE_MOUNT_F_EMPTY_PATH))
     os.close(tree)
 
 
-def _namespace() -> int:
-    return os.open("/proc/thread-self/ns/mnt", os.O_RDONLY)
+def _namespace(process: str) -> int:
+    return os.open(f"/proc/{process}/ns/mnt", os.O_RDONLY)
 
 
 def _switch(namespace: int) -> None:
@@ -95,12 +127,6 @@ def _switch(namespace: int) -> None:
     _check(_libc.unshare(_CLONE_FS))  # Threads that share a working folder cannot part.
     _check(_libc.setns(namespace, _CLONE_NEWNS))
     os.chdir(here)
-
-
-def _set_read_only(path: str, on: bool) -> None:
-    change = (ctypes.c_uint64 * 4)(on, not on)
-    size = ctypes.c_size_t(ctypes.sizeof(change))
-    _check(_libc.syscall(_MOUNT_SETATTR, _AT_FDCWD, path.encode(), _AT_RECURSIVE, change, size))
 
 
 def _check(result: int) -> int:

@@ -5,9 +5,8 @@ files are in the run's folder, as trails/CHECKPOINT/RANK.json. verify.py reads t
 """
 
 import base64
-import contextlib
 import logging
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from dataclasses import dataclass, field, fields, replace
 from pathlib import Path
 from typing import Any
@@ -21,11 +20,8 @@ from replayaudit.record import checkpoint
 from replayaudit.record.files import write_file
 from replayaudit.torch.check.recomputation import Recomputation
 from replayaudit.torch.record.claim import StepClaim
+from replayaudit.torch.replay.proof_folder import finished_copies, original_of
 
-#: Ends the name of the copy that `verify` writes of a checkpoint that it has proved.
-VERIFIED = "-verified"
-#: A file in that copy, written once the copy has been read back and reported.
-PROVED = "proved"
 #: A key of `StepLog.setup` if a framework writes the checkpoints, under names of its own.
 FRAMEWORK = "the framework"
 #: The longest chain of logs that is followed, in case damage has made it a loop.
@@ -69,7 +65,8 @@ class StepLog:
     chip: Chip
     setup: dict[str, str]  #: what must be the same for a right answer to have the same bits
     entries: list[Entry] = field(default_factory=list)
-    #: The lineage, and the fingerprint of `State.small_state()`, at the end. Set by `read`.
+    #: The lineage, and the `whole_fingerprint` of `State.small_state()`, at the end. Set by
+    #: `read`. The latter is 0 if there is none.
     lineage: Lineage = field(default_factory=Lineage)
     small_state: int = 0
     serials: list[str] = field(default_factory=list)  #: of all chips, in rank 0's log only
@@ -88,7 +85,7 @@ class StepLog:
             chip=json_format.MessageToDict(self.chip),
             setup=self.setup,
             entries=[vars(entry) for entry in self.entries],
-            rest=small_state,
+            small_state=small_state,
             serials=[chip.serial for chip in world.roster.chips] if world.rank == 0 else [],
         )
         folder = world.folder.path / "trails" / name
@@ -115,37 +112,17 @@ class StepLog:
         lineage = json_format.ParseDict(kept["lineage"], Lineage())
         chip = Chip(**kept["chip"])
         # If the job resumed from a proved copy that is gone by now, a proof can begin earlier.
-        start = kept["previous"].removesuffix(VERIFIED), kept["began"]
-        return cls(*start, chip, kept["setup"], entries, lineage, kept["rest"], kept["serials"])
+        start = original_of(kept["previous"]), kept["began"]
+        small_state = kept.get("small_state", 0)
+        return cls(*start, chip, kept["setup"], entries, lineage, small_state, kept["serials"])
 
 
-def drop_claims(folder: Path, name: str, rank: int) -> None:
-    """Prunes a proved log of its claims, which are nearly all of it.
-
-    The rest is enough to prove those steps again, if the proved checkpoint is lost or the job goes
-    back to an earlier one.
-    """
-    trail = folder / "trails" / name
-    with contextlib.suppress(OSError, ValueError):
-        kept = checkpoint.read_manifest(trail, f"{rank}.json")
-        facts = {
-            key: kept[key] for key in ("previous", "began", "chip", "setup", "rest", "serials")
-        }
-        entries = [each | {"claim": ""} for each in kept["entries"]]
-        lineage = json_format.ParseDict(kept["lineage"], Lineage())
-        text = checkpoint.manifest_text(lineage, entries=entries, **facts)
-        write_file(trail / f"{rank}.json", text)
-
-
-def has_proof(path: Path) -> bool:
-    """Whether `replayaudit verify` has proved this checkpoint."""
-    return (path.with_name(path.name + VERIFIED) / PROVED).exists()
-
-
-def unproved(folder: Path, name: str, rank: int) -> Iterator[tuple[str, StepLog]]:
-    """Yields each checkpoint and its log, from `name` back to just after the last proved one."""
+def unproved(
+    folder: Path, name: str, rank: int, proved: Container[str]
+) -> Iterator[tuple[str, StepLog]]:
+    """Yields each checkpoint and its log, from `name` back to just after the last `proved` one."""
     for _ in range(MAX_LINKS):
-        if not name or name.endswith(VERIFIED) or has_proof(folder / name):
+        if not name or name in proved or name != original_of(name):
             return
         step_log = StepLog.read(folder, name, rank)
         if not (step_log.previous or step_log.entries):
@@ -159,7 +136,8 @@ def advice(world: World, run: str, newest: str, convicted: dict[str, Chip]) -> s
     touched: list[str] = []
     since_touch: list[str] = []
     try:
-        for name, step_log in unproved(world.folder.path, newest, 0):
+        proved = finished_copies(world.folder.path)
+        for name, step_log in unproved(world.folder.path, newest, 0, proved):
             since_touch.append(name)
             if not convicted.keys().isdisjoint(step_log.serials):
                 touched, since_touch = touched + since_touch, []

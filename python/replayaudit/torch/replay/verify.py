@@ -5,7 +5,6 @@ match the original run's step log bit for bit. If all do, the checkpoint becomes
 """
 
 from dataclasses import replace
-from pathlib import Path
 from typing import NoReturn
 
 from replayaudit.digest import draw
@@ -13,58 +12,42 @@ from replayaudit.evidence_pb2 import Dissent, Grade, Point
 from replayaudit.group.world import World
 from replayaudit.manager import StoppedError
 from replayaudit.record import reporting
-from replayaudit.record.files import write_file
 from replayaudit.replay.inquest import Finding
 from replayaudit.torch import preflight
 from replayaudit.torch.check.recomputation import Recomputation
-from replayaudit.torch.checkpoint.state import SmallState, fingerprint_of
+from replayaudit.torch.checkpoint.objects import whole_fingerprint
+from replayaudit.torch.checkpoint.state import SmallState
 from replayaudit.torch.record.claim import Entry as Kind
 from replayaudit.torch.replay.gradients import GradientAudit
+from replayaudit.torch.replay.proof_folder import ProofFolder
 from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.runner import Run
-from replayaudit.torch.replay.step_log import (
-    PROVED,
-    VERIFIED,
-    Entry,
-    StepLog,
-    drop_claims,
-    has_proof,
-    unproved,
-)
+from replayaudit.torch.replay.step_log import Entry, StepLog, unproved
 
 #: The most that a dissent lists. internal/judge has the same limit.
 MAX_SUSPECTS = 64
 
 
 class Proof:
-    """The logged steps from the last proved checkpoint, or from step 0, to the `target`."""
+    """The logged steps from the last proved checkpoint, or from step 0, to the target."""
 
-    def __init__(self, world: World, target: Path, setup: dict[str, str]) -> None:
-        self.target, problem, self.step_logs = target, "", []
+    def __init__(self, world: World, folder: ProofFolder, setup: dict[str, str]) -> None:
+        self.folder, self.target, problem, self.step_logs = folder, folder.target, "", []
         try:
-            if target.parent != world.folder.path:
-                raise ValueError(f"{target} is not in this job's folder, {world.folder.path}")
-            self._by_name = dict(unproved(target.parent, target.name, world.rank))
-            self.step_logs = list(reversed(self._by_name.values()))
+            logs = unproved(world.folder.path, self.target.name, world.rank, folder.starts)
+            self.step_logs = [step_log for _, step_log in logs][::-1]
             problem = self._objection(world, setup)
         except ValueError as error:
             problem = str(error)
         preflight.refuse(world, problem)
-        start = target.parent / self.step_logs[0].previous
-        proved = self.step_logs[0].previous and has_proof(start)
-        self.start = start.with_name(start.name + VERIFIED) if proved else start
+        copy = folder.starts.get(self.step_logs[0].previous)
+        #: The clean copy that it begins at, or None for step 0.
+        self.start = world.folder.path / copy if copy else None
         self.lineage = self.step_logs[-1].lineage
         self._steps = [
             (step_log, entry) for step_log in self.step_logs for entry in step_log.entries
         ]
         self.first_step = self.lineage.step - len(self._steps)
-
-    def note_proved(self, world: World) -> None:
-        """Lets later proofs begin at the target, whose copy has been certified."""
-        if world.rank == 0:
-            write_file(self.target.with_name(self.target.name + VERIFIED) / PROVED, b"")
-        for name in self._by_name:
-            drop_claims(self.target.parent, name, world.rank)
 
     def dissent(
         self, world: World, reason: str, since: int, step: int, suspect: bool, result: int = 0
@@ -126,7 +109,7 @@ class Proof:
     def _objection(self, world: World, setup: dict[str, str]) -> str:
         """Why this rank cannot take part in the proof, or ""."""
         if not self.step_logs:
-            return f"{self.target} is the start, or has a proof. To prove it anew, remove the copy"
+            return f"{self.target} is the start, or has a clean copy already"
         if self.step_logs[-1].lineage.grade == Grade.tainted:
             return f"{self.target} is tainted; verify an earlier checkpoint"
         if world.rank == 0 and len(self.step_logs[-1].serials) != world.group.size:
@@ -172,7 +155,7 @@ class Verifier:
         """Is called between steps. A wrong value in `extra` may change only later steps."""
         for each in self._proof.step_logs:
             if each.lineage.step == self._world.lineage.step and not self._suspect_since:
-                differs = fingerprint_of(small_state) != each.small_state
+                differs = whole_fingerprint(small_state) != each.small_state
                 if self._world.tally.take(differs=differs)["differs"] and each.entries:
                     self._suspect_since = each.lineage.step - len(each.entries) + 1
 

@@ -1,0 +1,173 @@
+// Package proof manages the folders that verifiers write, within a run's folder. Each proof has one of its own:
+// attempt-A-step-S-verified, or if that name has been used, the same with -2, -3 and so on.
+//
+// 'replayaudit verify' makes the folder, and leaves an order in it: the clean copies that the proof may begin
+// at. The job then takes the folder, which only one job can. It is in python/replayaudit/torch/replay/proof_folder.py.
+package proof
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// The files in a proof's folder, besides the checkpoint.
+const (
+	order = "order"
+	taken = "taken"
+	// reported says that the service has been told of the copy, and so that a certificate may be on its way.
+	reported = "proved"
+)
+
+var pattern = regexp.MustCompile(`^attempt-(\d+)-step-(\d+)-verified(?:-(\d+))?$`)
+
+// name is that of a proof's folder. The zero value stands for any other name.
+type name struct{ attempt, step, number int }
+
+func parse(text string) (n name) {
+	if parts := pattern.FindStringSubmatch(text); parts != nil {
+		n.attempt, _ = strconv.Atoi(parts[1])
+		n.step, _ = strconv.Atoi(parts[2])
+		n.number, _ = strconv.Atoi(cmp.Or(parts[3], "1"))
+	}
+	return n
+}
+
+func (n name) String() string {
+	return strings.TrimSuffix(fmt.Sprintf("attempt-%d-step-%d-verified-%d", n.attempt, n.step, n.number), "-1")
+}
+
+// nameOf finds the proof's folder that a checkpoint is, or that it is in if a framework wrote it.
+func nameOf(c *api.CheckpointStatus) name {
+	return cmp.Or(parse(filepath.Base(c.Path)), parse(filepath.Base(filepath.Dir(c.Path))))
+}
+
+// Run is a run's folder, and its checkpoints as the service lists them, newest first.
+type Run struct {
+	Folder      string
+	Checkpoints []*api.CheckpointStatus
+}
+
+// Usable returns the copies that are certified clean and whose files are intact, newest first.
+func (r Run) Usable() []*api.CheckpointStatus {
+	return slices.DeleteFunc(slices.Clone(r.Checkpoints), func(c *api.CheckpointStatus) bool {
+		return c.Grade != pb.Grade_clean || !c.Available || nameOf(c) == name{} || !r.has(nameOf(c), "")
+	})
+}
+
+func (r Run) path(n name, file string) string { return filepath.Join(r.Folder, n.String(), file) }
+
+func (r Run) has(n name, file string) bool {
+	_, err := os.Stat(r.path(n, file))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+func (r Run) onDisk() (names []name) {
+	entries, _ := os.ReadDir(r.Folder)
+	for _, entry := range entries {
+		if n := parse(entry.Name()); n != (name{}) {
+			names = append(names, n)
+		}
+	}
+	return names
+}
+
+func (r Run) graded() (names []name) {
+	for _, c := range r.Checkpoints {
+		names = append(names, nameOf(c))
+	}
+	return names
+}
+
+// Folder is the folder of a proof that is under way.
+type Folder struct {
+	Path string
+	// Lock keeps it from being pruned, while any process has this file open.
+	Lock *os.File
+	run  Run
+	name name
+}
+
+// Begin makes the folder for a proof of a checkpoint. The commands on all nodes of one job get the same, since
+// the job takes it only once all have started.
+func (r Run) Begin(attempt, step uint32) (*Folder, error) {
+	fresh, graded := name{int(attempt), int(step), 1}, r.graded()
+	for _, n := range slices.Concat(r.onDisk(), graded) {
+		if n.attempt == fresh.attempt && n.step == fresh.step && n.number >= fresh.number {
+			if fresh = n; slices.Contains(graded, n) || r.has(n, taken) || r.has(n, reported) {
+				fresh.number++
+			}
+		}
+	}
+	if err := os.MkdirAll(r.path(fresh, ""), 0o777); err != nil {
+		return nil, err
+	}
+	lock, err := os.OpenFile(r.path(fresh, order), os.O_RDWR|os.O_CREATE, 0o666)
+	if err != nil {
+		return nil, err
+	}
+	_ = syscall.Flock(int(lock.Fd()), syscall.LOCK_SH) // Where there are no locks, discard leaves it alone.
+	var starts strings.Builder
+	for _, c := range r.Usable() {
+		fmt.Fprintln(&starts, nameOf(c))
+	}
+	if _, err = lock.WriteString(starts.String()); cmp.Or(err, lock.Truncate(int64(starts.Len()))) != nil {
+		lock.Close()
+		return nil, fmt.Errorf("cannot write %s", lock.Name())
+	}
+	return &Folder{Path: r.path(fresh, ""), Lock: lock, run: r, name: fresh}, nil
+}
+
+// Holds reports whether a checkpoint is this proof's copy.
+func (f *Folder) Holds(c *api.CheckpointStatus) bool { return nameOf(c) == f.name }
+
+// End deletes the folder if the proof failed.
+func (f *Folder) End() {
+	if f.Lock.Close(); !f.run.has(f.name, reported) {
+		_ = f.run.discard(f.name)
+	}
+}
+
+// Prune deletes the copies that are older than the newest keep usable ones, unless keep is 0, and what failed
+// proofs have left.
+func (r Run) Prune(keep int) (err error) {
+	usable, graded := r.Usable(), r.graded()
+	kept := usable
+	if keep > 0 {
+		kept = usable[:min(keep, len(usable))]
+	}
+	for _, n := range r.onDisk() {
+		if slices.ContainsFunc(kept, func(c *api.CheckpointStatus) bool { return nameOf(c) == n }) {
+			continue
+		}
+		replaced := keep > 0 && len(kept) == keep &&
+			cmp.Or(cmp.Compare(n.attempt, int(kept[keep-1].Attempt)), cmp.Compare(n.step, int(kept[keep-1].Step))) <= 0
+		if replaced || r.has(n, order) && !r.has(n, reported) && !slices.Contains(graded, n) {
+			err = errors.Join(err, r.discard(n))
+		}
+	}
+	return err
+}
+
+// discard deletes a folder, unless a verifier may still be at work on it.
+func (r Run) discard(n name) error {
+	if lock, err := os.OpenFile(r.path(n, order), os.O_RDWR, 0); err == nil {
+		defer lock.Close()
+		err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		if errors.Is(err, syscall.EWOULDBLOCK) || err != nil && !r.has(n, reported) {
+			return nil
+		}
+	}
+	return errors.Join(os.RemoveAll(r.path(n, reported)), os.RemoveAll(r.path(n, "")))
+}

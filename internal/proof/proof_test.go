@@ -1,0 +1,70 @@
+package proof
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/fixture"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// begin starts a proof, and has its job write these files.
+func begin(t *testing.T, r *Run, step uint32, files ...string) *Folder {
+	f, err := r.Begin(1, step)
+	fixture.Must(t, err)
+	for _, file := range files {
+		fixture.Must(t, os.WriteFile(filepath.Join(f.Path, file), nil, 0o666))
+	}
+	return f
+}
+
+func prove(t *testing.T, r *Run, step uint32) *api.CheckpointStatus {
+	f := begin(t, r, step, taken, reported)
+	f.End()
+	c := &api.CheckpointStatus{Attempt: 1, Step: step, Grade: pb.Grade_clean, Path: f.Path, Available: true}
+	r.Checkpoints = slices.Insert(r.Checkpoints, 0, c)
+	return c
+}
+
+func expectFolders(t *testing.T, r *Run, want ...name) {
+	t.Helper()
+	if got := r.onDisk(); !slices.Equal(got, want) {
+		t.Errorf("the folders are %v, and not %v", got, want)
+	}
+}
+
+func TestEachProofHasAFolderOfItsOwn(t *testing.T) {
+	r := &Run{Folder: t.TempDir()}
+	otherNode, slower := begin(t, r, 4), begin(t, r, 4, taken)
+	expectFolders(t, r, name{1, 4, 1})
+	prove(t, r, 4)
+	otherNode.End()
+	fixture.Must(t, r.Prune(1))
+	expectFolders(t, r, name{1, 4, 1}, name{1, 4, 2})
+	slower.End()
+	expectFolders(t, r, name{1, 4, 2})
+}
+
+func TestALostCopyIsNotCleanAndItsNameIsNotUsedAgain(t *testing.T) {
+	r := &Run{Folder: t.TempDir()}
+	lost := prove(t, r, 8)
+	fixture.Must(t, os.RemoveAll(lost.Path))
+	if f := begin(t, r, 8); len(r.Usable()) > 0 || f.Holds(lost) {
+		t.Errorf("%s counts for the proof in %s", lost.Path, f.Path)
+	}
+}
+
+func TestADamagedCopyIsNeitherAStartNorOneOfThoseKept(t *testing.T) {
+	r := &Run{Folder: t.TempDir()}
+	prove(t, r, 2)
+	prove(t, r, 4)
+	prove(t, r, 8).Available = false
+	fixture.Must(t, r.Prune(1))
+	expectFolders(t, r, name{1, 4, 1}, name{1, 8, 1})
+	if starts, _ := os.ReadFile(begin(t, r, 9).Lock.Name()); string(starts) != "attempt-1-step-4-verified\n" {
+		t.Errorf("a proof may begin at %q", starts)
+	}
+}

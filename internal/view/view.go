@@ -1,0 +1,168 @@
+// Package view gives a verifier a private view of the files, so that its command cannot change the run's.
+//
+// A training script saves, prunes and logs wherever it likes. So in the view, which is a mount namespace, every
+// file system is read-only. The usual places to write get an overlay, whose changes are kept in memory and then
+// lost. Only the proof's own folder and the spools are real. It guards against accidents, not against an attacker.
+package view
+
+import (
+	"cmp"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// source marks the view's mounts. The library looks for it, to know that it is in one.
+const source = "replayaudit-view"
+
+// Places are the folders that a view is made for.
+type Places struct {
+	// Run is the run's folder, and Output the one that holds the checkpoint to prove.
+	Run, Output string
+	// Proof is the folder for the proof, if there is one yet.
+	Proof string
+}
+
+// MayMount has a process that is not root's start in a user namespace, where it may call Exec.
+func MayMount(attr *syscall.SysProcAttr) {
+	if uid, gid := os.Geteuid(), os.Getegid(); uid != 0 {
+		attr.Cloneflags |= unix.CLONE_NEWUSER
+		attr.UidMappings = []syscall.SysProcIDMap{{ContainerID: uid, HostID: uid, Size: 1}}
+		attr.GidMappings = []syscall.SysProcIDMap{{ContainerID: gid, HostID: gid, Size: 1}}
+		attr.AmbientCaps = []uintptr{unix.CAP_SYS_ADMIN, unix.CAP_SYS_CHROOT, unix.CAP_DAC_OVERRIDE, unix.CAP_FOWNER, unix.CAP_CHOWN}
+	}
+}
+
+// Exec replaces this process with the command, in a new view. It returns only if it fails.
+func Exec(p Places, command []string) error {
+	runtime.LockOSThread() // The namespace is this thread's alone, and the command inherits it.
+	if err := enter(p, command); err != nil {
+		return fmt.Errorf("to protect the run's files, a verifier needs Linux 5.12, and leave to make a mount namespace with overlays: %w", err)
+	}
+	program, err := exec.LookPath(command[0])
+	if err != nil {
+		return err
+	}
+	return syscall.Exec(program, command, os.Environ())
+}
+
+func enter(p Places, command []string) error {
+	here, err := os.Getwd()
+	if err != nil {
+		return err
+	}
+	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
+		return err
+	}
+	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
+		return err
+	}
+	places, err := scratchPlaces(p, here)
+	if err != nil {
+		return err
+	}
+	trees := map[string]int{}
+	for _, path := range existing(slices.Concat(spools(p.Run), channels(command), []string{p.Proof})) {
+		if trees[path], err = unix.OpenTree(unix.AT_FDCWD, path, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	if err := unix.MountSetattr(unix.AT_FDCWD, "/", unix.AT_RECURSIVE, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY}); err != nil {
+		return err
+	}
+	for _, devices := range []string{"/dev", "/proc"} {
+		// This fails if one beneath it was read-only to begin with, and must stay so.
+		writable := &unix.MountAttr{Attr_clr: unix.MOUNT_ATTR_RDONLY}
+		if unix.MountSetattr(unix.AT_FDCWD, devices, unix.AT_RECURSIVE, writable) != nil {
+			_ = unix.MountSetattr(unix.AT_FDCWD, devices, 0, writable)
+			_ = unix.MountSetattr(unix.AT_FDCWD, filepath.Join(devices, "shm"), 0, writable)
+		}
+	}
+	for _, place := range places {
+		if err := overlay(place); err != nil {
+			return fmt.Errorf("%s: %w", place, err)
+		}
+	}
+	if len(places) == 0 {
+		return fmt.Errorf("%s cannot be given an overlay", p.Run)
+	}
+	for path, tree := range trees {
+		if err := unix.MoveMount(tree, "", unix.AT_FDCWD, path, unix.MOVE_MOUNT_F_EMPTY_PATH); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return os.Chdir(here)
+}
+
+// scratchPlaces returns the folders that get an overlay. None is within another.
+func scratchPlaces(p Places, here string) ([]string, error) {
+	mounts, err := os.ReadFile("/proc/thread-self/mounts")
+	usual := []string{p.Run, filepath.Dir(p.Run), p.Output, here, os.TempDir()}
+	for _, name := range []string{"HOME", "TORCH_EXTENSIONS_DIR", "TORCHINDUCTOR_CACHE_DIR", "TRITON_CACHE_DIR", "HF_HOME"} {
+		usual = append(usual, os.Getenv(name))
+	}
+	// An overlay would hide what is mounted beneath it. Such a place stays read-only.
+	places := slices.DeleteFunc(existing(usual), func(place string) bool {
+		return place == "/" || strings.Contains(string(mounts), " "+strings.ReplaceAll(place, " ", `\040`)+"/")
+	})
+	return slices.DeleteFunc(slices.Clone(places), func(place string) bool {
+		return slices.ContainsFunc(places, func(other string) bool { return strings.HasPrefix(place, other+"/") })
+	}), err
+}
+
+// spools returns the folders where this host's workers may put their evidence.
+func spools(run string) []string {
+	own := cmp.Or(os.Getenv("REPLAYAUDIT_SPOOL"), fmt.Sprintf("/var/tmp/replayaudit-%d", os.Getuid()))
+	_ = os.MkdirAll(own, 0o700) // If that fails, the worker says so.
+	return []string{own, filepath.Join(run, "spools"), filepath.Join(run, "service", "spools")}
+}
+
+// channels returns the sockets and pipes that the command or its environment names, such as an ssh agent's.
+// Nobody would be at the other end of one in an overlay.
+func channels(command []string) (paths []string) {
+	for _, word := range slices.Concat(command, os.Environ()) {
+		path := word[strings.LastIndex(word, "=")+1:]
+		if info, err := os.Stat(path); err == nil && info.Mode()&(fs.ModeSocket|fs.ModeNamedPipe) != 0 {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+// existing returns the real paths of those that exist, each once.
+func existing(paths []string) (found []string) {
+	for _, path := range paths {
+		absolute, _ := filepath.Abs(path)
+		if resolved, err := filepath.EvalSymlinks(absolute); err == nil && path != "" && !slices.Contains(found, resolved) {
+			found = append(found, resolved)
+		}
+	}
+	return found
+}
+
+// overlay keeps its own folders in a tmpfs, which it then covers.
+func overlay(place string) error {
+	lower, err := unix.Open(place, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(lower)
+	if err := unix.Mount(source, place, "tmpfs", 0, ""); err != nil {
+		return err
+	}
+	if err := os.Chdir(place); err != nil {
+		return err
+	}
+	if err := cmp.Or(os.Mkdir("upper", 0o777), os.Mkdir("work", 0o777)); err != nil {
+		return err
+	}
+	return unix.Mount(source, place, "overlay", 0, fmt.Sprintf("lowerdir=/proc/self/fd/%d,upperdir=upper,workdir=work,userxattr", lower))
+}

@@ -1,0 +1,108 @@
+"""The folder that a proof writes. Each has one of its own, so a `clean` copy is never rewritten.
+
+It is beside the checkpoint's step logs, as NAME-verified or NAME-verified-2 and so on. `replayaudit
+verify` makes it, and lists in it the copies that the service holds to be clean and intact. That
+side is in internal/proof.
+"""
+
+import contextlib
+import re
+import shutil
+from pathlib import Path
+
+from replayaudit.group.world import World
+from replayaudit.record.files import write_file
+from replayaudit.torch.preflight import refuse
+from replayaudit.torch.replay import private_files
+
+#: The files in it besides the checkpoint: the command's list, a sign that a job has begun to use
+#: the folder, and one that it has reported its copy.
+ORDER, TAKEN, PROVED = OWN_FILES = "order", "taken", "proved"
+
+_SUFFIX = re.compile(r"-verified(?:-(\d+))?$")
+
+
+class ProofFolder:
+    """Takes a folder for a proof of `target`. All ranks make the same calls."""
+
+    def __init__(self, world: World, target: Path) -> None:
+        self._world, self.target, names, problem = world, target, [], ""
+        if target.parent.resolve() != world.folder.path.resolve():
+            problem = f"{target} is not in this job's folder, {world.folder.path}"
+        elif world.rank == 0:
+            try:
+                with private_files.real_files():
+                    starts = clean_copies(target)
+                    names = [_take(target).name, *starts.values()]
+            except OSError as error:
+                problem = f"cannot make a folder for the proof: {error}"
+        refuse(world, problem)
+        own, *names = world.side_channel.all_reduce(" ".join(names).encode()).decode().split()
+        self.path = world.folder.path / own
+        #: The copies that the proof may begin at, by the names of their originals.
+        self.starts = {original_of(name): name for name in names}
+        self._written = False
+        private_files.share(self.path)
+
+    def note_writing(self) -> None:
+        """From now on the service may hear of this path, so it must not be used again."""
+        self._written = True
+
+    def note_proved(self) -> None:
+        if self._world.rank == 0:
+            write_file(self.path / PROVED, b"")
+
+    def abandon(self) -> None:
+        """Deletes it after a failure, unless the command that made it will."""
+        if self._world.rank == 0 and not self._written:
+            with private_files.real_files():
+                if not (self.path / ORDER).exists():
+                    shutil.rmtree(self.path, ignore_errors=True)
+
+
+def original_of(name: str) -> str:
+    """The checkpoint that a proof's folder is a copy of. Any other name stays as it is."""
+    return _SUFFIX.sub("", name)
+
+
+def clean_copies(target: Path) -> dict[str, str]:
+    """The copies that a proof of `target` may begin at, by the names of their originals.
+
+    A verifier that no command has started has no word from the service, and takes all that proofs
+    have finished. Their files are checked as they are loaded.
+    """
+    if ordered := _ordered(target):
+        return {original_of(n): n for n in reversed((ordered / ORDER).read_text().split())}
+    return finished_copies(target.parent)
+
+
+def finished_copies(folder: Path) -> dict[str, str]:
+    copies = sorted((each.parent for each in folder.glob(f"*-verified*/{PROVED}")), key=_number)
+    return {original_of(each.name): each.name for each in copies}
+
+
+def _number(copy: Path) -> int:
+    suffix = _SUFFIX.search(copy.name)
+    return int(suffix[1] or 1) if suffix else 0
+
+
+def _copies_of(target: Path) -> list[Path]:
+    return sorted(target.parent.glob(f"{target.name}-verified*"), key=_number)
+
+
+def _ordered(target: Path) -> Path | None:
+    """The folder that a command has made for this proof, if any."""
+    waiting = (c for c in _copies_of(target) if (c / ORDER).exists() and not (c / TAKEN).exists())
+    return max(waiting, key=_number, default=None)
+
+
+def _take(target: Path) -> Path:
+    if not (path := _ordered(target)) and not private_files.inherited():
+        number = max(map(_number, _copies_of(target)), default=0) + 1
+        path = target.with_name(f"{target.name}-verified-{number}".removesuffix("-1"))
+        path.mkdir()
+    with contextlib.suppress(FileExistsError):
+        if path:
+            (path / TAKEN).touch(exist_ok=False)
+            return path
+    raise OSError("another verifier has just taken it, or the checkpoint was replaced; try again")

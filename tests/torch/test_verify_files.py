@@ -1,0 +1,109 @@
+"""A verifier changes none of the run's files, and its `clean` copy holds only what it proved."""
+
+import dataclasses
+import os
+from pathlib import Path
+
+import pytest
+import torch
+from torch import nn
+
+from replayaudit.torch import Audit, SetupError, StoppedError, Variables
+from replayaudit.torch.checkpoint.objects import whole_fingerprint
+from tests.support.faulty_chip import join
+from tests.support.framework_jobs import EXAMPLES, Job, edited
+from tests.support.ranks import on_ranks
+
+#: Writes in the output folder in every step, and with EMA set, in each checkpoint too.
+WRITES = """
+import os, transformers
+class Writes(transformers.TrainerCallback):
+    def on_step_end(self, args, state, control, **_):
+        open(f"{args.output_dir}/log-{args.process_index}", "w").write(str(state.global_step))
+    def on_save(self, args, state, control, **_):
+        if state.is_world_process_zero and "EMA" in os.environ and state.global_step == 12:
+            open(f"{args.output_dir}/checkpoint-12/ema.pt", "w").write("anything")
+trainer.add_callback(Writes())
+trainer.train()
+"""
+
+
+@dataclasses.dataclass
+class Average:
+    weight: torch.Tensor
+
+
+def script(rank, coordinator, root, hosts, env):
+    """It keeps its own files in the audit's folder. Host v1 gets the average wrong."""
+    os.environ.update(env)
+    join(rank, coordinator, root, hosts)
+    torch.serialization.add_safe_globals([Average])
+    model, loop = nn.Linear(8, 8), {"average": Average(torch.zeros(8))}
+    optimizer = torch.optim.SGD(model.parameters(), 0.01)
+    options = {"run": root.name, "folder": root / "run", "checkpoint_every": 2}
+    try:
+        audit = Audit(model, optimizer, extra={"loop": Variables(loop, *loop)}, **options)
+        gradient = audit.gradient(lambda rows: model(rows).square().sum().backward())
+        for done in audit.steps(4):
+            gradient(torch.ones(8, 8))
+            optimizer.step()
+            optimizer.zero_grad()
+            loop["average"] = Average(model.bias.detach() + ((hosts, rank) == ("v", 1)))
+            (root / f"run/log-{rank}").write_text(str(done + 1))
+    except (SetupError, StoppedError) as stop:
+        return str(stop)
+    except SystemExit:
+        return "proved"
+    return "finished"
+
+
+@pytest.fixture
+def run(tmp_path, service):
+    def run(hosts, step=0, **env):
+        if step:
+            env["REPLAYAUDIT_VERIFY"] = str(tmp_path / f"run/attempt-1-step-{step}")
+        [ending, *_] = on_ranks(3, script, tmp_path, hosts, env)
+        service.catch_up(tmp_path / "spools")
+        return ending
+
+    assert run("h") == "finished"
+    return run
+
+
+def test_a_loop_of_ones_own_writes_nothing_as_a_verifier(tmp_path, service, run):
+    assert run("w", 2) == "proved"
+    assert service.grades(tmp_path.name)["attempt-1-step-2-verified"] == "clean"
+    assert (tmp_path / "run/log-0").read_text() == "4"
+
+
+def test_a_verifier_that_has_lost_its_order_does_not_train(run):
+    lost = {"REPLAYAUDIT_RESUME": "verify-only", "REPLAYAUDIT_REPORT_ONLY": "1"}
+    assert "must not train" in run("w", **lost)
+
+
+def test_a_proof_looks_inside_the_objects_in_extra(tmp_path, service, run):
+    assert "all steps match, but not the checkpoint" in run("v", 4)
+    assert "clean" not in service.grades(tmp_path.name).values()
+    assert run("w", 4) == "proved"
+
+
+def test_all_of_a_value_is_fingerprinted_or_none_of_it():
+    values = {1: 5}, {2: 5}, [None, 1], [1, None], torch.int32, torch.int64, Average(torch.ones(1))
+    assert len({0, *map(whole_fingerprint, values)}) == len(values) + 1
+    assert whole_fingerprint({"generator": (each for each in values)}) == 0
+
+
+def test_a_frameworks_proof_writes_and_copies_only_what_it_should(tmp_path, service):
+    edits = {"trainer.train()": WRITES, "save_total_limit=1": "save_total_limit=9"}
+    job = Job(tmp_path, service, edited(EXAMPLES / "trainer.py", tmp_path, edits))
+    job.env["REPLAYAUDIT_FOLDER"] = str(output := tmp_path / "out")
+    assert {each.error for each in job.train(output, EMA="1")} == {""}
+
+    def verify(step):
+        target = str(output / f"checkpoint-{step}")
+        return job.train(output, REPLAYAUDIT_VERIFY=target, REPLAYAUDIT_HOST="v{rank}")[0].error
+
+    assert verify(3) == "" and (output / "log-0").read_text() == "12"
+    assert "no proof covers the checkpoint's file ema.pt" in verify(12)
+    copy = Path(service.command("resume", job.run, "--accept", "clean").stdout.strip())
+    assert copy.name == "checkpoint-3" and not (copy / "training_args.bin").exists()
