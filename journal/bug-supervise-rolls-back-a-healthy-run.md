@@ -4,7 +4,7 @@
 
 **Cause.** The verifier's case was a final taint, and the supervisor left its lone suspect out.
 
-**Fix.** The supervisor stops a job only when two verifiers on different hosts got the same result and the best checkpoint that is left is `clean`. The follower proves that one first. The suspect becomes the last spare, so enough hosts remain.
+**Fix.** The supervisor stops a job only when two verifiers on different hosts got the same result and the best checkpoint that is left is `clean`. The follower proves that one first. The suspect stays as a spare if too few would remain without it.
 
 **Test.** `tests/torch/test_verify_beside_a_run.py::test_supervise_proves_a_run_and_takes_it_back_from_an_unseen_fault`
 

@@ -35,3 +35,11 @@ func TestADissentShowsItsSuspectAndNamesNobody(t *testing.T) {
 	expect(t, "machines"+c.service, 0, "h2", "a verifier got another result")
 	expect(t, "verdicts run"+c.service, 0)
 }
+
+func TestASupervisorGoesBackFromADissentOnlyToACleanCheckpoint(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.screenBetweenSamples()
+	c.dissent(0, "a")
+	expect(t, "supervise run --hosts=h0 --need=1 --settle=0s"+c.service+" -- true", 1, "nowhere to resume from")
+}

@@ -88,7 +88,7 @@ Exit codes:
 				return verifier{
 					q:   &query{service: config.Service, folder: config.Folder, timeout: time.Minute, out: os.Stdout, err: os.Stderr},
 					run: config.Run, service: cmd.Flag("service").Value.String(), wait: time.Minute, hosts: spares, need: config.Need,
-					command: config.Command, env: []string{"REPLAYAUDIT_RUN=" + config.Run},
+					supervised: true, command: config.Command, env: []string{"REPLAYAUDIT_RUN=" + config.Run},
 				}.follow(ctx, keptCopies, ended)
 			}
 		}

@@ -112,6 +112,8 @@ type verifier struct {
 	hosts     []string
 	need      int
 	following bool
+	// supervised says that the job is taken back from a difference that two verifiers agree on.
+	supervised bool
 }
 
 // follow proves the newest checkpoint again and again. After a failure it moves every rank to another host, as
@@ -202,6 +204,9 @@ func (v *verifier) newest(ctx context.Context) (_ *api.CheckpointStatus, err err
 	// A job can go back only to a clean checkpoint, so prove what came before a difference that stands.
 	before := offer.Doubtful.GetVerifiersAgree() && v.following && offer.Available && offer.Step > 0 && offer.Grade != pb.Grade_clean
 	if c.GetWithdrawn() && !before && (!offer.Available || cmp.Or(cmp.Compare(c.Attempt, offer.Attempt), cmp.Compare(c.Step, offer.Step)) > 0) {
+		if v.supervised && offer.Doubtful.VerifiersAgree && offer.Available && offer.Grade == pb.Grade_clean {
+			return nil, fmt.Errorf("two verifiers agree against %s, so it is not tried again", c.Path)
+		}
 		return c, nil
 	}
 	if !offer.Available {

@@ -1,12 +1,16 @@
 package main
 
 import (
+	"bufio"
+	"cmp"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/replayaudit/replayaudit/internal/fixture"
+	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
 func TestAVerifiersCommandCanWriteOnlyItsProof(t *testing.T) {
@@ -24,4 +28,47 @@ func TestAVerifiersCommandCanWriteOnlyItsProof(t *testing.T) {
 	}
 	_, err := os.Stat(paths[40])
 	fixture.Must(t, err)
+}
+
+// save reports a checkpoint of the run, after change has had its way with each report.
+func (c *cluster) save(step uint32, grade pb.Grade, change func(*pb.Report)) string {
+	saved := fixture.Checkpoint(c.t, filepath.Join(c.dir, "checkpoints", "run"), step)
+	reports := fixture.Reports("run", step, grade, saved)
+	for _, e := range reports {
+		change(e.GetReport())
+	}
+	c.write(reports...)
+	c.drain()
+	return saved.Path
+}
+
+func TestStillOpenASupervisorSucceedsWithoutACleanLastCheckpoint(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.save(4, pb.Grade_clean, func(*pb.Report) {})
+	c.save(8, pb.Grade_screened, func(r *pb.Report) { r.Checkpoint.Files[0].Matches = false })
+	expect(t, "checkpoints run"+c.service, 0, "tainted")
+	err := command("supervise", "run", c.service[1:], "--hosts=h0,h1", "--need=1", "--verify", "--settle=0s", "--", "true").Run()
+	fixture.StillOpen(t, err == nil)
+}
+
+func TestStillOpenAFollowerNeverProvesTheCheckpointOfARestart(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	resumed := c.save(4, pb.Grade_screened, func(*pb.Report) {})
+	c.save(8, pb.Grade_screened, func(r *pb.Report) {
+		r.Lineage.Attempt, r.Lineage.Ancestors = 2, []*pb.Point{{Attempt: 1, Step: 4}}
+	})
+	expect(t, "resume run"+c.service, 0, "step 8")
+	follower := command("verify", "run", c.service[1:], "--follow", "--", "sh", "-c", `echo "asked for $REPLAYAUDIT_VERIFY"; exit 1`)
+	output, err := follower.StderrPipe()
+	fixture.Must(t, cmp.Or(err, follower.Start()))
+	defer kill(follower)
+	var asked []string
+	for lines := bufio.NewScanner(output); len(asked) < 2 && lines.Scan(); {
+		if path, ok := strings.CutPrefix(lines.Text(), "asked for "); ok {
+			asked = append(asked, path)
+		}
+	}
+	fixture.StillOpen(t, len(asked) == 2 && !slices.Contains(asked, resumed))
 }

@@ -151,12 +151,22 @@ func (c Config) plan(ctx context.Context) (s start, err error) {
 	if err == nil {
 		s.hosts, s.spares = good[:c.Need], good[c.Need:]
 		var offer *api.NewestCleanResponse
-		offer, err = c.resumePoint(ctx)
+		if offer, err = c.resumePoint(ctx); err == nil && undoesDissent(offer) {
+			c.Accept = pb.Grade_clean
+			offer, err = c.resumePoint(ctx)
+		}
 		if s.resume, s.accept = offer.GetPath(), c.Accept; offer.GetStep() > 0 && c.Accept == client.Best {
 			s.accept = offer.Grade
 		}
 	}
 	return s, err
+}
+
+// undoesDissent reports whether an offer goes back past steps that a verifier did not confirm. The fault may be
+// older than the step where it showed, so only a clean checkpoint will do then.
+func undoesDissent(offer *api.NewestCleanResponse) bool {
+	d := offer.GetDoubtful()
+	return d.GetDissent() && cmp.Or(cmp.Compare(d.Newest.Attempt, offer.Attempt), cmp.Compare(d.Newest.Step, offer.Step)) > 0
 }
 
 // loneSuspects returns the hosts that were the only suspect of an unresolved case, each with the
@@ -212,11 +222,13 @@ func (c Config) goodHosts(ctx context.Context) (good []string, err error) {
 			c.Log.Warn("leaving out the lone suspect of an unresolved case; there is no verdict against it", why...)
 		}
 	}
-	// A host that two verifiers agree against may be healthy too. It becomes the last spare, so that enough
-	// are left to verify with.
+	// A host that two verifiers agree against may be healthy too. It becomes the last spare, and is left out
+	// only if enough others remain to verify with.
 	status, err := c.status(ctx)
 	if i := slices.Index(good, status.GetDoubtful().GetLoneSuspect()); i >= 0 {
-		good = slices.Concat(good[:i], good[i+1:], good[i:i+1])
+		if good = slices.Concat(good[:i], good[i+1:], good[i:i+1]); len(good) > 2*c.Need {
+			good = good[:len(good)-1]
+		}
 	}
 	return good, err
 }

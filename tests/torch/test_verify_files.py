@@ -37,6 +37,7 @@ def script(rank, coordinator, root, hosts, env):
     """It keeps its own files in the audit's folder. Host v1 gets the average wrong."""
     os.environ.update(env)
     join(rank, coordinator, root, hosts)
+    os.environ["REPLAYAUDIT_HOST"] = env.get("ONE_HOST", os.environ["REPLAYAUDIT_HOST"])
     torch.serialization.add_safe_globals([Average])
     model, loop = nn.Linear(8, 8), {"average": Average(torch.zeros(8))}
     optimizer = torch.optim.SGD(model.parameters(), 0.01)
@@ -79,6 +80,11 @@ def test_a_loop_of_ones_own_writes_nothing_as_a_verifier(tmp_path, service, run)
 def test_a_verifier_that_has_lost_its_order_does_not_train(run):
     lost = {"REPLAYAUDIT_RESUME": "verify-only", "REPLAYAUDIT_REPORT_ONLY": "1"}
     assert "must not train" in run("w", **lost)
+
+
+def test_a_verifier_on_one_host_is_refused_and_leaves_nothing_behind(run):
+    assert "single host" in run("w", 2, ONE_HOST="w")
+    assert run("w", 2) == "proved"
 
 
 def test_a_proof_looks_inside_the_objects_in_extra(tmp_path, service, run):

@@ -123,6 +123,10 @@ class StepAudit:
             self._settings = TorchSettings.of(group, chip, folder, options)
             self._level = level_of(self._settings.screen)
             self._world = _form_world(group, chip, self._settings, observer)
+            if private_files.inherited():
+                lost = not self._settings.service and private_files.is_lost(self._settings.spool)
+                advice = "no agent sees this spool; give `replayaudit verify` its REPLAYAUDIT_SPOOL"
+                preflight.refuse(self._world, advice, when=lost)
             admit(self._world, self._settings)
             self._joined = True
             if group.rank == 0 and self._settings.embedded:

@@ -35,6 +35,14 @@ def inherited() -> bool:
     return False
 
 
+def is_lost(path: Path) -> bool:
+    """Whether what is written there stays in the view."""
+    mounts = (line.split() for line in Path("/proc/thread-self/mounts").read_text().splitlines())
+    sources = {Path(place.replace("\\040", " ")): source for source, place, *_ in mounts}
+    within = (each for each in (path.resolve(), *path.resolve().parents) if each in sources)
+    return sources.get(next(within, path)) == "replayaudit-view"
+
+
 def get_leave_to_mount() -> None:
     """May start this process again, in a user namespace. One with threads cannot enter that."""
     held = Path("/proc/self/status").read_text().partition("CapEff:")[2].split()[0]
