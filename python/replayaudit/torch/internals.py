@@ -161,6 +161,10 @@ def sharded(part: Tensor, on: DTensor, placements: Any, shape: Any, strides: Any
     return DTensor(part, spec, requires_grad=part.requires_grad)
 
 
+def is_view(tensor: Tensor) -> bool:
+    return tensor._base is not None
+
+
 def version_of(tensor: Tensor) -> int:
     """How many in-place operators have written it."""
     return 0 if tensor.is_inference() else tensor._version

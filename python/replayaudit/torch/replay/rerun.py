@@ -127,7 +127,7 @@ class Gradient:
         for place, weight in enumerate(self._state.parameters.values() if viewed else ()):
             before = self._gradients[place]
             view = weight.grad if id(weight) in viewed else None
-            if before and view is not None and (restarted or before[0]._base is not None):
+            if before and view is not None and (restarted or internals.is_view(before[0])):
                 self._gradients[place] = view, before[1]
 
     def rewind(self) -> None:
