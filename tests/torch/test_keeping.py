@@ -224,3 +224,25 @@ def test_a_certificate_spells_its_path_as_verify_does(tmp_path, service):
     (tmp_path / "code").mkdir()
     job.train(tmp_path / "code" / ".." / "out", 2)
     assert offer(job) == str(tmp_path / "out" / "step-2")
+
+
+#: The write ends only when it is waited for, and notes whether the audit's kernels were there.
+SLOW_WRITER = """
+            self.writing = writing = checkpoint.future
+
+            class Slow:
+                def done(self):
+                    return False
+
+                def result(self):
+                    (output / f"watched-{audit._watching}").touch()
+                    return writing.result()
+
+            checkpoint.future = Slow()
+"""
+
+
+def test_the_audit_ends_only_once_the_background_writer_has(tmp_path, service):
+    edits = {"\n            self.writing = checkpoint.future\n": SLOW_WRITER}
+    train(Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=1), 2)
+    assert [each.name for each in tmp_path.glob("out/watched-*")] == ["watched-True"]

@@ -16,6 +16,7 @@ import torch
 from replayaudit.evidence_pb2 import Grade, Lineage
 from replayaudit.group import rendezvous
 from replayaudit.job import PeerLostError
+from replayaudit.manager import StoppedError
 from replayaudit.record import checkpoint
 from replayaudit.record.files import same_place
 from replayaudit.record.folder import led_to
@@ -331,6 +332,21 @@ class FrameworkAudit(StepAudit):
         if self._pending and not self.failure:
             with self._auditing():
                 self._certify(wait=False)
+
+    def finish(self) -> None:
+        """As `StepAudit.finish`. It first waits for checkpoints that are still being written."""
+        # Ending the audit takes its kernels out of the dispatcher, which a writer may be using.
+        if self._pending and not self.failure:
+            with self._auditing():
+                self._certify(wait=True)
+        super().finish()
+
+    def _unwatch(self) -> None:
+        # As in `finish`. After any other failure, the writer's peers may be gone.
+        for pending in self._pending if isinstance(self.failure, StoppedError) else ():
+            with contextlib.suppress(Exception):  # `_certify` reports it.
+                pending.future and pending.future.result()
+        super()._unwatch()
 
     def _shut_down(self) -> None:
         with contextlib.suppress(PeerLostError) if self.failure else contextlib.nullcontext():
