@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/replayaudit/replayaudit/internal/credential"
 	"github.com/replayaudit/replayaudit/internal/embedded"
 	"github.com/replayaudit/replayaudit/internal/fixture"
 )
@@ -127,4 +128,49 @@ func TestANodeKeepsNoBodyOfACallerWithoutACredential(t *testing.T) {
 			conn.Close()
 		}
 	}
+}
+
+// One HTTP/2 connection can keep hundreds of requests open, each with 64 KiB of headers that took 30 bytes to send.
+func TestHTTP2TakesACertificate(t *testing.T) {
+	t.Parallel()
+	c := startSecureCluster(t, 1)
+	fixture.Eventually(t, "the node answers", func() bool { return statusOfRequest(t, "GET", "https://"+c.addresses[0]+"/healthz") == http.StatusOK })
+	speaksHTTP2 := func(config *tls.Config, offered ...string) bool {
+		config.NextProtos = offered
+		conn, err := tls.Dial("tcp", c.addresses[0], config)
+		fixture.Must(t, err)
+		defer conn.Close()
+		if conn.ConnectionState().NegotiatedProtocol != "h2" {
+			return false
+		}
+		_, err = conn.Read(make([]byte, 1)) // The node's settings, or its refusal.
+		return err == nil
+	}
+	for _, offered := range [][]string{{"h2"}, {"h2", "http/1.1"}, {"http/1.1", "h2"}} {
+		if speaksHTTP2(&tls.Config{InsecureSkipVerify: true}, offered...) {
+			t.Errorf("a stranger that offers %s gets HTTP/2", offered)
+		}
+	}
+	reader, err := credential.Load(filepath.Join(c.secrets, "reader-bo"))
+	fixture.Must(t, err)
+	if !speaksHTTP2(reader.Client(), "h2") {
+		t.Error("a gRPC client with a certificate is refused")
+	}
+}
+
+func TestAStrangersHeadersAreShortOnThePeerPortToo(t *testing.T) {
+	t.Parallel()
+	url := "https://" + startSecureCluster(t, 3).peerAddresses[0] + "/readyz"
+	fixture.Eventually(t, "the node answers", func() bool { return statusOfRequest(t, "GET", url) == http.StatusUnauthorized })
+	if statusOfRequest(t, "GET", url, "Long", strings.Repeat("x", 100<<10)) == http.StatusUnauthorized {
+		t.Error("the node read all of the headers")
+	}
+}
+
+func TestBeyondLoopbackAWebPageCannotReachAnInsecureNode(t *testing.T) {
+	t.Parallel()
+	reached := false
+	node := credential.RefuseWebPages(&net.TCPAddr{IP: net.IPv4zero}, nil, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { reached = true }))
+	node.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest("GET", "http://rebound.example/ledger/backup", nil))
+	fixture.StillOpen(t, reached)
 }

@@ -115,16 +115,36 @@ func (c *Credential) Client() *tls.Config {
 	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{c.pair}, RootCAs: c.authority, ServerName: NodeName}
 }
 
-// Secure wraps a listener in TLS, offering the given ALPN protocols. It accepts callers without a
-// certificate, so that health checks work; put everything else behind Require.
-func (c *Credential) Secure(listener net.Listener, protocols ...string) net.Listener {
+// Secure wraps a listener in TLS. It accepts callers without a certificate, so that health checks work; put
+// everything else behind Require.
+func (c *Credential) Secure(listener net.Listener) net.Listener {
 	if c == nil {
 		return listener
 	}
-	return tls.NewListener(listener, &tls.Config{
+	return tls.NewListener(listener, c.server(tls.VerifyClientCertIfGiven))
+}
+
+// SecureForGRPC is Secure, but also speaks HTTP/2 to callers that offer nothing else. They must have a
+// certificate, since one such connection can make a node keep the headers of hundreds of requests.
+func (c *Credential) SecureForGRPC(listener net.Listener) net.Listener {
+	if c == nil {
+		return listener
+	}
+	http1, http2 := c.server(tls.VerifyClientCertIfGiven, "http/1.1"), c.server(tls.RequireAndVerifyClientCert, "h2")
+	http1.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if slices.Contains(hello.SupportedProtos, "h2") && !slices.Contains(hello.SupportedProtos, "http/1.1") {
+			return http2, nil
+		}
+		return nil, nil
+	}
+	return tls.NewListener(listener, http1)
+}
+
+func (c *Credential) server(callers tls.ClientAuthType, protocols ...string) *tls.Config {
+	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{c.pair}, NextProtos: protocols,
-		ClientCAs: c.authority, ClientAuth: tls.VerifyClientCertIfGiven,
-	})
+		ClientCAs: c.authority, ClientAuth: callers,
+	}
 }
 
 // tokenCallLimit ends a long call made with a token, such as a watch. Its connection has no certificate, so a

@@ -124,7 +124,7 @@ func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config 
 	}
 	group.Go(func() error { <-ctx.Done(); return web.Close() })
 	group.Go(func() error {
-		if err := web.Serve(s.Credential.Secure(listener, "h2", "http/1.1")); !errors.Is(err, http.ErrServerClosed) {
+		if err := web.Serve(s.Credential.SecureForGRPC(listener)); !errors.Is(err, http.ErrServerClosed) {
 			return err
 		}
 		return nil

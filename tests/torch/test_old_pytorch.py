@@ -1,5 +1,6 @@
 """What differs on the oldest PyTorch that is accepted. `make test-oldest` runs the real one."""
 
+import gc
 import subprocess
 import sys
 
@@ -7,7 +8,7 @@ import pytest
 import torch
 from torch.distributed import pipelining
 
-from replayaudit.torch import Audit, SetupError
+from replayaudit.torch import Audit, SetupError, internals
 from tests.support.ranks import on_ranks, start_rank
 
 
@@ -16,6 +17,9 @@ def first_step(rank, coordinator, root, version, staged):
     torch.__version__ = torch.torch_version.TorchVersion(version)
     model = torch.nn.Linear(4, 4)
     _stage = staged and pipelining.PipelineStage(model, 0, 1, torch.device("cpu"))
+    if staged == "traced":
+        _stage = pipelining.pipeline(model, (torch.ones(2, 4),)).build_stage(0, torch.device("cpu"))
+        gc.collect()
     try:
         audit = Audit(model, torch.optim.SGD(model.parameters()), run="r", folder=root / "run")
         return next(audit.steps(1))
@@ -25,7 +29,10 @@ def first_step(rank, coordinator, root, version, staged):
 
 @pytest.mark.parametrize(
     "version, staged, refused",
-    [("2.13.1", True, True), ("2.13.1", False, False), ("2.14.0", True, False)],
+    [
+        *(("2.13.1", True, True), ("2.13.1", False, False), ("2.14.0", True, False)),
+        ("2.11.0+cu128", "traced", True),
+    ],
 )
 def test_stages_are_refused_where_their_handshake_looks_like_a_fault(
     tmp_path, version, staged, refused
@@ -63,3 +70,9 @@ import replayaudit.torch
 assert "_StridedShard" in [each.__name__ for each in torch.serialization.get_safe_globals()]
 """
     subprocess.run([sys.executable, "-c", script], check=True)
+
+
+def test_looking_for_stages_harms_no_other_thread(monkeypatch):
+    """A tuple that is being built cannot grow while a list of all objects holds it."""
+    monkeypatch.setattr(gc, "get_objects", lambda: pytest.fail("all objects were listed"))
+    internals.has_pipeline_stage()

@@ -133,3 +133,31 @@ def test_getattr_is_allowed_only_for_a_member_of_a_listed_enum(tmp_path):
         for other in (WriteItemType, "__init__"), (torch.Size, "numel"), ("", "join"):
             with pytest.raises(pickle.UnpicklingError):
                 read(Made(getattr, other))
+
+
+def test_getattr_stays_allowed_if_the_script_allows_it():
+    """PyTorch keeps them in a set, so of two entries with one name either could win."""
+    with torch.serialization.safe_globals([getattr]):
+        names = reloaded(Made(names_allowed, ()), [names_allowed])
+        assert names.count("builtins.getattr") == 1
+        assert reloaded(Made(getattr, (torch.Size, "numel"))) is torch.Size.numel
+
+
+def names_allowed():
+    allowed = torch.serialization.get_safe_globals()
+    return [e[1] if isinstance(e, tuple) else f"{e.__module__}.{e.__name__}" for e in allowed]
+
+
+class Warmup:
+    """A schedule, which the scheduler calls."""
+
+    def __init__(self):
+        self.factors, self.type = np.linspace(0, 1, 3), np.dtype("f4")
+
+    def __call__(self, step):
+        return self.factors.astype(self.type)[step]
+
+
+def test_arrays_come_back_inside_an_object_that_can_be_called():
+    again = reloaded(Warmup(), [Warmup])
+    assert type(again.factors) is np.ndarray and again(1) == 0.5

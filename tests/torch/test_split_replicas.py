@@ -63,6 +63,21 @@ def compiled_pipeline(replicas, within):
     return model, gradient
 
 
+def compiled_last_stage(replicas, within):
+    """A stage for each rank. Only the last has a compiled kernel."""
+    place, count, part = within.get_local_rank(), within.size(), fully_shard(block(), mesh=replicas)
+    cpu, last = torch.device("cpu"), place == count - 1
+    stage = pipelining.PipelineStage(part, place, count, cpu, group=within.get_group())
+    schedule = pipelining.ScheduleGPipe(stage, 2, nn.functional.mse_loss)
+    if last:
+        part[1].compile()
+
+    def gradient(batch):
+        schedule.step(*[] if place else [batch], target=batch if last else None)
+
+    return nn.ModuleDict({f"stage{place}": part}), gradient
+
+
 def _rank(rank, coordinator, root, split, size, hosts, options):
     os.environ["REPLAYAUDIT_HOST"] = f"{hosts[rank]}.{root.name}"
     os.environ["REPLAYAUDIT_SPOOL"] = str(root / "spools")
@@ -149,3 +164,19 @@ def test_a_trial_run_that_compiles_does_no_harm(tmp_path, service):
     job = Job(tmp_path, service, compiled_pipeline, 2)
     assert job.train() == job.train(audited=False)
     assert not (job.named or job.suspects)
+
+
+STUCK_IN_A_KERNEL = SILU | {"buffer": ".*compiled.*", "chips": ["r5"], "onset": 3, "every": 1}
+STUCK_IN_A_KERNEL |= {"on_recompute": "identical"}
+
+
+def test_checkpoints_say_that_witnesses_lack_a_kernel(tmp_path, service):
+    Job(tmp_path, service, compiled_last_stage, 6).train(replay_share=1)
+    assert "kernels that witnesses lack" in service.command("checkpoints", tmp_path.name).stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="witnesses may not build the kernel")
+def test_a_lane_that_is_stuck_in_one_stages_kernel_names_its_chip(tmp_path, service):
+    job = Job(tmp_path, service, compiled_last_stage, 6)
+    job.train(STUCK_IN_A_KERNEL, replay_share=1)
+    assert job.named == {"f"}

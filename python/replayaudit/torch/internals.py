@@ -1,6 +1,7 @@
 """The private names of PyTorch that the audit needs. pyproject.toml bounds the version for them."""
 
 import functools
+import gc
 import re
 import sys
 from collections.abc import Callable, Iterator
@@ -250,6 +251,19 @@ def onednn_has_bfloat16() -> bool:
 
 def fills_new_memory() -> bool:
     return torch._C._get_deterministic_fill_uninitialized_memory()
+
+
+def has_pipeline_stage() -> bool:
+    """A stage holds its module, but nothing leads from the module to the stage.
+
+    This must not list all objects: a thread fails if a tuple that it is still building is listed.
+    """
+    if not (module := sys.modules.get("torch.distributed.pipelining.stage")):
+        return False
+    kinds = [module._PipelineStageBase]
+    for kind in kinds:
+        kinds += kind.__subclasses__()
+    return any(type(each) in kinds for each in gc.get_referrers(*kinds))
 
 
 def compiled_modules() -> list[ModuleType]:

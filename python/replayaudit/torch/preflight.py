@@ -4,7 +4,6 @@ If they could differ, say through other kernels or a nondeterministic setting, a
 healthy chip named. Such a job is refused, with a message that says what to change.
 """
 
-import gc
 import importlib.metadata
 import os
 import platform
@@ -101,18 +100,12 @@ def unsupported(state: State) -> str:
         return "a replay cannot restore graph-safe random states; use Megatron's plain RNG tracker"
     if any(isinstance(each, torch.optim.LBFGS) for each in state.optimizers):
         return "LBFGS computes gradients inside its update; use another optimizer"
-    if torch.__version__ < "2.14" and _has_pipeline_stage():
+    if torch.__version__ < "2.14" and internals.has_pipeline_stage():
         return (
             "before PyTorch 2.14, a pipeline's first step receives two messages into one buffer, "
             "which cannot be told from a fault; upgrade PyTorch"
         )
     return ""
-
-
-def _has_pipeline_stage() -> bool:
-    """A stage holds its module, but nothing leads from the module to the stage."""
-    module = sys.modules.get("torch.distributed.pipelining.stage")
-    return bool(module and any(module.PipelineStage in type(o).__mro__ for o in gc.get_objects()))
 
 
 def holds_back_gradients(state: State) -> bool:

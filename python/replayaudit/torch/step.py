@@ -186,6 +186,7 @@ class Stepper:
             runner.end_step()
         samples = gradient.repeatable and self._gradients.replicas_replay
         self._coverages.forward_only = runner.forward_only
+        self._coverages.foreign_code = self._witness.met_foreign_code
         self._coverages.repeatable = gradient.repeatable
         self.coverage, grade = self._coverages.add(run.recorder, runner.recomputation, samples)
         self._begin_update(entry, Grade.tainted if spoiled else grade)

@@ -55,7 +55,7 @@ class Coverages:
         self._steps: list[Coverage] = []
         #: On how many ranks the newest step `falls_short`.
         self.short = 0
-        self.forward_only, self.repeatable = False, True
+        self.forward_only, self.repeatable, self.foreign_code = False, True, False
 
     def falls_short(self, recorder: Recorder) -> bool:
         return recorder.seen_share() < MIN_SEEN_SHARE
@@ -98,6 +98,8 @@ class Coverages:
 
     def _unseen(self, recomputes: bool, samples: bool) -> Iterable[str]:
         level = self._level
+        if self.foreign_code:
+            yield "errors in kernels that witnesses lack, without REPLAYAUDIT_COMPILE_FOREIGN=1"
         if not self.repeatable:
             yield "any error in the gradient that raises no alarm: it cannot be run for a sample"
         elif self.forward_only:

@@ -84,7 +84,7 @@ def made_real(value: Any, done: dict[int, tuple[Any, Any]]) -> Any:
         for key, old in list(value.items() if isinstance(value, dict) else enumerate(value)):
             if (new := made_real(old, done)) is not old:
                 value[key] = new
-    elif not callable(value):
+    else:
         made_real(getattr(value, "__dict__", None), done)
     done[id(value)] = value, real
     return real

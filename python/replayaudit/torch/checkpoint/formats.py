@@ -54,7 +54,9 @@ def load(file: Path | io.BytesIO, classes: Sequence[Any] = (), **options: Any) -
         before = torch.serialization.get_safe_globals()
         # Some frameworks allow NumPy's own constructors as they are imported.
         allowed = [each for each in (*before, *classes) if not arrays.is_replaced(each)]
-        _set_safe_globals([*allowed, *arrays.STAND_INS, (_member_of, "builtins.getattr")])
+        if getattr not in allowed:
+            allowed.append((_member_of, "builtins.getattr"))
+        _set_safe_globals([*allowed, *arrays.STAND_INS])
         try:
             return arrays.made_real(torch.load(file, weights_only=True, **options), {})
         finally:

@@ -14,6 +14,7 @@ from replayaudit.group.world import World
 from replayaudit.job import Outcome
 from replayaudit.replay.witnesses import WitnessPool
 from replayaudit.torch.record.call import Call
+from replayaudit.torch.record.compiled import ForeignCodeError
 from replayaudit.torch.record.evidence import Evidence
 from replayaudit.torch.replay.runner import Runner
 
@@ -43,6 +44,8 @@ class Witness:
 
     def __init__(self, world: World, runner: Runner) -> None:
         self.world, self._runner = world, runner
+        #: Whether it has abstained on a call that it may not run.
+        self.met_foreign_code = False
 
     def work(self, number: int, rank: int) -> Work:
         """Identifies work to the judge by a hash of its inputs, which `rank` has."""
@@ -72,6 +75,7 @@ class Witness:
                 with self._runner.watching(work.step, during, None):
                     return call.replay()
         except _CRASHES as error:
+            self.met_foreign_code |= isinstance(error, ForeignCodeError)
             log.warning("cannot replay a call of rank %d: %s", work.rank, error)
         return None
 
