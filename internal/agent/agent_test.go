@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -104,6 +105,53 @@ func TestEachRunsRecordsGoToTheServiceThatItsJobNamed(t *testing.T) {
 	fixture.Must(t, errors.Join(os.Mkdir(notes, 0o777), os.WriteFile(filepath.Join(notes, "second"), []byte(real.Service.Addresses()[0]), 0o666)))
 	fixture.Spool(t, trial.Spool, fixture.Inquest("first", 1, 2)[0], fixture.Inquest("second", 1, 2)[0])
 	fixture.Eventually(t, "each service has its record", func() bool { return byTrial.Load() > 0 && byReal.Load() > 0 })
+}
+
+// Whoever can write to a spool need not be able to read what its agent can, such as the credential.
+func TestANoteOfAServiceGivesNoOtherFileAway(t *testing.T) {
+	for name, plant := range map[string]func(key, notes string) error{
+		"a link to the file": func(key, notes string) error {
+			return errors.Join(os.Mkdir(notes, 0o777), os.Symlink(key, filepath.Join(notes, "key.pem")))
+		},
+		"a link to its folder": func(key, notes string) error { return os.Symlink(filepath.Dir(key), notes) },
+		"a hard link": func(key, notes string) error {
+			return errors.Join(os.Mkdir(notes, 0o777), os.Link(key, filepath.Join(notes, "key.pem")))
+		},
+		"a pipe": func(_, notes string) error {
+			return errors.Join(os.Mkdir(notes, 0o777), syscall.Mkfifo(filepath.Join(notes, "key.pem"), 0o666))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := scripted(t, func(_ context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
+				return all(api.Receipt_settled, request), nil
+			})
+			key := filepath.Join(t.TempDir(), "key.pem")
+			fixture.Must(t, errors.Join(os.WriteFile(key, []byte("SECRET"), 0o600), plant(key, filepath.Join(config.Spool, "services"))))
+			fixture.Spool(t, config.Spool, fixture.Inquest("key.pem", 1, 2)[0])
+			start(t, config)
+			var said string
+			fixture.Eventually(t, "the agent complains", func() bool { said = agent.Trouble(config.Spool); return said != "" })
+			if strings.Contains(said, "SECRET") {
+				t.Error(said)
+			}
+		})
+	}
+}
+
+func TestAnotherHostCannotRedirectASecondSpool(t *testing.T) {
+	config := scripted(t, func(_ context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
+		return all(api.Receipt_settled, request), nil
+	})
+	config.Shared = true
+	thief := scripted(t, func(_ context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
+		t.Error("the agent followed a note that any host could have written")
+		return all(api.Receipt_settled, request), nil
+	})
+	notes := filepath.Join(config.Spool, "services")
+	fixture.Must(t, errors.Join(os.Mkdir(notes, 0o777), os.WriteFile(filepath.Join(notes, "run"), []byte(thief.Service.Addresses()[0]), 0o666)))
+	fixture.Spool(t, config.Spool, fixture.Inquest("run", 1, 2)[0])
+	start(t, config)
+	fixture.Eventually(t, "the record is settled", func() bool { return fixture.Count(config.Spool, "outbox") == 0 })
 }
 
 func TestRecordsOutlastAnOutageAndThenTheAgentLeaves(t *testing.T) {

@@ -258,8 +258,8 @@ func (s *shipper) chooseService() error {
 	}
 	service := s.Service
 	if named != "" {
-		if service, err = s.Service.To(named); err != nil {
-			return err
+		if service, err = s.Service.To(named); err != nil { // That error quotes the file, which could be a hard link to a secret.
+			return errors.New("the run's file in the spool's folder services is not a list of HOST:PORT")
 		}
 	}
 	if service != s.Service {

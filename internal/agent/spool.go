@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -75,7 +76,7 @@ func decode(data []byte) (run string, body []byte, err error) {
 // spool is the folder that a host's workers share with its agent; see docs/protocol.md.
 type spool struct {
 	outbox, runs, aside string
-	services            string
+	dir                 string
 	lock                *os.File
 	setAsideCount       atomic.Uint32
 	log                 *slog.Logger
@@ -89,14 +90,13 @@ type spool struct {
 }
 
 func openSpool(dir string, log *slog.Logger) (*spool, error) {
-	s := &spool{outbox: filepath.Join(dir, "outbox"), runs: filepath.Join(dir, "runs"), aside: filepath.Join(dir, "set-aside"), log: log}
+	s := &spool{dir: dir, outbox: filepath.Join(dir, "outbox"), runs: filepath.Join(dir, "runs"), aside: filepath.Join(dir, "set-aside"), log: log}
 	s.overflowLinks = filepath.Join(dir, "overflow")
 	for _, folder := range []string{s.outbox, s.runs, s.aside} {
 		if err := os.MkdirAll(folder, 0o770); err != nil {
 			return nil, err
 		}
 	}
-	s.services = filepath.Join(dir, "services")
 	s.countSetAside()
 	var err error
 	s.lock, err = os.OpenFile(filepath.Join(dir, lockFile), os.O_CREATE|os.O_RDWR, 0o666)
@@ -195,11 +195,29 @@ func (s *spool) countSetAside() int {
 }
 
 // serviceOf returns the addresses that a run's job was given, or "" if it left the choice to the agent.
+//
+// No job writes that to a second spool, where any host could. And the agent may be able to read more than a job
+// can, so it follows no link out of the spool.
 func (s *spool) serviceOf(run string) (string, error) {
-	addresses, err := readAtMost(filepath.Join(s.services, run), 4096)
-	if errors.Is(err, fs.ErrNotExist) {
+	if s.shared {
 		return "", nil
 	}
+	root, err := os.OpenRoot(s.dir)
+	if err != nil {
+		return "", err
+	}
+	defer root.Close()
+	note, err := root.OpenFile(filepath.Join("services", run), os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		return "", nil
+	} else if err != nil {
+		return "", err
+	}
+	defer note.Close()
+	if info, err := note.Stat(); err != nil || !info.Mode().IsRegular() {
+		return "", cmp.Or(err, fmt.Errorf("%s is not a regular file", note.Name()))
+	}
+	addresses, err := io.ReadAll(io.LimitReader(note, 4096))
 	return strings.TrimSpace(string(addresses)), err
 }
 

@@ -166,11 +166,11 @@ func checkNothingLost(rs reports, peers []Peer, best report) error {
 // checkNoLaterNodes returns an error if a node on the command line is silent, and may have joined since the
 // roster of best was written. That disk could then be an old one, and the silent node hold all that followed.
 //
-// A node that best records as removed may stay silent, but only while more nodes answer than not: it may have been
-// added again, and a minority of old disks would not know.
+// Nodes that best records as removed may stay silent, but only while its voters outnumber them: they may have been
+// added again, and a minority of old disks would not know. Other nodes that answer need not have heard of that.
 func checkNoLaterNodes(rs reports, configured []Peer, best report) error {
 	silent := rs.silent(configured)
-	if len(rs) > len(silent) {
+	if len(best.DiskState.Roster.Voters) > len(silent) {
 		silent = slices.DeleteFunc(silent, func(name string) bool { return slices.Contains(best.DiskState.Removed, name) })
 	}
 	if len(silent) > 0 {

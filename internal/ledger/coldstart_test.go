@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/replayaudit/replayaudit/internal/fixture"
 )
 
 // stopped builds the reports of n0, n1, ... from one word each: "HISTORY:TERM:INDEX", "empty",
@@ -49,6 +51,7 @@ func TestPlanBootstrapWithMoreNodesOnTheCommandLine(t *testing.T) {
 		{"h:5:9 h:5:9 h:5:9 -", 3, "n3", true},
 		{"h:5:9 h:5:9 h:5:9 - -", 3, "n3", false},
 		{"h:5:9 - -", 1, "n1 n2", false}, // they may have been added again
+		{"h:5:9 - - empty empty", 1, "n1 n2", false},
 		{"h:5:9! - -", 1, "", true},
 	} {
 		rs, peers := stopped(each.disks)
@@ -61,6 +64,17 @@ func TestPlanBootstrapWithMoreNodesOnTheCommandLine(t *testing.T) {
 			t.Errorf("%v: got %d voters, %v", each, len(plan.roster.Voters), err)
 		}
 	}
+}
+
+// Five nodes shrink to three, and grow again while n2 is down. Then n0 and n1, a minority, go back to old disks.
+// What the three report is just what a cluster that has only shrunk reports, and that one must start.
+func TestOldDisksDoNotStartWithoutNodesThatWereAddedAgain(t *testing.T) {
+	rs, peers := stopped("h:5:9 h:5:9 h:5:9 - -")
+	for _, r := range rs {
+		r.DiskState.Roster.Voters, r.DiskState.Removed = r.DiskState.Roster.Voters[:3], []string{"n3", "n4"}
+	}
+	_, err := planBootstrap(rs, peers)
+	fixture.StillOpen(t, err == nil)
 }
 
 func TestPlanBootstrap(t *testing.T) {

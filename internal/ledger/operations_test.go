@@ -241,6 +241,39 @@ func TestADiskFromBeforeTheGrowthDoesNotStartAlone(t *testing.T) {
 	}
 }
 
+// Two nodes were removed and added again. Two spares, which know nothing, must not outvote their silence.
+func TestSparesDoNotHelpAnOldDiskToStart(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	first, others, spares := c.nodes[0], c.nodes[1:3], c.nodes[3:]
+	openReady(t, Config{Dir: first.Dir}).Close()
+	c.start(c.nodes...)
+	grow := func() {
+		c.awaitReady(first)
+		for _, n := range others {
+			n.awaitReason("ledger add")
+			must(first.remote().Add(t.Context(), n.Peer))
+			c.awaitReady(first, n)
+		}
+	}
+	grow()
+	for _, n := range others {
+		must(first.remote().Remove(t.Context(), n.Peer.Name))
+	}
+	first.write("first")
+	rollBack := c.snapshotDisk(first)
+	grow()
+	first.write("guilty")
+	c.kill(c.nodes...)
+	rollBack()
+	c.start(first, spares[0], spares[1])
+	spares[0].awaitReason("no answer from n1, n2")
+	spares[1].awaitReason("no answer from n1, n2")
+	c.refuse(afterFirst, first)
+	c.start(others...)
+	c.expect("first guilty", c.nodes[:3]...)
+}
+
 func TestADiskWithEntriesThatTheClusterLacksIsSetAside(t *testing.T) {
 	t.Parallel()
 	c, rollBack := grown(t)
