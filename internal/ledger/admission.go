@@ -81,7 +81,7 @@ func (l *Ledger) awaitAdmission(ctx context.Context, id raftID) (roster, error) 
 		default:
 			plan, err := planBootstrap(rs, l.cfg.Cluster)
 			if damage := rs[l.cfg.Name].DiskState.Damage; err != nil && damage != "" && l.cfg.PeerListen == "" {
-				l.failed(fmt.Sprintf("its only copy cannot be used (%s); to go on with the entries before any damage, and lose later verdicts, run `replayaudit ledger backup FILE --data %[2]s`, "+
+				l.failed(fmt.Sprintf("a majority of the disks is lost, as its only copy cannot be used (%s); to go on with the entries before any damage, and lose later verdicts, run `replayaudit ledger backup FILE --data %[2]s`, "+
 					"move %[3]s away, and run `replayaudit ledger restore FILE --data %[2]s`", damage, filepath.Dir(l.cfg.Dir), l.cfg.Dir))
 			} else if err != nil {
 				l.failed(err.Error())
