@@ -48,12 +48,16 @@ def test_the_lowest_bit_of_an_update_names_its_chip(tmp_path, service, parallel)
 
 
 @pytest.mark.parametrize("step", [2, 3])
-def test_a_shard_of_the_gradient_that_changes_in_a_sampled_step_names_its_chip(
+def test_a_shard_of_the_gradient_that_changes_in_a_sampled_step_makes_a_suspect(
     tmp_path, service, step
 ):
+    """No other host has that shard, so only a fault in a call can name the chip."""
     job = Job(tmp_path, service, "fsdp", replay_share=1)
     assert job.train(fault("h1w0", step, output="reduced_grad", bits=[22])).codes == {STOPPED}
-    assert job.named == [("h1w0", step)]
+    assert (job.named, job.suspects) == ([], {"h1w0"})
+    assert all(int(name.split("-")[-1]) < step for name in job.grades)
+    assert job.train(fault("h1w0", 4, **LARGE), resume="attempt-1-step-0").codes == {STOPPED}
+    assert job.named == [("h1w0", 4)]
 
 
 @pytest.mark.parametrize(
@@ -77,6 +81,10 @@ def test_wide_damage_at_rest_stops_the_job_and_names_its_chip_the_second_time(
     assert all(int(name.split("-")[-1]) < step for name in job.grades)
     another_tensor = fault("h1w0", 5, output="reduced_grad", bits=[22], elements=8)
     assert job.train(another_tensor, resume="attempt-1-step-0").codes == {STOPPED}
+    if parallel == "fsdp":  # No other host has that shard, so only a fault in a call can name it.
+        assert (job.named, job.suspects) == ([], {"h1w0"})
+        assert all(int(name.split("-")[-1]) < 5 for name in job.grades)
+        assert job.train(fault("h1w0", 5, **LARGE), resume="attempt-1-step-0").codes == {STOPPED}
     assert job.named == [("h1w0", 5)]
 
 
@@ -95,10 +103,12 @@ def test_a_one_off_that_only_a_sample_sees_is_not_applied(tmp_path, service, par
     assert "attempt-2-step-4" in service.command("resume", job.run, "--accept", "screened").stdout
 
 
-def test_such_a_change_names_its_chip_in_step_1_too(tmp_path, service):
+def test_such_a_change_makes_a_suspect_in_step_1_too(tmp_path, service):
     job = Job(tmp_path, service, "fsdp")
     assert job.train(fault("h1w0", 1, output="reduced_grad", bits=[22])).codes == {STOPPED}
-    assert job.named == [("h1w0", 1)]
+    assert (job.named, job.suspects, list(job.grades)) == ([], {"h1w0"}, ["attempt-1-step-0"])
+    assert job.train(fault("h1w0", 3, **LARGE), resume="attempt-1-step-0").codes == {STOPPED}
+    assert job.named == [("h1w0", 3)]
 
 
 def test_a_fault_that_repeats_is_not_blamed_on_those_downstream(tmp_path, service):
@@ -124,8 +134,7 @@ def test_one_host_stops_on_an_error_and_names_nobody(tmp_path, service):
         ("ddp", {"output": "weights"}, False),
         ("fsdp", {"output": "weights"}, False),
         ("tp", {"output": "weight_grad"}, False),
-        ("ddp", {"output": "nonlinearity", "buffer": "silu"}, True),
-        ("fsdp", {"output": "nonlinearity", "buffer": "silu"}, True),
+        ("ddp", {"output": "activation", "buffer": "mm"}, True),
     ],
 )
 def test_a_case_that_a_crash_cuts_short_is_heard_after_the_restart(
@@ -137,6 +146,21 @@ def test_a_case_that_a_crash_cuts_short_is_heard_after_the_restart(
     assert job.named == []
     assert job.train(resume="attempt-1-step-0").codes == {STOPPED}
     assert job.named == [("h1w0", 3)]
+
+
+@pytest.mark.parametrize("parallel", ["ddp", "fsdp"])
+def test_one_outside_products_makes_a_suspect_that_is_named_at_its_next_fault(
+    tmp_path, service, parallel
+):
+    job = Job(tmp_path, service, parallel, checkpoint_every=4, recompute=True)
+    how = {"output": "nonlinearity", "buffer": "silu", "bits": [22]}
+    spare_from_samples(job, 3)
+    assert job.train(fault("h1w0", 3, **how), mortal=True).codes == {PEER_LOST}
+    assert job.named == []
+    assert final(job.train(resume="attempt-1-step-0")) == job.unaudited()
+    assert (job.named, job.suspects) == ([], {"h1w0"})
+    assert job.train(fault("h1w0", 2, **how), resume="attempt-1-step-0").codes == {STOPPED}
+    assert job.named == [("h1w0", 2)]
 
 
 @pytest.mark.parametrize(
@@ -283,7 +307,6 @@ def test_a_chip_that_errs_alike_from_step_1_is_named_on_three_hosts(tmp_path, se
     ("parallel", "on_named", "again"),
     [
         ("tp", "repair", "identical"),
-        ("tp", "continue", "correct"),
         ("ddp", "continue", "identical"),
         ("fsdp", "continue", "identical"),
     ],
@@ -296,6 +319,17 @@ def test_wrong_prints_in_every_step_name_only_their_chip(
     record = job.train(wrong)
     assert [chip for chip, _ in job.named] == ["h1w0"]
     assert (on_named, record.codes) == ("repair", {STOPPED}) or final(record) == job.unaudited()
+
+
+def test_wrong_prints_of_right_values_that_do_not_repeat_make_a_suspect(tmp_path, service):
+    job = Job(tmp_path, service, "tp", steps=6, on_named="continue", replay_share=1)
+    wrong = {"id": "c", "chips": ["h1w0"], "output": "evidence", "every": 1}
+    assert final(job.train(wrong | {"on_recompute": "correct"})) == job.unaudited()
+    # A wrong print of a message makes suspects of its whole group.
+    assert job.named == [] and "h1w0" in job.suspects
+    later = fault("h1w0", 3, **LARGE)
+    job.train(later, resume="attempt-1-step-0", steps=4)
+    assert job.named == [("h1w0", 3)]
 
 
 @pytest.mark.parametrize("on_named", ["continue", "replace_and_resume"])

@@ -24,13 +24,23 @@ class Attention(torch.autograd.Function):
     backward = staticmethod(lambda _, gradient: racy(gradient))
 
 
-def job(rank, coordinator, root, fault, replay_share):
-    """Returns the named chips or None, and what the audit said."""
+class Passing(faulty_chip.Chip):
+    """Its fault is gone after one call."""
+
+    def __torch_dispatch__(self, func, *rest):
+        result = super().__torch_dispatch__(func, *rest)
+        self.operator = None if func._opname == self.operator else self.operator
+        return result
+
+
+def job(rank, coordinator, root, fault, replay_share, resume=None):
+    """Returns the named chips, the suspects and the step, or None; and what the audit said."""
     faulty_chip.join(rank, coordinator, root, "h")
     layers = nn.ModuleList(nn.Linear(16, 16) for _ in range(3))
     layers.forward = lambda x: checkpoint(block, x, use_reentrant=False)
     model, said = nn.parallel.DistributedDataParallel(layers), []
-    optimizer, chip = torch.optim.SGD(model.parameters(), 0.01), faulty_chip.Chip()
+    optimizer = torch.optim.SGD(model.parameters(), 0.01)
+    chip = Passing() if resume else faulty_chip.Chip()
     logging.getLogger("replayaudit").addFilter(lambda each: said.append(each.getMessage()))
 
     def block(x):
@@ -43,7 +53,8 @@ def job(rank, coordinator, root, fault, replay_share):
         loss.backward()
 
     with chip:
-        audit = Audit(model, optimizer, run="r", folder=root / "run", replay_share=replay_share)
+        options = {"replay_share": replay_share, "resume": resume}
+        audit = Audit(model, optimizer, run="r", folder=root / "run", **options)
         try:
             for done in audit.steps(8):
                 with chip.wrong("tanh", fault == "for good" and rank == 1 and done >= 5):
@@ -51,7 +62,8 @@ def job(rank, coordinator, root, fault, replay_share):
                 optimizer.step()
                 optimizer.zero_grad()
         except StoppedError as stop:
-            return [name[:2] for name in stop.convicted], said
+            accused = ([name[:2] for name in each] for each in (stop.convicted, stop.suspects))
+            return (*accused, audit.lineage.step + 1), said
     return None, said
 
 
@@ -62,6 +74,11 @@ def test_it_is_told_once_and_goes_on(tmp_path, replay_share):
     assert named is None and "tests.racy" in told and "`clean`" in told
 
 
-@pytest.mark.parametrize(("fault", "replay_share"), [("once", 0), ("for good", 1)])
-def test_a_chip_is_named_on_the_forward_pass(tmp_path, fault, replay_share):
-    assert on_ranks(3, job, tmp_path, fault, replay_share)[0][0] == ["h1"]
+def test_a_chip_is_named_on_the_forward_pass(tmp_path):
+    assert on_ranks(3, job, tmp_path, "for good", 1)[0][0] == (["h1"], [], 6)
+
+
+def test_a_one_off_there_makes_a_suspect_that_is_named_at_its_next_fault(tmp_path):
+    assert on_ranks(3, job, tmp_path, "once", 0)[0][0] == ([], ["h1"], 6)
+    start = tmp_path / "run" / "attempt-1-step-0"
+    assert on_ranks(3, job, tmp_path, "once", 0, start)[0][0] == (["h1"], [], 6)

@@ -50,7 +50,7 @@ def spoil_fingerprints(when):
     fingerprint._native = SimpleNamespace(scan=lambda at, *rest: right.scan(at, *rest) ^ when(at))
 
 
-def job(rank, coordinator, root, flaw, resume=None):
+def job(rank, coordinator, root, flaw, resume=None, on_misprint="continue"):
     """Returns the error that ended it, or else its weights."""
     start_rank(rank, coordinator, root)
     os.environ["ODD_KERNEL"] = str(int(flaw == "kernel" and rank == 1))
@@ -87,7 +87,7 @@ def job(rank, coordinator, root, flaw, resume=None):
 
     try:
         options = {"checkpoint_every": 4, "extra": {"scaler": scaler}, "resume": resume}
-        options["on_error"] = "continue" if flaw == "misprints" else "stop"
+        options["on_error"] = on_misprint if flaw == "misprints" else "stop"
         options["replay_share"] = int(flaw in ("shape", "later defect"))
         if "defect" in flaw:  # so that only a sample can find it
             options["screen"] = None
@@ -162,6 +162,12 @@ def test_a_kernel_that_differs_only_for_a_later_shape_names_nobody(tmp_path):
 
 def test_a_wrong_print_of_a_right_state_changes_no_weight_and_shows_only_its_chip(tmp_path):
     assert on_ranks(3, job, tmp_path / "a", "misprints") == on_ranks(3, job, tmp_path / "b", "")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken for a wrong state")
+def test_wrong_prints_of_a_right_state_do_not_stop_the_job(tmp_path):
+    ended = on_ranks(3, job, tmp_path / "a", "misprints", None, "stop")
+    assert ended == on_ranks(3, job, tmp_path / "b", "")
 
 
 def misprint(rank, coordinator, root, period):

@@ -4,14 +4,16 @@ import functools
 import gc
 import re
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from types import ModuleType
-from typing import Any
+from typing import Any, TypeVar, cast
 
 import torch
 from torch import Tensor, nn
+from torch._compile import _disable_dynamo
 from torch._guards import TracingContext
+from torch._library.custom_ops import CustomOpDef
 from torch._ops import OpOverload
 from torch.distributed._functional_collectives import AsyncCollectiveTensor
 from torch.distributed.checkpoint.filesystem import _StorageInfo
@@ -25,7 +27,9 @@ from torch.optim.optimizer import _global_optimizer_post_hooks, _global_optimize
 from torch.utils._python_dispatch import TorchDispatchMode, _pop_mode, _push_mode
 from torch.utils._pytree import tree_leaves
 
-__all__ = ["AsyncCollectiveTensor", "OpOverload", "TorchDispatchMode", "tree_leaves"]
+__all__ = ["AsyncCollectiveTensor", "CustomOpDef", "OpOverload", "TorchDispatchMode", "tree_leaves"]
+
+F = TypeVar("F", bound=Callable[..., Any])
 
 #: A context that keeps the audit's own operators out of every dispatch mode.
 unwatched = torch._C._DisableTorchDispatch
@@ -64,6 +68,57 @@ def is_compiling() -> bool:
     """Whether this thread is inside the compiler, or works out shapes on fake tensors."""
     faking = torch._C._get_dispatch_mode(torch._C._TorchDispatchModeKey.FAKE)
     return faking is not None or TracingContext.try_get() is not None
+
+
+def hidden_from_dynamo(function: F) -> F:
+    """For a function through which PyTorch enters the audit, perhaps within a compiled one."""
+    return cast(F, _disable_dynamo(function))
+
+
+def in_compiled_function() -> bool:
+    """Whether `torch.compile` is running one of the callers."""
+    frame: Any = sys._getframe()
+    while frame and frame.f_code.co_name != "compile_wrapper":
+        frame = frame.f_back
+    return frame is not None
+
+
+@contextmanager
+def before_each_backward(note: Callable[[list[Tensor]], None]) -> Iterator[None]:
+    """Gives `note` the leaves to whose `grad` a backward pass is about to add."""
+    autograd: Any = torch.autograd
+    run = autograd._engine_run_backward
+    look: Any = hidden_from_dynamo(lambda roots: note(_leaves_beneath(roots)))
+
+    def noting(roots: Sequence[Any], *args: Any, **kwargs: Any) -> Any:
+        if kwargs.get("accumulate_grad"):
+            look(roots)
+        return run(roots, *args, **kwargs)
+
+    # What the backward pass runs of the job's own code must be compiled as ever.
+    autograd._engine_run_backward = torch.compiler.disable(noting, recursive=False)
+    try:
+        yield
+    finally:
+        autograd._engine_run_backward = run
+
+
+def _leaves_beneath(roots: Sequence[Any]) -> list[Tensor]:
+    leaves = [each for each in roots if isinstance(each, Tensor) and each.is_leaf]
+    nodes: list[Any] = [each.grad_fn if isinstance(each, Tensor) else each.node for each in roots]
+    seen: set[Any] = {None}
+    while nodes:
+        if (node := nodes.pop()) not in seen:
+            seen.add(node)
+            nodes += [each for each, _ in node.next_functions]
+            if type(node) is torch._C._functions.AccumulateGrad:
+                leaves.append(node.variable)
+    return leaves
+
+
+def functions_of(operator: CustomOpDef) -> list[Any]:
+    """The Python code of a custom operator."""
+    return [operator._init_fn, operator._backward_fn, operator._setup_context_fn]
 
 
 def address(tensor: Tensor) -> int:

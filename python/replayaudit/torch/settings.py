@@ -26,14 +26,17 @@ class TorchSettings(Settings):
     """The options of a PyTorch job's audit. Pass them to `Audit` as keyword arguments.
 
     It also has all fields of `Settings`. `run`, `service`, `resume`, `accept`, `on_error`,
-    `screen`, `replay_share`, `report_only` and `check_data` default to the environment variables
-    `REPLAYAUDIT_RUN`, `REPLAYAUDIT_SERVICE` and so on. `spool` defaults to `REPLAYAUDIT_SPOOL` if
-    an agent has run there, and else to a folder for this host in it or under /var/tmp.
-    `listen_host` defaults to this host's address.
+    `screen`, `replay_share`, `reruns`, `report_only` and `check_data` default to the environment
+    variables `REPLAYAUDIT_RUN`, `REPLAYAUDIT_SERVICE` and so on. `spool` defaults to
+    `REPLAYAUDIT_SPOOL` if an agent has run there, and else to a folder for this host in it or under
+    /var/tmp. `listen_host` defaults to this host's address.
 
     Attributes:
         screen: Which alarms are on: "light", "standard", "full", or a `Level`. With None, only
             samples and votes are left. See docs/screen.md.
+        reruns: Whether the audit may run a step's gradient again. Turn it off for a job with state
+            that no replay can put back. The job keeps its alarms, but its gradients are neither
+            sampled nor repaired, and its certificates say so.
         resume: Where to start. "recommended" asks the service for a checkpoint if the run has begun
             before, a path gives one, and None or "from-scratch" starts at step 0. An empty path is
             refused if the run has checkpoints.
@@ -58,6 +61,7 @@ class TorchSettings(Settings):
     """
 
     screen: str | Level | None = DEFAULT_LEVEL
+    reruns: bool = True
     resume: str | Path | None = "recommended"
     accept: str = "best"
     report_only: bool = False
@@ -91,6 +95,7 @@ class TorchSettings(Settings):
         defaults: dict[str, Any] = {
             "spool": Path(spools) if standing else Path(spools) / chip.host,
             "service": os.environ.get("REPLAYAUDIT_SERVICE", ""),
+            "reruns": switch("REPLAYAUDIT_RERUNS", True),
             "check_data": switch("REPLAYAUDIT_CHECK_DATA", True),
         }
         for name in "run", "resume", "accept", "on_error", "screen":

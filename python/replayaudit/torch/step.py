@@ -25,7 +25,7 @@ from replayaudit.replay.inquest import Finding, reasons_in
 from replayaudit.torch import internals, preflight
 from replayaudit.torch.check.coverage import Coverage, Coverages
 from replayaudit.torch.check.fingerprint import Fingerprint, combine, is_wrapper, local, resolve
-from replayaudit.torch.check.held import Held, Recheck
+from replayaudit.torch.check.held import Held, Recheck, unchanged_among
 from replayaudit.torch.check.levels import Level
 from replayaudit.torch.check.update import UpdateCheck
 from replayaudit.torch.checkpoint import saving
@@ -95,7 +95,9 @@ class Stepper:
         self.manager = Manager(world, settings, self._write, votes, bool(step_log.previous))
         self.manager.keep_pattern = "attempt-*-step-0"  # `replayaudit verify` starts there.
         self._response = Response(world, self.manager, self.advice)
-        self._gradients = GradientAudit(self._witness, self._runner, self._response, settings)
+        self._gradients = GradientAudit(
+            self._witness, self._runner, self._replicas, self._response, settings
+        )
         self._gradients.saved = [c for c in self._left_open if c.work.kind == Work.gradient]
         self._verifier = proof and Verifier(proof, world, self._gradients)
         self._coverages = Coverages(world, level, settings.replay_share == 1)
@@ -107,7 +109,7 @@ class Stepper:
         #: What the checks covered in the last gradient.
         self.coverage: Coverage | None = None
         #: The newest step's micro-batches.
-        self.current = Gradient(state, 0)
+        self.current = Gradient(state, self.held, 0)
         #: Writes and reports a checkpoint, given `state_fingerprints`, `small_state`, its path in
         #: the run's folder, and whether it is a rescue. A framework puts its own in its place.
         self.save: Callable[..., object] = partial(saving.save, world, state)
@@ -116,6 +118,8 @@ class Stepper:
         self._lasting: dict[str, Tensor] = {}
         self._spare_bytes = 0
         self._run: Run | None = None
+        #: The fingerprints of `state.tensors()` as the newest step began.
+        self._began: list[Fingerprint] = []
         self._update: Update | None = None
         #: Is open while a gradient or an update is being watched.
         self._watching = contextlib.ExitStack()
@@ -130,12 +134,16 @@ class Stepper:
         self._world.side_channel.expire_old_posts()
         if self._update:
             self._commit(self._update, rechecks=False)
-        elif self._world.step == self._first_step:
-            self._begin_attempt()
+            self._began = self.state_fingerprints
+        else:  # The script has run since the last tally.
+            if self._world.step == self._first_step:
+                self._begin_attempt()
+            self._began = self.held.peek(list(map(local, self._state.tensors().values())))
         if self._verifier and FRAMEWORK not in self.step_log.setup:
             self._verifier.compare_checkpoint(self.small_state)
         step = self._world.step
-        self.current = Gradient(self._state, step, bool(function) and self._gradients.is_due(step))
+        sampled = bool(function) and self._gradients.is_due(step)
+        self.current = Gradient(self._state, self.held, step, sampled)
         self.current.add(function, call)
         learned = self._verifier and self._verifier.recomputation()
         self._runner.recomputation = learned or self._runner.recomputation
@@ -163,6 +171,9 @@ class Stepper:
         gradient.follow_bucket_views(restarted=world.step == self._first_step > 1)
         run, self._run = self._run, None
         changed = self._tally_gradient(run)
+        if gradient.repeatable and (self._verifier or self._gradients.may_rerun(gradient, run)):
+            lasts = not gradient.can_be_undone(self._began)
+            gradient.repeatable = not world.tally.take(lasts=lasts)["lasts"]
         if world.step == self._first_step:
             runner.pairing.learn(run.recorder.partners)
             # FSDP2 compares the addresses of its shards, once, as it starts.
@@ -212,7 +223,9 @@ class Stepper:
         if update.to_step:
             return
         # Master weights are yet to be copied to the model, and averages of weights to be updated.
-        if update.check.sampler or self._state.has_masters() or self._state.extra_tensors():
+        # And a compiled function must end under the dispatch modes that it began under.
+        goes_on = update.check.sampler or self._state.has_masters() or self._state.extra_tensors()
+        if goes_on or internals.in_compiled_function():
             update.check.only = {id(each.untyped_storage()) for each in self._lasting.values()}
         else:
             self._watching.close()
@@ -287,6 +300,7 @@ class Stepper:
             **exchange_fields(recorder.exchange, wrong_sums),
         )
         gradient.repeatable = not run.sums["unrepeatable"]
+        self._gradients.unchanged = unchanged_among(rechecks if run.sums["changed"] else ())
         self._coverages.short = run.sums["unseen"]
         if run.sums["misuse"] or run.sums["unanswered"]:
             refuse(self._world, UNANSWERED if run.sums["unanswered"] else misuse)
@@ -355,8 +369,9 @@ class Stepper:
             finding = Finding(spoiled=True)
             if not self.manager.inquests_paused:
                 never_agreed = self._first_step == 1 and not self._has_updated
+                unchanged = check.unchanged() | unchanged_among(found)
                 finding = inquest.hold(
-                    reasons, check, update.ballot, dispute, changed, never_agreed
+                    reasons, check, update.ballot, dispute, changed, unchanged, never_agreed
                 )
                 finding = self._repaired(update, inquest, finding, changed)
                 self._response.to(finding, repairable=False)

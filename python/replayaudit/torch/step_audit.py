@@ -29,7 +29,7 @@ from replayaudit.manager import StoppedError, admit
 from replayaudit.record import reporting
 from replayaudit.record.folder import RunFolder
 from replayaudit.record.spool import Spool
-from replayaudit.torch import preflight, stopping
+from replayaudit.torch import internals, preflight, stopping
 from replayaudit.torch.check.coverage import Coverage
 from replayaudit.torch.check.levels import level_of
 from replayaudit.torch.checkpoint import buckets, restart
@@ -215,6 +215,9 @@ class StepAudit:
         with self.unclaimed():
             if self.replaying:
                 return cast(T, self._stepper.current.drawn())
+            if not self.failure:
+                with self._auditing():
+                    self._stepper.current.note_writes()
             batch = next(batches)
         if not self.failure:
             with self._auditing():
@@ -239,13 +242,6 @@ class StepAudit:
         Args:
             *batch: The data of the micro-batch. Call it again for each further micro-batch.
         """
-        if self._stage == "begun" and not self.failure:
-            with self._auditing():
-                # DDP settles on its buckets in its second step. See checkpoint/buckets.py.
-                if self._steps_run == 0 and self.lineage.step:
-                    buckets.restore(self._world, self._state)
-                elif self._steps_run == 2:
-                    buckets.record(self._world, self._state)
         self._begin_micro_batch(None, (batch, {}))
 
     def end_gradient(self) -> list[Any]:
@@ -399,8 +395,14 @@ class StepAudit:
     def _begin_micro_batch(self, function: Callable[..., Any] | None, call: Any) -> None:
         if self._may_go_on("a micro-batch", "begun", "gradient"):
             with self._auditing():
+                if self._stage == "begun" and not (function and self._settings.reruns):
+                    # DDP settles on its buckets in its second step. See checkpoint/buckets.py.
+                    if self._steps_run == 0 and self.lineage.step:
+                        buckets.restore(self._world, self._state)
+                    elif self._steps_run == 2:
+                        buckets.record(self._world, self._state)
                 self._stage = "gradient"
-                self._stepper.begin_micro_batch(function, call)
+                self._stepper.begin_micro_batch(function if self._settings.reruns else None, call)
 
     def _may_go_on(self, what: str, *stages: str) -> bool:
         """Checks that `what` comes in one of these stages. False if a report-only audit has failed.
@@ -477,6 +479,7 @@ class StepAudit:
         if not (hasattr(sys, "last_value") or self._world.side_channel.closed):
             reporting.report_own_end(self._world, chips_counted=0)
 
+    @internals.hidden_from_dynamo
     def _stepping(self, optimizer: Optimizer, *_: Any) -> None:
         self._depth += 1
         # In a step that has only begun, the optimizer may be about to run the gradient's closure.
@@ -484,6 +487,7 @@ class StepAudit:
             with self._auditing():
                 self._stepper.stepping(optimizer)
 
+    @internals.hidden_from_dynamo
     def _stepped(self, optimizer: Optimizer, *_: Any) -> None:
         self._depth -= 1
         if self._watching and not self._depth:

@@ -9,7 +9,7 @@ gone its fingerprint is simply dropped. Only a pointer that was kept from earlie
 import contextlib
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
-from typing import cast
+from typing import ClassVar, cast
 from weakref import WeakKeyDictionary
 
 import numpy as np
@@ -26,12 +26,17 @@ from replayaudit.torch.check.fingerprint import (
 )
 from replayaudit.torch.record import parcel
 
+#: Is in the name under which an update rechecks a gradient.
+GRADIENT = ".grad+"
+
 
 @dataclass(slots=True)
 class _Value:
     fingerprint: Fingerprint
     span: tuple[int, int]
     spare: Tensor | None = None
+    #: Whether the spare was made before the fingerprint was taken.
+    spare_is_older: bool = False
 
 
 @dataclass(slots=True)
@@ -55,9 +60,19 @@ class Recheck:
     spare: Tensor | None  #: a copy of it as it was
     exposed: bool
     name: str = ""
+    #: Whether the spare copy shows what the tensor was, even if the first fingerprint is wrong.
+    spare_decides: bool = False
+    #: Whether this chip has had a wrong fingerprint let off. Its next one makes it a suspect.
+    was_let_off: ClassVar[bool] = False
 
     @property
     def changed(self) -> bool:
+        then, now = self.fingerprints
+        if then != now and self.spare is not None and not Recheck.was_let_off:
+            # The chip may have erred in taking either fingerprint, so compare the bytes.
+            vouches = self.spare_decides or int(fingerprint(self.spare)) == then
+            if vouches and packed([self.tensor]) == packed([self.spare]):
+                self.fingerprints[1], Recheck.was_let_off = then, True
         return bool(self.fingerprints[0] != self.fingerprints[1])
 
     def is_stray_bit(self) -> bool:
@@ -74,12 +89,6 @@ class Recheck:
         is_sign = bits == 0x80 and (places[0] + 1) % tensor.element_size() == 0
         is_flag_or_count = tensor.numel() == 1 or not tensor.is_floating_point()
         return bits.bit_count() == 1 and not (is_sign or is_flag_or_count)
-
-    def wrong_fingerprint(self) -> Fingerprint:
-        """The one that is not the spare copy's. The chip may have erred in taking either."""
-        assert self.spare is not None
-        then, now = self.fingerprints
-        return now if then == int(fingerprint(self.spare)) else then
 
     def restore(self) -> None:
         if self.spare is not None:
@@ -104,12 +113,15 @@ class Held:
         memories = list(map(self._memory_of, tensors))
         found = [m and m.values.get(_key(t)) for t, m in zip(tensors, memories, strict=True)]
         new = [i for i, value in enumerate(found) if not value]
+        older = internals.clones([tensors[i] for i in new if memories[i]]) if spares is True else []
         taken = [known[i] for i in new] if known else fingerprints([tensors[i] for i in new])
         for i, each in zip(new, taken, strict=True):
             found[i] = value = _Value(each, parcel.span_of(tensors[i]) if memories[i] else (0, 0))
             if memory := memories[i]:
                 memory.values[_key(tensors[i])] = value
         values = cast(list[_Value], found)
+        for i, copy in zip((i for i in new if memories[i]), older, strict=False):
+            values[i].spare, values[i].spare_is_older = copy, True
         lacking = [i for i, v in enumerate(values) if spares and memories[i] and v.spare is None]
         if isinstance(spares, bool):
             copies = internals.clones([tensors[i] for i in lacking])
@@ -119,6 +131,11 @@ class Held:
             values[i].spare = copy
         _set_flags(zip(tensors, memories, strict=True))
         return [each.fingerprint for each in values]
+
+    def peek(self, tensors: Sequence[Tensor]) -> list[Fingerprint]:
+        """Their fingerprints as software has left them. It reads only those that are not held."""
+        held = (m.values.get(_key(t)) if (m := self._memory_of(t)) else None for t in tensors)
+        return [v.fingerprint if v else fingerprint(t) for t, v in zip(tensors, held, strict=True)]
 
     def recheck(self, named: Iterable[tuple[str, Tensor]]) -> list[Recheck]:
         """Reads those tensors again that are held. A name may be empty."""
@@ -130,7 +147,9 @@ class Held:
                     memory.names.setdefault(key[0], name)
                 known_as = memory.names.get(key[0], "")
                 then = [value.fingerprint]
-                found.append(Recheck(tensor, then, value.spare, memory.exposed, known_as))
+                # The state's fingerprints go into the lineage, where a wrong one does harm.
+                decides = value.spare_is_older and GRADIENT in known_as
+                found.append(Recheck(tensor, then, value.spare, memory.exposed, known_as, decides))
                 opened.append((tensor, memory))
         for each, now in zip(found, fingerprints([each.tensor for each in found]), strict=True):
             each.fingerprints.append(now)
@@ -190,6 +209,11 @@ class Held:
         if memory.values and not internals.is_copy_on_write(tensor):
             memory.values, memory.exposed = {}, True
         return memory
+
+
+def unchanged_among(rechecks: Iterable[Recheck]) -> set[int]:
+    """The fingerprints of those that have not changed."""
+    return {int(each.fingerprints[0]) for each in rechecks if not each.changed}
 
 
 def _key(tensor: Tensor) -> tuple[object, ...]:

@@ -5,7 +5,7 @@ products come twice is learned from the job, since a compiler may fuse the two r
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from typing import Any
 
 from replayaudit.torch.record.claim import Entry, StepClaim
@@ -27,16 +27,20 @@ class Recomputation:
         #: eager recomputation stops before a layer's last product, and only this sees its input.
         self.reread: set[Site] = set()
 
-    def alarm(self, claim: StepClaim, operators: Mapping[int, str]) -> str:
-        """Says what differs, or gives "". `operators` has their names by form."""
+    def alarm(self, claim: StepClaim, operators: Mapping[int, str], unread: Collection[int]) -> str:
+        """Says what differs, or gives "". `operators` has their names by form.
+
+        `unread` are the places of inputs whose forward pass was abandoned, as for lack of memory.
+        """
         values = _values(claim)
         for kind, form, value in zip(claim.kinds, claim.forms, claim.values, strict=True):
             compared = kind == Entry.RECOMPUTED and form in self.trusted
             if compared and value not in values[Entry.FORWARD, form]:
                 where = operators.get(form, "attention")
                 return f"its recomputation of the forward pass differs, at or before {where}"
+        again = values[Entry.REREAD, 0] | {claim.values[place] for place in unread}
         for site, value in _sites(claim, Entry.SAVED):
-            if site in self.reread and (again := values[Entry.REREAD, 0]) and value not in again:
+            if site in self.reread and value not in again:
                 return f"the input of {operators[site[0]]} was another in the backward pass"
         return ""
 

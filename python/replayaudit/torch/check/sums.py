@@ -2,7 +2,8 @@
 
 Each rank folds what it sends and what it receives into 4,096 buckets: element i goes into bucket i
 mod 4096. Over all ranks, the two must be equal but for rounding. The bound on each bucket is the
-worst that rounding can do, so a right sum never fails, and only large errors are seen.
+worst that rounding can do, so a right sum never fails, and only large errors are seen. A sample
+also tries a sum whose exact result is known, which shows a small error that a chip keeps making.
 """
 
 from collections.abc import Sequence
@@ -26,6 +27,8 @@ class Sums:
         self._device = device
         #: By group: what went in less what came out, and the bound on that.
         self._balances: dict[str, Tensor] = {}
+        #: By group: the types of real numbers that were all-reduced in it.
+        self._reduced: dict[str, dict[torch.dtype, None]] = {}
 
     def sent(self, group: str, ranks: int, tensors: Sequence[Tensor], split: int) -> None:
         """`split` says into how many pieces each tensor is cut, one for each rank that gets one."""
@@ -34,6 +37,8 @@ class Sums:
                 total, size = _fold(tensor.detach().reshape(split, -1)).to(self._device)
                 # The collective rounds once for each rank, and the two folds once for each row.
                 real, terms = tensor.is_floating_point(), tensor.numel() // _BUCKETS + split
+                if real and split == 1:
+                    self._reduced.setdefault(group, {})[tensor.dtype] = None
                 limits = torch.finfo(tensor.dtype if real else torch.float32)
                 most = (limits if real else torch.iinfo(tensor.dtype)).max
                 rows = min(terms, _CHUNK_ROWS)
@@ -75,6 +80,23 @@ class Sums:
             balance = sorted(self._balances.items())  # so that no two groups wait for each other
             groups = ((group_named(name), each) for name, each in balance)
             return bool(sum(_unbalanced(each.clone(), group) for group, each in groups))
+
+    def known_sum_is_wrong(self) -> bool:
+        """Repeats each kind of all-reduce on terms of which only one is not 0, so nothing rounds.
+
+        All ranks call it.
+        """
+        wrong = False
+        with unwatched():
+            places = torch.arange(_BUCKETS, device=self._device)
+            for name, types in sorted(self._reduced.items()):
+                group = group_named(name)
+                for dtype in types:
+                    known = (1 + places % 97 / 97).to(dtype)
+                    total = known * (places % group.size() == group.rank())
+                    dist.all_reduce(total, group=group)
+                    wrong |= not torch.equal(total, known)
+        return wrong
 
     def _balance_of(self, group: str) -> Tensor:
         if group not in self._balances:

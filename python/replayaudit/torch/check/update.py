@@ -21,7 +21,7 @@ from replayaudit.torch.check.fingerprint import (
     resolve,
     tensors_in,
 )
-from replayaudit.torch.check.held import Held, Recheck
+from replayaudit.torch.check.held import GRADIENT, Held, Recheck, unchanged_among
 from replayaudit.torch.record import collectives
 from replayaudit.torch.record.call import Call, digest_of
 from replayaudit.torch.record.evidence import Evidence, Sampler
@@ -54,6 +54,8 @@ class UpdateCheck:
         self.only: set[int] | None = None
         self._pairs: list[tuple[list[Fingerprint], list[Fingerprint], Evidence | None]] = []
         self._rechecks: list[Recheck] = []
+        #: The fingerprints of what was rechecked on the host, and had not changed.
+        self._unchanged: set[int] = set()
         self._spares = spares
         #: The storages of the gradients, which are checked as they are used.
         self._gradients = {id(each.untyped_storage()): name for name, each in gradients.items()}
@@ -102,6 +104,10 @@ class UpdateCheck:
         """Each change once, however many calls read it."""
         changes = {tuple(each.fingerprints): each for each in self._rechecks if each.changed}
         return list(changes.values())
+
+    def unchanged(self) -> set[int]:
+        """The fingerprints of what was rechecked, and had not changed."""
+        return self._unchanged | unchanged_among(self._rechecks)
 
     def _run_in_slices(self, call: Call) -> Any:
         if not (self.twice and (slices := _slices(call))):
@@ -171,7 +177,7 @@ class UpdateCheck:
         named = []
         for each in (each for each in call.tensors() if each.layout is torch.strided):
             if name := self._gradients.get(id(each.untyped_storage())):
-                named.append((f"{name}.grad+{each.storage_offset()}", each))
+                named.append((f"{name}{GRADIENT}{each.storage_offset()}", each))
             elif self.twice:
                 named.append(("", each))
         for found in self._held.recheck(named):
@@ -180,6 +186,8 @@ class UpdateCheck:
             elif found.changed:
                 [found.tensor] = internals.clones([found.tensor])  # The update may write it next.
                 self._rechecks.append(found)
+            else:
+                self._unchanged.add(int(found.fingerprints[0]))
 
 
 def _parts(call: Call) -> Iterator[Call]:

@@ -25,7 +25,7 @@ from replayaudit.torch.check.fingerprint import (
 )
 from replayaudit.torch.record import parcel
 from replayaudit.torch.record.compiled import KERNELS, ForeignCodeError
-from replayaudit.torch.record.operator import HOLD, Operator, kernel_switches, operator_of
+from replayaudit.torch.record.operator import Operator, kernel_switches, operator_of
 
 _KNOWN = (
     *(Tensor, NoneType, bool, int, float, complex, str),
@@ -217,8 +217,6 @@ def _switches(tensors: Sequence[Tensor]) -> str:
 def _operator_named(name: str, source: list[Any] | None) -> Operator:
     if source:
         return KERNELS.operator(name, source)
-    if name == HOLD.name:
-        return HOLD
     namespace, packet, overload = name.split(".")
     func = getattr(getattr(getattr(torch.ops, namespace), packet), overload)
     if not (isinstance(func, internals.OpOverload) and _only_computes(func)):

@@ -47,6 +47,9 @@ class StepClaim:
     values: list[Fingerprint] = field(default_factory=list)
     #: How many operators autograd had recorded since the entry before.
     nodes: list[int] = field(default_factory=list)
+    #: For a result that will be compared with its recomputation, a hash of its call and of all of
+    #: that call's inputs. Otherwise 0.
+    operands: list[int] = field(default_factory=list)
     #: A hash of the global random state after each micro-batch. If that differs between two runs,
     #: another thread may have taken random numbers from one of them.
     draws: int = 0
@@ -56,7 +59,7 @@ class StepClaim:
 
     def portable(self) -> "StepClaim":
         """Without the summands, which depend on how long ago the job started."""
-        columns = self.kinds, self.forms, self.codes, self.values, self.nodes
+        columns = self.kinds, self.forms, self.codes, self.values, self.nodes, self.operands
         places = [i for i, kind in enumerate(self.kinds) if kind != Entry.SUMMAND]
         return StepClaim(*([column[i] for i in places] for column in columns))  # type: ignore[arg-type]
 
@@ -96,9 +99,15 @@ class StepClaim:
         alike = all(mine[: at + 1] == theirs[: at + 1] for mine, theirs in labels)
         return Difference.VALUE if alike else Difference.PATH
 
+    def is_refuted_by(self, other: "StepClaim") -> bool:
+        """Whether the two first differ in the result of a call that had the very same inputs."""
+        at = self.first_difference(other)
+        mine, theirs = self.operands[at : at + 1], other.operands[at : at + 1]
+        return any(mine) and mine == theirs and self.compare(other) is Difference.VALUE
+
     def pack(self) -> str:
-        fields = self.kinds, self.forms, self.codes, self.values, self.nodes, self.draws
-        return json.dumps(fields, separators=(",", ":"))
+        fields = self.kinds, self.forms, self.codes, self.values, self.nodes, self.operands
+        return json.dumps([*fields, self.draws], separators=(",", ":"))
 
     @classmethod
     def unpack(cls, text: str | bytes) -> "StepClaim":

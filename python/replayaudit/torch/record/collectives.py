@@ -116,11 +116,13 @@ class WatchedWork(dist.Work):
     def has_arrived(self) -> bool:
         return self._on_arrival is None
 
+    @internals.hidden_from_dynamo
     def wait(self, *args: Any, **kwargs: Any) -> bool:
         done: bool = not self._work or self._work.wait(*args, **kwargs)
         self._arrive()
         return done
 
+    @internals.hidden_from_dynamo
     def get_future(self) -> Any:
         def then(future: Any) -> Any:
             self._arrive()
@@ -128,6 +130,7 @@ class WatchedWork(dist.Work):
 
         return self._work.get_future().then(then)
 
+    @internals.hidden_from_dynamo
     def __getattribute__(self, name: str) -> Any:
         """Every other method of a handle, such as `is_completed`, is the real one's."""
         if name in vars(dist.Work) and name not in ("wait", "get_future", "boxed"):
@@ -139,6 +142,7 @@ class WatchedWork(dist.Work):
         self._work = None if self.has_arrived else self._work
         self._dropped.append(self)
 
+    @internals.hidden_from_dynamo
     def _arrive(self) -> None:
         on_arrival, self._on_arrival = self._on_arrival, None
         if on_arrival:

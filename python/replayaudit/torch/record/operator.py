@@ -43,10 +43,6 @@ class Operator:
     source: Any = None  #: for a compiled kernel, what another rank needs to build it
 
 
-#: Its result is its argument. Witnesses replay it to say what a tensor's fingerprint should be.
-HOLD = Operator("hold", lambda tensor: tensor)
-
-
 @functools.cache
 def operator_of(func: Any) -> Operator:
     name, own = func.overloadpacket.__name__, func.namespace in _OWN_NAMESPACES

@@ -84,6 +84,7 @@ class Overrides:
         finally:
             thread.inside = False
 
+    @internals.hidden_from_dynamo
     def _override(self, func: Any, kernel: Any, keys: Any, /, *args: Any, **kwargs: Any) -> Any:
         if not internals.mode_count():
             return self.hand_over(func, functools.partial(kernel, keys), args, kwargs)

@@ -14,6 +14,7 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 
+from replayaudit.digest import draw
 from replayaudit.torch import internals
 from replayaudit.torch.check import products
 from replayaudit.torch.check.exchange import Exchange
@@ -54,6 +55,13 @@ class Recorder:
         self.claims_summands = False
         #: Whether products that are recomputed have checksums all the same.
         self.checks_all = level.everything
+        #: Whether all of PyTorch's own calls are run twice, as on a chip that is a suspect.
+        self.doubles = False
+        #: The results of sums over replicas in the forward pass, by the next place in the claim.
+        #: They are not claimed, since their bits depend on which replica had which batch.
+        self._mixed: dict[int, list[Fingerprint]] = {}
+        #: By place in the claim: `Call.manner`, and the fingerprints of that call's inputs.
+        self._operands: dict[int, list[Fingerprint]] = {}
         #: The ranks that it exchanged activations with, other than in sums and gathers.
         self.partners: set[int] = set()
         #: In a trace: operators that are not PyTorch's own, by the next place in the portable
@@ -64,7 +72,9 @@ class Recorder:
         self._extremes: list[Any] = []
         self._seen = Counter[int]()  # forward products by form, since the last gradient
         self._operators: dict[int, str] = {}  # of the forward pass, by form
-        self._saved_shapes: set[torch.Size] = set()
+        #: The places of saved inputs by their shape, and the shapes that the backward pass read.
+        self._saved: dict[torch.Size, list[int]] = {}
+        self._reread: set[torch.Size] = set()
         self._reduced: set[int] = set()
         self._node_counts = {threading.get_ident(): internals.node_count()}
         #: Each all-gather's place in the claim, and its number in the exchange.
@@ -90,11 +100,11 @@ class Recorder:
         return self._attention(Call(operator_of(func), args, kwargs))
 
     def on_traced_call(self, call: Call) -> Any:
-        """Is given every other call, if the run is traced."""
+        """Is given every other call, if the run is traced or `doubles`."""
         if call.operator.computes and not call.operator.own:
             kinds = self.claim.kinds
             self.foreign[len(kinds) - kinds.count(Entry.SUMMAND)] = call.operator.name
-        return self._run(call)[0]
+        return self._doubled(call) if self.doubles else self._run(call)[0]
 
     def on_gradient(self, weight: int, is_matrix: bool, gradient: Tensor) -> None:
         """Is given each weight's gradient, before it is added to any other."""
@@ -111,7 +121,10 @@ class Recorder:
 
     def resolve(self, *others: list[Fingerprint]) -> None:
         lists = self.claim.values, self._failed, self._extremes, self._tolerances
-        resolve(*lists, self.exchange.fingerprints, *others)
+        unclaimed = *self._operands.values(), *self._mixed.values()
+        resolve(*lists, self.exchange.fingerprints, *unclaimed, *others)
+        for place, parts in self._operands.items():
+            self.claim.operands[place] = draw(repr(parts))
 
     def alarm(self) -> str:
         """Why the chip seems to have contradicted itself, or ""."""
@@ -127,7 +140,8 @@ class Recorder:
         return any(self._failed)
 
     def recomputation_alarm(self) -> str:
-        return self._recomputation.alarm(self.claim, self._operators)
+        unread = [at for shape in self._saved.keys() - self._reread for at in self._saved[shape]]
+        return self._recomputation.alarm(self.claim, self._operators, unread)
 
     @property
     def evidence_is_complete(self) -> bool:
@@ -138,6 +152,10 @@ class Recorder:
         """What this rank gave to all-gathers before a place in its claim. No witness has that."""
         shards = (self.exchange.shards[number] for at, number in self._gathers if at <= place)
         return [self.exchange.fingerprints[each] for each in shards]
+
+    def sums_before(self, place: int) -> list[list[Fingerprint]]:
+        """What sums over replicas gave in the forward pass, before a place in the claim."""
+        return [results for at, results in self._mixed.items() if at <= place]
 
     def largest(self) -> dict[int, float]:
         """The largest magnitude in each weight's gradients. NaN counts as infinite."""
@@ -174,19 +192,24 @@ class Recorder:
         backward, place = internals.in_backward(), -1
         if backward:
             twice = form in learned.trusted and form in self._operators
-            if a.stride(-1) != 1 and b.shape in self._saved_shapes:
+            if a.stride(-1) != 1 and b.shape in self._saved:
+                self._reread.add(b.shape)
                 self._add(Entry.REREAD, 0, b)
         else:
             twice = (form, self._seen[form]) in learned.twice
             if not self._seen:
                 self._add(Entry.INPUT, 0, a)
             if learned.twice and not twice:
-                self._saved_shapes.add(a.shape)
+                self._saved.setdefault(a.shape, []).append(len(self.claim.values))
                 self._add(Entry.SAVED, form, a)
         call.checksum = level.checksums if self.checks_all or not twice else ""
-        result, checked = self._checked(call) if call.checksum else (self._run(call)[0], False)
+        operands = _operands_of(call) if twice else []
+        if self.doubles:
+            result, checked = self._doubled(call), True
+        else:
+            result, checked = self._checked(call) if call.checksum else (self._run(call)[0], False)
         if not backward or form in self._operators:
-            place = self._add_result(call, form, backward, [result])
+            place = self._add_result(call, form, backward, [result], operands)
         matrix = result if backward else b
         self._matrices[backward][matrix.shape[-2] * matrix.shape[-1]] += matrix.numel()
         self._arithmetic += (arithmetic := products.arithmetic(func, call.args))
@@ -196,12 +219,15 @@ class Recorder:
 
     def _attention(self, call: Call) -> Any:
         twice = self._level.everything and not _drops_out(call)
-        result = self._twice(call)[0] if twice else self._run(call)[0]
-        if "backward" not in call.operator.name:
-            # The second output is the log-sum-exp, which feeds no product.
-            self._add_result(
-                call, number_for(call.operator.name), internals.in_backward(), result[:2]
-            )
+        form, forward = number_for(call.operator.name), "backward" not in call.operator.name
+        compared = forward and form in self._recomputation.trusted and not _drops_out(call)
+        operands = _operands_of(call) if compared else []
+        if self.doubles:
+            result = self._doubled(call)
+        else:
+            result = self._twice(call)[0] if twice else self._run(call)[0]
+        if forward:  # The second output is the log-sum-exp, which feeds no product.
+            self._add_result(call, form, internals.in_backward(), result[:2], operands)
         return result
 
     def _checked(self, call: Call) -> tuple[Any, bool]:
@@ -230,41 +256,59 @@ class Recorder:
         second = before.copy(only_written=True)
         outputs, again = call.outputs(result), second.outputs(self._run(second)[0])
         pairs = zip(map(fingerprint, outputs), map(fingerprint, again), strict=True)
-        self._failed.append(wrong := sum(x != y for x, y in pairs))
+        wrong = sum(x != y for x, y in pairs)
+        self._failed.append(wrong := int(wrong) if self.doubles else wrong)
         if self._is_evidence(call, wrong):
             reason, other = "it gave two results", (None, result_of(again))
             self.evidence.append(Evidence.of(before, outputs, reason=reason, other=other))
         return result, True
 
+    def _doubled(self, call: Call) -> Any:
+        """Runs a call twice if it should repeat, and with any checksum that it has."""
+        operator, failed, kept = call.operator, len(self._failed), len(self.evidence)
+        draws = _drops_out(call) if "_scaled_dot" in operator.name else operator.may_draw
+        if draws or not (operator.computes and operator.own and call.can_be_copied()):
+            return (self._checked(call) if call.checksum else self._run(call))[0]
+        work = call.work()
+        if call.checksum:
+            result = self._checked(call)[0]
+            if not (call.written() or any(self._failed[failed:])):
+                self._twice(call, result)
+        else:
+            result = self._twice(call)[0]
+        # Another thread may have written an input between the two runs.
+        self.evidence[kept:] = [each for each in self.evidence[kept:] if each.call.work() == work]
+        return result
+
     def _is_evidence(self, call: Call, wrong: Fingerprint) -> bool:
-        """Not if it reads data that is NumPy's too, which another thread may have been writing."""
         is_known = type(wrong) is int and wrong and len(self.evidence) < MAX_EVIDENCE
-        return bool(is_known) and all(
-            t.requires_grad or t.untyped_storage().resizable() for t in call.tensors()
-        )
+        return bool(is_known) and _has_steady_inputs(call)
 
     def _collective(self, call: collectives.Collective, launch: Callable[[], Any]) -> Any:
         ranks, claim = dist.get_process_group_ranks(call.group), self.claim
         places, summands = range(0), list[Tensor]()
         in_replica = call.moves_activations or sum(rank in self._peers for rank in ranks) < 2
-        if in_replica or call.is_exact:
+        if in_replica:
             # A pipeline's stages may talk through a group that holds other replicas too.
             to_stage = call.other is not None and ranks[call.other] not in self._peers
             self.partners.update(ranks if call.moves_activations and not to_stage else ())
-            for each in call.sent if in_replica else ():
+            for each in call.sent:
                 self._add(Entry.SENT, 0, each)
             # What it will receive has its place now, since it may arrive on another thread.
             places = range(len(claim.values), len(claim.values) + len(call.received))
             for _ in places:
                 self._add(Entry.RECEIVED, 0, None)
-        elif call.scale and self.claims_summands:
+        elif call.scale and self.claims_summands and not call.is_exact:
             of_gradients = internals.in_backward() or call.pattern == "scatter"
             summands = self._summands(call) if of_gradients else []
 
+        mixes = call.pattern == "reduce" and not (in_replica or internals.in_backward())
+        mixed = self._mixed.setdefault(len(claim.values), []) if mixes else []
         if call.pattern == "gather":
             self._gathers.append((len(claim.values), len(self.exchange.shards)))
 
         def note_receipt() -> None:
+            mixed.extend(map(fingerprint, call.received if mixes else ()))
             for place, each in zip(places, call.received, strict=False):
                 claim.values[place] = fingerprint(each)
 
@@ -287,8 +331,17 @@ class Recorder:
         self._reduced |= buffers
         return list(call.sent) if call.pattern == "scatter" or self.all_reduces_compare else []
 
-    def _add_result(self, call: Call, form: int, backward: bool, outputs: Sequence[Tensor]) -> int:
+    def _add_result(
+        self,
+        call: Call,
+        form: int,
+        backward: bool,
+        outputs: Sequence[Tensor],
+        operands: list[Fingerprint],
+    ) -> int:
         for index, each in enumerate(outputs):
+            if operands:
+                self._operands[len(self.claim.values)] = operands
             self._add(Entry.RECOMPUTED if backward else Entry.FORWARD, form + index, each)
             if not backward:
                 self._seen[form + index] += 1
@@ -301,10 +354,23 @@ class Recorder:
         claim.kinds.append(kind.value)
         claim.forms.append(form)
         claim.codes.append(KERNELS.ran)
+        claim.operands.append(0)
         thread, count = threading.get_ident(), internals.node_count()
         claim.nodes.append(count - self._node_counts.get(thread, count))
         self._node_counts[thread] = count
         claim.values.append(0 if tensor is None else fingerprint(_in_memory_order(tensor)))
+
+
+def _has_steady_inputs(call: Call) -> bool:
+    """Not if it reads data that is NumPy's too, which another thread may have been writing."""
+    return all(t.requires_grad or t.untyped_storage().resizable() for t in call.tensors())
+
+
+def _operands_of(call: Call) -> list[Fingerprint]:
+    """All that a call's result depends on, or nothing if that cannot be told."""
+    if not (call.can_be_copied() and _has_steady_inputs(call)):
+        return []
+    return [call.manner(), *(fingerprint(_in_memory_order(each)) for each in call.tensors())]
 
 
 def _in_memory_order(tensor: Tensor) -> Tensor:

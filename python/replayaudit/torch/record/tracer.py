@@ -48,6 +48,7 @@ class Tracer(internals.TorchDispatchMode):
         KERNELS.tracer, KERNELS.zero_buffers = None, False
         internals.pop_mode()
 
+    @internals.hidden_from_dynamo
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         kwargs = kwargs or {}
         if internals.is_compiling():

@@ -11,7 +11,7 @@ import json
 from collections import Counter
 from collections.abc import Iterable, Sequence
 
-from replayaudit.digest import digest
+from replayaudit.digest import digest, draw
 from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Grade, Work
 from replayaudit.replay.inquest import MAX_SUSPECTS, Finding, Inquest
 from replayaudit.replay.ruling import Ruling, rule
@@ -19,10 +19,10 @@ from replayaudit.replay.witnesses import announce_replay, cases_of
 from replayaudit.torch.check.exchange import Exchange
 from replayaudit.torch.check.held import Recheck
 from replayaudit.torch.record import parcel
-from replayaudit.torch.record.call import Call, digest_of
+from replayaudit.torch.record.call import digest_of
 from replayaudit.torch.record.evidence import Evidence
-from replayaudit.torch.record.operator import HOLD
 from replayaudit.torch.replay import bundle
+from replayaudit.torch.replay.replicas import Replicas
 from replayaudit.torch.replay.witness import ABSTAINS, CallWitnessPool, Witness, number_of
 
 SCRIPT_MAY_HAVE_WRITTEN = (
@@ -49,8 +49,10 @@ class CallInquest(Inquest):
         #: This chip's own calls that are in dispute, by their work's `inputs`.
         self._evidence: dict[str, Evidence] = {}
         self._suspects: list[Chip] = []
-        #: Those that only a sample spoke against.
-        self._sampled_suspects: list[Chip] = []
+        self._votes = 0
+        #: Whether a sample began it. Then the checks have missed something, and whatever case it
+        #: ends in withdraws the checkpoints since the last sample that passed.
+        self.by_sample = reason == "disputes"
         #: The first explanation for the operator that any rank gave.
         self.note = ""
         #: Whether the script or the set-up may be what is wrong.
@@ -66,6 +68,11 @@ class CallInquest(Inquest):
     def explained(self) -> bool:
         """Whether a case has shown which wrong result went into training."""
         return self.finding.spoiled or any(ruling.spoils_training for _, ruling in self._decided)
+
+    @property
+    def concerns_a_replay(self) -> bool:
+        """Whether a case has no claim that was made for training, and so cannot acquit the step."""
+        return any(all(each.replay for each in case.claims) for case, _ in self._decided)
 
     def anyone(self, mine: object) -> bool:
         """Whether any rank passes a true value."""
@@ -99,26 +106,37 @@ class CallInquest(Inquest):
                     claims = [self._claim(each, False, not alarmed), against]
         self._resolve([] if claims and claims[0].work.inputs in self._tried() else claims)
 
-    def examine_memory(self, changed: Sequence[Recheck]) -> None:
+    def examine_memory(
+        self, changed: Sequence[Recheck], unchanged: set[int], replicas: Replicas
+    ) -> None:
         """Deals with tensors that changed at rest, and restores those that have a spare copy.
 
-        Software may have written there, through a pointer that it kept. So a chip is named only for
-        a single flipped bit, or for its second case, which must be about another tensor.
+        A chip's own spare copy is just one comparison, so only replicas that still have the old
+        value can convict it. `unchanged` are the fingerprints of what this rank still has.
+
+        Software may have written there, through a pointer that it kept. So replicas are asked only
+        about a single flipped bit, or a second case, which must be about another tensor.
         """
-        world, evidence = self._world, []
+        world, disputed, like_a_fault = self._world, b"", False
         on_one_host = self.on_one_host(changed)
         for each in changed[:1]:
             alone = on_one_host and len(changed) == 1 and not each.exposed
             if alone and each.spare is not None:
                 again = self.was_suspected(world.chip, "memory", each.name)
-                if again or each.is_stray_bit():
-                    wrong = each.wrong_fingerprint()
-                    reason = "a tensor changed in its memory"
-                    evidence = [Evidence(Call(HOLD, [each.spare], {}), [wrong], reason)]
-                    evidence[0].values = [each.tensor.detach().clone()]
-        self.examine_calls(evidence)
-        doubtful = self.suspect(SCRIPT_MAY_HAVE_WRITTEN, when=changed and not evidence)
-        self.set_up_in_doubt |= bool(doubtful)
+                like_a_fault = again or each.is_stray_bit()
+                if like_a_fault and replicas.can_outvote(each.name):
+                    disputed = b"%d " % int(each.fingerprints[0])
+        if everyones := set(map(int, world.side_channel.all_reduce(disputed).split())):
+            # A rank with no such value makes a claim about other work, which counts for nothing.
+            then = now = min(everyones & unchanged, default=world.rank)
+            if disputed:
+                then, now = map(int, changed[0].fingerprints)
+                world.log_alarm(world.step, f"{changed[0].name} changed in its memory")
+            work = world.work(Work.update, digest(draw(then), "at rest"))
+            self.vote(self.witness.claim(work, draw(now)), replicas.ranks)
+        unexplained = changed and world.chip.serial not in self.convicted
+        self.suspect(SCRIPT_MAY_HAVE_WRITTEN, when=unexplained)
+        self.set_up_in_doubt |= self.anyone(unexplained and not like_a_fault)
         for each in changed:
             each.restore()
 
@@ -150,16 +168,15 @@ class CallInquest(Inquest):
 
     def vote(self, mine: Claim, replicas: Sequence[int], reopened: Sequence[Claim] = ()) -> None:
         """Opens a case if replicas got other results from the same update's inputs."""
-        world, key = self._world, f"ballot/{mine.work.attempt}/{mine.work.step}"
+        self._votes += 1
+        world, key = self._world, f"ballot/{mine.work.attempt}/{mine.work.step}/{self._votes}"
         if reopened:
             return self._vote_again(mine, replicas, reopened)
         world.side_channel.post(key, mine.SerializeToString())
         panel = (world.side_channel.fetch(rank, key) for rank in self._panel_of(replicas))
         self._vote(mine, list(map(Claim.FromString, panel)))
 
-    def suspect(
-        self, reason: str, chips: Sequence[Chip] = (), when: object = True, by_sample: bool = False
-    ) -> list[Chip]:
+    def suspect(self, reason: str, chips: Sequence[Chip] = (), when: object = True) -> list[Chip]:
         """Given a reason, makes `chips` or else this one suspects. Returns those of all ranks."""
         chips, mine = chips or [self._world.chip], CaseFile()
         if reason and when:
@@ -167,9 +184,6 @@ class CallInquest(Inquest):
         merged = self._merged(mine)
         everyones, self.note = list(merged.suspects), self.note or merged.note
         self._suspects += everyones
-        # A tainted job's ranks may differ for good, which says nothing of earlier steps.
-        if by_sample and self._world.lineage.grade != Grade.tainted:
-            self._sampled_suspects += everyones
         return everyones
 
     def was_suspected(self, chip: Chip, of: str, occasion: str) -> bool:
@@ -233,9 +247,10 @@ class CallInquest(Inquest):
         if 2 * len(self.convicted) > len(world.roster.chips):
             for case, _ in self._decided:
                 world.folder.close_claim(case.claims[0])
-                self._sampled_suspects += (c.chip for c in case.claims if c.found_by_sample)
             self._decided, self.note = [], "most chips differ from replays; is the job repeatable?"
         for case, ruling in self._decided:
+            for claim in ruling.convicted + ruling.unproven:
+                claim.found_by_sample |= self.by_sample
             self._record(case, ruling)
             evidence = self._evidence.get(case.work.inputs)
             if evidence and any(claim.chip.serial not in world.named for claim in ruling.convicted):
@@ -244,8 +259,11 @@ class CallInquest(Inquest):
         known = finding.convicted.keys() | set(world.lineage.convicted) if finding.spoiled else ()
         suspects = {chip.serial: chip for chip in self._suspects if chip.serial not in known}
         if suspects or (self.note and not finding.spoiled):
-            by_sample = [chip for chip in self._sampled_suspects if chip.serial not in known]
-            self._record_untraced(self.note, list(suspects.values()), by_sample)
+            chips = list(suspects.values())
+            # A tainted job's ranks may differ for good, which says nothing of earlier steps.
+            withdraws = self.by_sample and world.lineage.grade != Grade.tainted
+            doubted = (chips or world.roster.chips) if withdraws else ()
+            self._record_untraced(self.note, chips, doubted)
         return finding
 
     def gather(self, mine: object, chips: Sequence[Chip] = ()) -> list[Chip]:
@@ -298,9 +316,11 @@ class CallInquest(Inquest):
         for case, ruling in self._replayed(mine):
             against = ruling.convicted + ruling.unproven
             excuse = self._excuse_for(case.claims[0]) if case.work.rank == world.rank else ""
-            by_sample = any(claim.found_by_sample for claim in case.claims)
-            accused = [each.chip for each in against]
-            if against and not self.suspect(excuse, accused, by_sample=by_sample):
+            # Only a chip that is known to be faulty differs, and another host agrees with the work.
+            known = all(each.replay and each.chip.serial in world.named for each in against)
+            if known and ruling.right and not ruling.convicted:
+                against = []
+            if against and not self.suspect(excuse, [each.chip for each in against]):
                 self._decided.append((case, ruling))
             else:  # It was a false alarm, or the accused have an excuse.
                 self.set_up_in_doubt |= bool(against)

@@ -20,6 +20,7 @@ from replayaudit.torch.record.claim import Difference
 from replayaudit.torch.record.evidence import Evidence, Sampler, Trace
 from replayaudit.torch.replay.disputes import CallInquest
 from replayaudit.torch.replay.inquest import FIRST_RUN, StepInquest
+from replayaudit.torch.replay.replicas import Replicas
 from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.response import Response
 from replayaudit.torch.replay.runner import Run, Runner, exchange_failed
@@ -32,6 +33,7 @@ DEFAULT_SHARE = 0.01
 MAX_REPAIR_RUNS = 5
 #: After this many samples in a row that the script spoilt, replicas stop replaying each other.
 MAX_UNREPEATABLE = 2
+WRONG_SUM = "a collective gave a wrong result for a sum that is known, and hides whose it is"
 
 log = logging.getLogger("replayaudit")
 
@@ -43,19 +45,25 @@ class Sample:
     #: differed.
     calls: Sequence[Evidence] = ()
     dispute: Claim | None = None
-    #: Whether any rank found a difference, and whether all of them could compare their work.
+    #: Whether this rank got a wrong result for a sum that is known.
+    wrong_sum: bool = False
+    #: Whether any rank found a difference.
     failed: bool = False
-    complete: bool = False
 
 
 class GradientAudit:
     """All ranks make the same calls, in the same order."""
 
     def __init__(
-        self, witness: Witness, runner: Runner, response: Response, settings: TorchSettings
+        self,
+        witness: Witness,
+        runner: Runner,
+        replicas: Replicas,
+        response: Response,
+        settings: TorchSettings,
     ) -> None:
         self._world, self._witness, self._runner = witness.world, witness, runner
-        self._response, self._settings = response, settings
+        self._replicas, self._response, self._settings = replicas, response, settings
         self._period = round(1 / (settings.replay_share or DEFAULT_SHARE))
         self._key = self._world.folder.key()
         self.outliers = Outliers(self._world, 0.5 / self._period)
@@ -68,6 +76,8 @@ class GradientAudit:
         self._strays = False
         #: Claims about gradients that a crash left undecided.
         self.saved: list[Claim] = []
+        #: If any rank's state has changed at rest: the fingerprints of what has not, on this one.
+        self.unchanged: set[int] = set()
         #: Whether the newest step is sampled, and whether every chip's work was matched in it.
         self.sampled = self.passed = False
 
@@ -78,6 +88,11 @@ class GradientAudit:
     def is_due(self, step: int) -> bool:
         """Whether a step will be sampled, whatever its alarms say."""
         return self._owed or (self._is_drawn(step) and not self._prepaid)
+
+    def may_rerun(self, gradient: Gradient, run: Run) -> bool:
+        """Whether `check` might run the step again."""
+        alarmed = any(run.sums[each] for each in ("alarms", "changed", "outliers", "exchange"))
+        return alarmed or self.is_due(gradient.step) or bool(self.saved)
 
     def check(
         self, gradient: Gradient, run: Run, changed: Sequence[Recheck], intact: Callable[[], bool]
@@ -113,7 +128,7 @@ class GradientAudit:
                 break
             rendezvous.begin_attempt(world)  # The recorded cases are about the wrong run.
             run, changed = self._runner.retry(gradient, repairs), ()
-            self._owed = gradient.redone = True
+            self._owed = True
         self._response.manager.rescue(last_chance=True)
         raise StoppedError(finding)
 
@@ -127,7 +142,8 @@ class GradientAudit:
                 if (sample := self._sample(gradient, run, {})).failed:
                     calls.examine_samples(sample.calls, sample.dispute)
                     inquest.examine(run, sample.runs)
-        if calls.explained or calls.note:
+                    calls.suspect(WRONG_SUM, when=sample.wrong_sum)
+        if calls.explained or calls.note or inquest.refusal:
             return False
         if inquest.unrepeatable and self.replicas_replay:  # Other hosts can still replay its calls.
             self._runner.pairing.count = 1
@@ -156,8 +172,8 @@ class GradientAudit:
         with gradient.aside():
             sample = Sample() if any(signs.values()) else self._sample(gradient, run, repairs)
             if not (reasons := reasons_in(signs | {"disputes": sample.failed})):
-                self.passed = sample.complete
-                if sample.complete and sample.runs:
+                self.passed = self._runner.has_passed = True
+                if sample.runs:
                     self._unrepeatable = 0
                 return Finding(), False
             calls = CallInquest(self._witness, reasons[0])
@@ -165,17 +181,22 @@ class GradientAudit:
             calls.examine_samples(sample.calls, sample.dispute)
             if sums.get("changed"):  # All else may follow from that, but no failed checksum.
                 calls.examine_calls(() if changed else run.recorder.evidence)
-                calls.examine_memory(changed)
+                calls.examine_memory(changed, self.unchanged, self._replicas)
             else:
                 inquest.examine(run, sample.runs, saved)
+            wrong_sum = calls.suspect(WRONG_SUM, when=sample.wrong_sum and not calls.convicted)
             self.saved = [each for each in self.saved if each not in saved]
-            finding = self._response.close(calls)
             policy, tainted = self._settings.on_error, world.lineage.grade == Grade.tainted
+            if gradient.step == 1 and policy == "stop":
+                calls.set_up_in_doubt |= inquest.untraceable and not calls.convicted
+            finding = self._response.close(calls, inquest.refusal)
             matters = policy == "continue" or (policy == "stop" and not finding.convicted)
-            can_tell = not (tainted or sums.get("changed") or sample.calls)
+            can_tell = not (tainted or sums.get("changed") or sample.calls or wrong_sum)
             if finding.spoiled and matters and can_tell and inquest.showed_no_harm(run):
                 rendezvous.begin_attempt(world)  # The recorded case is about the first run.
                 finding = Finding(convicted=finding.convicted)
+            elif calls.concerns_a_replay and not finding.spoiled and policy != "stop":
+                rendezvous.begin_attempt(world)
         if finding.spoiled and policy == "repair":
             repairs |= calls.repairs()
         if inquest.only_backward:
@@ -183,7 +204,7 @@ class GradientAudit:
         elif inquest.unrepeatable:
             self._strays |= inquest.rerun_strays
             self._note_unrepeatable(inquest.unrepeatable)
-        return finding, inquest.merely_odd and not tainted
+        return finding, inquest.merely_odd and not (tainted or wrong_sum)
 
     def _damage_while_aside(self, gradient: Gradient, run: Run) -> Finding:
         """A sample keeps the gradients waiting in memory for as long as a step takes."""
@@ -207,12 +228,13 @@ class GradientAudit:
         # Ranks that hold other compiled graphs cannot compare claims, but can replay calls.
         other_code = any(first.about_me.compare(r.about_me) is Difference.CODE for r in sample.runs)
         other_code = self._world.tally.take(code=other_code and not first.compiled)["code"] > 0
-        complete = True
-        if other_code or not sample.runs:
-            complete = self._sample_calls(gradient, sample, repairs, seed)
-        differs = bool(sample.dispute)
-        # Only a second try sees an error in the sum over replicas, or a lone replica's outlier.
-        tries_twice = self._period == 1 or (self._prepaid and not sample.runs)
+        lone = not sample.runs
+        if other_code or lone:
+            self._sample_calls(gradient, sample, repairs, seed)
+        sample.wrong_sum = first.recorder.exchange.sums.known_sum_is_wrong()
+        differs = bool(sample.dispute) or sample.wrong_sum
+        # Only a second try sees an error in a sum over ranks, or in a lone replica's first run.
+        tries_twice = self._period == 1 or lone
         comparable = runner.sums_repeat and not first.compiled
         if tries_twice and self._unrepeatable < MAX_UNREPEATABLE:
             sample.runs.append(own := runner.retry(gradient, repairs))
@@ -227,26 +249,18 @@ class GradientAudit:
             # A first run may do more, as a pipeline's does to learn shapes. Then gradients decide.
             if comparable and not run.shift and run.about_me.kinds != first.about_me.kinds:
                 difference = Difference.NONE
-            dissents = run.alarmed or difference not in ignored
-            if dissents and runner.is_by_named_witness(run):
-                complete = dissents = False
-            differs |= dissents
-        sums = self._world.tally.take(differs=differs, incomplete=not complete)
-        sample.failed, sample.complete = bool(sums["differs"]), not sums["incomplete"]
+            differs |= run.alarmed or difference not in ignored
+        sample.failed = bool(self._world.tally.take(differs=differs)["differs"])
         return sample
 
     def _sample_calls(
         self, gradient: Gradient, sample: Sample, repairs: dict[int, bytes], seed: int
-    ) -> bool:
-        """Has another host replay calls of a second run. Returns whether its answer counts."""
+    ) -> None:
+        """Has another host replay calls of a second run."""
         sampler = Sampler(self._settings.max_sample_bytes, self._offered_bytes, seed)
         self._runner.again(gradient, 0, Trace(repairs=repairs, sampler=sampler))
         self._offered_bytes, sample.calls = sampler.offered_bytes, sampler.kept
-        dispute = self._witness.cross_check(sampler.kept, seed)
-        if dispute and self._world.chip.serial in self._world.named:
-            return False
-        sample.dispute = dispute
-        return True
+        sample.dispute = self._witness.cross_check(sampler.kept, seed)
 
     def _give_up_on_backward(self, operator: str) -> None:
         self._runner.forward_only = self._owed = True

@@ -4,9 +4,12 @@ Every rank runs its own batch again (the second try), and then two other replica
 whose claim differs from the others' has either
 
 - kept to its claim. The step is then traced, and the first call that gives another result for the
-  same inputs goes to witnesses. If there is no such call, the script is the cause.
-- or contradicted itself. It is named if an alarm of its own fired too, or if it is its second case.
-  Otherwise it is a suspect, since a cache that grows looks just like that, once.
+  same inputs goes to witnesses. If there is no such call, the chip is a suspect, unless something
+  shows that the script is the cause.
+- or contradicted itself. It is named only if its claim first differs in a call that had the same
+  operands as the replays'. Otherwise nothing shows that they had its inputs, and it is a suspect.
+
+A job whose own reruns differ from each other has state that they change, and is refused.
 """
 
 import json
@@ -19,7 +22,7 @@ from replayaudit.replay.inquest import already_convicted
 from replayaudit.torch import internals
 from replayaudit.torch.check.recomputation import Recomputation
 from replayaudit.torch.record.call import Call
-from replayaudit.torch.record.claim import Difference, StepClaim
+from replayaudit.torch.record.claim import Difference, Entry, StepClaim
 from replayaudit.torch.record.evidence import Trace
 from replayaudit.torch.replay.disputes import NOT_OWN, READS_PAST, CallInquest
 from replayaudit.torch.replay.rerun import Gradient
@@ -29,6 +32,19 @@ from replayaudit.torch.replay.runner import Run, Runner, exchange_failed
 ANSWERABLE = Difference.VALUE, Difference.PATH
 #: `StepInquest.unrepeatable` for a script that does some things only once, such as filling a cache.
 FIRST_RUN = "its first run of the step"
+NO_RERUNS = "give the audit reruns=False, or set REPLAYAUDIT_RERUNS=0"
+DRIFTS = (
+    "reruns of the gradient differ from each other{}: it has state that the audit cannot put back, "
+    f"so samples would change the job. Pass that state as an argument, or {NO_RERUNS}"
+)
+NOT_THE_SAME_STEP = (
+    "on most replicas, reruns of the gradient differ from its first run: it reads state that the "
+    f"audit cannot put back. Pass that state as an argument, or {NO_RERUNS}"
+)
+UNEXPLAINED = (
+    "replays of a micro-batch keep differing, and no single call shows why. If the gradient "
+    f"depends on the rank, pass that as an argument, or {NO_RERUNS}"
+)
 OTHER_SHARD = "it gave other values to an all-gather than in a second try"
 
 
@@ -51,10 +67,18 @@ class StepInquest:
     ) -> None:
         """`repairs` are the outputs that an earlier inquest into this step put right."""
         self._calls, self._runner, self._gradient, self._repairs = calls, runner, gradient, repairs
-        self._world, self._is_redo = calls.witness.world, gradient.redone
+        self._world = calls.witness.world
         self._statements: list[Statement] = []
         self._second_try: Run | None = None
-        self._traced = self._untraceable = False
+        self._traced = False
+        #: Whether a rerun may be wrong too, or be another step than the first run was.
+        self._reruns_in_doubt = False
+        #: Whether runs keep differing, as a script can make them, and no call shows why.
+        self.untraceable = False
+        #: Why the job cannot go on being run again, or "".
+        self.refusal = ""
+        #: The operator at which a trace first differed, on any rank.
+        self._where = ""
         #: Where the script does something that a replay cannot repeat, if that was the cause, and
         #: whether that is a call of the backward pass which is not deterministic.
         self.unrepeatable, self.only_backward = "", False
@@ -71,7 +95,8 @@ class StepInquest:
         world, calls = self._world, self._calls
         kept = self._keep(first) if first.recorder.recomputation_alarm() else None
         calls.examine_calls(first.recorder.evidence)
-        calls.examine_calls([each for run in samples for each in run.recorder.evidence], True)
+        as_witness = [each for run in samples for each in run.recorder.evidence]
+        calls.examine_calls(() if world.chip.serial in world.named else as_witness, replay=True)
         known = world.chip.serial in calls.convicted or already_convicted(world, [world.chip])
         unexplained = first.alarmed and not (known or first.recorder.evidence_is_complete)
         if exchange_failed(first.sums):  # No chip answers for what it made of a damaged message.
@@ -101,7 +126,7 @@ class StepInquest:
             right = recorder.evidence_is_complete and calls.had_right_outputs(recorder.evidence)
             return not (exchange_failed(first.sums) or calls.anyone(not right))
         # A chip that keeps to a wrong claim leaves the same gradients in every run.
-        return not self._traced and self.is_harmless(first)
+        return not (self._traced or self._reruns_in_doubt) and self.is_harmless(first)
 
     def hear_witnesses(self) -> list[Statement]:
         """Runs the second try and the witnesses. Returns their statements about this batch."""
@@ -156,24 +181,72 @@ class StepInquest:
         harmless = self.is_harmless(first)
         strays = mine.claim.compare(self._second_try.about_me) is Difference.VALUE
         self.rerun_strays = self._on_most_replicas(strays and not harmless)
+        if not (calls.convicted or self.only_backward):
+            self._check_for_drift()
+        if self.refusal:
+            return
         # An alarm that every run raises is the script's doing. So is one that comes again where
         # witnesses cannot follow the script.
         comparable = replays[:1] if self.unrepeatable else replays
         alarmed = mine.alarmed and not all(each.alarmed for each in comparable)
+        blamed = bool(self.unrepeatable)
         wrong = self._without_excuses(first, wrong, alarmed, harmless)
+        if self.refusal:
+            return
         self._judge(wrong, right, batch_was_steady=first.inputs == self._second_try.inputs)
         unexplained = not (calls.explained or calls.note or self.unrepeatable)
         if calls.anyone(mine in wrong):
             calls.finding.spoiled = True
         elif unexplained and not harmless:
             self._suspect_the_rest(first, alarmed)
-        elif unexplained and not self._runner.forward_only:
-            fed = mine.claim.compare(right[0].claim) is Difference.FED and not calls.convicted
-            reason = "a collective keeps giving it another result than other replicas get"
-            suspects = calls.suspect(reason, when=fed and self._has_passed_a_sample())
-            self._untraceable = bool(suspects)
-        in_doubt = first.sums["alarms"] or calls.set_up_in_doubt or self._untraceable
+        if not (blamed or calls.explained or calls.convicted or calls.note):
+            self._suspect_what_lasts()
+        # The step may be redone only if the first run looks like one chip's error.
+        at = mine.claim.first_difference(second := self._second_try.about_me)
+        # Other data shows in the first input, unless a compiled kernel may have computed that.
+        other_data = mine.claim.kinds[at : at + 1] == [Entry.INPUT] and not first.kernels
+        other_step = mine in wrong and (other_data or mine.claim.compare(second) is Difference.PATH)
+        odd_hosts = {chip.host for chip in calls.gather(mine in wrong)}
+        self._reruns_in_doubt |= calls.anyone(other_step) or len(odd_hosts) > 1
+        in_doubt = first.sums["alarms"] or calls.set_up_in_doubt or self._reruns_in_doubt
         self.merely_odd = not (in_doubt or calls.convicted)
+
+    def _check_for_drift(self) -> None:
+        """Runs each rank's own batch once more, to see whether reruns leave anything behind."""
+        calls, second, last = self._calls, self._second_try, self._own_run()
+        assert second
+        difference = second.about_me.portable().compare(last.about_me.portable())
+        matters = self._runner.forward_only or calls.anyone(second.outputs != last.outputs)
+        causes = matters and difference in ANSWERABLE
+        if not calls.anyone(causes or (matters and difference is Difference.FED)):
+            return
+        self._reruns_in_doubt = self.untraceable = True
+        reason = DRIFTS.format(self._where and f", first in {self._where}")
+        one_of_many = calls.on_one_host(causes) and self._world.roster.host_count > 1
+        if (self._on_most_replicas(causes) and not one_of_many) or self._world.group.size == 1:
+            self.refusal = reason
+        elif not calls.note:
+            fed = not calls.anyone(causes) and difference is Difference.FED
+            calls.suspect(f"it is faulty, or {reason}", when=causes or fed)
+
+    def _suspect_what_lasts(self) -> None:
+        """No difference that witnesses keep to may pass, unless something else has explained it."""
+        calls, second = self._calls, self._second_try
+        assert second
+        ignored = {Difference.NONE, Difference.CODE}
+        if self._runner.forward_only:  # It may have been fed a gradient.
+            ignored.add(Difference.FED)
+        own, found = second.about_me.portable(), dict[str, list[Difference]]()
+        for each in (each for each in self._heard() if each.shift):
+            found.setdefault(each.chip.serial, []).append(own.compare(each.claim.portable()))
+        lasting = [each[-1] for each in found.values() if ignored.isdisjoint(each)]
+        causes = any(each in ANSWERABLE for each in lasting)
+        if calls.anyone(causes):
+            suspects = calls.suspect(UNEXPLAINED, when=causes)
+        else:
+            reason = "a collective keeps giving it another result than other replicas get"
+            suspects = calls.suspect(reason, when=lasting)
+        self._reruns_in_doubt |= bool(suspects)
 
     def _without_excuses(
         self, first: Run, wrong: list[Statement], alarmed: bool, harmless: bool
@@ -185,10 +258,15 @@ class StepInquest:
             wrong = []  # Its whole group was fed that, and none of them answers for it.
         # Memory that is never written may hold anything, unless PyTorch fills it.
         counts = alarmed and (internals.fills_new_memory() or not harmless)
-        # One error can reach all replicas through a sum. So after a passed sample, redo it once.
-        may_be_script = harmless or self._is_redo or not self._has_passed_a_sample()
-        if may_be_script and self._on_most_replicas(mine in wrong and not counts):
-            self.unrepeatable = self.unrepeatable or FIRST_RUN
+        assert self._second_try
+        odd = mine.claim.compare(self._second_try.about_me) is not Difference.NONE
+        if self._on_most_replicas(mine in wrong and odd and not counts):
+            # One error can reach all replicas through a sum over them.
+            mixed = calls.anyone(odd and _follows_a_sum(first, self._second_try))
+            if harmless or not (mixed or self._runner.has_passed):
+                self.unrepeatable = self.unrepeatable or FIRST_RUN
+            elif not (mixed or self.unrepeatable or calls.convicted):
+                self.refusal = NOT_THE_SAME_STEP
         if self.unrepeatable or harmless:
             return [s for s in wrong if (counts if s is mine else not self.unrepeatable)]
         return wrong
@@ -200,11 +278,16 @@ class StepInquest:
         was, now = (each.recorder.shards_before(place) for each in (first, again))
         return len(was) == len(now) and was != now
 
+    def _heard(self) -> list[Statement]:
+        """The statements that count. A named witness's do only if there is no other witness."""
+        convicted, named = self._calls.convicted, self._world.named
+        open_ = [each for each in self._statements if each.chip.serial not in convicted]
+        unnamed = [each for each in open_ if not (each.shift and each.chip.serial in named)]
+        return unnamed if any(each.shift for each in unnamed) else open_
+
     def _dissent(self) -> tuple[list[Statement], list[Statement]]:
         """The statements that agree, and those of chips that must answer for differing."""
-        convicted, named = self._calls.convicted, self._world.named
-        heard = (s for s in self._statements if not (s.shift and s.chip.serial in named))
-        open_ = [each for each in heard if each.chip.serial not in convicted]
+        open_ = self._heard()
         right = agreed(open_[::-1] or self._statements)
         if open_ and self._statements[0] not in open_:  # Training would go on from that one.
             open_.append(self._statements[0])
@@ -214,7 +297,7 @@ class StepInquest:
         self, wrong: list[Statement], right: list[Statement], batch_was_steady: bool
     ) -> None:
         """Names or suspects the chips whose claims stand alone."""
-        world, calls, accused = self._world, self._calls, []
+        calls, accused = self._calls, []
         wrong = [each for each in wrong if each.chip.serial not in calls.convicted]
         on_one_host = calls.on_one_host(wrong, [each.chip for each in wrong])
         same_draws = all(each.claim.draws == right[0].claim.draws for each in wrong)
@@ -222,18 +305,25 @@ class StepInquest:
         own = [each.claim for each in right if wrong and each.chip == wrong[0].chip]
         steady = batch_was_steady and same_draws
         steady &= all(wrong[0].claim.compare(each) is Difference.VALUE for each in own)
-        if wrong and on_one_host and steady and _wavered(first := wrong[0], right):
-            again = calls.was_suspected(first.chip, "a sample", str(world.step))
-            if first.alarmed or again:
+        if wrong and on_one_host and steady and _wavered(first := wrong[0], right):  # noqa: SIM102
+            if all(first.claim.is_refuted_by(each.claim) for each in right):
                 accused.append(self.claim_for(first))
                 accused[0].found_by_sample = not first.alarmed
         self.accuse(accused, right)
         wrong = [each for each in wrong if each.chip.serial not in calls.convicted]
-        for alarmed in True, False:
-            chips = [each.chip for each in wrong if each.alarmed == alarmed]
-            reason = "it got another result for a micro-batch than replays did"
-            reason += "" if same_draws else "; another thread may be drawing random numbers"
-            calls.suspect(reason, chips, when=chips, by_sample=not alarmed)
+        reason = "it got another result for a micro-batch than replays did"
+        reason += "" if same_draws else "; another thread may be drawing random numbers"
+        self._suspect([each.chip for each in wrong], UNEXPLAINED if self.untraceable else reason)
+
+    def _suspect(self, chips: list[Chip], reason: str) -> None:
+        """If they are all on one host, they run their operators twice from now on."""
+        suspects = self._calls.suspect(self._excuse or reason, chips, when=chips)
+        second, traced = self._second_try, self._traced_run
+        if len({chip.host for chip in suspects}) == 1 and second and traced:
+            # That takes a dispatch mode, under which autograd has other formulas for a few calls.
+            other_bits = second.about_me.portable().values != traced.about_me.portable().values
+            if not self._calls.anyone(other_bits or self._excuse):
+                self._runner.double_on(suspects)
 
     def _suspect_the_rest(self, first: Run, alarmed: bool) -> None:
         """For two runs that left other gradients, although no chip's claim stands alone."""
@@ -263,28 +353,52 @@ class StepInquest:
             trace = Trace(expected, world.roster.chips[witness], self._repairs)
             ours = runner.again(self._gradient, 0, trace)
             assert ours
-            # One chip's error shows in two batches: its own, and the one that it witnesses.
-            foreign = bool(trace.differing and not trace.differing.call.operator.own)
-            is_script = self._on_most_replicas(foreign, min(2, runner.pairing.count - 1))
-            is_script |= self._on_most_replicas(self._wavers(trace))
-            if calls.anyone(trace.differing) and not is_script:
-                calls.examine_calls(list(filter(None, [trace.differing])), by_sample=by_sample)
-                return
-            # Values that part on one host alone, in a job that has passed a sample, come from work
-            # that no trace can compare, such as FSDP2's copies of this rank's shard.
-            on_one_host = calls.on_one_host(lasting, [each.chip for each in lasting])
-            same_calls = not calls.anyone(trace.parted_at and not trace.same_manner)
-            if on_one_host and same_calls and self._has_passed_a_sample():
-                self._untraceable = True
+            where = trace.differing.call.operator.name if trace.differing else trace.parted_at
+            self._where = world.side_channel.all_reduce(where.encode(), max).decode()
+            if calls.anyone(trace.differing):
+                if self._call_is_the_scripts(trace):
+                    self._blame_the_script(trace)
+                else:
+                    calls.examine_calls(list(filter(None, [trace.differing])), by_sample=by_sample)
                 return
             # If only a summand differs, the gradients were right, and the script is not the cause.
-            claims = ours.about_me.portable(), theirs.about_me.portable()
-            if calls.anyone(claims[0].compare(claims[1]) in ANSWERABLE):
-                where = trace.differing.call.operator.name if trace.differing else trace.parted_at
-                where = world.side_channel.all_reduce(where.encode(), max).decode()
-                self.unrepeatable = where or "an unknown place"
-                self.only_backward = self._on_most_replicas(trace.differs_backward)
+            differs = ours.about_me.portable().compare(theirs.about_me.portable()) in ANSWERABLE
+            if calls.anyone(differs):
+                # No chip can make the script call another operator, or pass it another constant.
+                # If only one rank makes a call, that shows in just one of its two batches.
+                mine = b"1" if trace.parted_at and not trace.same_manner else b""
+                partners = witness, runner.pairing.owner(shift)
+                other_call = any([mine, *(runner.swap(mine, each) for each in partners)])
+                expected_to = not runner.has_passed or _follows_a_sum(ours, theirs)
+                everywhere = self._on_most_replicas(differs and expected_to, 2 * self._width())
+                if everywhere or not calls.anyone(differs and not other_call):
+                    self._blame_the_script(trace)
+                else:  # It may come from work that no trace can compare, such as a collective's.
+                    self._reruns_in_doubt = self.untraceable = True
                 return
+
+    def _call_is_the_scripts(self, trace: Trace) -> bool:
+        """Whether the call that differs does so on too many replicas, and from the first sample on.
+
+        One chip's error shows in two batches: its own, and the one that it witnesses.
+        """
+        if self._runner.has_passed:
+            return False
+        foreign = bool(trace.differing and not trace.differing.call.operator.own)
+        wavers, everyone = self._wavers(trace), self._runner.pairing.count - 1
+        return (
+            self._on_most_replicas(foreign, 2)
+            or self._on_most_replicas(wavers and foreign)
+            or self._on_most_replicas(wavers, everyone)
+        )
+
+    def _blame_the_script(self, trace: Trace) -> None:
+        self.unrepeatable = self._where or "an unknown place"
+        self.only_backward = self._on_most_replicas(trace.differs_backward)
+
+    def _width(self) -> int:
+        """The number of ranks in a replica. One chip's error may reach them all."""
+        return self._world.group.size // self._runner.pairing.count
 
     def _wavers(self, trace: Trace) -> bool:
         """Whether the call that differs gives this chip yet another result."""
@@ -297,9 +411,6 @@ class StepInquest:
     def _look_for_excuse(self, call: Call) -> None:
         if not self._excuse and self._calls.witness.reads_past_its_inputs(call):
             self._excuse = READS_PAST.format(call.operator.name)
-
-    def _has_passed_a_sample(self) -> bool:
-        return self._world.lineage.HasField("last_passed_sample")
 
     def _on_most_replicas(self, mine: bool, above: int = 1) -> bool:
         """What happens to most replicas at once is the script's doing, and not a chip's."""
@@ -330,7 +441,10 @@ class StepInquest:
             sound = parts and len(right) == len(replays) and not any(s.alarmed for s in replays)
             was = StepClaim.unpack(parts["claim"]).portable() if parts else StepClaim()
             differs = sound and was.compare(right[0].claim.portable()) is Difference.VALUE
-            self.accuse(mine[:1] if differs else [], right)
+            proved = differs and all(was.is_refuted_by(each.claim.portable()) for each in right)
+            self.accuse(mine[:1] if proved else [], right)
+            reason = "before a restart, it got another result for a micro-batch than replays do"
+            self._suspect([mine[0].chip] if differs and not proved else [], reason)
         for claim in mine:
             world.folder.close_claim(claim)
 
@@ -351,6 +465,12 @@ def agreed(statements: Sequence[Statement]) -> list[Statement]:
         for each in statements
     ]
     return max(groups, key=lambda group: (len({each.chip.host for each in group}), len(group)))
+
+
+def _follows_a_sum(run: Run, other: Run) -> bool:
+    """Whether a sum over replicas gave two runs other results, before their claims first differ."""
+    at = run.about_me.first_difference(other.about_me)
+    return run.recorder.sums_before(at) != other.recorder.sums_before(at)
 
 
 def _wavered(statement: Statement, right: Sequence[Statement]) -> bool:

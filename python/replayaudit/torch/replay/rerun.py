@@ -7,14 +7,17 @@ from functools import partial
 from typing import Any, NamedTuple
 
 import torch
-from torch import Tensor
+from torch import Tensor, nn
+from torch.amp.grad_scaler import GradScaler
 
 from replayaudit.digest import draw
 from replayaudit.torch import internals
 from replayaudit.torch.check.fingerprint import Fingerprint, combine, local, packed, resolve
-from replayaudit.torch.checkpoint.state import State, ddp_wrappers
+from replayaudit.torch.check.held import Held
+from replayaudit.torch.checkpoint.state import State, ddp_wrappers, fingerprints_of, leaves_of
 from replayaudit.torch.record import parcel
 from replayaudit.torch.replay.batch import Batch
+from replayaudit.torch.replay.leaves import Leaves
 from replayaudit.torch.replay.script import Attributes, Change, Snapshot
 
 
@@ -28,14 +31,16 @@ class MicroBatch(NamedTuple):
 
 
 Script = list[MicroBatch]
+#: The fingerprints of each part of the state that a run of the gradient should leave alone.
+Marks = dict[str, list[Fingerprint]]
 
 
 class Gradient:
     """One step's micro-batches, with all that they change as it was before the first."""
 
-    def __init__(self, state: State, step: int, sampled: bool = False) -> None:
+    def __init__(self, state: State, held: Held, step: int, sampled: bool = False) -> None:
         """Only a step that is known to be `sampled` claims what it adds to sums over replicas."""
-        self._state, self.step, self.sampled = state, step, sampled
+        self._state, self._held, self.step, self.sampled = state, held, step, sampled
         self._batches: list[Batch] = []
         self._script: Script = []
         self._rest = iter(self._script)  # what a rerun has yet to get to
@@ -46,11 +51,12 @@ class Gradient:
         self.fingerprints: list[Fingerprint] = []
         #: What their functions returned, in the run that counts.
         self.results: list[Any] = []
-        #: False if the job used `begin_gradient`, and so gave no function to run again, or if the
-        #: first run changed a weight on any rank.
+        #: False if the job gave no function to run again, or if on any rank the first run changed
+        #: state that `rewind` does not put back.
         self.repeatable = True
-        #: Whether an inquest has had the step run again for training.
-        self.redone = False
+        self.leaves = Leaves(state.parameters.values())
+        #: As each stretch of the function's own work began and ended, in the first run.
+        self._starts, self._ends = list[Marks](), list[Marks]()
         #: True while they are run again. It stays so if that fails halfway.
         self.replaying = False
         # Usually all None. If not, the job may be adding to them.
@@ -93,11 +99,18 @@ class Gradient:
         """Call it just before a micro-batch's first run."""
         self._batches.append(batch := Batch(call, self._state.holders))
         changes, self._changes_since = self._changes_since(), list
-        self._script.append(MicroBatch(function, batch.again, self._state.rng_state(), changes))
         self.fingerprints += batch.fingerprints()
         self.repeatable &= function is not None
-        if len(self._script) == 1 and function:
+        if function and not self._script:
             self._before = Snapshot(self._state, function)
+            others = (each for each in self._state.extra.values() if isinstance(each, nn.Module))
+            weights = (w for each in others for w in each.parameters() if w.requires_grad)
+            self.leaves.add([*self._before.leaves, *weights])
+        rng_state = self._state.rng_state()
+        if self._before:
+            rng_state["own"] = self._before.generator_states()
+            self._starts.append(self._marks())
+        self._script.append(MicroBatch(function, batch.again, rng_state, changes))
 
     def add_drawn(self, batch: Any) -> None:
         """Call it as the first run of a micro-batch draws data."""
@@ -106,10 +119,16 @@ class Gradient:
     def drawn(self) -> Any:
         """In a rerun, what the first run drew at this point."""
         _, arguments, rng_state, _ = next(self._rest)
-        self._state.set_rng_state(rng_state)  # The loader may have taken random numbers.
+        self._set_rng_state(rng_state)  # The loader may have taken random numbers.
         return arguments()[0][0]
 
+    def note_writes(self) -> None:
+        """Call it as the first run's function ends, or is about to draw data."""
+        if len(self._ends) < len(self._starts):
+            self._ends.append(self._marks())
+
     def end_micro_batch(self) -> None:
+        self.note_writes()
         if self._before:
             self._changes_since = self._before.mark()
 
@@ -130,10 +149,33 @@ class Gradient:
             if before and view is not None and (restarted or internals.is_view(before[0])):
                 self._gradients[place] = view, before[1]
 
+    def can_be_undone(self, began: list[Fingerprint]) -> bool:
+        """Whether `rewind` undoes all that the first run did to the state that checkpoints hold.
+
+        `began` are the fingerprints of `State.tensors` before that run.
+        """
+        resolve(*(each for marks in (*self._starts, *self._ends) for each in marks.values()))
+        stretches = zip(self._starts, self._ends, strict=False)
+        written = {name for was, now in stretches for name in was if was[name] != now[name]}
+
+        def is_as_it_was() -> bool:
+            tensors = self._held.peek(list(map(local, self._state.tensors().values())))
+            now, again = (self._marks(), self._marks()) if written else ({}, {})
+            resolve(began, tensors, *now.values(), *again.values())
+            steady = (name for name in written if now[name] == again[name])  # unlike a clock
+            return tensors == began and all(now[name] == self._starts[0][name] for name in steady)
+
+        if is_as_it_was():
+            return True
+        with self.aside():
+            self.rewind()
+            return is_as_it_was()
+
     def rewind(self) -> None:
         """Undoes the last run."""
         assert self._before
         self._before.restore()
+        self.leaves.rewind()
         torch.clear_autocast_cache()
         for parameter, gradient in zip(
             self._state.parameters.values(), self._gradients, strict=True
@@ -149,7 +191,7 @@ class Gradient:
             for change in changes:
                 change.redo()
             args, kwargs = arguments()  # only now, since a job may load all into one buffer
-            self._state.set_rng_state(rng_state)
+            self._set_rng_state(rng_state)
             self.results.append(function(*args, **kwargs))
             after_each()
         for change in self._last_changes:
@@ -224,7 +266,8 @@ class Gradient:
         sums = [(w.main_grad, _clone(w.main_grad)) for w in weights if hasattr(w, "main_grad")]
         after = Snapshot(state, self._script[0].function, self._before)
         batches, rng_state = [batch.now() for batch in self._batches], state.rng_state()
-        yield
+        with self.leaves.aside():
+            yield
         self.results = results
         after.restore()
         state.set_rng_state(rng_state)
@@ -238,6 +281,24 @@ class Gradient:
                 parameter.grad = gradient  # or else keep DDP's view, as it may have new buckets
             if values is not None:
                 local(parameter.grad).copy_(local(values))  # type: ignore[arg-type]
+
+    def _set_rng_state(self, rng_state: dict[str, Any]) -> None:
+        assert self._before
+        self._state.set_rng_state(rng_state)
+        self._before.set_generator_states(rng_state["own"])
+
+    def _marks(self) -> Marks:
+        assert self._before
+        state = self._state
+        marks = {"places": self._before.places()}
+        marks["optimizers"] = fingerprints_of([state.settings(), state.counters()])
+        for name, each in state.extra.items():
+            if not isinstance(each, GradScaler):  # Asking it would wait for the device.
+                values = [value for _, value in leaves_of("", each.state_dict())]
+                tensors = [local(value) for value in values if isinstance(value, Tensor)]
+                others = fingerprints_of([v for v in values if not isinstance(v, Tensor)])
+                marks[f"extra.{name}"] = self._held.peek(tensors) + others
+        return marks
 
     def _weight_versions(self) -> list[int]:
         return [internals.version_of(each) for each in self._state.parameters.values()]

@@ -22,11 +22,16 @@ class Response:
     ) -> None:
         self._world, self.manager, self._advice = world, manager, advice
 
-    def close(self, inquest: CallInquest) -> Finding:
+    def close(self, inquest: CallInquest, refusal: str = "") -> Finding:
+        """With a `refusal`, the script is what is wrong, and it raises SetupError."""
         # In step 1 the script is far likelier to be at fault than a chip, and stopping is free.
-        if self._world.step == 1 and inquest.set_up_in_doubt:
-            raise SetupError(inquest.note)
-        return inquest.close()
+        if self._world.step == 1 and (refusal or inquest.set_up_in_doubt):
+            raise SetupError(refusal or inquest.note)
+        inquest.note = refusal or inquest.note
+        finding = inquest.close()
+        if refusal:
+            raise SetupError(refusal)
+        return finding
 
     def to(self, finding: Finding, repairable: bool) -> None:
         """Raises StoppedError, or warns of convicted chips if the job goes on."""

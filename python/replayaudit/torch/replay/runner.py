@@ -4,7 +4,7 @@ import contextlib
 import logging
 import os
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
@@ -12,8 +12,10 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from replayaudit.digest import draw
+from replayaudit.digest import digest, draw
+from replayaudit.evidence_pb2 import Chip
 from replayaudit.group.world import World
+from replayaudit.record.files import write_file
 from replayaudit.torch import internals
 from replayaudit.torch.check.exchange import Exchange
 from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, packed, resolve
@@ -37,6 +39,8 @@ from replayaudit.torch.replay.script import Attributes
 InnerMode = Callable[[int, str], contextlib.AbstractContextManager[object]]
 #: The exit code of a rank whose replay did not end in time.
 STALLED = 75
+#: For how many steps a suspect runs its operators twice.
+SUSPECT_STEPS = 20_000
 REPLAY_RAISED = (
     "replayaudit: this was raised in a replay of the gradient, perhaps of another rank's batch. "
     "Pass all that the function reads of a batch as its arguments"
@@ -94,6 +98,21 @@ class Runner:
         self._is_first_step = True
         #: Whether the job's backward pass is not deterministic, and so is left out of claims.
         self.forward_only = False
+        #: Whether a sample has passed since this job started.
+        self.has_passed = False
+        #: The last step in which this chip runs its operators twice. A restart reads it back.
+        self._doubles_until = 0
+        self._doubles_path = world.folder.path / "suspects" / digest(world.chip.serial).hex()
+        with contextlib.suppress(OSError, ValueError):
+            self._doubles_until = int(self._doubles_path.read_text())
+
+    def double_on(self, suspects: Sequence[Chip]) -> None:
+        """Has those chips run their operators twice, so that a next fault is a captured call."""
+        if self._world.chip in suspects:
+            self._doubles_until = self._world.step + SUSPECT_STEPS
+            with contextlib.suppress(OSError):
+                self._doubles_path.parent.mkdir(exist_ok=True)
+                write_file(self._doubles_path, b"%d" % self._doubles_until)
 
     def close(self) -> None:
         self.overrides.remove()
@@ -146,11 +165,16 @@ class Runner:
         recorder.all_reduces_compare = gradient.began_empty and not self._is_first_step
         self._hook_weights()
         run, self._recorder, self._stale = Run(recorder, shift), recorder, gradient.stale
-        tracing = recorder.on_traced_call if trace else None
+        recorder.doubles = (
+            not trace and gradient.repeatable and gradient.step <= self._doubles_until
+        )
+        tracing = recorder.on_traced_call if trace or recorder.doubles else None
+        during = "replay" if shift else "train"
         try:
-            with self.watching(
-                gradient.step, "replay" if shift else "train", self._listener(), tracing
-            ):
+            with contextlib.ExitStack() as stack:
+                if gradient.repeatable:
+                    stack.enter_context(internals.before_each_backward(gradient.leaves.add))
+                stack.enter_context(self.watching(gradient.step, during, self._listener(), tracing))
                 yield run
         finally:
             self._recorder = self._stale = None
@@ -222,11 +246,6 @@ class Runner:
         assert run
         return run
 
-    def is_by_named_witness(self, run: Run) -> bool:
-        """Whether a chip that is known to be faulty ran this rank's batch for it."""
-        chip = self._world.roster.chips[self.pairing.owner(-run.shift)]
-        return bool(run.shift) and chip.serial in self._world.named
-
     def swap(self, mine: bytes, source: int) -> bytes:
         """Offers `mine` to other ranks, and gets what `source` offers."""
         self._rounds += 1
@@ -281,6 +300,7 @@ class Runner:
                 self._hooks[number] = leaf.register_hook(hook)
                 del self._unhooked[name]
 
+    @internals.hidden_from_dynamo
     def _on_gradient(self, weight: int, is_matrix: bool, gradient: Tensor | None) -> None:
         if not self._recorder or gradient is None:
             return

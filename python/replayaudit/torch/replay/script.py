@@ -2,20 +2,23 @@
 
 A replay must leave no trace, and must begin where the batch's owner began. So this covers buffers,
 small frozen weights, the plain attributes of modules, and the variables that the function itself
-names: counters, running sums, lists of losses, generators. It follows the functions and objects
-among those that are the script's own, but not a library's, nor the items of a container.
+names: counters, running sums, lists of losses, generators. It follows the script's own functions
+and objects among those, other modules, and the items of containers, but not a library's objects.
+Nothing shows that this is all. So rerun.py checks the state that checkpoints hold, and inquest.py
+refuses a job whose reruns differ from each other.
 """
 
 import contextlib
 import functools
 import inspect
+import itertools
 import operator
 import os
 import random
 import sys
 import sysconfig
 from collections import Counter, OrderedDict, defaultdict, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from pathlib import Path
 from types import CodeType, FunctionType, MethodType, NoneType, SimpleNamespace
@@ -24,19 +27,23 @@ from typing import Any, NamedTuple, Self
 import numpy as np
 import torch
 from torch import Tensor, nn
+from torch.amp.grad_scaler import GradScaler
 from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit.digest import draw
 from replayaudit.torch import internals
-from replayaudit.torch.check.fingerprint import local
+from replayaudit.torch.check.fingerprint import Fingerprint, local
 from replayaudit.torch.checkpoint.state import State
 
 #: Larger tensors and containers, such as a data set, are taken to be constant. Buffers never are.
 MAX_BYTES, MAX_ITEMS, MAX_OBJECTS = 1 << 20, 4096, 100
+#: The most that is kept of what lies inside containers, the smallest of which come first.
+MAX_INNER_OBJECTS, MAX_INNER_BYTES = 256, 16 << 20
 NUMBERS = NoneType, bool, int, float, str
 #: What a variable is bound to again. Functions and other objects may be a library's own business.
 _DATA = (*NUMBERS, Tensor, np.generic, tuple, list, dict)
 _CONTAINERS = list, dict, set, deque, defaultdict, OrderedDict, Counter
+_GENERATORS = torch.Generator, np.random.RandomState, np.random.Generator
 _OF_EVERY_MODULE = frozenset(vars(nn.Module())) - {"training"}
 
 
@@ -78,24 +85,42 @@ class Snapshot:
         environment = dict(os.environ)
         self._spaces: list[tuple[Any, dict[str, Any]]] = [(os.environ, environment)]
         self._undo.append(partial(environment.update, os.environ))
-        self._seen, self._required = set[int](), earlier._seen if earlier else set[int]()
+        #: All that it has come upon, by `id`, and how many of those are the script's own objects.
+        self._seen: dict[int, Any] = {}
+        self._objects, self._model = 0, set(map(id, state.modules))
+        self._required = earlier._seen if earlier else {}
+        #: Containers whose items are still to be kept, and the tensors that were found in some.
+        self._unopened, self._inner_tensors = list[Any](), list[Tensor]()
+        self._generators, self._iterators = list[Any](), list[Iterator[Any]]()
+        #: The tensors that it has come upon and that may get a gradient.
+        self.leaves: list[Tensor] = []
         self._names: set[str] = {"forward", "__call__", *(earlier._names if earlier else ())}
         self._keep_named_by(function)
         for weight in state.parameters.values():
             if not weight.requires_grad and type(weight) is nn.Parameter:  # such as a codebook
                 self._keep_tensor(weight, any_size=False)
         for module in state.modules:
-            if isinstance(module, DistributedDataParallel):  # The rest follows its reducer.
-                self._keep(vars(module), {"require_forward_param_sync"})
-                continue
-            self._keep_object(module)
-            if buffers := internals.buffers_of(module):
-                self._keep(buffers, None, any_size=True)
-            # A flag that is put back may stand for hooks that were added with it.
-            tables = internals.hook_tables(module)
-            self._undo.append(partial(_refill_all, tables, [dict(t) for t in tables]))
-            for hook in internals.hooks_of(module):
-                self._keep_contents(hook, any_size=False)
+            self._keep_module(module)
+        self._open_containers()
+        for value in self._required.values():  # The run may have put others in their place.
+            self._keep_contents(value, any_size=False)
+
+    def generator_states(self) -> list[Any]:
+        """Those of the script's own random generators now, in a form that can travel."""
+        return list(map(_state_of, self._generators))
+
+    def set_generator_states(self, states: list[Any]) -> None:
+        """It leaves them alone if these are another rank's, which has other generators."""
+        if [kind for kind, _ in states] == [type(each).__name__ for each in self._generators]:
+            for pair in zip(self._generators, states, strict=True):
+                _set_state(*pair)
+
+    def places(self) -> list[Fingerprint]:
+        """How far its counters and iterators have got. Those cannot be put back."""
+        return [
+            draw(repr(each)) if type(each) is itertools.count else operator.length_hint(each)
+            for each in self._iterators
+        ]
 
     def restore(self) -> None:
         with internals.unwatched(), torch.no_grad():
@@ -105,6 +130,7 @@ class Snapshot:
     def mark(self) -> Callable[[], list[Change]]:
         """Returns a function that lists what the job has changed from now on."""
         spaces = [(s, {key: s.get(key) for key in values}) for s, values in self._spaces[1:]]
+        spaces += [({"tensor": each}, {"tensor": each}) for each in self._inner_tensors]
         containers = [(each, each.copy()) for each in self._containers]
         tensors = [
             (space, key, value, internals.version_of(value))
@@ -168,35 +194,91 @@ class Snapshot:
             if not isinstance(value, NUMBERS):
                 self._keep_contents(value, any_size)
 
+    def _keep_module(self, module: nn.Module) -> None:
+        if isinstance(module, DistributedDataParallel):  # The rest follows its reducer.
+            self._keep(vars(module), {"require_forward_param_sync"})
+            return
+        self._keep_object(module)
+        if buffers := internals.buffers_of(module):
+            self._keep(buffers, None, any_size=True)
+        # A flag that is put back may stand for hooks that were added with it.
+        tables = internals.hook_tables(module)
+        self._undo.append(partial(_refill_all, tables, [dict(t) for t in tables]))
+        for hook in internals.hooks_of(module):
+            self._keep_contents(hook, any_size=False)
+
     def _keep_contents(self, value: Any, any_size: bool) -> None:
-        undo = self._undo.append
         if isinstance(value, Tensor):
-            if is_variable(part := local(value)):
+            if value.requires_grad and value.is_leaf:
+                self.leaves.append(value)
+            elif is_variable(part := local(value)) and id(part) not in self._tensors:
                 self._keep_tensor(part, any_size)
-        elif isinstance(value, torch.Generator):
-            undo(partial(value.set_state, value.get_state()))
-        elif type(value) is random.Random:
-            undo(partial(value.setstate, value.getstate()))
-        elif isinstance(value, np.random.RandomState):
-            undo(partial(value.set_state, value.get_state()))
-        elif isinstance(value, np.random.Generator):
-            undo(partial(setattr, value.bit_generator, "state", value.bit_generator.state))
-        elif type(value) is list and len(value) > MAX_ITEMS:
-            undo(partial(value.__delitem__, slice(len(value), None)))
-        elif type(value) in _CONTAINERS and len(value) <= MAX_ITEMS:
-            undo(partial(_refill, value, value.copy()))
-            self._containers.append(value)
+        elif id(value) in self._seen or id(value) in self._model:
+            return
         elif isinstance(value, FunctionType | MethodType):
             if is_the_scripts(value.__module__) and self._is_new(getattr(value, "__func__", value)):
                 self._keep_named_by(value)
-        elif not isinstance(value, nn.Module) and _is_plain_object(value) and self._is_new(value):
+        elif isinstance(value, nn.Module):
+            self._keep_other_module(value)
+        elif not self._keep_data(value) and _is_plain_object(value) and self._is_new(value):
             self._keep_object(value)
+
+    def _keep_data(self, value: Any) -> bool:
+        """Returns whether it is a generator, an iterator or a container."""
+        kind, undo = type(value), self._undo.append
+        if kind is random.Random or isinstance(value, _GENERATORS):
+            self._generators.append(value)
+            undo(partial(_set_state, value, _state_of(value)))
+        elif kind is itertools.count or (kind.__module__ == "builtins" and _is_iterator(kind)):
+            self._iterators.append(value)
+        elif kind is list and len(value) > MAX_ITEMS:
+            undo(partial(value.__delitem__, slice(len(value), None)))
+        elif kind in _CONTAINERS and len(value) <= MAX_ITEMS:
+            undo(partial(_refill, value, items := value.copy()))
+            self._containers.append(value)
+            self._unopened.append(items.values() if isinstance(items, dict) else items)
+        elif isinstance(value, tuple) and len(value) <= MAX_ITEMS:
+            self._unopened.append(value)
+        elif isinstance(value, GradScaler):  # It notes which gradients it has unscaled.
+            self._keep(vars(value), {"_per_optimizer_states"})
+        elif isinstance(value, internals.CustomOpDef):
+            self._unopened.append(internals.functions_of(value))
+        else:
+            return False
+        self._seen[id(value)] = value
+        return True
+
+    def _keep_other_module(self, outer: nn.Module) -> None:
+        """For one that is no part of the audited model, such as a teacher or an augmentation."""
+        for module in outer.modules():
+            if id(module) not in self._seen and id(module) not in self._model:
+                self._seen[id(module)] = module
+                self._keep_module(module)
+                for weight in module.parameters(recurse=False):
+                    if weight.requires_grad:
+                        self.leaves.append(weight)
+                    elif type(weight) is nn.Parameter:
+                        self._keep_tensor(weight, any_size=False)
+
+    def _open_containers(self) -> None:
+        room, room_bytes = MAX_INNER_OBJECTS, MAX_INNER_BYTES
+        while self._unopened and room > 0:
+            level, self._unopened = sorted(self._unopened, key=len), []
+            items = (item for each in level for item in each if not isinstance(item, NUMBERS))
+            for item in itertools.islice(items, room):
+                room -= 1
+                if is_variable(item) and item.nbytes <= MAX_BYTES:
+                    if (room_bytes := room_bytes - item.nbytes) < 0:
+                        continue
+                    self._inner_tensors.append(item)
+                self._keep_contents(item, any_size=False)
 
     def _keep_tensor(self, tensor: Tensor, any_size: bool) -> None:
         if internals.is_plain(tensor) and (any_size or tensor.nbytes <= MAX_BYTES):
             with internals.unwatched():
                 self._tensors[id(tensor)] = (alias := tensor.detach()).clone()
             self._undo.append(partial(put_back, tensor, alias, self._tensors[id(tensor)]))
+            self._seen[id(tensor)] = tensor
 
     def _keep_object(self, value: Any) -> None:
         self._keep(vars(value), None)
@@ -205,9 +287,10 @@ class Snapshot:
                 self._keep_contents(vars(kind)[name], any_size=False)
 
     def _is_new(self, value: object) -> bool:
-        has_room = len(self._seen) < MAX_OBJECTS or id(value) in self._required
+        has_room = self._objects < MAX_OBJECTS or id(value) in self._required
         if is_new := has_room and id(value) not in self._seen:
-            self._seen.add(id(value))
+            self._seen[id(value)] = value
+            self._objects += 1
         return is_new
 
 
@@ -280,6 +363,40 @@ def put_back(tensor: Tensor, alias: Tensor, values: Tensor) -> None:
     if alias.numel() and not torch.equal(*(each.view(torch.uint8) for each in flat)):
         once = tuple(slice(None if step else 1) for step in alias.stride())  # It may be expanded.
         alias.data[once].copy_(values[once])
+
+
+def _state_of(generator: Any) -> tuple[str, Any]:
+    if isinstance(generator, torch.Generator):
+        state: Any = generator.get_state()
+    elif isinstance(generator, random.Random):
+        state = generator.getstate()
+    elif isinstance(generator, np.random.RandomState):
+        state = _with_lists(generator.get_state(legacy=False))
+    else:
+        state = _with_lists(generator.bit_generator.state)
+    return type(generator).__name__, state
+
+
+def _set_state(generator: Any, kept: tuple[str, Any]) -> None:
+    state = kept[1]
+    if isinstance(generator, random.Random):
+        generator.setstate((state[0], tuple(state[1]), state[2]))
+    elif isinstance(generator, np.random.Generator):
+        generator.bit_generator.state = state
+    else:
+        generator.set_state(state)
+
+
+def _with_lists(value: Any) -> Any:
+    """In place of NumPy's arrays."""
+    if isinstance(value, dict):
+        return {key: _with_lists(each) for key, each in value.items()}
+    return value.tolist() if isinstance(value, np.ndarray) else value
+
+
+def _is_iterator(kind: type) -> bool:
+    """Whether it is one that can say how much it has left."""
+    return hasattr(kind, "__length_hint__")
 
 
 def _rebind(space: dict[str, Any], values: dict[str, Any], drop_others: bool) -> None:

@@ -67,13 +67,16 @@ class UpdateInquest:
         ballot: Ballot | None,
         dispute: Claim | None,
         changed: Sequence[Recheck],
+        unchanged: set[int],
         never_agreed: bool,
     ) -> Finding:
         """`never_agreed` says that this was the job's first update."""
         world, calls, failed = self._world, CallInquest(self._witness, reasons[0]), check.failed()
+        calls.by_sample = "disputes" in reasons and "alarms" not in reasons
         calls.examine_calls(list(filter(None, failed))[:1])
         calls.examine_samples(check.sampler.kept if check.sampler else (), dispute)
-        calls.examine_memory(() if world.chip.serial in calls.convicted else changed[:2])
+        changed = () if world.chip.serial in calls.convicted else changed[:2]
+        calls.examine_memory(changed, unchanged, self._replicas)
         calls.suspect("a call of its update gave two results", when=failed and not any(failed))
         if "replicas" in reasons:
             differs = self._replicas.dissents()

@@ -165,20 +165,15 @@ def noisy(x: torch.Tensor) -> torch.Tensor:
     return x + 0.01 * max(0, next(SEEDS) - 4)
 
 
-class CustomOperatorWithACount(Job):
-    """Replays advance the count, and nothing can put it back. The job must be told."""
-
-    options: ClassVar = {"replay_share": 1}
+class CustomOperatorWithACount(SameOrRefused):
+    """Replays would advance the count, and nothing can put it back."""
 
     def gradient(self, batch):
         super().gradient(noisy(batch))
 
-    def check(self, run):
-        if not run.train()[0].startswith("finished"):
-            yield "a healthy job was stopped"
-        if not run.warned("The first difference is in review.noisy"):
-            yield "the audit changed the job, and did not say where"
-        yield from innocents(run)
+
+class CustomOperatorWithACountInEverySample(CustomOperatorWithACount):
+    options: ClassVar = {"deadline_s": 20, "replay_share": 1}
 
 
 class LazyLayers(SameOrRefused):

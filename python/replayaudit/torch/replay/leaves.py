@@ -1,0 +1,63 @@
+"""Undoes what reruns add to the gradients of tensors that are not the audited model's.
+
+A learned temperature is such a leaf of autograd's graph, and so are a second network's weights.
+"""
+
+import contextlib
+import weakref
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+from torch import Tensor
+
+from replayaudit.torch import internals
+
+
+class _Kept(NamedTuple):
+    #: Weak, since an activation can be a leaf too, and its memory must be freed as ever.
+    leaf: weakref.ref[Tensor]
+    gradient: Tensor | None
+    values: Tensor | None
+
+    @classmethod
+    def of(cls, leaf: Tensor) -> "_Kept":
+        gradient = leaf.grad
+        values = None if gradient is None else internals.clones([internals.local(gradient)])[0]
+        return cls(weakref.ref(leaf), gradient, values)
+
+    def put_back(self) -> None:
+        if (leaf := self.leaf()) is not None:
+            leaf.grad = self.gradient
+            if self.gradient is not None and self.values is not None:
+                with internals.unwatched():
+                    internals.local(self.gradient).detach().copy_(self.values)
+
+
+class Leaves:
+    """Each one's gradient as it was before any run of this step added to it."""
+
+    def __init__(self, weights: Iterable[Tensor]) -> None:
+        """`weights` are the model's, which are left to the caller."""
+        self._weights = set(map(id, weights))
+        self._before: dict[int, _Kept] = {}
+
+    def add(self, leaves: Iterable[Tensor]) -> None:
+        """Call it before a backward pass reaches them."""
+        for leaf in leaves:
+            known = self._before.get(id(leaf))
+            if id(leaf) not in self._weights and not (known and known.leaf() is leaf):
+                self._before[id(leaf)] = _Kept.of(leaf)
+
+    def rewind(self) -> None:
+        for each in self._before.values():
+            each.put_back()
+
+    @contextlib.contextmanager
+    def aside(self) -> Iterator[None]:
+        """Undoes the runs within it."""
+        alive = (each.leaf() for each in self._before.values())
+        now = [_Kept.of(leaf) for leaf in alive if leaf is not None]
+        yield
+        self.rewind()  # for those that only another rank's batch has reached
+        for each in now:
+            each.put_back()

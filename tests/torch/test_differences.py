@@ -1,0 +1,215 @@
+"""What a difference leads to: a name only with proof, and no later checkpoint on offer."""
+
+import ctypes
+import sys
+from types import SimpleNamespace
+
+import pytest
+import torch
+from torch import nn
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import fully_shard
+from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, parallelize_module
+from torch.utils.checkpoint import checkpoint
+
+from replayaudit.torch.check import fingerprint
+from tests.torch.small_jobs import DDP, NOW, Outside, batch, flip, mlp, override, run
+
+CHIP = Outside(strike=lambda _: None)
+
+
+@torch.library.custom_op("tests::squash", mutates_args=())
+def squash(x: torch.Tensor) -> torch.Tensor:
+    CHIP["strike"](result := x.tanh())
+    return result
+
+
+squash.register_autograd(lambda _, gradient: gradient)
+
+
+def once_in(*steps):
+    """Whether a fault that comes once in each of these steps is due."""
+    return NOW["step"] in steps[NOW["strikes"] :][:1]
+
+
+def rare_augmentation(me):
+    """Its generator is hidden from the audit. It alters two of one rank's batches."""
+    model = DDP(mlp())
+
+    def gradient(rows):
+        due = me.rank == 1 and once_in(2, 4)
+        NOW["strikes"] += due
+        (model(rows).square().mean() * (0.5 if due else 1.0)).backward()
+
+    me.train(model, gradient, replay_share=1)
+
+
+def hidden_write(me, what):
+    """Software changes what a layer reads before its recomputation, or one bit of a buffer."""
+    layers, file = nn.Sequential(mlp(), nn.Linear(32, 32)), Outside(scale=1.0)
+    layers.register_buffer("limits", torch.ones(4))
+    limits = Outside(of=(ctypes.c_float * 4).from_address(layers.limits.data_ptr()))
+
+    def forward(rows):
+        return layers[1](checkpoint(lambda x: layers[0](x * file["scale"]), rows, **options))
+
+    def gradient(rows):
+        loss = model(rows).square().mean()
+        file["scale"] = 1.0
+        loss.backward()
+
+    layers.forward, options = forward, {"use_reentrant": False}
+    model = DDP(layers, broadcast_buffers=False)
+    optimizer = torch.optim.AdamW(model.parameters())
+    for rows in me.steps(model, optimizer, 6):
+        if (me.rank, NOW["step"], what) == (1, 5, "a file"):
+            file["scale"] = 1.5
+        if (me.rank, NOW["step"], what) == (1, 5, "a pointer"):
+            limits["of"][0] = 1.5
+        me.gradient(gradient, rows)
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+def test_a_second_odd_sample_names_nobody(tmp_path):
+    got = run(tmp_path, rare_augmentation)
+    assert (got.strikes, got.named) == (2, set())
+
+
+@pytest.mark.parametrize("what", ["a file", "a pointer"])
+def test_a_hidden_write_stops_the_job_and_names_nobody(tmp_path, what):
+    got = run(tmp_path, hidden_write, what)
+    assert (got.named, got.suspects, list(got.states)) == (set(), {"h1"}, [1, 2, 3, 4])
+
+
+def one_offs(me, steps, count):
+    override("aten::gelu_backward", after=lambda r: me.rank == 1 and once_in(*steps) and flip(r))
+    me.train(DDP(mlp()), count=count)
+
+
+def test_a_one_off_outside_products_is_not_applied_if_sampled_and_the_next_is_named(tmp_path):
+    got = run(tmp_path, one_offs, (3, 5), 6, replay_share=1)
+    assert (got.strikes, got.named, list(got.states)) == (2, {"h1"}, [1, 2, 3, 4])
+    assert not got.first_difference(run(tmp_path, one_offs, (), 6, audited=False))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a sample sees it")
+def test_a_one_off_outside_products_is_not_applied_at_the_default_share(tmp_path):
+    got = run(tmp_path, one_offs, (3, 5), 6)
+    assert not got.first_difference(run(tmp_path, one_offs, (), 6, audited=False))
+
+
+def wrong_sums(me, where, onset, erratic, replicas=2):
+    """Rank 1 errs in its tensor-parallel sums, from `onset` on."""
+
+    def spoil(tensor, bit):
+        if onset and me.rank == 1 and NOW["step"] >= onset and tensor.shape == (8, 32):
+            for _ in range(8 if erratic else 1):
+                flip(tensor, bit, NOW["strikes"] % 251 if erratic else None)
+
+    if where == "summand":
+        override("c10d::allreduce_", lambda tensors, *_: spoil(tensors[0], 2))
+    else:
+        override("_c10d_functional::wait_tensor", after=lambda result: spoil(result, 16))
+    model = nn.Sequential(nn.Linear(32, 32), nn.GELU(), nn.Linear(32, 32))
+    mesh = init_device_mesh("cpu", (replicas, 2), mesh_dim_names=("dp", "tp"))
+    parallelize_module(model, mesh["tp"], {"0": ColwiseParallel(), "2": RowwiseParallel()})
+    if replicas > 1:
+        fully_shard(model, mesh=mesh["dp"])
+    optimizer = torch.optim.SGD(model.parameters(), 0.5, foreach=False)
+    for _ in me.steps(model, optimizer, 20):
+        rows = batch(NOW["step"], me.rank // 2)
+        me.gradient(lambda x: model(x).square().mean().backward(), rows)
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+@pytest.mark.parametrize(
+    ("where", "onset", "erratic", "share", "replicas"),
+    [
+        ("summand", 2, True, 0.1, 2),
+        ("summand", 4, False, 0.5, 2),
+        ("summand", 1, False, 0, 2),
+        ("summand", 4, False, 1, 2),
+        ("result", 1, True, 1, 2),
+        ("result", 4, False, 1, 2),
+        ("summand", 1, True, 0, 1),
+    ],
+)
+def test_a_wrong_sum_that_a_sample_sees_stops_the_job_and_withdraws_what_it_spoilt(
+    tmp_path, where, onset, erratic, share, replicas
+):
+    how = where, onset, erratic, replicas
+    got = run(tmp_path, wrong_sums, *how, ranks=2 * replicas, replay_share=share)
+    assert got.strikes and got.error and got.recommended < onset
+
+
+def faulty_from_step_4(me, fault):
+    def stuck(result):
+        if fault == "a custom operator" and me.rank == 1 and NOW["step"] >= 4:
+            flip(result)
+
+    def erratic(result):
+        if fault == "two erratic chips" and me.rank and NOW["step"] >= 4:
+            flip(result, place=NOW["strikes"] % 256)
+
+    CHIP["strike"] = stuck
+    override("aten::gelu_backward", after=erratic)
+    model = DDP(mlp())
+    me.train(model, lambda rows: squash(model(rows)).square().mean().backward(), replay_share=1)
+
+
+@pytest.mark.parametrize(("fault", "ranks"), [("a custom operator", 2), ("two erratic chips", 3)])
+def test_a_difference_that_begins_after_a_passed_sample_is_not_the_scripts(tmp_path, fault, ranks):
+    got = run(tmp_path, faulty_from_step_4, fault, ranks=ranks)
+    assert got.error and list(got.states) == [1, 2, 3] and "h0" not in got.named
+
+
+def two_named_chips(me, faulty):
+    """Ranks 1 and 2 are named in steps 2 and 3, and stay. Rank 2 errs throughout later steps."""
+    late = lambda: faulty and me.rank == 2 and NOW["step"] >= 4  # noqa: E731
+    first = lambda: faulty and me.rank in (1, 2) and once_in(me.rank + 1)  # noqa: E731
+    override("aten::mm", after=lambda result: first() and flip(result, 22))
+    override("aten::gelu_backward", after=lambda result: late() and flip(result))
+    me.train(DDP(mlp()), count=9, replay_share=1, on_error="repair")
+
+
+def test_a_named_witness_hides_no_other_chips_error(tmp_path):
+    got = run(tmp_path, two_named_chips, True, ranks=4)
+    assert got.named == {"h1", "h2"}
+    assert not got.first_difference(run(tmp_path, two_named_chips, False, ranks=4, audited=False))
+
+
+def stuck_all_reduce(me, faulty):
+    def spoil(tensors, *_):
+        if faulty and me.rank == 1 and NOW["step"] >= 3 and tensors[0].dtype == torch.float32:
+            flip(tensors[0], 3)
+
+    override("c10d::allreduce_", spoil)
+    me.train(DDP(mlp()), replay_share=1)
+
+
+def test_a_small_error_that_repeats_in_a_sum_over_replicas_is_not_applied(tmp_path):
+    got = run(tmp_path, stuck_all_reduce, True)
+    assert got.error and list(got.states) == [1, 2] and not got.named
+
+
+def misprint(me):
+    """Rank 1 gets one fingerprint of a right gradient wrong, as the update of step 4 begins."""
+    right = fingerprint._native
+
+    def scan(*args):
+        frame = sys._getframe()
+        while frame and frame.f_code.co_name != "_begin_update":
+            frame = frame.f_back
+        NOW["strikes"] += (due := bool(frame) and me.rank == 1 and once_in(4))
+        return right.scan(*args) ^ due
+
+    fingerprint._native = SimpleNamespace(scan=scan, fold=right.fold)
+    me.train(fully_shard(mlp()))
+
+
+@pytest.mark.parametrize("policy", ["repair", "continue"])
+def test_a_wrong_fingerprint_of_a_right_gradient_stops_and_taints_nothing(tmp_path, policy):
+    got = run(tmp_path, misprint, on_error=policy)
+    assert (got.strikes, got.error, got.recommended) == (1, "", 6)

@@ -1,0 +1,294 @@
+"""The audit never changes a healthy job. It keeps its bits, or is refused before it loses them."""
+
+import itertools
+import random
+import time
+
+import numpy as np
+import pytest
+import torch
+import torch.distributed as dist
+from torch import nn
+from torch.distributed.fsdp import fully_shard
+from torch.utils.checkpoint import checkpoint
+
+from tests.torch.small_jobs import DDP, NOW, Outside, mlp, override, run
+
+CALLS = itertools.count(1)
+
+
+@torch.library.custom_op("tests::warm_up", mutates_args=())
+def warm_up(x: torch.Tensor) -> torch.Tensor:
+    return x * min(1, next(CALLS) / 100)
+
+
+def other_leaves(me):
+    """A learned temperature and a second network, where only autograd's graph leads to them."""
+    model, hidden = DDP(mlp()), Outside(critic=DDP(mlp()), scale=nn.Parameter(torch.ones(())))
+    others = [hidden["scale"], *hidden["critic"].parameters()]
+
+    def gradient(rows):
+        (hidden["critic"](model(rows)).square().mean() * hidden["scale"]).backward()
+        dist.all_reduce(hidden["scale"].grad)
+
+    optimizers = [torch.optim.SGD(each, 0.1) for each in (model.parameters(), others)]
+    me.train(model, gradient, optimizers=optimizers, watched=others)
+
+
+def inner_state(me):
+    """In containers within containers, and in modules beside the model."""
+    model, teacher = DDP(mlp()), nn.utils.spectral_norm(nn.Linear(32, 32)).requires_grad_(False)
+    kept = {"losses": [], "chance": (random.Random(me.rank), np.random.RandomState(me.rank))}
+    kept["noise"] = torch.Generator().manual_seed(me.rank)
+
+    def gradient(rows):
+        rows = rows * kept["chance"][0].random() + kept["chance"][1].rand()
+        rows += torch.randn(8, 32, generator=kept["noise"])
+        loss = (model(rows) - teacher(rows)).square().mean()
+        kept["losses"].append(1)
+        (loss / len(kept["losses"])).backward()
+
+    me.train(model, gradient)
+
+
+def scheduler_in_the_function(me):
+    model = DDP(mlp())
+    optimizer = torch.optim.AdamW(model.parameters())
+    schedule = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)
+
+    def gradient(rows):
+        model(rows).square().mean().backward()
+        schedule.step()
+
+    me.train(model, gradient, optimizers=[optimizer], extra={"lr": schedule})
+
+
+def weights_written_through_data(me):
+    model = DDP(mlp())
+
+    def gradient(rows):
+        model.module[0].weight.data.mul_(0.99)
+        model(rows).square().mean().backward()
+
+    me.train(model, gradient)
+
+
+def counter_in_an_operator(me):
+    model = DDP(mlp())
+    me.train(model, lambda rows: model(warm_up(rows)).square().mean().backward())
+
+
+def weight_set_between_micro_batches(me, inner=dict):
+    model, config = DDP(mlp()), {"loss": inner()}
+    optimizer = torch.optim.AdamW(model.parameters())
+
+    def gradient(rows):
+        (model(rows).square().mean() * config["loss"]["weight"]).backward()
+
+    for rows in me.steps(model, optimizer, 6):
+        for last, half in enumerate(rows.chunk(2)):
+            config["loss"]["weight"] = 0.5 if last and NOW["step"] > 4 else 1.0
+            me.audit.micro_batch(gradient, half) if me.audit else gradient(half)
+        if me.audit:
+            me.audit.end_gradient()
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+def unscaled_in_the_function(me):
+    model, scaler = DDP(mlp()), torch.amp.GradScaler("cpu")
+    optimizer = torch.optim.AdamW(model.parameters())
+
+    def gradient(rows):
+        scaler.scale(model(rows).square().mean()).backward()
+        scaler.unscale_(optimizer)
+
+    for rows in me.steps(model, optimizer, 6, extra={"scaler": scaler}):
+        me.gradient(gradient, rows)
+        scaler.step(optimizer)
+        scaler.update()
+        optimizer.zero_grad()
+
+
+def slowest_rank_logged(me):
+    model = DDP(mlp())
+
+    def gradient(rows):
+        began = time.perf_counter()
+        model(rows).square().mean().backward()
+        if NOW["step"] % 4 == 0:
+            dist.all_reduce(torch.tensor([time.perf_counter() - began]), dist.ReduceOp.MAX)
+
+    me.train(model, gradient)
+
+
+def hidden_counter(me):
+    model, hidden = DDP(mlp()), Outside(calls=0)
+
+    def gradient(rows):
+        hidden["calls"] += 1
+        (model(rows).square().mean() / hidden["calls"]).backward()
+
+    me.train(model, gradient)
+
+
+def keeps_its_bits(root, job, *args, ranks=3, **options):
+    got = run(root, job, *args, ranks=ranks, **options)
+    assert (got.error, got.states) == ("", run(root, job, *args, ranks=ranks, audited=False).states)
+    return got
+
+
+@pytest.mark.parametrize(
+    "job",
+    [
+        other_leaves,
+        inner_state,
+        scheduler_in_the_function,
+        weights_written_through_data,
+        counter_in_an_operator,
+        weight_set_between_micro_batches,
+        unscaled_in_the_function,
+        slowest_rank_logged,
+    ],
+)
+def test_it_keeps_its_bits_and_has_no_suspect(tmp_path, job):
+    assert not keeps_its_bits(tmp_path, job, replay_share=1).listed_suspects
+
+
+@pytest.mark.parametrize("ranks", [1, 3])
+def test_reruns_that_differ_from_each_other_are_refused_before_the_update(tmp_path, ranks):
+    got = run(tmp_path, hidden_counter, ranks=ranks)
+    assert got.error.startswith("SetupError") and "reruns=False" in got.error and not got.states
+
+
+def test_without_reruns_it_keeps_its_bits_and_its_certificate_says_what_it_lacks(tmp_path):
+    answer = keeps_its_bits(tmp_path, hidden_counter, reruns=False).ask("resume")
+    assert "cannot be run for a sample" in " ".join(answer["screening"]["unseen"])
+
+
+def test_a_rerun_that_is_another_step_on_every_replica_is_not_applied(tmp_path):
+    job = weight_set_between_micro_batches, Outside
+    got = run(tmp_path, *job, replay_share=1)
+    assert got.error.startswith("SetupError") and list(got.states) == [1, 2, 3, 4]
+    assert not got.first_difference(run(tmp_path, *job, audited=False))
+
+
+class Branching(nn.Module):
+    def __init__(self, branches):
+        super().__init__()
+        self.layers, self.branches = nn.ModuleList(nn.Linear(32, 32) for _ in range(3)), branches
+        self.register_buffer("mask", torch.ones(32))
+
+    def forward(self, rows):
+        for layer in self.layers:
+            rows = layer(rows).tanh() * self.mask
+            if self.branches and rows.abs().max() > 2:
+                rows = rows / 2
+        return rows.square().mean()
+
+
+def compiling(me, what):
+    def compiled(each, when):
+        return torch.compile(each, backend="aot_eager") if when == what else each
+
+    model = Branching(branches=what == "a loop with a break")
+    if what == "shards":
+        for each in *model.layers, model:
+            fully_shard(each)
+        model = compiled(model, what)
+    else:
+        model = compiled(DDP(compiled(model, "a loop with a break")), "DDP")
+    optimizer = torch.optim.AdamW(model.parameters())
+    gradient = compiled(lambda rows: model(rows).backward(), "the gradient")
+    update = compiled(lambda: optimizer.step(), "the optimizer")
+    for rows in me.steps(model, optimizer, 4):
+        me.gradient(gradient, rows)
+        update()
+        optimizer.zero_grad()
+
+
+@pytest.mark.parametrize(
+    "what", ["DDP", "shards", "a loop with a break", "the gradient", "the optimizer"]
+)
+def test_it_may_compile(tmp_path, what):
+    keeps_its_bits(tmp_path, compiling, what, ranks=2)
+
+
+def retry_in_halves(me):
+    """One rank runs out of memory once, in its loss."""
+
+    def allocate(*_):
+        if (me.rank, NOW["step"], NOW["strikes"]) == (1, 5, 0):
+            NOW["strikes"] += 1
+            raise torch.OutOfMemoryError
+
+    def forward(rows):
+        scores = layers[1](checkpoint(layers[0], rows, use_reentrant=False))
+        return -scores.log_softmax(1)[:, 0].mean()
+
+    def gradient(rows):
+        try:
+            loss = model(rows)
+        except torch.OutOfMemoryError:
+            with model.no_sync():
+                model(rows[:4]).backward()
+            loss = model(rows[4:])
+        loss.backward()
+
+    override("aten::_log_softmax", allocate)
+    layers = nn.Sequential(mlp(), nn.Linear(32, 50))
+    layers.forward = forward
+    me.train(model := DDP(layers), gradient)
+
+
+def test_it_may_retry_after_running_out_of_memory(tmp_path):
+    assert keeps_its_bits(tmp_path, retry_in_halves).strikes
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is stopped, with a suspect")
+def test_it_may_do_so_in_a_sampled_step(tmp_path):
+    keeps_its_bits(tmp_path, retry_in_halves, replay_share=1)
+
+
+def hidden_counter_that_acts_late(me):
+    model, hidden = DDP(mlp()), Outside(calls=0)
+
+    def gradient(rows):
+        hidden["calls"] += 1
+        (model(rows).square().mean() / max(1, hidden["calls"] - 3)).backward()
+
+    me.train(model, gradient)
+
+
+def hidden_change_on_one_rank(me):
+    """Once, and after the first product, as a rare augmentation of features would."""
+    model, hidden = DDP(mlp()), Outside(done=False)
+
+    def gradient(rows):
+        due = (me.rank, NOW["step"], hidden["done"]) == (1, 3, False)
+        hidden["done"] |= due
+        (model(rows).square().mean() * (0.5 if due else 1.0)).backward()
+
+    me.train(model, gradient, replay_share=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no rerun shows the hidden state")
+@pytest.mark.parametrize("job", [hidden_counter_that_acts_late, hidden_change_on_one_rank])
+def test_hidden_state_that_reruns_agree_on_changes_no_bits(tmp_path, job):
+    assert not run(tmp_path, job).first_difference(run(tmp_path, job, audited=False))
+
+
+def function_that_runs_only_once(me):
+    model, done = DDP(mlp()), Outside()
+
+    def gradient(rows):
+        assert NOW["step"] not in done
+        done[NOW["step"]] = True
+        model(rows).square().mean().backward()
+
+    me.train(model, gradient)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the error ends the job")
+def test_a_report_only_job_survives_an_error_in_a_replay(tmp_path):
+    keeps_its_bits(tmp_path, function_that_runs_only_once, report_only=True)
