@@ -63,6 +63,131 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [A stop that is easy to act on](stops-and-cost.md), and no figure for the cost |
 | | [What a restart must check](what-a-restart-must-check.md) |
 
+## Bugs
+
+One file for each: how it showed, its cause, the fix, the test and the cost. [The README](../README.md#known-issues) lists those that are open.
+
+- [A DeepSpeed job got an earlier experiment's weights](bug-deepspeed-resumes-another-experiment.md)
+- [A Lightning job with `max_steps` could not restart](bug-lightning-with-max-steps-cannot-restart.md)
+- [A `clean` copy held a file that nothing had proved](bug-clean-copy-has-an-unproved-file.md)
+- [A `clean` copy held the verifier's wrong `extra`](bug-clean-copy-has-the-verifiers-wrong-extra.md)
+- [A backup hung on a paused node](bug-backup-hangs-on-a-paused-node.md)
+- [A brief outage hid the proved checkpoint](bug-brief-outage-hides-the-proved-checkpoint.md)
+- [A caller with no credential could exhaust a node's memory](bug-no-credential-needed-to-exhaust-a-nodes-memory.md)
+- [A checkpoint could make the unpickler follow any pointer](bug-the-unpicklers-allow-list-is-not-memory-safe.md)
+- [A checkpoint that verifiers had refuted stayed on offer](bug-refuted-checkpoint-stays-on-offer.md)
+- [A chip that spoilt every checkpoint was never named](bug-chip-that-corrupts-checkpoints-is-never-named.md)
+- [A damaged `secret` made the folder another run](bug-a-damaged-secret-cuts-a-folder-off-from-its-run.md)
+- [A failed sample left the corrupt rescue checkpoint on offer](bug-failed-sample-leaves-corrupt-rescue-on-offer.md)
+- [A fault in a compiled kernel that only one stage has names nobody (open)](bug-a-fault-in-one-stages-compiled-kernel-names-nobody.md)
+- [A fault in the verifier got a chip of the run named](bug-faulty-verifier-gets-a-healthy-chip-named.md)
+- [A faulty chip was taken for the script](bug-faulty-chip-is-taken-for-the-script.md)
+- [A faulty switch got healthy chips named](bug-faulty-switch-gets-a-healthy-chip-named.md)
+- [A full ledger said that all was well](bug-full-ledger-says-all-is-well.md)
+- [A grown cluster became two ledgers after a disk swap](bug-grown-cluster-splits-after-a-disk-swap.md)
+- [A healthy pipeline was suspected on an older PyTorch](bug-healthy-pipeline-is-suspected-on-old-pytorch.md)
+- [A healthy step was redone as another step](bug-step-is-redone-with-other-bits.md)
+- [A hidden write got a healthy chip named](bug-hidden-write-gets-a-healthy-chip-named.md)
+- [A hook's limit was saved up](bug-hook-limit-is-saved-up.md)
+- [A host's certificate can make a node read without end (open)](bug-a-certificate-makes-a-node-read-without-end.md)
+- [A job could hang as it ended during a background save](bug-a-job-hangs-as-it-ends-during-a-background-save.md)
+- [A job that had ended was shown as silent](bug-last-report-is-lost-after-a-backlog.md)
+- [A job's evidence went to the previous job's service](bug-evidence-goes-to-another-jobs-service.md)
+- [A job's own service hung commands and restarts](bug-own-service-hangs-commands-and-restarts.md)
+- [A job's own service that could not become ready hung its commands](bug-a-jobs-own-service-hangs-commands-and-restarts.md)
+- [A kill while a checkpoint was moved aside blocked restarts](bug-kill-while-moving-aside-blocks-restarts.md)
+- [A named witness hid another chip's error](bug-named-witness-hides-another-chips-error.md)
+- [A node that may not read a checkpoint called it lost](bug-node-that-may-not-read-calls-checkpoints-lost.md)
+- [A note in the spool gave the agent's key away](bug-a-spools-note-gives-the-agents-key-away.md)
+- [A one-off error outside products goes unseen](bug-one-off-outside-products-goes-unseen.md)
+- [A proof of an earlier checkpoint gave back a refuted one](bug-earlier-proof-gives-back-a-refuted-checkpoint.md)
+- [A query by root locked the owner out of a run](bug-a-query-by-root-locks-the-owner-out-of-a-run.md)
+- [A rare augmentation got a healthy chip named](bug-rare-augmentation-gets-a-healthy-chip-named.md)
+- [A report-only job died in a replay](bug-report-only-job-dies-in-a-replay.md)
+- [A rescue deleted the checkpoint that the run began from](bug-rescue-deletes-the-checkpoint-that-the-run-began-from.md)
+- [A restart asked before the service had heard of a failed sample](bug-restart-outruns-the-evidence.md)
+- [A restart changed the bits of a job that zeroes its gradients in place](bug-restart-changes-bits-with-bucket-views.md)
+- [A restart from a tainted checkpoint overwrote the good one](bug-report-only-restart-overwrites-the-kept-checkpoint.md)
+- [A restart took a stale answer](bug-restart-takes-a-stale-resume-point.md)
+- [A retry after running out of memory stopped a healthy job](bug-retry-after-out-of-memory-stops-a-healthy-job.md)
+- [A revoked node is still believed when another dials it (open)](bug-a-revoked-node-is-still-believed-when-dialled.md)
+- [A sample silently changed a healthy job](bug-sample-silently-changes-a-healthy-job.md)
+- [A save on an exception left no resume point](bug-save-on-exception-leaves-no-resume-point.md)
+- [A script's second model was replaced by its first](bug-second-fit-takes-the-first-ones-weights.md)
+- [A second proof said `clean`, but its copy was unusable](bug-second-proof-says-clean-but-is-unusable.md)
+- [A slower verifier destroyed the clean copy](bug-slower-verifier-destroys-the-clean-copy.md)
+- [A small error in a sum was never seen](bug-small-error-in-a-sum-is-never-seen.md)
+- [A standing agent never saw a PyTorch job's evidence](bug-standing-agent-never-sees-a-pytorch-jobs-spool.md)
+- [A start at step 0 destroyed a framework's earlier checkpoints](bug-starting-again-destroys-a-frameworks-checkpoints.md)
+- [A stopped job's corrupt rescue checkpoint was recommended](bug-job-is-stopped-and-its-corrupt-rescue-is-recommended.md)
+- [A supervised verifier trained a second job](bug-supervised-verifier-trains-a-second-job.md)
+- [A taint was lost after 64 attempts](bug-taint-is-lost-after-64-attempts.md)
+- [A verifier ended a healthy run's checkpoints for good](bug-verifier-ends-a-healthy-runs-checkpoints.md)
+- [A verifier on one host got no certificate, and blocked the next try](bug-verifier-on-one-host-gets-no-certificate.md)
+- [A verifier overwrote the script's own files](bug-verifier-overwrites-the-scripts-own-files.md)
+- [A verifier without the launcher trained over the run](bug-verify-without-the-launcher-trains-over-the-run.md)
+- [A verifier's script could write in the audit's folder](bug-verifier-writes-in-the-audits-folder.md)
+- [A wrong fingerprint stopped or tainted a sound job](bug-wrong-fingerprint-stops-or-taints-a-sound-job.md)
+- [A wrong sum was seen and applied](bug-wrong-sum-is-seen-and-applied.md)
+- [After a restart of the service, a tainted run was shown as clean](bug-status-forgets-taint-after-restart.md)
+- [An outage of the storage lost checkpoints for good](bug-storage-outage-loses-checkpoints-for-good.md)
+- [Any user of the machine controlled a job's own service](bug-another-user-controls-a-jobs-own-service.md)
+- [FSDP2 over tensor parallelism was refused on PyTorch 2.11](bug-fsdp2-over-tensor-parallelism-is-refused-on-pytorch-2-11.md)
+- [Hidden state that reruns agree on can still change a job](bug-hidden-state-that-reruns-agree-on.md)
+- [Lightning resumed from a withdrawn `last.ckpt`](bug-lightning-resumes-from-withdrawn-last-ckpt.md)
+- [Logging a step's time made every chip a suspect](bug-logging-a-step-time-makes-every-chip-a-suspect.md)
+- [Megatron's asynchronous save lost all training](bug-megatron-async-save-loses-all-training.md)
+- [Moving a node lost the quorum](bug-moving-a-node-loses-the-quorum.md)
+- [No rescue was written after a spoilt checkpoint](bug-no-rescue-after-a-spoilt-checkpoint.md)
+- [Old disks can start without nodes that were added again](bug-old-disks-start-without-nodes-added-again.md)
+- [On Python 3.11.2 every sharded checkpoint of a framework was tainted](bug-debians-python-taints-sharded-checkpoints.md)
+- [On one host, retention deleted the only good checkpoint](bug-one-host-prune-deletes-the-only-good-checkpoint.md)
+- [One full disk blocked the cold start](bug-one-full-disk-blocks-the-cold-start.md)
+- [One host's credential can stall every node (open)](bug-one-outsider-stalls-every-node-and-cannot-be-revoked.md)
+- [One old disk erased the other two](bug-one-old-disk-erases-the-other-two.md)
+- [One outsider can have its path given for another job's name (open)](bug-one-outsider-has-its-path-given-for-anothers-run-name.md)
+- [Open: `supervise --verify` succeeds without a clean last checkpoint](bug-supervise-succeeds-without-a-clean-last-checkpoint.md)
+- [Open: `supervise` can exit with 0 for a bad result](bug-supervise-succeeds-though-the-result-is-bad.md)
+- [Open: `supervise` gives up on a job that saves under one name](bug-supervise-gives-up-on-a-job-that-advances.md)
+- [Open: `verify --follow` never gets past a restart](bug-follow-never-gets-past-a-restart.md)
+- [Open: a chip that always gets one total's checksum wrong is never named](bug-repeatable-checksum-error-blocks-the-job.md)
+- [Open: a chip that damages messages at random may be named too late](bug-random-message-faults-miss-the-deadline.md)
+- [Open: a chip that damages messages both ways is named late](bug-chip-that-damages-both-ways-is-not-named.md)
+- [Open: a chip that spoils a PyTorch job's checkpoints is never named or suspected](bug-pytorch-chip-that-corrupts-checkpoints-is-never-named.md)
+- [Open: a failed first save blocks every restart](bug-failed-first-checkpoint-blocks-restarts.md)
+- [Open: a large checkpoint that has lost its files is recommended](bug-large-rotten-checkpoint-is-recommended.md)
+- [Open: a named chip's earlier error is recommended](bug-named-chips-earlier-error-is-recommended.md)
+- [Open: a repaired chip cannot be a witness](bug-repaired-chip-cannot-witness.md)
+- [Open: a restored folder can reuse an attempt's number](bug-restored-folder-reuses-an-attempt.md)
+- [Open: retention stops when a job repairs every step](bug-retention-stops-under-repair.md)
+- [Open: the stand-in's workers wait an hour for a dead coordinator](bug-rendezvous-waits-for-dead-coordinator.md)
+- [Open: who is named depends on the order in which evidence arrives](bug-storm-loses-a-case.md)
+- [Outsiders can fail `check` for a host that has not trained (open)](bug-outsiders-fail-check-for-a-host-that-has-not-trained.md)
+- [Replays advanced state that was not put back](bug-replays-advance-state-that-is-not-put-back.md)
+- [Retention deleted a pin after a restart by another path](bug-retention-deletes-a-pin-after-a-restart-by-another-path.md)
+- [Revoking the credential that the nodes share stops the cluster (open)](bug-revoking-the-charts-node-credential-stops-the-cluster.md)
+- [Saving under one name overwrote the pinned checkpoint](bug-one-name-overwrites-the-pinned-checkpoint.md)
+- [The best model was loaded from a tainted checkpoint](bug-best-model-is-loaded-from-a-tainted-checkpoint.md)
+- [The default spool could belong to another user](bug-default-spool-can-belong-to-another-user.md)
+- [The rehearsal crashed on PyTorch 2.11](bug-rehearsal-crashes-on-pytorch-2-11.md)
+- [The wrong result of a sum was blamed on the script](bug-wrong-result-of-a-sum-is-blamed-on-the-script.md)
+- [Trainer's checkpoint on SIGTERM destroyed the certified one](bug-sigterm-checkpoint-destroys-the-certified-one.md)
+- [Two commands at once on a job's folder failed](bug-two-commands-at-once-fail.md)
+- [Under `supervise`, torchrun's own restart went back to the launch](bug-supervise-with-max-restarts-goes-back-to-step-0.md)
+- [With `--insecure` beyond loopback, a web page can reach a node (open)](bug-an-insecure-node-accepts-any-host-name.md)
+- [With an empty host name, nothing was certified and nothing said so](bug-an-empty-host-name-silently-certifies-nothing.md)
+- [`REPLAYAUDIT_REPORT_ONLY=false` turned report-only mode on](bug-report-only-false-turns-report-only-on.md)
+- [`export` ran code that a host had chosen](bug-export-runs-code-from-a-saved-call.md)
+- [`resume` gave step 0 for a job with convolutions](bug-resume-gives-step-0-for-a-convolutional-job.md)
+- [`supervise --verify` tainted a healthy run and dropped a healthy host](bug-supervise-rolls-back-a-healthy-run.md)
+- [`supervise` started over among checkpoints](bug-supervise-starts-over-and-destroys-checkpoints.md)
+- [`supervise` trained over a run whose checkpoints were all withdrawn](bug-supervise-restarts-a-withdrawn-run-from-step-0.md)
+- [`torch.compile` crashed the job](bug-torch-compile-crashes-the-job.md)
+- [`verify --follow` deleted the only usable clean copy](bug-follow-deletes-the-only-usable-clean-copy.md)
+- [`verify --follow` hung once the job's own service ended](bug-follow-hangs-once-the-jobs-own-service-ends.md)
+- [`verify` failed if the output path had two dots](bug-verify-fails-if-the-output-path-has-two-dots.md)
+- [`verify` named a healthy chip after a file was edited](bug-verify-names-a-healthy-chip.md)
+
 ## Replaced
 
 These describe code that is gone.
