@@ -153,12 +153,16 @@ class Manager:
         world, settings = self._world, self._settings
         if saved := self._write(rescue, accused):
             self._saved_step = world.lineage.step
-        # Also after a failure, which may be due to a full disk.
+        # Also after a failure, which may be due to a full disk. But failed checkpoints must not
+        # push out the last good one, so that has to be known here, or pinned.
         if world.rank == 0 and settings.checkpoint_keep:
             feedback = world.spool.feedback() if settings.honour_pin else None
+            if self._saved_step < 0 and not (feedback and feedback.pinned):
+                return saved
             if feedback and self.keep_pattern:
                 feedback.pinned.extend(map(str, world.folder.path.glob(self.keep_pattern)))
-            world.folder.prune(settings.checkpoint_keep, feedback, world.lineage)
+            good_step = None if saved else self._saved_step
+            world.folder.prune(settings.checkpoint_keep, feedback, world.lineage, good_step)
         return saved
 
     def end_window(self) -> None:

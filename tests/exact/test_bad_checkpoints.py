@@ -3,9 +3,11 @@
 import errno
 import threading
 
+import numpy as np
 import pytest
 
 from replayaudit.record import checkpoint
+from replayaudit.record.folder import RunFolder
 from replayaudit.standin.model import Model
 from replayaudit.standin.worker import FINISHED, STOPPED
 from tests.exact.runs import Run, fault
@@ -115,3 +117,57 @@ def test_a_full_disk_stops_nothing_and_begins_no_attempt(tmp_path, service, monk
     run, named, clean = judged(tmp_path, service)
     assert (run.record.codes, named, clean) == ({FINISHED}, [], [0, 8, 12])
     assert {line["attempt"] for line in run.record.of("attempt")} == {1}
+
+
+def spoil_files(monkeypatch, *patterns):
+    """Has the storage damage the files that match."""
+    write = checkpoint.write_file
+
+    def writing(path, *pieces):
+        write(path, *[b"!"] * any(map(path.match, patterns)), *pieces)
+
+    monkeypatch.setattr(checkpoint, "write_file", writing)
+
+
+def test_bad_storage_names_no_chip_whose_exports_reuse_their_buffers(
+    tmp_path, service, monkeypatch
+):
+    buffers = {}
+
+    def export(model, _step, piece):
+        name = next(name for name, a in model.state().items() if np.shares_memory(a, piece))
+        buffer = buffers.setdefault((id(model), name, piece.size), np.empty_like(piece))
+        buffer[...] = piece
+        return buffer
+
+    monkeypatch.setattr(Model, "export", export)
+    spoil_files(monkeypatch, "attempt-1-step-4/shard-[01].bin")
+    run, named, clean = judged(tmp_path, service)
+    assert (run.record.codes, named, clean) == ({FINISHED}, [], [0, 4, 8, 12])
+
+
+def test_two_writers_that_err_alike_do_not_outvote_the_chip_whose_file_is_right(
+    tmp_path, service, monkeypatch
+):
+    here, gradient = threading.local(), Model.gradient
+
+    def noting(model, step, rank):
+        here.faulty = rank < 2
+        return gradient(model, step, rank)
+
+    def export(_model, _step, piece):
+        piece = piece.copy()
+        piece.view(np.uint8)[:1] ^= getattr(here, "faulty", False)
+        return piece
+
+    monkeypatch.setattr(Model, "gradient", noting)
+    monkeypatch.setattr(Model, "export", export)
+    run, named, clean = judged(tmp_path, service, hosts=3, steps=6)
+    assert (run.record.codes, named, clean) == ({FINISHED}, [], [0])
+
+
+@pytest.mark.parametrize("job", [{"hosts": 1}, {"retention": "newest"}])
+def test_spoilt_checkpoints_do_not_push_out_the_last_good_one(tmp_path, monkeypatch, job):
+    spoil_files(monkeypatch, "*-step-8/*", "*-step-12/*")
+    Run(tmp_path, steps=12, checkpoint_keep=3, **job)
+    assert RunFolder(tmp_path / "r").checkpoints()[0] == (1, 4)

@@ -25,7 +25,7 @@ from replayaudit.replay.inquest import (
     raise_alarm,
 )
 from replayaudit.replay.messages import Messages
-from replayaudit.replay.ruling import Ruling
+from replayaudit.replay.ruling import Ruling, rule
 from replayaudit.replay.witnesses import announce_replay
 
 
@@ -97,29 +97,25 @@ class ExactInquest(Inquest):
         self._vote(mine, self._panel(mine)[0])
 
     def examine_shard(
-        self,
-        shard: int,
-        writers: Sequence[int],
-        voters: Sequence[int],
-        exported: Sequence[Array] | None,
+        self, shard: int, writers: Sequence[int], voters: Sequence[int], wrote: bytes | None
     ) -> None:
         """Has a panel copy out a shard whose file does not match, and compares its writer's bytes.
 
-        `exported` is what this rank wrote. The claims are about bytes in memory, and not about the
-        file, so a fault of the storage or of the reader accuses nobody.
+        `wrote` is a digest of what this rank wrote. The claims are about bytes in memory, and not
+        about the file, so a fault of the storage or of the reader accuses nobody.
         """
         world, step, writer = self._world, self._world.lineage.step, writers[shard]
-        if world.rank != writer:
-            sits = world.rank in self._panel_of(voters)
-            exported = (
-                checkpoint.export_shard(world.job, step, shard, len(writers)) if sits else None
-            )
+        copied = wrote if world.rank == writer else None
+        if world.rank != writer and world.rank in self._panel_of(voters):
+            copied = digest(*checkpoint.export_shard(world.job, step, shard, len(writers)))
         work = world.work(Work.shard, digest(world.lineage.state, len(writers)), writer, shard)
-        work.step, mine = step, []
-        if exported is not None:
-            mine.append(world.claim(work, Outcome(digest(*exported), 0, Claim.unchecked)))
+        work.step = step
+        mine = [world.claim(work, Outcome(copied, 0, Claim.unchecked))] if copied else []
         claims = self._witness_pool.collect(mine)
-        if len({claim.fingerprint for claim in claims}) > 1:
+        # The writer's bytes may be wrong, since its file is. So they must not outvote anybody.
+        right = rule(claims, world.named).right
+        doubted = any(c.chip == world.roster.chips[writer] and c not in right for c in claims)
+        if doubted and len({claim.fingerprint for claim in claims}) > 1:
             self._rule_on_replicas(claims)
 
     def blame_exchange(self) -> None:

@@ -11,6 +11,7 @@ from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Checkpoint, Chip, File
 from replayaudit.exact.disputes import ExactInquest
 from replayaudit.exact.world import ExactWorld
@@ -63,6 +64,7 @@ class Saver:
         if world.rank == 0:
             text = "the checkpoint of step %d is tainted: %s, which %s wrote, does not match"
             log.warning(text, world.lineage.step, wrong[0].name, wrong[0].writer_host)
+        wrote = digest(*exported) if exported else None  # before an export reuses those buffers
         # A replica whose state is damaged has no vote. The next step's update will convict it.
         voters, inquest = self._fit(), ExactInquest(world, "", lambda _chips: None)
         names = {file.name for file in wrong}
@@ -70,7 +72,7 @@ class Saver:
         # What strikes every writer at once is hardly their chips' doing, unless it comes again.
         for shard in shards if again or len(shards) < len(writers) else ():
             if writers[shard] in voters:
-                inquest.examine_shard(shard, writers, voters, exported)
+                inquest.examine_shard(shard, writers, voters, wrote)
         self.convicted |= inquest.finding.convicted
         self._bad_writers |= inquest.finding.convicted.keys()
         explained = {chip.host for chip in inquest.finding.convicted.values()}

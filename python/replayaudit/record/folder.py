@@ -328,14 +328,17 @@ class RunFolder:
         earlier = (each for each in self._taken() if each < saved.attempt)
         return saved.grade == Grade.screened and all(map(self._had_one_host, earlier))
 
-    def prune(self, keep: int, feedback: Feedback | None, lineage: Lineage) -> None:
+    def prune(
+        self, keep: int, feedback: Feedback | None, lineage: Lineage, good_step: int | None = None
+    ) -> None:
         """Deletes all but the newest `keep` checkpoints, and those that the run `needs`.
 
         With `feedback` it also keeps the two newest that can be certified, in case a pinned one is
-        lost before the feedback says so.
+        lost before the feedback says so. After a failed save, `good_step` is that of the last one
+        that succeeded, which is kept too.
         """
         saved = {point: self._lineage_at(point, lineage) for point in self.checkpoints()}
-        spared = set(list(saved)[-keep:])
+        spared = {*list(saved)[-keep:], *(point for point in saved if point[1] == good_step)}
         if feedback is not None:
             spared.update([p for p in saved if self.can_be_certified(saved[p])][-2:])
             if not any(same_place(Path(each).parent, self.path) for each in feedback.pinned):
