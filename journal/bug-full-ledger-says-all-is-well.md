@@ -1,9 +1,12 @@
 # A full ledger said that all was well
 
-**This bug is open.** No fix has been tried yet.
-
 **How it showed.** With the quota reached and a conviction refused, `status`, `ledger members`, `verdicts` and `resume` all exited with 0.
 
 **Cause.** Only the agent was told of the refusal.
 
-**Test.** `TestAFullLedgerIsTrouble` in `cmd/replayaudit`, an expected failure.
+**Fix.** From 90% of the quota, `status` and `ledger members` report trouble, and the quota is a metric. Once the largest append would not fit either, or the leader's disk is full,
+answers that offer a checkpoint or clear a chip are marked stale.
+
+**Test.** `TestAFullLedgerIsTrouble` in `cmd/replayaudit`.
+
+**Cost.** In the last 8 MiB of the quota no job restarts by itself, even if nothing is waiting.

@@ -97,7 +97,7 @@ func membersCommand() *cobra.Command {
 			return m.Status.Unlisted(m.Status.Members)
 		}
 		finding := findingIf(slices.ContainsFunc(members, func(m ledger.Member) bool {
-			return !m.Status.Ready || m.Status.DiskFull || len(unlisted(m)) > 0
+			return !m.Status.Ready || m.Status.DiskFull || m.Status.NearQuota() || len(unlisted(m)) > 0
 		}))
 		if *asJSON {
 			return cmp.Or(printJSON(cmd, members), finding)
@@ -115,6 +115,9 @@ func membersCommand() *cobra.Command {
 			}
 			if m.Status.DiskFull {
 				state += "; its disk is nearly full"
+			}
+			if m.Status.NearQuota() {
+				state += "; " + ledger.QuotaAdvice
 			}
 			if names := unlisted(m); len(names) > 0 {
 				state += "; restart it with " + strings.Join(names, ", ") + " in its --cluster"

@@ -74,7 +74,11 @@ func TestAFullLedgerIsTrouble(t *testing.T) {
 		_, err := client.Node(c.addresses[0]).Submit(t.Context(), conviction)
 		return connect.CodeOf(err) == connect.CodeResourceExhausted
 	})
-	fixture.StillOpen(t, command("status", c.service[1:]).Run() == nil)
+	expect(t, "status"+c.service, exitFinding, "--quota-gib")
+	expect(t, "ledger members"+c.service, exitFinding, "--quota-gib")
+	for _, question := range []string{"resume run", "verdicts run", "check h2", "machines"} {
+		expect(t, question+" --timeout=2s"+c.service, exitStale)
+	}
 }
 
 // forge changes the verdicts of a backup, and mends its chains.

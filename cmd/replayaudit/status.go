@@ -28,7 +28,7 @@ func init() {
 
 Exit codes:
   0  nothing needs attention
-  1  a node is down or not ready; or a run is silent; has or trains on a named chip that is not
+  1  a node is down, not ready or nearly full; or a run is silent; has or trains on a named chip that is not
      repaired; has an unresolved case, a bad step, a disputed certificate or a full spool; or its newest
      checkpoint is lost or withdrawn`,
 		Example: "  replayaudit status --service n0:7300,n1:7300,n2:7300",

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 )
@@ -167,22 +168,27 @@ func (l *Ledger) changeRoster(ctx context.Context, name string, choose func(rost
 	}
 }
 
-// checkQuorumAfter fails unless a majority would be ready once in has replaced the named voter. The error is
+// checkQuorumAfter fails unless a majority would be ready once in has replaced the named voter, and on the
+// way there. The error is
 // ErrUnavailable if that looks temporary, and otherwise ErrInvalid.
 func checkQuorumAfter(r roster, name string, in voter, rs reports) error {
 	next, err := r.with(name, in)
 	if err != nil {
 		return err
 	}
+	voters := next.Voters
+	if next.Out != (voter{}) && in != (voter{}) && len(voters)%2 == 1 { // finishChange then removes before it adds
+		voters = slices.DeleteFunc(voters, func(s voter) bool { return s == in })
+	}
 	ready, soon := 0, 0
-	for _, s := range next.Voters {
+	for _, s := range voters {
 		if s == in || rs[s.Name].Status.Ready {
 			ready++
 		} else if rs[s.Name].Phase == running { // it may not have heard of a new leader yet
 			soon++
 		}
 	}
-	needed, kind := majority(len(next.Voters)), ErrInvalid
+	needed, kind := majority(len(voters)), ErrInvalid
 	if ready >= needed {
 		return nil
 	} else if ready+soon >= needed {

@@ -79,6 +79,11 @@ func (l *Ledger) awaitAdmission(ctx context.Context, id raftID) (roster, error) 
 		case slices.ContainsFunc(known, func(p Peer) bool { return !slices.Contains(asked, p) }):
 			// Poll the nodes that we have just learned of before concluding that they are down.
 		default:
+			full := errors.Is(l.disk.checkRoomToBootstrap(), ErrFull)
+			if full != rs[l.cfg.Name].Status.DiskFull {
+				l.update(func() { l.status.DiskFull = full })
+				continue
+			}
 			plan, err := planBootstrap(rs, l.cfg.Cluster)
 			if damage := rs[l.cfg.Name].DiskState.Damage; err != nil && damage != "" && l.cfg.PeerListen == "" {
 				l.failed(fmt.Sprintf("a majority of the disks is lost, as its only copy cannot be used (%s); to go on with the entries before any damage, and lose later verdicts, run `replayaudit ledger backup FILE --data %[2]s`, "+

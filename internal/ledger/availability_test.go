@@ -6,20 +6,11 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/replayaudit/replayaudit/internal/checksum"
 )
-
-// stillOpen marks an expected failure: it passes while a known bug shows, and fails once it is gone.
-func stillOpen(t *testing.T, shows bool) {
-	t.Helper()
-	if !shows {
-		t.Error("this known bug no longer shows: make the test require that, and take it out of the README's known issues")
-	}
-}
 
 func TestAColdStartPassesOverAFullDisk(t *testing.T) {
 	t.Parallel()
@@ -37,12 +28,7 @@ func TestAColdStartPassesOverAFullDisk(t *testing.T) {
 	full.awaitReason("no answer from")
 	full.do(request{Op: "fill the disk"})
 	c.start(c.nodes[1:]...)
-	chosen := false
-	eventually(t, "a start", func() bool {
-		chosen = strings.Contains(c.log.String(), "MiB free") && !strings.Contains(c.log.String(), "could not copy")
-		return chosen || c.nodes[1].status().Ready
-	})
-	stillOpen(t, chosen)
+	c.expect("first", c.nodes[1:]...)
 }
 
 func TestARunningNodeIsNotMovedWhileTheQuorumNeedsIt(t *testing.T) {
@@ -52,7 +38,12 @@ func TestARunningNodeIsNotMovedWhileTheQuorumNeedsIt(t *testing.T) {
 		rs[name] = r
 	}
 	err := checkQuorumAfter(rs["n0"].DiskState.Roster, "n2", voter{Peer{"n2", "new:1"}, 9}, rs)
-	stillOpen(t, !errors.Is(err, ErrInvalid))
+	if !errors.Is(err, ErrInvalid) {
+		t.Errorf("moving a node that the quorum needs: %v", err)
+	}
+	if err := checkQuorumAfter(rs["n0"].DiskState.Roster, "n1", voter{Peer{"n1", "new:1"}, 9}, rs); err != nil {
+		t.Errorf("moving the node that is down: %v", err)
+	}
 }
 
 func TestABackupThatStallsEnds(t *testing.T) {
@@ -73,5 +64,7 @@ func TestABackupThatStallsEnds(t *testing.T) {
 	case err = <-ended:
 	case <-time.After(timeout):
 	}
-	stillOpen(t, err == nil)
+	if !errors.Is(err, ErrUnavailable) {
+		t.Errorf("after a long silence: %v", err)
+	}
 }

@@ -60,6 +60,9 @@ func ReadBackup(r io.Reader, visit func(stream string, e Entry) error) error {
 	lines.Buffer(nil, 2*MaxAppendBytes)
 	heads := map[string]Head{}
 	for n := uint64(0); lines.Scan(); n++ {
+		if lines.Err() != nil { // This line is only what had arrived.
+			break
+		}
 		var line backupLine
 		err := json.Unmarshal(lines.Bytes(), &line)
 		if err := version.Check("the backup", line.Format, version.Ledger); err != nil {
@@ -82,6 +85,9 @@ func ReadBackup(r io.Reader, visit func(stream string, e Entry) error) error {
 		if err := visit(line.Stream, e); err != nil {
 			return err
 		}
+	}
+	if errors.Is(lines.Err(), ErrUnavailable) {
+		return lines.Err()
 	}
 	return errors.Join(fmt.Errorf("%w: the backup is cut short", ErrDamaged), lines.Err())
 }

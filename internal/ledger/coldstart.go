@@ -123,9 +123,17 @@ func chooseHistory(rs reports, names []string) (string, error) {
 }
 
 // bestLog returns the report of the node whose log ends last, among those with the given history. Ties go to
-// a node that is in its own roster, and then to the first name.
+// a node that is in its own roster, then to one with room, and then to the first name.
 func bestLog(rs reports, names []string, history string) (best report) {
-	inRoster := func(r report) bool { return r.DiskState.Roster.voter(r.Name) != voter{} }
+	merit := func(r report) (merit int) {
+		if r.DiskState.Roster.voter(r.Name) != (voter{}) {
+			merit += 2
+		}
+		if !r.Status.DiskFull {
+			merit++
+		}
+		return merit
+	}
 	for _, name := range names {
 		r := rs[name]
 		if r.DiskState.Roster.History != history {
@@ -133,7 +141,7 @@ func bestLog(rs reports, names []string, history string) (best report) {
 		}
 		if best.DiskState == nil {
 			best = r
-		} else if order := r.DiskState.End.compare(best.DiskState.End); order > 0 || order == 0 && inRoster(r) && !inRoster(best) {
+		} else if order := r.DiskState.End.compare(best.DiskState.End); order > 0 || order == 0 && merit(r) > merit(best) {
 			best = r
 		}
 	}

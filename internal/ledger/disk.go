@@ -101,14 +101,20 @@ func (d *disk) checkRoom(bytes int64) error {
 	return nil
 }
 
+// checkRoomToBootstrap fails unless the disk can take a second copy of its database.
+func (d *disk) checkRoomToBootstrap() error {
+	if info, err := os.Stat(etcd.DatabasePath(d.path(currentDir))); err == nil {
+		return d.checkRoom(info.Size())
+	}
+	return nil
+}
+
 // bootstrap rewrites this disk as the start of a new generation with roster r. It keeps every entry,
 // including those that raft had not yet committed. The new log still ends at end, so that an interrupted
 // bootstrap does not outrank other disks.
 func (d *disk) bootstrap(id raftID, r roster, end position) error {
-	if info, err := os.Stat(etcd.DatabasePath(d.path(currentDir))); err == nil {
-		if err := d.checkRoom(info.Size()); err != nil {
-			return err
-		}
+	if err := d.checkRoomToBootstrap(); err != nil {
+		return err
 	}
 	_, err := d.replace(id, func(db string) (roster, error) {
 		return r, d.seed(db, r, func(add visitor) (position, error) {

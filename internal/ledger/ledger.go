@@ -42,18 +42,30 @@ type Ledger struct {
 
 // Status is a node's own view of itself and the cluster. It may be stale.
 type Status struct {
-	Name      string `json:"name"`
-	Release   string `json:"release,omitempty"`
-	Format    uint32 `json:"format,omitempty"` // the newest format of a disk that it reads
-	Ready     bool   `json:"ready"`            // admitted, caught up, and in touch with a leader
-	Reason    string `json:"reason,omitempty"` // why not, for a person to read
-	Failure   string `json:"-"`                // why its last try to start failed, until it is ready
-	Leader    Peer   `json:"leader,omitzero"`
-	Members   []Peer `json:"members"`
-	Cluster   []Peer `json:"cluster,omitempty"` // as on its command line
-	SizeBytes int64  `json:"size_bytes"`
-	DiskFull  bool   `json:"disk_full,omitempty"` // this node refuses appends, though it still stores those of others
+	Name       string `json:"name"`
+	Release    string `json:"release,omitempty"`
+	Format     uint32 `json:"format,omitempty"` // the newest format of a disk that it reads
+	Ready      bool   `json:"ready"`            // admitted, caught up, and in touch with a leader
+	Reason     string `json:"reason,omitempty"` // why not, for a person to read
+	Failure    string `json:"-"`                // why its last try to start failed, until it is ready
+	Leader     Peer   `json:"leader,omitzero"`
+	Members    []Peer `json:"members"`
+	Cluster    []Peer `json:"cluster,omitempty"` // as on its command line
+	QuotaBytes int64  `json:"quota_bytes,omitempty"`
+	SizeBytes  int64  `json:"size_bytes"`
+	DiskFull   bool   `json:"disk_full,omitempty"` // this node refuses appends, though it still stores those of others
 }
+
+// NearQuota reports whether the ledger has used 90% of this node's quota.
+func (s Status) NearQuota() bool { return s.QuotaBytes > 0 && s.SizeBytes >= s.QuotaBytes/10*9 }
+
+// MayRefuse reports whether the leader may be refusing appends for lack of room, as far as this node knows.
+func (s Status) MayRefuse() bool {
+	return s.NearQuota() && s.SizeBytes+MaxAppendBytes > s.QuotaBytes || s.DiskFull && s.Leader.Name == s.Name
+}
+
+// QuotaAdvice says what to do about NearQuota.
+const QuotaAdvice = "the ledger has used over 90% of its quota, and records nothing beyond it; restart the nodes one at a time with a larger --quota-gib"
 
 // Unlisted names those of the given nodes that this node's command line lacks. On an empty or old disk it
 // would know nothing of them, and could start a second ledger without them.
@@ -75,7 +87,7 @@ func Open(ctx context.Context, cfg Config) (*Ledger, error) {
 	}
 	l := &Ledger{
 		cfg: cfg, net: peerNet{cfg.Credential}, mux: http.NewServeMux(), done: make(chan struct{}), changed: make(chan struct{}),
-		status: Status{Name: cfg.Name, Release: version.Release, Format: version.Ledger, Reason: "starting", Members: cfg.Cluster, Cluster: cfg.Cluster},
+		status: Status{Name: cfg.Name, Release: version.Release, Format: version.Ledger, Reason: "starting", Members: cfg.Cluster, Cluster: cfg.Cluster, QuotaBytes: cfg.QuotaBytes},
 		phase:  busy, callers: map[Peer]time.Time{},
 		backups: make(chan struct{}, maxBackups), justAsked: make(chan struct{}, 1),
 	}

@@ -8,9 +8,13 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/replayaudit/replayaudit/internal/credential"
 )
+
+// silenceLimit bounds each wait for a node, because a paused one must not hang a script.
+const silenceLimit = 4 * requestTimeout
 
 // Remote is an operator's handle on a running node. Members and Backup work on either of the node's
 // ports; the rest need its peer port.
@@ -27,13 +31,13 @@ func NewRemote(addr string, own *credential.Credential) (*Remote, error) {
 	if err != nil {
 		return nil, err
 	}
-	client.Transport.(fromTransport).ResponseHeaderTimeout = 4 * requestTimeout // a paused node must not hang a script
+	client.Transport.(fromTransport).ResponseHeaderTimeout = silenceLimit
 	return &Remote{base: net.url(strings.TrimPrefix(addr, "http://")) + "/ledger/", client: client}, nil
 }
 
 // Members lists the configured nodes, each with the status that it reports.
 func (r *Remote) Members(ctx context.Context) (members []Member, err error) {
-	body, err := call(ctx, r.client, http.MethodGet, r.base+"members")
+	body, err := r.get(ctx, "members")
 	if err != nil {
 		return nil, err
 	}
@@ -43,7 +47,37 @@ func (r *Remote) Members(ctx context.Context) (members []Member, err error) {
 
 // Backup streams every entry acknowledged before the call, in the form that ReadBackup checks.
 func (r *Remote) Backup(ctx context.Context) (io.ReadCloser, error) {
-	return call(ctx, r.client, http.MethodGet, r.base+"backup")
+	return r.get(ctx, "backup")
+}
+
+// get returns a body whose reads fail with ErrUnavailable once the node has been silent for silenceLimit.
+func (r *Remote) get(ctx context.Context, path string) (io.ReadCloser, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	body, err := call(ctx, r.client, http.MethodGet, r.base+path)
+	if err != nil {
+		cancel()
+		return nil, err
+	}
+	return watchedBody{body, cancel}, nil
+}
+
+type watchedBody struct {
+	io.ReadCloser
+	cancel context.CancelFunc
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	stalled := time.AfterFunc(silenceLimit, b.cancel)
+	n, err := b.ReadCloser.Read(p)
+	if !stalled.Stop() {
+		err = fmt.Errorf("%w: the node has sent nothing for %v", ErrUnavailable, silenceLimit)
+	}
+	return n, err
+}
+
+func (b watchedBody) Close() error {
+	defer b.cancel()
+	return b.ReadCloser.Close()
 }
 
 // Add adds node p, which must be up and waiting to be admitted. If its name is a member's, that member moves

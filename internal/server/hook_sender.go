@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -26,20 +27,19 @@ type hookSender struct {
 	waiting atomic.Int64 // verdicts not yet delivered, for the metrics
 
 	// Only run's goroutine touches these.
-	sent    stream[*api.Delivery]
-	begun   map[string]bool      // by verdict
-	done    map[string]bool      // by verdict
-	begunAt map[string]time.Time // by host
+	sent      stream[*api.Delivery]
+	begun     map[string]bool      // by verdict
+	done      map[string]bool      // by verdict
+	countedAt map[string]time.Time // by host
 }
 
 func (s *server) newHookSender(h hook.Hook) *hookSender {
-	hs := &hookSender{Hook: h, server: s, begun: map[string]bool{}, done: map[string]bool{}, begunAt: map[string]time.Time{}}
+	hs := &hookSender{Hook: h, server: s, begun: map[string]bool{}, done: map[string]bool{}, countedAt: map[string]time.Time{}}
 	hs.sent.ledger, hs.sent.name = s.ledger, sentPrefix+h.Name
 	hs.sent.apply = func(d *api.Delivery) {
+		hs.begun[d.Verdict], hs.countedAt[d.Host] = true, d.Time.AsTime()
 		if d.Done {
 			hs.done[d.Verdict] = true
-		} else {
-			hs.begun[d.Verdict], hs.begunAt[d.Host] = true, d.Time.AsTime()
 		}
 	}
 	return hs
@@ -100,6 +100,8 @@ func (hs *hookSender) due() (due []*api.Verdict) {
 			due = append(due, v)
 		}
 	}
+	// Hosts that the hook keeps refusing must not take the next hour's places too.
+	slices.SortStableFunc(due, func(a, b *api.Verdict) int { return hs.countedAt[a.Host].Compare(hs.countedAt[b.Host]) })
 	hs.waiting.Store(int64(len(due)))
 	return due
 }
@@ -112,10 +114,10 @@ func (hs *hookSender) deliver(ctx context.Context, v *api.Verdict) error {
 		return hs.sent.append(ctx, hs.sent.end(), []*api.Delivery{{Verdict: v.Id, Host: v.Host, Done: done, Time: timestamppb.Now()}})
 	}
 	// Record the host against the rate limit before running the hook, because the node may die right
-	// afterwards.
-	if hs.HostsPerHour > 0 && !hs.begun[v.Id] {
+	// afterwards. That covers an hour of tries, and a host that is taken counts for an hour from then.
+	if hs.HostsPerHour > 0 && (!hs.begun[v.Id] || time.Since(hs.countedAt[v.Host]) >= time.Hour) {
 		others := 0
-		for host, at := range hs.begunAt {
+		for host, at := range hs.countedAt {
 			if host != v.Host && time.Since(at) < time.Hour {
 				others++
 			}

@@ -45,6 +45,7 @@ func TestAHooksLimitIsNotSavedUpWhileItFails(t *testing.T) {
 	fixture.Must(t, err)
 	before := tries.Load()
 	fixture.Eventually(t, "a whole round has passed", func() bool { return tries.Load() > before+2 })
-	_, overLimit := tried.Load("h3")
-	fixture.StillOpen(t, overLimit)
+	if _, told := tried.Load("h3"); told {
+		t.Error("with a limit of one host, the hook was told of two")
+	}
 }

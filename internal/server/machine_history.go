@@ -65,7 +65,7 @@ func (s *server) Machines(ctx context.Context, request *api.MachinesRequest) (*a
 	all := slices.SortedFunc(maps.Values(fleet), func(a, b *api.MachineHistory) int {
 		return cmp.Or(cmp.Compare(b.State, a.State), b.Since.AsTime().Compare(a.Since.AsTime()), cmp.Compare(a.Host, b.Host))
 	})
-	return &api.MachinesResponse{Stale: stale, Machines: all[:min(len(all), maxPageSize)], Matched: uint32(len(all))}, nil
+	return &api.MachinesResponse{Stale: stale || s.mayMissEvidence(), Machines: all[:min(len(all), maxPageSize)], Matched: uint32(len(all))}, nil
 }
 
 // completeHistory adds a machine's repairs, sorts everything by time, and derives the machine's present

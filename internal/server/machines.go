@@ -216,7 +216,7 @@ func (s *server) Machine(ctx context.Context, request *api.MachineRequest) (*api
 		run = identity.Exact(r.name)
 	}
 	record := s.machines.record(request.Machine, run)
-	record.Stale, record.Known = stale, record.Known || s.knowsHost(ctx, request.Machine)
+	record.Stale, record.Known = stale || s.mayMissEvidence(), record.Known || s.knowsHost(ctx, request.Machine)
 	return record, nil
 }
 

@@ -43,6 +43,7 @@ func (s metrics) Collect(out chan<- prometheus.Metric) {
 	node.flag("leader", "This node judges.", s.leader.Load().here)
 	node.set("ledger_nodes", "The size of the cluster.", float64(len(status.Members)))
 	node.set("ledger_size_bytes", "The size of this node's copy of the ledger.", status.LedgerMib*(1<<20))
+	node.set("ledger_quota_bytes", "The size beyond which this node records nothing.", float64(s.ledger.Status().QuotaBytes))
 	for _, c := range s.hookSenders {
 		gauges{out, prometheus.Labels{"hook": c.Name}}.set("hook_waiting_verdicts",
 			"Verdicts that the judging node has yet to deliver, because the hook fails or is at its limit.", float64(c.waiting.Load()))

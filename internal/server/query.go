@@ -37,9 +37,13 @@ func (s *server) NewestClean(ctx context.Context, request *api.NewestCleanReques
 		return nil, err
 	}
 	response := r.newest(ctx, accept, request)
-	response.Stale, response.Doubtful = response.Stale || stale, r.doubtful()
+	response.Stale, response.Doubtful = response.Stale || stale || s.mayMissEvidence(), r.doubtful()
 	return response, nil
 }
+
+// mayMissEvidence reports whether a conviction may be waiting for room in the ledger. An answer that offers a
+// checkpoint or clears a chip is then stale.
+func (s *server) mayMissEvidence() bool { return s.ledger.Status().MayRefuse() }
 
 // newest finds the newest usable checkpoint of grade accept or better, skipping those that the caller found
 // unusable. If there is none, it describes the newest certified one and says why that cannot be used.
@@ -135,7 +139,7 @@ func (s *server) Verdicts(ctx context.Context, request *api.VerdictsRequest) (*a
 	r.entries.RLock()
 	verdicts := r.verdicts[min(from, len(r.verdicts)):]
 	r.entries.RUnlock()
-	response := &api.VerdictsResponse{Stale: stale, Verdicts: verdicts}
+	response := &api.VerdictsResponse{Stale: stale || s.mayMissEvidence(), Verdicts: verdicts}
 	if size := pageSize(request.PageSize, maxPageSize); len(verdicts) > size {
 		response.Verdicts, response.NextPageToken = verdicts[:size], strconv.Itoa(from+size)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/identity"
+	"github.com/replayaudit/replayaudit/internal/ledger"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -46,6 +47,8 @@ func (s *server) askNodes(ctx context.Context) (members []*api.Member) {
 			shown.Problem = "it is not ready: " + m.Status.Reason
 		case m.Status.DiskFull:
 			shown.Problem = "its disk is nearly full"
+		case m.Status.NearQuota():
+			shown.Problem = ledger.QuotaAdvice
 		}
 		members = append(members, shown)
 	}
