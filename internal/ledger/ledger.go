@@ -54,6 +54,8 @@ type Status struct {
 	QuotaBytes int64  `json:"quota_bytes,omitempty"`
 	SizeBytes  int64  `json:"size_bytes"`
 	DiskFull   bool   `json:"disk_full,omitempty"` // this node refuses appends, though it still stores those of others
+
+	leaderAtQuota bool // as a follower last heard
 }
 
 // NearQuota reports whether the ledger has used 90% of this node's quota.
@@ -61,8 +63,10 @@ func (s Status) NearQuota() bool { return s.QuotaBytes > 0 && s.SizeBytes >= s.Q
 
 // MayRefuse reports whether the leader may be refusing appends for lack of room, as far as this node knows.
 func (s Status) MayRefuse() bool {
-	return s.NearQuota() && s.SizeBytes+MaxAppendBytes > s.QuotaBytes || s.DiskFull && s.Leader.Name == s.Name
+	return s.atQuota() || s.leaderAtQuota || s.DiskFull && s.Leader.Name == s.Name
 }
+
+func (s Status) atQuota() bool { return s.NearQuota() && s.SizeBytes+MaxAppendBytes > s.QuotaBytes }
 
 // QuotaAdvice says what to do about NearQuota.
 const QuotaAdvice = "the ledger has used over 90% of its quota, and records nothing beyond it; restart the nodes one at a time with a larger --quota-gib"

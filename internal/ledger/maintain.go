@@ -72,6 +72,19 @@ func (l *Ledger) maintain(m *member) {
 		default:
 			lastLed, steady = time.Now(), true
 		}
+		l.noteLeadersQuota(m)
+	}
+}
+
+// noteLeadersQuota asks the leader whether it is full, once that is plausible. Copies of one ledger differ in
+// size, so a follower cannot tell from its own.
+func (l *Ledger) noteLeadersQuota(m *member) {
+	s, full := l.Status(), false
+	if s.Ready && s.Leader.Name != s.Name && s.SizeBytes > s.QuotaBytes/4 {
+		full = l.ask(m.ctx, s.Leader).Status.atQuota()
+	}
+	if full != s.leaderAtQuota {
+		l.update(func() { l.status.leaderAtQuota = full })
 	}
 }
 
