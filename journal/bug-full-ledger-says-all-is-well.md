@@ -4,7 +4,7 @@
 
 **Cause.** Only the agent was told of the refusal.
 
-**Fix.** From 90% of the quota, `status` and `ledger members` report trouble, and the quota is a metric. Once the largest append would not fit either, or the leader's disk is full,
+**Fix.** From 90% of the quota, `status` and `ledger members` report trouble, and the quota is a metric. Once the leader has refused an append, or the largest would not fit, or the leader's disk is full,
 answers that offer a checkpoint or clear a chip are marked stale.
 
 **Test.** `TestAFullLedgerIsTrouble` in `cmd/replayaudit`.

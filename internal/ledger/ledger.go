@@ -54,22 +54,27 @@ type Status struct {
 	QuotaBytes int64  `json:"quota_bytes,omitempty"`
 	SizeBytes  int64  `json:"size_bytes"`
 	DiskFull   bool   `json:"disk_full,omitempty"` // this node refuses appends, though it still stores those of others
+	Refused    bool   `json:"refused,omitempty"`   // it has refused an append for its quota, since it was started
 
 	leaderAtQuota bool // as a follower last heard
 }
 
-// NearQuota reports whether the ledger has used 90% of this node's quota.
-func (s Status) NearQuota() bool { return s.QuotaBytes > 0 && s.SizeBytes >= s.QuotaBytes/10*9 }
+// NearQuota reports whether the ledger has used 90% of this node's quota, or has met it.
+func (s Status) NearQuota() bool {
+	return s.Refused || s.QuotaBytes > 0 && s.SizeBytes >= s.QuotaBytes/10*9
+}
 
 // MayRefuse reports whether the leader may be refusing appends for lack of room, as far as this node knows.
 func (s Status) MayRefuse() bool {
 	return s.atQuota() || s.leaderAtQuota || s.DiskFull && s.Leader.Name == s.Name
 }
 
-func (s Status) atQuota() bool { return s.NearQuota() && s.SizeBytes+MaxAppendBytes > s.QuotaBytes }
+func (s Status) atQuota() bool {
+	return s.Refused || s.NearQuota() && s.SizeBytes+MaxAppendBytes > s.QuotaBytes
+}
 
 // QuotaAdvice says what to do about NearQuota.
-const QuotaAdvice = "the ledger has used over 90% of its quota, and records nothing beyond it; restart the nodes one at a time with a larger --quota-gib"
+const QuotaAdvice = "the ledger is at or near its quota, and records nothing beyond it; restart the nodes one at a time with a larger --quota-gib"
 
 // Unlisted names those of the given nodes that this node's command line lacks. On an empty or old disk it
 // would know nothing of them, and could start a second ledger without them.

@@ -55,6 +55,9 @@ func (l *Ledger) Append(ctx context.Context, stream string, after Head, entries 
 		return Head{}, err
 	}
 	if used := m.etcd.BytesInUse(); used+int64(size) > l.cfg.QuotaBytes {
+		if !l.Status().Refused {
+			l.update(func() { l.status.Refused = true })
+		}
 		return Head{}, fmt.Errorf("%w: %d of %d bytes are used; restart the nodes one at a time with a larger quota",
 			ErrFull, used, l.cfg.QuotaBytes)
 	}
