@@ -31,6 +31,20 @@ func TestAColdStartPassesOverAFullDisk(t *testing.T) {
 	c.expect("first", c.nodes[1:]...)
 }
 
+// A client passes over a stale answer, so it is not enough that the leader knows.
+func TestFollowersKnowWhenEveryDiskIsFull(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	for _, n := range c.nodes {
+		n.do(request{Op: "fill the disk"})
+	}
+	for _, n := range c.nodes {
+		eventually(t, n.Peer.Name+" to know that appends are refused", func() bool {
+			return n.do(request{Op: "may refuse"}).Err == ErrFull.Error()
+		})
+	}
+}
+
 func TestARunningNodeIsNotMovedWhileTheQuorumNeedsIt(t *testing.T) {
 	rs, _ := stopped("h:5:9 - h:5:9")
 	for name, r := range rs {

@@ -72,6 +72,10 @@ func runNode(encoded string) {
 			resp.Head, err = l.Append(r.Context(), req.Stream, req.After, req.Data)
 		case "fill the disk":
 			l.disk.reserve.Store(1 << 60)
+		case "may refuse":
+			if l.Status().MayRefuse() {
+				err = ErrFull
+			}
 		case "campaign":
 			m := l.runningMember()
 			if m == nil {

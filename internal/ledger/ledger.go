@@ -56,7 +56,7 @@ type Status struct {
 	DiskFull   bool   `json:"disk_full,omitempty"` // this node refuses appends, though it still stores those of others
 	Refused    bool   `json:"refused,omitempty"`   // it has refused an append for its quota, since it was started
 
-	leaderAtQuota bool // as a follower last heard
+	leaderIsFull bool // as a follower last heard
 }
 
 // NearQuota reports whether the ledger has used 90% of this node's quota, or has met it.
@@ -66,7 +66,7 @@ func (s Status) NearQuota() bool {
 
 // MayRefuse reports whether the leader may be refusing appends for lack of room, as far as this node knows.
 func (s Status) MayRefuse() bool {
-	return s.atQuota() || s.leaderAtQuota || s.DiskFull && s.Leader.Name == s.Name
+	return s.atQuota() || s.leaderIsFull || s.DiskFull && s.Leader.Name == s.Name
 }
 
 func (s Status) atQuota() bool {

@@ -72,19 +72,19 @@ func (l *Ledger) maintain(m *member) {
 		default:
 			lastLed, steady = time.Now(), true
 		}
-		l.noteLeadersQuota(m)
+		l.noteLeadersRoom(m)
 	}
 }
 
-// noteLeadersQuota asks the leader whether it is full, once that is plausible. Copies of one ledger differ in
-// size, so a follower cannot tell from its own.
-func (l *Ledger) noteLeadersQuota(m *member) {
+// noteLeadersRoom asks the leader whether it is full, once that is plausible. Copies of one ledger differ in
+// size, so a follower cannot tell from its own. A leader with a full disk stays only if the others' are full too.
+func (l *Ledger) noteLeadersRoom(m *member) {
 	s, full := l.Status(), false
-	if s.Ready && s.Leader.Name != s.Name && s.SizeBytes > s.QuotaBytes/4 {
-		full = l.ask(m.ctx, s.Leader).Status.atQuota()
+	if s.Ready && s.Leader.Name != s.Name && (s.SizeBytes > s.QuotaBytes/4 || s.DiskFull) {
+		full = l.ask(m.ctx, s.Leader).Status.MayRefuse()
 	}
-	if full != s.leaderAtQuota {
-		l.update(func() { l.status.leaderAtQuota = full })
+	if full != s.leaderIsFull {
+		l.update(func() { l.status.leaderIsFull = full })
 	}
 }
 
