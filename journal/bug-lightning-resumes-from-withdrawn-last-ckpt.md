@@ -9,3 +9,5 @@
 **Test.** `test_a_restart_does_not_outrun_the_evidence_even_if_the_script_names_a_path` in `tests/torch/test_restarts.py`.
 
 **Cost.** A script's own choice now waits for the service. `REPLAYAUDIT_RESUME=PATH` overrides that.
+
+**Later.** With `save_last`, `resume` gave an old `last.ckpt` that had been moved aside, though the same state lay in place under its epoch's name. That was sound, but easily taken for the withdrawn `last.ckpt`. It now gives the one in place, and pins both, which may keep one more copy. `TestACopyThatWasMovedAsideYieldsToItsTwinInPlace` shows it.

@@ -33,6 +33,9 @@ const (
 	maxReasonBytes = 300
 )
 
+// IsMoved reports whether a checkpoint was moved aside, because its name was about to be used again.
+func IsMoved(path string) bool { return strings.Contains(path, "/"+movedAside+"/") }
+
 // Visible reports whether this machine can see the folder that holds the run's checkpoints.
 // Only then does a missing checkpoint mean that it is gone.
 //

@@ -165,7 +165,7 @@ func (r *run) pin(ctx context.Context) *pb.Feedback {
 		default:
 			continue
 		}
-		feedback.Pinned = append(feedback.Pinned, c.Path)
+		feedback.Pinned = append(feedback.Pinned, r.places(ctx, c)...)
 	}
 	if newest.Certificate == nil {
 		return feedback
@@ -187,6 +187,11 @@ func (r *run) pin(ctx context.Context) *pb.Feedback {
 	return feedback
 }
 
+// places returns what to pin for c: its own path, and that which would be recommended in its place.
+func (r *run) places(ctx context.Context, c judge.Checkpoint) []string {
+	return slices.Compact([]string{c.Path, r.inPlace(ctx, c).Path})
+}
+
 // fallbacks returns the path of the newest usable checkpoint that no failure of the next sample could
 // withdraw, and those of any newer such checkpoints that are still being checked.
 func (r *run) fallbacks(ctx context.Context, lastPassedSample *pb.Point) (paths []string) {
@@ -196,7 +201,7 @@ func (r *run) fallbacks(ctx context.Context, lastPassedSample *pb.Point) (paths 
 		}
 		err := r.files.check(ctx, c)
 		if err == nil || errors.Is(err, checkpoint.ErrUnfinished) {
-			if paths = append(paths, c.Path); err == nil || len(paths) == maxUnfinished {
+			if paths = append(paths, r.places(ctx, c)...); err == nil || len(paths) >= maxUnfinished {
 				break
 			}
 		}

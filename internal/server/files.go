@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"maps"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -131,6 +132,25 @@ func (f *files) check(ctx context.Context, c judge.Checkpoint) error {
 		return err
 	}
 	return f.reported(c)
+}
+
+// inPlace returns c or, if that was moved aside, a usable checkpoint of the same state that still lies where
+// its framework wrote it, and where the framework's own tools look.
+func (r *run) inPlace(ctx context.Context, c judge.Checkpoint) judge.Checkpoint {
+	if !checkpoint.IsMoved(c.Path) {
+		return c
+	}
+	for twin := range r.resumable(c.Grade, nil) {
+		if isAfter(c, twin) {
+			break
+		}
+		// One of the same name is the place that c has left.
+		stays := !checkpoint.IsMoved(twin.Path) && filepath.Base(twin.Path) != filepath.Base(c.Path)
+		if stays && !isAfter(twin, c) && twin.State == c.State && twin.Grade == c.Grade && r.files.check(ctx, twin) == nil {
+			return twin
+		}
+	}
+	return c
 }
 
 // resumable yields the resumable checkpoints of grade accept or better, newest first. The caller may add

@@ -179,3 +179,17 @@ func TestEachGradeIsKeptApartAndPinned(t *testing.T) {
 		t.Errorf("listed %q", listed)
 	}
 }
+
+func TestACopyThatWasMovedAsideYieldsToItsTwinInPlace(t *testing.T) {
+	n, folder := alone(t), t.TempDir()
+	twin := n.certify(folder, 6, pb.Grade_clean)
+	moved := fixture.Checkpoint(t, folder+"/replayaudit-previous/step-6-0", 6)
+	fixture.Must(t, os.Rename(moved.Path, moved.Path+"-last"))
+	moved.Path += "-last"
+	n.submit(fixture.Reports("run", 6, pb.Grade_clean, moved)...)
+	fixture.Eventually(t, "the twin is recommended, and both are pinned", func() bool {
+		return n.newest(pb.Grade_clean).Path == twin.Path && slices.Equal(n.feedback().GetPinned(), []string{moved.Path, twin.Path})
+	})
+	fixture.Rot(t, twin)
+	n.recommends(moved)
+}

@@ -54,6 +54,9 @@ func (r *run) newest(ctx context.Context, accept pb.Grade, request *api.NewestCl
 	}
 	response, unfinished := &api.NewestCleanResponse{}, 0
 	for c := range r.resumable(accept, nil) {
+		if twin := r.inPlace(ctx, c); unusable[twin.FolderID] == nil {
+			c = twin
+		}
 		err, heldAgainst := unusable[c.FolderID], ""
 		if err == nil {
 			if err = r.files.check(ctx, c); err != nil && request.GetRecheck() && !errors.Is(err, checkpoint.ErrUnfinished) {
