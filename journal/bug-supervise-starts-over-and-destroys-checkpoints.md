@@ -8,4 +8,4 @@
 
 **Test.** `test_an_empty_variable_is_no_order_to_start_again` and `test_a_trainer_takes_no_other_models_weights_and_does_not_train_over_them` in `tests/torch/test_restarts.py`; `TestNobodyStartsOverInAFolderThatTheServiceDoesNotKnow`; `test_a_supervised_job_does_not_start_over_among_checkpoints`.
 
-**Cost.** The meaning of an empty variable has changed, and a supervised command has three more variables to pass on. An exact trainer that is started by hand with no path still begins at step 0, with a warning, and deletes nothing.
+**Cost.** The meaning of an empty variable has changed, and a supervised command has three more variables to pass on.

@@ -98,7 +98,8 @@ func (s standin) command(j *job, w *worker, slot int, resume string) process.Com
 	if len(j.pauseOn) > 0 {
 		args = append(args, "--pause-on", strings.Join(j.pauseOn, ","))
 	}
-	return process.Command{Args: args, Env: []string{"OPENBLAS_NUM_THREADS=1"}}
+	// A drill that finds nothing certified starts its job again. A path overrides this order.
+	return process.Command{Args: args, Env: []string{"OPENBLAS_NUM_THREADS=1", "REPLAYAUDIT_RESUME=from-scratch"}}
 }
 
 func writeJSON(path string, value any) error {

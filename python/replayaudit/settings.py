@@ -8,6 +8,9 @@ from typing import Literal
 #: Variables that `supervise` sets: the checkpoint that it chose at the launch, which may be none,
 #: and the service that it asked.
 OFFERED, OFFERED_BY = "REPLAYAUDIT_OFFERED", "REPLAYAUDIT_OFFERED_BY"
+#: As `resume`, the order to begin at step 0. An empty value is no order: it is what a failed
+#: `$(replayaudit resume RUN)` gives.
+FROM_SCRATCH = "from-scratch"
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -199,9 +199,9 @@ def test_no_run_starts_on_a_named_chip_until_it_is_repaired(tmp_path, service, r
     named_in(tmp_path, service)
     job = Job(tmp_path, service, run)
     assert refused(job.train())
-    assert job.train(hosts=("h0", "h3", "h2"))[0] == {FINISHED}
+    assert job.train(hosts=("h0", "h3", "h2"), resume="from-scratch")[0] == {FINISHED}
     service.repair("h1w0")
-    assert job.train()[0] == {FINISHED}  # though no agent has brought the news
+    assert job.train(resume="from-scratch")[0] == {FINISHED}  # though no agent has brought the news
 
 
 @pytest.mark.parametrize("choice", ["continue", "repair"])
@@ -222,7 +222,7 @@ def test_without_the_service_a_job_avoids_the_chip_that_it_convicted_and_no_othe
     with job.agents():
         assert job.train(FLIP)[0] == {STOPPED}
         assert refused(job.train())
-        assert job.train(hosts=("h0", "h3", "h2"))[0] == {FINISHED}
+        assert job.train(hosts=("h0", "h3", "h2"), resume="from-scratch")[0] == {FINISHED}
 
 
 @pytest.mark.parametrize(("audit", "every"), [("full", 4), ("replay", 4), ("replay", 1)])

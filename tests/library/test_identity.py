@@ -58,7 +58,9 @@ def test_a_forgotten_resume_flag_deletes_nothing(job, tmp_path, caplog, retentio
     best, keep = tmp_path / "run" / "attempt-1-step-6", {"checkpoint_keep": 1}
     job("run", 6, **keep, retention=retention)
     assert "earlier training" not in caplog.text
-    job("run", 8, **keep, retention=retention)
+    with pytest.raises(ValueError, match="was given no checkpoint"):
+        job("run", 8, **keep, retention=retention)
+    job("run", 8, resume=Path("from-scratch"), **keep, retention=retention)
     assert str(best) in caplog.text
     # With the service's word that attempt 2 has got further, retention has every excuse.
     job("run", 14, resume=tmp_path / "run" / "attempt-2-step-8", **keep, retention=retention)
@@ -151,5 +153,5 @@ def test_a_damaged_secret_does_not_make_the_folder_another_run(tmp_path, left):
 def test_a_supervised_job_does_not_start_over_among_checkpoints(job, monkeypatch):
     monkeypatch.setenv("REPLAYAUDIT_OFFERED", "")
     job("run", 2)
-    with pytest.raises(ValueError, match="the supervisor offers no checkpoint"):
+    with pytest.raises(ValueError, match="was given no checkpoint"):
         job("run", 2)

@@ -106,6 +106,15 @@ def test_a_trainer_takes_no_other_models_weights_and_does_not_train_over_them(tm
     assert "would begin at step 0, but its folder holds" in job.train(tmp_path / "out")[0].error
 
 
+def test_a_run_that_has_saved_nothing_does_not_train_over_unaudited_checkpoints(tmp_path, service):
+    edits = {"max_steps=STEPS": "max_steps=3"}
+    job = Job(tmp_path, service, edited(EXAMPLES / "trainer.py", tmp_path, edits), ranks=1)
+    (folder := tmp_path / "out" / "replayaudit").mkdir(parents=True)
+    RunFolder(folder).new_attempt()  # as a job leaves it that is killed before its first save
+    job.train(tmp_path / "out", audited=False)
+    assert "would begin at step 0, but its folder holds" in job.train(tmp_path / "out")[0].error
+
+
 def test_the_spool_of_a_standing_agent_is_used_as_it_is(job):
     (spool := job.root / "standing").mkdir()
     (spool / "agent.lock").touch()

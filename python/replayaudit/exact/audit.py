@@ -21,7 +21,7 @@ from replayaudit.record import checkpoint, reporting
 from replayaudit.record.folder import RunFolder
 from replayaudit.record.spool import Spool
 from replayaudit.replay.sampling import Sampling
-from replayaudit.settings import OFFERED, Settings
+from replayaudit.settings import FROM_SCRATCH, Settings
 
 _NEW, _LOADED, _TRAINED = range(3)
 
@@ -44,7 +44,9 @@ class Audit:
         job: The trainer.
         chip: This worker's identity. Its `serial` must be unique, and follow the hardware.
         settings: How to audit.
-        resume: A checkpoint to load into `job`. With None the job starts from its present state.
+        resume: A checkpoint to load into `job`. With None the job starts from its present state,
+            but only in a folder without checkpoints, or if `REPLAYAUDIT_RESUME` is "from-scratch".
+            That word may also stand in place of the path.
         observer: Is called with the kind and the fields of each event, such as an alarm, a replay
             or a checkpoint. docs/drills.md lists them.
 
@@ -69,6 +71,8 @@ class Audit:
         self._sampling = Sampling(
             self._key, job.micro_batches, settings.replay_share, settings.checkpoint_every
         )
+        self._from_scratch = str(resume or os.environ.get("REPLAYAUDIT_RESUME")) == FROM_SCRATCH
+        resume = None if self._from_scratch else resume
         self._origin = _LOADED if resume else _NEW
         if resume:
             try:
@@ -98,13 +102,13 @@ class Audit:
 
         Raises:
             PeerLostError: If a rank fails.
-            ValueError: If the ranks differ in their settings or their initial state, or none has an
-                intact state.
+            ValueError: If the ranks differ in their settings or their initial state, if none has an
+                intact state, or if the job would begin at step 0 beside checkpoints, unordered.
             StoppedError: If a chip is named and not repaired, and `on_error` is "stop".
         """
         world, on_disk = self._form(group)
         admit(world, self._settings)
-        _refuse_to_start_over(world)
+        _refuse_to_start_over(world, self._from_scratch)
         new_data = on_disk and data_has_changed(world)
         open_claims = reopening.reopen_cases(
             world, self._settings, self._sampling, trains_next=True
@@ -216,14 +220,15 @@ class Audit:
         stepper.save_again_if_spoilt()
 
 
-def _refuse_to_start_over(world: ExactWorld) -> None:
-    """A supervisor whose service knows of no checkpoint has not ordered a start at step 0."""
+def _refuse_to_start_over(world: ExactWorld, ordered: bool) -> None:
+    """A missing path is no order to begin at step 0: it is what a forgotten flag gives."""
     if not world.lineage.attempt:
-        looks = world.rank == 0 and OFFERED in os.environ
+        looks = world.rank == 0 and not ordered
         found = world.folder.unrelated_checkpoints(world.lineage) if looks else []
         if world.side_channel.all_reduce(b"y" * bool(found)):
             world.leave()
             raise ValueError(
-                f"the supervisor offers no checkpoint, but {world.folder.path} has some. Start the "
-                "job once by hand, from one of them or from step 0"
+                f"this job was given no checkpoint, but {world.folder.path} has some. Start it "
+                f"from the one that `replayaudit resume` gives, or set "
+                f"REPLAYAUDIT_RESUME={FROM_SCRATCH} to start again"
             )

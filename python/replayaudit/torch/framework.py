@@ -379,8 +379,8 @@ class FrameworkAudit(StepAudit):
         elif guarded and not path:
             found = self._framework.existing() if world.rank == 0 else None
             with contextlib.suppress(ValueError):  # A damaged manifest may hide a sound one.
-                if found and world.folder.has_begun() and not foreign.is_sound(found):
-                    found = None  # This run's own, which was cut short or is tainted.
+                if found and restart.is_spoilt(world, found):
+                    found = None
             problem = f"this job would begin at step 0, but its folder holds {found}. {restart.HOW}"
             refuse(world, problem if found else "")
         FrameworkAudit._taken |= {folder, path}

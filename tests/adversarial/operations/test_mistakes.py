@@ -79,7 +79,7 @@ def test_a_forgotten_resume_flag_deletes_no_resume_point(site):
     Job(site, checkpoint_keep=1).wait()
     site.offers("job", 200)
     best = site.resume("job")
-    Job(site, checkpoint_keep=1, steps=300).wait()
+    Job(site, "from-scratch", checkpoint_keep=1, steps=300).wait()
     assert Path(best).exists(), "the old run's best checkpoint was deleted"
     expect_offer(site, "job", Job(site, best, checkpoint_keep=1, steps=400).wait(), 400)
 
@@ -98,7 +98,8 @@ def test_jobs_that_share_a_name_are_kept_apart(site):
 def test_a_second_job_in_the_same_folder_is_noticed(site):
     """A script is submitted twice, the second time with another seed."""
     first = Job(site, steps=1500, checkpoint_keep=2).reaches(100)
-    second = Job(site, model_seed=2, steps=100, on=HOSTS[4:], checkpoint_keep=2).wait()
+    keys = {"model_seed": 2, "steps": 100, "checkpoint_keep": 2}
+    second = Job(site, "from-scratch", on=HOSTS[4:], **keys).wait()
     first.wait()
     # A refusal of the second job would do too, or an alarm.
     misled = second.codes == {0} and not site.offers("job", 1500, 10)
@@ -229,7 +230,7 @@ def test_wrong_credentials_certify_nothing_until_put_right(site):
     expect_trouble(site, "job", job)
     job.kill()
     assert not site.resume("job"), "two hosts of four had a checkpoint certified"
-    job = Job(site, steps=3000, max_steps_per_s=30)
+    job = Job(site, "from-scratch", steps=3000, max_steps_per_s=30)
     assert eventually(lambda: site.resume("job"), 80), (
         f"nothing is certified at step {job.step}:\n{site.ask('status', 'job').stdout}"
     )
@@ -397,6 +398,6 @@ def test_a_faulty_network_card_is_named(site):
         time.sleep(2)
         if job.step == keys["steps"]:
             break
-        resume = site.resume("job") or None
+        resume = site.resume("job") or "from-scratch"
     expect_named(site, "job", "h2w0")
     expect_offer(site, "job", job, 600)

@@ -18,7 +18,7 @@ from replayaudit.group.world import World
 from replayaudit.record import checkpoint
 from replayaudit.record.files import write_file
 from replayaudit.record.spool import find_command
-from replayaudit.settings import OFFERED, OFFERED_BY
+from replayaudit.settings import FROM_SCRATCH, OFFERED, OFFERED_BY
 from replayaudit.torch.check.fingerprint import combine
 from replayaudit.torch.check.levels import level_of
 from replayaudit.torch.checkpoint import foreign
@@ -28,9 +28,6 @@ from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.step_log import StepLog
 from replayaudit.torch.settings import TorchSettings
 
-#: As `resume`, the order to begin at step 0. An empty value is no order: it is what a failed
-#: `$(replayaudit resume RUN)` gives.
-FROM_SCRATCH = "from-scratch"
 HOW = f"Set REPLAYAUDIT_RESUME to a checkpoint's path, or to {FROM_SCRATCH} to start again"
 _GRADES = "clean", "screened", "sampled"
 _UNKNOWN_RUN = 4  # an exit code of the command
@@ -78,6 +75,11 @@ def choose(
 def has_checkpoints(world: World) -> bool:
     """Whether the run has one after step 0 that is not known to be tainted. It is for rank 0."""
     return _last_untainted(world) is not None
+
+
+def is_spoilt(world: World, path: Path) -> bool:
+    """Whether this run wrote a checkpoint, and knows it to be worthless. Raises ValueError."""
+    return _own_lineage(world, path) is not None and not foreign.is_sound(path)
 
 
 def newest(world: World) -> Path | None:
