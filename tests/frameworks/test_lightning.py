@@ -152,3 +152,18 @@ def test_a_job_with_max_steps_restarts_bit_for_bit(tmp_path, service, unaudited)
     job, output = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits)), tmp_path / "out"
     outcome(output, job.train(output, STEPS="6"))
     assert outcome(output, job.train(output, STEPS="12"), version=1)[0] == unaudited[0]
+
+
+#: The script changes its model after training, and saves that under the checkpoint's name.
+SAVES_AFTERWARDS = """
+model.half()
+trainer.save_checkpoint(trainer.checkpoint_callback.best_model_path)
+if trainer.is_global_zero:"""
+
+
+def test_a_save_after_fit_leaves_the_certified_checkpoint_of_that_name(tmp_path, service):
+    edits = {"\nif trainer.is_global_zero:": SAVES_AFTERWARDS, "max_epochs=4": "max_epochs=1"}
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits))
+    assert {each.error for each in job.train(tmp_path / "out")} == {""}
+    offer = service.command("resume", job.run, "--accept", "screened").stdout
+    assert "/replayaudit-previous/step-3-" in offer

@@ -1,7 +1,9 @@
 """A framework neither deletes nor overwrites a checkpoint that may still be needed."""
 
 import json
+import os
 import shutil
+import subprocess
 import sys
 from functools import partial
 from pathlib import Path
@@ -10,6 +12,7 @@ from unittest import mock
 import pytest
 
 from replayaudit.record import checkpoint
+from replayaudit.torch.checkpoint.formats import read_distributed
 from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
 from tests.support.proofs import files_in
 from tests.torch.test_framework import SCRIPT, train
@@ -246,3 +249,61 @@ def test_the_audit_ends_only_once_the_background_writer_has(tmp_path, service):
     edits = {"\n            self.writing = checkpoint.future\n": SLOW_WRITER}
     train(Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=1), 2)
     assert [each.name for each in tmp_path.glob("out/watched-*")] == ["watched-True"]
+
+
+#: A thread multiplies, and waits for the interpreter inside a kernel as that is taken away.
+REMOVES_KERNELS = """
+import sys, time, torch
+from concurrent.futures import ThreadPoolExecutor
+from replayaudit.torch.record.overrides import Overrides
+
+def multiply(matrix=torch.ones(2, 2)):
+    while going:
+        matrix @ matrix
+
+sys.setswitchinterval(100)
+for _ in range(50):
+    overrides, going = Overrides(torch.device("cpu")), True
+    thread = ThreadPoolExecutor().submit(multiply)
+    time.sleep(0.002)
+    until = time.monotonic() + 0.01
+    while time.monotonic() < until:
+        pass
+    overrides.remove()
+    going = False
+    thread.result()
+"""
+
+
+def test_a_writer_survives_an_audit_that_ends_without_waiting_for_it():
+    spoil_freed = {"MALLOC_PERTURB_": "165", "GLIBC_TUNABLES": "glibc.malloc.tcache_count=0"}
+    env = os.environ | spoil_freed | {"OMP_NUM_THREADS": "1"}
+    subprocess.run([sys.executable, "-c", REMOVES_KERNELS], env=env, check=True, timeout=300)
+
+
+def rot(checkpoint):
+    """Changes a weight, and leaves the file readable."""
+    bias = read_distributed(checkpoint)["model.0.bias"]([0], [20]).numpy().tobytes()
+    [file] = checkpoint.glob("*.distcp")
+    file.write_bytes(file.read_bytes().replace(bias, bias[4:] + bias[:4]))
+
+
+def test_a_new_run_does_not_certify_another_runs_checkpoint_that_has_rotted(tmp_path, service):
+    train(Job(tmp_path, service, SCRIPT, ranks=1), 2)
+    rot(origin := tmp_path / "out" / "step-2")
+    job = Job(tmp_path / "new", service, SCRIPT, ranks=1)
+    job.root.mkdir()
+    [ending] = job.train(job.root / "out", 3, REPLAYAUDIT_RESUME=str(origin))
+    assert "has changed" in ending.error and offer(job) == ""
+    (origin / "manifest.json").unlink()
+    assert train(job, 3, REPLAYAUDIT_RESUME=str(origin))[0] == 2
+
+
+def test_a_restart_does_not_go_on_from_an_adopted_checkpoint_that_has_rotted(tmp_path, service):
+    train(Job(tmp_path, service, SCRIPT, ranks=1), 2)
+    ((origin := tmp_path / "out" / "step-2") / "manifest.json").unlink()
+    job = Job(tmp_path / "new", service, SCRIPT, ranks=1)
+    job.root.mkdir()
+    train(job, 3, REPLAYAUDIT_RESUME=str(origin))
+    rot(origin)
+    assert "has changed" in job.train(job.root / "out", 4)[0].error

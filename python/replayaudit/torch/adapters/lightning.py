@@ -8,6 +8,7 @@ import re
 import shutil
 from collections import OrderedDict
 from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -29,25 +30,49 @@ RANDOM_STATES = "replayaudit_random_states"
 _BESIDE_TOTALS = "_update_count", "_forward_cache"
 #: The names that `ModelCheckpoint` gives the newest checkpoint.
 _LAST = re.compile(r"(^|/)last(-v\d+)?\.ckpt$")
+#: The attribute in which a trainer keeps the audit of its last `fit`, once that is over.
+_LAST_AUDIT = "_replayaudit_last_audit"
 _STRATEGIES = ("SingleDeviceStrategy", "DDPStrategy")
 
 
 def install(**options: Any) -> None:
     """Audits every later call of `Trainer.fit`. `options` go to `FrameworkAudit`."""
     base = importlib.import_module("lightning.pytorch.trainer.trainer").Trainer
-    fit = base.fit
+    fit, save = base.fit, base.save_checkpoint
 
     @functools.wraps(fit)
     def audited(trainer: Any, *args: Any, **kwargs: Any) -> Any:
         strategy = trainer.strategy
+        vars(trainer).pop(_LAST_AUDIT, None)
         if strategy.launcher and not strategy.cluster_environment.creates_processes_externally:
             if is_report_only(options):
                 return fit(trainer, *args, **kwargs)  # Its first update says that it is unaudited.
             raise SetupError("start Lightning's processes with torchrun or Slurm")
-        with AuditedFit(trainer, options).wrapping():
-            return fit(trainer, *args, **kwargs)
+        adapter = AuditedFit(trainer, options)
+        try:
+            with adapter.wrapping():
+                return fit(trainer, *args, **kwargs)
+        finally:
+            if hasattr(adapter, "audit"):
+                setattr(trainer, _LAST_AUDIT, _Ended(adapter.audit))
 
-    base.fit = audited
+    @functools.wraps(save)
+    def save_after_fit(trainer: Any, filepath: Any, *args: Any, **kwargs: Any) -> Any:
+        """What is saved then gets no grade, and so must not replace a good checkpoint."""
+        if ended := getattr(trainer, _LAST_AUDIT, None):
+            ended.audit.make_room(filepath)
+        return save(trainer, filepath, *args, **kwargs)
+
+    base.fit, base.save_checkpoint = audited, save_after_fit
+
+
+@dataclass(slots=True)
+class _Ended:
+    audit: FrameworkAudit
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A trainer that is pickled or copied gets None in its place."""
+        return type(None), ()
 
 
 class AuditedFit(Framework):

@@ -79,13 +79,12 @@ class Keeper:
         world, folder, lineage = self._world, self._world.folder, self._world.lineage
         known = folder.origin_report().SerializeToString() if world.rank == 0 else b""
         report = Report.FromString(world.side_channel.all_reduce(known))
+        files = foreign.hash_all(world, path)
+        differ = next((each.name for each in files if not each.matches), "")
+        refuse(world, differ and f"hosts read {differ} of {path} differently; start again")
+        refuse(world, _change_in(path, files, report) if world.rank == 0 else "")
         if not report.lineage.attempt:
-            files = [each for each in foreign.hash_all(world, path) if "/" not in each.name]
-            differ = next((each.name for each in files if not each.matches), "")
-            refuse(world, differ and f"hosts read {differ} of {path} differently; start again")
-            report = Report(
-                lineage=lineage, checkpoint=Checkpoint(files=files[: checkpoint.MAX_SHARDS])
-            )
+            report = Report(lineage=lineage, checkpoint=Checkpoint(files=files))
             if world.rank == 0:
                 report.lineage.attempt = folder.new_attempt(after=world.spool.newest_attempt())
                 folder.note_launch(report.lineage.attempt, ())
@@ -249,11 +248,29 @@ class Keeper:
     def _report(self, report: Report, together: bool) -> None:
         """Reports files whose digests two hosts have agreed on before."""
         world, saved = replace(self._world, lineage=report.lineage), copy.copy(report.checkpoint)
+        top = [each for each in report.checkpoint.files if "/" not in each.name]
+        del saved.files[:]
+        saved.files.extend(top[: checkpoint.MAX_SHARDS])
         writer, reader = (world.roster.chips[r].host for r in (0, max(world.roster.reporters)))
         for file in saved.files:
             file.writer_host, file.reader_host, file.matches = writer, reader, True
         if saved.files:
             (reporting.report_checkpoint if together else reporting.report_alone)(world, saved)
+
+
+def _change_in(origin: Path, files: list[File], earlier: Report) -> str:
+    """Says how a run's origin differs from what this run, or the one that wrote it, has hashed."""
+    now, notes = {each.name: each.digest for each in files}, foreign.sidecar_folder(origin)
+    for each in earlier.checkpoint.files:
+        if now.get(each.name) != each.digest:
+            advice = "Restore it, or use a new output folder"
+            return f"{each.name} of {origin} has changed since the run began from it. {advice}"
+    with contextlib.suppress(ValueError):  # It has no manifest. A missing file may be meant.
+        for name, (_, digest) in checkpoint.read_manifest(notes).get("files", {}).items():
+            if now.get(name, digest) != digest:
+                advice = f"If that is meant, delete {notes / checkpoint.MANIFEST}"
+                return f"{name} of {origin} has changed since it was audited. {advice}"
+    return ""
 
 
 def _move(path: Path, kept: Path) -> None:

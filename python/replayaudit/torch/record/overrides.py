@@ -27,6 +27,10 @@ OPERATORS = {*products.OPERATORS, *ATTENTION, *collectives.OPERATORS}
 #: Is given an operator, a function that runs it, and its arguments. It returns the result.
 Listener = Callable[[Any, Callable[..., Any], Sequence[Any], dict[str, Any]], Any]
 
+#: Every override that was ever registered. PyTorch would free one as it is removed, although
+#: another thread, such as a checkpoint's writer, may be inside it and waiting for the interpreter.
+_NEVER_FREED: list[Any] = []
+
 
 class _Thread(threading.local):
     #: Whether it is in the listener, whose own products must go straight to their kernels.
@@ -51,6 +55,7 @@ class Overrides:
                 override = functools.partial(self._override, func, kernel.call_boxed)
                 library = self._libraries[func.namespace]
                 library.impl(func, override, key, with_keyset=True, allow_override=True)
+            _NEVER_FREED.append(torch.library.get_kernel(func, key))
         internals.unlist_overrides(self._libraries["aten"])
 
     def remove(self) -> None:
