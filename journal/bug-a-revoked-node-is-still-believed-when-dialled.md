@@ -1,9 +1,11 @@
-# A revoked node is still believed when another dials it (open)
+# A revoked node is still believed when another dials it
 
 **How it showed.** Whoever has a removed and revoked node's key, and answers at its address, can block every cold start.
 
 **Cause.** Nodes poll each other, and only the serving side looks at revocations.
 
-**What was tried.** Nothing yet. It is open.
+**Fix.** A node refuses a handshake with a revoked node, and drops an answer that comes from one over an older connection.
 
-**Test.** `TestANodeDoesNotBelieveARevokedNodeThatItDials` in cmd/replayaudit/outsiders_test.go, which passes while the bug shows.
+**Test.** `TestANodeDoesNotBelieveARevokedNodeThatItDials` in cmd/replayaudit/outsiders_test.go.
+
+**Cost.** None.

@@ -14,7 +14,7 @@ import (
 )
 
 func init() {
-	addQuery(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "check [MACHINE]",
 		Short: "Say whether a machine is named, and show its record over all runs",
 		Long: `Say whether a machine is named, and show its record over all runs. MACHINE is a host, a chip
@@ -25,14 +25,16 @@ Exit codes:
   1  it is named, and no repair has been recorded since`,
 		Example: "  replayaudit check\n  replayaudit check GPU-6f1c2a90 --json",
 		Args:    cobra.MaximumNArgs(1),
-	}, func(ctx context.Context, q *query, args []string) (err error) {
+	}
+	hostOnly := cmd.Flags().Bool("host", false, "MACHINE is a host, even if another host has given that name to a chip")
+	addQuery(cmd, func(ctx context.Context, q *query, args []string) (err error) {
 		machine := strings.Join(args, "")
 		if machine == "" {
 			if machine, err = os.Hostname(); err != nil {
 				return err
 			}
 		}
-		record, err := ask(ctx, q, apiconnect.AuditClient.Machine, &api.MachineRequest{Machine: machine})
+		record, err := ask(ctx, q, apiconnect.AuditClient.Machine, &api.MachineRequest{Machine: machine, HostOnly: *hostOnly || len(args) == 0})
 		if err != nil {
 			return err
 		}

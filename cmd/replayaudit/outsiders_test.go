@@ -2,7 +2,6 @@ package main
 
 import (
 	"crypto/tls"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
@@ -13,13 +12,6 @@ import (
 	"github.com/replayaudit/replayaudit/internal/ledger"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
-
-// outcome runs the command, and returns its exit code and standard output.
-func outcome(args string) (code int, stdout string) {
-	cmd := command(strings.Fields(args)...)
-	output, _ := cmd.Output()
-	return cmd.ProcessState.ExitCode(), string(output)
-}
 
 func TestOneOutsidersPathIsNotGivenForABareName(t *testing.T) {
 	t.Parallel()
@@ -34,8 +26,12 @@ func TestOneOutsidersPathIsNotGivenForABareName(t *testing.T) {
 	fixture.Must(t, err)
 	expect(t, "resume "+theirs.Run+c.as("reader-bo"), 0, planted.Path)
 
-	_, said := outcome("resume llama" + c.as("reader-bo"))
-	fixture.StillOpen(t, strings.Contains(said, planted.Path))
+	expect(t, "resume "+theirs.Membership.Folder+c.as("reader-bo"), 0, planted.Path)
+	expect(t, "resume llama"+c.as("reader-bo"), exitUsage, "only one host backs")
+	supervise := "supervise llama --hosts h0,h1,h2 --need 3 --settle 0s" + c.as("operator-ana") + " -- printenv"
+	if said := expect(t, supervise, exitFinding, "only one host backs"); strings.Contains(said, planted.Path) {
+		t.Error("the job was started from the outsider's path")
+	}
 }
 
 func TestOutsidersCannotFailTheCheckOfAHostThatHasNotTrained(t *testing.T) {
@@ -47,10 +43,11 @@ func TestOutsidersCannotFailTheCheckOfAHostThatHasNotTrained(t *testing.T) {
 		_, err := c.submitAs(host, theirs, framing(&pb.Chip{Host: "x2", Name: "h3", Serial: "s"}))
 		fixture.Must(t, err)
 	}
-	fixture.Eventually(t, "x2 is named", func() bool { code, _ := outcome("check x2" + c.as("reader-bo")); return code == exitFinding })
+	fixture.Eventually(t, "x2 is named", func() bool { return command(strings.Fields("check x2"+c.as("reader-bo"))...).Run() != nil })
 
-	code, _ := outcome("check h3" + c.as("host-h3"))
-	fixture.StillOpen(t, code == exitFinding)
+	expect(t, "check h3"+c.as("host-h3"), 0)
+	expect(t, "check h3 --host"+c.as("reader-bo"), 0)
+	expect(t, "check x2 --host"+c.as("reader-bo"), exitFinding)
 }
 
 func TestANodeDoesNotBelieveARevokedNodeThatItDials(t *testing.T) {
@@ -74,15 +71,23 @@ func TestANodeDoesNotBelieveARevokedNodeThatItDials(t *testing.T) {
 	}
 
 	fixture.Must(t, own.SetRevoked(map[string]string{"node-n3": ""}))
-	fixture.StillOpen(t, believed())
+	for _, connection := range []string{"the old", "a new"} {
+		if believed() {
+			t.Errorf("a revoked node's answer was taken on %s connection", connection)
+		}
+	}
 }
 
 // On Kubernetes the nodes share one credential, whose name is none of theirs.
 func TestTheCredentialThatTheNodesUseCannotBeRevoked(t *testing.T) {
 	t.Parallel()
-	c := startSecureCluster(t, 1)
-	c.restartWith(fmt.Sprint("--credential=", filepath.Join(c.secrets, "node-n2")))
-
-	code, _ := outcome("revoke node-n2 --note renewed" + c.as("operator-ana"))
-	fixture.StillOpen(t, code == 0)
+	c := startSecureCluster(t, 3)
+	expect(t, "credentials --node shared "+c.secrets, 0)
+	for node := range 2 {
+		c.args[node] = append(c.args[node], "--credential="+filepath.Join(c.secrets, "node-shared"))
+	}
+	c.restartAll()
+	for _, address := range c.addresses { // The last node has another credential, and must ask the others.
+		expect(t, "revoke node-shared --note renewed"+c.as("operator-ana")+" --service="+address, exitUsage, "nodes use node-shared")
+	}
 }

@@ -4,5 +4,5 @@
 set -a
 . "${REPLAYAUDIT_ENV:-/etc/replayaudit/env}"
 PATH=$PATH:/usr/local/bin
-replayaudit check "$SLURMD_NODENAME" --timeout 2s >&2
+replayaudit check "$SLURMD_NODENAME" --host --timeout 2s >&2
 test $? -ne 1

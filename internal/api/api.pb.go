@@ -1603,7 +1603,9 @@ type MachineRequest struct {
 	// A host's name, a chip's name, or a chip's serial.
 	Machine string `protobuf:"bytes,1,opt,name=machine,proto3" json:"machine,omitempty"`
 	// Names mean something only within a run. Without one, all runs are searched.
-	Run           string `protobuf:"bytes,2,opt,name=run,proto3" json:"run,omitempty"`
+	Run string `protobuf:"bytes,2,opt,name=run,proto3" json:"run,omitempty"`
+	// Take `machine` only for a host's name. Other hosts can give that name to a chip, or use it as a serial.
+	HostOnly      bool `protobuf:"varint,3,opt,name=host_only,json=hostOnly,proto3" json:"host_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1650,6 +1652,13 @@ func (x *MachineRequest) GetRun() string {
 		return x.Run
 	}
 	return ""
+}
+
+func (x *MachineRequest) GetHostOnly() bool {
+	if x != nil {
+		return x.HostOnly
+	}
+	return false
 }
 
 type MachineResponse struct {
@@ -4086,10 +4095,11 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\x12C\n" +
 	"\vcheckpoints\x18\x02 \x03(\v2!.replayaudit.api.CheckpointStatusR\vcheckpoints\x12&\n" +
 	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x125\n" +
-	"\bdoubtful\x18< \x01(\v2\x19.replayaudit.api.DoubtfulR\bdoubtful\"<\n" +
+	"\bdoubtful\x18< \x01(\v2\x19.replayaudit.api.DoubtfulR\bdoubtful\"Y\n" +
 	"\x0eMachineRequest\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\tR\x03run\"\xbc\x01\n" +
+	"\x03run\x18\x02 \x01(\tR\x03run\x12\x1b\n" +
+	"\thost_only\x18\x03 \x01(\bR\bhostOnly\"\xbc\x01\n" +
 	"\x0fMachineResponse\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\x12\x14\n" +
 	"\x05named\x18\x02 \x01(\bR\x05named\x124\n" +

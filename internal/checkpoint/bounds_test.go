@@ -4,16 +4,15 @@ import (
 	"testing"
 
 	"github.com/replayaudit/replayaudit/internal/checkpoint"
-	"github.com/replayaudit/replayaudit/internal/fixture"
-	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
 // The files in /proc have size 0, and /proc/self/pagemap gives hundreds of GiB. This uses a short one.
 func TestNoFileIsReadPastItsCertifiedSize(t *testing.T) {
-	whole, err := checkpoint.Digest("/proc/version")
+	got, err := checkpoint.Digest("/proc/version")
 	if err != nil {
 		t.Skip(err)
 	}
-	err = checkpoint.Verify(&pb.Checkpoint{Path: "/proc", Files: []*pb.File{{Name: "version", Digest: whole}}})
-	fixture.StillOpen(t, err == nil)
+	if ofNothing := "99aa06d3014798d86001c324468d497f"; got != ofNothing {
+		t.Error("a file of size 0 was read")
+	}
 }

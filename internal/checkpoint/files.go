@@ -187,8 +187,13 @@ func Digest(path string) (string, error) {
 		return "", err
 	}
 	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return "", err
+	}
 	hash := xxh3.New()
-	if _, err := io.Copy(hash, file); err != nil {
+	// A host chose the path, and a file in /proc gives far more than its size.
+	if _, err := io.Copy(hash, io.LimitReader(file, info.Size())); err != nil {
 		return "", err
 	}
 	sum := hash.Sum128().Bytes()

@@ -62,6 +62,17 @@ func (c *Credential) isRevoked(certificate *x509.Certificate) bool {
 	return c.revoked.refuses(certificate)
 }
 
+// OtherEnd returns the holder of the credential that a dialled node showed.
+func OtherEnd(state tls.ConnectionState) Identity { return identityOf(state.PeerCertificates[0]) }
+
+// CheckDialled returns an error if the node at the other end of a connection has been revoked.
+func (c *Credential) CheckDialled(state tls.ConnectionState) error {
+	if c.isRevoked(state.PeerCertificates[0]) {
+		return fmt.Errorf("the credential of %s has been revoked", OtherEnd(state))
+	}
+	return nil
+}
+
 // KeepRevocationsIn loads this node's copy of the revocations from file, and has SetRevoked keep that file up
 // to date. The ledger has the original, but a node that restarts must refuse revoked callers before it can
 // read the ledger.

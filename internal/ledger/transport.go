@@ -50,19 +50,31 @@ func (n peerNet) client(from string) (*http.Client, error) {
 		return nil, err
 	}
 	t.Proxy, t.MaxIdleConnsPerHost, t.IdleConnTimeout = nil, 256, time.Minute
-	return &http.Client{Transport: fromTransport{from, t}}, nil
+	if n.own != nil {
+		t.TLSClientConfig.VerifyConnection = n.own.CheckDialled
+	}
+	return &http.Client{Transport: fromTransport{from, n.own, t}}, nil
 }
 
-// fromTransport adds FromHeader and a checksum to every request.
+// fromTransport adds FromHeader and a checksum to every request, and takes no answer from a revoked node.
 type fromTransport struct {
 	from string
+	own  *credential.Credential
 	*http.Transport
 }
 
 func (s fromTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	r = r.Clone(r.Context())
 	r.Header.Set(FromHeader, s.from)
-	return checksum.Transport{Transport: s.Transport}.RoundTrip(r)
+	response, err := checksum.Transport{Transport: s.Transport}.RoundTrip(r)
+	if err == nil && response.TLS != nil { // The connection may be older than the revocation.
+		if err = s.own.CheckDialled(*response.TLS); err != nil {
+			response.Body.Close()
+			s.CloseIdleConnections()
+			return nil, err
+		}
+	}
+	return response, err
 }
 
 // Handle serves pattern (as in http.ServeMux) on the peer port. Paths under /ledger/ and /raft are taken.

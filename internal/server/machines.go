@@ -158,14 +158,14 @@ func (m *machines) markRepaired(verdicts []*api.Verdict) []*api.Verdict {
 }
 
 // record returns the verdicts and repairs of a machine, given as a host, a chip or a serial. If run is not
-// empty, it covers only that run.
-func (m *machines) record(machine, run string) *api.MachineResponse {
+// empty, it covers only that run. With hostOnly, machine is a host.
+func (m *machines) record(machine, run string, hostOnly bool) *api.MachineResponse {
 	record := &api.MachineResponse{}
 	m.mu.RLock()
 	verdicts := slices.DeleteFunc(slices.Clone(m.byName[machine]), func(v *api.Verdict) bool {
 		// The name of an enrolled host means that host only, even if another host has given that name to one
 		// of its chips.
-		return run != "" && v.RunFullName != run || m.hosts[machine] && v.Host != machine
+		return run != "" && v.RunFullName != run || (hostOnly || m.hosts[machine]) && v.Host != machine
 	})
 	// Nodes read different runs' streams in different orders, but must give the same answer.
 	slices.SortStableFunc(verdicts, func(a, b *api.Verdict) int {
@@ -215,7 +215,9 @@ func (s *server) Machine(ctx context.Context, request *api.MachineRequest) (*api
 	} else if r != nil {
 		run = identity.Exact(r.name)
 	}
-	record := s.machines.record(request.Machine, run)
+	caller, _ := credential.Caller(ctx)
+	asksOfItself := caller == credential.Identity{Role: credential.Host, Name: request.Machine}
+	record := s.machines.record(request.Machine, run, request.HostOnly || asksOfItself)
 	record.Stale, record.Known = stale || s.mayMissEvidence(), record.Known || s.knowsHost(ctx, request.Machine)
 	return record, nil
 }
@@ -228,7 +230,7 @@ func (s *server) Repair(ctx context.Context, request *api.RepairRequest) (*api.M
 	if stale, err := s.barrier(ctx); stale || err != nil {
 		return nil, unavailable("a repair cannot be recorded now: %s", s.problem())
 	}
-	after, record := s.repairs.end(), s.machines.record(request.Machine, "")
+	after, record := s.repairs.end(), s.machines.record(request.Machine, "", false)
 	caller, _ := credential.Caller(ctx)
 	repair := &api.Repair{Machine: request.Machine, Note: request.Note, Operator: caller.Name, Time: timestamppb.Now()}
 	for _, id := range request.Verdicts {
@@ -247,5 +249,5 @@ func (s *server) Repair(ctx context.Context, request *api.RepairRequest) (*api.M
 		return nil, unavailable("the repair may not have been recorded; try again: %s", client.Message(err))
 	}
 	s.Log.Warn("repair recorded", "machine", repair.Machine, "operator", repair.Operator, "note", repair.Note)
-	return s.machines.record(request.Machine, ""), nil
+	return s.machines.record(request.Machine, "", false), nil
 }

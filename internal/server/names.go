@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/identity"
+	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
 // lookTimeout bounds a look at a run's folder. Storage may hang, so a folder that takes longer counts as one
@@ -44,6 +46,30 @@ func (s *server) resolve(asked string) (*run, error) {
 		return nil, identity.Ambiguous(meant)
 	}
 	return s.findRun(meant[0].Run), nil
+}
+
+// checkBacked refuses to give a resume point for a bare name that only single hosts back. Under TLS hosts are
+// not trusted, and any one of them can begin a run under any name and have a path of its choice certified.
+func (s *server) checkBacked(asked string) (err error) {
+	if s.Credential == nil || identity.HasID(asked) {
+		return nil
+	}
+	for _, r := range s.runsNamed(asked) {
+		n := r.describe()
+		if n.Confirmed {
+			return nil
+		}
+		r.entries.RLock()
+		for c := range r.judge.Checkpoints() {
+			if c.Grade < pb.Grade_sampled {
+				continue
+			}
+			err = invalid(fmt.Errorf("only one host backs the run named %q, in %q, so the name may be another job's; give your run's folder or full name", asked, n.Folder))
+			break
+		}
+		r.entries.RUnlock()
+	}
+	return err
 }
 
 // runsNamed lists the runs of one name that the ledger knows.

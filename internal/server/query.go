@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"sync"
 
+	"connectrpc.com/connect"
+
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/checkpoint"
 	"github.com/replayaudit/replayaudit/internal/judge"
@@ -33,10 +35,15 @@ func (s *server) NewestClean(ctx context.Context, request *api.NewestCleanReques
 		return nil, invalid(fmt.Errorf("list at most %d checkpoints as unusable", api.MaxUnusable))
 	}
 	r, stale, err := s.runForReading(ctx, request.Run)
-	if err != nil {
+	if connect.CodeOf(err) == connect.CodeFailedPrecondition { // The caller would choose among the namesakes.
+		return nil, cmp.Or(s.checkBacked(request.Run), err)
+	} else if err != nil {
 		return nil, err
 	}
 	response := r.newest(ctx, accept, request)
+	if err := s.checkBacked(request.Run); err != nil { // Only now, or a certificate could slip in between.
+		return nil, err
+	}
 	response.Stale, response.Doubtful = response.Stale || stale || s.mayMissEvidence(), r.doubtful()
 	return response, nil
 }

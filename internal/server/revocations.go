@@ -2,11 +2,13 @@ package server
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -73,6 +75,8 @@ func (s *server) Revoke(ctx context.Context, request *api.RevokeRequest) (*api.R
 	case holder.Role == credential.Node && request.Keep == "" && slices.ContainsFunc(nodes, func(n ledger.Peer) bool { return n.Name == holder.Name }):
 		// Raft would go on sending it the ledger, and counting it towards a majority.
 		return nil, invalid(fmt.Errorf("%s is a node of the cluster; take it out first with 'replayaudit ledger remove'", holder.Name))
+	case holder.Role == credential.Node && request.Keep == "" && s.nodesUse(ctx, nodes, holder):
+		return nil, invalid(fmt.Errorf("the cluster's nodes use %s, and would refuse each other; first restart them with a credential of another name", holder))
 	}
 	if stale, err := s.barrier(ctx); stale || err != nil {
 		return nil, unavailable("a revocation cannot be recorded now: %s", s.problem())
@@ -86,6 +90,29 @@ func (s *server) Revoke(ctx context.Context, request *api.RevokeRequest) (*api.R
 		s.Log.Warn("credential revoked", "holder", entry.Holder, "operator", entry.Operator, "note", entry.Note)
 	}
 	return &api.RevokeResponse{Unconfirmed: s.nodesBehind(ctx, nodes)}, nil
+}
+
+// nodesUse reports whether this node, or another that answers, has a credential of holder. Nodes may share one,
+// and its name need not be theirs.
+func (s *server) nodesUse(ctx context.Context, nodes []ledger.Peer, holder credential.Identity) bool {
+	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	defer cancel()
+	var used atomic.Bool
+	var asking sync.WaitGroup
+	for _, node := range nodes {
+		asking.Go(func() {
+			conn, err := (&tls.Dialer{Config: s.Credential.Client()}).DialContext(ctx, "tcp", node.Addr)
+			if err != nil {
+				return
+			}
+			defer conn.Close()
+			if credential.OtherEnd(conn.(*tls.Conn).ConnectionState()) == holder {
+				used.Store(true)
+			}
+		})
+	}
+	asking.Wait()
+	return used.Load() || s.Credential.Identity == holder
 }
 
 // endsWith reports whether an entry only repeats the last one about its holder.

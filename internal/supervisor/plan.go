@@ -195,7 +195,7 @@ func (c Config) goodHosts(ctx context.Context) (good []string, err error) {
 	}
 	var suspected []string
 	for _, host := range c.Hosts {
-		record, err := ask(ctx, c, apiconnect.AuditClient.Machine, &api.MachineRequest{Machine: host})
+		record, err := ask(ctx, c, apiconnect.AuditClient.Machine, &api.MachineRequest{Machine: host, HostOnly: true})
 		if err != nil {
 			return nil, err
 		}
@@ -247,6 +247,10 @@ func (c Config) resumePoint(ctx context.Context) (*api.NewestCleanResponse, erro
 			return ask(ctx, c, apiconnect.AuditClient.NewestClean, request)
 		})
 		answer, _, err := client.Resume(run, c.Accept, newest)
+		if err == nil && answer.Path != "" && c.Folder == "" {
+			// The run was found by its bare name, which the service refuses if any host could have taken it.
+			_, err = ask(ctx, c, apiconnect.AuditClient.NewestClean, &api.NewestCleanRequest{Run: c.Run})
+		}
 		if err != nil || answer.Available {
 			return answer, err
 		}
