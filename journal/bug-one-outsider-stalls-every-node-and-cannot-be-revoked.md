@@ -1,9 +1,9 @@
-# One host's credential can stall every node (open)
+# One host's credential can stall every node (eased, and still open)
 
 **How it showed.** Thousands of checkpoints and doubts, in a run of its own, make each further doubt take seconds on every node, also after a restart. Meanwhile all answers are stale and `revoke` is refused.
 
 **Cause.** Every doubt has the doubts of all checkpoints worked out anew, and a node waits for all runs before it answers about any.
 
-**What was tried.** Nothing yet. It is open.
+**What was tried.** Doubts that follow each other in the ledger are now worked out together, with the same result. So one call costs a node one pass and not hundreds, and a node is free again soon after the host stops. A host that keeps calling still makes answers about all runs stale, and each such call is paid for again at a restart. To end that, a node must stop waiting for all runs, or a pass must not depend on the run's size.
 
-**Test.** `TestADoubtLeavesEarlierCheckpointsAlone` in internal/judge/doubts_cost_test.go, which passes while the bug shows.
+**Test.** `TestABatchOfDoubtsIsWorkedOutOnce` in internal/judge/doubts_cost_test.go, and beside it `TestADoubtLeavesEarlierCheckpointsAlone`, which passes while the rest shows.

@@ -86,6 +86,8 @@ type doubts struct {
 	proved *boundedMap[uint32, uint32]
 	// held are doubts from records that the ledger does not have yet.
 	held []*pb.Doubt
+	// outdated says that the checkpoints do not show the last doubts yet. That is so only while batching.
+	batching, outdated bool
 }
 
 func newDoubts() doubts {
@@ -214,7 +216,26 @@ func (j *Judge) applyToDoubts(e *pb.Entry) {
 	case e.GetVerdict() == nil:
 		return
 	}
-	j.updateDoubts(from)
+	if ds.outdated = ds.batching && e.GetDoubt() != nil; !ds.outdated {
+		j.updateDoubts(from)
+	}
+}
+
+// Batch lets doubts that are applied one after another be worked out together, since one record may hold
+// hundreds. The result is the same. Until end is called, call nothing but Apply and Verdicts.
+func (j *Judge) Batch() (end func()) {
+	j.doubts.batching = true
+	return func() {
+		j.doubts.batching = false
+		j.catchUpOnDoubts()
+	}
+}
+
+func (j *Judge) catchUpOnDoubts() {
+	if j.doubts.outdated {
+		j.doubts.outdated = false
+		j.updateDoubts(point{})
+	}
 }
 
 // updateDoubts works out the Doubt of every checkpoint at or after a point.

@@ -26,3 +26,21 @@ func TestADoubtLeavesEarlierCheckpointsAlone(t *testing.T) {
 		t.Error("this known bug no longer shows: make the test require that, and take it out of the README's known issues")
 	}
 }
+
+func TestABatchOfDoubtsIsWorkedOutOnce(t *testing.T) {
+	s := newSession(t)
+	r := reportAt(parsePoint("1/20"))
+	r.Lineage.Grade = pb.Grade_screened
+	s.send(reported(r, "h0", "h1", "h2")...)
+	saved, end := s.judge.checkpoints.all[0], s.judge.Batch()
+	for _, chip := range []string{"h2w0", "h3w0"} {
+		doubt := &pb.Doubt{Chip: chipNamed(chip), At: parsePoint("1/21"), FirstAttempt: 1, LastPassedSample: parsePoint("1/15")}
+		s.judge.Apply(&pb.Entry{Body: &pb.Entry_Doubt{Doubt: doubt}})
+	}
+	if saved.Doubt.Withdrawn {
+		t.Error("the checkpoints were worked out for each doubt")
+	}
+	if end(); !saved.Doubt.Withdrawn {
+		t.Error("the batch's doubts withdrew nothing")
+	}
+}

@@ -58,6 +58,7 @@ func (s *server) newRun(name string) *run {
 	r.judge = judge.New(name, func(serial string) bool { return r.members.bars(serial, &s.machines) })
 	r.members.init(s, name)
 	r.entries.ledger, r.entries.name = s.ledger, runPrefix+name
+	r.entries.batch = r.judge.Batch
 	r.entries.apply = func(entry *pb.Entry) {
 		r.judge.Apply(entry)
 		r.activity = cmp.Or(entry.GetActivity(), r.activity)

@@ -34,6 +34,8 @@ type stream[M proto.Message] struct {
 	ledger *ledger.Ledger
 	name   string
 	apply  func(M)
+	// batch, if set, is called before entries are applied, and its result afterwards, all under the lock.
+	batch func() (end func())
 
 	// RWMutex guards head and the state that apply changes. It is never held across I/O.
 	sync.RWMutex
@@ -64,6 +66,9 @@ func (s *stream[M]) decode(entry ledger.Entry) (M, error) {
 func (s *stream[M]) take(entries []ledger.Entry) error {
 	s.Lock()
 	defer s.Unlock()
+	if s.batch != nil {
+		defer s.batch()()
+	}
 	for _, entry := range entries {
 		if entry.Seq <= s.head.Seq {
 			continue
