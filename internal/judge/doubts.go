@@ -249,6 +249,7 @@ func (j *Judge) updateDoubts(from point) {
 		first, _ := ds.firstAttempt.get(chipKey{v.Host, v.Chip, v.Serial}) // Until it is known, every attempt counts.
 		named = named.with(namedSpan(v.Chip, first, v.Attempt))
 	}
+	in := inDoubt{overlapsOf(ds.missed), overlapsOf(ds.open), overlapsOf(ds.dissents), overlapsOf(named)}
 	for i, c := range ix.all {
 		if pointOf(c).compare(from) < 0 || c.Grade != pb.Grade_sampled && c.Grade != pb.Grade_screened {
 			continue
@@ -259,40 +260,42 @@ func (j *Judge) updateDoubts(from point) {
 			// between that one and the listed ones count too.
 			parent := parentOf(steps, ix.all[:i])
 			if inherited = parent.Doubt; parent.GetAttempt() < steps[0].attempt {
-				inherited = worse(inherited, ds.between(pointOf(parent), steps[0], named))
+				inherited = worse(inherited, in.between(pointOf(parent), steps[0]))
 			}
 		}
-		c.Doubt = worse(inherited, ds.about(steps, named))
+		c.Doubt = worse(inherited, ds.about(steps, in))
 	}
 }
 
 // about returns the doubt about a state, given the last step of each attempt that led to it.
-func (ds *doubts) about(ancestry []point, named spans) (doubt Doubt) {
+func (ds *doubts) about(ancestry []point, in inDoubt) (doubt Doubt) {
 	resumedAt := uint32(0)
 	for _, last := range ancestry {
 		proved, _ := ds.proved.get(last.attempt)
 		if first := max(resumedAt, proved); first < last.step {
-			doubt = worse(doubt, ds.between(point{last.attempt, first}, last, named))
+			doubt = worse(doubt, in.between(point{last.attempt, first}, last))
 		}
 		resumedAt = last.step
 	}
 	return doubt
 }
 
+// inDoubt has all spans, by kind.
+type inDoubt struct{ missed, open, dissents, named *overlaps }
+
 // between returns the doubt about the steps that follow `after` in time, up to last.
-func (ds *doubts) between(after, last point, named spans) Doubt {
-	overlaps := func(s span) bool { return s.after.compare(last) < 0 && after.compare(s.last) < 0 }
-	if i := slices.IndexFunc(ds.missed, overlaps); i >= 0 {
-		return Doubt{Reason: ds.missed[i].reason, Withdrawn: true, through: last}
+func (in inDoubt) between(after, last point) Doubt {
+	if s, found := in.missed.first(after, last); found {
+		return Doubt{Reason: s.reason, Withdrawn: true, through: last}
 	}
-	if i := slices.IndexFunc(ds.open, overlaps); i >= 0 {
-		return Doubt{Reason: ds.open[i].reason, Withdrawn: true, through: last}
+	if s, found := in.open.first(after, last); found {
+		return Doubt{Reason: s.reason, Withdrawn: true, through: last}
 	}
-	if i := slices.IndexFunc(ds.dissents, overlaps); i >= 0 {
-		return Doubt{Reason: ds.dissents[i].reason, Withdrawn: true, Dissent: true, through: last}
+	if s, found := in.dissents.first(after, last); found {
+		return Doubt{Reason: s.reason, Withdrawn: true, Dissent: true, through: last}
 	}
-	if i := slices.IndexFunc(named, overlaps); i >= 0 {
-		return Doubt{Reason: named[i].reason, through: last}
+	if s, found := in.named.first(after, last); found {
+		return Doubt{Reason: s.reason, through: last}
 	}
 	return Doubt{}
 }

@@ -1,6 +1,9 @@
 package judge
 
 import (
+	"math/rand/v2"
+	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/replayaudit/replayaudit/internal/pb"
@@ -42,5 +45,24 @@ func TestABatchOfDoubtsIsWorkedOutOnce(t *testing.T) {
 	}
 	if end(); !saved.Doubt.Withdrawn {
 		t.Error("the batch's doubts withdrew nothing")
+	}
+}
+
+func TestTheIndexOfSpansFindsWhatAScanFinds(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	somePoint := func() point { return point{random.Uint32N(40), random.Uint32N(3)} }
+	for size := range 200 {
+		all := make(spans, size)
+		for i := range all {
+			all[i] = span{after: somePoint(), last: somePoint(), reason: strconv.Itoa(i)}
+		}
+		index := overlapsOf(all)
+		for range 50 {
+			after, last := somePoint(), somePoint()
+			i := slices.IndexFunc(all, func(s span) bool { return s.after.compare(last) < 0 && after.compare(s.last) < 0 })
+			if got, found := index.first(after, last); found != (i >= 0) || found && got != all[i] {
+				t.Fatalf("from %s to %s, among %d spans: got %v, want number %d", after, last, size, got, i)
+			}
+		}
 	}
 }
