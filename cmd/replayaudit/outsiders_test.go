@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -90,4 +91,12 @@ func TestTheCredentialThatTheNodesUseCannotBeRevoked(t *testing.T) {
 	for _, address := range c.addresses { // The last node has another credential, and must ask the others.
 		expect(t, "revoke node-shared --note renewed"+c.as("operator-ana")+" --service="+address, exitUsage, "nodes use node-shared")
 	}
+
+	// Nor by keeping a new one that they do not have yet.
+	fixture.Must(t, os.RemoveAll(filepath.Join(c.secrets, "node-shared")))
+	expect(t, "credentials --node shared "+c.secrets, 0)
+	keeping := " --note renewed" + c.as("operator-ana") + " --service=" + c.addresses[0] + " --keep=" + c.secrets
+	expect(t, "revoke node-shared"+keeping+"/node-shared", exitUsage, "nodes use node-shared")
+	c.restartAll()
+	expect(t, "revoke node-shared"+keeping+"/node-shared", 0)
 }

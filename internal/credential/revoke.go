@@ -62,13 +62,15 @@ func (c *Credential) isRevoked(certificate *x509.Certificate) bool {
 	return c.revoked.refuses(certificate)
 }
 
-// OtherEnd returns the holder of the credential that a dialled node showed.
-func OtherEnd(state tls.ConnectionState) Identity { return identityOf(state.PeerCertificates[0]) }
+// OtherEnd returns the holder and the fingerprint of the credential that a dialled node showed.
+func OtherEnd(state tls.ConnectionState) (Identity, string) {
+	return identityOf(state.PeerCertificates[0]), fingerprint(state.PeerCertificates[0])
+}
 
 // CheckDialled returns an error if the node at the other end of a connection has been revoked.
 func (c *Credential) CheckDialled(state tls.ConnectionState) error {
 	if c.isRevoked(state.PeerCertificates[0]) {
-		return fmt.Errorf("the credential of %s has been revoked", OtherEnd(state))
+		return fmt.Errorf("the credential of %s has been revoked", identityOf(state.PeerCertificates[0]))
 	}
 	return nil
 }

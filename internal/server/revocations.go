@@ -75,8 +75,8 @@ func (s *server) Revoke(ctx context.Context, request *api.RevokeRequest) (*api.R
 	case holder.Role == credential.Node && request.Keep == "" && slices.ContainsFunc(nodes, func(n ledger.Peer) bool { return n.Name == holder.Name }):
 		// Raft would go on sending it the ledger, and counting it towards a majority.
 		return nil, invalid(fmt.Errorf("%s is a node of the cluster; take it out first with 'replayaudit ledger remove'", holder.Name))
-	case holder.Role == credential.Node && request.Keep == "" && s.nodesUse(ctx, nodes, holder):
-		return nil, invalid(fmt.Errorf("the cluster's nodes use %s, and would refuse each other; first restart them with a credential of another name", holder))
+	case holder.Role == credential.Node && s.shutsNodesOut(ctx, nodes, holder, request.Keep):
+		return nil, invalid(fmt.Errorf("the cluster's nodes use %s, and would refuse each other; first restart them with a credential of another name, or with the one to keep", holder))
 	}
 	if stale, err := s.barrier(ctx); stale || err != nil {
 		return nil, unavailable("a revocation cannot be recorded now: %s", s.problem())
@@ -92,27 +92,32 @@ func (s *server) Revoke(ctx context.Context, request *api.RevokeRequest) (*api.R
 	return &api.RevokeResponse{Unconfirmed: s.nodesBehind(ctx, nodes)}, nil
 }
 
-// nodesUse reports whether this node, or another that answers, has a credential of holder. Nodes may share one,
-// and its name need not be theirs.
-func (s *server) nodesUse(ctx context.Context, nodes []ledger.Peer, holder credential.Identity) bool {
+// shutsNodesOut reports whether a revocation would refuse the credential of this node, or of others that answer.
+// Nodes may share one, and its name need not be theirs. If another is kept, one node may be refused until it has that.
+func (s *server) shutsNodesOut(ctx context.Context, nodes []ledger.Peer, holder credential.Identity, keep string) bool {
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
-	var used atomic.Bool
+	var refused atomic.Int32
+	count := func(identity credential.Identity, fingerprint string) {
+		if identity == holder && fingerprint != keep {
+			refused.Add(1)
+		}
+	}
+	count(s.Credential.Identity, s.Credential.Fingerprint())
 	var asking sync.WaitGroup
 	for _, node := range nodes {
+		if node.Name == s.ledger.Status().Name {
+			continue
+		}
 		asking.Go(func() {
-			conn, err := (&tls.Dialer{Config: s.Credential.Client()}).DialContext(ctx, "tcp", node.Addr)
-			if err != nil {
-				return
-			}
-			defer conn.Close()
-			if credential.OtherEnd(conn.(*tls.Conn).ConnectionState()) == holder {
-				used.Store(true)
+			if conn, err := (&tls.Dialer{Config: s.Credential.Client()}).DialContext(ctx, "tcp", node.Addr); err == nil {
+				defer conn.Close()
+				count(credential.OtherEnd(conn.(*tls.Conn).ConnectionState()))
 			}
 		})
 	}
 	asking.Wait()
-	return used.Load() || s.Credential.Identity == holder
+	return refused.Load() > 1 || refused.Load() == 1 && keep == ""
 }
 
 // endsWith reports whether an entry only repeats the last one about its holder.
