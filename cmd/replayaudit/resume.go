@@ -22,7 +22,7 @@ it has the best grade that the run has earned: clean if there is one, else scree
 A checkpoint of step 0 is given only if there is no other, and none that the run's folder notes as withdrawn.
 Its grade and other explanations go to standard error. If this machine can see the files, it reads them once more,
 also those that the service takes for lost.
-Of a checkpoint over 1 GiB it reads only the manifest: the ranks hash the rest as they load it, and
+Of a checkpoint over 1 GiB it reads only the manifest, and checks the others' sizes: the ranks hash them as they load it, and
 mark it if it has rotted, so that it is passed over from then on.
 
 Exit codes:
@@ -59,6 +59,9 @@ Exit codes:
 		}
 		if answer.Rival != nil {
 			fmt.Fprintf(q.err, "But %s.\n", explainRival(answer.Rival))
+		}
+		if answer.Unhashed {
+			fmt.Fprintln(q.err, "Its files are there at their sizes, but were not all hashed here. The job does that as it loads them.")
 		}
 		if !verified {
 			fmt.Fprintln(q.err, "This machine cannot see the run's folder or may not read it, so the files were not checked here.")

@@ -670,7 +670,9 @@ type NewestCleanResponse struct {
 	// As in CheckpointStatus.
 	Doubt string `protobuf:"bytes,60,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	// All of the run's doubtful checkpoints, if it has any.
-	Doubtful      *Doubtful `protobuf:"bytes,61,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	Doubtful *Doubtful `protobuf:"bytes,61,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	// Set by `replayaudit resume` if it checked only the size of some files, as of a large checkpoint.
+	Unhashed      bool `protobuf:"varint,70,opt,name=unhashed,proto3" json:"unhashed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -822,6 +824,13 @@ func (x *NewestCleanResponse) GetDoubtful() *Doubtful {
 		return x.Doubtful
 	}
 	return nil
+}
+
+func (x *NewestCleanResponse) GetUnhashed() bool {
+	if x != nil {
+		return x.Unhashed
+	}
+	return false
 }
 
 type CheckpointStatus struct {
@@ -4005,7 +4014,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\n" +
 	"with_files\x18\x03 \x01(\bR\twithFiles\x126\n" +
 	"\bunusable\x18\x04 \x03(\v2\x1a.replayaudit.api.FileCheckR\bunusable\x12\x18\n" +
-	"\arecheck\x18! \x01(\bR\arecheck\"\xf4\x04\n" +
+	"\arecheck\x18! \x01(\bR\arecheck\"\x90\x05\n" +
 	"\x13NewestCleanResponse\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12(\n" +
@@ -4025,7 +4034,8 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x05rival\x18\x14 \x01(\v2!.replayaudit.api.CheckpointStatusR\x05rival\x12\x1a\n" +
 	"\bvanished\x18! \x01(\bR\bvanished\x12\x14\n" +
 	"\x05doubt\x18< \x01(\tR\x05doubt\x125\n" +
-	"\bdoubtful\x18= \x01(\v2\x19.replayaudit.api.DoubtfulR\bdoubtfulJ\x04\b\x1e\x10\x1f\"\x92\x04\n" +
+	"\bdoubtful\x18= \x01(\v2\x19.replayaudit.api.DoubtfulR\bdoubtful\x12\x1a\n" +
+	"\bunhashed\x18F \x01(\bR\bunhashedJ\x04\b\x1e\x10\x1f\"\x92\x04\n" +
 	"\x10CheckpointStatus\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12(\n" +

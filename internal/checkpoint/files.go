@@ -137,7 +137,7 @@ func statFiles(c *pb.Checkpoint) ([]stamp, error) {
 		}
 		stamps[i] = stamp{inode: st.Ino, changedNs: st.Ctim.Nano()}
 	}
-	return stamps, nil
+	return stamps, statListed(c)
 }
 
 // markedDamaged returns what the job's ranks found wrong with a checkpoint, if anything.

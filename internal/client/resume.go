@@ -64,7 +64,7 @@ func resumeAt(run string, accept pb.Grade, ask func(*api.NewestCleanRequest) (*a
 		problem := checkpoint.Verify(files)
 		switch unseen := errors.Is(problem, checkpoint.ErrUnseen); {
 		case problem == nil:
-			answer.Problem = ""
+			answer.Problem, answer.Unhashed = "", !checkpoint.FullyHashed(files)
 			return answer, true, nil
 		case unseen && answer.Vanished && identity.Look(filepath.Dir(answer.Path)).Missing:
 			answer.Available, answer.Problem = false, "the run's folder is missing, both here and on the service's node"

@@ -214,12 +214,13 @@ def count_all_as_large():
     checkpoint.MAX_HASHED_BYTES = 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its manifest is looked at")
 def test_a_large_checkpoint_that_has_lost_a_file_is_not_offered(tmp_path, service):
     job = Job(tmp_path, service, SCRIPT, count_all_as_large, ranks=1)
-    job.train(tmp_path / "out", 4)
-    next(tmp_path.glob("out/step-4/*.distcp")).unlink()
+    job.train(tmp_path / "out", 6)
+    next(tmp_path.glob("out/step-6/*.distcp")).unlink()
+    next(tmp_path.glob("out/step-4/*.distcp")).write_bytes(b"torn")
     assert offer(job) == str(tmp_path / "out" / "step-2")
+    assert "not all hashed" in service.command("resume", job.run).stderr
 
 
 def test_a_certificate_spells_its_path_as_verify_does(tmp_path, service):

@@ -1,0 +1,92 @@
+package checkpoint
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+const (
+	maxManifestBytes = 64 << 20
+	maxRanks         = 1 << 21
+)
+
+// listing is what a manifest says of the files beside it. A certificate leaves out those in subfolders, and of
+// a large checkpoint all of them.
+type listing struct {
+	// A framework's manifest has each file's size and digest.
+	Files map[string][2]any `json:"files"`
+	// The audit's own has one shard for each rank, and the size of those and their metadata together.
+	Ranks     int   `json:"ranks"`
+	SizeBytes int64 `json:"size_bytes"`
+}
+
+// readListing returns an empty one unless the manifest is as certified. If it is not, hashFiles says so.
+func readListing(c *pb.Checkpoint) (l listing) {
+	i := slices.IndexFunc(c.Files, func(f *pb.File) bool { return f.Name == manifest })
+	if i < 0 {
+		return l
+	}
+	file, err := open(locate(c.Path, manifest))
+	if err != nil {
+		return l
+	}
+	defer file.Close()
+	text, _ := io.ReadAll(io.LimitReader(file, maxManifestBytes))
+	if sum := xxh3.Hash128(text).Bytes(); hex.EncodeToString(sum[:]) != c.Files[i].Digest || json.Unmarshal(text, &l) != nil {
+		return listing{}
+	}
+	return l
+}
+
+// uncertified returns the names of the listed files, unless the certificate has them all.
+func (l listing) uncertified(c *pb.Checkpoint) []string {
+	names := slices.Sorted(maps.Keys(l.Files))
+	if l.SizeBytes > 0 && l.Ranks <= maxRanks {
+		names = []string{".metadata"}
+		for rank := range l.Ranks {
+			names = append(names, fmt.Sprintf("__%d_0.distcp", rank))
+		}
+	}
+	if len(names) < len(c.Files) {
+		return nil
+	}
+	return names
+}
+
+// statListed checks that the files which only the manifest lists are there, at their sizes.
+func statListed(c *pb.Checkpoint) error {
+	l, total := readListing(c), int64(0)
+	names := l.uncertified(c)
+	for _, name := range names {
+		if !filepath.IsLocal(name) {
+			return fmt.Errorf("its manifest lists %q, which is outside it", name)
+		}
+		info, err := os.Stat(locate(c.Path, name))
+		if err != nil {
+			return explain(c, name, err)
+		}
+		if size, listed := l.Files[name][0].(float64); listed && float64(info.Size()) != size {
+			return fmt.Errorf("%s has %d bytes, and had %.0f", name, info.Size(), size)
+		}
+		total += info.Size()
+	}
+	if len(names) > 0 && l.SizeBytes > 0 && total != l.SizeBytes {
+		return fmt.Errorf("its files have %d bytes, and had %d", total, l.SizeBytes)
+	}
+	return nil
+}
+
+// FullyHashed reports whether Verify reads all of c's files. Of the others it checks only the size.
+func FullyHashed(c *pb.Checkpoint) bool {
+	return totalBytes(c) <= MaxHashedBytes && readListing(c).uncertified(c) == nil
+}
