@@ -120,13 +120,14 @@ func (r *run) newest(ctx context.Context, accept pb.Grade, request *api.NewestCl
 }
 
 // rivalOf detects two jobs training under one run. It returns a recent checkpoint of an older attempt that is
-// further along than c and was certified after it, or nil.
+// further along than c and was certified after it, or nil. One that was moved aside does not count, since the
+// job that moves it has it certified again.
 func (r *run) rivalOf(c judge.Checkpoint) *api.CheckpointStatus {
 	r.entries.RLock()
 	defer r.entries.RUnlock()
 	looked := 0
 	for other := range r.judge.Resumable(c.Grade) {
-		if other.Attempt < c.Attempt && other.Step > c.Step && other.Seq > c.Seq {
+		if other.Attempt < c.Attempt && other.Step > c.Step && other.Seq > c.Seq && !checkpoint.IsMoved(other.Path) {
 			return showCheckpoint(other.Certificate, nil)
 		}
 		if looked++; looked == checkpointPageSize {

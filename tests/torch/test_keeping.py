@@ -137,6 +137,16 @@ def test_the_checkpoint_that_a_run_began_from_outlasts_its_name(tmp_path, servic
     assert train(job, 6, "one-name")[0] == 2
 
 
+def test_moving_an_earlier_attempts_checkpoint_is_no_sign_of_a_second_job(tmp_path, service):
+    job = Job(tmp_path, service, SCRIPT, ranks=1)
+    train(job, 4)
+    moves = {"audit.finish()\n": "audit.finish()\naudit.make_room(output / 'step-4')\n"}
+    job.script = edited(SCRIPT, tmp_path, moves)
+    train(job, 2, REPLAYAUDIT_RESUME="from-scratch")
+    said = service.command("resume", job.run).stderr
+    assert "step 2 of attempt 2" in said and "TWO JOBS" not in said
+
+
 def trainer_job(root, service, edits, ranks=1):
     return Job(root, service, edited(TRAINER, root, edits), ranks=ranks)
 
