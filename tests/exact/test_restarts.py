@@ -27,9 +27,8 @@ def cut_power(line):
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="it needs a socket filter")
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="it waits an hour on the dead line")
 def test_a_worker_registers_again_when_the_coordinator_loses_power(monkeypatch):
-    monkeypatch.setattr(links, "KEEPALIVE_S", 1, raising=False)
+    monkeypatch.setattr(links, "KEEPALIVE_S", 1)
     address = free_address()
     with ThreadPoolExecutor() as pool, socket.create_server(address) as coordinator:
         coordinator.settimeout(12)

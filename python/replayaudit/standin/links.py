@@ -18,6 +18,8 @@ DEADLINE_S = 300.0
 #: How long to wait for all workers to turn up, such as a host that is being replaced.
 RENDEZVOUS_S = 3600.0
 HANDSHAKE_S = 30.0
+#: The kernel probes the line to the coordinator this often, and gives up after three probes.
+KEEPALIVE_S = 5
 
 _HEADER = struct.Struct("<QQ")  # phase, size in bytes
 _RANK = struct.Struct("<I")
@@ -206,12 +208,23 @@ def _register(
     while time.monotonic() < deadline:
         with contextlib.suppress(OSError), dial(coordinator, 5) as line:
             line.settimeout(RENDEZVOUS_S)
+            _keep_alive(line)
             line.sendall(json.dumps([run, rank, mine]).encode() + b"\n")
             with line.makefile() as reply:
                 if line.getsockname() != line.getpeername():  # a port can be given to call itself
                     return list(json.loads(reply.readline())), line.dup()
         time.sleep(0.05)
     raise ValueError(f"no coordinator answers at {coordinator}; start the host in slot 0")
+
+
+def _keep_alive(line: socket.socket) -> None:
+    """Has the line break if the other host loses power. A paused process still answers."""
+    line.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    options = {"TCP_KEEPIDLE": KEEPALIVE_S, "TCP_KEEPINTVL": KEEPALIVE_S, "TCP_KEEPCNT": 3}
+    options["TCP_USER_TIMEOUT"] = 4000 * KEEPALIVE_S  # in ms, for a request that is never answered
+    for name, value in options.items():
+        if hasattr(socket, name):
+            line.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
 
 
 def _coordinate(
