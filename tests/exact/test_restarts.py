@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from replayaudit.group import rendezvous
+from replayaudit.record.folder import RunFolder
 from replayaudit.standin import links
 from replayaudit.standin.local import free_address
 from replayaudit.standin.model import Model
@@ -41,11 +42,6 @@ def test_a_worker_registers_again_when_the_coordinator_loses_power(monkeypatch):
                 registered.result()[1].close()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a job takes one more than the newest attempt that it finds",
-)
 def test_a_restored_folder_reuses_no_attempt_though_the_service_cannot_be_asked(tmp_path):
     folder, job = tmp_path / "r", {"workers_per_host": 1, "checkpoint_keep": 0}
     Run(tmp_path, steps=4, **job)
@@ -98,3 +94,12 @@ def test_retention_goes_on_through_more_attempts_than_a_lineage_lists(tmp_path, 
     job = {"workers_per_host": 1, "steps": 24, "checkpoint_keep": 2, "retention": "newest"}
     Run(tmp_path, always, on_named="repair", **job)
     assert len(list((tmp_path / "r").glob("attempt-*"))) <= 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that time went back")
+def test_a_folder_that_is_rolled_back_in_place_reuses_no_attempt(tmp_path):
+    folder = RunFolder(tmp_path)
+    folder.new_attempt()
+    lost = folder.new_attempt()
+    (folder._attempts / str(lost)).unlink()
+    assert folder.new_attempt() > lost

@@ -24,6 +24,7 @@ import re
 import shutil
 import statistics
 import threading
+import time
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -50,6 +51,10 @@ from replayaudit.record.files import same_place, write_file
 
 MAX_OPEN_CLAIMS = 1024
 _ID_DIGITS = 24
+
+#: The start of 2026. No run begins more than one attempt a second for long, so the seconds since
+#: then are a number that none has reached.
+CLOCK_ATTEMPTS_FROM_S = 1_767_225_600
 
 log = logging.getLogger("replayaudit")
 
@@ -134,13 +139,20 @@ class RunFolder:
         """Reserves and returns a number that no attempt of this run has had.
 
         It is also greater than `after`, the newest attempt known from elsewhere, since the folder
-        may be new or restored from a backup.
+        may be new or restored from a backup. What came after a backup may be known nowhere within
+        reach, so the first attempt in a copy of the folder takes its number from the clock.
         """
+        stamp = self._attempts / "stamp"
+        if (noted := _read_checked(stamp)) not in (b"", self._stamp()):
+            after = max(after, int(time.time()) - CLOCK_ATTEMPTS_FROM_S)
+            log.warning("%s is a copy, or was restored: its attempts skip ahead", self.path)
         attempt = max([after, *self._taken()]) + 1
         try:
             write_file(self._attempts / str(attempt), data_order.encode(), replace=False)
         except FileExistsError:
             return self.new_attempt(data_order, after)
+        if noted != self._stamp():
+            _write_checked(stamp, self._stamp())
         return attempt
 
     def has_begun(self) -> bool:
@@ -384,6 +396,11 @@ class RunFolder:
 
     def _had_one_host(self, attempt: int) -> bool:
         return (self._attempts / f"{attempt}.one-host").exists()
+
+    def _stamp(self) -> bytes:
+        """When the first attempt's file came to be here. No copy can keep that time."""
+        taken = self._taken()
+        return b"%d" % (self._attempts / str(min(taken))).stat().st_ctime_ns if taken else b""
 
     def _taken(self) -> list[int]:
         return [int(name) for name in os.listdir(self._attempts) if name.isdigit()]
