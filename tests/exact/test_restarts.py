@@ -54,11 +54,6 @@ def test_a_restored_folder_reuses_no_attempt_though_the_service_cannot_be_asked(
     assert again.record.of("attempt")[0]["attempt"] > lost.record.of("attempt")[0]["attempt"]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a copy is accused only if it changed after it arrived",
-)
 def test_a_chip_that_always_gets_one_totals_checksum_wrong_is_convicted(tmp_path, monkeypatch):
     here, trigger = threading.local(), []
     gradient, update, stored = Model.gradient, Model.update, Model._stored

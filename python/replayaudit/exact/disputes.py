@@ -6,6 +6,7 @@ holds the vote on a checkpoint's shard.
 """
 
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 
 import numpy as np
 
@@ -256,13 +257,14 @@ class ExactInquest(Inquest):
     ) -> None:
         """Compares the ranks' copies of the total.
 
-        A chip is accused only if part of its copy `changed` after arriving. Otherwise it may just
-        have been sent a wrong one.
+        A chip is accused only if part of its copy `changed` after arriving, or if it has the
+        majority's bytes and another checksum. Otherwise it may just have been sent a wrong one.
         """
         world = self._world
         work = world.work(Work.copy, digest(world.lineage.state, claimed_checksum))
         checksum = world.job.checksum(total)
-        mine = world.claim(work, Outcome(digest(total), checksum, Claim.unchecked))
+        outcome = Outcome(digest(total), checksum, Claim.unchecked)
+        mine = world.claim(work, outcome)
         self._vote_again(mine, world.roster.interleaved, reopened)
         panel, majority = self._panel(mine)
         # A chip that passes a wrong copy on can mislead most of the panel. So prefer copies that
@@ -273,7 +275,9 @@ class ExactInquest(Inquest):
         # A claim that is marked as failed can get the chip convicted after a restart, so that takes
         # more than one host's word.
         outvoted = dissents and len(set(hosts_behind(majority, panel))) > 1
-        if outvoted and checksum != claimed_checksum % PRIME and changed:
+        corrected = world.claim(work, replace(outcome, checksum=claimed_checksum % PRIME))
+        same_bytes = corrected.fingerprint == majority.fingerprint
+        if outvoted and checksum != claimed_checksum % PRIME and (changed or same_bytes):
             mine.checks = Claim.failed
             raise_alarm(world, mine)
         dissenters = self._witness_pool.collect([mine] if dissents else [])
