@@ -1,9 +1,11 @@
-# Open: retention stops when a job repairs every step
+# Retention stopped when a job repaired every step
 
-**How it shows.** Checkpoints of over 128 attempts ago are never deleted, so the disk fills.
+**How it showed.** Checkpoints of over 128 attempts ago are never deleted, so the disk fills.
 
 **Cause.** A lineage lists 64 attempts, so the job takes its own old checkpoints for another training's.
 
-**What was tried.** Nothing yet.
+**Fix.** A lineage keeps the number of its first attempt when it drops that from the list.
 
-**Test.** `tests/exact/test_restarts.py::test_retention_goes_on_through_more_attempts_than_a_lineage_lists` is an expected failure.
+**Test.** `tests/exact/test_restarts.py::test_retention_goes_on_through_more_attempts_than_a_lineage_lists`.
+
+**Cost.** One more field in the manifests and reports of runs with over 64 attempts.

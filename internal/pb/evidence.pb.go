@@ -1191,8 +1191,10 @@ type Lineage struct {
 	Screening *Screening `protobuf:"bytes,11,opt,name=screening,proto3" json:"screening,omitempty"`
 	// The last step that was sampled, and in which no replay differed.
 	LastPassedSample *Point `protobuf:"bytes,60,opt,name=last_passed_sample,json=lastPassedSample,proto3" json:"last_passed_sample,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The oldest ancestor's attempt, once `ancestors` no longer lists it.
+	FirstAttempt  uint32 `protobuf:"varint,70,opt,name=first_attempt,json=firstAttempt,proto3" json:"first_attempt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lineage) Reset() {
@@ -1307,6 +1309,13 @@ func (x *Lineage) GetLastPassedSample() *Point {
 		return x.LastPassedSample
 	}
 	return nil
+}
+
+func (x *Lineage) GetFirstAttempt() uint32 {
+	if x != nil {
+		return x.FirstAttempt
+	}
+	return 0
 }
 
 // Screening is what the floating-point checks of the gradients measured: the worst of any chip,
@@ -1763,7 +1772,7 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\x05named\x18< \x03(\v2\x11.replayaudit.ChipR\x05named\x12,\n" +
 	"\adissent\x18= \x01(\v2\x12.replayaudit.PointR\adissent\x12=\n" +
 	"\x0fdissent_details\x18> \x01(\v2\x14.replayaudit.DissentR\x0edissentDetails\x127\n" +
-	"\rfailed_sample\x18F \x01(\v2\x12.replayaudit.DoubtR\ffailedSample\"\xde\x03\n" +
+	"\rfailed_sample\x18F \x01(\v2\x12.replayaudit.DoubtR\ffailedSample\"\x83\x04\n" +
 	"\aLineage\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x14\n" +
@@ -1777,7 +1786,8 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\x11not_deterministic\x18\n" +
 	" \x01(\bR\x10notDeterministic\x124\n" +
 	"\tscreening\x18\v \x01(\v2\x16.replayaudit.ScreeningR\tscreening\x12@\n" +
-	"\x12last_passed_sample\x18< \x01(\v2\x12.replayaudit.PointR\x10lastPassedSampleJ\x04\b\x14\x10\x15\"}\n" +
+	"\x12last_passed_sample\x18< \x01(\v2\x12.replayaudit.PointR\x10lastPassedSample\x12#\n" +
+	"\rfirst_attempt\x18F \x01(\rR\ffirstAttemptJ\x04\b\x14\x10\x15\"}\n" +
 	"\tScreening\x12\x1a\n" +
 	"\bcoverage\x18\x01 \x01(\x01R\bcoverage\x12\x1c\n" +
 	"\ttolerance\x18\x02 \x01(\x01R\ttolerance\x12\x1e\n" +

@@ -80,9 +80,6 @@ def test_a_chip_that_always_gets_one_totals_checksum_wrong_is_convicted(tmp_path
     assert run.convicted == {"h2w0"}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="old attempts look like another run's"
-)
 def test_retention_goes_on_through_more_attempts_than_a_lineage_lists(tmp_path, monkeypatch):
     monkeypatch.setattr(rendezvous, "MAX_ANCESTORS", 2)
     always = fault("weight_grad", ["h2w0"], steps=list(range(1, 25)))

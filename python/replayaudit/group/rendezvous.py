@@ -131,6 +131,8 @@ def begin_attempt(world: World) -> None:
     before = lineage.attempt or None
     if before:
         lineage.ancestors.append(Point(attempt=before, step=lineage.step))
+        if len(lineage.ancestors) > MAX_ANCESTORS:
+            lineage.first_attempt = lineage.first_attempt or lineage.ancestors[0].attempt
         del lineage.ancestors[:-MAX_ANCESTORS]
     lineage.attempt = attempt
     if world.rank == 0 and world.roster.host_count == 1:

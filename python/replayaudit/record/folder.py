@@ -453,7 +453,8 @@ def led_to(earlier: Point | Lineage, job: Lineage) -> bool:
 
 
 def _attempts_of(lineage: Lineage) -> set[int]:
-    return {lineage.attempt, *(ancestor.attempt for ancestor in lineage.ancestors)}
+    listed = (ancestor.attempt for ancestor in lineage.ancestors)
+    return {lineage.attempt, lineage.first_attempt or lineage.attempt, *listed}
 
 
 def _delete(path: Path) -> None:
