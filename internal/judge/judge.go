@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -25,9 +26,9 @@ type Judge struct {
 	applied      uint64
 	verdicts     []*pb.Verdict
 	named        map[chipKey]*namedChip
-	standing     map[string]*namedChip // by verdict id, until the repair is recorded
-	namedSerials map[string]bool
-	recordedUpTo point // the newest step in any entry
+	standing     map[string]*namedChip   // by verdict id, until the repair is recorded
+	namings      map[string][]*namedChip // every verdict, by the chip's serial, or else its name
+	recordedUpTo point                   // the newest step in any entry
 	cases        caseIndex
 	checkpoints  checkpointIndex
 	doubts       doubts
@@ -58,7 +59,7 @@ func New(run string, namedElsewhere func(serial string) bool) *Judge {
 		namedElsewhere: namedElsewhere,
 		named:          map[chipKey]*namedChip{},
 		standing:       map[string]*namedChip{},
-		namedSerials:   map[string]bool{},
+		namings:        map[string][]*namedChip{},
 		cases:          newCaseIndex(),
 		doubts:         newDoubts(),
 		corroboration:  corroboration{notDeterministic: newBoundedMap[uint32, string](maxAncestors)},
@@ -200,11 +201,10 @@ func (j *Judge) Apply(e *pb.Entry) {
 func (j *Judge) applyVerdict(v *pb.Verdict) {
 	j.verdicts = append(j.verdicts, v)
 	j.recordedUpTo = later(j.recordedUpTo, pointOf(v))
-	j.standing[v.Id] = &namedChip{verdict: v.Id}
+	j.standing[v.Id] = &namedChip{verdict: v.Id, at: pointOf(v)}
 	j.named[chipKey{v.Host, v.Chip, v.Serial}] = j.standing[v.Id]
-	if v.Serial != "" {
-		j.namedSerials[v.Serial] = true
-	}
+	hardware := cmp.Or(v.Serial, v.Chip)
+	j.namings[hardware] = append(j.namings[hardware], j.standing[v.Id])
 	// Spoil the step now. The Case entry that would do so comes next, but the node may crash before it is
 	// appended.
 	if n := len(v.Witnesses); len(v.Claims) > n && inTraining(v.Claims[0].Work.GetKind()) && spoils(v.Claims[0], v.Claims[1:1+n]) {
@@ -213,12 +213,22 @@ func (j *Judge) applyVerdict(v *pb.Verdict) {
 	j.cases.addBudget(maxBudget)
 }
 
-// disqualified reports whether a chip's replays no longer count, because it has been named. A repair does not
-// change that in the run that named it.
-func (j *Judge) disqualified(chip *pb.Chip) bool {
-	if j.named[keyOfChip(chip)] != nil || j.namedSerials[chip.Serial] {
-		return true
+// disqualified reports whether a chip's replays of work at some step do not count: it was named for an earlier
+// step and not repaired since, or another run has named it. A naming for the same step or a later one does
+// not bar it, because the workers could not know of that when they chose their witnesses.
+func (j *Judge) disqualified(chip *pb.Chip, at point) bool {
+	bars := func(n *namedChip) bool {
+		return n.at.compare(at) < 0 && (!n.repaired || at.compare(j.lastBeforeRepair(n)) <= 0)
 	}
+	return slices.ContainsFunc(j.namings[cmp.Or(chip.Serial, chip.Name)], bars) || j.isNamedElsewhere(chip)
+}
+
+// everNamed reports whether this run has ever named a chip, or another run's verdict stands against it.
+func (j *Judge) everNamed(chip *pb.Chip) bool {
+	return len(j.namings[cmp.Or(chip.Serial, chip.Name)]) > 0 || j.isNamedElsewhere(chip)
+}
+
+func (j *Judge) isNamedElsewhere(chip *pb.Chip) bool {
 	return chip.Serial != "" && j.namedElsewhere != nil && j.namedElsewhere(chip.Serial)
 }
 

@@ -130,7 +130,7 @@ func (j *Judge) decideLink(c *pb.Case) (findings []*pb.Entry) {
 	if len(c.Links) == 0 {
 		return nil // Its case file is still to come.
 	}
-	found := convictEnd(c, j.disqualified, j.disqualified)
+	found := convictEnd(c, j.everNamed, func(chip *pb.Chip) bool { return j.disqualified(chip, pointOf(c.Work)) })
 	if found == nil {
 		if link := c.Links[0]; c.Outcome == pb.Case_open {
 			c.Outcome, c.Reason = pb.Case_unresolved, fmt.Sprintf(

@@ -10,6 +10,7 @@ import (
 // faulty chip that stays in the job adds one verdict to the ledger, however often it errs.
 type namedChip struct {
 	verdict string
+	at      point // the step that it is for
 	// repaired says that an operator has reported a repair, and recorded that the run's stream has the
 	// Repaired entry. Only work later than after can name the chip again.
 	repaired, recorded bool

@@ -47,6 +47,7 @@ type dispute struct {
 type lastNaming struct {
 	*pb.Verdict
 	repaired *pb.Repaired // the entry that answers it
+	before   *lastNaming
 }
 
 type savedState struct {
@@ -145,7 +146,7 @@ func (w *world) checkVerdict(v *pb.Verdict) {
 		w.require(made(witness.Chip, witness.Fingerprint, true), "promise 1: %s made no such sound replay", witness.Chip)
 		w.require(witness.Fingerprint == v.Witnesses[0].Fingerprint && witness.Fingerprint != v.Claimed,
 			"promise 1: the witnesses do not agree against %s", v.Chip)
-		w.require(w.namings[witness.Chip] == nil && w.chipOf(witness.Chip).Serial != w.disqualifiedSerial,
+		w.require(!w.wasBarred(witness.Chip, pointOf(v)) && w.chipOf(witness.Chip).Serial != w.disqualifiedSerial,
 			"promise 1: the witness %s had been named", witness.Chip)
 		hosts[witness.Host] = true
 	}
@@ -169,9 +170,19 @@ func (w *world) checkVerdict(v *pb.Verdict) {
 		w.require(pointOf(v).compare(pointOf(before.repaired.After)) > 0, "promise 1: %s is named again for work before its repair", v.Chip)
 	}
 	w.require(!w.verdictIDs[v.Id], "promise 4: two verdicts have the id %s", v.Id)
-	w.namings[v.Chip], w.verdictIDs[v.Id] = &lastNaming{Verdict: v}, true
+	w.namings[v.Chip], w.verdictIDs[v.Id] = &lastNaming{Verdict: v, before: w.namings[v.Chip]}, true
 	err := Rederive(v)
 	w.require(err == nil, "promise 4: the verdict on %s cannot be derived again: %v", v.Chip, err)
+}
+
+// wasBarred reports whether a chip was named for a step before p, and had not been repaired by p.
+func (w *world) wasBarred(chip string, p point) bool {
+	for n := w.namings[chip]; n != nil; n = n.before {
+		if pointOf(n).compare(p) < 0 && (n.repaired == nil || p.compare(pointOf(n.repaired.After)) <= 0) {
+			return true
+		}
+	}
+	return false
 }
 
 func (w *world) checkRepaired(r *pb.Repaired) {

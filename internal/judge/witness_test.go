@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/replayaudit/replayaudit/internal/fixture"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -19,19 +18,21 @@ func (s *session) hasNamed(chip string) bool {
 	return slices.ContainsFunc(s.judge.Verdicts(), func(v *pb.Verdict) bool { return v.Chip == chip })
 }
 
-// An expected failure: it passes while the bug shows.
 func TestARepairedChipIsAWitnessAgain(t *testing.T) {
 	s := newSession(t)
 	s.hear(30, "h1w0", "h0w0", "h2w0")
 	s.judge.Repair(s.judge.Verdicts()[0].Id)
 	s.hear(50, "h2w0", "h0w0", "h1w0")
-	fixture.StillOpen(t, !s.hasNamed("h2w0"))
+	if !s.hasNamed("h2w0") {
+		t.Error("h2w0 is not named")
+	}
 }
 
-// An expected failure: it passes while the bug shows.
 func TestAWitnessThatFailsLaterStillCountsInACaseThatComesLate(t *testing.T) {
 	s := newSession(t)
 	s.hear(905, "h1w0", "h2w0", "h5w0")
 	s.hear(5, "h0w0", "h1w0", "h2w0")
-	fixture.StillOpen(t, !s.hasNamed("h0w0"))
+	if !s.hasNamed("h0w0") {
+		t.Error("h0w0 is not named")
+	}
 }

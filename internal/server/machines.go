@@ -103,6 +103,18 @@ func (m *machines) hostsNamedWith(serial string) []string {
 	return m.named[serial]
 }
 
+// hostsNamedElsewhere is hostsNamedWith, without the verdicts of one run.
+func (m *machines) hostsNamedElsewhere(serial, run string) (hosts []string) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	for _, v := range m.byName[serial] {
+		if v.Serial == serial && v.RunFullName != identity.Exact(run) && m.repaired[v.Id] == nil {
+			hosts = append(hosts, v.Host)
+		}
+	}
+	return hosts
+}
+
 func (m *machines) isEnrolled(host string) bool {
 	m.mu.RLock()
 	defer m.mu.RUnlock()

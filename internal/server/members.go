@@ -94,10 +94,9 @@ func (m *members) release(to *machines) {
 	})
 }
 
-// bars reports whether a chip is disqualified as a witness in this run. A host can report any serial that it
-// likes, so another run's verdict counts only if it is against a host of this run.
-func (m *members) bars(serial string, all *machines) bool {
-	hosts := all.hostsNamedWith(serial)
+// bars reports whether a chip that was named on these hosts is disqualified as a witness in this run. A host can
+// report any serial that it likes, so another run's verdict counts only if it is against a host of this run.
+func (m *members) bars(hosts []string) bool {
 	if len(hosts) == 0 {
 		return false
 	}
@@ -119,7 +118,7 @@ func (m *members) barredSerials(all *machines) (serials []string, version string
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.named.ofVersion != version || m.named.ofEntries != entries {
-		serials = slices.DeleteFunc(slices.Clone(serials), func(serial string) bool { return !m.bars(serial, all) })
+		serials = slices.DeleteFunc(slices.Clone(serials), func(serial string) bool { return !m.bars(all.hostsNamedWith(serial)) })
 		m.named = namedSerials{version, entries, serials, strconv.FormatUint(xxh3.HashString(strings.Join(serials, " ")), 36)}
 	}
 	return m.named.serials, m.named.version

@@ -55,7 +55,7 @@ func (s *server) newRun(name string) *run {
 		name: name, epoch: rand.Text(), createdAt: time.Now(),
 		setAside: map[string]uint32{}, committing: make(chan struct{}, 1),
 	}
-	r.judge = judge.New(name, func(serial string) bool { return r.members.bars(serial, &s.machines) })
+	r.judge = judge.New(name, func(serial string) bool { return r.members.bars(s.machines.hostsNamedElsewhere(serial, name)) })
 	r.members.init(s, name)
 	r.entries.ledger, r.entries.name = s.ledger, runPrefix+name
 	r.entries.batch = r.judge.Batch

@@ -199,3 +199,19 @@ func TestAWatchGoesOnFromItsCursor(t *testing.T) {
 		}
 	}
 }
+
+// The run's own verdict against a witness must not come back to its judge as another run's.
+func TestAWitnessThatWasNamedForALaterStepCounts(t *testing.T) {
+	n := alone(t)
+	later := fixture.Inquest("run", 905, 3)
+	for i, host := range []int{0, 1, 3} {
+		later[i].Sender, later[i].GetClaim().Chip = fixture.Chip("run", host), fixture.Chip("run", host)
+	}
+	n.submit(later...)
+	n.submit(fixture.Inquest("run", 5, 2)...)
+	status, err := n.Status(t.Context(), &api.StatusRequest{Run: "run"})
+	fixture.Must(t, err)
+	if named := status.Runs[0].Named; named != 2 {
+		t.Errorf("%d chips are named, and not h0's and h2's", named)
+	}
+}
