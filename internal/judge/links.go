@@ -16,44 +16,51 @@ import (
 // earlier record, and it does not matter in what order case files arrive, whether an earlier one was lost, or
 // which node saw it.
 
-// role is one end of a link.
-type role int
+// end is a chip, as one end of links in either direction.
+type end chipKey
 
-const (
-	sender role = iota
-	receiver
-)
+func endOf(chip *pb.Chip) end { return end(keyOfChip(chip)) }
 
-func (r role) other() role { return 1 - r }
-
-func (r role) of(l *pb.Link) *pb.Chip { return [...]*pb.Chip{l.Sender, l.Receiver}[r] }
+// far returns the other end of l, or nil if l does not touch this one.
+func (e end) far(l *pb.Link) *pb.Chip {
+	switch e {
+	case endOf(l.Sender):
+		return l.Receiver
+	case endOf(l.Receiver):
+		return l.Sender
+	}
+	return nil
+}
 
 // relayChosen says when the far end was chosen as this end's relay. It is nil if it was not.
-func (r role) relayChosen(l *pb.Link) *pb.Point {
-	return [...]*pb.Point{l.ReceiverChosen, l.SenderChosen}[r]
+func (e end) relayChosen(l *pb.Link) *pb.Point {
+	if e == endOf(l.Sender) {
+		return l.ReceiverChosen
+	}
+	return l.SenderChosen
 }
 
 // follows reports whether the far end of l is a relay on another host, which was chosen after earlier was
 // accused and before l was.
-func (r role) follows(l, earlier *pb.Link) bool {
-	chosen := r.relayChosen(l)
-	return chosen != nil && l.Sender.Host != l.Receiver.Host && r.apart(l, earlier) &&
+func (e end) follows(l, earlier *pb.Link) bool {
+	chosen := e.relayChosen(l)
+	return chosen != nil && l.Sender.Host != l.Receiver.Host && e.apart(l, earlier) &&
 		pointOf(earlier.At).compare(pointOf(chosen)) <= 0 && pointOf(chosen).compare(pointOf(l.At)) < 0
 }
 
 // apart reports whether the far ends of two links are on different hosts. A chip that was moved to another
 // host still counts once.
-func (r role) apart(a, b *pb.Link) bool {
-	x, y := r.other().of(a), r.other().of(b)
+func (e end) apart(a, b *pb.Link) bool {
+	x, y := e.far(a), e.far(b)
 	return x.Host != y.Host && x.Serial != y.Serial
 }
 
-// farHosts counts the hosts at the other end of a chip's links in one role.
-func (r role) farHosts(chip *pb.Chip, links []*pb.Link) int {
+// farHosts counts the hosts at the other end of this one's links.
+func (e end) farHosts(links []*pb.Link) int {
 	hosts := map[string]bool{}
 	for _, l := range links {
-		if keyOfChip(r.of(l)) == keyOfChip(chip) {
-			hosts[r.other().of(l).Host] = true
+		if far := e.far(l); far != nil {
+			hosts[far.Host] = true
 		}
 	}
 	return len(hosts)
@@ -75,20 +82,19 @@ func twoHostsExplain(host string, links []*pb.Link) bool {
 // Their far ends must be on three hosts, so two faulty chips cannot frame a healthy one. The second and third
 // must be relays, each chosen after the link before was accused, so three can do it only by being drawn.
 // And each must be accused on fewer hosts than this end is, or it might be the faulty one.
-func (r role) firstAccusation(links []*pb.Link) (first *pb.Link) {
+func (e end) firstAccusation(links []*pb.Link) (first *pb.Link) {
 	third := links[0]
-	chip := r.of(third)
-	spread := r.farHosts(chip, links)
+	spread := e.farHosts(links)
 	against := slices.DeleteFunc(slices.Clone(links), func(l *pb.Link) bool {
-		return keyOfChip(r.of(l)) != keyOfChip(chip) || spread <= r.other().farHosts(r.other().of(l), links)
+		return e.far(l) == nil || spread <= endOf(e.far(l)).farHosts(links)
 	})
 	if !slices.Contains(against, third) {
 		return nil
 	}
 	for _, l := range against {
-		isSecond := func(second *pb.Link) bool { return r.follows(second, l) && r.follows(third, second) }
+		isSecond := func(second *pb.Link) bool { return e.follows(second, l) && e.follows(third, second) }
 		newer := first == nil || pointOf(l.At).compare(pointOf(first.At)) > 0
-		if newer && r.apart(l, third) && slices.ContainsFunc(against, isSecond) {
+		if newer && e.apart(l, third) && slices.ContainsFunc(against, isSecond) {
 			first = l
 		}
 	}
@@ -108,16 +114,15 @@ type linkConviction struct {
 
 // convictEnd applies the link rule to a closed case. It returns nil if neither end can be named.
 func convictEnd(c *pb.Case, named, disqualified func(*pb.Chip) bool) *linkConviction {
-	for _, r := range []role{sender, receiver} {
-		link := c.Links[0]
-		chip := r.of(link)
-		explains := func(end *pb.Chip) bool { return keyOfChip(end) != keyOfChip(chip) && named(end) }
+	link := c.Links[0]
+	for _, chip := range endsOf(c.Links[:1]) {
+		explains := func(other *pb.Chip) bool { return keyOfChip(other) != keyOfChip(chip) && named(other) }
 		links := slices.DeleteFunc(slices.Clone(c.Links), func(l *pb.Link) bool { return explains(l.Sender) || explains(l.Receiver) })
 		if len(links) == 0 || links[0] != link || !twoHostsExplain(chip.Host, links) {
 			continue
 		}
 		accused := &pb.Claim{Work: c.Work, Chip: chip, Fingerprint: link.Arrived}
-		first, witnesses := r.firstAccusation(links), newVote(c).outvote(accused, c.Heard, disqualified)
+		first, witnesses := endOf(chip).firstAccusation(links), newVote(c).outvote(accused, c.Heard, disqualified)
 		if first != nil && witnesses != nil && witnesses[0].Fingerprint == link.Sent {
 			return &linkConviction{accused, witnesses, first, links}
 		}

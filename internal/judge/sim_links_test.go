@@ -91,11 +91,11 @@ func (w *world) reportLink(links []*pb.Link, number int) {
 }
 
 // farEnd returns the other end of a link that a chip sent or received on, or nil.
-func farEnd(l *pb.Link, chip string, sent bool) (far *pb.Chip, chosen *pb.Point) {
+func farEnd(l *pb.Link, chip string) (far *pb.Chip, chosen *pb.Point) {
 	switch {
-	case sent && l.Sender.Name == chip:
+	case l.Sender.Name == chip:
 		return l.Receiver, l.ReceiverChosen
-	case !sent && l.Receiver.Name == chip:
+	case l.Receiver.Name == chip:
 		return l.Sender, l.SenderChosen
 	}
 	return nil, nil
@@ -104,10 +104,9 @@ func farEnd(l *pb.Link, chip string, sent bool) (far *pb.Chip, chosen *pb.Point)
 // isThirdLink reports whether a link of a chip ends a series of three, to different hosts, in which each
 // later one goes to a relay that was chosen after the one before was accused.
 func isThirdLink(third *pb.Link, chip string, all []*pb.Link) bool {
-	sent := third.Sender.Name == chip
 	follows := func(later, earlier *pb.Link) bool {
-		relay, chosen := farEnd(later, chip, sent)
-		far, _ := farEnd(earlier, chip, sent)
+		relay, chosen := farEnd(later, chip)
+		far, _ := farEnd(earlier, chip)
 		return far != nil && chosen != nil && later.Sender.Host != later.Receiver.Host && far.Host != relay.Host &&
 			pointOf(earlier.At).compare(pointOf(chosen)) <= 0
 	}

@@ -194,9 +194,6 @@ def test_a_faulty_switch_whose_first_faults_strike_one_chip_gets_nobody_named(
     assert not judged(tmp_path, service, hosts=6, workers_per_host=1, on_named="repair")[1]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a chip's links are counted in each direction apart"
-)
 def test_a_chip_that_damages_both_ways_is_named_by_its_fourth_fault(tmp_path, service):
     both = fault("sent", steps=[3, 7]), fault("received", steps=[5, 9])
     _, named = judged(tmp_path, service, *both, hosts=6, on_named="repair")

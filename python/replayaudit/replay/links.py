@@ -37,18 +37,26 @@ def _order(point: Point) -> tuple[int, int]:
     return point.attempt, point.step
 
 
-def _far_hosts(links: Iterable[Link]) -> dict[tuple[str, int], set[str]]:
-    """For each serial and role, the hosts at the other end of its links."""
+def _far_hosts(links: Iterable[Link]) -> dict[str, set[str]]:
+    """For each serial, the hosts at the other end of its links."""
     hosts = defaultdict(set)
     for link in links:
         for role in SENDER, RECEIVER:
-            hosts[_end(link, role).serial, role].add(_end(link, 1 - role).host)
+            hosts[_end(link, role).serial].add(_end(link, 1 - role).host)
     return hosts
 
 
-def _relay_chosen(link: Link, role: int) -> Point | None:
+def _far_end(link: Link, serial: str) -> Chip:
+    return link.receiver if link.sender.serial == serial else link.sender
+
+
+def _touches(link: Link, serial: str) -> bool:
+    return serial in (link.sender.serial, link.receiver.serial)
+
+
+def _relay_chosen(link: Link, serial: str) -> Point | None:
     """When the far end became this end's relay, or None if it was not its relay."""
-    if role == RECEIVER:
+    if link.receiver.serial == serial:
         return link.sender_chosen if link.HasField("sender_chosen") else None
     return link.receiver_chosen if link.HasField("receiver_chosen") else None
 
@@ -57,9 +65,9 @@ def is_on_relay(link: Link) -> bool:
     return link.HasField("receiver_chosen") or link.HasField("sender_chosen")
 
 
-def _follows(link: Link, earlier: Link, role: int) -> bool:
+def _follows(link: Link, earlier: Link, serial: str) -> bool:
     """Whether the far end is a relay on another host, chosen between the two links' faults."""
-    chosen = _relay_chosen(link, role)
+    chosen = _relay_chosen(link, serial)
     if chosen is None or link.sender.host == link.receiver.host:
         return False
     return _order(earlier.at) <= _order(chosen) < _order(link.at)
@@ -80,7 +88,7 @@ def _two_hosts_explain(host: str, links: Iterable[Link]) -> bool:
 def singled_out(links: Sequence[Link], named: Collection[str]) -> Chip | None:
     """Returns the end of `links[0]` that is to blame, or None. The judge applies the same rule.
 
-    A chip is to blame only if it has three links, in one direction, such that:
+    A chip is to blame only if it has three links, in either direction, such that:
 
     - Their other ends are three chips on three hosts.
     - The second, and then this link's, were its relays, each chosen after the fault before.
@@ -91,8 +99,7 @@ def singled_out(links: Sequence[Link], named: Collection[str]) -> Chip | None:
     A link to a chip that is already named is explained by that, and counts against nobody else.
     """
     third = links[0]
-    for role in SENDER, RECEIVER:
-        chip = _end(third, role)
+    for chip in third.sender, third.receiver:
         unexplained = [
             each
             for each in links
@@ -104,14 +111,14 @@ def singled_out(links: Sequence[Link], named: Collection[str]) -> Chip | None:
         against = [
             each
             for each in unexplained
-            if _end(each, role) == chip
-            and len(far[chip.serial, role]) > len(far[_end(each, 1 - role).serial, 1 - role])
+            if chip in (each.sender, each.receiver)
+            and len(far[chip.serial]) > len(far[_far_end(each, chip.serial).serial])
         ]
         if third in against and any(
-            _follows(second, first, role)
-            and _apart(_end(each, 1 - role) for each in (first, second, third))
+            _follows(second, first, chip.serial)
+            and _apart(_far_end(each, chip.serial) for each in (first, second, third))
             for second in against
-            if _follows(third, second, role)
+            if _follows(third, second, chip.serial)
             for first in against
         ):
             return chip
@@ -212,8 +219,8 @@ class AccusedLinks:
         for link in self._links:
             ends = [(_end(link, role).serial, role) for role in (SENDER, RECEIVER)]
             # A named chip that stays in the job keeps a relay, in case the service missed its case.
-            most = max(len(far[end]) for end in ends)
-            likelier = [end for end in ends if len(far[end]) == most]
+            most = max(len(far[serial]) for serial, _ in ends)
+            likelier = [end for end in ends if len(far[end[0]]) == most]
             suspects += [end for end in ends if end[0] in named] or likelier
         return list(dict.fromkeys(suspects))
 
@@ -228,9 +235,9 @@ class AccusedLinks:
             if (suspect := roster.rank_of.get(serial)) is None:
                 continue
             tried = {
-                _end(x, 1 - role).host
+                _far_end(x, serial).host
                 for x in self._links
-                if _end(x, role).serial == serial and _relay_chosen(x, role) is not None
+                if _touches(x, serial) and _relay_chosen(x, serial) is not None
             }
             start = draw(serial, role, world.lineage.digest)
             ranks = roster.interleaved
@@ -240,8 +247,8 @@ class AccusedLinks:
                 rank: (
                     chip.serial in world.named,
                     chip.host in tried,
-                    chip.host in far[serial, role],
-                    len(far[chip.serial, 1 - role]),
+                    chip.host in far[serial],
+                    len(far[chip.serial]),
                     chip.host in accused_hosts,
                     load[rank],
                 )
