@@ -1,11 +1,11 @@
-# Open: a failed first save blocks every restart
+# A failed first save blocks every restart
 
 **How it showed.** After a kill or a wrong write in a framework's first save, each restart is refused.
 
 **Cause.** The step log is written before the checkpoint, and is taken for a good checkpoint.
 
-**State.** Not mended yet; nothing has been tried.
+**Fix.** A note in `failed-saves/` stands from before the step log until the files are complete, and comes back if they read back wrongly. A restart ignores such saves.
 
-**Test.** `test_a_job_whose_first_save_was_cut_short_begins_again` in `tests/torch/test_restarts.py` is an expected failure.
+**Test.** `test_a_job_whose_first_save_was_cut_short_begins_again` in `tests/torch/test_restarts.py`.
 
-**Cost.** A person must set `REPLAYAUDIT_RESUME=from-scratch` once. Nothing is lost.
+**Cost.** One small file for each save. A kill during the first read-back still calls for a person.

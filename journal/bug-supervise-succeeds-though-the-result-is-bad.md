@@ -1,11 +1,11 @@
-# Open: `supervise` can exit with 0 for a bad result
+# `supervise` can exit with 0 for a bad result
 
 **How it showed.** It did so for a tainted job that had reported to a service of its own, and for a job that it had stopped because its checkpoints were withdrawn.
 
 **Cause.** It takes a run that its service does not know for an untainted one, and after the job's end it does not look at what is withdrawn.
 
-**State.** Not mended yet; nothing has been tried.
+**Fix.** After the job's end it asks once more whether the job would have to be stopped. A supervised job on one machine reports to the supervisor's service, and a `--folder` that was trained in without the service hearing of it is an error.
 
-**Test.** `TestKnownBugASupervisorCallsAJobThatItKnowsNothingOfASuccess` is an expected failure.
+**Test.** `TestAJobThatTheServiceNeverHeardOfIsNoSuccess`.
 
-**Cost.** Check `replayaudit resume` after a supervised run.
+**Cost.** None. Without `--folder`, a command that reports nothing still counts as a success.

@@ -179,15 +179,14 @@ func TestWhatTheJobHasWithdrawnIsNotOfferedBeforeTheServiceHearsOfIt(t *testing.
 	expect(t, "supervise run --hosts h0 --need 1 --settle 0s"+c.service+" -- printenv REPLAYAUDIT_RESUME", 0, paths[20]+"\n")
 }
 
-// This is an expected failure: it passes while the bug shows, and fails once it is mended.
-func TestKnownBugASupervisorCallsAJobThatItKnowsNothingOfASuccess(t *testing.T) {
+func TestAJobThatTheServiceNeverHeardOfIsNoSuccess(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 1)
-	fixture.StillOpen(t, command(strings.Fields("supervise run --hosts h0 --need 1 --settle 0s"+c.service+" -- true")...).Run() == nil)
+	c, folder := startCluster(t, 1), t.TempDir()
+	fixture.Must(t, os.WriteFile(filepath.Join(folder, "training"), []byte("1"), 0o666))
+	expect(t, "supervise run --hosts h0 --need 1 --settle 0s --folder "+folder+c.service+" -- true", exitFinding, "none of its evidence")
 }
 
-// This is an expected failure: it passes while the bug shows, and fails once it is mended.
-func TestKnownBugASupervisorGivesUpOnAJobThatAdvancesUnderOneName(t *testing.T) {
+func TestASupervisorKeepsOnWithAJobThatAdvancesUnderOneName(t *testing.T) {
 	t.Parallel()
 	c, dir := startCluster(t, 1), t.TempDir()
 	saved := fixture.Checkpoint(t, c.job("run").Membership.Folder, 10)
@@ -207,5 +206,7 @@ func TestKnownBugASupervisorGivesUpOnAJobThatAdvancesUnderOneName(t *testing.T) 
 		certify(20 + 10*n)
 		fixture.Must(t, os.WriteFile(fmt.Sprint(dir, "/saved", n), nil, 0o666))
 	}
-	fixture.StillOpen(t, cmd.Wait() != nil && strings.Contains(said.String(), "no newer checkpoint"))
+	if err := cmd.Wait(); err != nil {
+		t.Errorf("%v:\n%s", err, &said)
+	}
 }

@@ -155,7 +155,7 @@ func (c Config) plan(ctx context.Context) (s start, err error) {
 			c.Accept = pb.Grade_clean
 			offer, err = c.resumePoint(ctx)
 		}
-		if s.resume, s.accept = offer.GetPath(), c.Accept; offer.GetStep() > 0 && c.Accept == client.Best {
+		if s.resume, s.step, s.accept = offer.GetPath(), offer.GetStep(), c.Accept; s.step > 0 && c.Accept == client.Best {
 			s.accept = offer.Grade
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -57,6 +58,7 @@ type Config struct {
 type start struct {
 	hosts, spares []string
 	resume        string   // Empty if the service offers none.
+	step          uint32   // That of resume, since a job may save every checkpoint under one name.
 	accept        pb.Grade // The lowest grade that the job may resume from, or client.Best.
 }
 
@@ -82,7 +84,7 @@ func Run(ctx context.Context, c Config) error {
 			return fmt.Errorf("%d hosts would be left out within an hour, and the limit is %d; look at 'replayaudit verdicts %s', then start again",
 				len(removedAt), c.RemovalsPerHour, c.Run)
 		}
-		if fruitless++; next.resume != last.resume || !slices.Equal(next.hosts, last.hosts) {
+		if fruitless++; next.resume != last.resume || next.step != last.step || !slices.Equal(next.hosts, last.hosts) {
 			fruitless = 0
 		} else if fruitless == maxFruitless {
 			if status, _ := c.status(ctx); status == nil {
@@ -165,6 +167,13 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 	if bad != nil {
 		c.Log.Warn("the job ended tainted", "attempt", bad.Attempt, "step", bad.Step)
 		return false, nil
+	}
+	if reason = cmp.Or(reason, c.reasonToStop(ctx, s.hosts, before)); reason != "" {
+		c.Log.Warn("the job ended, but its result does not stand", "reason", reason)
+		return false, nil
+	}
+	if err == nil && status == nil && identity.Look(c.Folder).Attempt > 0 {
+		return false, fmt.Errorf("the job ended, but none of its evidence reached this service; see 'replayaudit status %s'", c.Folder)
 	}
 	<-verified
 	err = cmp.Or(err, unproved)

@@ -122,7 +122,6 @@ def test_the_spool_of_a_standing_agent_is_used_as_it_is(job):
     assert any(each.report.HasField("checkpoint") for each in spooled(job.root, "standing"))
 
 
-@pytest.mark.xfail(strict=True, reason="the step log is taken for a good checkpoint")
 def test_a_job_whose_first_save_was_cut_short_begins_again(job):
     job.prepare = cut_the_save_short
     assert begins_at(job, 3).startswith("SetupError: the disk is full")

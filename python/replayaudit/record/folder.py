@@ -4,6 +4,7 @@ attempt-A-step-S/   checkpoints
 attempts/           one file for each attempt, so that no number is used twice
 launches/           the chips of each start of the job, and the last sample that they passed
 convicted           the chips that the run's inquests have convicted
+failed-saves/       the path of each framework's checkpoint that is incomplete or wrong
 withdrawn/          one empty file for each stretch of steps that a failed sample put in doubt
 open-claims/        disputed claims whose cases are not yet decided
 evidence/           the calls that chips were convicted for

@@ -455,6 +455,7 @@ class FrameworkAudit(StepAudit):
                 # The same checkpoint is written twice. In one attempt, the service would take the
                 # new files for damage to the old.
                 rendezvous.begin_attempt(world)
+            restart.note_failed(world, world.lineage, pending.path)  # until it is complete
             if not stepper.manager.save():
                 pending.problem = "the state is not as it was verified"
         self._written = pending.path, world.lineage.step
@@ -505,8 +506,11 @@ class FrameworkAudit(StepAudit):
                 except Exception as error:
                     pending.problem = f"writing it failed: {error!r}"
                 world.side_channel.barrier()
+                restart.note_failed(world, pending.lineage, None)
                 good = foreign.certify(world, pending, self._framework.read, self._state.device)
             del self._pending[0]
+            if not good:
+                restart.note_failed(world, pending.lineage, pending.path)
             if good and pending.lineage.grade != Grade.tainted:
                 self._keeper.note_good(pending.path)
                 if world.rank == 0:

@@ -14,7 +14,7 @@ from replayaudit import embedded
 from replayaudit.environment import switch
 from replayaudit.evidence_pb2 import Chip
 from replayaudit.job import Ranks
-from replayaudit.settings import Settings
+from replayaudit.settings import OFFERED_BY, Settings
 from replayaudit.torch.check.levels import DEFAULT_LEVEL, Level
 from replayaudit.torch.record.compiled import COMPILE_FOREIGN
 
@@ -110,6 +110,8 @@ class TorchSettings(Settings):
         chosen = options.keys() & {"service", "spool"} or "REPLAYAUDIT_SPOOL" in os.environ
         if not (defaults["service"] or chosen):
             defaults["embedded"] = len(set(group.gather(socket.gethostname().encode()))) == 1
+            if defaults["embedded"] and os.environ.get(OFFERED_BY):  # The supervisor must know.
+                defaults |= {"embedded": False, "service": os.environ[OFFERED_BY]}
         if (defaults | options).get("embedded"):
             defaults["spool"] = embedded.spools_of(Path(folder).absolute()) / chip.host
         elif "spool" not in options and "REPLAYAUDIT_SPOOL" not in os.environ:

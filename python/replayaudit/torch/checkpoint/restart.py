@@ -72,6 +72,24 @@ def choose(
     return Path(path) if path else None
 
 
+def note_failed(world: World, lineage: Lineage, path: Path | None) -> None:
+    """Notes that a framework's save at `path` is incomplete or wrong. None takes that back.
+
+    Its step log is written first, and would otherwise stand for a good checkpoint.
+    """
+    note = _failure_note(world, (lineage.attempt, lineage.step))
+    with contextlib.suppress(OSError):
+        if world.rank == 0 and path:
+            note.parent.mkdir(exist_ok=True)
+            write_file(note, os.fsencode(path))
+        elif world.rank == 0:
+            note.unlink()
+
+
+def _failure_note(world: World, point: tuple[int, int]) -> Path:
+    return world.folder.path / "failed-saves" / world.folder.checkpoint_path(*point).name
+
+
 def has_checkpoints(world: World) -> bool:
     """Whether the run has one after step 0 that is not known to be tainted. It is for rank 0."""
     return _last_untainted(world) is not None
@@ -107,6 +125,9 @@ def _look_up(
     if asked and not (newest or supervised or (own and _is_newest(world, own))):
         return str(asked), _objection(world, settings, asked, own) if own else ""
     if not (last := _last_untainted(world)):
+        failed = {each.read_bytes() for each in world.folder.path.glob("failed-saves/attempt-*")}
+        if asked and os.fsencode(asked) in failed:
+            asked = own = None
         if own and not origin:
             return "", f"{asked} is tainted, and none is older. {HOW}"
         return str(origin or asked or ""), ""
@@ -166,6 +187,8 @@ def _last_untainted(world: World) -> StepLog | None:
     """Rank 0's step log for the newest checkpoint after step 0 that is not known to be tainted."""
     folder = world.folder
     for point in reversed(_points(world)):
+        if _failure_note(world, point).exists():
+            continue
         try:
             step_log = StepLog.read(folder.path, folder.checkpoint_path(*point).name, 0)
         except ValueError:  # Its grade is unknown, so the service must be asked.
