@@ -136,6 +136,22 @@ def cut_the_save_short():
     torch.distributed.checkpoint.async_save = save
 
 
+def test_a_failed_second_copy_does_not_hide_the_only_checkpoint(job):
+    job.prepare = partial(cut_a_second_copy_short, job.root / "out" / "last")
+    assert begins_at(job, 2).startswith("SetupError: the disk is full")
+    job.prepare = None
+    assert begins_at(job, 3) == 2
+
+
+def cut_a_second_copy_short(path):
+    def finish(audit):
+        audit._certify(wait=True)
+        with audit.saving(path):
+            raise SetupError("the disk is full")
+
+    FrameworkAudit.finish = finish
+
+
 def train_with_kept_gradients(rank, folder, steps, marks, resume, **ddp):
     torch.manual_seed(0)
     layers = nn.Sequential(nn.Linear(16, 32), nn.Tanh(), nn.Linear(32, 16))

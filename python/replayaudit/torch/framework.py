@@ -70,6 +70,8 @@ class FrameworkAudit(StepAudit):
         self._resumed: Path | None = None
         self._pending: list[Pending] = []
         self._written: tuple[Path, int] | None = None
+        #: The attempt and step of the last checkpoint that was read back intact.
+        self._intact: tuple[int, int] | None = None
         if type(framework).rescue is Framework.rescue:
             options["rescue"] = False
         super().__init__(device, folder=folder, **options)
@@ -455,13 +457,18 @@ class FrameworkAudit(StepAudit):
                 # The same checkpoint is written twice. In one attempt, the service would take the
                 # new files for damage to the old.
                 rendezvous.begin_attempt(world)
-            restart.note_failed(world, world.lineage, pending.path)  # until it is complete
+            self._note_failed(world.lineage, pending.path)  # until it is complete
             if not stepper.manager.save():
                 pending.problem = "the state is not as it was verified"
         self._written = pending.path, world.lineage.step
         pending.lineage = copy.deepcopy(world.lineage)
         with self._stepper.held.reading():
             self._expect(pending, contents)
+
+    def _note_failed(self, lineage: Lineage, path: Path) -> None:
+        """A step's save has not failed if it lies intact under another name."""
+        if self._intact != (lineage.attempt, lineage.step):
+            restart.note_failed(self._world, lineage, path)
 
     def _expect(self, pending: Pending, contents: Mapping[str, Any]) -> None:
         pending.expected = foreign.expect(contents, self._world.rank)
@@ -509,8 +516,9 @@ class FrameworkAudit(StepAudit):
                 restart.note_failed(world, pending.lineage, None)
                 good = foreign.certify(world, pending, self._framework.read, self._state.device)
             del self._pending[0]
-            if not good:
-                restart.note_failed(world, pending.lineage, pending.path)
+            if good:
+                self._intact = pending.lineage.attempt, pending.lineage.step
+            self._note_failed(pending.lineage, pending.path)
             if good and pending.lineage.grade != Grade.tainted:
                 self._keeper.note_good(pending.path)
                 if world.rank == 0:

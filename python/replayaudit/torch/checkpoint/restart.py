@@ -86,6 +86,11 @@ def note_failed(world: World, lineage: Lineage, path: Path | None) -> None:
             note.unlink()
 
 
+def _has_failed(world: World, path: Path) -> bool:
+    notes = world.folder.path.glob("failed-saves/attempt-*")
+    return any(each.read_bytes() == os.fsencode(path.resolve()) for each in notes)
+
+
 def _failure_note(world: World, point: tuple[int, int]) -> Path:
     return world.folder.path / "failed-saves" / world.folder.checkpoint_path(*point).name
 
@@ -97,7 +102,8 @@ def has_checkpoints(world: World) -> bool:
 
 def is_spoilt(world: World, path: Path) -> bool:
     """Whether this run wrote a checkpoint, and knows it to be worthless. Raises ValueError."""
-    return _own_lineage(world, path) is not None and not foreign.is_sound(path)
+    own = _has_failed(world, path) or _own_lineage(world, path) is not None
+    return own and not foreign.is_sound(path)
 
 
 def newest(world: World) -> Path | None:
@@ -125,8 +131,7 @@ def _look_up(
     if asked and not (newest or supervised or (own and _is_newest(world, own))):
         return str(asked), _objection(world, settings, asked, own) if own else ""
     if not (last := _last_untainted(world)):
-        failed = {each.read_bytes() for each in world.folder.path.glob("failed-saves/attempt-*")}
-        if asked and os.fsencode(asked) in failed:
+        if asked and _has_failed(world, asked):
             asked = own = None
         if own and not origin:
             return "", f"{asked} is tainted, and none is older. {HOW}"
