@@ -8,4 +8,6 @@
 
 **Test.** `TestAJobThatTheServiceNeverHeardOfIsNoSuccess`.
 
-**Cost.** None. Without `--folder`, a command that reports nothing still counts as a success.
+**Cost.** None.
+
+**Still open.** Without `--folder`, a command that reports nothing to this service counts as a success. `TestKnownBugASupervisorCallsAJobThatItKnowsNothingOfASuccess` is an expected failure.

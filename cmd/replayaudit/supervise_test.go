@@ -179,6 +179,13 @@ func TestWhatTheJobHasWithdrawnIsNotOfferedBeforeTheServiceHearsOfIt(t *testing.
 	expect(t, "supervise run --hosts h0 --need 1 --settle 0s"+c.service+" -- printenv REPLAYAUDIT_RESUME", 0, paths[20]+"\n")
 }
 
+// This is an expected failure: it passes while the bug shows, and fails once it is mended.
+func TestKnownBugASupervisorCallsAJobThatItKnowsNothingOfASuccess(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	fixture.StillOpen(t, command(strings.Fields("supervise run --hosts h0 --need 1 --settle 0s"+c.service+" -- true")...).Run() == nil)
+}
+
 func TestAJobThatTheServiceNeverHeardOfIsNoSuccess(t *testing.T) {
 	t.Parallel()
 	c, folder := startCluster(t, 1), t.TempDir()

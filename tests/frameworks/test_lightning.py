@@ -167,3 +167,12 @@ def test_a_save_after_fit_leaves_the_certified_checkpoint_of_that_name(tmp_path,
     assert {each.error for each in job.train(tmp_path / "out")} == {""}
     offer = service.command("resume", job.run, "--accept", "screened").stdout
     assert "/replayaudit-previous/step-3-" in offer
+
+
+def test_a_new_run_begins_at_step_0_beside_checkpoints_only_by_order(tmp_path, service):
+    saver = "lightning.pytorch.callbacks.ModelCheckpoint(sys.argv[1])"
+    edits = {"max_epochs=4": f"max_steps=2, callbacks=[{saver}]"}
+    job, output = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=1), tmp_path / "out"
+    job.train(output, audited=False)
+    assert "would begin at step 0, but its folder holds" in job.train(output)[0].error
+    assert job.train(output, REPLAYAUDIT_RESUME="from-scratch")[0].error == ""

@@ -1,6 +1,9 @@
 """A loop on Megatron-Core, in bfloat16 with its distributed optimizer, under the launcher."""
 
 import json
+import os
+import shutil
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -136,3 +139,18 @@ def test_two_verifiers_refuse_what_the_alarms_missed(tmp_path, service, unaudite
     good, bad = job.output / "iter_4", job.output / "iter_8"
     prove_refuse_and_resume(job, job.errors, good, bad, flip_step=6, verifiers=("w", "w", "x"))
     assert job.outcome()[0] == unaudited[0]
+
+
+def work_in(folder):
+    os.chdir(folder)
+    fill_padding()
+
+
+def test_experiments_in_one_working_directory_are_not_taken_for_one_run(tmp_path, service):
+    job = Megatron(tmp_path, service, ranks=1)
+    job.prepare = partial(work_in, tmp_path)
+    del job.env["REPLAYAUDIT_FOLDER"]
+    assert job.errors() == {""}
+    job.output = shutil.copytree(job.output, tmp_path / "other")
+    [error] = job.errors()
+    assert "Set REPLAYAUDIT_FOLDER" in error
