@@ -89,7 +89,7 @@ Exit codes:
 			}
 			if newest.Grade == pb.Grade_clean {
 				fmt.Fprintf(q.err, "The newest checkpoint, at %s, is clean already.\n", describeStep(newest))
-				return v.print(newest)
+				return cmp.Or(v.print(newest), v.isLast(ctx, newest))
 			}
 			target = newest.Path
 		}
@@ -126,7 +126,9 @@ func (v verifier) follow(ctx context.Context, keep int, ended <-chan struct{}) e
 		newest, err := v.newest(ctx)
 		if err != nil || newest.Grade == pb.Grade_clean {
 			if pause = 4 * shortestPause; err == nil && triesLeft > 0 {
-				return nil
+				if err = v.isLast(ctx, newest); err == nil {
+					return nil
+				}
 			}
 		} else if err = v.proveAndPrune(ctx, newest, keep); err == nil {
 			pause, said = shortestPause, ""
@@ -153,6 +155,9 @@ func (v verifier) follow(ctx context.Context, keep int, ended <-chan struct{}) e
 }
 
 func (v verifier) proveAndPrune(ctx context.Context, target *api.CheckpointStatus, keep int) error {
+	if run, err := v.look(ctx); err == nil {
+		target = run.FirstToProve(target)
+	}
 	proved, err := v.prove(ctx, target.Path)
 	run, pruning := v.look(ctx)
 	if pruning == nil {
@@ -160,6 +165,17 @@ func (v verifier) proveAndPrune(ctx context.Context, target *api.CheckpointStatu
 	}
 	if err == nil {
 		return errors.Join(v.print(proved), pruning)
+	}
+	return err
+}
+
+// isLast returns an error if the job has written a checkpoint after this one, which is not on offer.
+func (v verifier) isLast(ctx context.Context, offered *api.CheckpointStatus) error {
+	all, err := listCheckpoints(ctx, v.q, v.run, mostListed)
+	for _, c := range all.GetCheckpoints() {
+		if c.Attempt >= offered.Attempt && c.Step > offered.Step {
+			return exitError{exitFinding, fmt.Errorf("%s is clean, but the run went on to %s, which cannot be proved: %s", describeStep(offered), describeStep(c), c.Problem)}
+		}
 	}
 	return err
 }

@@ -42,17 +42,16 @@ func (c *cluster) save(step uint32, grade pb.Grade, change func(*pb.Report)) str
 	return saved.Path
 }
 
-func TestStillOpenASupervisorSucceedsWithoutACleanLastCheckpoint(t *testing.T) {
+func TestASupervisorFailsWithoutACleanLastCheckpoint(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	c.save(4, pb.Grade_clean, func(*pb.Report) {})
 	c.save(8, pb.Grade_screened, func(r *pb.Report) { r.Checkpoint.Files[0].Matches = false })
 	expect(t, "checkpoints run"+c.service, 0, "tainted")
-	err := command("supervise", "run", c.service[1:], "--hosts=h0,h1", "--need=1", "--verify", "--settle=0s", "--", "true").Run()
-	fixture.StillOpen(t, err == nil)
+	expect(t, "supervise run --hosts=h0,h1 --need=1 --verify --settle=0s"+c.service+" -- true", 1, "went on to step 8")
 }
 
-func TestStillOpenAFollowerNeverProvesTheCheckpointOfARestart(t *testing.T) {
+func TestAFollowerFirstProvesTheCheckpointOfARestart(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	resumed := c.save(4, pb.Grade_screened, func(*pb.Report) {})
@@ -70,5 +69,7 @@ func TestStillOpenAFollowerNeverProvesTheCheckpointOfARestart(t *testing.T) {
 			asked = append(asked, path)
 		}
 	}
-	fixture.StillOpen(t, len(asked) == 2 && !slices.Contains(asked, resumed))
+	if !slices.Contains(asked, resumed) {
+		t.Errorf("it asked only for %v", asked)
+	}
 }

@@ -66,6 +66,29 @@ func (r Run) Usable() []*api.CheckpointStatus {
 	})
 }
 
+// FirstToProve returns the checkpoint of the oldest restart that led to target and is still to be proved, or else
+// target. A job may have other bits after a restart, so a proof must load what the job loaded there.
+func (r Run) FirstToProve(target *api.CheckpointStatus) *api.CheckpointStatus {
+	usable := r.Usable()
+	for attempt := target.Attempt; ; {
+		i := slices.IndexFunc(r.Checkpoints, func(c *api.CheckpointStatus) bool { return c.Attempt == attempt && c.ResumedFrom != nil })
+		if i < 0 || r.Checkpoints[i].ResumedFrom.Attempt >= attempt {
+			return target
+		}
+		from := r.Checkpoints[i].ResumedFrom
+		there := func(c *api.CheckpointStatus) bool { return c.Attempt == from.Attempt && c.Step == from.Step }
+		since := func(c *api.CheckpointStatus) bool { return there(c) || c.Attempt == attempt && c.Step <= target.Step }
+		if from.Step == 0 || slices.ContainsFunc(usable, since) {
+			return target
+		}
+		// After a repair there may be none.
+		if i := slices.IndexFunc(r.Checkpoints, func(c *api.CheckpointStatus) bool { return there(c) && c.Available }); i >= 0 {
+			target = r.Checkpoints[i]
+		}
+		attempt = from.Attempt
+	}
+}
+
 func (r Run) path(n name, file string) string { return filepath.Join(r.Folder, n.String(), file) }
 
 func (r Run) has(n name, file string) bool {
