@@ -24,8 +24,9 @@ import (
 )
 
 const (
-	keptCopies = 3
-	mostListed = 4096
+	keptCopies  = 3
+	mostListed  = 4096
+	dissentWait = 5 * time.Second
 )
 
 func init() {
@@ -259,10 +260,14 @@ func (v verifier) prove(ctx context.Context, path string) (*api.CheckpointStatus
 		return nil, exitError{exitFinding, err}
 	}
 	if err := v.runJob(ctx, run.Folder, target.Path, folder); err != nil {
+		err = errors.Join(err, v.withdraw(ctx, folder, target))
 		folder.End()
 		return nil, exitError{exitFinding, fmt.Errorf("%s was not proved (%w); 'replayaudit status %s' shows whether it is withdrawn", target.Path, err, cmp.Or(v.q.folder, v.run))}
 	}
 	defer folder.End()
+	if err := v.withdraw(ctx, folder, target); err != nil { // A command may hide its workers' exit codes.
+		return nil, exitError{exitFinding, err}
+	}
 	problem := "has no certificate; does the job use replayaudit.torch or -m replayaudit.launch, with this run's name?"
 	for deadline := time.Now().Add(v.wait); time.Now().Before(deadline) && ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
 		all, err := listCheckpoints(ctx, v.q, v.run, mostListed)
@@ -277,6 +282,7 @@ func (v verifier) prove(ctx context.Context, path string) (*api.CheckpointStatus
 		case c.Grade != pb.Grade_clean:
 			return nil, exitError{exitFinding, fmt.Errorf("%s is %s: %s", c.Path, c.Grade, c.Problem)}
 		case c.Available:
+			folder.GiveBack()
 			fmt.Fprintf(v.q.err, "Other machines reproduced %s bit for bit. It is clean.\n", describeStep(c))
 			return c, nil
 		default: // The service may not have seen its files yet.
@@ -284,6 +290,24 @@ func (v verifier) prove(ctx context.Context, path string) (*api.CheckpointStatus
 		}
 	}
 	return nil, exitError{exitFinding, fmt.Errorf("the job ended, but the copy of %s %s", target.Path, problem)}
+}
+
+// withdraw keeps a job's dissent in the run's folder until the service has heard of it.
+func (v verifier) withdraw(ctx context.Context, folder *proof.Folder, target *api.CheckpointStatus) error {
+	note, err := folder.Withdraw()
+	if note == "" {
+		return nil
+	}
+	heard := func(c *api.CheckpointStatus) bool {
+		return c.Attempt == target.Attempt && c.Step == target.Step && c.Withdrawn
+	}
+	for deadline := time.Now().Add(min(v.wait, dissentWait)); time.Now().Before(deadline) && ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
+		if all, _ := listCheckpoints(ctx, v.q, v.run, mostListed); slices.ContainsFunc(all.GetCheckpoints(), heard) {
+			_ = os.Remove(note) // If it stays, the next proof removes it.
+			return nil
+		}
+	}
+	return err
 }
 
 // findCheckpoint returns the run's newest checkpoint at a path, however that is spelt.

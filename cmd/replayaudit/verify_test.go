@@ -30,6 +30,18 @@ func TestAVerifiersCommandCanWriteOnlyItsProof(t *testing.T) {
 	fixture.Must(t, err)
 }
 
+func TestAVerifierRefusesASpoolThatHoldsTheRun(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	paths := c.screenBetweenSamples()
+	verify := command("verify", "run", c.service[1:], "--wait=0s", "--", "rm", "-r", paths[40])
+	verify.Env = append(verify.Environ(), "REPLAYAUDIT_SPOOL="+c.dir)
+	said, _ := verify.CombinedOutput()
+	if _, err := os.Stat(paths[40]); err != nil || !strings.Contains(string(said), "a folder of its own") {
+		t.Errorf("%v after: %s", err, said)
+	}
+}
+
 // save reports a checkpoint of the run, after change has had its way with each report.
 func (c *cluster) save(step uint32, grade pb.Grade, change func(*pb.Report)) string {
 	saved := fixture.Checkpoint(c.t, filepath.Join(c.dir, "checkpoints", "run"), step)

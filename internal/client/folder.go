@@ -40,7 +40,7 @@ func HeedingFolder(folder string, ask func(*api.NewestCleanRequest) (*api.Newest
 				return nil, fmt.Errorf("the newest %d checkpoints are withdrawn", api.MaxUnusable)
 			}
 			id := checkpoint.ID(&pb.Checkpoint{Path: answer.Path, Files: answer.Files})
-			request.Unusable = append(request.Unusable, &api.FileCheck{Id: id, Problem: "the job has withdrawn it, since a later sample failed"})
+			request.Unusable = append(request.Unusable, &api.FileCheck{Id: id, Problem: "the job has withdrawn it, since a sample or a proof failed"})
 		}
 	}
 }

@@ -28,9 +28,17 @@ const (
 	taken = "taken"
 	// reported says that the service has been told of the copy, and so that a certificate may be on its way.
 	reported = "proved"
+	// dissent has the name of a note for the run's folder, if the job got another result than the run.
+	dissent = "dissent"
 )
 
-var pattern = regexp.MustCompile(`^attempt-(\d+)-step-(\d+)-verified(?:-(\d+))?$`)
+// notes is the folder, in the run's, that internal/client reads withdrawals from.
+const notes = "withdrawn"
+
+var (
+	pattern     = regexp.MustCompile(`^attempt-(\d+)-step-(\d+)-verified(?:-(\d+))?$`)
+	notePattern = regexp.MustCompile(`^\d+-\d+-\d+-at-\d+-\d+$`)
+)
 
 // name is that of a proof's folder. The zero value stands for any other name.
 type name struct{ attempt, step, number int }
@@ -154,6 +162,29 @@ func (r Run) Begin(attempt, step uint32) (*Folder, error) {
 
 // Holds reports whether a checkpoint is this proof's copy.
 func (f *Folder) Holds(c *api.CheckpointStatus) bool { return nameOf(c) == f.name }
+
+// Withdraw notes the job's dissent in the run's folder, where a restart sees it even if the service has not heard
+// of it. It returns the note's path, or "" if the job left no dissent.
+func (f *Folder) Withdraw() (string, error) {
+	text, _ := os.ReadFile(filepath.Join(f.Path, dissent))
+	if !notePattern.Match(text) {
+		return "", nil
+	}
+	note := filepath.Join(f.run.Folder, notes, string(text))
+	return note, cmp.Or(os.MkdirAll(filepath.Dir(note), 0o777), os.WriteFile(note, nil, 0o666))
+}
+
+// GiveBack removes the notes of the dissents that this proof has answered.
+func (f *Folder) GiveBack() {
+	entries, _ := os.ReadDir(filepath.Join(f.run.Folder, notes))
+	for _, entry := range entries {
+		var last, attempt, step int
+		if _, err := fmt.Sscanf(entry.Name(), "%d-%d-%d-at-%d-%d", new(int), new(int), &last, &attempt, &step); err == nil &&
+			(f.name.attempt == attempt || f.name.attempt == last) && f.name.step >= step {
+			_ = os.Remove(filepath.Join(f.run.Folder, notes, entry.Name())) // If it stays, the clean copy is still offered.
+		}
+	}
+}
 
 // End deletes the folder if the proof failed.
 func (f *Folder) End() {

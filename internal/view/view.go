@@ -31,6 +31,12 @@ type Places struct {
 	Proof string
 }
 
+// Inside reports whether this process is in a view.
+func Inside() bool {
+	mounts, _ := os.ReadFile("/proc/self/mounts")
+	return strings.Contains(string(mounts), "\n"+source+" ")
+}
+
 // MayMount has a process that is not root's start in a user namespace, where it may call Exec.
 func MayMount(attr *syscall.SysProcAttr) {
 	if uid, gid := os.Geteuid(), os.Getegid(); uid != 0 {
@@ -43,6 +49,13 @@ func MayMount(attr *syscall.SysProcAttr) {
 
 // Exec replaces this process with the command, in a new view. It returns only if it fails.
 func Exec(p Places, command []string) error {
+	for _, spool := range existing(spools(p.Run)) {
+		for _, folder := range existing([]string{p.Run, p.Output, "."}) {
+			if strings.HasPrefix(folder+"/", strings.TrimSuffix(spool, "/")+"/") {
+				return fmt.Errorf("a verifier writes in the spool, which holds %s; give REPLAYAUDIT_SPOOL a folder of its own", folder)
+			}
+		}
+	}
 	runtime.LockOSThread() // The namespace is this thread's alone, and the command inherits it.
 	if err := enter(p, command); err != nil {
 		return fmt.Errorf("to protect the run's files, a verifier needs Linux 5.12, and leave to make a mount namespace with overlays: %w", err)

@@ -1,6 +1,7 @@
 """A verifier leaves the run's files alone, only withdraws what differs, and one follows."""
 
 import contextlib
+import json
 import logging
 import os
 import queue
@@ -92,7 +93,7 @@ def test_a_verifier_with_other_arguments_withdraws_only_until_a_proof(tmp_path, 
     for hosts in "u{rank}", "v{rank}":
         assert "are withdrawn" in verify(hosts, 1e-3)
     assert not (service.command("resume", job.run).stdout or job.named)
-    assert service.dissent_suspects(job.run)
+    assert service.dissent_suspects(job.run) == ["h0/cpu0", "h1/cpu1", "h2/cpu2"]
     before, command = files_in(output), [*TORCHRUN, script, output, "3e-3"]
     forgotten = service.command("verify", job.run, "--wait=0s", "--", *command)
     assert "-m replayaudit.launch" in forgotten.stderr and files_in(output) == before
@@ -250,6 +251,8 @@ def test_one_verifier_withdraws_a_checkpoint_and_only_a_proof_gives_it_back(
     if original_errs:
         assert "are withdrawn" in said and offer == "attempt-1-step-2"
         assert "Two verifiers agree" in service.command("status", tmp_path.name).stdout
+        [status] = json.loads(service.command("status", tmp_path.name, "--json").stdout)["runs"]
+        assert status["doubtful"]["lone_suspect"] == f"h1.{tmp_path.name}"
     else:
         assert (said, offer) == ("", "attempt-1-step-4-verified")
         assert service.dissent_suspects(tmp_path.name) == []

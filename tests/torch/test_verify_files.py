@@ -2,6 +2,8 @@
 
 import dataclasses
 import os
+import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -13,6 +15,7 @@ from replayaudit.torch.checkpoint.objects import whole_fingerprint
 from tests.support.faulty_chip import join
 from tests.support.framework_jobs import EXAMPLES, Job, edited
 from tests.support.ranks import on_ranks
+from tests.support.service import BINARY
 
 #: Writes in the output folder in every step, and with EMA set, in each checkpoint too.
 WRITES = """
@@ -42,6 +45,7 @@ def script(rank, coordinator, root, hosts, env):
     model, loop = nn.Linear(8, 8), {"average": Average(torch.zeros(8))}
     optimizer = torch.optim.SGD(model.parameters(), 0.01)
     options = {"run": root.name, "folder": root / "run", "checkpoint_every": 2}
+    options |= {"verify": "", "resume": None} if "NO_ORDER" in env else {}
     try:
         audit = Audit(model, optimizer, extra={"loop": Variables(loop, *loop)}, **options)
         gradient = audit.gradient(lambda rows: model(rows).square().sum().backward())
@@ -49,7 +53,8 @@ def script(rank, coordinator, root, hosts, env):
             gradient(torch.ones(8, 8))
             optimizer.step()
             optimizer.zero_grad()
-            loop["average"] = Average(model.bias.detach() + ((hosts, rank) == ("v", 1)))
+            wrong = (hosts, rank) == ("v", 1) or (hosts, rank, done) == ("once", 1, 1)
+            loop["average"] = Average(model.bias.detach() + wrong)
             (root / f"run/log-{rank}").write_text(str(done + 1))
     except (SetupError, StoppedError) as stop:
         return str(stop)
@@ -80,6 +85,45 @@ def test_a_loop_of_ones_own_writes_nothing_as_a_verifier(tmp_path, service, run)
 def test_a_verifier_that_has_lost_its_order_does_not_train(run):
     lost = {"REPLAYAUDIT_RESUME": "verify-only", "REPLAYAUDIT_REPORT_ONLY": "1"}
     assert "must not train" in run("w", **lost)
+
+
+def test_a_script_cannot_take_a_verifiers_order_away(run):
+    assert run("w", 2, NO_ORDER="1") == "proved"
+
+
+def verify_command(tmp_path, service, hosts, step, wait):
+    """Runs `verify`. No agent ships its job's evidence until that job has succeeded."""
+    os.mkfifo(codes := tmp_path / f"codes-{hosts}")
+    target = str(tmp_path / f"run/attempt-1-step-{step}")
+    command = [BINARY, "verify", tmp_path.name, "--service", service.address, f"--wait={wait}"]
+    command += ["--checkpoint", target, "--", "sh", "-c", 'echo >&2; read c <"$0"; exit $c', codes]
+    with subprocess.Popen(command, stderr=subprocess.PIPE) as verify:
+        verify.stderr.readline()
+        [ending, *_] = on_ranks(3, script, tmp_path, hosts, {"REPLAYAUDIT_VERIFY": target})
+        if ending == "proved":
+            service.catch_up(tmp_path / "spools")
+        codes.write_text(f"{int(ending != 'proved')}\n")
+        verify.communicate()
+    return verify.returncode
+
+
+def test_a_dissent_withdraws_before_the_service_has_heard_of_it(tmp_path, service, run):
+    assert verify_command(tmp_path, service, "v", 2, wait="0s") == 1
+    assert service.command("resume", tmp_path.name).stdout.endswith("-step-0\n")
+    assert verify_command(tmp_path, service, "w", 2, wait="1m") == 0
+    offer = service.command("resume", tmp_path.name, "--accept", "screened").stdout
+    assert offer.endswith("-step-4\n")
+
+
+@pytest.mark.xfail(strict=True, reason="a later proof answers every dissent on its way")
+def test_a_later_proof_does_not_give_back_a_checkpoint_that_it_differs_from(tmp_path, service):
+    for hosts, step in ("once", 0), ("w", 2), ("x", 4):
+        order = {"REPLAYAUDIT_VERIFY": str(tmp_path / f"run/attempt-1-step-{step}")} if step else {}
+        on_ranks(3, script, tmp_path, hosts, order)
+        service.catch_up(tmp_path / "spools")
+    for name in "attempt-1-step-4", "attempt-1-step-4-verified":
+        shutil.rmtree(tmp_path / "run" / name)
+    assert not service.command("resume", tmp_path.name).stdout.endswith("-step-2\n")
 
 
 def test_a_verifier_on_one_host_is_refused_and_leaves_nothing_behind(run):
@@ -113,3 +157,24 @@ def test_a_frameworks_proof_writes_and_copies_only_what_it_should(tmp_path, serv
     assert "no proof covers the checkpoint's file ema.pt" in verify(12)
     copy = Path(service.command("resume", job.run, "--accept", "clean").stdout.strip())
     assert copy.name == "checkpoint-3" and not (copy / "training_args.bin").exists()
+
+
+#: Stands for an evaluation, whose result a chip may get wrong.
+EVALUATES = """
+import os, transformers
+class Evaluates(transformers.TrainerCallback):
+    def on_step_end(self, args, state, control, **_):
+        state.best_metric = float(os.environ["METRIC"])
+trainer.add_callback(Evaluates())
+trainer.train()
+"""
+
+
+def test_a_proof_compares_the_trainers_best_metric(tmp_path, service):
+    edits = {"trainer.train()": EVALUATES, "save_total_limit=1": "save_total_limit=9"}
+    job = Job(tmp_path, service, edited(EXAMPLES / "trainer.py", tmp_path, edits))
+    output = tmp_path / "out"
+    assert {each.error for each in job.train(output, METRIC="0.1")} == {""}
+    order = {"REPLAYAUDIT_VERIFY": str(output / "checkpoint-3"), "REPLAYAUDIT_HOST": "v{rank}"}
+    assert "its best_metric" in job.train(output, METRIC="0.7", **order)[0].error
+    assert job.train(output, METRIC="0.1", **order)[0].error == ""

@@ -22,11 +22,13 @@ FAULTS = {
     "weights": 0,
     "first mean": 0,
 }
+#: The first sample stops this one's job, so only a job without reruns leaves it to a proof.
+SEEN_BY_A_SAMPLE = "rope outside a buffer"
 #: Faults in the last thing that is computed before a checkpoint.
 MEANS = {"saved mean": ("running mean", 2), "last mean": ("running mean", 4)}
 
 
-def script(rank, coordinator, root, fault, verify=None):
+def script(rank, coordinator, root, fault, verify=None, reruns=True):
     """The original's rank 1 has the fault. Returns how the script ended."""
     join(rank, coordinator, root, "v" if verify else "h")
     with Chip() as chip:
@@ -36,7 +38,8 @@ def script(rank, coordinator, root, fault, verify=None):
             return chip.wrong(operator, (name, step, rank) == (*due, 1))
 
         try:
-            train(rank, site, run=root.name, folder=root / "run", verify=str(verify or ""))
+            options = {"verify": str(verify or ""), "reruns": reruns}
+            train(rank, site, run=root.name, folder=root / "run", **options)
         except StoppedError as stop:
             return str(stop)
         except SystemExit:
@@ -93,9 +96,10 @@ def train(rank, site, **options):
 
 def train_and_verify(root, service, fault, *steps):
     """Returns how each proof ended, and the checkpoints that are clean."""
-    assert on_ranks(RANKS, script, root, fault) == ["finished"] * RANKS
+    reruns = fault != SEEN_BY_A_SAMPLE
+    assert on_ranks(RANKS, script, root, fault, None, reruns) == ["finished"] * RANKS
     paths = [root / "run" / f"attempt-1-step-{step}" for step in steps]
-    ends = [on_ranks(RANKS, script, root, "", path)[0] for path in paths]
+    ends = [on_ranks(RANKS, script, root, "", path, reruns)[0] for path in paths]
     service.catch_up(root / "spools")
     assert not service.named(root.name)
     return ends, [name for name, grade in service.grades(root.name).items() if grade == "clean"]
@@ -108,6 +112,19 @@ def test_one_wrong_operator_anywhere_keeps_a_checkpoint_from_being_proved(tmp_pa
     assert not clean
     offer = service.command("resume", tmp_path.name).stdout
     assert offer.endswith(f"-step-{max(FAULTS[fault] - 1, 0)}\n")
+    # All ranks apply the summed count, and a wrong weight shows only in the whole job's state.
+    ranks = {"token count": range(RANKS), "weights": ()}.get(fault, [1])
+    assert service.dissent_suspects(tmp_path.name) == [
+        f"h{r}.{tmp_path.name}/cpu{r}" for r in ranks
+    ]
+
+
+def test_a_wrong_table_that_a_sample_sees_stops_the_job_in_its_first_step(tmp_path, service):
+    with pytest.raises(AssertionError, match=r"SetupError: h1\..*keep differing"):
+        on_ranks(RANKS, script, tmp_path, SEEN_BY_A_SAMPLE)
+    service.catch_up(tmp_path / "spools")
+    assert not service.named(tmp_path.name)
+    assert [each.name for each in tmp_path.glob("run/attempt-*")] == ["attempt-1-step-0"]
 
 
 def test_a_proof_of_an_earlier_checkpoint_does_not_give_back_a_refuted_one(tmp_path, service):

@@ -5,7 +5,7 @@ attempts/           one file for each attempt, so that no number is used twice
 launches/           the chips of each start of the job, and the last sample that they passed
 convicted           the chips that the run's inquests have convicted
 failed-saves/       the path of each framework's checkpoint that is incomplete or wrong
-withdrawn/          one empty file for each stretch of steps that a failed sample put in doubt
+withdrawn/          one empty file for each stretch of steps that a sample or a proof put in doubt
 open-claims/        disputed claims whose cases are not yet decided
 evidence/           the calls that chips were convicted for
 spools/             evidence that did not fit in a host's own spool
@@ -211,7 +211,7 @@ class RunFolder:
     def is_withdrawn(self, point: tuple[int, int]) -> bool:
         """Whether `note_withdrawn` covers the checkpoint of this attempt and step."""
         names = (each.name for each in self.path.glob("withdrawn/*"))
-        spans = filter(None, (re.fullmatch(r"(\d+)-(\d+)-(\d+)", name) for name in names))
+        spans = filter(None, (re.match(r"(\d+)-(\d+)-(\d+)(-at-|$)", name) for name in names))
         return any((int(s[1]), int(s[2])) < point and point[0] <= int(s[3]) for s in spans)
 
     def note_training(self, attempt: int) -> None:

@@ -103,8 +103,9 @@ class StepAudit:
         **options: Any,
     ) -> None:
         isolate()
-        if options.get("verify") or os.environ.get("REPLAYAUDIT_VERIFY"):
-            options["report_only"] = False  # Without its audit, a verifier would only train.
+        if order := options.get("verify") or os.environ.get("REPLAYAUDIT_VERIFY"):
+            # Without its order or its audit, a verifier would only train.
+            options |= {"verify": order, "report_only": False}
         self.report_only, self._inner_mode = is_report_only(options), inner_mode
         self.failure: Exception | None = None
         self._proof: Proof | None = None

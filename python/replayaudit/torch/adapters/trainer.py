@@ -137,6 +137,7 @@ class AuditedTrainer(Framework):
         state = json.loads((path / "trainer_state.json").read_text())
         found = {"rng": read_torch(rng), "step": state["global_step"], "model": {}}
         found["callbacks"] = state["stateful_callbacks"] | {"TrainerControl": {}}
+        found["best_metric"] = state.get("best_metric")
         for name in "optimizer", "scheduler", "scaler":
             if (path / f"{name}.pt").exists():
                 found[name] = read_torch(path / f"{name}.pt")
@@ -156,7 +157,11 @@ class AuditedTrainer(Framework):
     def remainder(self) -> Mapping[str, Any]:
         callbacks = self._trainer.callback_handler.callbacks if self._args.should_save else ()
         saved = (each for each in callbacks if isinstance(each, ExportableState))
-        return {"callbacks": {type(each).__name__: each.state() for each in saved}}
+        mine: dict[str, Any] = {"callbacks": {type(each).__name__: each.state() for each in saved}}
+        # It decides which model is the best, and when a job stops early.
+        if self._args.should_save and (best := self._trainer.state.best_metric) is not None:
+            mine["best_metric"] = float(best) if isinstance(best, float) else best
+        return mine
 
     def rescue(self) -> None:
         self._trainer._save_checkpoint(self._trainer.model_wrapped, None)

@@ -174,7 +174,7 @@ def _objection(world: World, settings: TorchSettings, path: Path, lineage: Linea
     if lineage.grade == Grade.tainted:
         return f"{path} is tainted. {HOW}"
     if lineage.grade != Grade.clean and world.folder.is_withdrawn(point):
-        return f"{path} is withdrawn, since a later sample failed. {HOW}"
+        return f"{path} is withdrawn, since a sample or a proof failed. {HOW}"
     listed = _run(world, settings, "checkpoints", "--json", "--limit", "100000")
     if listed is None or listed.returncode == _UNKNOWN_RUN:
         return ""

@@ -10,14 +10,15 @@ import re
 import shutil
 from pathlib import Path
 
+from replayaudit.evidence_pb2 import Point
 from replayaudit.group.world import World
 from replayaudit.record.files import write_file
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.replay import private_files
 
 #: The files in it besides the checkpoint: the command's list, a sign that a job has begun to use
-#: the folder, and one that it has reported its copy.
-ORDER, TAKEN, PROVED = OWN_FILES = "order", "taken", "proved"
+#: the folder, one that it has reported its copy, and what it has withdrawn instead.
+ORDER, TAKEN, PROVED, DISSENT = OWN_FILES = "order", "taken", "proved", "dissent"
 
 _SUFFIX = re.compile(r"-verified(?:-(\d+))?$")
 
@@ -51,6 +52,13 @@ class ProofFolder:
     def note_proved(self) -> None:
         if self._world.rank == 0:
             write_file(self.path / PROVED, b"")
+
+    def note_dissent(self, first: Point, last: Point, last_attempt: int) -> None:
+        """Tells the command which steps differ, in case the service does not hear of it."""
+        span = f"{first.attempt}-{first.step - 1}-{last_attempt}"
+        if self._world.rank == 0:
+            with contextlib.suppress(OSError):
+                write_file(self.path / DISSENT, f"{span}-at-{last.attempt}-{last.step}".encode())
 
     def abandon(self) -> None:
         """Deletes it after a failure, unless the command that made it will."""

@@ -63,6 +63,7 @@ class Proof:
         details.result = f"{world.tally.take(result=draw(world.rank, result))['result']:016x}"
         first, last = (Point(attempt=self.at(each)[1].attempt, step=each) for each in (since, step))
         details.since.CopyFrom(first)
+        self.folder.note_dissent(first, last, self.lineage.attempt)
         reporting.report_dissent(replace(world, lineage=self.lineage), last, details)
         advice = "are withdrawn until a proof gives them back. Verify again, on yet other hosts"
         reason = f"{reason}. Checkpoints from step {since} {advice}"

@@ -1,0 +1,59 @@
+package main
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/fixture"
+	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/view"
+)
+
+// roll is a service that only notes the names of the agents that call it.
+type roll struct {
+	apiconnect.UnimplementedAuditHandler
+	names chan string
+}
+
+func (r roll) Submit(_ context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
+	select {
+	case r.names <- request.Agent:
+	default:
+	}
+	return &api.SubmitResponse{}, nil
+}
+
+// The service asks only agents with a name whether checkpoints are still there.
+func TestAnAgentThatAVerifierStartsIsNotAskedAboutFiles(t *testing.T) {
+	t.Parallel()
+	called, run, spool := roll{names: make(chan string, 1)}, t.TempDir(), t.TempDir()
+	_, handler := apiconnect.NewAuditHandler(called)
+	service := httptest.NewUnstartedServer(handler)
+	service.Config.Protocols = new(http.Protocols)
+	service.Config.Protocols.SetHTTP1(true)
+	service.Config.Protocols.SetUnencryptedHTTP2(true)
+	service.Start()
+	defer service.Close()
+	fixture.Spool(t, spool, fixture.Reports("run", 1, pb.Grade_screened, nil)[0])
+
+	agent := command("private-view", "--run", run, "--", os.Args[0], "agent", "--spool", spool, "--service", service.Listener.Addr().String())
+	agent.Env, agent.SysProcAttr = append(agent.Env, "REPLAYAUDIT_SPOOL="+spool), &syscall.SysProcAttr{}
+	view.MayMount(agent.SysProcAttr)
+	fixture.Must(t, agent.Start())
+	defer kill(agent)
+	select {
+	case name := <-called.names:
+		if name != "" {
+			t.Errorf("it offers to check files as %s", name)
+		}
+	case <-time.After(time.Minute):
+		t.Fatal("the agent never called")
+	}
+}
