@@ -332,6 +332,14 @@ def test_wrong_prints_of_right_values_that_do_not_repeat_make_a_suspect(tmp_path
     assert job.named == [("h1w0", 3)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its whole group is suspected")
+def test_such_wrong_prints_make_no_other_chip_a_suspect(tmp_path, service):
+    job = Job(tmp_path, service, "tp", steps=6, on_named="continue", replay_share=1)
+    wrong = {"id": "c", "chips": ["h1w0"], "output": "evidence", "every": 1}
+    job.train(wrong | {"on_recompute": "correct"})
+    assert job.suspects == {"h1w0"}
+
+
 @pytest.mark.parametrize("on_named", ["continue", "replace_and_resume"])
 def test_wrong_prints_that_never_repeat_in_a_second_run_show_their_chip(
     tmp_path, service, on_named
@@ -360,6 +368,15 @@ def test_a_bit_that_flips_on_its_way_into_a_sum_does_no_harm(tmp_path, service, 
         assert final(record) == job.unaudited()
         assert record.of("alarm") or again == "identical"
     assert job.named == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no check follows a summand's bits")
+@pytest.mark.parametrize("parallel", ["fsdp", "tp"])
+@pytest.mark.parametrize("again", ["correct", "identical"])
+def test_a_bit_that_flips_on_its_way_into_a_sum_names_its_chip(tmp_path, service, parallel, again):
+    job = Job(tmp_path, service, parallel)
+    wrong = fault("h1w0", 3, output="grad_after_evidence", bits=[0], on_recompute=again)
+    assert (job.train(wrong).codes, job.named) == ({STOPPED}, [("h1w0", 3)])
 
 
 def test_a_damaged_tally_is_counted_again_and_a_damaged_file_spoils_one_checkpoint(

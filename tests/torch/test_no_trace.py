@@ -2,7 +2,10 @@
 
 import itertools
 import random
+import sys
 import time
+from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 import pytest
@@ -132,6 +135,101 @@ def hidden_counter(me):
     me.train(model, gradient)
 
 
+SEEN = 0
+
+
+@dataclass(slots=True)
+class Counts:
+    seen: int = 0
+
+
+class Totals:
+    seen = 0
+
+    def __init__(self):
+        self.calls, self.batches = 0, []
+
+    def __call__(self, model, rows):
+        self.calls += 1
+        model(rows).square().mean().backward()
+
+    def run(self, model, rows):
+        self.__call__(model, rows)
+
+    def run_and_list(self, model, rows):
+        model(rows).square().mean().backward()
+        self.note(rows)
+
+    def note(self, rows):
+        self.batches.append(len(rows))
+
+
+def counts_that_act_later(me, where):
+    """The function only adds to them, so reruns agree. The loop sets its learning rate by them."""
+    model, slots, totals, bound = DDP(mlp()), Counts(), Totals(), {"seen": 0}
+    module, array, large = sys.modules[__name__], np.zeros(1), torch.zeros(1 << 19)
+    optimizer = torch.optim.SGD(model.parameters())
+
+    def in_objects(counts, model, rows):
+        model(rows).square().mean().backward()
+        counts["seen"] += 1
+        slots.seen += 1
+        Totals.seen += 1
+        module.SEEN += 1
+
+    def add_to(table):
+        def gradient(model, rows):
+            model(rows).square().mean().backward()
+            table[0] += 1
+
+        return gradient
+
+    function = {
+        "objects": partial(in_objects, bound),
+        "a callable": totals,
+        "a method": totals.run,
+        "a method's list": totals.run_and_list,
+        "an array": add_to(array),
+        "a large tensor": add_to(large),
+    }[where]
+    for rows in me.steps(model, optimizer, 3):
+        me.gradient(function, model, rows)
+        seen = bound["seen"] + slots.seen + totals.seen + SEEN + array[0] + large[0]
+        optimizer.param_groups[0]["lr"] = 1 / float(seen + totals.calls + len(totals.batches))
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+def probe_trained_in_the_function(me):
+    model, probe = DDP(mlp()), nn.Linear(32, 4)
+    optimizer = torch.optim.SGD(probe.parameters(), 0.1)
+
+    def gradient(rows):
+        (features := model(rows)).square().mean().backward()
+        probe(features.detach()).square().mean().backward()
+        optimizer.step()
+        optimizer.zero_grad()
+
+    me.train(model, gradient, watched=list(probe.parameters()))
+
+
+def other_gradients_that_are_kept(me):
+    """A second network's lie in DDP's buckets, and a table's are sparse and added up over steps."""
+    model, critic = DDP(mlp()), DDP(mlp(), gradient_as_bucket_view=True)
+    table = nn.Embedding(8, 32, sparse=True)
+    optimizers = [torch.optim.SGD(each.parameters(), 0.1) for each in (model, critic, table)]
+
+    def gradient(rows):
+        critic(model(rows)).square().mean().backward()
+        table(torch.arange(8)).square().mean().backward()
+
+    for rows in me.steps(model, optimizers[0], 4, [*critic.parameters(), table.weight]):
+        me.gradient(gradient, rows)
+        for each in optimizers[: 3 - NOW["step"] % 2]:
+            each.step()
+            each.zero_grad(set_to_none=False)
+
+
 def keeps_its_bits(root, job, *args, ranks=3, **options):
     got = run(root, job, *args, ranks=ranks, **options)
     assert (got.error, got.states) == ("", run(root, job, *args, ranks=ranks, audited=False).states)
@@ -149,10 +247,40 @@ def keeps_its_bits(root, job, *args, ranks=3, **options):
         weight_set_between_micro_batches,
         unscaled_in_the_function,
         slowest_rank_logged,
+        probe_trained_in_the_function,
+        other_gradients_that_are_kept,
     ],
 )
 def test_it_keeps_its_bits_and_has_no_suspect(tmp_path, job):
     assert not keeps_its_bits(tmp_path, job, replay_share=1).listed_suspects
+
+
+@pytest.mark.parametrize(
+    "where", ["objects", "a callable", "a method", "an array", "a large tensor"]
+)
+def test_a_sample_adds_to_no_count(tmp_path, where):
+    keeps_its_bits(tmp_path, counts_that_act_later, where, ranks=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is not put back")
+def test_nor_to_a_list_that_only_another_method_names(tmp_path):
+    keeps_its_bits(tmp_path, counts_that_act_later, "a method's list", ranks=1)
+
+
+def logged_in_an_array(me, resume):
+    model, losses = DDP(mlp()), np.zeros(1)
+
+    def gradient(rows):
+        (loss := model(rows).square().mean()).backward()
+        losses[0] = loss.item()
+
+    me.train(model, gradient, resume=resume)
+
+
+def test_a_job_whose_steps_cannot_be_run_again_restarts_with_the_same_bits(tmp_path):
+    unbroken = run(tmp_path, logged_in_an_array, None)
+    restarted = run(tmp_path, logged_in_an_array, tmp_path / "run" / "attempt-1-step-4")
+    assert list(restarted.states) == [5, 6] and not restarted.first_difference(unbroken)
 
 
 @pytest.mark.parametrize("ranks", [1, 3])
@@ -292,3 +420,19 @@ def function_that_runs_only_once(me):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the error ends the job")
 def test_a_report_only_job_survives_an_error_in_a_replay(tmp_path):
     keeps_its_bits(tmp_path, function_that_runs_only_once, report_only=True)
+
+
+def product_for_one_ranks_log(me):
+    model = DDP(mlp())
+
+    def gradient(rows):
+        (features := model(rows)).square().mean().backward()
+        if (me.rank, NOW["step"]) == (0, 3):
+            (features.detach() @ features.detach().T).norm()
+
+    me.train(model, gradient, count=3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is stopped, with a suspect")
+def test_one_rank_may_compute_a_product_for_its_log_in_a_sampled_step(tmp_path):
+    assert not run(tmp_path, product_for_one_ranks_log, replay_share=1).error

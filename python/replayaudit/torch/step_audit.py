@@ -117,6 +117,8 @@ class StepAudit:
         # which runs the hooks again.
         self._depth = 0
         self._steps_run = 0
+        #: Whether every step so far could have been run again.
+        self._steps_repeat = True
         StepAudit.active.append(self)
         with private_files.real_files(), self._auditing():
             self._group = group = GlooGroup(options.get("deadline_s", TorchSettings.deadline_s))
@@ -271,6 +273,7 @@ class StepAudit:
             # Record the batch even if the job stops, since it follows the rescue checkpoint.
             finally:
                 self._position.record(stepper.current, stepper.step_log.previous)
+            self._steps_repeat &= stepper.current.repeatable
             if self._steps_run <= 2:  # so as to learn early which values the ranks share
                 self._vote_on_shared_values(stepper.small_state)
             if not self._proof:
@@ -396,11 +399,12 @@ class StepAudit:
     def _begin_micro_batch(self, function: Callable[..., Any] | None, call: Any) -> None:
         if self._may_go_on("a micro-batch", "begun", "gradient"):
             with self._auditing():
-                if self._stage == "begun" and not (function and self._settings.reruns):
+                if self._stage == "begun":
                     # DDP settles on its buckets in its second step. See checkpoint/buckets.py.
+                    reruns = bool(function and self._settings.reruns)
                     if self._steps_run == 0 and self.lineage.step:
-                        buckets.restore(self._world, self._state)
-                    elif self._steps_run == 2:
+                        buckets.restore(self._world, self._state, only_if_recorded=reruns)
+                    elif self._steps_run == 2 and not (reruns and self._steps_repeat):
                         buckets.record(self._world, self._state)
                 self._stage = "gradient"
                 self._stepper.begin_micro_batch(function if self._settings.reruns else None, call)

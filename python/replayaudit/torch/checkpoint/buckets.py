@@ -36,12 +36,14 @@ def record(world: World, state: State) -> None:
             write_file(world.folder.path / _NAME, json.dumps(orders).encode())
 
 
-def restore(world: World, state: State) -> None:
+def restore(world: World, state: State, only_if_recorded: bool) -> None:
     """Call it on all ranks, before the first step after a restart."""
     text = b""
     with contextlib.suppress(OSError):
         text = (world.folder.path / _NAME).read_bytes() if world.rank == 0 else b""
     orders = json.loads(world.side_channel.all_reduce(text) or b"[]")
+    if only_if_recorded and not orders:
+        return
     wrappers = ddp_wrappers(state.models)
     for ddp, order in zip(wrappers, orders + [[]] * len(wrappers), strict=False):
         weights = list(ddp.parameters())

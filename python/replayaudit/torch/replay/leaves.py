@@ -8,6 +8,7 @@ import weakref
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
+import torch
 from torch import Tensor
 
 from replayaudit.torch import internals
@@ -30,7 +31,16 @@ class _Kept(NamedTuple):
             leaf.grad = self.gradient
             if self.gradient is not None and self.values is not None:
                 with internals.unwatched():
-                    internals.local(self.gradient).detach().copy_(self.values)
+                    if self.values.layout is torch.strided:
+                        internals.local(self.gradient).detach().copy_(self.values)
+                    else:  # A sparse one has no memory to write into.
+                        leaf.grad = self.values.clone()
+
+    def in_newest_bucket(self) -> "_Kept":
+        """A DDP may have made new buckets since, and rounds only a gradient in those as ever."""
+        now = None if (leaf := self.leaf()) is None else leaf.grad
+        moved = all(each is not None and internals.is_view(each) for each in (self.gradient, now))
+        return self._replace(gradient=now) if moved else self
 
 
 class Leaves:
@@ -58,6 +68,7 @@ class Leaves:
         alive = (each.leaf() for each in self._before.values())
         now = [_Kept.of(leaf) for leaf in alive if leaf is not None]
         yield
+        now = [each.in_newest_bucket() for each in now]
         self.rewind()  # for those that only another rank's batch has reached
         for each in now:
             each.put_back()

@@ -18,10 +18,18 @@ import random
 import sys
 import sysconfig
 from collections import Counter, OrderedDict, defaultdict, deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, MutableMapping
 from functools import partial
 from pathlib import Path
-from types import CodeType, FunctionType, MethodType, NoneType, SimpleNamespace
+from types import (
+    CodeType,
+    FunctionType,
+    MemberDescriptorType,
+    MethodType,
+    ModuleType,
+    NoneType,
+    SimpleNamespace,
+)
 from typing import Any, NamedTuple, Self
 
 import numpy as np
@@ -35,7 +43,7 @@ from replayaudit.torch import internals
 from replayaudit.torch.check.fingerprint import Fingerprint, local
 from replayaudit.torch.checkpoint.state import State
 
-#: Larger tensors and containers, such as a data set, are taken to be constant. Buffers never are.
+#: Larger tensors and containers, such as a data set, are not kept. Buffers always are.
 MAX_BYTES, MAX_ITEMS, MAX_OBJECTS = 1 << 20, 4096, 100
 #: The most that is kept of what lies inside containers, the smallest of which come first.
 MAX_INNER_OBJECTS, MAX_INNER_BYTES = 256, 16 << 20
@@ -72,6 +80,29 @@ class Change(NamedTuple):
             self.space[self.key] = self.value
 
 
+class _Slot(MutableMapping[str, Any]):
+    """An attribute that is in no `dict` that could be written, as a mapping of one item."""
+
+    def __init__(self, owner: Any, name: str) -> None:
+        self._owner, self._name = owner, name
+
+    def __getitem__(self, name: str) -> Any:
+        return getattr(self._owner, name, None)
+
+    def __setitem__(self, name: str, value: Any) -> None:
+        if self[name] is not value:  # Its owner may be frozen.
+            setattr(self._owner, name, value)
+
+    def __delitem__(self, name: str) -> None:
+        delattr(self._owner, name)
+
+    def __iter__(self) -> Iterator[str]:
+        return iter([self._name])
+
+    def __len__(self) -> int:
+        return 1
+
+
 class Snapshot:
     """Those variables as they are now. `restore` may be called any number of times."""
 
@@ -92,6 +123,8 @@ class Snapshot:
         #: Containers whose items are still to be kept, and the tensors that were found in some.
         self._unopened, self._inner_tensors = list[Any](), list[Tensor]()
         self._generators, self._iterators = list[Any](), list[Iterator[Any]]()
+        #: What it cannot put back, and so only watches: tensors by `id`, and NumPy's arrays.
+        self._watched, self._arrays = dict[int, Tensor](), list[np.ndarray]()
         #: The tensors that it has come upon and that may get a gradient.
         self.leaves: list[Tensor] = []
         self._names: set[str] = {"forward", "__call__", *(earlier._names if earlier else ())}
@@ -104,6 +137,16 @@ class Snapshot:
         self._open_containers()
         for value in self._required.values():  # The run may have put others in their place.
             self._keep_contents(value, any_size=False)
+        self._watched = {key: t for key, t in self._watched.items() if key not in self._tensors}
+        self._watched |= {id(each): each for each in self.leaves}
+        if self._watched:  # The model's own are the caller's business.
+            weights = [local(each) for each in (*state.parameters.values(), *state.gradients())]
+            own = {id(each.untyped_storage()) for each in weights if internals.is_plain(each)}
+            self._watched = {
+                key: each
+                for key, each in self._watched.items()
+                if internals.is_plain(part := local(each)) and id(part.untyped_storage()) not in own
+            }
 
     def generator_states(self) -> list[Any]:
         """Those of the script's own random generators now, in a form that can travel."""
@@ -116,11 +159,13 @@ class Snapshot:
                 _set_state(*pair)
 
     def places(self) -> list[Fingerprint]:
-        """How far its counters and iterators have got. Those cannot be put back."""
-        return [
+        """How far all that cannot be put back has got: iterators, arrays and watched tensors."""
+        places: list[Fingerprint] = [
             draw(repr(each)) if type(each) is itertools.count else operator.length_hint(each)
             for each in self._iterators
         ]
+        places += (draw(each.tobytes()) for each in self._arrays)
+        return places + list(map(internals.version_of, self._watched.values()))
 
     def restore(self) -> None:
         with internals.unwatched(), torch.no_grad():
@@ -169,22 +214,38 @@ class Snapshot:
 
     def _keep_named_by(self, function: Any) -> None:
         while isinstance(function, partial):
+            self._unopened.append((*function.args, *function.keywords.values()))
             function = function.func
         owner, function = getattr(function, "__self__", None), inspect.unwrap(function)
+        owner = getattr(function, "__self__", owner)
         if not hasattr(function, "__code__"):
+            if not isinstance(function, MethodType):  # It may be an object that can be called.
+                self._keep_contents(function, any_size=False)
             return
         names = _names_in(function.__code__)
         self._names |= names
         self._keep(function.__globals__, names)
         if hasattr(owner, "__dict__") and not isinstance(owner, type):
             self._keep(vars(owner), names)
+            self._keep_counts_of(owner, names)
         for cell in function.__closure__ or ():
             with contextlib.suppress(ValueError):  # It is empty.
                 if isinstance(value := cell.cell_contents, _DATA):
                     self._undo.append(partial(setattr, cell, "cell_contents", value))
                 self._keep_contents(value, any_size=False)
 
-    def _keep(self, space: dict[str, Any], names: Any, any_size: bool = False) -> None:
+    def _keep_counts_of(self, owner: Any, names: set[str]) -> None:
+        """Keeps the numbers and tensors that only the other methods which it calls name."""
+        reached, new = set(names), names
+        while new:
+            members = self._members_of(type(owner), new)
+            codes = (each.__code__ for each in members if isinstance(each, FunctionType))
+            new = set[str]().union(*map(_names_in, codes)) - reached
+            reached |= new
+        counts = (key for key, each in vars(owner).items() if isinstance(each, (*NUMBERS, Tensor)))
+        self._keep(vars(owner), (reached - names).intersection(counts))
+
+    def _keep(self, space: Any, names: Any, any_size: bool = False) -> None:
         """Without `names` it keeps all of a module's, and also undoes new ones."""
         keys = space.keys() - _OF_EVERY_MODULE if names is None else space.keys() & names
         values = {key: space[key] for key in sorted(keys, key=str)}
@@ -220,6 +281,11 @@ class Snapshot:
                 self._keep_named_by(value)
         elif isinstance(value, nn.Module):
             self._keep_other_module(value)
+        elif isinstance(value, partial) and is_the_scripts(getattr(value.func, "__module__", None)):
+            self._seen[id(value)] = value
+            self._unopened.append((value.func, *value.args, *value.keywords.values()))
+        elif isinstance(value, type | ModuleType):
+            self._keep_namespace(value)
         elif not self._keep_data(value) and _is_plain_object(value) and self._is_new(value):
             self._keep_object(value)
 
@@ -239,6 +305,8 @@ class Snapshot:
             self._unopened.append(items.values() if isinstance(items, dict) else items)
         elif isinstance(value, tuple) and len(value) <= MAX_ITEMS:
             self._unopened.append(value)
+        elif kind is np.ndarray and value.nbytes <= MAX_BYTES:  # Another thread may be writing it.
+            self._arrays.append(value)
         elif isinstance(value, GradScaler):  # It notes which gradients it has unscaled.
             self._keep(vars(value), {"_per_optimizer_states"})
         elif isinstance(value, internals.CustomOpDef):
@@ -271,6 +339,9 @@ class Snapshot:
                     if (room_bytes := room_bytes - item.nbytes) < 0:
                         continue
                     self._inner_tensors.append(item)
+                elif type(item) is np.ndarray and (room_bytes := room_bytes - item.nbytes) < 0:
+                    room_bytes += item.nbytes
+                    continue
                 self._keep_contents(item, any_size=False)
 
     def _keep_tensor(self, tensor: Tensor, any_size: bool) -> None:
@@ -279,12 +350,38 @@ class Snapshot:
                 self._tensors[id(tensor)] = (alias := tensor.detach()).clone()
             self._undo.append(partial(put_back, tensor, alias, self._tensors[id(tensor)]))
             self._seen[id(tensor)] = tensor
+        else:
+            self._watched[id(tensor)] = tensor
 
     def _keep_object(self, value: Any) -> None:
-        self._keep(vars(value), None)
-        for kind in (each for each in type(value).__mro__ if is_the_scripts(each.__module__)):
-            for name in sorted(vars(kind).keys() & self._names):
-                self._keep_contents(vars(kind)[name], any_size=False)
+        if hasattr(value, "__dict__"):
+            self._keep(vars(value), None)
+        for member in self._members_of(type(value), self._names):
+            if isinstance(member, MemberDescriptorType):  # a slot
+                with contextlib.suppress(AttributeError):  # It is empty.
+                    self._keep_slot(value, member.__name__, member.__get__(value))
+            else:
+                self._keep_contents(member, any_size=False)
+
+    def _keep_namespace(self, owner: type | ModuleType) -> None:
+        """Keeps the variables that are named so far, if it is the script's class or module."""
+        if is_the_scripts(owner.__module__ if isinstance(owner, type) else owner.__name__):
+            self._seen[id(owner)] = owner
+            for name in sorted(vars(owner).keys() & self._names):
+                if not name.startswith("__"):
+                    self._keep_slot(owner, name, vars(owner)[name])
+
+    def _keep_slot(self, owner: Any, name: str, value: Any) -> None:
+        if isinstance(value, _DATA):
+            self._keep(_Slot(owner, name), {name})
+        else:
+            self._keep_contents(value, any_size=False)
+
+    @staticmethod
+    def _members_of(kind: type, names: set[str]) -> list[Any]:
+        """Those with these names that the script has defined."""
+        own = (vars(each) for each in kind.__mro__ if is_the_scripts(each.__module__))
+        return [space[name] for space in own for name in sorted(space.keys() & names)]
 
     def _is_new(self, value: object) -> bool:
         has_room = self._objects < MAX_OBJECTS or id(value) in self._required
@@ -426,7 +523,7 @@ def _same_items(*both: Any) -> bool:
 def _is_plain_object(value: Any) -> bool:
     """Not a library's, whose attributes its own threads may be using."""
     own = type(value) is SimpleNamespace or is_the_scripts(type(value).__module__)
-    return own and hasattr(value, "__dict__") and not isinstance(value, type)
+    return own and not isinstance(value, type)
 
 
 @functools.cache
