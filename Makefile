@@ -44,7 +44,7 @@ lint: all .venv/.torch
 MAY_MOUNT := $(if $(filter 0,$(shell id -u)),,unshare --map-current-user --keep-caps --mount)
 
 test-python: all .venv/.torch
-	$(MAY_MOUNT) .venv/bin/pytest -q -n auto --maxprocesses $$(( $$(nproc) > 16 ? 8 : 4 ))
+	$(MAY_MOUNT) .venv/bin/pytest -q -n auto --maxprocesses $$(( $$(nproc) > 24 ? 12 : $$(nproc) > 16 ? 8 : 4 ))
 
 .venv-frameworks/.installed: requirements-frameworks.txt | .venv/.locked
 	rm -rf .venv-frameworks

@@ -47,6 +47,13 @@ def test_the_journal_lists_every_entry():
     assert [page.name for page in JOURNAL if f"({page.name})" not in index] == ["README.md"]
 
 
+def test_each_known_issue_names_its_test():
+    section = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+    tests = re.findall(r"\[`(\w+)`\]\((\S+)\)$", section, re.M)
+    assert len(tests) == section.count("\n- ")
+    assert [name for name, file in tests if f" {name}(" not in (ROOT / file).read_text()] == []
+
+
 @each_of(MANUALS)
 def test_make_targets_and_files_exist(page):
     code, makefile = "\n".join(code_in(page)), (ROOT / "Makefile").read_text()

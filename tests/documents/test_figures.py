@@ -3,6 +3,8 @@
 import re
 from pathlib import Path
 
+import pytest
+
 ROOT = Path(__file__).parents[2]
 RESULT_FILE = re.compile(r"`(?:bench/results/)?([\w.-]+\.jsonl?)`")
 
@@ -21,3 +23,10 @@ def test_the_readme_repeats_the_summary_and_every_file_named_is_kept():
     assert rows and [row for row in rows if not RESULT_FILE.search(row)] == []
     kept = {path.name for path in (ROOT / "bench/results").iterdir()}
     assert set(RESULT_FILE.findall(results)) - kept == set()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it adds about twice that")
+def test_the_pytorch_audit_adds_at_most_5_percent():
+    rows = table_under("Results", (ROOT / "README.md").read_text())
+    (row,) = (each for each in rows if "PyTorch: time added" in each)
+    assert float(row.split("|")[2].partition("%")[0]) <= 5
