@@ -8,4 +8,4 @@
 
 **Test.** `tests/torch/test_verify_files.py::test_a_proof_compares_the_trainers_best_metric`
 
-**Cost.** A job whose evaluation does not repeat bit for bit cannot be proved if it tracks a best metric.
+**Cost.** A job whose evaluation does not repeat bit for bit cannot be proved if it tracks a best metric. Trying to withdraws all its unproved checkpoints, as any difference does.

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/replayaudit/replayaudit/internal/fixture"
@@ -42,4 +44,17 @@ func TestASupervisorGoesBackFromADissentOnlyToACleanCheckpoint(t *testing.T) {
 	c.screenBetweenSamples()
 	c.dissent(0, "a")
 	expect(t, "supervise run --hosts=h0 --need=1 --settle=0s"+c.service+" -- true", 1, "nowhere to resume from")
+}
+
+func TestADissentsNoteStaysThoughTheCheckpointWasWithdrawnBefore(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	paths := c.screenBetweenSamples()
+	c.dissent(0, "a")
+	folder := filepath.Dir(paths[50])
+	script := `printf 1-15-1-at-1-15 > "$0"/attempt-1-step-50-verified/dissent; exit 1`
+	said, _ := command("verify", "run", c.service[1:], "--checkpoint="+paths[50], "--", "sh", "-c", script, folder).CombinedOutput()
+	if _, err := os.Stat(filepath.Join(folder, "withdrawn", "1-15-1-at-1-15")); err != nil {
+		t.Errorf("%v after: %s", err, said)
+	}
 }

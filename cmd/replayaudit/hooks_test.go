@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/replayaudit/replayaudit/internal/api"
@@ -52,7 +53,7 @@ func TestAVerdictIsDeliveredThoughTheLeaderDiesAndTheReceiverIsDown(t *testing.T
 	t.Parallel()
 	c, receiver := startCluster(t, 3), freeAddresses(t, 1)[0]
 	drained, program := filepath.Join(c.dir, "drained"), filepath.Join(c.dir, "drain")
-	fixture.Must(t, os.WriteFile(program, []byte("#!/bin/sh\necho $REPLAYAUDIT_HOST >>"+drained), 0o777))
+	writeProgram(t, program, []byte("#!/bin/sh\necho $REPLAYAUDIT_HOST >>"+drained))
 	c.restartWith("--webhook", "http://"+receiver, "--hook", program, "--hook-hosts-per-hour", "1")
 	hostsDrained := func() string {
 		hosts, _ := os.ReadFile(drained)
@@ -142,7 +143,7 @@ func TestTheExampleHooksTouchOneHostAtMost(t *testing.T) {
 	t.Parallel()
 	bin := t.TempDir()
 	for _, name := range []string{"scontrol", "kubectl"} {
-		fixture.Must(t, os.WriteFile(filepath.Join(bin, name), []byte("#!/bin/sh\necho \"$@\""), 0o777))
+		writeProgram(t, filepath.Join(bin, name), []byte("#!/bin/sh\necho \"$@\""))
 	}
 	for script, want := range map[string]string{"slurm-drain.sh": "NodeName=h2 State=DRAIN", "kubernetes-cordon.sh": "cordon h2"} {
 		for _, host := range []string{"h2", "ALL", "h[0-9]", "h1,h2", "--all", ""} {
@@ -154,4 +155,11 @@ func TestTheExampleHooksTouchOneHostAtMost(t *testing.T) {
 			}
 		}
 	}
+}
+
+// writeProgram keeps other tests from forking meanwhile. A child would inherit the open file, which then could not be run.
+func writeProgram(t *testing.T, path string, text []byte) {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	fixture.Must(t, os.WriteFile(path, text, 0o777))
 }

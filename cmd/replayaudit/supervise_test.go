@@ -68,7 +68,7 @@ func copyInto(t *testing.T, dir, path string) string {
 	data, err := os.ReadFile(path)
 	fixture.Must(t, err)
 	path = filepath.Join(dir, filepath.Base(path))
-	fixture.Must(t, os.WriteFile(path, data, 0o777))
+	writeProgram(t, path, data)
 	return path
 }
 

@@ -298,6 +298,9 @@ func (v verifier) withdraw(ctx context.Context, folder *proof.Folder, target *ap
 	if note == "" {
 		return nil
 	}
+	if target.Withdrawn { // Nothing would show that the service has heard of this one, which may reach further back.
+		return err
+	}
 	heard := func(c *api.CheckpointStatus) bool {
 		return c.Attempt == target.Attempt && c.Step == target.Step && c.Withdrawn
 	}

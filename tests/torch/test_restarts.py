@@ -12,6 +12,7 @@ from torch import nn
 from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit.evidence_pb2 import Chip, Grade, Lineage, Point, Work
+from replayaudit.record import checkpoint
 from replayaudit.record.folder import RunFolder
 from replayaudit.replay.doubts import doubts_about
 from replayaudit.torch import Audit, FrameworkAudit, SetupError
@@ -113,6 +114,20 @@ def test_a_run_that_has_saved_nothing_does_not_train_over_unaudited_checkpoints(
     RunFolder(folder).new_attempt()  # as a job leaves it that is killed before its first save
     job.train(tmp_path / "out", audited=False)
     assert "would begin at step 0, but its folder holds" in job.train(tmp_path / "out")[0].error
+
+
+def test_what_lies_under_the_name_of_a_failed_save_is_not_overwritten(tmp_path, service):
+    edits = {"max_steps=STEPS": "max_steps=3"}
+    job = Job(tmp_path, service, edited(EXAMPLES / "trainer.py", tmp_path, edits), ranks=1)
+    (notes := tmp_path / "out" / "replayaudit" / "failed-saves").mkdir(parents=True)
+    RunFolder(notes.parent).new_attempt()
+    (notes / "attempt-1-step-3").write_text(str(tmp_path / "out" / "checkpoint-3"))
+    job.train(tmp_path / "out", audited=False)
+    (tmp_path / "out" / "checkpoint-3" / "mark").touch()
+    job.train(tmp_path / "out")
+    (mark,) = (tmp_path / "out").rglob("mark")
+    assert mark.with_name("model.safetensors").exists()
+    assert not mark.with_name(checkpoint.MANIFEST).exists()
 
 
 def test_the_spool_of_a_standing_agent_is_used_as_it_is(job):

@@ -380,8 +380,8 @@ class FrameworkAudit(StepAudit):
             refuse(world, _SECOND_FIT if path != asked and path in self._taken_before else "")
         elif guarded and not path:
             found = self._framework.existing() if world.rank == 0 else None
-            with contextlib.suppress(ValueError):  # A damaged manifest may hide a sound one.
-                if found and restart.is_spoilt(world, found):
+            with contextlib.suppress(ValueError, OSError):  # What cannot be read may be sound.
+                if found and restart.make_way(world, found):
                     found = None
             problem = f"this job would begin at step 0, but its folder holds {found}. {restart.HOW}"
             refuse(world, problem if found else "")

@@ -11,6 +11,7 @@ import logging
 import os
 import re
 import subprocess
+import tempfile
 from pathlib import Path
 
 from replayaudit.evidence_pb2 import Grade, Lineage
@@ -100,10 +101,21 @@ def has_checkpoints(world: World) -> bool:
     return _last_untainted(world) is not None
 
 
-def is_spoilt(world: World, path: Path) -> bool:
-    """Whether this run wrote a checkpoint, and knows it to be worthless. Raises ValueError."""
-    own = _has_failed(world, path) or _own_lineage(world, path) is not None
-    return own and not foreign.is_sound(path)
+def make_way(world: World, path: Path) -> bool:
+    """Whether a job may begin at step 0 beside this checkpoint. Raises ValueError and OSError.
+
+    It may if this run wrote it, and knows it to be worthless. A failed save is known only by its
+    name, which other training may have used since, so what lies there is moved out of the way.
+    """
+    if foreign.is_sound(path):
+        return False
+    if _own_lineage(world, path) is not None:
+        return True
+    if failed := _has_failed(world, path):
+        aside = Path(tempfile.mkdtemp(prefix="replayaudit-unfinished-", dir=path.parent))
+        path.rename(aside / path.name)
+        log.warning("replayaudit: a save of %s had failed; it is now in %s", path, aside)
+    return failed
 
 
 def newest(world: World) -> Path | None:
