@@ -60,6 +60,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Release 0.2](release-0.2.md): the README, a rehearsal in your own script, the site and the wheel |
 | | [An independent review for the release](independent-review-for-the-release.md), also across machines |
 | | [An independent review for release 0.3](independent-review-for-release-0.3.md): `verify`, the frameworks, and separate machines |
+| | [Independent reviews of the fixes after release 0.3](independent-review-of-the-fixes.md) |
 | | [A stop that is easy to act on](stops-and-cost.md), and no figure for the cost |
 | | [What a restart must check](what-a-restart-must-check.md) |
 
@@ -67,8 +68,10 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 
 One file for each: how it showed, its cause, the fix, the test and the cost. [The README](../README.md#known-issues) lists those that are open.
 
+- [A DDP job whose steps cannot be run again restarted with other bits](bug-job-without-reruns-restarts-with-other-bits.md)
 - [A DeepSpeed job got an earlier experiment's weights](bug-deepspeed-resumes-another-experiment.md)
 - [A Lightning job with `max_steps` could not restart](bug-lightning-with-max-steps-cannot-restart.md)
+- [A `clean` copy held a best metric that nothing had proved](bug-clean-copy-has-an-unproved-best-metric.md)
 - [A `clean` copy held a file that nothing had proved](bug-clean-copy-has-an-unproved-file.md)
 - [A `clean` copy held the verifier's wrong `extra`](bug-clean-copy-has-the-verifiers-wrong-extra.md)
 - [A backup hung on a paused node](bug-backup-hangs-on-a-paused-node.md)
@@ -76,8 +79,12 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A caller with no credential could exhaust a node's memory](bug-no-credential-needed-to-exhaust-a-nodes-memory.md)
 - [A checkpoint could make the unpickler follow any pointer](bug-the-unpicklers-allow-list-is-not-memory-safe.md)
 - [A checkpoint that verifiers had refuted stayed on offer](bug-refuted-checkpoint-stays-on-offer.md)
+- [A chip that always got one total's checksum wrong was never named](bug-repeatable-checksum-error-blocks-the-job.md)
+- [A chip that damaged messages both ways was named late](bug-chip-that-damages-both-ways-is-not-named.md)
 - [A chip that spoilt every checkpoint was never named](bug-chip-that-corrupts-checkpoints-is-never-named.md)
 - [A damaged `secret` made the folder another run](bug-a-damaged-secret-cuts-a-folder-off-from-its-run.md)
+- [A dissent's note was removed before the service had heard of it](bug-a-dissents-note-is-removed-unheard.md)
+- [A failed first save blocks every restart](bug-failed-first-checkpoint-blocks-restarts.md)
 - [A failed sample left the corrupt rescue checkpoint on offer](bug-failed-sample-leaves-corrupt-rescue-on-offer.md)
 - [A fault in a compiled kernel that only one stage has names nobody (open)](bug-a-fault-in-one-stages-compiled-kernel-names-nobody.md)
 - [A fault in the verifier got a chip of the run named](bug-faulty-verifier-gets-a-healthy-chip-named.md)
@@ -89,29 +96,39 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A healthy step was redone as another step](bug-step-is-redone-with-other-bits.md)
 - [A hidden write got a healthy chip named](bug-hidden-write-gets-a-healthy-chip-named.md)
 - [A hook's limit was saved up](bug-hook-limit-is-saved-up.md)
-- [A host's certificate can make a node read without end (open)](bug-a-certificate-makes-a-node-read-without-end.md)
-- [A job could hang as it ended during a background save](bug-a-job-hangs-as-it-ends-during-a-background-save.md)
+- [A host's certificate can make a node read without end](bug-a-certificate-makes-a-node-read-without-end.md)
+- [A job could hang as its audit ended during a background save](bug-a-job-hangs-as-it-ends-during-a-background-save.md)
 - [A job that had ended was shown as silent](bug-last-report-is-lost-after-a-backlog.md)
 - [A job's evidence went to the previous job's service](bug-evidence-goes-to-another-jobs-service.md)
 - [A job's own service hung commands and restarts](bug-own-service-hangs-commands-and-restarts.md)
 - [A job's own service that could not become ready hung its commands](bug-a-jobs-own-service-hangs-commands-and-restarts.md)
 - [A kill while a checkpoint was moved aside blocked restarts](bug-kill-while-moving-aside-blocks-restarts.md)
+- [A large checkpoint that had lost its files was recommended](bug-large-rotten-checkpoint-is-recommended.md)
+- [A moved checkpoint was taken for a second job](bug-a-moved-checkpoint-is-taken-for-a-second-job.md)
 - [A named witness hid another chip's error](bug-named-witness-hides-another-chips-error.md)
 - [A node that may not read a checkpoint called it lost](bug-node-that-may-not-read-calls-checkpoints-lost.md)
 - [A note in the spool gave the agent's key away](bug-a-spools-note-gives-the-agents-key-away.md)
 - [A one-off error outside products goes unseen](bug-one-off-outside-products-goes-unseen.md)
+- [A product that only one rank computes stops a healthy job](bug-one-ranks-extra-product-stops-a-healthy-job.md)
 - [A proof of an earlier checkpoint gave back a refuted one](bug-earlier-proof-gives-back-a-refuted-checkpoint.md)
 - [A query by root locked the owner out of a run](bug-a-query-by-root-locks-the-owner-out-of-a-run.md)
 - [A rare augmentation got a healthy chip named](bug-rare-augmentation-gets-a-healthy-chip-named.md)
+- [A repaired chip could not be a witness](bug-repaired-chip-cannot-witness.md)
 - [A report-only job died in a replay](bug-report-only-job-dies-in-a-replay.md)
 - [A rescue deleted the checkpoint that the run began from](bug-rescue-deletes-the-checkpoint-that-the-run-began-from.md)
 - [A restart asked before the service had heard of a failed sample](bug-restart-outruns-the-evidence.md)
 - [A restart changed the bits of a job that zeroes its gradients in place](bug-restart-changes-bits-with-bucket-views.md)
 - [A restart from a tainted checkpoint overwrote the good one](bug-report-only-restart-overwrites-the-kept-checkpoint.md)
+- [A restart took a checkpoint that a verifier had just refuted](bug-restart-outruns-a-verifiers-dissent.md)
 - [A restart took a stale answer](bug-restart-takes-a-stale-resume-point.md)
+- [A restored folder reused an attempt's number](bug-restored-folder-reuses-an-attempt.md)
 - [A retry after running out of memory stopped a healthy job](bug-retry-after-out-of-memory-stops-a-healthy-job.md)
-- [A revoked node is still believed when another dials it (open)](bug-a-revoked-node-is-still-believed-when-dialled.md)
+- [A revoked node is still believed when another dials it](bug-a-revoked-node-is-still-believed-when-dialled.md)
+- [A run could begin from a rotten checkpoint, and certify it](bug-a-rotten-origin-is-certified.md)
+- [A run that has saved nothing trains over unaudited checkpoints](bug-begun-run-trains-over-unaudited-checkpoints.md)
+- [A sample advanced counts that the script keeps](bug-sample-advances-the-scripts-own-counts.md)
 - [A sample silently changed a healthy job](bug-sample-silently-changes-a-healthy-job.md)
+- [A save after Lightning's `fit` destroyed the certified checkpoint](bug-a-save-after-fit-destroys-the-certified-checkpoint.md)
 - [A save on an exception left no resume point](bug-save-on-exception-leaves-no-resume-point.md)
 - [A script's second model was replaced by its first](bug-second-fit-takes-the-first-ones-weights.md)
 - [A second proof said `clean`, but its copy was unusable](bug-second-proof-says-clean-but-is-unusable.md)
@@ -122,14 +139,18 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A stopped job's corrupt rescue checkpoint was recommended](bug-job-is-stopped-and-its-corrupt-rescue-is-recommended.md)
 - [A supervised verifier trained a second job](bug-supervised-verifier-trains-a-second-job.md)
 - [A taint was lost after 64 attempts](bug-taint-is-lost-after-64-attempts.md)
+- [A verifier could delete the run's files if the spool's folder held them](bug-verifier-writes-through-a-spool-that-holds-the-run.md)
 - [A verifier ended a healthy run's checkpoints for good](bug-verifier-ends-a-healthy-runs-checkpoints.md)
 - [A verifier on one host got no certificate, and blocked the next try](bug-verifier-on-one-host-gets-no-certificate.md)
 - [A verifier overwrote the script's own files](bug-verifier-overwrites-the-scripts-own-files.md)
+- [A verifier trained if its script passed an empty `verify`](bug-script-takes-a-verifiers-order-away.md)
 - [A verifier without the launcher trained over the run](bug-verify-without-the-launcher-trains-over-the-run.md)
 - [A verifier's script could write in the audit's folder](bug-verifier-writes-in-the-audits-folder.md)
 - [A wrong fingerprint stopped or tainted a sound job](bug-wrong-fingerprint-stops-or-taints-a-sound-job.md)
 - [A wrong sum was seen and applied](bug-wrong-sum-is-seen-and-applied.md)
 - [After a restart of the service, a tainted run was shown as clean](bug-status-forgets-taint-after-restart.md)
+- [An agent that a verifier had started reported sound checkpoints as lost](bug-verifiers-agent-reports-sound-checkpoints-lost.md)
+- [An exact trainer that is given no path begins at step 0 beside its checkpoints](bug-exact-trainer-starts-over-without-a-path.md)
 - [An outage of the storage lost checkpoints for good](bug-storage-outage-loses-checkpoints-for-good.md)
 - [Any user of the machine controlled a job's own service](bug-another-user-controls-a-jobs-own-service.md)
 - [FSDP2 over tensor parallelism was refused on PyTorch 2.11](bug-fsdp2-over-tensor-parallelism-is-refused-on-pytorch-2-11.md)
@@ -143,48 +164,45 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [On Python 3.11.2 every sharded checkpoint of a framework was tainted](bug-debians-python-taints-sharded-checkpoints.md)
 - [On one host, retention deleted the only good checkpoint](bug-one-host-prune-deletes-the-only-good-checkpoint.md)
 - [One full disk blocked the cold start](bug-one-full-disk-blocks-the-cold-start.md)
-- [One host's credential can stall every node (open)](bug-one-outsider-stalls-every-node-and-cannot-be-revoked.md)
+- [One host's credential can stall every node (eased, and still open)](bug-one-outsider-stalls-every-node-and-cannot-be-revoked.md)
 - [One old disk erased the other two](bug-one-old-disk-erases-the-other-two.md)
-- [One outsider can have its path given for another job's name (open)](bug-one-outsider-has-its-path-given-for-anothers-run-name.md)
-- [Open: `supervise --verify` succeeds without a clean last checkpoint](bug-supervise-succeeds-without-a-clean-last-checkpoint.md)
-- [Open: `supervise` can exit with 0 for a bad result](bug-supervise-succeeds-though-the-result-is-bad.md)
-- [Open: `supervise` gives up on a job that saves under one name](bug-supervise-gives-up-on-a-job-that-advances.md)
-- [Open: `verify --follow` never gets past a restart](bug-follow-never-gets-past-a-restart.md)
-- [Open: a chip that always gets one total's checksum wrong is never named](bug-repeatable-checksum-error-blocks-the-job.md)
+- [One outsider can have its path given for another job's name](bug-one-outsider-has-its-path-given-for-anothers-run-name.md)
 - [Open: a chip that damages messages at random may be named too late](bug-random-message-faults-miss-the-deadline.md)
-- [Open: a chip that damages messages both ways is named late](bug-chip-that-damages-both-ways-is-not-named.md)
 - [Open: a chip that spoils a PyTorch job's checkpoints is never named or suspected](bug-pytorch-chip-that-corrupts-checkpoints-is-never-named.md)
-- [Open: a failed first save blocks every restart](bug-failed-first-checkpoint-blocks-restarts.md)
-- [Open: a large checkpoint that has lost its files is recommended](bug-large-rotten-checkpoint-is-recommended.md)
+- [Open: a later proof gives back a checkpoint that a verifier refuted](bug-later-proof-gives-back-a-refuted-checkpoint.md)
 - [Open: a named chip's earlier error is recommended](bug-named-chips-earlier-error-is-recommended.md)
-- [Open: a repaired chip cannot be a witness](bug-repaired-chip-cannot-witness.md)
-- [Open: a restored folder can reuse an attempt's number](bug-restored-folder-reuses-an-attempt.md)
-- [Open: retention stops when a job repairs every step](bug-retention-stops-under-repair.md)
-- [Open: the stand-in's workers wait an hour for a dead coordinator](bug-rendezvous-waits-for-dead-coordinator.md)
-- [Open: who is named depends on the order in which evidence arrives](bug-storm-loses-a-case.md)
-- [Outsiders can fail `check` for a host that has not trained (open)](bug-outsiders-fail-check-for-a-host-that-has-not-trained.md)
+- [Outsiders can fail `check` for a host that has not trained](bug-outsiders-fail-check-for-a-host-that-has-not-trained.md)
 - [Replays advanced state that was not put back](bug-replays-advance-state-that-is-not-put-back.md)
 - [Retention deleted a pin after a restart by another path](bug-retention-deletes-a-pin-after-a-restart-by-another-path.md)
-- [Revoking the credential that the nodes share stops the cluster (open)](bug-revoking-the-charts-node-credential-stops-the-cluster.md)
+- [Retention stopped when a job repaired every step](bug-retention-stops-under-repair.md)
+- [Revoking the credential that the nodes share stops the cluster](bug-revoking-the-charts-node-credential-stops-the-cluster.md)
 - [Saving under one name overwrote the pinned checkpoint](bug-one-name-overwrites-the-pinned-checkpoint.md)
 - [The best model was loaded from a tainted checkpoint](bug-best-model-is-loaded-from-a-tainted-checkpoint.md)
 - [The default spool could belong to another user](bug-default-spool-can-belong-to-another-user.md)
+- [The note of a failed save condemned later files of that name](bug-a-failed-saves-note-condemns-later-files.md)
 - [The rehearsal crashed on PyTorch 2.11](bug-rehearsal-crashes-on-pytorch-2-11.md)
+- [The stand-in's workers waited an hour for a dead coordinator](bug-rendezvous-waits-for-dead-coordinator.md)
 - [The wrong result of a sum was blamed on the script](bug-wrong-result-of-a-sum-is-blamed-on-the-script.md)
+- [Three fault tests that the screen does not pass in their strict form](bug-fault-tests-that-the-screen-cannot-pass.md)
 - [Trainer's checkpoint on SIGTERM destroyed the certified one](bug-sigterm-checkpoint-destroys-the-certified-one.md)
 - [Two commands at once on a job's folder failed](bug-two-commands-at-once-fail.md)
 - [Under `supervise`, torchrun's own restart went back to the launch](bug-supervise-with-max-restarts-goes-back-to-step-0.md)
+- [Who was named depended on the order in which evidence arrived](bug-storm-loses-a-case.md)
 - [With `--insecure` beyond loopback, a web page can reach a node (open)](bug-an-insecure-node-accepts-any-host-name.md)
 - [With an empty host name, nothing was certified and nothing said so](bug-an-empty-host-name-silently-certifies-nothing.md)
 - [`REPLAYAUDIT_REPORT_ONLY=false` turned report-only mode on](bug-report-only-false-turns-report-only-on.md)
 - [`export` ran code that a host had chosen](bug-export-runs-code-from-a-saved-call.md)
 - [`resume` gave step 0 for a job with convolutions](bug-resume-gives-step-0-for-a-convolutional-job.md)
+- [`supervise --verify` succeeded without a clean last checkpoint](bug-supervise-succeeds-without-a-clean-last-checkpoint.md)
 - [`supervise --verify` tainted a healthy run and dropped a healthy host](bug-supervise-rolls-back-a-healthy-run.md)
+- [`supervise` can exit with 0 for a bad result](bug-supervise-succeeds-though-the-result-is-bad.md)
+- [`supervise` gives up on a job that saves under one name](bug-supervise-gives-up-on-a-job-that-advances.md)
 - [`supervise` started over among checkpoints](bug-supervise-starts-over-and-destroys-checkpoints.md)
 - [`supervise` trained over a run whose checkpoints were all withdrawn](bug-supervise-restarts-a-withdrawn-run-from-step-0.md)
 - [`torch.compile` crashed the job](bug-torch-compile-crashes-the-job.md)
 - [`verify --follow` deleted the only usable clean copy](bug-follow-deletes-the-only-usable-clean-copy.md)
 - [`verify --follow` hung once the job's own service ended](bug-follow-hangs-once-the-jobs-own-service-ends.md)
+- [`verify --follow` never got past a restart](bug-follow-never-gets-past-a-restart.md)
 - [`verify` failed if the output path had two dots](bug-verify-fails-if-the-output-path-has-two-dots.md)
 - [`verify` named a healthy chip after a file was edited](bug-verify-names-a-healthy-chip.md)
 
