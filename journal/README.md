@@ -104,6 +104,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A job's own service that could not become ready hung its commands](bug-a-jobs-own-service-hangs-commands-and-restarts.md)
 - [A kill while a checkpoint was moved aside blocked restarts](bug-kill-while-moving-aside-blocks-restarts.md)
 - [A large checkpoint that had lost its files was recommended](bug-large-rotten-checkpoint-is-recommended.md)
+- [A lone DDP replica failed its first sample](bug-a-lone-ddp-replica-fails-its-first-sample.md)
 - [A moved checkpoint was taken for a second job](bug-a-moved-checkpoint-is-taken-for-a-second-job.md)
 - [A named witness hid another chip's error](bug-named-witness-hides-another-chips-error.md)
 - [A node that may not read a checkpoint called it lost](bug-node-that-may-not-read-calls-checkpoints-lost.md)

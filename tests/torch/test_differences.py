@@ -213,3 +213,14 @@ def misprint(me):
 def test_a_wrong_fingerprint_of_a_right_gradient_stops_and_taints_nothing(tmp_path, policy):
     got = run(tmp_path, misprint, on_error=policy)
     assert (got.strikes, got.error, got.recommended) == (1, "", 6)
+
+
+def passes_its_first_sample(me, step):
+    me.train(DDP(mlp()), count=step + 3, replay_share=1e-9)
+    assert me.audit.lineage.last_passed_sample.step == step
+
+
+def test_a_lone_replica_under_ddp_passes_its_first_sample(tmp_path):
+    assert not run(tmp_path, passes_its_first_sample, 1, ranks=1).error
+    resume = tmp_path / "run" / "attempt-1-step-4"
+    assert not run(tmp_path, passes_its_first_sample, 5, ranks=1, resume=resume).error

@@ -288,7 +288,9 @@ class Recorder:
         ranks, claim = dist.get_process_group_ranks(call.group), self.claim
         places, summands = range(0), list[Tensor]()
         in_replica = call.moves_activations or sum(rank in self._peers for rank in ranks) < 2
-        if in_replica:
+        # A lone DDP replica sums its buckets with nobody, and broadcasts their new order only once.
+        with_nobody = len(ranks) == 1 and call.pattern in ("reduce", "broadcast")
+        if in_replica and not with_nobody:
             # A pipeline's stages may talk through a group that holds other replicas too.
             to_stage = call.other is not None and ranks[call.other] not in self._peers
             self.partners.update(ranks if call.moves_activations and not to_stage else ())
@@ -298,7 +300,7 @@ class Recorder:
             places = range(len(claim.values), len(claim.values) + len(call.received))
             for _ in places:
                 self._add(Entry.RECEIVED, 0, None)
-        elif call.scale and self.claims_summands and not call.is_exact:
+        elif call.scale and self.claims_summands and not (call.is_exact or with_nobody):
             of_gradients = internals.in_backward() or call.pattern == "scatter"
             summands = self._summands(call) if of_gradients else []
 
