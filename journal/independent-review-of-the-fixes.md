@@ -134,4 +134,4 @@ frames a chip was not measured again with both directions counted.
 
 **What held.** Reading found no healthy chip named and no wrong `clean`. Five of the new or changed tests passed two to six times each on one core.
 
-The first two of those findings are mended, each with a test, and the third is recorded as a cost. This last review did not cover those two fixes, nor the mending of the PyTorch audit's samples.
+The first two of those findings are mended, each with a test, and the third is recorded as a cost. A further review read those two fixes and the mending of the samples, and found [the first incomplete](bug-a-failed-saves-note-condemns-later-files.md).

@@ -130,6 +130,17 @@ def test_what_lies_under_the_name_of_a_failed_save_is_not_overwritten(tmp_path, 
     assert not mark.with_name(checkpoint.MANIFEST).exists()
 
 
+def test_nor_are_the_older_checkpoints_beside_it(tmp_path, service):
+    edits = {"max_steps=STEPS": "max_steps=3", "save_steps=3": "save_steps=1"}
+    edits["save_total_limit=1"] = "save_total_limit=None"
+    job = Job(tmp_path, service, edited(EXAMPLES / "trainer.py", tmp_path, edits), ranks=1)
+    (notes := tmp_path / "out" / "replayaudit" / "failed-saves").mkdir(parents=True)
+    RunFolder(notes.parent).new_attempt()
+    (notes / "attempt-1-step-3").write_text(str(tmp_path / "out" / "checkpoint-3"))
+    job.train(tmp_path / "out", audited=False)
+    assert "would begin at step 0, but its folder holds" in job.train(tmp_path / "out")[0].error
+
+
 def test_the_spool_of_a_standing_agent_is_used_as_it_is(job):
     (spool := job.root / "standing").mkdir()
     (spool / "agent.lock").touch()

@@ -381,8 +381,8 @@ class FrameworkAudit(StepAudit):
         elif guarded and not path:
             found = self._framework.existing() if world.rank == 0 else None
             with contextlib.suppress(ValueError, OSError):  # What cannot be read may be sound.
-                if found and restart.make_way(world, found):
-                    found = None
+                while found and restart.make_way(world, found):
+                    found = None if found.exists() else self._framework.existing()
             problem = f"this job would begin at step 0, but its folder holds {found}. {restart.HOW}"
             refuse(world, problem if found else "")
         FrameworkAudit._taken |= {folder, path}
