@@ -1,14 +1,15 @@
-# Old disks can start without nodes that were added again
-
-**This bug is open.**
+# Old disks could start without nodes that were added again
 
 **How it showed.** An independent review gave the cold start's planner this case. Five nodes shrink to three, and the same two names are added again while a third node is down.
-After a power cut the other two of the three come up on disks from the time between, with the third, and the two that were added stay silent. The three start without the later entries.
-The disks that hold those are not erased, but set aside.
+After a power cut the other two of the three come up on disks from the time between, with the third, and the two that were added stay silent. The three started without the later entries.
 
-**Cause.** A cold start does not wait for nodes that the best disk records as removed, if its voters outnumber them.
+**Cause.** A cold start does not wait for nodes that the best disk records as removed. Only two of the three had heard of their return, and two of five may lose their disks.
 
-**Tried.** Counting only voters closed the case in which one old disk is enough. In this one the three report exactly what a cluster that has only shrunk reports,
-so waiting would also stop that one until its `--cluster` is edited. Refusing a name that was once removed would close it, and has not been tried. Until then, give a node that comes back a new name.
+**Fix.** The three report exactly what a cluster that has only shrunk reports, so the planner cannot tell. `ledger add` keeps that state from arising instead.
+If a node of the new roster was out at a time when there were two nodes fewer, every member must answer and hold the present roster. All three disks would then have to be old, and that is no minority.
+A cold start also waits for the nodes on any voter's command line, since a node that was removed while it was down has an old one.
+Refusing a name that was once removed would have done too, but a StatefulSet cannot choose its names.
 
-**Test.** `TestOldDisksDoNotStartWithoutNodesThatWereAddedAgain` in `internal/ledger`, an expected failure.
+**Tests.** In `internal/ledger`: `TestOldDisksDoNotStartWithoutNodesThatWereAddedAgain`, `TestWhichGrowthNeedsEveryMember` and `TestARemovedNodeHeedsTheOthersCommandLines`.
+
+**Cost.** Such an addition is refused while a member is down, until it is back or removed. A listed node that never started must be dropped from every member's `--cluster`, not only from one.

@@ -16,4 +16,4 @@ Entries that were only in raft's log go to a small file instead: any deposed lea
 A rejoining node reads its old copy while it fetches the new one.
 
 **From an independent review.** The first fix counted every node that answered, so two empty spares let one old disk start without two nodes that had been added again.
-Only voters count now: `TestSparesDoNotHelpAnOldDiskToStart`. [One case is open](bug-old-disks-start-without-nodes-added-again.md).
+Only voters count now: `TestSparesDoNotHelpAnOldDiskToStart`. [Another case needed more](bug-old-disks-start-without-nodes-added-again.md).

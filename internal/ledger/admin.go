@@ -155,6 +155,13 @@ func (l *Ledger) changeRoster(ctx context.Context, name string, choose func(rost
 			if err := checkListed(r, in.Peer, rs); err != nil {
 				return err
 			}
+			past, err := m.readRosters(ctx, head)
+			if err != nil {
+				return err
+			}
+			if err := checkGrowthIsKnown(past, in.Peer, rs); err != nil {
+				return err
+			}
 		}
 		proposed = &in
 		return m.changeVoter(ctx, r, head, name, in)
@@ -216,6 +223,45 @@ func checkListed(r roster, in Peer, rs reports) error {
 		}
 	}
 	return nil
+}
+
+// checkGrowthIsKnown fails if adding in could let a minority of old disks start without the nodes that came back.
+// past holds every roster so far.
+//
+// A cold start does not wait for nodes that its disks record as removed. Only a majority of a roster need have
+// heard of their return, and once the cluster is larger by two, that many are a minority and may all lose their
+// disks. So the cluster grows that far only when every member holds the present roster.
+func checkGrowthIsKnown(past []roster, in Peer, rs reports) error {
+	now := past[len(past)-1]
+	if hasName(now.peers(), in.Name) || !regrowsByTwo(past, append(now.peers(), in)) {
+		return nil
+	}
+	for _, s := range now.Voters {
+		member, answers := rs[s.Name]
+		if !answers {
+			return fmt.Errorf("%w: %s does not answer, and its disk may still say that nodes which are back were removed; "+
+				"bring it back, or remove it, first", ErrInvalid, s.Name)
+		}
+		if slices.ContainsFunc(now.Voters, func(v voter) bool { return !member.hasVoter(v.RaftID) }) {
+			return fmt.Errorf("%w: %s has not yet recorded the last change of nodes", ErrUnavailable, s.Name)
+		}
+	}
+	return nil
+}
+
+// regrowsByTwo reports whether one of nodes was out, after a removal, at a time when there were at least two fewer.
+func regrowsByTwo(past []roster, nodes []Peer) bool {
+	wasMember := map[string]bool{}
+	for _, r := range past {
+		for _, p := range nodes {
+			if r.voter(p.Name) != (voter{}) {
+				wasMember[p.Name] = true
+			} else if wasMember[p.Name] && len(r.Voters)+2 <= len(nodes) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (l *Ledger) serveOverride(_ http.ResponseWriter, r *http.Request) error {

@@ -49,7 +49,7 @@ func (l *Ledger) awaitAdmission(ctx context.Context, id raftID) (roster, error) 
 		for _, r := range rs {
 			known = append(known, r.Status.Members...)
 			if r.DiskState != nil {
-				known = append(known, r.DiskState.Roster.peers()...)
+				known = slices.Concat(known, r.DiskState.Roster.peers(), r.Status.Cluster)
 			}
 			if r.Name != l.cfg.Name && r.RaftID.clashes(id) ||
 				slices.ContainsFunc(r.Voters, func(s voter) bool { return s.RaftID != id && s.RaftID.clashes(id) }) {

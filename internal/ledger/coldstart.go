@@ -173,17 +173,23 @@ func checkNothingLost(rs reports, peers []Peer, best report) error {
 
 // checkNoLaterNodes returns an error if a node on the command line is silent, and may have joined since the
 // roster of best was written. That disk could then be an old one, and the silent node hold all that followed.
+// Its voters' command lines count too, because this node may have been removed while it was down.
 //
 // Nodes that best records as removed may stay silent, but only while its voters outnumber them: they may have been
 // added again, and a minority of old disks would not know. Other nodes that answer need not have heard of that.
+// checkGrowthIsKnown sees to it that every voter has.
 func checkNoLaterNodes(rs reports, configured []Peer, best report) error {
 	silent := rs.silent(configured)
+	for _, s := range best.DiskState.Roster.Voters {
+		silent = append(silent, rs.silent(rs[s.Name].Status.Cluster)...)
+	}
+	silent = slices.Compact(slices.Sorted(slices.Values(silent)))
 	if len(best.DiskState.Roster.Voters) > len(silent) {
 		silent = slices.DeleteFunc(silent, func(name string) bool { return slices.Contains(best.DiskState.Removed, name) })
 	}
 	if len(silent) > 0 {
 		return fmt.Errorf("no quorum, and no answer from %s, which --cluster lists and which may hold a newer ledger: "+
-			"start it or, if it is surely no member, drop it from --cluster", strings.Join(silent, ", "))
+			"start it or, if it is surely no member, drop it from every --cluster", strings.Join(silent, ", "))
 	}
 	return nil
 }

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"github.com/replayaudit/replayaudit/internal/fixture"
 )
 
 // stopped builds the reports of n0, n1, ... from one word each: "HISTORY:TERM:INDEX", "empty",
@@ -50,6 +48,7 @@ func TestPlanBootstrapWithMoreNodesOnTheCommandLine(t *testing.T) {
 		{"h:5:9 h:5:9 h:5:9 -", 3, "", false},
 		{"h:5:9 h:5:9 h:5:9 -", 3, "n3", true},
 		{"h:5:9 h:5:9 h:5:9 - -", 3, "n3", false},
+		{"h:5:9 h:5:9 h:5:9 - -", 3, "n3 n4", true},
 		{"h:5:9 - -", 1, "n1 n2", false}, // they may have been added again
 		{"h:5:9 - - empty empty", 1, "n1 n2", false},
 		{"h:5:9! - -", 1, "", true},
@@ -66,15 +65,53 @@ func TestPlanBootstrapWithMoreNodesOnTheCommandLine(t *testing.T) {
 	}
 }
 
-// Five nodes shrink to three, and grow again while n2 is down. Then n0 and n1, a minority, go back to old disks.
-// What the three report is just what a cluster that has only shrunk reports, and that one must start.
-func TestOldDisksDoNotStartWithoutNodesThatWereAddedAgain(t *testing.T) {
-	rs, peers := stopped("h:5:9 h:5:9 h:5:9 - -")
-	for _, r := range rs {
+// n2 was removed while it was down, and n5 took its place. Only the other two command lines say so.
+func TestARemovedNodeHeedsTheOthersCommandLines(t *testing.T) {
+	rs, peers := stopped("h:5:9 h:5:9 h:5:10 - - -")
+	for name, r := range rs {
 		r.DiskState.Roster.Voters, r.DiskState.Removed = r.DiskState.Roster.Voters[:3], []string{"n3", "n4"}
+		r.Status.Cluster = peers
+		rs[name] = r
 	}
-	_, err := planBootstrap(rs, peers)
-	fixture.StillOpen(t, err == nil)
+	if _, err := planBootstrap(rs, peers[:5]); err == nil || !strings.Contains(err.Error(), "n5") {
+		t.Errorf("got %v", err)
+	}
+}
+
+// Each word is a roster, with a digit for each node. The last is the one that is asked for.
+func TestWhichGrowthNeedsEveryMember(t *testing.T) {
+	for history, needsAll := range map[string]bool{
+		"01234 0123 01234":                    false,
+		"0 01 012 0123 01234 0123 01234":      false,
+		"01234 0123 012 0123":                 false,
+		"01234 0123 012 0125 01256":           false, // a cold start waits for new names
+		"01234 0123 012 0123 01234":           true,
+		"01234 0123 012 0123 01235":           true,
+		"01234 0123 012 0123 013 0134 01345":  true,
+		"0123456 012345 01234 012345 0123456": true,
+	} {
+		var past []roster
+		for _, word := range strings.Fields(history) {
+			var r roster
+			for _, name := range word {
+				r.Voters = append(r.Voters, voter{Peer{Name: string(name)}, raftID(name)})
+			}
+			past = append(past, r)
+		}
+		asked, past := past[len(past)-1].peers(), past[:len(past)-1]
+		now, rs := past[len(past)-1].Voters, reports{}
+		for _, s := range now {
+			rs[s.Name] = report{Voters: now}
+		}
+		check := func() error { return checkGrowthIsKnown(past, asked[len(asked)-1], rs) }
+		all := check()
+		rs["0"] = report{Voters: now[:len(now)-1]}
+		behind := check()
+		delete(rs, "0")
+		if down := check(); all != nil || (behind != nil) != needsAll || (down != nil) != needsAll {
+			t.Errorf("%s: with all: %v; with one behind: %v; with one down: %v", history, all, behind, down)
+		}
+	}
 }
 
 func TestPlanBootstrap(t *testing.T) {

@@ -274,6 +274,45 @@ func TestSparesDoNotHelpAnOldDiskToStart(t *testing.T) {
 	c.expect("first guilty", c.nodes[:3]...)
 }
 
+// Five nodes shrink to three, and grow again while n2 is down. Then n0 and n1, a minority, go back to old disks.
+func TestOldDisksDoNotStartWithoutNodesThatWereAddedAgain(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5)
+	first, late, three := c.nodes[0], c.nodes[2], c.nodes[:3]
+	add := func(n *node) error {
+		n.awaitReason("ledger add")
+		return first.remote().Add(t.Context(), n.Peer)
+	}
+	for size := 4; size >= 3; size-- {
+		must(first.remote().Remove(t.Context(), c.nodes[size].Peer.Name))
+		c.awaitReady(c.nodes[:size]...)
+	}
+	first.write("first")
+	c.expect("first", three...)
+	c.kill(late)
+	rollBack := []func(){c.snapshotDisk(c.nodes[0]), c.snapshotDisk(c.nodes[1])}
+	c.awaitReady(c.nodes[:2]...)
+	must(add(c.nodes[3]))
+	c.awaitReady(first, c.nodes[1], c.nodes[3])
+	if err := add(c.nodes[4]); err != nil {
+		if !strings.Contains(err.Error(), "n2 does not answer") {
+			t.Fatal(err)
+		}
+		c.start(late)
+		c.awaitReady(c.nodes[:4]...)
+		must(add(c.nodes[4]))
+	}
+	first.write("guilty")
+	c.kill(c.nodes...)
+	rollBack[0]()
+	rollBack[1]()
+	c.start(three...)
+	first.awaitReason("no answer from n3")
+	c.refuse(afterFirst, three...)
+	c.start(c.nodes[3:]...)
+	c.expect("first guilty", c.nodes...)
+}
+
 func TestADiskWithEntriesThatTheClusterLacksIsSetAside(t *testing.T) {
 	t.Parallel()
 	c, rollBack := grown(t)

@@ -136,6 +136,27 @@ func (m *member) readRoster(ctx context.Context) (roster, Head, error) {
 	return r, head, err
 }
 
+// readRosters returns every roster up to head, the oldest first.
+func (m *member) readRosters(ctx context.Context, head Head) (all []roster, err error) {
+	for uint64(len(all)) < head.Seq {
+		page, err := m.read(ctx, rosterStream, uint64(len(all))+1, min(int(head.Seq)-len(all), MaxAppendEntries))
+		if err != nil {
+			return nil, err
+		}
+		if len(page) == 0 {
+			return nil, m.fail(fmt.Errorf("%w: a roster is missing", ErrDamaged))
+		}
+		for _, e := range page {
+			r, err := decodeRoster(e.Data)
+			if err != nil {
+				return nil, err
+			}
+			all = append(all, r)
+		}
+	}
+	return all, nil
+}
+
 // changeVoter appends a change to roster r, whose stream ends at head, and then applies it to raft.
 //
 // Raft has no conditional membership change, so two successive leaders could each remove a member and leave a
