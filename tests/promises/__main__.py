@@ -18,13 +18,12 @@ import time
 import traceback
 import warnings
 from functools import partial
-from itertools import cycle
 from pathlib import Path
 
 import psutil
 
 from tests.promises import checker
-from tests.promises.cluster import FAULTS, Cluster, background, until
+from tests.promises.cluster import Cluster, background, until
 from tests.promises.jobs import SERIALS, kill
 from tests.promises.stories import ONCE, STORIES
 
@@ -35,7 +34,12 @@ def tell(shared, story, draws):
     jobs, services, began = [], [], time.time()
 
     def make(kind, spec, service=None, **options):
-        """With `service`, a class, the job has one to itself, which only its story disturbs."""
+        """With `service`, a class, the job has one to itself, which only its story disturbs.
+
+        A plain `Cluster` has as many nodes as the shared one.
+        """
+        if service is Cluster:
+            service = partial(Cluster, size=len(shared.nodes))
         if service:
             services.append(service(shared.home / f"service-{next(SERIALS)}", shared.record_path))
         jobs.append(kind(services[-1] if service else shared, story, draws, spec, **options))
@@ -65,12 +69,9 @@ def play(home, stories, seed, minutes):
 
     lanes = [background(lane) for _ in range(2 + min(len(os.sched_getaffinity(0)) // 3, 4))]
     until(lambda: cluster.jobs or not any(thread.is_alive() for thread in lanes), 300)
-    for fault in cycle((draws := random.Random(seed)).sample(FAULTS, len(FAULTS))):
-        cluster.new_verdict.clear()
-        cluster.new_verdict.wait(draws.uniform(2, 8))  # A fault follows a new verdict at once.
-        cluster.disturb(fault, draws)
-        if not any(thread.is_alive() for thread in lanes):
-            break
+    with cluster.random_faults(random.Random(seed)):
+        for thread in lanes:
+            thread.join()
     cluster.close()
 
 

@@ -295,17 +295,18 @@ def supervised_and_proved(make, draws):
 
 def supervised_before_the_evidence(make, draws):
     """A job has checkpoints of which the service has not heard. It must not begin again."""
-    job = make(TorchJob, TORCH, partial(Cluster, size=3))
+    job = make(TorchJob, TORCH, Cluster)
     send(signal.SIGKILL, job.cluster.nodes)
     job.train(26, FINISHED)
     kill(job.descendants("agent"))
     for node in job.cluster.nodes:
         job.cluster.start(node)
     job.expect(15, "all serve after a power cut", job.cluster.await_ready(), True)
-    job.expect(46, "supervise's exit code", job.wait([job.supervise([])]), 0, 1)
-    began = [each.get("first_step") for each in job.launches]
-    job.expect(46, "it begins at step 0 despite its checkpoints", 1 in began, False)
-    job.settle(26, ends="screened")
+    with job.cluster.random_faults(draws, at_once=True):
+        job.expect(46, "supervise's exit code", job.wait([job.supervise([])]), 0, 1)
+        began = [each.get("first_step") for each in job.launches]
+        job.expect(46, "it begins at step 0 despite its checkpoints", 1 in began, False)
+        job.settle(26, ends="screened")
 
 
 def members_change(make, draws):
