@@ -22,7 +22,7 @@ func init() {
 
 Exit codes:
   0  done, and all is well
-  1  a node needs attention (members), or the ledger is damaged or wrong (verify, backup, restore)
+  1  a node needs attention (members), or the ledger is damaged, wrong or behind its backup (verify, backup, restore)
   2  bad usage, or the cluster refused
   3  no node answered, or there is no quorum`,
 	}

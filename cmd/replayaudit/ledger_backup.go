@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -20,7 +21,8 @@ func backupCommand() *cobra.Command {
 		Short: "Save every acknowledged entry to a file, while the service runs",
 		Long: `Save every acknowledged entry to a file, while the service runs.
 
-FILE is replaced only by a whole backup whose chains hold. With --data it reads a stopped node's disk
+FILE is replaced only by a whole backup whose chains hold, and that has every entry which FILE has. So a
+cluster that has lost entries does not cost you their backup too. With --data it reads a stopped node's disk
 instead, which may be behind the cluster; from a damaged disk it saves the entries before the damage.`,
 		Args: cobra.ExactArgs(1),
 	}
@@ -44,8 +46,21 @@ instead, which may be behind the cluster; from a damaged disk it saves the entri
 		if err != nil {
 			return err
 		}
+		lacked, err := lastEntries(args[0])
+		if err != nil {
+			return fmt.Errorf("%w; %s is left as it was: give a new FILE", err, args[0])
+		}
 		entries := 0
-		err = ledger.ReadBackup(io.NewSectionReader(partial, 0, 1<<62), func(string, ledger.Entry) error { entries++; return nil })
+		err = ledger.ReadBackup(io.NewSectionReader(partial, 0, 1<<62), func(stream string, e ledger.Entry) error {
+			if entries++; lacked[stream] == e.Head {
+				delete(lacked, stream)
+			}
+			return nil
+		})
+		if err == nil && len(lacked) > 0 {
+			return exitError{exitFinding, fmt.Errorf("%s has entries that this ledger lacks, in %s, and is left as it was: restore it if the ledger has lost them, or give a new FILE",
+				args[0], count(len(lacked), "stream"))}
+		}
 		if err = cmp.Or(err, partial.Sync()); err == nil {
 			err = renameDurably(partial.Name(), args[0])
 		}
@@ -55,6 +70,24 @@ instead, which may be behind the cluster; from a damaged disk it saves the entri
 		return cmp.Or(err, damage)
 	}
 	return cmd
+}
+
+// lastEntries returns the head of each stream of an earlier backup, as far as that is intact. A head's hash
+// covers all entries before it.
+func lastEntries(path string) (map[string]ledger.Head, error) {
+	backup, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer backup.Close()
+	heads := map[string]ledger.Head{}
+	err = ledger.ReadBackup(backup, func(stream string, e ledger.Entry) error { heads[stream] = e.Head; return nil })
+	if errors.Is(err, ledger.ErrDamaged) {
+		err = nil
+	}
+	return heads, err
 }
 
 func renameDurably(from, to string) error {

@@ -58,6 +58,35 @@ func TestBackUpVerifyAndRestore(t *testing.T) {
 	expect(t, "ledger verify "+backup, exitFinding, "damaged")
 }
 
+func TestABackupIsNotReplacedByOneThatLacksItsEntries(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	backup, oldDisk := filepath.Join(t.TempDir(), "backup"), t.TempDir()
+	c.certify("run", 10, pb.Grade_clean)
+	expect(t, "ledger backup "+backup+c.service, 0, "Saved")
+	expect(t, "ledger restore "+backup+" --data "+oldDisk, 0, "Restored")
+	c.write(fixture.Inquest("run", 25, 2)...)
+	c.awaitVerdict(0, "run")
+	expect(t, "ledger backup "+backup+c.service, 0, "Saved")
+
+	expect(t, "ledger backup "+backup+" --data "+oldDisk, exitFinding, "left as it was")
+	emptied := startCluster(t, 1)
+	expect(t, "ledger backup "+backup+emptied.service, exitFinding, "left as it was")
+	for step := range uint32(20) { // It is now the longer one.
+		emptied.certify("run", step+1, pb.Grade_clean)
+	}
+	expect(t, "ledger backup "+backup+emptied.service, exitFinding, "left as it was")
+	expect(t, "ledger verify "+backup, 0, "1 naming")
+
+	saved, err := os.ReadFile(backup)
+	fixture.Must(t, err)
+	fixture.Must(t, os.WriteFile(backup, saved[:len(saved)-5], 0o600))
+	expect(t, "ledger backup "+backup+emptied.service, exitFinding, "left as it was")
+	expect(t, "ledger backup "+backup+c.service, 0, "Saved")
+	fixture.Must(t, os.WriteFile(backup, bytes.Replace(saved, []byte(`"format":`), []byte(`"format":9`), 1), 0o600))
+	expect(t, "ledger backup "+backup+c.service, exitUsage, "upgrade replayaudit", "left as it was")
+}
+
 func TestAFullLedgerIsTrouble(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
