@@ -1,7 +1,9 @@
 package main
 
 import (
+	"archive/zip"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +15,25 @@ import (
 	"github.com/replayaudit/replayaudit/internal/fixture"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
+
+func TestABundleHoldsNoneOfTheRunsPaths(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	doubtful := c.certify("run", 10, pb.Grade_screened)
+	c.write(fixture.Inquest("run", 25, 2)...)
+	c.awaitVerdict(0, "run")
+	_, id, _ := strings.Cut(expect(t, "verdicts run"+c.service, exitFinding, "DOUBTFUL"), ", verdict ")
+	bundle := filepath.Join(t.TempDir(), "chip.zip")
+	expect(t, "export "+strings.Fields(id)[0]+" --out "+bundle+c.service, 0)
+	archive, err := zip.OpenReader(bundle)
+	fixture.Must(t, err)
+	defer archive.Close()
+	verdict, err := fs.ReadFile(archive, "verdict.json")
+	fixture.Must(t, err)
+	if strings.Contains(string(verdict), filepath.Dir(doubtful.Path)) {
+		t.Errorf("the vendor is told where the checkpoints are: %s", verdict)
+	}
+}
 
 func TestWhatAnOperatorSees(t *testing.T) {
 	c := startCluster(t, 1)

@@ -47,7 +47,7 @@ Exit codes:
 		v, bundle := answer.Verdict, cmp.Or(*out, "verdict-"+answer.Verdict.Id+".zip")
 		// This must match the library's RunFolder.convicted_call_path.
 		call := filepath.Join(answer.Folder, "evidence", filepath.Base(fmt.Sprintf("%d-%d-%s.call", v.Attempt, v.Step, v.Work.GetInputs())))
-		answer.Folder = "" // The vendor has no use for it.
+		answer.Folder, answer.Doubtful = "", nil // The run's paths and other suspects are not for the vendor.
 		if err := writeBundle(bundle, answer); err != nil {
 			return err
 		}

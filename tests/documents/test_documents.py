@@ -77,3 +77,9 @@ def test_commands_take_the_flags_shown(page):
             command.append(words.pop(0))
         for flag in re.findall(r"--[a-z][\w-]*", " ".join(words)):
             assert re.search(rf"{flag}\s", help_of(*command)), line
+
+
+def test_a_second_spool_is_shipped_as_one_that_other_hosts_can_write_to():
+    pages = "".join(page.read_text() for page in MANUALS)
+    commands = re.findall(r"replayaudit agent [^`\n]*/spools/[^`\n]*", pages)
+    assert commands and all("--shared" in command.split() for command in commands)
