@@ -201,6 +201,28 @@ def train_with_kept_gradients(rank, folder, steps, marks, resume, **ddp):
     return [each.tolist() for each in model.parameters()]
 
 
+def go_on_from_other_folders(rank, coordinator, root):
+    start_rank(rank, coordinator, root)
+
+    def train(folder, source=""):
+        resume = root / source / "attempt-1-step-3" if source else None
+        try:
+            train_with_kept_gradients(rank, root / folder, 6 if source else 3, False, resume)
+        except SetupError as error:
+            return "Go on in a new folder" in str(error) and "refused"
+        return "trained"
+
+    train("a")
+    train("b")
+    return [train("b", "a"), train("new", "a"), train("new", "a"), train("new", "b")]
+
+
+def test_another_folders_checkpoint_is_not_taken_for_one_of_earlier_training_here(tmp_path):
+    """Both have an attempt 1. Retention would delete this folder's, as the job's own past."""
+    ends = on_ranks(3, go_on_from_other_folders, tmp_path)
+    assert ends == [["refused", "trained", "trained", "refused"]] * 3
+
+
 def restarts_that_differ(rank, coordinator, root):
     start_rank(rank, coordinator, root)
     views, unused = {"gradient_as_bucket_view": True}, {"find_unused_parameters": True}

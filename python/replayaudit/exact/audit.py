@@ -80,6 +80,8 @@ class Audit:
             except checkpoint.DamageError:
                 checkpoint.report_damage(resume, chip.host)
                 raise
+            if problem := folder.take_in(resume):
+                raise ValueError(problem)
         else:
             self._start = Lineage(state=job.adopt().hex(), grade=Grade.clean)
         if not self._start.state:

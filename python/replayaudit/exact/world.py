@@ -20,13 +20,12 @@ class ExactWorld(World):
     group: Group
     job: Job
     links: AccusedLinks
-    key: bytes  #: the run's
 
     @classmethod
     def of(cls, world: World, job: Job) -> "ExactWorld":
         shared = {each.name: getattr(world, each.name) for each in fields(world)}
         links = AccusedLinks.load(world)
-        return cls(job=job, links=links, key=world.folder.key(), **shared)
+        return cls(job=job, links=links, **shared)
 
     def gradient_work(self, rank: int, part: int | None = None) -> Work:
         """One micro-batch of `rank` in this step, or all of them."""

@@ -77,6 +77,7 @@ def form_world(
         roster=roster,
         spool=spool,
         folder=folder,
+        key=key,
         observer=observer,
         lineage=lineage,
         named=everyones_named,

@@ -31,6 +31,7 @@ class World:
     roster: Roster
     spool: Spool
     folder: RunFolder
+    key: bytes  #: the run's
     observer: Observer
     #: The committed state's step, fingerprint, grade and history. It is the same on every rank.
     lineage: Lineage

@@ -12,6 +12,7 @@ spools/             evidence that did not fit in a host's own spool
 verifying           the path of the checkpoint that `replayaudit verify` is proving
 moves/              the hosts that have reported a checkpoint's move in mid-step
 origin, origin.report   the checkpoint that a framework's run began from, and its certificate
+resumed-from        the key of the other folder whose attempts this run's descend from
 key, secret         random bytes, which are made once for the run
 """
 
@@ -155,6 +156,26 @@ class RunFolder:
         if noted != self._stamp():
             _write_checked(stamp, self._stamp())
         return attempt
+
+    def take_in(self, path: Path) -> str:
+        """Notes that a job goes on from a checkpoint. Returns why it must not, or "".
+
+        A lineage knows its attempts only by their numbers. Those of another folder's checkpoint
+        must not be taken for the ones of earlier training here, which retention would then delete.
+        """
+        theirs = read_manifest(path).get("key", "").encode()
+        if theirs in (b"", self.key().hex().encode()) or same_place(path.parent, self.path):
+            return ""
+        noted = _read_checked(self.path / "resumed-from")
+        clash = noted not in (b"", theirs) or _attempts_of(read_lineage(path)) & set(self._taken())
+        if clash and any(step for _, step in self.checkpoints()):
+            return (
+                f"cannot resume from {path}: it is of another folder, and {self.path} holds other "
+                "training, whose attempts may have the same numbers. Go on in a new folder"
+            )
+        if noted != theirs:
+            _write_checked(self.path / "resumed-from", theirs)
+        return ""
 
     def has_begun(self) -> bool:
         return bool(self._taken())

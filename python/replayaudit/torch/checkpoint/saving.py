@@ -83,7 +83,7 @@ def resume(world: World, state: State, choose: Callable[[], Path | None]) -> Pat
         path = older
     if path:
         world.lineage, problem = _load(world, state, path)
-        refuse(world, problem)
+        refuse(world, problem or (world.folder.take_in(path) if world.rank == 0 else ""))
     return path
 
 
@@ -229,7 +229,9 @@ def _write(
     other_bytes = int(world.side_channel.all_reduce(b"%020d" % other_bytes, max))
     slots = Slots(world.group.size, sums["first"], other_bytes)
     facts = {"digests": sums["digests"], "size_bytes": sums["size"] + slots.start(slots.ranks)}
-    manifest = checkpoint.manifest_text(world.lineage, ranks=slots.ranks, slots=slots[1:], **facts)
+    manifest = checkpoint.manifest_text(
+        world.lineage, ranks=slots.ranks, slots=slots[1:], key=world.key.hex(), **facts
+    )
     with _warn_if_unwritable(path):
         metadata.write(path, slots, rank, entries)
         if rank == 0:
