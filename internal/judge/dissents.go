@@ -11,7 +11,10 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-const maxDissentSuspects = 64
+const (
+	maxDissentSuspects = 64
+	reasonRefuted      = "its steps are proved, but a verifier differs from what it holds, and only its own proof gives it back"
+)
 
 // Dissent is a verifier's word that it got another result than the run. It withdraws checkpoints until a proof
 // covers its steps. However many verifiers agree, it opens no case and names nobody: all may have had another job.
@@ -53,16 +56,28 @@ func dissentSpan(d *pb.Doubt) span {
 
 func (ds *doubts) isNewDissent(d *pb.Doubt) bool {
 	same := func(old Dissent) bool { return pointOf(old.At) == pointOf(d.At) && proto.Equal(old.Dissent, d.Dissent) }
+	if _, known := ds.refuted.get(pointOf(d.At)); d.Dissent.GetOfCheckpoint() && !known {
+		return true
+	}
 	return !ds.dissents.cover(dissentSpan(d)) || len(d.Dissent.GetSuspects()) > 0 && !slices.ContainsFunc(ds.heard, same)
 }
 
 func (ds *doubts) recordDissent(d *pb.Doubt, time *timestamppb.Timestamp) {
 	dissent, steps := Dissent{Dissent: d.Dissent, At: d.At, Time: time}, dissentSpan(d)
 	ds.dissents = ds.dissents.with(steps)
+	if dissent.GetOfCheckpoint() {
+		ds.refuted.put(pointOf(d.At), true)
+	}
 	if len(dissent.GetSuspects()) > 0 {
 		dissent.Confirmed = slices.ContainsFunc(ds.heard, dissent.confirms)
 		ds.heard = append(ds.heard[max(0, len(ds.heard)+1-maxSpans):], dissent)
 	}
+}
+
+func (ds *doubts) isRefuted(checkpoint point) bool {
+	refuted, _ := ds.refuted.get(checkpoint)
+	clean, _ := ds.clean.get(checkpoint)
+	return refuted && !clean
 }
 
 // confirms reports whether both got the same result, and no host did the same suspect's work in both.

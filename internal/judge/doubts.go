@@ -34,6 +34,8 @@ type Doubt struct {
 	Dissent bool
 	// through is the last step in doubt that led to the checkpoint.
 	through point
+	// overtaken says that its steps are proved, and only what it holds is refuted. That calls for no action.
+	overtaken bool
 }
 
 // span is all steps that follow `after` in time, up to last.
@@ -80,6 +82,8 @@ type doubts struct {
 	dissents spans
 	// heard are the newest of the dissents that have suspects.
 	heard []Dissent
+	// refuted are the checkpoints whose contents a verifier differs from, and clean those that have a clean copy.
+	refuted, clean *boundedMap[point, bool]
 	// knowingly are the attempts that trained on a chip that was named already.
 	knowingly spans
 	// proved has each attempt's last step that led to a clean checkpoint.
@@ -94,6 +98,8 @@ func newDoubts() doubts {
 	return doubts{
 		firstAttempt: newBoundedMap[chipKey, uint32](maxDoubtedChips),
 		closed:       newBoundedMap[point, bool](maxSpans),
+		refuted:      newBoundedMap[point, bool](maxCheckpoints),
+		clean:        newBoundedMap[point, bool](maxCheckpoints),
 		proved:       newBoundedMap[uint32, uint32](maxSpoiledAttempts),
 	}
 }
@@ -205,6 +211,7 @@ func (j *Judge) applyToDoubts(e *pb.Entry) {
 			ds.open = slices.DeleteFunc(ds.open, func(s span) bool { return s.sample == pointOf(d.At) })
 		}
 	case c.GetGrade() == pb.Grade_clean:
+		ds.clean.put(pointOf(c), true)
 		for _, p := range ancestry(c) {
 			step, _ := ds.proved.get(p.attempt)
 			ds.proved.put(p.attempt, max(step, p.step))
@@ -259,11 +266,16 @@ func (j *Judge) updateDoubts(from point) {
 			// It may not list all that led to it. An earlier checkpoint stands for the rest, and all attempts
 			// between that one and the listed ones count too.
 			parent := parentOf(steps, ix.all[:i])
-			if inherited = parent.Doubt; parent.GetAttempt() < steps[0].attempt {
+			if !parent.Doubt.overtaken {
+				inherited = parent.Doubt
+			}
+			if parent.GetAttempt() < steps[0].attempt {
 				inherited = worse(inherited, in.between(pointOf(parent), steps[0]))
 			}
 		}
-		c.Doubt = worse(inherited, ds.about(steps, in))
+		if c.Doubt = worse(inherited, ds.about(steps, in)); !c.Doubt.Withdrawn && ds.isRefuted(pointOf(c)) {
+			c.Doubt = Doubt{Reason: reasonRefuted, Withdrawn: true, Dissent: true, overtaken: true}
+		}
 	}
 }
 
@@ -331,7 +343,7 @@ type Doubtful struct {
 
 // Doubtful covers the checkpoints that would be offered but for a doubt, or are offered in spite of one.
 func (j *Judge) Doubtful() (sum Doubtful) {
-	for c := range j.selectCheckpoints(func(c *Checkpoint) bool { return c.Doubt.Reason != "" && !c.Overwritten && c.Dispute == "" }) {
+	for c := range j.selectCheckpoints(func(c *Checkpoint) bool { return c.Doubt.Reason != "" && !c.Doubt.overtaken && !c.Overwritten && c.Dispute == "" }) {
 		if sum.Checkpoints++; sum.Checkpoints == 1 {
 			sum.Newest = c
 		}

@@ -25,7 +25,7 @@ import (
 //	                                 SENDER RECEIVER ATTEMPT/STEP [sender|receiver ATTEMPT/STEP at which it was chosen as relay]
 //	suspects        the cases that status lists as unresolved
 //	report at= from= [grade=] [after=(ATTEMPT/STEP,…)] [path=] [hosts=] [counted=] [reader=] [torn] [not-deterministic]
-//	       [bad=ATTEMPT/STEP] the first bad step   [unsaved] without a checkpoint   [dissent=ATTEMPT/STEP]
+//	       [bad=ATTEMPT/STEP] the first bad step   [unsaved] without a checkpoint   [dissent=ATTEMPT/STEP [of-checkpoint]]
 //	       [failed=ATTEMPT/STEP passed=ATTEMPT/STEP]   with an open doubt about a sample of h2w0
 //	failover        a new node takes over from the ledger
 //	resend          the agents send what they still have
@@ -154,6 +154,9 @@ func (s *session) play(t *testing.T, d *datadriven.TestData) string {
 		}
 		if d.HasArg("dissent") {
 			r.Dissent = parsePoint(arg("dissent", ""))
+		}
+		if d.HasArg("of-checkpoint") {
+			r.DissentDetails = &pb.Dissent{OfCheckpoint: true}
 		}
 		if d.HasArg("failed") {
 			r.FailedSample = &pb.Doubt{Open: true, Chip: chipNamed("h2w0"), At: parsePoint(arg("failed", "")), LastPassedSample: parsePoint(arg("passed", ""))}

@@ -879,7 +879,10 @@ type Dissent struct {
 	// For each suspect, the verifier's chip that did its work again.
 	Verifiers []*Chip `protobuf:"bytes,3,rep,name=verifiers,proto3" json:"verifiers,omitempty"`
 	// A hash of what all of the verifier's ranks got.
-	Result        string `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
+	Result string `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
+	// The checkpoint at that step holds something that the verifier has not got. A later step may
+	// overwrite that, so only a proof of this very checkpoint gives it back.
+	OfCheckpoint  bool `protobuf:"varint,5,opt,name=of_checkpoint,json=ofCheckpoint,proto3" json:"of_checkpoint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -940,6 +943,13 @@ func (x *Dissent) GetResult() string {
 		return x.Result
 	}
 	return ""
+}
+
+func (x *Dissent) GetOfCheckpoint() bool {
+	if x != nil {
+		return x.OfCheckpoint
+	}
+	return false
 }
 
 // Link records a message that left one chip as one thing and reached another as something else.
@@ -1746,12 +1756,13 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\rfirst_attempt\x18\x03 \x01(\rR\ffirstAttempt\x12@\n" +
 	"\x12last_passed_sample\x18\x04 \x01(\v2\x12.replayaudit.PointR\x10lastPassedSample\x12\x12\n" +
 	"\x04open\x18F \x01(\bR\x04open\x12.\n" +
-	"\adissent\x18\x14 \x01(\v2\x14.replayaudit.DissentR\adissent\"\xab\x01\n" +
+	"\adissent\x18\x14 \x01(\v2\x14.replayaudit.DissentR\adissent\"\xd0\x01\n" +
 	"\aDissent\x12(\n" +
 	"\x05since\x18\x01 \x01(\v2\x12.replayaudit.PointR\x05since\x12-\n" +
 	"\bsuspects\x18\x02 \x03(\v2\x11.replayaudit.ChipR\bsuspects\x12/\n" +
 	"\tverifiers\x18\x03 \x03(\v2\x11.replayaudit.ChipR\tverifiers\x12\x16\n" +
-	"\x06result\x18\x04 \x01(\tR\x06result\"\xa8\x02\n" +
+	"\x06result\x18\x04 \x01(\tR\x06result\x12#\n" +
+	"\rof_checkpoint\x18\x05 \x01(\bR\fofCheckpoint\"\xa8\x02\n" +
 	"\x04Link\x12\"\n" +
 	"\x02at\x18\x01 \x01(\v2\x12.replayaudit.PointR\x02at\x12)\n" +
 	"\x06sender\x18\x02 \x01(\v2\x11.replayaudit.ChipR\x06sender\x12-\n" +

@@ -159,16 +159,18 @@ class Doubt(_message.Message):
     def __init__(self, chip: _Optional[_Union[Chip, _Mapping]] = ..., at: _Optional[_Union[Point, _Mapping]] = ..., first_attempt: _Optional[int] = ..., last_passed_sample: _Optional[_Union[Point, _Mapping]] = ..., open: _Optional[bool] = ..., dissent: _Optional[_Union[Dissent, _Mapping]] = ...) -> None: ...
 
 class Dissent(_message.Message):
-    __slots__ = ("since", "suspects", "verifiers", "result")
+    __slots__ = ("since", "suspects", "verifiers", "result", "of_checkpoint")
     SINCE_FIELD_NUMBER: _ClassVar[int]
     SUSPECTS_FIELD_NUMBER: _ClassVar[int]
     VERIFIERS_FIELD_NUMBER: _ClassVar[int]
     RESULT_FIELD_NUMBER: _ClassVar[int]
+    OF_CHECKPOINT_FIELD_NUMBER: _ClassVar[int]
     since: Point
     suspects: _containers.RepeatedCompositeFieldContainer[Chip]
     verifiers: _containers.RepeatedCompositeFieldContainer[Chip]
     result: str
-    def __init__(self, since: _Optional[_Union[Point, _Mapping]] = ..., suspects: _Optional[_Iterable[_Union[Chip, _Mapping]]] = ..., verifiers: _Optional[_Iterable[_Union[Chip, _Mapping]]] = ..., result: _Optional[str] = ...) -> None: ...
+    of_checkpoint: bool
+    def __init__(self, since: _Optional[_Union[Point, _Mapping]] = ..., suspects: _Optional[_Iterable[_Union[Chip, _Mapping]]] = ..., verifiers: _Optional[_Iterable[_Union[Chip, _Mapping]]] = ..., result: _Optional[str] = ..., of_checkpoint: _Optional[bool] = ...) -> None: ...
 
 class Link(_message.Message):
     __slots__ = ("at", "sender", "receiver", "sent", "arrived", "receiver_chosen", "sender_chosen")

@@ -1,6 +1,7 @@
 """A verifier changes none of the run's files, and its `clean` copy holds only what it proved."""
 
 import dataclasses
+import json
 import os
 import shutil
 import subprocess
@@ -46,6 +47,7 @@ def script(rank, coordinator, root, hosts, env):
     optimizer = torch.optim.SGD(model.parameters(), 0.01)
     options = {"run": root.name, "folder": root / "run", "checkpoint_every": 2}
     options |= {"verify": "", "resume": None} if "NO_ORDER" in env else {}
+    options |= {"verify": env["OPTION"]} if "OPTION" in env else {}
     try:
         audit = Audit(model, optimizer, extra={"loop": Variables(loop, *loop)}, **options)
         gradient = audit.gradient(lambda rows: model(rows).square().sum().backward())
@@ -115,7 +117,6 @@ def test_a_dissent_withdraws_before_the_service_has_heard_of_it(tmp_path, servic
     assert offer.endswith("-step-4\n")
 
 
-@pytest.mark.xfail(strict=True, reason="a later proof answers every dissent on its way")
 def test_a_later_proof_does_not_give_back_a_checkpoint_that_it_differs_from(tmp_path, service):
     for hosts, step in ("once", 0), ("w", 2), ("x", 4):
         order = {"REPLAYAUDIT_VERIFY": str(tmp_path / f"run/attempt-1-step-{step}")} if step else {}
@@ -124,6 +125,30 @@ def test_a_later_proof_does_not_give_back_a_checkpoint_that_it_differs_from(tmp_
     for name in "attempt-1-step-4", "attempt-1-step-4-verified":
         shutil.rmtree(tmp_path / "run" / name)
     assert not service.command("resume", tmp_path.name).stdout.endswith("-step-2\n")
+
+
+def test_a_proof_withdraws_a_checkpoint_on_its_way_that_differs(tmp_path, service):
+    on_ranks(3, script, tmp_path, "once", {})
+    order = {"REPLAYAUDIT_VERIFY": str(tmp_path / "run/attempt-1-step-4")}
+    assert on_ranks(3, script, tmp_path, "w", order)[0] == "proved"
+    service.catch_up(tmp_path / "spools")
+    listed = json.loads(service.command("checkpoints", tmp_path.name, "--json").stdout)
+    assert [each["step"] for each in listed["checkpoints"] if each.get("withdrawn")] == [2]
+    assert "doubtful" not in listed
+
+
+def test_a_hand_started_verifiers_dissent_withdraws_at_once(tmp_path, service, run):
+    order = {"REPLAYAUDIT_VERIFY": str(tmp_path / "run/attempt-1-step-2")}
+    on_ranks(3, script, tmp_path, "v", order)  # No agent ships its evidence.
+    assert service.command("resume", tmp_path.name).stdout.endswith("-step-0\n")
+    assert run("w", 2) == "proved"
+    offer = service.command("resume", tmp_path.name, "--accept", "screened").stdout
+    assert offer.endswith("-step-4\n")
+
+
+def test_a_verifier_that_gets_its_order_as_an_option_writes_nothing(tmp_path, run):
+    assert run("w", OPTION=str(tmp_path / "run/attempt-1-step-2")) == "proved"
+    assert (tmp_path / "run/log-0").read_text() == "4"
 
 
 def test_a_verifier_on_one_host_is_refused_and_leaves_nothing_behind(run):

@@ -218,16 +218,29 @@ class RunFolder:
     def forget_convicted(self, serials: Collection[str]) -> None:
         self._set_convicted(self.convicted().difference(serials))
 
-    def note_withdrawn(self, after: Point, last_attempt: int) -> None:
-        """Records that a failed sample withdraws all checkpoints from a step to an attempt's end.
+    def note_withdrawn(self, after: Point, last_attempt: int, dissent: Point | None = None) -> str:
+        """Records that all checkpoints from a step to an attempt's end are withdrawn.
 
-        A restart may ask the service before that has heard of it. internal/client reads this too.
+        That is for a failed sample, or for a verifier's `dissent`. A restart may ask the service
+        before that has heard of it. internal/client reads this too. Returns the note's name.
         """
+        name = f"{after.attempt}-{after.step}-{last_attempt}"
+        name += f"-at-{dissent.attempt}-{dissent.step}" if dissent else ""
         try:
             (folder := self.path / "withdrawn").mkdir(exist_ok=True)
-            write_file(folder / f"{after.attempt}-{after.step}-{last_attempt}", b"")
+            write_file(folder / name, b"")
         except OSError as error:
             log.warning("only the service will know which checkpoints are withdrawn: %s", error)
+        return name
+
+    def forget_dissents(self, proved: Lineage) -> None:
+        """Deletes the notes of dissents about the steps that led to a proved checkpoint."""
+        reached = {each.attempt: each.step for each in proved.ancestors}
+        reached[proved.attempt] = proved.step
+        for note in self.path.glob("withdrawn/*"):
+            at = re.search(r"-at-(\d+)-(\d+)$", note.name)
+            if at and int(at[2]) <= reached.get(int(at[1]), 0):
+                note.unlink(missing_ok=True)
 
     def is_withdrawn(self, point: tuple[int, int]) -> bool:
         """Whether `note_withdrawn` covers the checkpoint of this attempt and step."""

@@ -233,4 +233,4 @@ class Audit(StepAudit):
         ):
             reason = f"{path} was written wrongly; verify again, on other machines"
             raise StoppedError(Finding(unresolved=reason))
-        proof.folder.note_proved()
+        proof.folder.note_proved(proof.lineage)

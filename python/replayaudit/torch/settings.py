@@ -54,7 +54,8 @@ class TorchSettings(Settings):
             value that is corrupted in memory can then be restored, and its chip named, even if no
             replica has that value.
         verify: A checkpoint to prove, in place of training. `replayaudit verify` sets it through
-            REPLAYAUDIT_VERIFY, which also gives the script a private view of the files.
+            REPLAYAUDIT_VERIFY. Either way the script gets a private view of the files, but this
+            option gives it only while the audit lasts, and only to a process that may mount.
 
     Raises:
         ValueError: If a value is out of range.

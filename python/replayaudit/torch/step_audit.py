@@ -102,8 +102,11 @@ class StepAudit:
         inner_mode: InnerMode = lambda _step, _during: contextlib.nullcontext(),
         **options: Any,
     ) -> None:
-        isolate()
-        if order := options.get("verify") or os.environ.get("REPLAYAUDIT_VERIFY"):
+        outside = not private_files.is_on()
+        order = isolate(options.get("verify"))
+        #: A script that gives the order itself has its view only for as long as the audit lasts.
+        self._leaves_view = outside and not os.environ.get("REPLAYAUDIT_VERIFY")
+        if order:
             # Without its order or its audit, a verifier would only train.
             options |= {"verify": order, "report_only": False}
         self.report_only, self._inner_mode = is_report_only(options), inner_mode
@@ -458,6 +461,12 @@ class StepAudit:
                 self._group.close()
         if self.report_only:
             log.error("replayaudit: THE AUDIT HAS STOPPED, and training goes on: %r", error)
+        self._leave_view()
+
+    def _leave_view(self) -> None:
+        if self._leaves_view:
+            self._leaves_view = False
+            private_files.leave()
 
     def _conclude(self) -> None:
         """A hook for subclasses, which runs once the last step is committed."""
@@ -478,6 +487,7 @@ class StepAudit:
             self._service.stop()
             self._service = None
         StepAudit.active = [each for each in StepAudit.active if each is not self]
+        self._leave_view()
 
     def _end_unless_crashed(self) -> None:
         """At exit, reports an orderly end, so that the run's silence raises no alert."""

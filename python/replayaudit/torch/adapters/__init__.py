@@ -73,7 +73,7 @@ def install(**options: Any) -> None:
             lacks what its adapter needs. From now on it is also raised if an
             optimizer steps outside an audit, so that a job cannot go unaudited by mistake.
     """
-    isolate()
+    isolate(options.get("verify"))
     _given.append(options)
     if len(_given) > 1:  # The script calls it, and so has the launcher.
         return

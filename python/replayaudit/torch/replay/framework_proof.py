@@ -92,7 +92,7 @@ class CopyToProve:
         self._proof.folder.note_writing()
         if not foreign.certify(world, pending, read, device):
             raise StoppedError(Finding(unresolved="all steps match, but hosts differ on the files"))
-        self._proof.folder.note_proved()
+        self._proof.folder.note_proved(lineage)
 
 
 def _keep_only_compared(path: Path, framework: foreign.Framework) -> str:

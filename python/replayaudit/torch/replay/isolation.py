@@ -15,24 +15,26 @@ from replayaudit.torch.replay.step_log import unproved
 VERIFY_ONLY = "verify-only"
 
 
-def isolate(may_restart: bool = False) -> None:
+def isolate(given: Path | str | None = None, may_restart: bool = False) -> str:
     """Has a verifier enter its private view of the files. For any other job it does nothing.
 
-    With `may_restart`, nothing has happened yet that this process could not do again.
+    Returns the checkpoint to prove, or "". `given` is the script's own order, which yields to the
+    environment's. With `may_restart`, nothing has happened yet that could not be done again.
     """
-    if not (order := os.environ.get("REPLAYAUDIT_VERIFY")):
-        if os.environ.get("REPLAYAUDIT_RESUME") == VERIFY_ONLY or private_files.inherited():
+    if not (order := os.environ.get("REPLAYAUDIT_VERIFY") or str(given or "")):
+        in_view = private_files.is_on() or private_files.inherited()
+        if os.environ.get("REPLAYAUDIT_RESUME") == VERIFY_ONLY or in_view:
             raise SetupError(
                 "this job was started as a verifier, and must not train. Have its command pass "
                 "REPLAYAUDIT_VERIFY on to every worker"
             )
-        return
+        return ""
     if os.environ.get("REPLAYAUDIT_RESUME") == VERIFY_ONLY:
         os.environ["REPLAYAUDIT_RESUME"] = ""  # The script may take it for a path.
     target = Path(order).resolve()
     is_own = bool(re.fullmatch(r"attempt-\d+-step-\d+", target.name))
     if private_files.is_on() or (is_own and private_files.inherited()):
-        return
+        return order
     try:
         if may_restart:
             private_files.get_leave_to_mount()
@@ -44,6 +46,7 @@ def isolate(may_restart: bool = False) -> None:
         raise SetupError(f"{target} cannot be verified: {error}") from None
     except OSError as error:
         raise SetupError(f"a verifier cannot get its private view of the files: {error}") from None
+    return order
 
 
 def _look_around(target: Path) -> tuple[Path, list[Path] | None]:

@@ -71,6 +71,14 @@ def enter(folder: Path, output: Path) -> None:
     _namespaces[:] = outer, inner
 
 
+def leave() -> None:
+    """Undoes `enter`, if this process has made that call."""
+    if is_on():
+        _switch(_namespaces[0])
+        while _namespaces:
+            os.close(_namespaces.pop())
+
+
 def show_only(output: Path, shown: Collection[Path]) -> None:
     """Covers a folder with one in memory, through which only these of its entries show."""
     here = Path.cwd()
@@ -95,7 +103,8 @@ def real_files() -> Iterator[None]:
     try:
         yield
     finally:
-        _switch(before)
+        if is_on():
+            _switch(before)
         os.close(before)
 
 

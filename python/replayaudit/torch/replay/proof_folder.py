@@ -10,7 +10,7 @@ import re
 import shutil
 from pathlib import Path
 
-from replayaudit.evidence_pb2 import Point
+from replayaudit.evidence_pb2 import Lineage, Point
 from replayaudit.group.world import World
 from replayaudit.record.files import write_file
 from replayaudit.torch.preflight import refuse
@@ -49,16 +49,24 @@ class ProofFolder:
         """From now on the service may hear of this path, so it must not be used again."""
         self._written = True
 
-    def note_proved(self) -> None:
+    def note_proved(self, lineage: Lineage) -> None:
+        """Also takes back the notes of the dissents that this proof has answered."""
         if self._world.rank == 0:
             write_file(self.path / PROVED, b"")
+            with contextlib.suppress(OSError), private_files.real_files():
+                self._world.folder.forget_dissents(lineage)
 
     def note_dissent(self, first: Point, last: Point, last_attempt: int) -> None:
-        """Tells the command which steps differ, in case the service does not hear of it."""
-        span = f"{first.attempt}-{first.step - 1}-{last_attempt}"
+        """Notes which steps differ, in case a restart comes before the service has heard of it.
+
+        A job that cannot leave its view cannot write in the run's folder, so its command does.
+        """
         if self._world.rank == 0:
+            after = Point(attempt=first.attempt, step=first.step - 1)
+            with private_files.real_files():
+                name = self._world.folder.note_withdrawn(after, last_attempt, dissent=last)
             with contextlib.suppress(OSError):
-                write_file(self.path / DISSENT, f"{span}-at-{last.attempt}-{last.step}".encode())
+                write_file(self.path / DISSENT, name.encode())
 
     def abandon(self) -> None:
         """Deletes it after a failure, unless the command that made it will."""

@@ -48,20 +48,31 @@ class Proof:
             (step_log, entry) for step_log in self.step_logs for entry in step_log.entries
         ]
         self.first_step = self.lineage.step - len(self._steps)
+        #: The checkpoints on the way that hold something which this verifier did not have there.
+        self.refuted: list[Point] = []
 
     def dissent(
-        self, world: World, reason: str, since: int, step: int, suspect: bool, result: int = 0
+        self,
+        world: World,
+        reason: str,
+        since: int,
+        step: int,
+        suspect: bool,
+        result: int = 0,
+        of_checkpoint: bool = False,
     ) -> NoReturn:
         """Has all that steps `since` to `step` led to withdrawn, and raises StoppedError.
 
         All ranks call it. `suspect` says that the chip that had this rank in `step` is one, and
-        `result` is what this rank got instead.
+        `result` is what this rank got instead. `of_checkpoint` says that the target itself differs.
         """
         mine = Dissent(suspects=[self.at(step)[0].chip], verifiers=[world.chip])
         listed = world.side_channel.all_reduce(mine.SerializeToString() * suspect, _first_suspects)
         details = Dissent.FromString(listed)
         details.result = f"{world.tally.take(result=draw(world.rank, result))['result']:016x}"
         first, last = (Point(attempt=self.at(each)[1].attempt, step=each) for each in (since, step))
+        if of_checkpoint:  # A restart may have saved it before any step of its own.
+            details.of_checkpoint, last.attempt = True, self.lineage.attempt
         details.since.CopyFrom(first)
         self.folder.note_dissent(first, last, self.lineage.attempt)
         reporting.report_dissent(replace(world, lineage=self.lineage), last, details)
@@ -82,13 +93,16 @@ class Proof:
     def compare_ends(self, world: World, differs: str, result: int) -> None:
         """Dissents if any rank says what the target holds that it has not got.
 
-        Any of the proof's steps may be behind that.
+        Any of the proof's steps may be behind that. Otherwise they are about to be proved, which
+        must not give back the checkpoints that were refuted on the way.
         """
         if what := world.side_channel.all_reduce(differs.encode(), max).decode():
             reason = f"all steps match, but not the checkpoint: {what}"
-            self.dissent(
-                world, reason, self.first_step + 1, self.lineage.step, bool(differs), result
-            )
+            steps = self.first_step + 1, self.lineage.step
+            self.dissent(world, reason, *steps, bool(differs), result, of_checkpoint=True)
+        for each in self.refuted:
+            details = Dissent(of_checkpoint=True)
+            reporting.report_dissent(replace(world, lineage=self.lineage), each, details)
 
     def at(self, step: int) -> tuple[StepLog, Entry]:
         """The original run's record of a step."""
@@ -155,10 +169,12 @@ class Verifier:
     def compare_checkpoint(self, small_state: SmallState) -> None:
         """Is called between steps. A wrong value in `extra` may change only later steps."""
         for each in self._proof.step_logs:
-            if each.lineage.step == self._world.lineage.step and not self._suspect_since:
-                differs = whole_fingerprint(small_state) != each.small_state
-                if self._world.tally.take(differs=differs)["differs"] and each.entries:
-                    self._suspect_since = each.lineage.step - len(each.entries) + 1
+            if (step := each.lineage.step) == self._world.lineage.step:
+                differs = each.small_state not in (0, whole_fingerprint(small_state))
+                if self._world.tally.take(differs=differs)["differs"]:
+                    self._proof.refuted.append(Point(attempt=each.lineage.attempt, step=step))
+                    if each.entries and not self._suspect_since:
+                        self._suspect_since = step - len(each.entries) + 1
 
     def check(self, gradient: Gradient, run: Run) -> None:
         (step_log, entry), own = self._proof.at(gradient.step), run.about_me.portable()
