@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from replayaudit.evidence_pb2 import Point
 from replayaudit.group import rendezvous
 from replayaudit.record.folder import RunFolder
 from replayaudit.standin import links
@@ -52,6 +53,15 @@ def test_a_restored_folder_reuses_no_attempt_though_the_service_cannot_be_asked(
     (tmp_path / "snapshot").rename(folder)
     again = Run(tmp_path, resume=folder / "attempt-1-step-4", **job)
     assert again.record.of("attempt")[0]["attempt"] > lost.record.of("attempt")[0]["attempt"]
+
+
+def test_a_new_run_does_not_begin_from_a_checkpoint_that_another_has_withdrawn(tmp_path):
+    Run(old := tmp_path / "old", steps=4, workers_per_host=1, audit="replay")
+    RunFolder(old / "r").note_withdrawn(Point(attempt=1, step=1), 1)
+    (tmp_path / "r").mkdir()
+    shutil.copy(old / "r" / "key", tmp_path / "r")
+    with pytest.raises(ValueError, match="does not trust it"):
+        Run(tmp_path, resume=old / "r" / "attempt-1-step-4", workers_per_host=1, audit="replay")
 
 
 def test_a_chip_that_always_gets_one_totals_checksum_wrong_is_convicted(tmp_path, monkeypatch):

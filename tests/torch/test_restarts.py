@@ -1,8 +1,11 @@
 """Where a job begins: at step 0 only in a folder without checkpoints, and never on a stale word."""
 
+import itertools
 import json
 import shutil
+import sys
 from functools import partial
+from importlib import import_module
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -11,13 +14,14 @@ import torch
 from torch import nn
 from torch.nn.parallel import DistributedDataParallel
 
-from replayaudit.evidence_pb2 import Chip, Grade, Lineage, Point, Work
+from replayaudit.evidence_pb2 import Chip, Grade, Lineage, Point, Report, Work
 from replayaudit.record import checkpoint
 from replayaudit.record.folder import RunFolder
+from replayaudit.record.spool import Spool
 from replayaudit.replay.doubts import doubts_about
 from replayaudit.torch import Audit, FrameworkAudit, SetupError
 from replayaudit.torch.checkpoint import restart
-from tests.support.framework_jobs import EXAMPLES, Job, edited
+from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
 from tests.support.ranks import on_ranks, start_rank
 from tests.support.service import spooled
 
@@ -80,9 +84,9 @@ def fail_a_sample(folder, passed, failed):
     doubts_about(world, Work(attempt=1, step=failed), [chip], by_sample=True)
 
 
-def ask_for(path):
+def ask_for(path, newest=False):
     choose = FrameworkAudit.resume_point
-    FrameworkAudit.resume_point = lambda audit: choose(audit, path, newest=False)
+    FrameworkAudit.resume_point = lambda audit: choose(audit, path, newest)
 
 
 def test_a_restart_does_not_outrun_the_evidence_even_if_the_script_names_a_path(job):
@@ -160,6 +164,112 @@ def cut_the_save_short():
         raise SetupError("the disk is full")
 
     torch.distributed.checkpoint.async_save = save
+
+
+def die(owner, name, call):
+    """Ends the job in one of the audit's own calls, with no chance to tidy up."""
+    function, calls = getattr(import_module(owner), name), itertools.count(1)
+
+    def dying(*args):
+        return sys.exit(0) if next(calls) == call else function(*args)
+
+    setattr(import_module(owner), name, dying)
+
+
+@pytest.mark.parametrize(
+    ("where", "first"),
+    [
+        (("replayaudit.torch.checkpoint.foreign", "hash_all", 1), 0),
+        (("replayaudit.record.reporting", "report_checkpoint", 1), 0),
+        (("replayaudit.torch.checkpoint.restart", "note_failed", 2), 2),
+    ],
+    ids=["in the read-back", "before the report", "after the report"],
+)
+def test_a_kill_as_the_first_checkpoint_is_certified_costs_only_time(job, where, first):
+    job.prepare = partial(die, *where)
+    job.train(job.root / "out", 2)
+    job.prepare = None
+    assert begins_at(job, 3) == first
+    assert begins_at(job, 3) == 2
+
+
+def test_a_trainer_that_is_killed_before_it_reports_its_first_checkpoint(tmp_path, service):
+    script = edited(EXAMPLES / "trainer.py", tmp_path, {"max_steps=STEPS": "max_steps=3"})
+    kill = partial(die, "replayaudit.record.reporting", "report_checkpoint", 1)
+    (job := Job(tmp_path, service, script, kill, ranks=1)).train(tmp_path / "out")
+    job.prepare = None
+    assert job.train(tmp_path / "out")[0].error == ""
+    assert job.grades == {"checkpoint-3": "screened"}
+
+
+def test_a_tainted_checkpoint_does_not_hide_older_training(tmp_path, service):
+    edits = {"max_steps=STEPS": "max_steps=3", "save_total_limit=1": "save_total_limit=None"}
+    job = Job(tmp_path, service, edited(EXAMPLES / "trainer.py", tmp_path, edits), ranks=1)
+    spoils = [fault(2, "h0", output="weight_grad")]
+    job.train(tmp_path / "out", faults=spoils, REPLAYAUDIT_ON_ERROR="continue")
+    assert job.grades["checkpoint-3"] == "tainted"
+    for each in tmp_path.glob("out/replayaudit/trails/*-step-1"):  # the rescue
+        shutil.rmtree(each)
+    (tmp_path / "out/checkpoint-1" / checkpoint.MANIFEST).unlink()  # as if other training wrote it
+    assert "would begin at step 0, but its folder holds" in job.train(tmp_path / "out")[0].error
+
+
+def test_a_script_that_asks_for_a_failed_save_does_not_train_over_it(job):
+    job.prepare = cut_the_save_short
+    begins_at(job, 3)
+    (failed := job.root / "out" / "step-2").mkdir()
+    (failed / ".metadata").write_text("other training")
+    job.prepare = partial(ask_for, failed, newest=True)
+    assert begins_at(job, 3) == 0
+    assert b"other training" in [each.read_bytes() for each in job.root.rglob(".metadata")]
+
+
+def dissent(job, folder, step):
+    """Has the service withdraw the checkpoints from a step on, and leaves no note of that."""
+    chip = Chip(host="v0", name="v0/cpu0", serial="v0/cpu0")
+    run, membership = RunFolder(folder).identify(job.run)
+    spool = Spool(job.root / "spools" / "v0", run, chip, "", membership)
+    at = Point(attempt=1, step=step)
+    lineage = Lineage(attempt=1, step=step, state="0", grade=Grade.screened)
+    spool.report(Report(lineage=lineage, hosts=1, chips=1, dissent=at))
+    job.service.catch_up(job.root / "spools")
+
+
+@pytest.mark.parametrize("known_to", ["the service", "the folder"])
+def test_a_new_run_does_not_lose_the_mark_on_another_runs_checkpoint(job, tmp_path, known_to):
+    begins_at(job, 4)
+    if known_to == "the service":
+        dissent(job, job.root / "out" / "replayaudit", 3)
+    else:
+        fail_a_sample(job.root / "out" / "replayaudit", passed=2, failed=5)
+    (new := tmp_path / "new").mkdir()
+    other = Job(new, job.service, job.script, ranks=1)
+    other.env["REPLAYAUDIT_RESUME"] = str(job.root / "out" / "step-4")
+    assert "does not trust it" in begins_at(other, 6)
+    assert begins_at(other, 6, REPLAYAUDIT_ACCEPT_DOUBTFUL="1") == 4
+    assert other.grades == {"step-6": "tainted"}
+
+
+def test_nor_does_a_run_whose_folder_was_moved(job):
+    begins_at(job, 4)
+    dissent(job, job.root / "out" / "replayaudit", 3)
+    (moved := job.root / "moved").mkdir()
+    (job.root / "out").rename(moved / "out")
+    job.root = moved
+    assert "does not trust it" in begins_at(job, 5, REPLAYAUDIT_RESUME=str(moved / "out/step-4"))
+    assert begins_at(job, 5, REPLAYAUDIT_RESUME=str(moved / "out/step-2")) == 2
+
+
+def begin_from_a_withdrawn_checkpoint(rank, coordinator, root):
+    start_rank(rank, coordinator, root, ranks=1)
+    train_with_kept_gradients(rank, root / "old", 3, False, None)
+    RunFolder(root / "old").note_withdrawn(Point(attempt=1, step=1), 1)
+    with pytest.raises(SetupError, match="does not trust it"):
+        train_with_kept_gradients(rank, root / "new", 4, False, root / "old/attempt-1-step-3")
+
+
+def test_nor_does_a_loop_of_ones_own(tmp_path):
+    on_ranks(1, begin_from_a_withdrawn_checkpoint, tmp_path)
 
 
 def test_a_failed_second_copy_does_not_hide_the_only_checkpoint(job):

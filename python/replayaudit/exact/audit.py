@@ -17,7 +17,7 @@ from replayaudit.group.side_channel import SideChannel
 from replayaudit.group.world import Observer
 from replayaudit.job import Group, Job, PeerLostError
 from replayaudit.manager import StoppedError, admit
-from replayaudit.record import checkpoint, reporting
+from replayaudit.record import checkpoint, marks, reporting
 from replayaudit.record.folder import RunFolder
 from replayaudit.record.spool import Spool
 from replayaudit.replay.sampling import Sampling
@@ -82,6 +82,8 @@ class Audit:
                 raise
             if problem := folder.take_in(resume):
                 raise ValueError(problem)
+            if marks.taints(Path(resume), folder, settings.service or self._spool.agents_service()):
+                self._start.grade = Grade.tainted
         else:
             self._start = Lineage(state=job.adopt().hex(), grade=Grade.clean)
         if not self._start.state:

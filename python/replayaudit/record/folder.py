@@ -13,6 +13,7 @@ verifying           the path of the checkpoint that `replayaudit verify` is prov
 moves/              the hosts that have reported a checkpoint's move in mid-step
 origin, origin.report   the checkpoint that a framework's run began from, and its certificate
 resumed-from        the key of the other folder whose attempts this run's descend from
+former-runs/        the runs that this folder was before it was moved, copied or renamed
 key, secret         random bytes, which are made once for the run
 """
 
@@ -133,9 +134,22 @@ class RunFolder:
                     f"{earlier}. Restore it. Or note what `replayaudit resume {self.path}` prints, "
                     f"delete {label}, and resume from that path as a new run"
                 )
+        if isinstance(old, dict) and old.get("run", run) != run and self.has_begun():
+            (former := self.path / "former-runs").mkdir(exist_ok=True)
+            write_file(former / str(max(self._taken())), str(old["run"]).encode())
         if new != old:
             write_file(label, json.dumps(new).encode())
         return new["run"], Membership(folder=folder, token=token)
+
+    def former_run(self, attempt: int) -> str:
+        """The full name that the run had in an attempt, or "" if this folder still leads to it."""
+        lasts = (int(p.name) for p in self.path.glob("former-runs/*") if p.name.isdigit())
+        if last := min((each for each in lasts if each >= attempt), default=0):
+            return (self.path / "former-runs" / str(last)).read_text()
+        with contextlib.suppress(ValueError, KeyError, TypeError):
+            label = json.loads((self.path / "run.json").read_bytes())
+            return "" if same_place(label["folder"], self.path) else str(label["run"])
+        return ""
 
     def new_attempt(self, data_order: str = "", after: int = 0) -> int:
         """Reserves and returns a number that no attempt of this run has had.

@@ -158,7 +158,10 @@ class Audit(StepAudit):
         """Loads the checkpoint to resume from, or to begin a proof from, and returns its path."""
         world, settings = self._world, self._settings
         if not settings.verify:
-            return saving.resume(world, self._state, self._resume_point)
+            path = saving.resume(world, self._state, self._resume_point)
+            if path and restart.taints(world, settings, path):
+                world.lineage.grade = Grade.tainted
+            return path
         self._proof_folder = ProofFolder(world, Path(settings.verify).resolve())
         self._proof = proof = Proof(world, self._proof_folder, self._setup)
         unknown = "an older version wrote it, or `extra` has something that cannot be fingerprinted"

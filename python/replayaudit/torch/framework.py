@@ -163,12 +163,15 @@ class FrameworkAudit(StepAudit):
             self._setup[step_log.FRAMEWORK] = type(self._framework).__name__
             if self.verifying:
                 self._proof = self._copy.begin(path, step, self._setup)
+            tainted = path and not self._proof and restart.taints(world, self._settings, path)
             if path and foreign.has_manifest(world, path):
                 world.lineage = self._lineage_of(path, step)
                 name = world.folder.checkpoint_path(world.lineage.attempt, step).name
                 self._keeper.note_good(path)
             elif path or step:
                 self._adopt(path, step)
+            if tainted:
+                world.lineage.grade = Grade.tainted
             self._first_step = step
             self._start(name)
             self._stepper.save = self._save
@@ -373,20 +376,33 @@ class FrameworkAudit(StepAudit):
         if guarded and not asked:
             again = folder in self._taken_before and world.rank == 0
             refuse(world, _SECOND_FIT if again and restart.has_checkpoints(world) else "")
+        if guarded:
+            refuse(world, restart.settle_saves(world, settings) if world.rank == 0 else "")
         origin = self._keeper.origin() if world.rank == 0 and world.folder.has_begun() else None
         began_from = origin[1] if origin and origin[1].is_absolute() else None
         path = restart.choose(world, settings, asked, newest, began_from)
         if path and ordered:
             refuse(world, _SECOND_FIT if path != asked and path in self._taken_before else "")
         elif guarded and not path:
-            found = self._framework.existing() if world.rank == 0 else None
+            found = self._existing(asked) if world.rank == 0 else None
             with contextlib.suppress(ValueError, OSError):  # What cannot be read may be sound.
                 while found and restart.make_way(world, found):
-                    found = None if found.exists() else self._framework.existing()
+                    found = self._existing(asked)
             problem = f"this job would begin at step 0, but its folder holds {found}. {restart.HOW}"
             refuse(world, problem if found else "")
         FrameworkAudit._taken |= {folder, path}
         return path
+
+    def _existing(self, failed: Path | None) -> Path | None:
+        """Earlier training in the job's way. `failed` is a failed save that it asked to load."""
+        framework = self._framework
+        if type(framework).existing is not Framework.existing or not failed:
+            return framework.existing()
+        if failed.exists():
+            return failed
+        patterns = framework.compared_files
+        alike = (p for p in failed.parent.glob("*/") if any(any(p.glob(n)) for n in patterns))
+        return max(alike, default=None)
 
     def _lineage_of(self, path: Path, step: int) -> Lineage:
         """The lineage of the checkpoint that the framework has just loaded."""
@@ -513,10 +529,11 @@ class FrameworkAudit(StepAudit):
                 except Exception as error:
                     pending.problem = f"writing it failed: {error!r}"
                 world.side_channel.barrier()
-                restart.note_failed(world, pending.lineage, None)
                 good = foreign.certify(world, pending, self._framework.read, self._state.device)
             del self._pending[0]
             if good:
+                world.side_channel.barrier()  # Until all hosts have reported it, it is unfinished.
+                restart.note_failed(world, pending.lineage, None)
                 self._intact = pending.lineage.attempt, pending.lineage.step
             self._note_failed(pending.lineage, pending.path)
             if good and pending.lineage.grade != Grade.tainted:

@@ -16,7 +16,7 @@ from pathlib import Path
 
 from replayaudit.evidence_pb2 import Grade, Lineage
 from replayaudit.group.world import World
-from replayaudit.record import checkpoint
+from replayaudit.record import checkpoint, marks
 from replayaudit.record.files import write_file
 from replayaudit.record.spool import find_command
 from replayaudit.settings import FROM_SCRATCH, OFFERED, OFFERED_BY
@@ -101,21 +101,64 @@ def has_checkpoints(world: World) -> bool:
     return _last_untainted(world) is not None
 
 
-def make_way(world: World, path: Path) -> bool:
-    """Whether a job may begin at step 0 beside this checkpoint. Raises ValueError and OSError.
+def settle_saves(world: World, settings: TorchSettings) -> str:
+    """Takes back the note of a save that was certified just before its job was killed.
 
-    It may if this run wrote it, and knows it to be worthless. A failed save is known only by its
-    name, which other training may have used since, so what lies there is moved out of the way.
+    It is for rank 0, and matters only if the run has no other checkpoint. Returns why the job must
+    not start, or "".
     """
+    for point in () if has_checkpoints(world) else _points(world):
+        with contextlib.suppress(OSError, ValueError):
+            note = _failure_note(world, point)
+            if not foreign.is_sound(Path(os.fsdecode(note.read_bytes()))):
+                continue
+            listed = _run(world, settings, "checkpoints", "--json")
+            if listed is None or listed.returncode == _UNKNOWN_RUN:
+                continue
+            if listed.returncode not in (0, 1) or not listed.stdout:
+                return f"cannot tell whether the last save was certified: {listed.stderr.strip()}"
+            known = json.loads(listed.stdout).get("checkpoints", ())
+            if point in ((each.get("attempt"), each.get("step")) for each in known):
+                note.unlink()
+    return ""
+
+
+def make_way(world: World, path: Path) -> bool:
+    """Moves a worthless checkpoint away, so that a job may begin at step 0. Returns whether it did.
+
+    That is one which this run knows to be bad, or whose save it never finished. A failed save is
+    known only by its name, which other training may have used since, so nothing is deleted. Raises
+    ValueError and OSError.
+    """
+    own, notes = _own_lineage(world, path), foreign.sidecar_folder(path)
     if foreign.is_sound(path):
-        return False
-    if _own_lineage(world, path) is not None:
-        return True
-    if failed := _has_failed(world, path):
+        worthless = own is not None and _failure_note(world, (own.attempt, own.step)).exists()
+    else:
+        worthless = own is not None or _has_failed(world, path)
+    if worthless:
         aside = Path(tempfile.mkdtemp(prefix="replayaudit-unfinished-", dir=path.parent))
         path.rename(aside / path.name)
-        log.warning("replayaudit: a save of %s had failed; it is now in %s", path, aside)
-    return failed
+        if notes.exists():
+            notes.rename(aside / notes.name)
+        log.warning("replayaudit: %s is unfinished or tainted; it is now in %s", path, aside)
+    return worthless
+
+
+def taints(world: World, settings: TorchSettings, path: Path) -> bool:
+    """Whether another run's mark on the checkpoint taints this job. All ranks call it.
+
+    Raises SetupError if there is such a mark, and nobody has accepted that.
+    """
+    tainted, problem = False, ""
+    if world.rank == 0:
+        service = settings.service or world.spool.agents_service()
+        notes = foreign.sidecar_folder(path)
+        try:
+            tainted = marks.taints(notes, world.folder, service, settings.report_only)
+        except ValueError as error:
+            problem = str(error)
+    refuse(world, problem)
+    return bool(world.side_channel.all_reduce(b"y" * tainted))
 
 
 def newest(world: World) -> Path | None:

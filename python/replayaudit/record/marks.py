@@ -1,0 +1,115 @@
+"""Finds what another run holds against one of its checkpoints, before a new run begins from it.
+
+A manifest cannot say what was found out after it was written. That is in the other run's folder and
+in its part of the ledger, where nothing leads to the new run's checkpoints.
+"""
+
+import contextlib
+import json
+import logging
+import subprocess
+from pathlib import Path
+from typing import Any
+
+from replayaudit.environment import switch
+from replayaudit.evidence_pb2 import Grade, Lineage
+from replayaudit.record import checkpoint
+from replayaudit.record.files import same_place
+from replayaudit.record.folder import RunFolder
+from replayaudit.record.spool import find_command
+
+_OPTION = "REPLAYAUDIT_ACCEPT_DOUBTFUL"
+_UNKNOWN_RUN = 4  # an exit code of the command
+#: The command bounds its own waits, to less than this. But the storage may hang under it.
+_COMMAND_LIMIT_S = 15 * 60
+
+log = logging.getLogger("replayaudit")
+
+
+def taints(notes: Path, own: RunFolder, service: str, accepts: bool = False) -> bool:
+    """Whether a job that begins at this checkpoint must taint all of its own.
+
+    `notes` is the folder with its manifest. The new run could never prove the other's steps, so a
+    taint is the only mark that it can keep. Raises ValueError if there is a mark, or nobody can
+    say, unless the job `accepts` that.
+    """
+    accepts = accepts or switch(_OPTION)
+    try:
+        mark = _mark_on(notes, own, service)
+    except OSError as error:
+        unknown = f"cannot tell whether the run that wrote {notes} still trusts it: {error}"
+        if not accepts:
+            raise ValueError(f"{unknown}. To take it as given, set {_OPTION}=1") from None
+        log.warning("replayaudit: %s", unknown)
+        return False
+    if mark and not accepts:
+        raise ValueError(
+            f"the run that wrote {notes} does not trust it: {mark}. Begin from a checkpoint that "
+            f"`replayaudit verify` has proved. Or set {_OPTION}=1, and get no certificates"
+        )
+    if mark:
+        log.warning("replayaudit: all checkpoints after %s are tainted: %s", notes, mark)
+    return bool(mark)
+
+
+def _mark_on(notes: Path, own: RunFolder, service: str) -> str:
+    try:
+        manifest, lineage = checkpoint.read_manifest(notes), checkpoint.read_lineage(notes)
+    except ValueError:  # It was not audited, or loading it will fail.
+        return ""
+    if lineage.grade == Grade.tainted or not lineage.step:  # Its lineage says all.
+        return ""
+    if not (folder := _folder_of(notes, manifest, own)):
+        return ""
+    run = folder.former_run(lineage.attempt)
+    if not run and same_place(folder.path, own.path):
+        return ""  # The service knows what descends from it.
+    if lineage.grade != Grade.clean and folder.is_withdrawn((lineage.attempt, lineage.step)):
+        return "it is withdrawn, since a sample or a proof failed"
+    if (folder.path / "service" / "spools").exists():
+        service = str(folder.path)
+    return _listed_mark(_listed(run or str(folder.path), service), notes, lineage)
+
+
+def _folder_of(notes: Path, manifest: dict[str, Any], own: RunFolder) -> RunFolder | None:
+    """The folder of the run that wrote a checkpoint, if that can still be found."""
+    places = [notes.parent]
+    if key := manifest.get("run"):  # A framework wrote it, in a place of its own.
+        above = (each / name for each in notes.parents for name in ("", "replayaudit"))
+        places = [*above, Path(manifest.get("folder", own.path)), own.path]
+    for place in places:
+        with contextlib.suppress(OSError):
+            if (place / "run.json").exists() and key in (None, (place / "key").read_bytes().hex()):
+                return RunFolder(place)
+    return None
+
+
+def _listed(run: str, service: str) -> list[dict[str, Any]]:
+    """The run's checkpoints, if the service knows any. Raises OSError if it does not say."""
+    if not service:
+        return []
+    command = [find_command(), "checkpoints", run, "--service", service, "--json"]
+    command += "--limit", "100000", "--timeout", "30s"
+    try:
+        asked = subprocess.run(command, capture_output=True, text=True, timeout=_COMMAND_LIMIT_S)
+    except subprocess.TimeoutExpired as error:
+        raise OSError(error) from None
+    if asked.returncode == _UNKNOWN_RUN:
+        return []
+    if asked.returncode not in (0, 1) or not asked.stdout:
+        raise OSError(asked.stderr.strip())
+    return list(json.loads(asked.stdout).get("checkpoints", ()))
+
+
+def _listed_mark(listed: list[dict[str, Any]], notes: Path, lineage: Lineage) -> str:
+    """Goes by the checkpoint's own entry. If it was moved, one sound entry of its state will do."""
+    wanted = lineage.attempt, lineage.step, lineage.state
+    alike = [c for c in listed if (c.get("attempt"), c.get("step"), c.get("state")) == wanted]
+    if lineage.grade != Grade.clean:
+        alike = [c for c in alike if c.get("grade") != "clean"]
+    here = [c for c in alike if same_place(c["path"], str(notes).removesuffix(".audit"))]
+    marks = []
+    for each in here or alike:
+        bad = each.get("disputed") or each.get("grade", "pending") in ("tainted", "pending")
+        marks.append(each.get("problem", "it has no grade") if bad else each.get("doubt", ""))
+    return str(min(marks, default=""))
