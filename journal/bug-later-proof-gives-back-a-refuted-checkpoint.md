@@ -1,11 +1,11 @@
-# Open: a later proof gives back a checkpoint that a verifier refuted
+# A later proof gave back a checkpoint that a verifier had refuted
 
-**How it shows.** A checkpoint holds a wrong value in `extra` that the next step overwrites. Its proof fails, and withdraws it. A proof of a later checkpoint then rightly succeeds, and the refuted one is
-`screened` again. A restart takes it only if every later checkpoint and the `clean` copy are lost. It is never `clean`.
+**How it showed.** A checkpoint held a wrong value in `extra` that the next step overwrote. Its proof failed, and withdrew it. A proof of a later checkpoint then rightly succeeded, and the refuted one was `screened` again. A proof that saw such a difference on its way said nothing of it.
 
-**Cause.** The ledger keeps how far each attempt's steps are proved, and a dissent does not say whether a step differed or only the checkpoint's files.
+**Cause.** The ledger kept how far each attempt's steps are proved, and a dissent did not say whether a step differed or the checkpoint itself.
 
-**What was considered.** Keeping every checkpoint withdrawn at which a dissent stands. One faulty verifier would then leave a healthy run doubtful for good, as a follower never goes back. A fix needs that
-distinction in the dissent, and a proof that reports the checkpoints on its way which it matched. No change has been tried yet.
+**Fix.** A dissent now says so, and a proof sends one for each checkpoint on its way that differs. Such a checkpoint stays withdrawn until it has a `clean` copy of its own. Once its steps are proved, `status` no longer counts it, so a faulty verifier does not leave a healthy run doubtful for good.
 
-**Test.** `tests/torch/test_verify_files.py::test_a_later_proof_does_not_give_back_a_checkpoint_that_it_differs_from`, an expected failure.
+**Test.** `test_a_later_proof_does_not_give_back_a_checkpoint_that_it_differs_from` and `test_a_proof_withdraws_a_checkpoint_on_its_way_that_differs` in `tests/torch/test_verify_files.py`; the judge's transcript `refuted.txt`.
+
+**Cost.** A new field in dissents. A sound checkpoint that a faulty verifier refuted stays withdrawn behind the later `clean` one.

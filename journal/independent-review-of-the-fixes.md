@@ -18,7 +18,7 @@ began again over the same names, ended with weights alone, and was extended. The
 - Lightning's `save_checkpoint` after `fit` overwrote the only certified checkpoint.
 - Moving an earlier attempt's checkpoint aside made `status` report two jobs.
 
-**Not attacked.** Kills of TorchTitan in mid-save, and folders written by the last release. A new run that is told to begin from another run's withdrawn checkpoint still takes it as given, since a manifest cannot say what was found out later.
+**Not attacked.** Kills of TorchTitan in mid-save, and folders written by the last release. A new run that is told to begin from another run's withdrawn checkpoint took it as given, which [has since been mended](bug-new-run-loses-another-runs-mark.md).
 
 ## Restarts
 
@@ -54,7 +54,7 @@ One test failed once samples began to stop unexplained differences. Its fault no
 - An agent started in a verifier's view reported sound checkpoints as lost.
 - A script's `verify=""` made a verifier train.
 
-**Open.** A later proof gives back, as `screened`, a checkpoint that was refuted only for a value which the next step overwrites.
+**Mended since.** [A later proof gave back](bug-later-proof-gives-back-a-refuted-checkpoint.md) a checkpoint that was refuted only for a value which the next step overwrites.
 
 **Not attacked.** Real `srun`, `ssh` and network file systems, cut-off step logs, and runs under `continue`.
 
