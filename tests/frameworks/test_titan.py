@@ -1,6 +1,10 @@
 """TorchTitan's own `train.py` and debug models, under the launcher."""
 
 import json
+import os
+import shutil
+import threading
+import time
 from functools import partial
 from pathlib import Path
 
@@ -138,3 +142,25 @@ def test_verify_refuses_what_the_alarms_missed_and_the_run_goes_on_from_clean(jo
     good, bad = (job.output / f"checkpoint/step-{step}" for step in (3, 6))
     prove_refuse_and_resume(job, errors, good, bad, flip_step=5)
     assert job.outcome()[0] == unaudited[0]
+
+
+def have_poor_storage():
+    """One file cannot be seen, and what is deleted in the background takes until the next save."""
+    is_file, delete = os.path.isfile, shutil.rmtree
+
+    def slowly(path, *args, **kwargs):
+        in_background = threading.current_thread() is not threading.main_thread()
+        while in_background and "step-" in path and not Path(path, "manifest.json").exists():
+            time.sleep(0.05)
+        delete(path, *args, **kwargs)
+
+    os.path.isfile = lambda path: is_file(path) and not str(path).endswith("step-3/.metadata")
+    shutil.rmtree = slowly
+
+
+def test_what_titan_takes_for_abandoned_is_deleted_only_if_it_is(job):
+    (job.output / "checkpoint/step-6").mkdir(parents=True)  # as a kill in mid-save leaves it
+    job.prepare = have_poor_storage
+    assert job.errors({"training.steps": 6, "checkpointer.last_save_model_only": False}) == {""}
+    kept = sorted(each.parent.name for each in job.output.glob("checkpoint/*/.metadata"))
+    assert kept == ["step-3", "step-6"]

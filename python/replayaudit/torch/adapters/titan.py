@@ -75,7 +75,9 @@ class AuditedTitan(Framework):
             (self._trainer.metrics_processor, "log"),
         ]
         if self._checkpointer:
-            wrapped += [(self._checkpointer, "save"), (self._checkpointer, "_is_purge_exempt")]
+            wrapped.append((self._checkpointer, "save"))
+            if self._checkpointer.keep_latest_k > 0:
+                wrapped.append((self._checkpointer.purge_queue, "put"))
         with contextlib.ExitStack() as stack:
             stack.callback(self.audit.close)
             self.audit.refuse(self._unsupported())
@@ -216,5 +218,13 @@ class AuditedTitan(Framework):
             pending.future = checkpointer.save_future
         return saved
 
-    def _is_purge_exempt(self, exempt: Callable[[int], bool], step: int) -> bool:
-        return exempt(step) or self.audit.protects(self._path(step))
+    def put(self, delete_later: Callable[[str | None], None], path: str | None) -> None:
+        """All that TorchTitan deletes goes through this queue, also what it takes for abandoned."""
+        if path is None:  # It ends the thread that deletes.
+            delete_later(path)
+        elif self.audit.protects(path):
+            return
+        elif self._checkpointer._parse_step(Path(path).name) > self._engine.num_completed_steps:
+            filesystem.rmtree(path)  # This job may write there before the thread has got to it.
+        else:
+            delete_later(path)
