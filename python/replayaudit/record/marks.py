@@ -57,8 +57,8 @@ def _mark_on(notes: Path, own: RunFolder, service: str) -> str:
         manifest, lineage = checkpoint.read_manifest(notes), checkpoint.read_lineage(notes)
     except ValueError:  # It was not audited, or loading it will fail.
         return ""
-    if lineage.grade == Grade.tainted or not lineage.step:  # Its lineage says all.
-        return ""
+    if lineage.grade == Grade.tainted or manifest.get("problem") or not lineage.step:
+        return ""  # Its manifest says all.
     if not (folder := _folder_of(notes, manifest, own)):
         return ""
     run = folder.former_run(lineage.attempt)
