@@ -343,7 +343,9 @@ type Doubtful struct {
 
 // Doubtful covers the checkpoints that would be offered but for a doubt, or are offered in spite of one.
 func (j *Judge) Doubtful() (sum Doubtful) {
-	for c := range j.selectCheckpoints(func(c *Checkpoint) bool { return c.Doubt.Reason != "" && !c.Doubt.overtaken && !c.Overwritten && c.Dispute == "" }) {
+	for c := range j.selectCheckpoints(func(c *Checkpoint) bool {
+		return c.Doubt.Reason != "" && !c.Doubt.overtaken && !c.Overwritten && c.Dispute == ""
+	}) {
 		if sum.Checkpoints++; sum.Checkpoints == 1 {
 			sum.Newest = c
 		}
