@@ -5,6 +5,7 @@ import os
 import time
 import traceback
 from multiprocessing.connection import wait
+from unittest import SkipTest
 
 import torch
 
@@ -33,6 +34,8 @@ def on_ranks(count, function, *args):
             ready = wait(ranks.keys() - results.keys(), deadline - time.monotonic())
             assert ready, "the job hangs"
             failure, results[ready[0]] = ready[0].recv()
+            if "upgrade PyTorch" in failure and torch.__version__ < "2.14":
+                raise SkipTest("pipelines are refused on this PyTorch")
             assert not failure, failure
         return [results[pipe] for pipe in ranks]
     finally:

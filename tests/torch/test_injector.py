@@ -244,6 +244,7 @@ def wrong_messages(rank, coordinator, root):
     return changes
 
 
+@pytest.mark.skipif(not hasattr(functional, "all_gather_single"), reason="a newer PyTorch's call")
 def test_a_message_is_damaged_for_its_receivers_alone(tmp_path):
     ranks = on_ranks(4, wrong_messages, tmp_path)
     for case in ranks[0]:

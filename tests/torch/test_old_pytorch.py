@@ -76,3 +76,22 @@ def test_looking_for_stages_harms_no_other_thread(monkeypatch):
     """A tuple that is being built cannot grow while a list of all objects holds it."""
     monkeypatch.setattr(gc, "get_objects", lambda: pytest.fail("all objects were listed"))
     internals.has_pipeline_stage()
+
+
+def test_a_collective_does_not_hold_the_gil_that_gloo_needs_to_free_the_last_one():
+    script = """
+import torch, torch.distributed as dist
+from replayaudit.torch.record.overrides import Overrides
+
+dist.init_process_group("gloo", store=dist.HashStore(), rank=0, world_size=1)
+overrides, heard = Overrides(torch.device("cpu")), []
+overrides.listen(lambda func, run, args, kwargs: heard.append(func) or run(*args, **kwargs))
+for _ in range(20000):
+    dist.all_reduce(torch.ones(1000), async_op=True)
+dist.all_reduce(torch.ones(2).to_sparse())
+dist.barrier()
+assert len(heard) == 20000
+overrides.remove()
+dist.destroy_process_group()
+"""
+    subprocess.run([sys.executable, "-c", script], check=True, timeout=120)

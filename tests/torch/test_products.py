@@ -112,6 +112,8 @@ GROUPED = ["grouped rows", "grouped columns", "grouped inner"]
     indirect=["path"],
 )
 def test_a_product_keeps_its_bits_and_a_fault_is_caught(name, dtype, path):
+    if name == "float8 by rows" and torch.__version__ < "2.12":
+        pytest.skip("this PyTorch has no such product on a CPU")
     func, args, kwargs = call(name, dtype, right="columns")
     own = func(*args, **kwargs).clone()
     with Faulty() as inner_mode:

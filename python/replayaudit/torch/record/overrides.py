@@ -51,11 +51,13 @@ class Overrides:
                 kernel = torch.library.get_kernel(func, key)
             except RuntimeError:  # This type of device lacks the operator.
                 continue
+            override, place = functools.partial(self._override, func, kernel.call_boxed), key
+            if func in collectives.OPERATORS:
+                override, place = functools.partial(self._collective, func, key), "BackendSelect"
             with warnings.catch_warnings(action="ignore"):  # PyTorch warns of every override.
-                override = functools.partial(self._override, func, kernel.call_boxed)
                 library = self._libraries[func.namespace]
-                library.impl(func, override, key, with_keyset=True, allow_override=True)
-            _NEVER_FREED.append(torch.library.get_kernel(func, key))
+                library.impl(func, override, place, with_keyset=True, allow_override=True)
+            _NEVER_FREED.append(torch.library.get_kernel(func, place))
         internals.unlist_overrides(self._libraries["aten"])
 
     def remove(self) -> None:
@@ -96,3 +98,14 @@ class Overrides:
         # With any mode about, PyTorch would call this override in place of a Python `kernel`.
         with internals.beneath_modes_above(0):
             return self.hand_over(func, functools.partial(kernel, keys), args, kwargs)
+
+    @internals.hidden_from_dynamo
+    def _collective(self, func: Any, key: str, keys: Any, /, *args: Any, **kwargs: Any) -> Any:
+        """Sits just above the kernel, since only the dispatcher calls one without the GIL.
+
+        An older gloo waits for the GIL while it holds the lock that the next collective needs.
+        """
+        keys = keys.remove(torch.DispatchKey.BackendSelect)
+        if keys.highestPriorityTypeId().name != key:
+            return func.redispatch(keys, *args, **kwargs)
+        return self._override(func, func.redispatch, keys, *args, **kwargs)
