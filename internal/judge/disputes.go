@@ -118,6 +118,9 @@ func (j *Judge) disputeDescendants(e *pb.Entry) {
 	oldest := slices.MinFunc(j.cases.justSpoiled, point.compare)
 	first, _ := slices.BinarySearchFunc(j.checkpoints.all, oldest, func(c *Checkpoint, p point) int { return pointOf(c).compare(p) })
 	for _, c := range j.checkpoints.all[first:] {
+		if !j.mayBeJustSpoiled(c) {
+			continue
+		}
 		bad, spoiled := j.spoiledAncestor(c.Certificate)
 		j.passOnTaint(c.Certificate)
 		if spoiled && c.Grade > pb.Grade_tainted && c.Dispute == "" {
@@ -127,6 +130,18 @@ func (j *Judge) disputeDescendants(e *pb.Entry) {
 	}
 	j.passOnTaint(j.position.report().GetLineage())
 	j.cases.justSpoiled = nil
+}
+
+// mayBeJustSpoiled quickly rules out the checkpoints for which the steps just spoiled change nothing. One host can
+// spoil any number of steps, and each must not cost a look at every ancestor of every checkpoint.
+func (j *Judge) mayBeJustSpoiled(c *Checkpoint) bool {
+	if _, spoiled := j.cases.spoiledBy(pointOf(c.Certificate)); spoiled {
+		return c.Grade > pb.Grade_tainted && c.Dispute == ""
+	}
+	return len(j.cases.justSpoiled) > maxAncestors || slices.ContainsFunc(j.cases.justSpoiled, func(bad point) bool {
+		i, _ := slices.BinarySearchFunc(c.ancestors, bad, point.compare)
+		return i < len(c.ancestors) && c.ancestors[i].attempt == bad.attempt
+	})
 }
 
 func (ix *checkpointIndex) applyDispute(d *pb.Dispute) {

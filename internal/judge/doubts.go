@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
@@ -90,8 +91,9 @@ type doubts struct {
 	proved *boundedMap[uint32, uint32]
 	// held are doubts from records that the ledger does not have yet.
 	held []*pb.Doubt
-	// outdated says that the checkpoints do not show the last doubts yet. That is so only while batching.
-	batching, outdated bool
+	// outdatedFrom is the point from which the checkpoints' Doubt is yet to be worked out. It is set only while batching.
+	outdatedFrom *point
+	batching     bool
 }
 
 func newDoubts() doubts {
@@ -223,13 +225,20 @@ func (j *Judge) applyToDoubts(e *pb.Entry) {
 	case e.GetVerdict() == nil:
 		return
 	}
-	if ds.outdated = ds.batching && e.GetDoubt() != nil; !ds.outdated {
-		j.updateDoubts(from)
+	if ds.outdatedFrom == nil || from.compare(*ds.outdatedFrom) < 0 {
+		ds.outdatedFrom = &from
+	}
+	if ix := &j.checkpoints; len(ix.evicted) >= maxEvicted {
+		j.catchUpOnDoubts()
+		ix.evicted = nil
+	} else if !ds.batching {
+		j.catchUpOnDoubts()
 	}
 }
 
-// Batch lets doubts that are applied one after another be worked out together, since one record may hold
-// hundreds. The result is the same. Until end is called, call nothing but Apply and Verdicts.
+// Batch lets the checkpoints' Doubt be worked out once for many entries. One host can send any number that touch
+// every checkpoint, and a node that had to make a pass for each would never catch up. The result is the same.
+// Until end is called, call nothing but Apply and Verdicts.
 func (j *Judge) Batch() (end func()) {
 	j.doubts.batching = true
 	return func() {
@@ -239,16 +248,16 @@ func (j *Judge) Batch() (end func()) {
 }
 
 func (j *Judge) catchUpOnDoubts() {
-	if j.doubts.outdated {
-		j.doubts.outdated = false
-		j.updateDoubts(point{})
+	if from := j.doubts.outdatedFrom; from != nil {
+		j.doubts.outdatedFrom = nil
+		j.updateDoubts(*from)
 	}
 }
 
 // updateDoubts works out the Doubt of every checkpoint at or after a point.
 func (j *Judge) updateDoubts(from point) {
 	ds, ix := &j.doubts, &j.checkpoints
-	if ix.ofGrade[pb.Grade_sampled]+ix.ofGrade[pb.Grade_screened] == 0 || len(j.verdicts)+len(ds.missed)+len(ds.open)+len(ds.dissents)+len(ds.knowingly) == 0 {
+	if ix.ofGrade[pb.Grade_sampled]+ix.ofGrade[pb.Grade_screened]+len(ix.evicted) == 0 || len(j.verdicts)+len(ds.missed)+len(ds.open)+len(ds.dissents)+len(ds.knowingly) == 0 {
 		return
 	}
 	named := slices.Clone(ds.knowingly)
@@ -257,7 +266,8 @@ func (j *Judge) updateDoubts(from point) {
 		named = named.with(namedSpan(v.Chip, first, v.Attempt))
 	}
 	in := inDoubt{overlapsOf(ds.missed), overlapsOf(ds.open), overlapsOf(ds.dissents), overlapsOf(named)}
-	for i, c := range ix.all {
+	all := ix.certified()
+	for i, c := range all {
 		if pointOf(c).compare(from) < 0 || c.Grade != pb.Grade_sampled && c.Grade != pb.Grade_screened {
 			continue
 		}
@@ -265,7 +275,7 @@ func (j *Judge) updateDoubts(from point) {
 		if len(c.Ancestors) == maxAncestors {
 			// It may not list all that led to it. An earlier checkpoint stands for the rest, and all attempts
 			// between that one and the listed ones count too.
-			parent := parentOf(steps, ix.all[:i])
+			parent := parentOf(steps, all[:i])
 			if !parent.Doubt.overtaken {
 				inherited = parent.Doubt
 			}
@@ -321,14 +331,23 @@ func worse(earlier, later Doubt) Doubt {
 	return cmp.Or(later, earlier)
 }
 
-// parentOf returns the newest certified checkpoint in the listed ancestry. Failing that, it returns the
+// parentOf returns the newest of the earlier checkpoints in the listed ancestry. Failing that, it returns the
 // newest from before that ancestry, or an empty one.
 func parentOf(ancestry []point, earlier []*Checkpoint) *Checkpoint {
-	for _, c := range slices.Backward(earlier) {
-		ledTo := func(last point) bool { return c.Attempt == last.attempt && c.Step <= last.step }
-		if c.Grade >= pb.Grade_sampled && (c.Attempt < ancestry[0].attempt || slices.ContainsFunc(ancestry, ledTo)) {
-			return c
+	upTo := func(p point) int {
+		return sort.Search(len(earlier), func(i int) bool { return pointOf(earlier[i].Certificate).compare(p) > 0 })
+	}
+	n := sort.Search(len(earlier), func(i int) bool { return earlier[i].Attempt >= ancestry[0].attempt })
+	for _, last := range slices.Backward(ancestry) {
+		if n == len(earlier) {
+			break
 		}
+		if i := upTo(last); i > n && earlier[i-1].Attempt == last.attempt {
+			n = i
+		}
+	}
+	if n > 0 {
+		return earlier[n-1]
 	}
 	return &Checkpoint{}
 }

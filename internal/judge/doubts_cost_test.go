@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -9,24 +10,136 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-// One host can send any number of doubts. If each has every checkpoint worked out anew, they stall all nodes.
-// This is an expected failure: it passes while that is so.
-func TestADoubtLeavesEarlierCheckpointsAlone(t *testing.T) {
-	s := newSession(t)
-	r := reportAt(parsePoint("1/10"))
-	r.Lineage.Grade = pb.Grade_screened
-	s.send(reported(r, "h0", "h1", "h2")...)
-	const mark = "not worked out again"
-	s.judge.checkpoints.all[0].Doubt.Reason = mark
-
-	work, chip := &pb.Work{Attempt: 2, Step: 21, Kind: pb.Work_exchange}, chipNamed("h3w0")
-	doubt := &pb.Doubt{Chip: chip, At: parsePoint("2/21"), FirstAttempt: 2, LastPassedSample: parsePoint("2/15")}
-	s.send(relayed(&pb.CaseFile{Work: work, Suspects: []*pb.Chip{chip}, Doubts: []*pb.Doubt{doubt}}, "h0", "h1")...)
-	if len(s.judge.doubts.missed) == 0 {
-		t.Fatal("the doubt was not recorded")
+// hostileEntries returns what one host can have recorded: it fills the index with checkpoints of long and
+// unrelated ancestries, and mixes them with every kind of entry that touches their Doubt.
+func hostileEntries(random *rand.Rand, count int) (entries []*pb.Entry) {
+	for i := range uint32(count) {
+		c := &pb.Certificate{Attempt: 1000 + i/2, Step: 100 + i, Grade: pb.Grade_screened, Path: fmt.Sprint("/", i)}
+		for back := range uint32(maxAncestors) {
+			c.Ancestors = append(c.Ancestors, &pb.Point{Attempt: c.Attempt - maxAncestors + back, Step: c.Step - 200*min(back, 1, i/200) + back})
+		}
+		entries = append(entries, &pb.Entry{Body: &pb.Entry_Certificate{Certificate: c}})
+		at, chip := &pb.Point{Attempt: 1000 + random.Uint32N(i/2+1), Step: 1 + random.Uint32N(i+100)}, chipNamed("h3w0")
+		doubt := &pb.Doubt{Chip: chip, At: at, FirstAttempt: 1, LastPassedSample: &pb.Point{Attempt: at.Attempt, Step: at.Step - 1}}
+		switch random.IntN(40) {
+		case 0:
+			c.Grade = pb.Grade_clean
+			continue
+		case 1:
+			c.Named = []*pb.Chip{chip}
+			continue
+		case 2:
+			doubt.Open = true
+		case 3:
+			doubt = &pb.Doubt{At: at}
+		case 4:
+		default:
+			continue
+		}
+		entries = append(entries, &pb.Entry{Body: &pb.Entry_Doubt{Doubt: doubt}})
 	}
-	if s.judge.checkpoints.all[0].Doubt.Reason == mark {
-		t.Error("this known bug no longer shows: make the test require that, and take it out of the README's known issues")
+	return entries
+}
+
+// A pass over the checkpoints for each such entry would stall every node, and again at every restart.
+func TestNoMixOfEntriesCostsAPassForEach(t *testing.T) {
+	const mark = "not worked out again"
+	j, passes := newSession(t).judge, 0
+	end := j.Batch()
+	var marked *Checkpoint
+	for _, e := range hostileEntries(rand.New(rand.NewPCG(1, 2)), maxCheckpoints+1000) {
+		j.Apply(e)
+		if marked != nil && marked.Doubt.Reason != mark {
+			passes++
+		}
+		all := j.checkpoints.all
+		if i := slices.IndexFunc(all, func(c *Checkpoint) bool { return c.Grade == pb.Grade_screened }); i >= 0 {
+			marked, all[i].Doubt.Reason = all[i], mark
+		}
+	}
+	if end(); passes > 4 || marked.Doubt.Reason == mark {
+		t.Errorf("%d passes, and then the Doubt is %q", passes, marked.Doubt.Reason)
+	}
+}
+
+// Looking at a checkpoint's ancestry allocates, so allocations count the looks whatever the machine's load.
+func TestATaintLooksOnlyAtTheCheckpointsThatItSpoils(t *testing.T) {
+	j, step := newSession(t).judge, uint32(1<<20)
+	end := j.Batch()
+	for _, e := range hostileEntries(rand.New(rand.NewPCG(1, 2)), 1000) {
+		j.Apply(e)
+	}
+	end()
+	for _, attempt := range []uint32{1, 1001, 999} {
+		if attempt == 999 { // These all spoil the same checkpoints.
+			step = 100
+		}
+		allocations := testing.AllocsPerRun(20, func() {
+			step--
+			j.Apply(&pb.Entry{Body: &pb.Entry_Taint{Taint: &pb.Taint{FirstBad: &pb.Point{Attempt: attempt, Step: step}}}})
+		})
+		if allocations > 50 {
+			t.Errorf("a taint of attempt %d takes %v allocations", attempt, allocations)
+		}
+	}
+	if j.checkpoints.disputes == 0 {
+		t.Error("no taint spoiled anything")
+	}
+}
+
+func TestNoDoubtDependsOnWhereBatchesEnd(t *testing.T) {
+	entries := hostileEntries(rand.New(rand.NewPCG(3, 4)), maxCheckpoints+300)
+	// Those that follow the last doubt inherit it from checkpoints that are evicted meanwhile.
+	entries = slices.Insert(slices.DeleteFunc(entries, func(e *pb.Entry) bool {
+		c := e.GetCertificate()
+		return c == nil || c.Grade == pb.Grade_clean
+	}), maxCheckpoints-150, &pb.Entry{Body: &pb.Entry_Doubt{Doubt: &pb.Doubt{At: &pb.Point{Attempt: 900, Step: 1}}}})
+	mixed := hostileEntries(rand.New(rand.NewPCG(5, 6)), 300)
+	for _, entries := range [][]*pb.Entry{entries, mixed} {
+		doubts := func(batch int) (all []Doubt) {
+			j := newSession(t).judge
+			for page := range slices.Chunk(entries, batch) {
+				end := j.Batch()
+				for _, e := range page {
+					j.Apply(e)
+				}
+				end()
+			}
+			for _, c := range j.checkpoints.all {
+				all = append(all, c.Doubt)
+			}
+			return all
+		}
+		if want := doubts(3); !slices.Equal(doubts(1024), want) || !slices.Equal(doubts(len(entries)), want) {
+			t.Errorf("of %d entries, batches of different sizes give different doubts", len(entries))
+		}
+	}
+}
+
+func TestTheSearchForAParentFindsWhatAScanFinds(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	somePoints := func(n int) (points []point) {
+		for range n {
+			points = append(points, point{1 + random.Uint32N(12), random.Uint32N(4)})
+		}
+		return points
+	}
+	for range 5000 {
+		var earlier []*Checkpoint
+		for _, p := range slices.SortedFunc(slices.Values(somePoints(random.IntN(8))), point.compare) {
+			earlier = append(earlier, &Checkpoint{Certificate: &pb.Certificate{Attempt: p.attempt, Step: p.step}})
+		}
+		ancestry := somePoints(1 + random.IntN(5))
+		var want *Checkpoint
+		for _, c := range earlier {
+			ledTo := func(last point) bool { return c.Attempt == last.attempt && c.Step <= last.step }
+			if c.Attempt < ancestry[0].attempt || slices.ContainsFunc(ancestry, ledTo) {
+				want = c
+			}
+		}
+		if got := parentOf(ancestry, earlier); got != want && (want != nil || got.Certificate != nil) {
+			t.Fatalf("for %v: got %v, want %v", ancestry, got, want)
+		}
 	}
 }
 

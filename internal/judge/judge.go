@@ -139,9 +139,6 @@ func (j *Judge) Propose() []*pb.Entry {
 // Apply takes in the next entry of the run's stream. Every entry must be applied exactly once and in order,
 // whichever node proposed it.
 func (j *Judge) Apply(e *pb.Entry) {
-	if e.GetDoubt() == nil {
-		j.catchUpOnDoubts()
-	}
 	j.applied++
 	defer j.applyToDoubts(e)
 	defer j.disputeDescendants(e)

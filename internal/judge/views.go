@@ -28,6 +28,8 @@ type Checkpoint struct {
 	Seq    uint64
 	// FolderID is the checkpoint.ID of the folder.
 	FolderID string
+	// ancestors are the certificate's, sorted.
+	ancestors []point
 }
 
 // Progress is the position of the job, from the newest report. It may rest on a single host. The ledger has
