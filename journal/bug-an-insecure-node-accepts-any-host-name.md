@@ -1,9 +1,12 @@
-# With `--insecure` beyond loopback, a web page can reach a node (open)
+# With `--insecure` beyond loopback, a web page could reach a node
 
-**How it showed.** Such a node answers to any `Host`. So a page that points its own name at the node can read and write as anyone on that network can.
+**How it showed.** Such a node answered to any `Host`. So a page that pointed its own name at the node could read and write as anyone on that network can.
 
-**Cause.** The node cannot know which names lead to it, such as those of a load balancer or a Kubernetes service.
+**Cause.** The node cannot know which names lead to it, such as those of a load balancer, and the rule for loopback would have cut off every agent that uses one.
 
-**What was tried.** The rule for loopback would cut off every agent and dashboard that uses such a name. A fix needs an option that lists them. TLS closes the hole.
+**Fix.** It answers to an IP address, `localhost`, its machine's name, and the names in `--listen` and `--cluster`. Agents, commands and nodes may use any other, because they send
+an `Accept-Encoding` of their own, and no browser lets a page set that header. The Helm chart and the systemd units use TLS, where nothing changes.
 
-**Test.** `TestBeyondLoopbackAWebPageCannotReachAnInsecureNode` in cmd/replayaudit/exposure_test.go, which passes while the bug shows.
+**Tests.** `TestBeyondLoopbackAWebPageCannotReachAnInsecureNode` and `TestBeyondLoopbackAnInsecureNodeAnswersItsOwnClientsAndNames` in cmd/replayaudit/exposure_test.go.
+
+**Cost.** Prometheus, curl or a browser that calls an insecure node by an alias gets 421, and must use one of those names.

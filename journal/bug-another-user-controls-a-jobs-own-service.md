@@ -8,4 +8,4 @@
 
 **Test.** `TestAJobsOwnServiceAdmitsOnlyThoseWhoCanReadItsFolder`, `TestWithoutTLSAWebPageCannotReachANode` and `TestAnEmptyAddressIsNotEveryInterface` in cmd/replayaudit/exposure_test.go.
 
-**Cost.** The address file has a second line, so commands and a running job must be of the same release. `curl` reaches a job's own service only through `replayaudit dashboard`. A proxy in front of a node without TLS must rewrite `Host`. With `--insecure` beyond loopback every name is still accepted, since the node cannot know which lead to it.
+**Cost.** The address file has a second line, so commands and a running job must be of the same release. `curl` reaches a job's own service only through `replayaudit dashboard`. A proxy in front of a node without TLS must rewrite `Host`. [Beyond loopback](bug-an-insecure-node-accepts-any-host-name.md) the rule differs a little.

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/replayaudit/replayaudit/internal/checksum"
 	"github.com/replayaudit/replayaudit/internal/credential"
 	"github.com/replayaudit/replayaudit/internal/embedded"
 	"github.com/replayaudit/replayaudit/internal/fixture"
@@ -172,5 +173,35 @@ func TestBeyondLoopbackAWebPageCannotReachAnInsecureNode(t *testing.T) {
 	reached := false
 	node := credential.RefuseWebPages(&net.TCPAddr{IP: net.IPv4zero}, nil, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { reached = true }))
 	node.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest("GET", "http://rebound.example/ledger/backup", nil))
-	fixture.StillOpen(t, reached)
+	if reached {
+		t.Error("the page reached the node")
+	}
+}
+
+func TestBeyondLoopbackAnInsecureNodeAnswersItsOwnClientsAndNames(t *testing.T) {
+	t.Parallel()
+	node := httptest.NewServer(credential.RefuseWebPages(&net.TCPAddr{IP: net.IPv4zero}, []string{":7300", "n0.cluster.example:7301"},
+		checksum.Handler(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), 1<<10)))
+	defer node.Close()
+	machine, err := os.Hostname()
+	fixture.Must(t, err)
+	for host, want := range map[string]int{
+		machine + ":7300": http.StatusOK, "10.0.0.7:7300": http.StatusOK, "N0.cluster.example:7300": http.StatusOK,
+		machine + ".rebound.example": http.StatusMisdirectedRequest, "alias.example": http.StatusMisdirectedRequest,
+	} {
+		if got := statusOfRequest(t, "GET", node.URL, "Host", host); got != want {
+			t.Errorf("the name %s gives %d", host, got)
+		}
+	}
+	if got := statusOfRequest(t, "GET", node.URL, "Host", "alias.example", checksum.Header, "0"); got != http.StatusMisdirectedRequest {
+		t.Errorf("a page that sends a checksum gets %d", got)
+	}
+	request, err := http.NewRequest("GET", node.URL, nil)
+	fixture.Must(t, err)
+	request.Host = "alias.example"
+	response, err := checksum.Transport{Transport: &http.Transport{DisableKeepAlives: true}}.RoundTrip(request)
+	fixture.Must(t, err)
+	if response.Body.Close(); response.StatusCode != http.StatusOK {
+		t.Errorf("an agent that uses an alias gets %d", response.StatusCode)
+	}
 }

@@ -94,6 +94,13 @@ groups:
           summary: "A node of the ledger is down or cut off"
           action: "Start it again with the same flags"
 
+      - alert: LedgerNearQuota
+        expr: max(replayaudit_ledger_size_bytes / replayaudit_ledger_quota_bytes) >= 0.9
+        labels: { severity: page }
+        annotations:
+          summary: "The ledger has used {{ $value | humanizePercentage }} of its quota, and records nothing beyond it"
+          action: "Restart the nodes one at a time with a larger --quota-gib"
+
       - alert: HookBehind
         expr: max by (hook) (replayaudit_hook_waiting_verdicts) > 0
         for: 5m

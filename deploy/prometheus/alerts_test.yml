@@ -45,3 +45,13 @@ tests:
           - { labels: '{alertname="RunSilent", run="killed"}', value: 1 }
           - { labels: '{alertname="CertificateDisputed", run="ill"}', value: 1 }
           - { labels: '{alertname="NodeMissing"}', value: 1 }
+  - interval: 1m
+    input_series:
+      - { series: 'replayaudit_ledger_size_bytes{instance="n0"}', values: 85+1x10 }
+      - { series: 'replayaudit_ledger_quota_bytes{instance="n0"}', values: 100x7 200x3 }
+    promql_expr_test:
+      - { eval_time: 4m, expr: 'ALERTS{alertname="LedgerNearQuota"}', exp_samples: [] }
+      - eval_time: 6m
+        expr: count(ALERTS{alertname="LedgerNearQuota", alertstate="firing"})
+        exp_samples: [{ labels: "{}", value: 1 }]
+      - { eval_time: 9m, expr: 'ALERTS{alertname="LedgerNearQuota"}', exp_samples: [] }

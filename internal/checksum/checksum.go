@@ -50,12 +50,16 @@ func ofResponseHead(request sum, status int, h http.Header) sum {
 	return request.add(fmt.Appendln(nil, status, h.Get("Content-Type")))
 }
 
+// FromOwnClient reports whether a request was sent through Transport. A web page cannot pretend so, because
+// browsers let no script set Accept-Encoding.
+func FromOwnClient(r *http.Request) bool { return r.Header.Get("Accept-Encoding") == coding }
+
 // Handler refuses damaged requests, and adds checksums to next's answers. A request that has a checksum is
 // read whole before next sees it, and may have at most maxBytes.
 func Handler(next http.Handler, maxBytes int64) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		claimed := r.Header.Get(Header)
-		if claimed == "" && r.Header.Get("Accept-Encoding") != coding {
+		if claimed == "" && !FromOwnClient(r) {
 			next.ServeHTTP(w, r)
 			return
 		}

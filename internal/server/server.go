@@ -33,7 +33,7 @@ type Config struct {
 	NoFileChecks bool
 	// Credential turns on TLS and roles. It may be nil.
 	Credential *credential.Credential
-	// Listen is the address as the operator gave it. Without TLS, callers may use no other name for the node.
+	// Listen is the address as the operator gave it. Without TLS, it is one of the few names that the node answers to.
 	Listen string
 	// AcceptBareNames accepts evidence for runs that have no ID, as a node without TLS always does.
 	AcceptBareNames bool
@@ -98,8 +98,12 @@ func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config 
 	mux.Handle("/ledger/", l.AdminHandler())
 	connections := newConnections()
 	guarded := s.Credential.Require(rolesFor, checksum.Handler(mux, api.MaxMessageBytes))
+	own := []string{s.Listen}
+	for _, peer := range l.Status().Cluster {
+		own = append(own, peer.Addr)
+	}
 	web := &http.Server{
-		Handler: credential.RefuseWebPages(listener.Addr(), []string{s.Listen}, guarded), Protocols: new(http.Protocols), MaxHeaderBytes: 64 << 10,
+		Handler: credential.RefuseWebPages(listener.Addr(), own, guarded), Protocols: new(http.Protocols), MaxHeaderBytes: 64 << 10,
 		// Anyone can begin a frame and not finish it, and by default the node would keep 1 MiB for each.
 		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: 16 << 10},
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, WriteTimeout: time.Minute, IdleTimeout: 2 * time.Minute,
