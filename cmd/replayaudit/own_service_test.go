@@ -16,14 +16,16 @@ import (
 )
 
 // finishedJob returns the folder of a job that had its own service, and has a clean checkpoint.
-func finishedJob(t *testing.T) string {
+func finishedJob(t *testing.T) string { return finishedJobItself(t).Membership.Folder }
+
+func finishedJobItself(t *testing.T) fixture.Job {
 	t.Parallel()
 	folder := t.TempDir()
 	job := fixture.NewJob(t, "job", folder)
 	reports := fixture.Reports(job.Run, 10, pb.Grade_clean, fixture.Checkpoint(t, folder, 10))
 	fixture.Spool(t, filepath.Join(folder, "service", "spools", "h0"), job.Own(reports...)...)
 	expect(t, "resume "+folder, 0, "step-10")
-	return folder
+	return job
 }
 
 // givesUp checks that status ends by itself, and says why it has no answer.
@@ -80,6 +82,31 @@ func TestACommandTakesOverAnOwnServiceThatEndsUnderIt(t *testing.T) {
 	fixture.Must(t, job.Process.Signal(syscall.SIGSTOP))
 	defer time.AfterFunc(2*time.Second, func() { _ = job.Process.Kill() }).Stop()
 	expect(t, "resume "+folder+" --timeout=30s", 0, "step-10")
+}
+
+// A service that is paused as it starts, or whose disk is slow, is in the same position.
+func TestAnOwnServiceAnswersOnlyOnceItHasReadTheEvidenceThatWaited(t *testing.T) {
+	job := finishedJobItself(t)
+	folder := job.Membership.Folder
+	spool := filepath.Join(folder, "service", "spools", "h0")
+	fixture.Spool(t, spool, job.Own(fixture.Inquest(job.Run, 5, 2)...)...)
+	lock, err := os.Open(filepath.Join(spool, "agent.lock"))
+	fixture.Must(t, err)
+	defer lock.Close()
+	fixture.Must(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_SH))
+	givesUp(t, folder, "not been able to read the evidence in "+spool)
+
+	defer time.AfterFunc(2*time.Second, func() { _ = syscall.Flock(int(lock.Fd()), syscall.LOCK_UN) }).Stop()
+	expect(t, "resume "+folder+" --timeout=30s", 1)
+}
+
+func TestAnOwnServiceDoesNotAnswerPastARecordOfANewerRelease(t *testing.T) {
+	folder := finishedJob(t)
+	second := t.TempDir()
+	fixture.SpoolBytes(t, second, []byte("RAE9\x00\x00\x00\x00"))
+	links := filepath.Join(folder, "service", "spools", "h0", "overflow")
+	fixture.Must(t, errors.Join(os.MkdirAll(links, 0o700), os.Symlink(second, filepath.Join(links, "link"))))
+	givesUp(t, folder, "not been able to read the evidence in "+links)
 }
 
 // A record that never settles makes each start take longer than the timeout.

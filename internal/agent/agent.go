@@ -64,7 +64,9 @@ type Config struct {
 	// ExitWhenIdle, if not zero, stops the agent once the outbox has been empty for that long. It never stops
 	// while there is a record that the service has not received.
 	ExitWhenIdle time.Duration
-	Log          *slog.Logger
+	// Held, if set, is told the path of a record once the service has it and cannot settle it yet.
+	Held func(path string)
+	Log  *slog.Logger
 }
 
 type agent struct {

@@ -320,7 +320,9 @@ func (s *shipper) applyReceipt(r *record, receipt *api.Receipt) {
 	default:
 		now := time.Now()
 		if r.heldSince.IsZero() {
-			r.heldSince = now
+			if r.heldSince = now; s.Held != nil {
+				s.Held(s.agent.spool.path(r.name))
+			}
 		}
 		r.due = now.Add(min(now.Sub(r.heldSince)/2+minPause/2, maxPause))
 	}

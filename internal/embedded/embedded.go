@@ -15,7 +15,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -32,8 +31,8 @@ import (
 
 const (
 	pollEvery = 50 * time.Millisecond
-	// settleWithin is how long to wait for the next old record to settle. A job that died may leave some that
-	// never do.
+	// settleWithin is how long to wait for the next old record to settle, once the judge has them all. A job that
+	// died may leave some that never do.
 	settleWithin = 5 * time.Second
 	// loadWithin is how long a service whose ledger is ready may take to give a fresh answer.
 	loadWithin = time.Minute
@@ -83,9 +82,10 @@ func serve(ctx context.Context, folder string, log *slog.Logger, tell func(progr
 	defer running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	running.Go(func() { ship(ctx, dir, service, log) })
+	waiting := listBacklog(dir)
+	running.Go(func() { ship(ctx, dir, agent.Config{Service: service, Log: log, Held: waiting.noteHeld}) })
 	running.Go(func() {
-		ready := awaitSpools(ctx, dir, l, service, func(p progress) { tell(p); p.write(folder) })
+		ready := awaitSpools(ctx, waiting, l, service, func(p progress) { tell(p); p.write(folder) })
 		os.Remove(progressFile(folder))
 		for ; ready; ready = pause(ctx) {
 			if err := entrance.publish(folder); err != nil {
@@ -118,7 +118,7 @@ func Proxy(folder string) (handler http.Handler, path string) {
 }
 
 // ship runs an agent for each host's spool, as it appears.
-func ship(ctx context.Context, dir string, service *client.Client, log *slog.Logger) {
+func ship(ctx context.Context, dir string, config agent.Config) {
 	var agents sync.WaitGroup
 	defer agents.Wait()
 	for started := map[string]bool{}; ctx.Err() == nil; pause(ctx) {
@@ -126,9 +126,15 @@ func ship(ctx context.Context, dir string, service *client.Client, log *slog.Log
 		for _, outbox := range outboxes {
 			if spool := filepath.Dir(outbox); !started[spool] {
 				started[spool] = true
+				config := config
+				config.Spool = spool
 				agents.Go(func() {
-					if err := agent.Run(ctx, agent.Config{Spool: spool, Service: service, Log: log}); err != nil && !errors.Is(err, context.Canceled) {
-						log.Error("a spool is not shipped", "spool", spool, "error", err)
+					err := agent.Run(ctx, config)
+					for errors.Is(err, agent.ErrRunning) && pause(ctx) { // The last service's agent may still be dying.
+						err = agent.Run(ctx, config)
+					}
+					if err != nil && ctx.Err() == nil {
+						config.Log.Error("a spool is not shipped", "spool", spool, "error", err)
 					}
 				})
 			}
@@ -138,9 +144,9 @@ func ship(ctx context.Context, dir string, service *client.Client, log *slog.Log
 
 // awaitSpools waits until the service answers, and has the evidence that was waiting for it. Meanwhile it
 // keeps telling how that goes.
-func awaitSpools(ctx context.Context, dir string, l *ledger.Ledger, service *client.Client, tell func(progress)) bool {
-	waiting, _ := filepath.Glob(filepath.Join(escaped(dir), "spools", "*", "outbox", "*.ev"))
-	var answeredAt atomic.Int64 // in nanoseconds since began
+func awaitSpools(ctx context.Context, waiting *backlog, l *ledger.Ledger, service *client.Client, tell func(progress)) bool {
+	var stuck atomic.Pointer[string] // a record that does not reach the judge
+	var answeredAt atomic.Int64      // in nanoseconds since began
 	var telling sync.WaitGroup
 	defer telling.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -148,7 +154,7 @@ func awaitSpools(ctx context.Context, dir string, l *ledger.Ledger, service *cli
 	began := time.Now()
 	telling.Go(func() {
 		for beat := 1; pause(ctx); beat++ {
-			switch status := l.Status(); {
+			switch status, path := l.Status(), stuck.Load(); {
 			case status.Failure != "":
 				tell(progress{Text: "its ledger does not start: " + status.Failure})
 			case !status.Ready:
@@ -156,23 +162,28 @@ func awaitSpools(ctx context.Context, dir string, l *ledger.Ledger, service *cli
 				tell(progress{beat, "its ledger is not ready yet: " + status.Reason})
 			case time.Since(began)-time.Duration(answeredAt.Load()) > loadWithin:
 				tell(progress{Text: "its ledger runs, but it gives no fresh answer"})
+			case path != nil:
+				tell(progress{Text: "it has not been able to read the evidence in " + *path + ", which may change its answers"})
 			default:
 				tell(progress{beat, "it is reading the evidence that waited for it"})
 			}
 		}
 	})
-	for changedAt := time.Now(); pause(ctx); {
-		before := len(waiting)
-		waiting = slices.DeleteFunc(waiting, func(path string) bool { _, err := os.Stat(path); return err != nil })
+	for changedAt, before := time.Now(), 0; pause(ctx); {
+		unread, held := waiting.look()
 		status, err := client.Call(ctx, service, apiconnect.AuditClient.Status, &api.StatusRequest{})
 		fresh := err == nil && !status.Stale
 		if fresh {
 			answeredAt.Store(int64(time.Since(began)))
 		}
-		if !fresh || len(waiting) < before {
-			changedAt = time.Now()
-		} else if len(waiting) == 0 || time.Since(changedAt) > settleWithin {
+		// Each record moves twice at most: to the judge, and out of the spool.
+		if moves := 2*len(unread) + held; !fresh || moves != before {
+			changedAt, before = time.Now(), moves
+			stuck.Store(nil)
+		} else if quiet := time.Since(changedAt) > settleWithin; len(unread) == 0 && (held == 0 || quiet) {
 			return true
+		} else if quiet {
+			stuck.Store(&unread[0])
 		}
 	}
 	return false
