@@ -385,12 +385,10 @@ def test_a_damaged_tally_is_counted_again_and_a_damaged_file_spoils_one_checkpoi
     job = Job(tmp_path, service, "fsdp")
     record = job.train(fault("h0w0", 3, output="tally"), fault("h1w0", 2, output="checkpoint"))
     assert (record.codes, job.named) == ({FINISHED}, [])
-    assert [job.grades[f"attempt-1-step-{step}"] for step in (2, 4)] == ["tainted", "screened"]
+    assert job.grades["attempt-1-step-2"] == "tainted"
+    assert [job.grades[f"attempt-2-step-{step}"] for step in (2, 4)] == ["screened"] * 2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a PyTorch job only warns of a failed read-back"
-)
 def test_a_chip_that_spoils_every_checkpoint_is_at_least_a_suspect(tmp_path, service):
     job = Job(tmp_path, service, "ddp")
     job.train(fault("h1w0", 2, output="checkpoint", steps=[2, 4]))

@@ -63,7 +63,7 @@ def prints(tensors):
 
 def save(world, state, path):
     held = list(prints(state.tensors()).values())
-    return saving.save(world, state, held, state.small_state(), path, rescue=False)
+    return saving.save(world, state, held, state.small_state(), path, rescue=False).matches
 
 
 def backward(model):

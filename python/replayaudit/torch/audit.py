@@ -231,9 +231,8 @@ class Audit(StepAudit):
         world.lineage.ClearField("screening")
         path = proof.folder.path
         proof.folder.note_writing()
-        if not saving.save(
-            world, self._state, self._stepper.state_fingerprints, small_state, path, rescue=False
-        ):
+        fingerprints = self._stepper.state_fingerprints
+        if not saving.save(world, self._state, fingerprints, small_state, path, False).matches:
             reason = f"{path} was written wrongly; verify again, on other machines"
             raise StoppedError(Finding(unresolved=reason))
         proof.folder.note_proved(proof.lineage)

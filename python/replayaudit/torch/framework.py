@@ -20,8 +20,8 @@ from replayaudit.manager import StoppedError
 from replayaudit.record import checkpoint
 from replayaudit.record.files import same_place
 from replayaudit.record.folder import led_to
-from replayaudit.torch.check.fingerprint import Fingerprint, local
-from replayaudit.torch.checkpoint import foreign, restart
+from replayaudit.torch.check.fingerprint import local
+from replayaudit.torch.checkpoint import failures, foreign, restart
 from replayaudit.torch.checkpoint.foreign import Framework, Pending
 from replayaudit.torch.checkpoint.keeping import Keeper
 from replayaudit.torch.internals import unwatched
@@ -174,7 +174,7 @@ class FrameworkAudit(StepAudit):
                 world.lineage.grade = Grade.tainted
             self._first_step = step
             self._start(name)
-            self._stepper.save = self._save
+            self._stepper.rescue = self._rescue
             if path and not name and world.lineage.grade != Grade.tainted and not self._proof:
                 self._keeper.certify_origin(path)
             if self._proof:
@@ -492,15 +492,10 @@ class FrameworkAudit(StepAudit):
         unsaved = foreign.unsaved(self._state, *voted, pending.expected, self._framework.derived)
         pending.problem = pending.problem or unsaved
 
-    def _save(
-        self, _fingerprints: list[Fingerprint], small_state: dict[str, Any], _: Path, rescue: bool
-    ) -> None:
-        """Replaces `Stepper.save`.
-
-        It acts only for a rescue, since the framework starts all other saves.
-        """
+    def _rescue(self, small_state: Mapping[str, Any]) -> None:
+        """The framework starts all other saves."""
         state = self._state
-        if not rescue or self.lineage.step == self._first_step:
+        if self.lineage.step == self._first_step:
             return
         with unwatched():
             buffers = {name: local(each).clone() for name, each in state.buffers().items()}
@@ -535,11 +530,27 @@ class FrameworkAudit(StepAudit):
                 world.side_channel.barrier()  # Until all hosts have reported it, it is unfinished.
                 restart.note_failed(world, pending.lineage, None)
                 self._intact = pending.lineage.attempt, pending.lineage.step
+                self._stepper.failures.note_good(pending.lineage.step)
+            else:
+                self._stepper.failures.note(
+                    pending.lineage, self._suspects(pending), pending.path.name
+                )
             self._note_failed(pending.lineage, pending.path)
             if good and pending.lineage.grade != Grade.tainted:
                 self._keeper.note_good(pending.path)
                 if world.rank == 0:
                     self._keeper.prune(beside=pending.path)
+
+    def _suspects(self, pending: Pending) -> list[int]:
+        """The ranks that may have written wrong values into a checkpoint. All ranks call it."""
+        world = self._world
+        # A state that the script had changed, or that was not written, says nothing of a chip.
+        if failures.gather(world, [world.rank] if pending.problem else []):
+            return []
+        holders = failures.gather(world, [world.rank] if pending.has_other_values else [])
+        if holders and self._framework.rank_0_writes:
+            return sorted({0, *holders}) if len(holders) == 1 else [0]
+        return holders
 
 
 def _place_to_write(path: Path | str) -> Path:

@@ -11,6 +11,7 @@ import logging
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from functools import partial
+from pathlib import Path
 from typing import Any
 
 import torch
@@ -29,6 +30,7 @@ from replayaudit.torch.check.held import Held, Recheck, unchanged_among
 from replayaudit.torch.check.levels import Level
 from replayaudit.torch.check.update import UpdateCheck
 from replayaudit.torch.checkpoint import saving
+from replayaudit.torch.checkpoint.failures import Failures
 from replayaudit.torch.checkpoint.objects import whole_fingerprint
 from replayaudit.torch.checkpoint.shared import SharedValues
 from replayaudit.torch.checkpoint.state import (
@@ -49,10 +51,12 @@ from replayaudit.torch.replay.runner import InnerMode, Run, Runner, exchange_fai
 from replayaudit.torch.replay.step_log import FRAMEWORK, Entry, StepLog, advice
 from replayaudit.torch.replay.updates import Ballot, UpdateInquest
 from replayaudit.torch.replay.verify import Proof, Verifier
-from replayaudit.torch.replay.witness import Witness
+from replayaudit.torch.replay.witness import CallWitnessPool, Witness
 from replayaudit.torch.settings import TorchSettings
 
 UNANSWERED = "a message that is sent in the gradient or the update must arrive there"
+#: How often a checkpoint that does not read back is written again.
+MAX_REWRITES = 2
 
 log = logging.getLogger("replayaudit")
 
@@ -110,9 +114,11 @@ class Stepper:
         self.coverage: Coverage | None = None
         #: The newest step's micro-batches.
         self.current = Gradient(state, self.held, 0)
-        #: Writes and reports a checkpoint, given `state_fingerprints`, `small_state`, its path in
-        #: the run's folder, and whether it is a rescue. A framework puts its own in its place.
-        self.save: Callable[..., object] = partial(saving.save, world, state)
+        #: If a framework writes the checkpoints: has it write a rescue, given `small_state`.
+        self.rescue: Callable[[SmallState], None] | None = None
+        self.failures = Failures(world, CallWitnessPool(self._witness))
+        #: The ranks that are suspected of writing a wrong file.
+        self._bad_writers = set[int]()
         #: This rank's parts of the tensors that last from step to step, as of the last tally, and
         #: the room that is left beside their spare copies.
         self._lasting: dict[str, Tensor] = {}
@@ -441,17 +447,53 @@ class Stepper:
         world, step_log = self._world, self.step_log
         if self._update:  # It has overwritten the committed state.
             return False
+        if not self.rescue and self._path().name == step_log.previous:  # It failed, for good.
+            return False
         if rescue and (not self._is_intact() or self.shared.vote(self.small_state)[0]):
             return False
-        path = world.folder.checkpoint_path(world.lineage.attempt, world.lineage.step)
         self._coverages.enter_in_lineage()
+        saved = True
         with self.held.reading():
-            if path.name != step_log.previous:  # A framework may save one step under two names.
-                own = FRAMEWORK not in step_log.setup  # or a proof compares the files instead
-                step_log.write(world, path.name, whole_fingerprint(self.small_state) if own else 0)
-            self.save(self.state_fingerprints, self.small_state, path, rescue)
-        self.step_log = replace(step_log, previous=path.name, began=world.lineage.state, entries=[])
-        return True
+            if not self.rescue:
+                saved = self._save(rescue)
+            else:
+                if self._path().name != step_log.previous:  # It may save one step under two names.
+                    step_log.write(world, self._path().name, 0)  # A proof compares its files.
+                if rescue:
+                    self.rescue(self.small_state)
+        name = self._path().name
+        self.step_log = replace(step_log, previous=name, began=world.lineage.state, entries=[])
+        return saved
+
+    def _save(self, rescue: bool) -> bool:
+        """Writes the audit's own checkpoint, and again if it does not read back.
+
+        That takes a new attempt, since a checkpoint's grade is final.
+        """
+        world, state, damaged = self._world, self._state, set[int]()
+        for rewrites in range(1 + MAX_REWRITES):
+            if rewrites:
+                rendezvous.begin_attempt(world)
+            path, voted = self._path(), (self.state_fingerprints, self.small_state)
+            self.step_log.write(world, path.name, whole_fingerprint(self.small_state))
+            written = saving.save(world, state, *voted, path, rescue, self._bad_writers)
+            if written.matches:
+                self.failures.note_good(world.lineage.step)
+                return True
+            # Storage can damage any file once, and all files always.
+            again = damaged.intersection(written.damaged)
+            on_one_host = len({world.roster.chips[rank].host for rank in written.damaged}) == 1
+            suspects = sorted({*written.miscopied, *(again if on_one_host else ())})
+            self.failures.note(world.lineage, suspects, path.name)
+            damaged.update(written.damaged)
+            self._bad_writers.update(suspects)
+            if written.unwritable:  # A new attempt must be written to the folder too.
+                break
+        return False
+
+    def _path(self) -> Path:
+        lineage = self._world.lineage
+        return self._world.folder.checkpoint_path(lineage.attempt, lineage.step)
 
 
 def _plain(tensors: dict[str, Tensor]) -> dict[str, Tensor]:

@@ -281,6 +281,10 @@ class StepAudit:
                 self._vote_on_shared_values(stepper.small_state)
             if not self._proof:
                 stepper.manager.end_window()
+                # Only now, so that a job that has done its last step can finish.
+                finding = stepper.failures.reason_to_stop()
+                if finding and self._settings.on_error != "continue":
+                    raise StoppedError(finding)
         return [] if self.failure else stepper.current.results
 
     def end_step(self) -> None:

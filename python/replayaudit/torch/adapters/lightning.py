@@ -81,7 +81,7 @@ class AuditedFit(Framework):
     Each wrapper gets the original method as its first argument.
     """
 
-    verifiable = True
+    verifiable = rank_0_writes = True
 
     def __init__(self, trainer: Any, options: dict[str, Any]) -> None:
         self._trainer = trainer

@@ -63,7 +63,7 @@ class AuditedTrainer(Framework):
     wrapper gets the original method as its first argument.
     """
 
-    verifiable = True
+    verifiable = rank_0_writes = True
     compared_files = (
         *("model.safetensors", "model-*-of-*.safetensors", "adapter_model.safetensors"),
         *("model.safetensors.index.json", "trainer_state.json", "rng_state*.pth"),

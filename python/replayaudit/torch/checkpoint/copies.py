@@ -8,6 +8,7 @@ flat buffer, every rank writes what it holds under `rank.N.NAME`.
 
 import functools
 import json
+from collections.abc import Collection
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -68,10 +69,12 @@ def plan_writers(
     chunks: dict[str, Chunk],
     dtypes: dict[str, str],
     fingerprints: dict[str, int],
+    avoided: Collection[int] = (),
 ) -> Plan:
     """Finds the tensors whose copies are all equal, and picks their writers. All ranks call it.
 
-    For a tensor that is not in `fingerprints`, any copy will do.
+    For a tensor that is not in `fingerprints`, any copy will do. A copy whose first rank is
+    `avoided` is chosen only if all are.
 
     Copies are compared without listing them. A copy's value is the sum of a hash of each of its
     chunks, and each copy gets a random weight. The plain mean of the values equals their weighted
@@ -96,6 +99,7 @@ def plan_writers(
             if chunk.whole and name in fingerprints
             else 0
         )
+        priority += (chunk.first_rank in avoided) * (PRIME // _MAX_RANKS + 1)
         sums = value, value * weight % PRIME, first, first * weight
         table.append((*sums, priority * _MAX_RANKS + chunk.first_rank))
     kinds = {name: (dtypes[name], chunk.whole) for name, chunk in chunks.items()}

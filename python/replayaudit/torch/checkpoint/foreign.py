@@ -37,6 +37,7 @@ Reader = Callable[[Path, int], Mapping[str, Any]]
 
 #: In place of the digest of a file that is not there.
 _MISSING = "missing"
+_OTHER_VALUE = "is not that of rank"
 
 log = logging.getLogger("replayaudit")
 
@@ -47,6 +48,9 @@ class Framework(abc.ABC):
     #: Whether `replayaudit verify` can prove them. The adapter must then load whichever folder
     #: `resume_point` gives, and write no checkpoint while `FrameworkAudit.verifying`.
     verifiable = False
+    #: Whether rank 0 writes the weights for all. If not, each rank that holds a value is suspected
+    #: when a checkpoint has it wrong.
+    rank_0_writes = False
     #: Patterns for the files that `read` reads, if a checkpoint is a folder. A clean copy has only
     #: these.
     compared_files: tuple[str, ...] = ()
@@ -145,6 +149,8 @@ class Pending:
     problem: str = ""
     #: If it is written in the background: anything with `done()` and `result()`, such as a Future.
     future: Any = None
+    #: Whether this rank has read its part back, and found other values.
+    has_other_values: bool = False
 
 
 def sidecar_folder(path: Path) -> Path:
@@ -247,6 +253,7 @@ def certify(world: World, pending: Pending, read: Reader, device: torch.device) 
     other = world.roster.audited_by(world.rank, 0)
     theirs = [Expected(*each) for each in json.loads(world.side_channel.fetch(other, key))]
     problem = pending.problem or mismatch(path, world.rank, pending.expected, read, device)
+    pending.has_other_values = _OTHER_VALUE in problem
     problem = problem or mismatch(path, other, theirs, read, device)
     problem = world.side_channel.all_reduce(problem.encode(), max).decode()
     files = hash_all(world, path)
@@ -294,7 +301,7 @@ def mismatch(
             for each in expected:
                 takes = (_fingerprint_as(each, found[each.key], device) for _ in range(TRIES))
                 if each.fingerprint not in takes:
-                    return f"its {each.key} is not that of rank {rank}"
+                    return f"its {each.key} {_OTHER_VALUE} {rank}"
     except Exception as error:  # A damaged file can make a framework's reader raise anything.
         return f"rank {rank}'s part cannot be read back: {error!r}"
     return ""

@@ -10,11 +10,11 @@ import io
 import json
 import logging
 import pickle
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from functools import partial
 from pathlib import Path
 from statistics import mode
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 import xxhash
@@ -26,7 +26,7 @@ from replayaudit.group.world import World
 from replayaudit.record import checkpoint, reporting
 from replayaudit.record.files import sync_folder, write_file
 from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, local
-from replayaudit.torch.checkpoint import copies, formats, metadata, shards
+from replayaudit.torch.checkpoint import copies, failures, formats, metadata, shards
 from replayaudit.torch.checkpoint.metadata import Slots
 from replayaudit.torch.checkpoint.shards import Record
 from replayaudit.torch.checkpoint.state import TRIES, SmallState, State, resolved
@@ -43,6 +43,18 @@ _MOST_GPUS = 128
 log = logging.getLogger("replayaudit")
 
 
+class Written(NamedTuple):
+    """How a checkpoint came out. It is the same on every rank."""
+
+    matches: bool
+    #: Whether a rank met an I/O error, such as a full disk.
+    unwritable: bool = False
+    #: The ranks whose values were wrong before they reached the storage.
+    miscopied: list[int] = []  # noqa: RUF012
+    #: Those whose files are not the bytes that they gave to the storage.
+    damaged: list[int] = []  # noqa: RUF012
+
+
 def save(
     world: World,
     state: State,
@@ -50,21 +62,44 @@ def save(
     small_state: SmallState,
     path: Path,
     rescue: bool,
-) -> bool:
+    suspects: Collection[int] = (),
+) -> Written:
     """Writes a checkpoint, reads it back, and reports it to the service. All ranks call it.
 
     `state_fingerprints` are those of `state.tensors()` that the ranks voted on, and `small_state`
-    is `state.small_state()` as of then. Returns whether the files hold that state. If they do not,
-    or cannot be written, the checkpoint is tainted and training can go on.
+    is `state.small_state()` as of then. If the files do not hold that state, or cannot be
+    written, the checkpoint is tainted. The ranks in `suspects` write only what no other holds.
     """
-    plan, tensors, faithful = _plan(world, state, state_fingerprints, small_state)
-    manifest = _write(world, path, plan, tensors, faithful)
+    plan, tensors, faithful = _plan(world, state, state_fingerprints, small_state, suspects)
+    manifest, errors = _write(world, path, plan, tensors, faithful)
     files = _read_back(world, state.device, path, plan, manifest)
     world.notify("checkpoint", step=world.lineage.step, path=str(path), rescue=rescue)
     if world.rank == 0 and (wrong := [file.name for file in files if not file.matches]):
         log.warning("%s will be tainted: %s does not hold the job's state", path, wrong[0])
     reporting.report_checkpoint(world, Checkpoint(path=str(path), files=files, rescue=rescue))
-    return all(file.matches for file in files)
+    if all(file.matches for file in files):
+        return Written(True)
+    fault = "unwritable" if errors else _own_fault(path, world.rank, state.device, faithful)
+    unwritable, miscopied, damaged = (
+        failures.gather(world, [world.rank] if fault == each else [])
+        for each in ("unwritable", "miscopied", "damaged")
+    )
+    return Written(False, bool(unwritable), miscopied, damaged)
+
+
+def _own_fault(path: Path, rank: int, device: torch.device, faithful: bool) -> str:
+    """A writer reads its own file, so that it does not answer for a faulty reader.
+
+    The file ends with a hash of the bytes as they were in memory. If that fits, the storage is not
+    what made them wrong.
+    """
+    fault = "damaged"
+    with contextlib.suppress(*_UNREADABLE), open(path / shards.file_name(rank), "rb") as file:
+        shards.check(path / shards.file_name(rank))
+        fault = "miscopied"
+        if faithful and _holds_verified_state(file, shards.read_index(file).records, device):
+            fault = ""
+    return fault
 
 
 def resume(world: World, state: State, choose: Callable[[], Path | None]) -> Path | None:
@@ -126,7 +161,11 @@ def _read_small_state(path: Path, rank: int) -> bytes:
 
 
 def _plan(
-    world: World, state: State, state_fingerprints: list[Fingerprint], small_state: SmallState
+    world: World,
+    state: State,
+    state_fingerprints: list[Fingerprint],
+    small_state: SmallState,
+    suspects: Collection[int],
 ) -> tuple[copies.Plan, list[tuple[Record, Tensor]], bool]:
     """Returns the plan, what this rank is to write, and whether its `small_state` survived
     pickling.
@@ -148,7 +187,9 @@ def _plan(
     chunks = copies.chunks_of(tensors | {f"model.{n}": b for n, b in buffers.items()}, world.rank)
     tensors |= {f"model.{name}": small_state["buffers"][name] for name in buffers}
     dtypes = {name: str(tensor.dtype) for name, tensor in tensors.items()}
-    plan = copies.plan_writers(world.side_channel, chunks, dtypes, fingerprints)
+    avoided = {each.first_rank for each in chunks.values() if world.rank in suspects}
+    avoided = set(failures.gather(world, avoided)) if suspects else avoided
+    plan = copies.plan_writers(world.side_channel, chunks, dtypes, fingerprints, avoided)
 
     sources = {
         name: (plan.writers[name], name in plan.shared, *chunks[name][:2]) for name in fingerprints
@@ -210,13 +251,14 @@ def _write(
     plan: copies.Plan,
     tensors: list[tuple[Record, Tensor]],
     faithful: bool,
-) -> bytes:
-    """Writes this rank's files, and returns the manifest. All ranks call it.
+) -> tuple[bytes, list[OSError]]:
+    """Writes this rank's files. Returns the manifest, and the errors met. All ranks call it.
 
     A failure raises nothing, since reading back will show it.
     """
     rank, entries, digest, size_bytes = world.rank, b"", "", 0
-    with _warn_if_unwritable(path):
+    errors: list[OSError] = []
+    with _warn_if_unwritable(path, errors):
         path.mkdir(parents=True, exist_ok=True)
         describe = partial(metadata.entries, rank, plan.shared)
         entries, digest, size_bytes = shards.write(path / shards.file_name(rank), tensors, describe)
@@ -232,22 +274,23 @@ def _write(
     manifest = checkpoint.manifest_text(
         world.lineage, ranks=slots.ranks, slots=slots[1:], key=world.key.hex(), **facts
     )
-    with _warn_if_unwritable(path):
+    with _warn_if_unwritable(path, errors):
         metadata.write(path, slots, rank, entries)
         if rank == 0:
             (path / checkpoint.DAMAGED).unlink(missing_ok=True)
             write_file(path / checkpoint.MANIFEST, manifest)
             sync_folder(path.parent)
     world.side_channel.barrier()
-    return manifest
+    return manifest, errors
 
 
 @contextlib.contextmanager
-def _warn_if_unwritable(path: Path) -> Iterator[None]:
+def _warn_if_unwritable(path: Path, errors: list[OSError]) -> Iterator[None]:
     try:
         yield
     except OSError as error:
         log.warning("cannot write %s: %s", path, error)
+        errors.append(error)
 
 
 def _read_back(

@@ -1,0 +1,63 @@
+"""What follows a checkpoint that does not read back: suspects, and in the end a stop.
+
+Nobody is named for it. Only its writer had the bytes of a file, so no other host can replay that
+work, and the fault may lie with the host's memory, the storage or the script.
+"""
+
+import json
+from collections.abc import Iterable
+
+from replayaudit.digest import digest
+from replayaudit.evidence_pb2 import CaseFile, Lineage, Work
+from replayaudit.group.world import World
+from replayaudit.replay.inquest import MAX_SUSPECTS, Finding
+from replayaudit.replay.witnesses import WitnessPool
+
+#: The job stops once the checkpoints of this many steps in a row have failed. Without a suspect it
+#: is more patient, since a full disk may be cleared, and a stop loses all the work that is unsaved.
+MAX_FAILED, MAX_FAILED_WITH_SUSPECT = 5, 2
+
+
+class Failures:
+    """Every rank has one, and makes the same calls."""
+
+    def __init__(self, world: World, pool: WitnessPool) -> None:
+        self._world, self._pool, self._good_step = world, pool, -1
+        # Since the last good checkpoint: the steps of those that failed, and the suspects' names.
+        self._steps, self._suspects = set[int](), set[str]()
+
+    def note_good(self, step: int) -> None:
+        self._steps, self._suspects, self._good_step = set(), set(), step
+
+    def note(self, lineage: Lineage, suspects: list[int], file: str) -> None:
+        """Counts a failed checkpoint, and tells the service which ranks may have spoilt it."""
+        world, chips = self._world, [self._world.roster.chips[rank] for rank in suspects]
+        if lineage.step != self._good_step:  # A framework may save one step under two names.
+            self._steps.add(lineage.step)
+            self._suspects.update(chip.name for chip in chips)
+        if chips:
+            work = world.work(Work.shard, digest(lineage.state, file), suspects[0])
+            work.attempt, work.step = lineage.attempt, lineage.step
+            note = f"{file} does not hold the state that the ranks verified; no step is spoilt"
+            self._pool.close(CaseFile(work=work, suspects=chips, note=note))
+
+    def reason_to_stop(self) -> Finding | None:
+        if len(self._steps) < (MAX_FAILED_WITH_SUSPECT if self._suspects else MAX_FAILED):
+            return None
+        reason = (
+            f"the last {len(self._steps)} checkpoints failed, so further training could not be "
+            "saved. The log says how. Check the storage, any suspects, and that the script "
+            "changes nothing as it saves"
+        )
+        return Finding(unresolved=reason, suspects=self._suspects)
+
+
+def gather(world: World, mine: Iterable[int]) -> list[int]:
+    """The ranks that any rank lists, up to MAX_SUSPECTS of them. All ranks call it."""
+
+    def union(lists: list[bytes]) -> bytes:
+        ranks = {rank for each in lists for rank in json.loads(each)}
+        return json.dumps(sorted(ranks)[:MAX_SUSPECTS]).encode()
+
+    listed = json.dumps(sorted(set(mine))).encode()
+    return list(json.loads(world.side_channel.all_reduce(listed, union)))

@@ -1,0 +1,154 @@
+"""A checkpoint that does not read back: who is suspected, and what is left to resume from."""
+
+import errno
+import json
+import os
+from pathlib import Path
+
+import pytest
+import torch
+from torch import nn
+
+from replayaudit.standin import gloo
+from replayaudit.torch import Audit, StoppedError
+from replayaudit.torch.checkpoint import shards
+from tests.support import framework_jobs
+from tests.support.ranks import on_ranks
+
+RANKS, STEPS = 3, 6
+
+
+def miscopies(kind):
+    """A chip that gets one bit wrong whenever it copies out a tensor of this type."""
+
+    def begin():
+        def save(value, *more, real=torch.save):
+            if torch.is_tensor(value) and value.dtype == kind:
+                value.view(-1).view(torch.uint8)[0] ^= 1
+            real(value, *more)
+
+        torch.save = save
+
+    return begin
+
+
+def storage(*patterns, full=False):
+    """Storage that damages, or has no room for, the files that match."""
+
+    def begin():
+        def write(path, *more, real=shards.write):
+            struck = any(map(path.match, patterns))
+            if struck and full:
+                raise OSError(errno.ENOSPC, "no space left")
+            result = real(path, *more)
+            with open(path, "r+b") as file:
+                file.write(b"!" * struck)
+            return result
+
+        shards.write = write
+
+    return begin
+
+
+TROUBLES = {
+    "wrong weights": miscopies(torch.float32),
+    "wrong bytes": miscopies(torch.uint8),  # Those are of the state that only this rank has.
+    "one bad file": storage("attempt-1-step-2/*"),
+    "bad files": storage("*"),
+    "full twice": storage("*-step-[23]/*", full=True),
+    "full": storage("*", full=True),
+}
+
+
+def _rank(rank, coordinator, root, trouble, troubled, options):
+    os.environ["REPLAYAUDIT_HOST"] = f"{'v' if 'verify' in options else 'h'}{rank}.{root.name}"
+    os.environ["REPLAYAUDIT_SPOOL"] = str(root / "spools")
+    torch.set_num_threads(1)
+    torch.manual_seed(0)
+    gloo.connect(coordinator, rank, RANKS)
+    model = nn.parallel.DistributedDataParallel(nn.Sequential(*(nn.Linear(8, 8) for _ in range(4))))
+    optimizer = torch.optim.AdamW(model.parameters())
+    audit = Audit(model, optimizer, run=root.name, folder=root / "run", **options)
+    gradient = audit.gradient(lambda batch: model(batch).square().sum().backward())
+    try:
+        for step in audit.steps(STEPS):
+            if step == 0 and rank in troubled:
+                TROUBLES[trouble]()
+            gradient(torch.full((4, 8), step + rank / 4))
+            optimizer.step()
+            optimizer.zero_grad()
+    except StoppedError as stop:
+        return "stopped" if "checkpoints failed" in str(stop) else str(stop)
+    except SystemExit:
+        return "proved"
+    return "finished"
+
+
+def suspects_of(service, run):
+    (status,) = json.loads(service.command("status", run, "--json").stdout)["runs"]
+    return {chip["name"][:2] for case in status.get("unresolved", ()) for chip in case["suspects"]}
+
+
+def train(root, service, trouble, troubled, **options):
+    """Returns how it ended, the suspects' hosts, and the steps of the good checkpoints."""
+    options |= {"service": service.address, "checkpoint_every": 1}
+    (ending,) = set(on_ranks(RANKS, _rank, root, trouble, troubled, options))
+    service.catch_up(root / "spools")
+    assert service.named(root.name) == []
+    good = (name for name, grade in service.grades(root.name).items() if grade == "screened")
+    return ending, suspects_of(service, root.name), sorted(int(each[-1]) for each in good)
+
+
+def test_replicas_write_what_a_chip_spoils_and_that_can_be_proved(tmp_path, service):
+    assert train(tmp_path, service, "wrong weights", [0]) == ("finished", {"h0"}, [*range(7)])
+    last = str(tmp_path / "run" / "attempt-2-step-6")
+    assert train(tmp_path, service, "", [], verify=last)[0] == "proved"
+
+
+@pytest.mark.parametrize(
+    ("trouble", "troubled", "options", "outcome"),
+    [
+        ("wrong bytes", [1], {}, ("stopped", {"h1"}, [0])),
+        ("wrong bytes", [1], {"on_error": "continue"}, ("finished", {"h1"}, [0])),
+        ("one bad file", [1], {}, ("finished", set(), [*range(7)])),
+        ("bad files", [1], {}, ("stopped", {"h1"}, [0])),
+        ("bad files", [0, 1, 2], {}, ("stopped", set(), [0])),
+        ("full twice", [0, 1, 2], {}, ("finished", set(), [0, 1, 4, 5, 6])),
+        ("full", [1], {}, ("stopped", set(), [0])),
+    ],
+)
+def test_a_job_stops_once_it_cannot_be_saved(
+    tmp_path, service, trouble, troubled, options, outcome
+):
+    assert train(tmp_path, service, trouble, troubled, **options) == outcome
+
+
+def test_a_framework_that_keeps_writing_one_ranks_part_wrongly_is_stopped(tmp_path, service):
+    script = Path(__file__).with_name("own_framework.py")
+    always = framework_jobs.edited(script, tmp_path, {"self.step == 4": "self.step >= 4"})
+    job = framework_jobs.Job(tmp_path, service, always)
+    for ending in job.train(tmp_path / "out", 12, "wrong-write"):
+        assert ending.error.startswith("StoppedError: the last 2 checkpoints failed")
+    assert (job.named, suspects_of(service, job.run)) == ([], {"h1"})
+    assert job.grades["step-2"] == "screened"
+
+
+SPOIL = """
+def spoil(folder, save=trainer._save_rng_state):
+    save(folder)
+    if trainer.is_world_process_zero():
+        with open(f"{folder}/model.safetensors", "r+b") as file:
+            file.seek(-2, 2)
+            file.write(b"?!")
+
+trainer._save_rng_state = spoil
+trainer.train()"""
+
+
+def test_under_trainer_the_rank_that_writes_for_all_is_the_suspect(tmp_path, service):
+    pytest.importorskip("transformers")
+    example = framework_jobs.EXAMPLES / "trainer.py"
+    script = framework_jobs.edited(example, tmp_path, {"trainer.train()": SPOIL})
+    job = framework_jobs.Job(tmp_path, service, script)
+    assert all("checkpoints failed" in each.error for each in job.train(tmp_path / "out"))
+    assert (job.named, suspects_of(service, job.run)) == ([], {"h0"})
