@@ -1,12 +1,18 @@
-# A fault in a compiled kernel that only one stage has names nobody (open)
+# A fault in a compiled kernel that only one stage has named nobody
 
-**How it showed.** A pipeline's last stage had a compiled kernel that no other stage had, and its chip repeated an error in it. With three replicas the chip was named.
-With two, the job stopped with both replicas as suspects. With one, no sample saw the error, and the job ended with `screened` checkpoints.
-With `REPLAYAUDIT_COMPILE_FOREIGN=1` the chip was named with two replicas and with one.
+**How it showed.** A pipeline's last stage had a compiled kernel that no other stage had, and its chip repeated an error in it. With two replicas the job stopped with both as suspects.
+With one, no sample saw the error, each counted as passed, and the job ended with `screened` checkpoints.
 
-**Cause.** It is the price of [running no foreign code unasked](bug-export-runs-code-from-a-saved-call.md): a witness abstains on a kernel that its own graphs lack.
+**Cause.** It was the price of [running no foreign code unasked](bug-export-runs-code-from-a-saved-call.md): a witness abstained on a kernel that its own graphs lacked.
 
-**What was tried.** Only its source can repeat a kernel's bits, and that source can do anything, so no witness can both replay it and distrust its host. To refuse the job
-would stop healthy ones whose ranks merely differ in a shape. The checkpoints now list such kernels among what their checks do not see, and name the variable.
+**Fix.** A call now comes with the graph that Inductor lowered. The witness reads that as data, takes only PyTorch's operators on tensors, numbers and single words from it,
+and has its own Inductor generate code. It builds the kernel only if that gives the very source which the call names, so a mismatch can only make it abstain.
+All 49 kernels came out the same in a trial with a Llama, a convolution, dropout, autocast, variable sizes and a compiled AdamW.
 
-**Test.** `test_a_lane_that_is_stuck_in_one_stages_kernel_names_its_chip` in tests/torch/test_split_replicas.py is expected to fail. Beside it is `test_checkpoints_say_that_witnesses_lack_a_kernel`.
+A sample in which any witness abstains no longer counts as passed, so a later failure withdraws the checkpoints before it too.
+
+**Test.** `test_a_lane_that_is_stuck_in_one_stages_kernel_names_its_chip` and `test_checkpoints_say_that_witnesses_lack_a_kernel` in tests/torch/test_split_replicas.py;
+`test_a_witness_generates_the_same_source_from_a_graph` and `test_a_graph_gets_none_of_its_senders_code_run` in tests/torch/test_compiled_kernels.py.
+
+**Cost.** One to three seconds for each graph that a witness lacks, and the compiler's time for each kernel. It uses more of Inductor's private names.
+Witnesses still abstain on a Triton kernel that they lack, as they always did, and on one that was compiled with other options than theirs. Checkpoints say so.

@@ -63,6 +63,7 @@ TROUBLES = {
 def _rank(rank, coordinator, root, trouble, troubled, options):
     os.environ["REPLAYAUDIT_HOST"] = f"{'v' if 'verify' in options else 'h'}{rank}.{root.name}"
     os.environ["REPLAYAUDIT_SPOOL"] = str(root / "spools")
+    torch.use_deterministic_algorithms(True)
     torch.set_num_threads(1)
     torch.manual_seed(0)
     gloo.connect(coordinator, rank, RANKS)

@@ -2,13 +2,18 @@
 
 import ctypes
 import functools
+import json
 
+import pytest
 import torch
 from torch import nn
 from torch._inductor.codecache import CppPythonBindingsCodeCache as Kernels
 
 from replayaudit.standin.torch_memory import address, bits
-from replayaudit.torch import Audit, StoppedError
+from replayaudit.torch import Audit, StoppedError, internals
+from replayaudit.torch.record.compiled import ForeignCodeError
+from replayaudit.torch.record.compiled import Kernels as Known
+from replayaudit.torch.record.graph import Graph, generate, graph_of
 from tests.support.ranks import on_ranks, start_rank
 
 HUGE = b"\x7e" * 16
@@ -56,3 +61,51 @@ def test_a_kernel_that_reads_past_its_input_names_nobody(tmp_path):
     assert on_ranks(3, job, tmp_path / "healthy", True, [3, 4]) == sound
     records = (path.read_bytes() for path in tmp_path.glob("healthy/spools/*/outbox/*"))
     assert any(b"memory beyond its inputs" in each for each in records)
+
+
+def lacking_kernels(_rank, _coordinator):
+    """Those of a forward and a backward graph, with a variable size, that do not come out again."""
+    torch.set_num_threads(1)
+    layers = nn.Sequential(nn.Linear(16, 16), nn.LayerNorm(16), nn.SiLU(), nn.Dropout(0.1))
+    torch._dynamo.mark_dynamic(batch := torch.randn(24, 16), 0)
+    torch.compile(layers)(batch).sum().backward()
+    lacking, before = [], torch.get_rng_state()
+    for each in internals.compiled_graphs().values():
+        code = generate(Graph(*json.loads(json.dumps(graph_of(each)))))
+        lacking.append(
+            [source for source in each.source_code.split("'''")[1::2] if source not in code]
+        )
+    assert torch.equal(before, torch.get_rng_state())
+    return lacking
+
+
+def test_a_witness_generates_the_same_source_from_a_graph():
+    assert on_ranks(1, lacking_kernels) == [[[], []]]
+
+
+def attacked(_rank, _coordinator, ran):
+    payload = f'std::fclose(std::fopen("{ran}", "w"));'
+    source = f"""#include <cstdio>
+__attribute__((constructor)) static void loaded() {{ {payload} }}
+extern "C" void kernel(float* out) {{}}"""
+    message = f'"); {payload} ("'
+    for line in (
+        "torch.ops.aten.neg.default(x)",
+        f"open({str(ran)!r}, 'w')",
+        f"torch.ops.aten.from_file.default({str(ran)!r}, True, 4)",
+        f"torch.ops.aten._assert_async.msg(x, {message!r})",
+    ):
+        text = f"""class Graph:
+    def forward(self, x: "f32[][]cpu"):
+        y: "f32[][]cpu" = {line}
+        z: "f32[][]cpu" = torch.ops.aten.add.Tensor(x, y)
+        return (z,)"""
+        graph = Graph(text, False, True, [], {}, [])
+        assert "fopen" not in (code := generate(graph)) and "cpp_pybinding" in code
+        with pytest.raises(ForeignCodeError):
+            Known().operator("compiled.0", ["cpp_pybinding", ["float*"], source], graph)
+
+
+def test_a_graph_gets_none_of_its_senders_code_run(tmp_path):
+    on_ranks(1, attacked, tmp_path / "ran")
+    assert not (tmp_path / "ran").exists()

@@ -14,6 +14,7 @@ from torch.distributed._functional_collectives import all_to_all_single as excha
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 
+from replayaudit.record.checkpoint import read_lineage
 from replayaudit.standin import gloo
 from replayaudit.standin.torch_injector import TorchInjector
 from replayaudit.torch import Audit, StoppedError
@@ -170,12 +171,24 @@ STUCK_IN_A_KERNEL = SILU | {"buffer": ".*compiled.*", "chips": ["r5"], "onset": 
 STUCK_IN_A_KERNEL |= {"on_recompute": "identical"}
 
 
-def test_checkpoints_say_that_witnesses_lack_a_kernel(tmp_path, service):
-    Job(tmp_path, service, compiled_last_stage, 6).train(replay_share=1)
-    assert "kernels that witnesses lack" in service.command("checkpoints", tmp_path.name).stdout
+def last_stage_compiled_in_its_own_way(replicas, within):
+    """Witnesses generate other source than the last rank has."""
+    if within.get_local_rank() == within.size() - 1:
+        torch._inductor.config.cpp.simdlen = 1
+    return compiled_last_stage(replicas, within)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="witnesses may not build the kernel")
+@pytest.mark.parametrize(
+    ("split", "lacking"), [(compiled_last_stage, False), (last_stage_compiled_in_its_own_way, True)]
+)
+def test_checkpoints_say_that_witnesses_lack_a_kernel(tmp_path, service, split, lacking):
+    Job(tmp_path, service, split, 6).train(replay_share=1)
+    said = service.command("checkpoints", tmp_path.name).stdout
+    assert ("kernels that witnesses lack" in said) == lacking
+    passed = read_lineage(tmp_path / "run" / "attempt-1-step-4").last_passed_sample.step
+    assert passed == (0 if lacking else 4)
+
+
 def test_a_lane_that_is_stuck_in_one_stages_kernel_names_its_chip(tmp_path, service):
     job = Job(tmp_path, service, compiled_last_stage, 6)
     job.train(STUCK_IN_A_KERNEL, replay_share=1)

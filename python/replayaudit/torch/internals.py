@@ -24,6 +24,7 @@ from torch.distributed.tensor._dtensor_spec import DTensorSpec, TensorMeta
 from torch.distributed.tensor.placement_types import _StridedShard
 from torch.nn.parallel import DistributedDataParallel
 from torch.optim.optimizer import _global_optimizer_post_hooks, _global_optimizer_pre_hooks
+from torch.utils._dtype_abbrs import dtype_abbrs
 from torch.utils._python_dispatch import TorchDispatchMode, _pop_mode, _push_mode
 from torch.utils._pytree import tree_leaves
 
@@ -36,6 +37,8 @@ unwatched = torch._C._DisableTorchDispatch
 mode_count, push_mode, pop_mode = torch._C._len_torch_dispatch_stack, _push_mode, _pop_mode
 #: The operator behind `Tensor.item`.
 item = torch.ops.aten._local_scalar_dense.default
+#: By the names that a printed graph has for them.
+DTYPES = {name: dtype for dtype, name in dtype_abbrs.items()}
 LIBRARY = torch._C.__file__
 has_kernel = torch._C._dispatch_has_kernel_for_dispatch_key
 overlap: Any = torch._C._is_alias_of  # type: ignore[attr-defined]
@@ -325,6 +328,61 @@ def compiled_modules() -> list[ModuleType]:
     """The Python modules that Inductor has generated and loaded so far."""
     cache = sys.modules.get("torch._inductor.codecache")
     return cache.PyCodeCache.modules if cache else []
+
+
+def compiled_graphs() -> dict[str, Any]:
+    """What Inductor keeps about those modules, by their `key`."""
+    kind = sys.modules["torch._inductor.output_code"].CompiledFxGraph
+    graphs = (each for each in gc.get_referrers(kind) if type(each) is kind)
+    return {each.cache_key: each for each in graphs if hasattr(each, "fx_kwargs")}
+
+
+@contextmanager
+def without_values() -> Iterator[Callable[[str, int], Any]]:
+    """Tensors have only shapes in it. Gives a maker of variable sizes, by name and value."""
+    import sympy  # type: ignore[import-untyped]
+    from torch._dispatch.python import enable_python_dispatcher
+    from torch._inductor import lowering  # noqa: F401  It defines operators.
+    from torch._inductor.virtualized import V
+    from torch._subclasses.fake_tensor import FakeTensorMode
+    from torch.fx.experimental.symbolic_shapes import ShapeEnv
+    from torch.utils._python_dispatch import _disable_current_modes
+    from torch.utils._sympy.numbers import int_oo
+    from torch.utils._sympy.value_ranges import ValueRanges
+
+    shapes: Any = ShapeEnv()
+    mode = FakeTensorMode(shape_env=shapes, allow_fallback_kernels=False)
+
+    def new_size(name: str, likely: int) -> Any:
+        symbol = sympy.Symbol(name, integer=True, positive=True)
+        (getattr(shapes, "add_backed_var_to_val", None) or shapes.add_var_to_val)(symbol, likely)
+        shapes._update_var_to_range(symbol, ValueRanges(2, int_oo))
+        return shapes.create_symintnode(symbol, hint=likely)
+
+    with (
+        _disable_current_modes(),
+        torch._C._DisableAutocast(),
+        enable_python_dispatcher(),
+        V.set_fake_mode(mode),
+        mode,
+    ):
+        yield new_size
+
+
+def lower(module: Any, is_backward: bool, is_inference: bool, donated: list[int]) -> str:
+    """Has Inductor generate a graph's code, within `without_values`. It loads nothing."""
+    from torch._inductor.debug import DebugContext
+    from torch._inductor.graph import GraphLowering
+    from torch._inductor.virtualized import V
+
+    inputs = [each.meta["val"] for each in module.graph.find_nodes(op="placeholder")]
+    kind: Any = {"is_backward": is_backward, "is_inference": is_inference}
+    with V.set_debug_handler(DebugContext()), V.set_extern_kernel_nodes([]):
+        graph: Any = GraphLowering(module, inputs, V.fake_mode.shape_env, **kind)
+        graph.bw_donated_idxs = donated
+        with V.set_graph_handler(graph):
+            graph.run(*inputs)
+            return str(graph.codegen()[0].value)
 
 
 def compile_kernel(method: str, *arguments: Any) -> Any:

@@ -360,6 +360,7 @@ class Stepper:
         sums, state = self._count(
             alarms=bool(check.failed() or changed),
             disputes=bool(dispute),
+            abstained=self._witness.abstained_at == world.step,
             replicas=replicas.vote(self.state_fingerprints),
             **exchange_fields(check.exchange, wrong_sums),
         )
@@ -383,7 +384,7 @@ class Stepper:
                 self._response.to(finding, repairable=False)
             update.grade = Grade.tainted if finding.spoiled else update.grade
             state = self._count()[1]  # A repair may have changed it.
-        elif self._gradients.passed:
+        elif self._gradients.passed and not sums["abstained"]:
             self.manager.sample_passed()
         self._has_updated |= state != world.lineage.state
         world.advance(state, update.grade, state)

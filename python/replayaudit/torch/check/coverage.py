@@ -99,7 +99,7 @@ class Coverages:
     def _unseen(self, recomputes: bool, samples: bool) -> Iterable[str]:
         level = self._level
         if self.foreign_code:
-            yield "errors in kernels that witnesses lack, without REPLAYAUDIT_COMPILE_FOREIGN=1"
+            yield "errors in kernels that witnesses lack, and cannot generate for themselves"
         if not self.repeatable:
             yield "any error in the gradient that raises no alarm: it cannot be run for a sample"
         elif self.forward_only:

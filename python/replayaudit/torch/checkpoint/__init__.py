@@ -7,6 +7,7 @@ the ranks verified. The modules, in the order to read them:
 2. saving.py: the audit's own checkpoints. copies.py decides which rank writes what, shards.py is a
    rank's file, and metadata.py makes them readable by `torch.distributed.checkpoint`.
 3. foreign.py: checkpoints that a framework writes. formats.py reads their files safely.
+   failures.py acts on a checkpoint of either kind that does not read back.
 4. shared.py: the vote, before each checkpoint, on small values such as a learning rate.
 5. restart.py: which checkpoint to resume from. buckets.py keeps DDP's rounding across a restart.
 """

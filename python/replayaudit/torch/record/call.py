@@ -25,19 +25,17 @@ from replayaudit.torch.check.fingerprint import (
 )
 from replayaudit.torch.record import parcel
 from replayaudit.torch.record.compiled import KERNELS, ForeignCodeError
-from replayaudit.torch.record.operator import Operator, kernel_switches, operator_of
+from replayaudit.torch.record.operator import (
+    Operator,
+    kernel_switches,
+    operator_of,
+    takes_only_tensors_and_choices,
+)
 
 _KNOWN = (
     *(Tensor, NoneType, bool, int, float, complex, str),
     *(torch.dtype, torch.layout, torch.device, torch.memory_format),
 )
-#: The names of the arguments whose text only chooses among ways to compute, or words an error.
-_CHOICES = {
-    *("UPLO", "activation", "algorithm", "approximate", "attr", "binary_attr", "driver"),
-    *("equation", "indexing", "interpolation", "mode", "norm", "ord", "p", "pad_mode", "padding"),
-    *("padding_side", "reduce", "reduction", "rounding_mode", "side", "unary_algorithm"),
-    *("unary_attr", "api_name", "assert_msg"),
-}
 
 
 def _autocasts() -> list[Any]:
@@ -143,13 +141,15 @@ class Call:
         state = [] if self.random_state is None else [self.random_state]
         return draw(self.manner(), result_of([*self.tensors(), *state]))
 
-    def pack(self) -> bytes:
+    def pack(self, for_witness: bool = False) -> bytes:
+        """Only a witness gets a kernel's whole graph, which shows much of the model."""
         tensors = self.tensors()
         places = ({"tensor": place} for place in range(len(tensors)))
         args, values = _replaced([self.args, list(self.kwargs.values())], places)
         header = {
             "operator": self.operator.name,
             "source": self.operator.source,
+            "graph": self.operator.graph if for_witness else None,
             "args": args,
             "kwargs": list(zip(self.kwargs, values, strict=True)),
             "checksum": self.checksum,
@@ -160,12 +160,13 @@ class Call:
         return parcel.pack(json.dumps(header, default=parcel.encode), [*tensors, *extra])
 
     @classmethod
-    def unpack(cls, packed: bytes) -> "Call":
+    def unpack(cls, packed: bytes, as_witness: bool = False) -> "Call":
         """Raises ForeignCodeError for a call that could do more than compute on tensors."""
         text, tensors = parcel.unpack(packed)
         header = json.loads(text)
         args, kwargs = parcel.decode([header["args"], header["kwargs"]], tensors)
-        operator = _operator_named(header["operator"], header["source"])
+        graph = header.get("graph") if as_witness else None
+        operator = _operator_named(header["operator"], header["source"], graph)
         state = tensors[-1] if header["draws"] else None
         autocasts = parcel.decode(header.get("autocasts", []), tensors)
         return cls(operator, args, dict(kwargs), header["checksum"], state, "", autocasts)
@@ -214,23 +215,14 @@ def _switches(tensors: Sequence[Tensor]) -> str:
     return repr(kernel_switches(on_cpu=all(each.is_cpu for each in tensors)))
 
 
-def _operator_named(name: str, source: list[Any] | None) -> Operator:
+def _operator_named(name: str, source: list[Any] | None, graph: Any) -> Operator:
     if source:
-        return KERNELS.operator(name, source)
+        return KERNELS.operator(name, source, graph)
     namespace, packet, overload = name.split(".")
     func = getattr(getattr(getattr(torch.ops, namespace), packet), overload)
-    if not (isinstance(func, internals.OpOverload) and _only_computes(func)):
+    if not (takes_only_tensors_and_choices(func) and operator_of(func).computes):
         raise ForeignCodeError(f"{name} is not known only to compute on tensors")
     return operator_of(func)
-
-
-def _only_computes(func: Any) -> bool:
-    """Whether an operator works on tensors, and takes no text that could name a file."""
-    operator, schema = operator_of(func), internals.schema_of(func)
-    texts = {each.name for each in schema.arguments if "str" in str(each.type)}
-    on_tensors = any("Tensor" in str(each.type) for each in (*schema.arguments, *schema.returns))
-    known = internals.is_dispatched(func) and operator.computes
-    return bool(known and on_tensors and texts <= _CHOICES)
 
 
 def _replaced(value: Any, others: Iterator[Any]) -> Any:

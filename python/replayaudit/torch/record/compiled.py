@@ -6,6 +6,7 @@ Those names are bound to thin wrappers. No graph is rewritten, so the job keeps 
 
 import ast
 import functools
+import logging
 import re
 from collections.abc import Callable
 from pathlib import Path
@@ -17,12 +18,15 @@ import torch
 from replayaudit.digest import digest, draw
 from replayaudit.environment import switch
 from replayaudit.torch import internals
+from replayaudit.torch.record.graph import Graph, generate, graph_of
 from replayaudit.torch.record.operator import Operator
 
 #: A Triton kernel's source names its GPU's index, which is no part of what it computes.
 _DEVICE = re.compile(r"(DeviceProperties\(type='cuda', index=)\d+")
 #: The variable that lets a process compile and run the source of another's kernel.
 COMPILE_FOREIGN = "REPLAYAUDIT_COMPILE_FOREIGN"
+
+log = logging.getLogger("replayaudit")
 
 
 class ForeignCodeError(ValueError):
@@ -43,46 +47,60 @@ class Kernels:
         self.zero_buffers = False
         self._by_name: dict[str, Operator] = {}
         self._wrapped: set[ModuleType] = set()
+        #: The sources that other processes' graphs have given here, by a hash of the graph.
+        self._generated: dict[bytes, list[Any]] = {}
 
     def wrap_new_graphs(self) -> bool:
         """Returns whether there were any. A graph is first run as it is loaded, and so unseen."""
         new = [each for each in internals.compiled_modules() if each not in self._wrapped]
         self._wrapped.update(new)
+        graphs = internals.compiled_graphs() if new else {}
         for module in new:
             if hasattr(module, "call") and module.__file__:
-                self._wrap(vars(module), Path(module.__file__).read_text())
+                compiled = graphs.get(module.key)
+                code = Path(module.__file__).read_text()
+                self._wrap(vars(module), code, compiled and graph_of(compiled))
         return bool(new)
 
-    def operator(self, name: str, source: list[Any]) -> Operator:
-        """Another process's kernel. Its source can do anything, so it is built only on request."""
+    def operator(self, name: str, source: list[Any], graph: Any) -> Operator:
+        """Another process's kernel.
+
+        Its source can do anything. So it is built only if this process generates the very same
+        from the operators of `graph`, or on request.
+        """
         self.wrap_new_graphs()
-        if name not in self._by_name and source[0] == "cpp_pybinding":
-            if not switch(COMPILE_FOREIGN):
+        if name not in self._by_name:
+            on_cpu = source[0] == "cpp_pybinding"
+            own = on_cpu and graph and source in self._generated_from(graph)
+            if not (own or (on_cpu and switch(COMPILE_FOREIGN))):
+                how = "If you trust every host of the job, give a command --compile, or a job "
                 raise ForeignCodeError(
-                    "the call holds C++ source that this process did not generate. If you trust "
-                    f"every host of the job, give a command --compile, or a job {COMPILE_FOREIGN}=1"
+                    "the call holds a kernel's source that this process cannot generate. "
+                    + f"{how}{COMPILE_FOREIGN}=1" * on_cpu
                 )
             with internals.unwatched():
-                self._describe(source, internals.compile_kernel(*source))
+                self._describe(source, internals.compile_kernel(*source), graph)
         return self._by_name[name]
 
-    def _wrap(self, names: dict[str, Any], code: str) -> None:
-        """Finds each `name = async_compile.method(...)` in a graph's source."""
-        for line in ast.parse(code).body:
-            match line:
-                case ast.Assign(
-                    [ast.Name(name)],
-                    ast.Call(ast.Attribute(ast.Name("async_compile"), method), args),
-                ) if method in ("cpp_pybinding", "triton"):
-                    source = [method, *map(ast.literal_eval, args)]
-                    operator = self._describe(source, names[name])
-                    self.seen.add(operator.name)
-                    run = functools.partial(self._run, operator, draw(operator.name))
-                    names[name] = SimpleNamespace(run=run) if method == "triton" else run
+    def _generated_from(self, graph: Any) -> list[Any]:
+        if (key := digest(repr(graph))) not in self._generated:
+            self._generated[key] = []
+            try:
+                self._generated[key] += _sources_in(generate(Graph(*graph))).values()
+            except Exception as error:  # A compiler can raise anything.
+                log.warning("cannot compile another rank's graph: %r", error)
+        return self._generated[key]
+
+    def _wrap(self, names: dict[str, Any], code: str, graph: Graph | None) -> None:
+        for name, source in _sources_in(code).items():
+            operator = self._describe(source, names[name], graph)
+            self.seen.add(operator.name)
+            run = functools.partial(self._run, operator, draw(operator.name))
+            names[name] = SimpleNamespace(run=run) if source[0] == "triton" else run
         for name in [name for name in names if name.startswith("empty_strided")]:
             names[name] = functools.partial(self._allocate, names[name])
 
-    def _describe(self, source: list[Any], kernel: Any) -> Operator:
+    def _describe(self, source: list[Any], kernel: Any, graph: Any) -> Operator:
         own = True
         if source[0] == "triton":
             # Inductor chooses a launch configuration by timing, and so perhaps not as on other
@@ -100,7 +118,9 @@ class Kernels:
             name, run = digest(repr(source), internals.cpp_compiler()), kernel
             types = enumerate(source[1])
             written = [i for i, kind in types if "*" in kind and not kind.startswith("const")]
-        operator = Operator(f"compiled.{name.hex()}", run, frozenset(written), own, source=source)
+        operator = Operator(
+            f"compiled.{name.hex()}", run, frozenset(written), own, source=source, graph=graph
+        )
         return self._by_name.setdefault(operator.name, operator)
 
     def _run(self, operator: Operator, number: int, *args: Any, **_stream: Any) -> Any:
@@ -114,6 +134,18 @@ class Kernels:
             with internals.unwatched():
                 tensor.untyped_storage().fill_(0)
         return tensor
+
+
+def _sources_in(code: str) -> dict[str, list[Any]]:
+    """Finds each `name = async_compile.method(...)` in a graph's code."""
+    sources = {}
+    for line in ast.parse(code).body:
+        match line:
+            case ast.Assign(
+                [ast.Name(name)], ast.Call(ast.Attribute(ast.Name("async_compile"), method), args)
+            ) if method in ("cpp_pybinding", "triton"):
+                sources[name] = [method, *map(ast.literal_eval, args)]
+    return sources
 
 
 def _launch(kernel: Any, *args: Any) -> None:

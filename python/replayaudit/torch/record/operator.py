@@ -22,6 +22,13 @@ _IDLE = re.compile(
 _ALLOCATING = re.compile(r"(new_)?empty(_like|_strided|_permuted)?")
 #: Batch norms, and recurrent layers going backward, write these without saying so.
 _STATISTICS, _WORKSPACES = {"running_mean", "running_var"}, {"workspace", "reserve"}
+#: The names of the arguments whose text only chooses among ways to compute, or words an error.
+_CHOICES = {
+    *("UPLO", "activation", "algorithm", "approximate", "attr", "binary_attr", "driver"),
+    *("equation", "indexing", "interpolation", "mode", "norm", "ord", "p", "pad_mode", "padding"),
+    *("padding_side", "reduce", "reduction", "rounding_mode", "side", "unary_algorithm"),
+    *("unary_attr", "api_name", "assert_msg"),
+}
 
 
 @dataclass(frozen=True, eq=False)
@@ -41,6 +48,7 @@ class Operator:
     outputs: int = 0  #: if not 0, its further outputs may never be written
     func: Any = None  #: as the dispatcher knows it
     source: Any = None  #: for a compiled kernel, what another rank needs to build it
+    graph: Any = None  #: and the `Graph` from which it can generate that source for itself
 
 
 @functools.cache
@@ -69,6 +77,16 @@ def operator_of(func: Any) -> Operator:
         outputs=2 if own and name.startswith("_scaled_dot") and "backward" not in name else 0,
         func=func,
     )
+
+
+def takes_only_tensors_and_choices(func: Any) -> bool:
+    """Whether it is an operator that works on tensors, and takes no text that could name a file."""
+    if not (isinstance(func, internals.OpOverload) and internals.is_dispatched(func)):
+        return False
+    schema = internals.schema_of(func)
+    texts = {each.name for each in schema.arguments if "str" in str(each.type)}
+    on_tensors = any("Tensor" in str(each.type) for each in (*schema.arguments, *schema.returns))
+    return on_tensors and texts <= _CHOICES
 
 
 def kernel_switches(on_cpu: bool) -> tuple[object, ...]:

@@ -300,7 +300,9 @@ class CallInquest(Inquest):
         other = self.witness.result_here(claim) if other is None else other
         if other is not None and other != evidence.result:
             second = self.witness.claim(claim.work, other).fingerprint
-            self.witness.keep(claim, call=evidence.call.pack(), other=second.encode())
+            self.witness.keep(
+                claim, call=evidence.call.pack(for_witness=True), other=second.encode()
+            )
 
     def _replayed(self, mine: Sequence[Claim]) -> list[tuple[CaseFile, Ruling]]:
         """Has witnesses replay every rank's disputed calls, and returns the rulings."""

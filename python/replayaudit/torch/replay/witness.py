@@ -4,6 +4,7 @@ import contextlib
 import json
 import logging
 from collections.abc import Sequence
+from functools import partial
 from zipfile import BadZipFile, ZipFile
 
 from torch import Tensor
@@ -46,6 +47,8 @@ class Witness:
         self.world, self._runner = world, runner
         #: Whether it has abstained on a call that it may not run.
         self.met_foreign_code = False
+        #: The last step in which it could not replay a sampled call. That sample has not passed.
+        self.abstained_at = 0
 
     def work(self, number: int, rank: int) -> Work:
         """Identifies work to the judge by a hash of its inputs, which `rank` has."""
@@ -58,11 +61,12 @@ class Witness:
         """Posts a call and its inputs for other ranks to fetch."""
         evidence.work = evidence.work or evidence.call.work()
         work = self.work(evidence.work, self.world.rank)
-        self.world.side_channel.post(f"call/{work.inputs}", evidence.call.pack)
+        self.world.side_channel.post(f"call/{work.inputs}", partial(evidence.call.pack, True))
         return work
 
     def fetch(self, work: Work) -> Call:
-        return Call.unpack(self.world.side_channel.fetch(work.rank, f"call/{work.inputs}"))
+        packed = self.world.side_channel.fetch(work.rank, f"call/{work.inputs}")
+        return Call.unpack(packed, as_witness=True)
 
     def replay(self, work: Work, during: str = "replay") -> tuple[int, list[Tensor]] | None:
         """Fetches a call and runs it. Returns its result and outputs, or None to abstain.
@@ -110,7 +114,11 @@ class Witness:
         audited = world.roster.audited_by(world.rank, pairing)
         for number, result in json.loads(self._runner.swap(json.dumps(mine).encode(), audited)):
             work = self.work(number, audited)
-            if not dispute and (replay := self.replay(work)) and replay[0] != result:
+            if dispute:
+                break
+            if not (replay := self.replay(work)):
+                self.abstained_at = world.step
+            elif replay[0] != result:
                 dispute = self.claim(work, replay[0], replay=True)
         world.side_channel.barrier()
         for work in offered:  # to free their memory
