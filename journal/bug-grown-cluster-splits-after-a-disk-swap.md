@@ -13,3 +13,6 @@ and listens for 5 s before it starts a new ledger. That last defence fails in a 
 **Tests.** `TestGrowReplaceAndShrink` and `TestAnEmptyNodeThatListsOnlyItselfRejoins` in `internal/ledger`.
 
 **Cost.** Adding nodes takes a rolling restart. The roster has one more field, which older releases ignore. The first start of one or two nodes with a peer port takes 5 s longer.
+
+**A set-up that once failed.** On a crowded machine, staging this case once timed out. The likely cause is a port: it chooses free ones up to 45 s before their nodes start, and under such load 2 to 4% of those were taken meanwhile.
+On addresses of its own it passed 16 of 16 times while its nodes were paused at random, and so did over 300 changes of members under kills, pauses and partitions.

@@ -103,9 +103,9 @@ func (l *Ledger) Ask(ctx context.Context, peers []Peer) []Member {
 // address.
 func (l *Ledger) serveAdd(_ http.ResponseWriter, req *http.Request) error {
 	p := Peer{Name: req.FormValue("name"), Addr: req.FormValue("addr")}
-	return l.changeRoster(req.Context(), p.Name, func(_ roster, rs reports) (voter, error) {
+	return l.changeRoster(req.Context(), p.Name, func(r roster, rs reports) (voter, error) {
 		asking := l.ask(req.Context(), p)
-		if asking.Peer != p || asking.Phase != waiting {
+		if asking.Peer != p || asking.Phase != waiting && r.voter(p.Name) != asking.voter {
 			return voter{}, fmt.Errorf("%w: no node %s is waiting at %s; start it first, with %[2]s=%[3]s in its --cluster", ErrInvalid, p.Name, p.Addr)
 		}
 		rs[p.Name] = asking
@@ -146,6 +146,9 @@ func (l *Ledger) changeRoster(ctx context.Context, name string, choose func(rost
 		in, err := choose(r, rs)
 		if err != nil {
 			return err
+		}
+		if in == r.voter(name) { // an earlier call made the change, and its answer may have been lost
+			return m.finishChange(ctx, r)
 		}
 		if err := checkQuorumAfter(r, name, in, rs); err != nil {
 			return err

@@ -380,6 +380,16 @@ func TestAChangeOfNodesWaitsForAnElection(t *testing.T) {
 	}
 }
 
+// The operator repeats a command whose answer was lost.
+func TestAddingANodeTwiceSucceeds(t *testing.T) {
+	t.Parallel()
+	c, _ := grown(t)
+	if err := c.nodes[0].remote().Add(t.Context(), c.nodes[2].Peer); err != nil {
+		t.Error(err)
+	}
+	c.expect("first guilty", c.nodes...)
+}
+
 func TestRestoreOneDiskOfThree(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
