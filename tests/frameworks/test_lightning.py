@@ -176,3 +176,23 @@ def test_a_new_run_begins_at_step_0_beside_checkpoints_only_by_order(tmp_path, s
     job.train(output, audited=False)
     assert "would begin at step 0, but its folder holds" in job.train(output)[0].error
     assert job.train(output, REPLAYAUDIT_RESUME="from-scratch")[0].error == ""
+
+
+#: It saves after step 3, and again once the epoch's validation has drawn a random number.
+SAVES_TWICE = {
+    "max_epochs=4,": """max_epochs=1, callbacks=[
+        lightning.pytorch.callbacks.ModelCheckpoint(filename="step", every_n_train_steps=3),
+        lightning.pytorch.callbacks.ModelCheckpoint(filename="epoch"),
+    ],""",
+    "    def configure_optimizers": "    def validation_step(self, *_):\n        pass\n\n"
+    "    def configure_optimizers",
+    "shuffle=True))": "shuffle=True), DataLoader(TEXT[:1]))",
+}
+
+
+def test_the_second_checkpoint_of_a_step_is_compared_with_the_second_save(tmp_path, service):
+    job, output = Job(tmp_path, service, edited(SCRIPT, tmp_path, SAVES_TWICE)), tmp_path / "out"
+    assert {each.error for each in job.train(output)} == {""}
+    [target] = output.glob("**/epoch.ckpt")
+    endings = job.train(output, REPLAYAUDIT_VERIFY=str(target), REPLAYAUDIT_HOST="v{rank}")
+    assert ({each.error for each in endings}, job.grades[target.name]) == ({""}, "clean")

@@ -70,6 +70,8 @@ class FrameworkAudit(StepAudit):
         self._resumed: Path | None = None
         self._pending: list[Pending] = []
         self._written: tuple[Path, int] | None = None
+        #: The step of the last save, and how many saves that step has had.
+        self._saves = 0, 0
         #: The attempt and step of the last checkpoint that was read back intact.
         self._intact: tuple[int, int] | None = None
         if type(framework).rescue is Framework.rescue:
@@ -225,9 +227,10 @@ class FrameworkAudit(StepAudit):
                     self._stepper.tally_state()
                     with self._stepper.held.reading():
                         self._expect(pending, self._framework.contents())
-                        self._copy.certify(pending, self._framework, self._state.device)
-                self.finish()
-                raise SystemExit(0)  # Skip the rest of the script, which may publish a model.
+                        proved = self._copy.certify(pending, self._framework, self._state.device)
+                if proved:
+                    self.finish()
+                    raise SystemExit(0)  # Skip the rest of the script, which may publish a model.
             yield pending
             return
         # A framework may save as it handles an error. That checkpoint gets no certificate.
@@ -487,6 +490,9 @@ class FrameworkAudit(StepAudit):
             restart.note_failed(self._world, lineage, path)
 
     def _expect(self, pending: Pending, contents: Mapping[str, Any]) -> None:
+        step = self.lineage.step
+        pending.nth = self._saves[1] + 1 if self._saves[0] == step else 1
+        self._saves = step, pending.nth
         pending.expected = foreign.expect(contents, self._world.rank)
         voted = self._stepper.state_fingerprints, self._stepper.small_state["buffers"]
         unsaved = foreign.unsaved(self._state, *voted, pending.expected, self._framework.derived)

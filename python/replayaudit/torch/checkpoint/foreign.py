@@ -145,6 +145,8 @@ class Pending:
     lineage: Lineage
     expected: list[Expected]
     rescue: bool
+    #: It is the job's nth save of this step. An evaluation in between may change what one holds.
+    nth: int = 1
     #: Why this rank already knows that it cannot be certified.
     problem: str = ""
     #: If it is written in the background: anything with `done()` and `result()`, such as a Future.
@@ -248,7 +250,7 @@ def unsaved(
 def certify(world: World, pending: Pending, read: Reader, device: torch.device) -> bool:
     """Reads a checkpoint back and reports it. Returns whether it is right. All ranks call it."""
     world, path = replace(world, lineage=pending.lineage), pending.path
-    key = f"expected/{world.lineage.attempt}/{world.lineage.step}"
+    key = f"expected/{world.lineage.attempt}/{world.lineage.step}/{pending.nth}"
     world.side_channel.post(key, json.dumps(pending.expected).encode())
     other = world.roster.audited_by(world.rank, 0)
     theirs = [Expected(*each) for each in json.loads(world.side_channel.fetch(other, key))]
@@ -261,7 +263,8 @@ def certify(world: World, pending: Pending, read: Reader, device: torch.device) 
 
     listing = {file.name: [file.size_bytes, file.digest] for file in files}
     facts = {"files": listing, "ranks": world.group.size, "problem": problem, "run": run_of(world)}
-    text = checkpoint.manifest_text(world.lineage, folder=str(world.folder.path), **facts)
+    facts |= {"folder": str(world.folder.path), "nth": pending.nth}
+    text = checkpoint.manifest_text(world.lineage, **facts)
     if world.rank == 0:
         with contextlib.suppress(OSError):  # A failure shows when it is read back.
             sidecar_folder(path).mkdir(exist_ok=True)

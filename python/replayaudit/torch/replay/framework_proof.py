@@ -57,6 +57,7 @@ class CopyToProve:
         refuse(world, problem)
         refuse(world, foreign.find_damage(world, path))
         refuse(world, _keep_only_compared(path, framework) if world.rank == 0 else "")
+        self._nth = checkpoint.read_manifest(foreign.sidecar_folder(path)).get("nth", 1)
         #: The checkpoint that the framework must load, or None to start at step 0.
         self.start = None
         if proved := self._proof.start:
@@ -74,17 +75,25 @@ class CopyToProve:
 
     def certify(
         self, now: foreign.Pending, framework: foreign.Framework, device: torch.device
-    ) -> None:
-        """Certifies the copy `clean`, if it holds what the verifier would save `now`."""
+    ) -> bool:
+        """Certifies the copy `clean`, if it holds what the verifier would save `now`.
+
+        Returns False if it differs, but is of a later save of this step. Otherwise a difference
+        raises StoppedError.
+        """
         world, lineage = self._world, copy.deepcopy(self._proof.lineage)
         lineage.grade, read = Grade.clean, framework.read
         lineage.ClearField("screening")
         pending = replace(now, path=self._path, lineage=lineage, rescue=False)
         problem = now.problem if world.lineage.state == lineage.state else "its state differs"
         problem = problem or foreign.mismatch(self._path, world.rank, now.expected, read, device)
-        result = draw(repr(now.expected))
+        result, early = draw(repr(now.expected)), now.nth < self._nth
+        if early and world.side_channel.all_reduce(b"y" * bool(problem)):
+            return False
         self._proof.compare_ends(world, problem, result)
         differs, unknown = foreign.unproved_part(world, pending, framework, device)
+        if early and world.side_channel.all_reduce(b"y" * bool(differs or unknown)):
+            return False
         self._proof.compare_ends(world, differs, result)
         if unknown:
             reason = f"all steps match, but the copy also holds {unknown}, which nothing proves"
@@ -93,6 +102,7 @@ class CopyToProve:
         if not foreign.certify(world, pending, read, device):
             raise StoppedError(Finding(unresolved="all steps match, but hosts differ on the files"))
         self._proof.folder.note_proved(lineage)
+        return True
 
 
 def _keep_only_compared(path: Path, framework: foreign.Framework) -> str:
