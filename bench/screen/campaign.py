@@ -205,11 +205,10 @@ class Trial:
             ] += 1
 
     def _resume_point(self, service: Service) -> str:
-        """The newest screened checkpoint, once the service has caught up."""
+        """The newest screened checkpoint, doubtful or not, once the service has caught up."""
         wait_for(lambda: not list(self.folder.glob("spool-*/outbox/*.ev")), 10)
-        return str(
-            service.ask("NewestClean", run=self.keys["id"], accept="screened").get("path", "")
-        )
+        ask = {"run": self.keys["id"], "accept": "screened", "accept_doubtful": True}
+        return str(service.ask("NewestClean", **ask).get("path", ""))
 
 
 def trial(

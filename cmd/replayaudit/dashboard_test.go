@@ -160,7 +160,7 @@ func TestTheDashboardShowsTrouble(t *testing.T) {
 	tainted[0].GetReport().Lineage.FirstBad = &pb.Point{Attempt: 1, Step: 25}
 	c.write(append(inquest, tainted...)...)
 	p.shows("verdict", "Chip <i>w0</i>", "tainted from step 25")
-	p.shows("resume", "Step 10", "step 20 of attempt 1 cannot be used")
+	p.shows("resume", "No checkpoint is recommended", "from step 10", "step 20 of attempt 1 cannot be used")
 	p.shows("timeline", "first bad step")
 
 	kill(c.nodes[1])

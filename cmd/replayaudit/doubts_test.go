@@ -13,13 +13,12 @@ import (
 )
 
 // screenBetweenSamples certifies steps 10 to 50 as screened. The last sample that passed was in step 25.
-func (c *cluster) screenBetweenSamples(named ...*pb.Chip) (paths map[uint32]string) {
+func (c *cluster) screenBetweenSamples() (paths map[uint32]string) {
 	paths = map[uint32]string{}
 	for step := uint32(10); step <= 50; step += 10 {
 		saved := fixture.Checkpoint(c.t, filepath.Join(c.dir, "checkpoints", "run"), step)
 		reports := fixture.Reports("run", step, pb.Grade_screened, saved)
 		for _, e := range reports {
-			e.GetReport().Named = named
 			e.GetReport().Lineage.Screening = &pb.Screening{Unseen: []string{"errors in attention", "errors in norms"}}
 			e.GetReport().Lineage.LastPassedSample = &pb.Point{Attempt: 1, Step: 1 + 24*min(step/30, 1)}
 		}
@@ -59,12 +58,66 @@ func TestTheCheckpointBeforeTheLastPassedSampleIsPinnedInAdvance(t *testing.T) {
 		return pinned(20) && pinned(50) && !pinned(10) && !pinned(30) && !pinned(40)
 	})
 	c.failSample()
-	expect(t, "resume run"+c.service, 0, "Resume from step 20", "3 withdrawn", "replayaudit verify")
+	expect(t, "resume run --accept-doubtful"+c.service, 0, "Resume from step 20", "3 withdrawn", "replayaudit verify")
 
 	kill(c.nodes[0])
 	c.start(0)
 	c.leader(0)
-	expect(t, "resume run"+c.service, 0, "Resume from step 20")
+	expect(t, "resume run --accept-doubtful"+c.service, 0, "Resume from step 20")
+}
+
+func TestNoUnprovedStepOfAFaultyChipIsRecommendedWithoutAnOrder(t *testing.T) {
+	t.Parallel()
+	for name, accuse := range map[string]func(c *cluster){
+		"named":        func(c *cluster) { c.write(fixture.Inquest("run", 55, 2)...) },
+		"lone suspect": func(c *cluster) { c.write(untraced("run", 55, 2)...) },
+		"known only to the job": func(c *cluster) {
+			fixture.Must(c.t, os.MkdirAll(filepath.Join(c.job("run").Membership.Folder, "doubtful", "1-0-1"), 0o777))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1)
+			c.certify("run", 0, pb.Grade_screened)
+			paths := c.screenBetweenSamples()
+			accuse(c)
+			c.drain()
+			supervise := "supervise run --hosts h0 --need 1 --grace 0s --settle 0s" + c.service
+			for _, line := range []string{"resume run" + c.service, supervise + " -- echo started"} {
+				if printed := expect(t, line, exitFinding, "replayaudit verify", "--accept-doubtful"); printed != "" {
+					t.Errorf("%s printed %s", line, printed)
+				}
+			}
+			expect(t, "resume run --accept-doubtful"+c.service, 0, paths[50]+"\n", "It is doubtful")
+			said, _ := command(strings.Fields(supervise + " --accept-doubtful -- printenv REPLAYAUDIT_RESUME REPLAYAUDIT_ACCEPT_DOUBTFUL")...).Output()
+			if !strings.HasPrefix(string(said), paths[50]+"\n1\n") {
+				t.Errorf("the job was given %s", said)
+			}
+
+			c.write(fixture.Reports("run", 30, pb.Grade_clean, fixture.Checkpoint(t, t.TempDir(), 30))...)
+			c.drain()
+			expect(t, "resume run --accept screened"+c.service, 0, "Resume from step 30")
+		})
+	}
+}
+
+func TestAWithdrawnCheckpointIsTheLastThatIsAcceptedAndATaintedOneNever(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.certify("run", 0, pb.Grade_screened)
+	paths := c.screenBetweenSamples()
+	c.failSample()
+	fixture.Eventually(t, "all that could be given is pinned", func() bool {
+		feedback, _ := os.ReadFile(filepath.Join(c.spool("h0"), "runs", c.job("run").Run+".json"))
+		return strings.Contains(string(feedback), paths[20]) && strings.Contains(string(feedback), paths[50])
+	})
+	fixture.Must(t, os.RemoveAll(paths[10]))
+	fixture.Must(t, os.RemoveAll(paths[20]))
+	expect(t, "resume run"+c.service, exitFinding, "after step 0")
+	expect(t, "resume run --accept-doubtful"+c.service, 0, paths[50]+"\n", "It is WITHDRAWN")
+	c.write(untraced("run", 35, 1)...)
+	c.drain()
+	expect(t, "resume run --accept-doubtful"+c.service, 0, paths[30]+"\n")
 }
 
 // The job may not know: it can have resumed just before the doubt reached the service.
@@ -72,7 +125,7 @@ func TestASupervisorRestartsAJobWhoseCheckpointsAreWithdrawn(t *testing.T) {
 	t.Parallel()
 	c, starts := startCluster(t, 1), filepath.Join(t.TempDir(), "starts")
 	job := `echo "from $REPLAYAUDIT_RESUME." >> ` + starts + `; [ -n "$REPLAYAUDIT_RESUME" ] || exec sleep 120`
-	background(t, "supervise", "run", c.service[1:], "--hosts=h0,h1,h2,h3", "--need=4", "--grace=0s", "--settle=0s", "--", "sh", "-c", job)
+	background(t, "supervise", "run", c.service[1:], "--hosts=h0,h1,h2,h3", "--need=4", "--accept-doubtful", "--grace=0s", "--settle=0s", "--", "sh", "-c", job)
 	awaitStart := func(from string) {
 		fixture.Eventually(t, "the job starts from "+from, func() bool {
 			lines, _ := os.ReadFile(starts)
@@ -89,14 +142,19 @@ func TestTheDashboardShowsDoubtsAndNamedChipsInUse(t *testing.T) {
 	t.Parallel()
 	p, c := openBrowser(t), startCluster(t, 1)
 	p.do(chromedp.Navigate("http://" + c.addresses[0] + "#run=run"))
+	c.screenBetweenSamples()
+	p.shows("resume", "Step 50 is only screened", "Its checks do not see: errors in attention; errors in norms.")
 	inquest := fixture.Inquest("earlier", 5, 3)
 	c.write(inquest...)
-	c.screenBetweenSamples(inquest[0].Sender)
+	reports := fixture.Reports("run", 52, pb.Grade_screened, fixture.Checkpoint(t, filepath.Join(c.dir, "checkpoints", "run"), 52))
+	for _, e := range reports {
+		e.GetReport().Named = []*pb.Chip{inquest[0].Sender}
+	}
+	c.write(reports...)
 	p.shows("verdict", "Training on named chips", "h3w0")
-	p.shows("resume", "Step 50 is only screened, and doubtful", "5 unproved checkpoints", "replayaudit verify")
-	p.shows("resume", "Its checks do not see: errors in attention; errors in norms.")
+	p.shows("resume", "No checkpoint is recommended", "6 unproved checkpoints", "replayaudit verify", "--accept-doubtful")
 	c.failSample()
-	p.shows("verdict", "3 checkpoints withdrawn")
-	p.shows("resume", "Step 20 is only screened")
+	p.shows("verdict", "4 checkpoints withdrawn")
+	p.shows("resume", "No checkpoint is recommended", "4 withdrawn")
 	p.screenshot("doubts")
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -31,12 +32,12 @@ func count(n int, noun string) string {
 
 // describeDoubtful says which checkpoints are in doubt, and how to prove them.
 func describeDoubtful(d *api.Doubtful) string {
-	which, fate := describeStep(d.Newest), "still offered"
+	which, fate := describeStep(d.Newest), "not recommended"
 	if d.Checkpoints > 1 {
 		which = describeStep(d.Oldest) + " to " + which
 	}
 	if d.Withdrawn > 0 {
-		fate = fmt.Sprintf("%d withdrawn", d.Withdrawn)
+		fate = fmt.Sprintf("not recommended, %d withdrawn", d.Withdrawn)
 	}
 	suspects := ""
 	for _, chip := range d.Suspects[:min(len(d.Suspects), 16)] {
@@ -48,8 +49,8 @@ func describeDoubtful(d *api.Doubtful) string {
 	if d.VerifiersAgree {
 		suspects = " Two verifiers agree on another result." + suspects
 	}
-	return fmt.Sprintf("DOUBTFUL: %s (%s), %s. Of the newest: %s.%s\n    A PyTorch job can prove its steps on other machines: %s",
-		count(int(d.Checkpoints), "unproved checkpoint"), which, fate, d.Newest.Doubt, suspects, d.VerifyCommand)
+	return fmt.Sprintf("DOUBTFUL: %s (%s), %s. Of the newest: %s.%s\n    %s",
+		count(int(d.Checkpoints), "unproved checkpoint"), which, fate, d.Newest.Doubt, suspects, client.WaysOn(d))
 }
 
 // printDoubtful does nothing if no checkpoint is doubtful.

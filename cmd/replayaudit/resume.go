@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -19,7 +21,8 @@ func init() {
 		Short: "Print the path of the checkpoint to resume from",
 		Long: `Print the path of the newest checkpoint whose files are intact, and nothing else. By default
 it has the best grade that the run has earned: clean if there is one, else screened, else sampled.
-A checkpoint of step 0 is given only if there is no other, and none that the run's folder notes as withdrawn.
+It holds no unproved step of a chip that is named or the lone suspect, unless you give --accept-doubtful.
+A checkpoint of step 0 is given only if there is no other, not even a doubtful one.
 Its grade and other explanations go to standard error. If this machine can see the files, it reads them once more,
 also those that the service takes for lost.
 Of a checkpoint over 1 GiB it reads only the manifest, and checks the others' sizes: the ranks hash them as they load it, and
@@ -27,18 +30,22 @@ mark it if it has rotted, so that it is passed over from then on.
 
 Exit codes:
   0  a path was printed
-  1  there is no usable checkpoint of that grade, or the folder has checkpoints that the service does not know`,
+  1  there is no usable checkpoint of that grade that is not in doubt, or the folder has checkpoints that the service does not know`,
 		Example: `  path=$(replayaudit resume my-run) && train.py --resume "$path"
   replayaudit resume my-run --accept clean --json`,
 		Args: oneRun,
 	}
-	accept := acceptFlag(cmd)
+	accept, acceptDoubtful := acceptFlag(cmd), acceptDoubtfulFlag(cmd)
 	addQuery(cmd, func(ctx context.Context, q *query, args []string) error {
 		grade, err := accept()
 		if err != nil {
 			return err
 		}
-		answer, verified, err := q.resume(ctx, args[0], grade)
+		doubtful, err := acceptDoubtful()
+		if err != nil {
+			return err
+		}
+		answer, verified, err := q.resume(ctx, args[0], grade, doubtful)
 		if err != nil {
 			return err
 		}
@@ -54,7 +61,9 @@ Exit codes:
 		}
 		fmt.Fprintf(q.err, "Resume from %s: %s.\n", describeStep(answer), explainGrade(answer))
 		printUnseen(q.err, "Its checks do not see:", answer.Screening)
-		if answer.Doubt != "" {
+		if answer.Withdrawn {
+			fmt.Fprintf(q.err, "It is WITHDRAWN, and may well hold an error: %s.\n", answer.Doubt)
+		} else if answer.Doubt != "" {
 			fmt.Fprintf(q.err, "It is doubtful: %s.\n", answer.Doubt)
 		}
 		if answer.Rival != nil {
@@ -71,7 +80,7 @@ Exit codes:
 }
 
 // resume asks where a run should resume, and holds the answer against the run's folder.
-func (q *query) resume(ctx context.Context, run string, accept pb.Grade) (answer *api.NewestCleanResponse, verified bool, err error) {
+func (q *query) resume(ctx context.Context, run string, accept pb.Grade, doubtful bool) (answer *api.NewestCleanResponse, verified bool, err error) {
 	folder := q.folder
 	if folder == "" {
 		status, err := ask(ctx, q, apiconnect.AuditClient.Status, &api.StatusRequest{Run: run})
@@ -82,7 +91,7 @@ func (q *query) resume(ctx context.Context, run string, accept pb.Grade) (answer
 			folder = each.Folder
 		}
 	}
-	answer, verified, err = client.Resume(run, accept, client.HeedingFolder(folder, func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
+	answer, verified, err = client.Resume(run, accept, client.HeedingFolder(folder, doubtful, func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
 		return ask(ctx, q, apiconnect.AuditClient.NewestClean, request)
 	}))
 	if exit := (exitError{}); errors.As(err, &exit) && exit.code == exitUnknownRun && client.HasCheckpoints(folder) {
@@ -107,6 +116,25 @@ func acceptFlag(cmd *cobra.Command) func() (pb.Grade, error) {
 			return grade, nil
 		}
 		return 0, fmt.Errorf("--accept takes best, clean, screened or sampled, not %q", *accept)
+	}
+}
+
+// acceptDoubtfulFlag adds --accept-doubtful to cmd. The function that it returns reads the flag, or else its variable.
+func acceptDoubtfulFlag(cmd *cobra.Command) func() (bool, error) {
+	given := cmd.Flags().Bool("accept-doubtful", false,
+		"also take a doubtful checkpoint, or failing that a withdrawn one; it keeps its mark (default $"+client.AcceptDoubtful+")")
+	return func() (bool, error) {
+		if cmd.Flags().Changed("accept-doubtful") {
+			return *given, nil
+		}
+		switch value := os.Getenv(client.AcceptDoubtful); strings.ToLower(value) {
+		case "1", "true", "yes", "on":
+			return true, nil
+		case "", "0", "false", "no", "off":
+			return false, nil
+		default:
+			return false, fmt.Errorf("%s is %q: give 1 or 0", client.AcceptDoubtful, value)
+		}
 	}
 }
 

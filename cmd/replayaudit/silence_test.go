@@ -182,7 +182,7 @@ func TestASupervisorLeavesALoneSuspectOutAndResumesBeforeItsStep(t *testing.T) {
 	c.write(append(untraced("run", 15, 1), untraced("run", 16, 0, 2)...)...)
 	c.drain()
 	// The job that is started here reports nothing, so the run stays tainted and the supervisor gives up.
-	supervise := "supervise run --hosts h0,h1,h2,h3 --accept screened --grace 0s --settle 0s" + c.service
+	supervise := "supervise run --hosts h0,h1,h2,h3 --accept screened --accept-doubtful --grace 0s --settle 0s" + c.service
 	expect(t, supervise+" --need 3 -- printenv REPLAYAUDIT_HOSTS REPLAYAUDIT_RESUME", exitFinding,
 		"h0,h2,h3\n", "step-10\n", "leaving out the lone suspect", "no verdict")
 	expect(t, supervise+" --need 4 -- printenv REPLAYAUDIT_HOSTS", exitFinding, "h0,h2,h3,h1\n", "no spare is left")

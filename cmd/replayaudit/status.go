@@ -76,6 +76,8 @@ func printStatus(out io.Writer, status *api.StatusResponse, folder string) {
 		if c := r.Resume; c != nil {
 			fmt.Fprintf(out, "  resume from %s: %s\n    %s\n", describeStep(c), explainGrade(c), c.Path)
 			printUnseen(out, "  its checks do not see:", c.Screening)
+		} else if r.Doubtful != nil {
+			fmt.Fprintln(out, "  no checkpoint is recommended")
 		} else {
 			fmt.Fprintln(out, "  no certified checkpoint is usable")
 		}

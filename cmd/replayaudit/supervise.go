@@ -27,6 +27,8 @@ func init() {
 newest clean checkpoint. A job whose training turns out to be tainted is stopped and restarted too, and
 so is one that fails for another reason, up to twice from one place.
 If an unresolved case suspects one host alone, that host is left out without a verdict, while spares last.
+If every checkpoint after step 0 holds unproved steps of such a chip, it stops: run 'replayaudit verify',
+or give --accept-doubtful.
 
 COMMAND starts the whole job and ends with it. It finds in its environment:
   REPLAYAUDIT_RUN         the run's name
@@ -35,6 +37,7 @@ COMMAND starts the whole job and ends with it. It finds in its environment:
   REPLAYAUDIT_OFFERED     the same, which tells the library that the job is supervised
   REPLAYAUDIT_OFFERED_BY  the service that was asked
   REPLAYAUDIT_ACCEPT      the lowest grade to resume from, if one is known
+  REPLAYAUDIT_ACCEPT_DOUBTFUL  1 with --accept-doubtful, else 0
   REPLAYAUDIT_VERIFY      only for a verifier: the checkpoint to prove
 It must pass them all on to its workers. A PyTorch job asks the service again whenever its workers
 start, and begins at step 0 only in a folder without checkpoints.
@@ -50,6 +53,7 @@ Exit codes:
       sh -c 'exec srun --nodelist "$REPLAYAUDIT_HOSTS" train.py --resume "$REPLAYAUDIT_RESUME"'`,
 	}
 	addresses, accept, flags := serviceAddresses(cmd), acceptFlag(cmd), cmd.Flags()
+	acceptDoubtful := acceptDoubtfulFlag(cmd)
 	flags.StringSliceVar(&config.Hosts, "hosts", nil, "the hosts that the job may use, spares last, named as their workers name them")
 	flags.StringVar(&config.Folder, "folder", "", "the run's folder, so that no other job with the same name is taken for this one")
 	flags.IntVar(&config.Need, "need", 0, "how many of them it runs on")
@@ -76,6 +80,9 @@ Exit codes:
 		}
 		if config.Accept, err = accept(); err != nil || identity.CheckRun(config.Run) != nil {
 			return cmp.Or(err, identity.CheckRun(config.Run))
+		}
+		if config.AcceptDoubtful, err = acceptDoubtful(); err != nil {
+			return err
 		}
 		if *verify {
 			if len(config.Hosts) < 2*config.Need {

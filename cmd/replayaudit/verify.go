@@ -213,7 +213,7 @@ func (v *verifier) newest(ctx context.Context) (_ *api.CheckpointStatus, err err
 			return nil, err
 		}
 	}
-	offer, err := ask(ctx, v.q, apiconnect.AuditClient.NewestClean, &api.NewestCleanRequest{Run: v.run, Accept: pb.Grade_sampled})
+	offer, err := ask(ctx, v.q, apiconnect.AuditClient.NewestClean, &api.NewestCleanRequest{Run: v.run, Accept: pb.Grade_sampled, AcceptDoubtful: true})
 	if err != nil {
 		return nil, err
 	}

@@ -15,7 +15,7 @@ answer=$?
 if [ $answer = 4 ] && ! compgen -G './checkpoints/attempt-*-step-[1-9]*' >/dev/null; then
     resume=
 elif [ $answer != 0 ]; then
-    exit 1 # To start over is for a person to decide.
+    exit 1 # To start over, or to go on from a doubtful checkpoint, is for a person to decide.
 fi
 
 # Put your own training command here. Its workers must call each host what Slurm calls it.

@@ -127,7 +127,7 @@ func (x MachineHistory_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MachineHistory_State.Descriptor instead.
 func (MachineHistory_State) EnumDescriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{20, 0}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{21, 0}
 }
 
 type SubmitRequest struct {
@@ -567,7 +567,14 @@ type NewestCleanRequest struct {
 	Unusable []*FileCheck `protobuf:"bytes,4,rep,name=unusable,proto3" json:"unusable,omitempty"`
 	// The caller will read the files itself, so do not skip a checkpoint that the service takes for lost.
 	// Such a one is given as `available`, with what was found in `problem`.
-	Recheck       bool `protobuf:"varint,33,opt,name=recheck,proto3" json:"recheck,omitempty"`
+	Recheck bool `protobuf:"varint,33,opt,name=recheck,proto3" json:"recheck,omitempty"`
+	// Also take a doubtful checkpoint. Without this, step 0 is not given in place of one that is in doubt.
+	AcceptDoubtful bool `protobuf:"varint,62,opt,name=accept_doubtful,json=acceptDoubtful,proto3" json:"accept_doubtful,omitempty"`
+	// With `accept_doubtful`: take a withdrawn one if no other comes after step 0. `--accept-doubtful` sets
+	// both. A tainted or disputed checkpoint is never given.
+	AcceptWithdrawn bool `protobuf:"varint,64,opt,name=accept_withdrawn,json=acceptWithdrawn,proto3" json:"accept_withdrawn,omitempty"`
+	// What the job has noted in the run's folder, at most 4,096. They count in this answer only.
+	Noted         []*NotedDoubt `protobuf:"bytes,63,rep,name=noted,proto3" json:"noted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -637,6 +644,89 @@ func (x *NewestCleanRequest) GetRecheck() bool {
 	return false
 }
 
+func (x *NewestCleanRequest) GetAcceptDoubtful() bool {
+	if x != nil {
+		return x.AcceptDoubtful
+	}
+	return false
+}
+
+func (x *NewestCleanRequest) GetAcceptWithdrawn() bool {
+	if x != nil {
+		return x.AcceptWithdrawn
+	}
+	return false
+}
+
+func (x *NewestCleanRequest) GetNoted() []*NotedDoubt {
+	if x != nil {
+		return x.Noted
+	}
+	return nil
+}
+
+// NotedDoubt puts the steps that follow `after` in doubt, up to the end of an attempt. Its case may
+// still be waiting in the hosts' spools.
+type NotedDoubt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         *pb.Point              `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	LastAttempt   uint32                 `protobuf:"varint,2,opt,name=last_attempt,json=lastAttempt,proto3" json:"last_attempt,omitempty"`
+	Withdrawn     bool                   `protobuf:"varint,3,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NotedDoubt) Reset() {
+	*x = NotedDoubt{}
+	mi := &file_replayaudit_api_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NotedDoubt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NotedDoubt) ProtoMessage() {}
+
+func (x *NotedDoubt) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NotedDoubt.ProtoReflect.Descriptor instead.
+func (*NotedDoubt) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *NotedDoubt) GetAfter() *pb.Point {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *NotedDoubt) GetLastAttempt() uint32 {
+	if x != nil {
+		return x.LastAttempt
+	}
+	return 0
+}
+
+func (x *NotedDoubt) GetWithdrawn() bool {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return false
+}
+
 // The checkpoint with the highest (attempt, step) that has the grade asked for and usable files.
 // If none is usable, the highest with `available` false. If there is none, `path` is empty and
 // `grade` is `pending`.
@@ -667,8 +757,9 @@ type NewestCleanResponse struct {
 	Rival *CheckpointStatus `protobuf:"bytes,20,opt,name=rival,proto3" json:"rival,omitempty"`
 	// With `with_files`: this node has seen the checkpoint's folder, and no longer does. That may be an outage.
 	Vanished bool `protobuf:"varint,33,opt,name=vanished,proto3" json:"vanished,omitempty"`
-	// As in CheckpointStatus.
-	Doubt string `protobuf:"bytes,60,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// As in CheckpointStatus. Only `accept_doubtful` gives such a one.
+	Doubt     string `protobuf:"bytes,60,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	Withdrawn bool   `protobuf:"varint,62,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	// All of the run's doubtful checkpoints, if it has any.
 	Doubtful *Doubtful `protobuf:"bytes,61,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	// Set by `replayaudit resume` if it checked only the size of some files, as of a large checkpoint.
@@ -679,7 +770,7 @@ type NewestCleanResponse struct {
 
 func (x *NewestCleanResponse) Reset() {
 	*x = NewestCleanResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[7]
+	mi := &file_replayaudit_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +782,7 @@ func (x *NewestCleanResponse) String() string {
 func (*NewestCleanResponse) ProtoMessage() {}
 
 func (x *NewestCleanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[7]
+	mi := &file_replayaudit_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +795,7 @@ func (x *NewestCleanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewestCleanResponse.ProtoReflect.Descriptor instead.
 func (*NewestCleanResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{7}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NewestCleanResponse) GetAttempt() uint32 {
@@ -819,6 +910,13 @@ func (x *NewestCleanResponse) GetDoubt() string {
 	return ""
 }
 
+func (x *NewestCleanResponse) GetWithdrawn() bool {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return false
+}
+
 func (x *NewestCleanResponse) GetDoubtful() *Doubtful {
 	if x != nil {
 		return x.Doubtful
@@ -855,9 +953,9 @@ type CheckpointStatus struct {
 	Disputed bool `protobuf:"varint,13,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	// Its folder is gone, and a newer checkpoint of at least its grade is usable. That is what retention does.
 	Removed bool `protobuf:"varint,14,opt,name=removed,proto3" json:"removed,omitempty"`
-	// Why it is doubtful, if it is. See Doubtful. Not set in a Watch.
+	// Why it is doubtful, and so not recommended, if it is. See Doubtful. Not set in a Watch.
 	Doubt string `protobuf:"bytes,60,opt,name=doubt,proto3" json:"doubt,omitempty"`
-	// It is so doubtful that it is not offered until `verify` has proved it. Not set in a Watch.
+	// It is doubtful, and there is evidence of an error in its steps. Not set in a Watch.
 	Withdrawn     bool `protobuf:"varint,61,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -865,7 +963,7 @@ type CheckpointStatus struct {
 
 func (x *CheckpointStatus) Reset() {
 	*x = CheckpointStatus{}
-	mi := &file_replayaudit_api_proto_msgTypes[8]
+	mi := &file_replayaudit_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +975,7 @@ func (x *CheckpointStatus) String() string {
 func (*CheckpointStatus) ProtoMessage() {}
 
 func (x *CheckpointStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[8]
+	mi := &file_replayaudit_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +988,7 @@ func (x *CheckpointStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointStatus.ProtoReflect.Descriptor instead.
 func (*CheckpointStatus) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{8}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CheckpointStatus) GetAttempt() uint32 {
@@ -1005,10 +1103,10 @@ func (x *CheckpointStatus) GetWithdrawn() bool {
 	return false
 }
 
-// Doubtful sums up the screened and sampled checkpoints that hold unproved steps of a named chip. They
-// are still offered, unless a sample found an error that the checks had missed: that withdraws all
-// since the chip's last passed sample, even if the chip is only a suspect. So does one verifier's
-// dissent, for all that descend from that step.
+// Doubtful sums up the screened and sampled checkpoints that hold unproved steps of a chip that is
+// named or a lone suspect. None is recommended. A sample that found an error which the checks had missed
+// withdraws all since the chip's last passed sample, even if the chip is one of several suspects. So
+// does one verifier's dissent, for all that descend from that step.
 type Doubtful struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Checkpoints uint32                 `protobuf:"varint,1,opt,name=checkpoints,proto3" json:"checkpoints,omitempty"`
@@ -1033,7 +1131,7 @@ type Doubtful struct {
 
 func (x *Doubtful) Reset() {
 	*x = Doubtful{}
-	mi := &file_replayaudit_api_proto_msgTypes[9]
+	mi := &file_replayaudit_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1143,7 @@ func (x *Doubtful) String() string {
 func (*Doubtful) ProtoMessage() {}
 
 func (x *Doubtful) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[9]
+	mi := &file_replayaudit_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1156,7 @@ func (x *Doubtful) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubtful.ProtoReflect.Descriptor instead.
 func (*Doubtful) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{9}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Doubtful) GetCheckpoints() uint32 {
@@ -1136,7 +1234,7 @@ type VerdictsRequest struct {
 
 func (x *VerdictsRequest) Reset() {
 	*x = VerdictsRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[10]
+	mi := &file_replayaudit_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1246,7 @@ func (x *VerdictsRequest) String() string {
 func (*VerdictsRequest) ProtoMessage() {}
 
 func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[10]
+	mi := &file_replayaudit_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1259,7 @@ func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsRequest.ProtoReflect.Descriptor instead.
 func (*VerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{10}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *VerdictsRequest) GetRun() string {
@@ -1199,7 +1297,7 @@ type VerdictsResponse struct {
 
 func (x *VerdictsResponse) Reset() {
 	*x = VerdictsResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[11]
+	mi := &file_replayaudit_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1309,7 @@ func (x *VerdictsResponse) String() string {
 func (*VerdictsResponse) ProtoMessage() {}
 
 func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[11]
+	mi := &file_replayaudit_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1322,7 @@ func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsResponse.ProtoReflect.Descriptor instead.
 func (*VerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{11}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VerdictsResponse) GetStale() bool {
@@ -1285,7 +1383,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_replayaudit_api_proto_msgTypes[12]
+	mi := &file_replayaudit_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1395,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[12]
+	mi := &file_replayaudit_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1408,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{12}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Verdict) GetId() string {
@@ -1429,7 +1527,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_replayaudit_api_proto_msgTypes[13]
+	mi := &file_replayaudit_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1539,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[13]
+	mi := &file_replayaudit_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1552,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{13}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Witness) GetHost() string {
@@ -1490,7 +1588,7 @@ type CheckpointsRequest struct {
 
 func (x *CheckpointsRequest) Reset() {
 	*x = CheckpointsRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[14]
+	mi := &file_replayaudit_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1600,7 @@ func (x *CheckpointsRequest) String() string {
 func (*CheckpointsRequest) ProtoMessage() {}
 
 func (x *CheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[14]
+	mi := &file_replayaudit_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1613,7 @@ func (x *CheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{14}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CheckpointsRequest) GetRun() string {
@@ -1551,7 +1649,7 @@ type CheckpointsResponse struct {
 
 func (x *CheckpointsResponse) Reset() {
 	*x = CheckpointsResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[15]
+	mi := &file_replayaudit_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1661,7 @@ func (x *CheckpointsResponse) String() string {
 func (*CheckpointsResponse) ProtoMessage() {}
 
 func (x *CheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[15]
+	mi := &file_replayaudit_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1674,7 @@ func (x *CheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{15}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CheckpointsResponse) GetStale() bool {
@@ -1621,7 +1719,7 @@ type MachineRequest struct {
 
 func (x *MachineRequest) Reset() {
 	*x = MachineRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[16]
+	mi := &file_replayaudit_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1731,7 @@ func (x *MachineRequest) String() string {
 func (*MachineRequest) ProtoMessage() {}
 
 func (x *MachineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[16]
+	mi := &file_replayaudit_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1744,7 @@ func (x *MachineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineRequest.ProtoReflect.Descriptor instead.
 func (*MachineRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{16}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MachineRequest) GetMachine() string {
@@ -1688,7 +1786,7 @@ type MachineResponse struct {
 
 func (x *MachineResponse) Reset() {
 	*x = MachineResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[17]
+	mi := &file_replayaudit_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1798,7 @@ func (x *MachineResponse) String() string {
 func (*MachineResponse) ProtoMessage() {}
 
 func (x *MachineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[17]
+	mi := &file_replayaudit_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1811,7 @@ func (x *MachineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineResponse.ProtoReflect.Descriptor instead.
 func (*MachineResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{17}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MachineResponse) GetStale() bool {
@@ -1761,7 +1859,7 @@ type MachinesRequest struct {
 
 func (x *MachinesRequest) Reset() {
 	*x = MachinesRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[18]
+	mi := &file_replayaudit_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1871,7 @@ func (x *MachinesRequest) String() string {
 func (*MachinesRequest) ProtoMessage() {}
 
 func (x *MachinesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[18]
+	mi := &file_replayaudit_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1884,7 @@ func (x *MachinesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachinesRequest.ProtoReflect.Descriptor instead.
 func (*MachinesRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{18}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MachinesRequest) GetHost() string {
@@ -1808,7 +1906,7 @@ type MachinesResponse struct {
 
 func (x *MachinesResponse) Reset() {
 	*x = MachinesResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[19]
+	mi := &file_replayaudit_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1918,7 @@ func (x *MachinesResponse) String() string {
 func (*MachinesResponse) ProtoMessage() {}
 
 func (x *MachinesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[19]
+	mi := &file_replayaudit_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1931,7 @@ func (x *MachinesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachinesResponse.ProtoReflect.Descriptor instead.
 func (*MachinesResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{19}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MachinesResponse) GetStale() bool {
@@ -1872,7 +1970,7 @@ type MachineHistory struct {
 
 func (x *MachineHistory) Reset() {
 	*x = MachineHistory{}
-	mi := &file_replayaudit_api_proto_msgTypes[20]
+	mi := &file_replayaudit_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +1982,7 @@ func (x *MachineHistory) String() string {
 func (*MachineHistory) ProtoMessage() {}
 
 func (x *MachineHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[20]
+	mi := &file_replayaudit_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +1995,7 @@ func (x *MachineHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineHistory.ProtoReflect.Descriptor instead.
 func (*MachineHistory) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{20}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MachineHistory) GetHost() string {
@@ -1957,7 +2055,7 @@ type Suspicion struct {
 
 func (x *Suspicion) Reset() {
 	*x = Suspicion{}
-	mi := &file_replayaudit_api_proto_msgTypes[21]
+	mi := &file_replayaudit_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2067,7 @@ func (x *Suspicion) String() string {
 func (*Suspicion) ProtoMessage() {}
 
 func (x *Suspicion) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[21]
+	mi := &file_replayaudit_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2080,7 @@ func (x *Suspicion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspicion.ProtoReflect.Descriptor instead.
 func (*Suspicion) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{21}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Suspicion) GetRun() string {
@@ -2029,7 +2127,7 @@ type VerdictRequest struct {
 
 func (x *VerdictRequest) Reset() {
 	*x = VerdictRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[22]
+	mi := &file_replayaudit_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2139,7 @@ func (x *VerdictRequest) String() string {
 func (*VerdictRequest) ProtoMessage() {}
 
 func (x *VerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[22]
+	mi := &file_replayaudit_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2152,7 @@ func (x *VerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictRequest.ProtoReflect.Descriptor instead.
 func (*VerdictRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{22}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *VerdictRequest) GetId() string {
@@ -2080,7 +2178,7 @@ type VerdictResponse struct {
 
 func (x *VerdictResponse) Reset() {
 	*x = VerdictResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[23]
+	mi := &file_replayaudit_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2190,7 @@ func (x *VerdictResponse) String() string {
 func (*VerdictResponse) ProtoMessage() {}
 
 func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[23]
+	mi := &file_replayaudit_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2203,7 @@ func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictResponse.ProtoReflect.Descriptor instead.
 func (*VerdictResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{23}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *VerdictResponse) GetStale() bool {
@@ -2151,7 +2249,7 @@ type HelloRequest struct {
 
 func (x *HelloRequest) Reset() {
 	*x = HelloRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[24]
+	mi := &file_replayaudit_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2261,7 @@ func (x *HelloRequest) String() string {
 func (*HelloRequest) ProtoMessage() {}
 
 func (x *HelloRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[24]
+	mi := &file_replayaudit_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2274,7 @@ func (x *HelloRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HelloRequest.ProtoReflect.Descriptor instead.
 func (*HelloRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{24}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{25}
 }
 
 type HelloResponse struct {
@@ -2193,7 +2291,7 @@ type HelloResponse struct {
 
 func (x *HelloResponse) Reset() {
 	*x = HelloResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[25]
+	mi := &file_replayaudit_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2303,7 @@ func (x *HelloResponse) String() string {
 func (*HelloResponse) ProtoMessage() {}
 
 func (x *HelloResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[25]
+	mi := &file_replayaudit_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2316,7 @@ func (x *HelloResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HelloResponse.ProtoReflect.Descriptor instead.
 func (*HelloResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{25}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HelloResponse) GetNode() string {
@@ -2264,7 +2362,7 @@ type RepairRequest struct {
 
 func (x *RepairRequest) Reset() {
 	*x = RepairRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[26]
+	mi := &file_replayaudit_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2374,7 @@ func (x *RepairRequest) String() string {
 func (*RepairRequest) ProtoMessage() {}
 
 func (x *RepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[26]
+	mi := &file_replayaudit_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2387,7 @@ func (x *RepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairRequest.ProtoReflect.Descriptor instead.
 func (*RepairRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{26}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RepairRequest) GetMachine() string {
@@ -2328,7 +2426,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_replayaudit_api_proto_msgTypes[27]
+	mi := &file_replayaudit_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2438,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[27]
+	mi := &file_replayaudit_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2451,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{27}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Repair) GetMachine() string {
@@ -2404,7 +2502,7 @@ type LiftHaltRequest struct {
 
 func (x *LiftHaltRequest) Reset() {
 	*x = LiftHaltRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[28]
+	mi := &file_replayaudit_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2416,7 +2514,7 @@ func (x *LiftHaltRequest) String() string {
 func (*LiftHaltRequest) ProtoMessage() {}
 
 func (x *LiftHaltRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[28]
+	mi := &file_replayaudit_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2429,7 +2527,7 @@ func (x *LiftHaltRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftHaltRequest.ProtoReflect.Descriptor instead.
 func (*LiftHaltRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{28}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LiftHaltRequest) GetRun() string {
@@ -2468,7 +2566,7 @@ type LiftedHalt struct {
 
 func (x *LiftedHalt) Reset() {
 	*x = LiftedHalt{}
-	mi := &file_replayaudit_api_proto_msgTypes[29]
+	mi := &file_replayaudit_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2480,7 +2578,7 @@ func (x *LiftedHalt) String() string {
 func (*LiftedHalt) ProtoMessage() {}
 
 func (x *LiftedHalt) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[29]
+	mi := &file_replayaudit_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2493,7 +2591,7 @@ func (x *LiftedHalt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftedHalt.ProtoReflect.Descriptor instead.
 func (*LiftedHalt) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{29}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LiftedHalt) GetHalt() string {
@@ -2545,7 +2643,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[30]
+	mi := &file_replayaudit_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2557,7 +2655,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[30]
+	mi := &file_replayaudit_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2570,7 +2668,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{30}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RevokeRequest) GetHolder() string {
@@ -2604,7 +2702,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[31]
+	mi := &file_replayaudit_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2616,7 +2714,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[31]
+	mi := &file_replayaudit_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2629,7 +2727,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{31}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RevokeResponse) GetUnconfirmed() []string {
@@ -2654,7 +2752,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_replayaudit_api_proto_msgTypes[32]
+	mi := &file_replayaudit_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2666,7 +2764,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[32]
+	mi := &file_replayaudit_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2679,7 +2777,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{32}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Revocation) GetHolder() string {
@@ -2725,7 +2823,7 @@ type RevocationsRequest struct {
 
 func (x *RevocationsRequest) Reset() {
 	*x = RevocationsRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[33]
+	mi := &file_replayaudit_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2737,7 +2835,7 @@ func (x *RevocationsRequest) String() string {
 func (*RevocationsRequest) ProtoMessage() {}
 
 func (x *RevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[33]
+	mi := &file_replayaudit_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2750,7 +2848,7 @@ func (x *RevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationsRequest.ProtoReflect.Descriptor instead.
 func (*RevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{33}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{34}
 }
 
 type RevocationsResponse struct {
@@ -2763,7 +2861,7 @@ type RevocationsResponse struct {
 
 func (x *RevocationsResponse) Reset() {
 	*x = RevocationsResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[34]
+	mi := &file_replayaudit_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +2873,7 @@ func (x *RevocationsResponse) String() string {
 func (*RevocationsResponse) ProtoMessage() {}
 
 func (x *RevocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[34]
+	mi := &file_replayaudit_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +2886,7 @@ func (x *RevocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationsResponse.ProtoReflect.Descriptor instead.
 func (*RevocationsResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{34}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RevocationsResponse) GetStale() bool {
@@ -2818,7 +2916,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_replayaudit_api_proto_msgTypes[35]
+	mi := &file_replayaudit_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2830,7 +2928,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[35]
+	mi := &file_replayaudit_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2843,7 +2941,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{35}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Delivery) GetVerdict() string {
@@ -2883,7 +2981,7 @@ type EndRequest struct {
 
 func (x *EndRequest) Reset() {
 	*x = EndRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[36]
+	mi := &file_replayaudit_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2895,7 +2993,7 @@ func (x *EndRequest) String() string {
 func (*EndRequest) ProtoMessage() {}
 
 func (x *EndRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[36]
+	mi := &file_replayaudit_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2908,7 +3006,7 @@ func (x *EndRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRequest.ProtoReflect.Descriptor instead.
 func (*EndRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{36}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *EndRequest) GetRun() string {
@@ -2929,7 +3027,7 @@ type EndResponse struct {
 
 func (x *EndResponse) Reset() {
 	*x = EndResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[37]
+	mi := &file_replayaudit_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2941,7 +3039,7 @@ func (x *EndResponse) String() string {
 func (*EndResponse) ProtoMessage() {}
 
 func (x *EndResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[37]
+	mi := &file_replayaudit_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2954,7 +3052,7 @@ func (x *EndResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndResponse.ProtoReflect.Descriptor instead.
 func (*EndResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{37}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *EndResponse) GetStale() bool {
@@ -2984,7 +3082,7 @@ type HostsRequest struct {
 
 func (x *HostsRequest) Reset() {
 	*x = HostsRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[38]
+	mi := &file_replayaudit_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +3094,7 @@ func (x *HostsRequest) String() string {
 func (*HostsRequest) ProtoMessage() {}
 
 func (x *HostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[38]
+	mi := &file_replayaudit_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +3107,7 @@ func (x *HostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostsRequest.ProtoReflect.Descriptor instead.
 func (*HostsRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{38}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *HostsRequest) GetRun() string {
@@ -3046,7 +3144,7 @@ type HostsResponse struct {
 
 func (x *HostsResponse) Reset() {
 	*x = HostsResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[39]
+	mi := &file_replayaudit_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3058,7 +3156,7 @@ func (x *HostsResponse) String() string {
 func (*HostsResponse) ProtoMessage() {}
 
 func (x *HostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[39]
+	mi := &file_replayaudit_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3071,7 +3169,7 @@ func (x *HostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostsResponse.ProtoReflect.Descriptor instead.
 func (*HostsResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{39}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *HostsResponse) GetStale() bool {
@@ -3113,7 +3211,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_replayaudit_api_proto_msgTypes[40]
+	mi := &file_replayaudit_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3125,7 +3223,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[40]
+	mi := &file_replayaudit_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3138,7 +3236,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{40}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Host) GetName() string {
@@ -3202,7 +3300,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[41]
+	mi := &file_replayaudit_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3214,7 +3312,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[41]
+	mi := &file_replayaudit_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3227,7 +3325,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{41}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *StatusRequest) GetRun() string {
@@ -3264,7 +3362,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[42]
+	mi := &file_replayaudit_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3276,7 +3374,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[42]
+	mi := &file_replayaudit_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3289,7 +3387,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{42}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *StatusResponse) GetStale() bool {
@@ -3362,7 +3460,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_replayaudit_api_proto_msgTypes[43]
+	mi := &file_replayaudit_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3374,7 +3472,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[43]
+	mi := &file_replayaudit_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3387,7 +3485,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{43}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Member) GetName() string {
@@ -3475,7 +3573,7 @@ type RunStatus struct {
 
 func (x *RunStatus) Reset() {
 	*x = RunStatus{}
-	mi := &file_replayaudit_api_proto_msgTypes[44]
+	mi := &file_replayaudit_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3487,7 +3585,7 @@ func (x *RunStatus) String() string {
 func (*RunStatus) ProtoMessage() {}
 
 func (x *RunStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[44]
+	mi := &file_replayaudit_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3500,7 +3598,7 @@ func (x *RunStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunStatus.ProtoReflect.Descriptor instead.
 func (*RunStatus) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{44}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RunStatus) GetRun() string {
@@ -3712,7 +3810,7 @@ type Case struct {
 
 func (x *Case) Reset() {
 	*x = Case{}
-	mi := &file_replayaudit_api_proto_msgTypes[45]
+	mi := &file_replayaudit_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3724,7 +3822,7 @@ func (x *Case) String() string {
 func (*Case) ProtoMessage() {}
 
 func (x *Case) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[45]
+	mi := &file_replayaudit_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3737,7 +3835,7 @@ func (x *Case) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Case.ProtoReflect.Descriptor instead.
 func (*Case) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{45}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Case) GetWork() *pb.Work {
@@ -3779,7 +3877,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[46]
+	mi := &file_replayaudit_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3791,7 +3889,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[46]
+	mi := &file_replayaudit_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3804,7 +3902,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{46}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *WatchRequest) GetRun() string {
@@ -3840,7 +3938,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[47]
+	mi := &file_replayaudit_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3852,7 +3950,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[47]
+	mi := &file_replayaudit_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3865,7 +3963,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{47}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *WatchResponse) GetCursor() uint32 {
@@ -4007,14 +4105,22 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\brejected\x10\x02\"5\n" +
 	"\tFileCheck\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
-	"\aproblem\x18\x02 \x01(\tR\aproblem\"\xc3\x01\n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblem\"\xca\x02\n" +
 	"\x12NewestCleanRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12*\n" +
 	"\x06accept\x18\x02 \x01(\x0e2\x12.replayaudit.GradeR\x06accept\x12\x1d\n" +
 	"\n" +
 	"with_files\x18\x03 \x01(\bR\twithFiles\x126\n" +
 	"\bunusable\x18\x04 \x03(\v2\x1a.replayaudit.api.FileCheckR\bunusable\x12\x18\n" +
-	"\arecheck\x18! \x01(\bR\arecheck\"\x90\x05\n" +
+	"\arecheck\x18! \x01(\bR\arecheck\x12'\n" +
+	"\x0faccept_doubtful\x18> \x01(\bR\x0eacceptDoubtful\x12)\n" +
+	"\x10accept_withdrawn\x18@ \x01(\bR\x0facceptWithdrawn\x121\n" +
+	"\x05noted\x18? \x03(\v2\x1b.replayaudit.api.NotedDoubtR\x05noted\"w\n" +
+	"\n" +
+	"NotedDoubt\x12(\n" +
+	"\x05after\x18\x01 \x01(\v2\x12.replayaudit.PointR\x05after\x12!\n" +
+	"\flast_attempt\x18\x02 \x01(\rR\vlastAttempt\x12\x1c\n" +
+	"\twithdrawn\x18\x03 \x01(\bR\twithdrawn\"\xae\x05\n" +
 	"\x13NewestCleanResponse\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12(\n" +
@@ -4033,7 +4139,8 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\tscreening\x18\r \x01(\v2\x16.replayaudit.ScreeningR\tscreening\x127\n" +
 	"\x05rival\x18\x14 \x01(\v2!.replayaudit.api.CheckpointStatusR\x05rival\x12\x1a\n" +
 	"\bvanished\x18! \x01(\bR\bvanished\x12\x14\n" +
-	"\x05doubt\x18< \x01(\tR\x05doubt\x125\n" +
+	"\x05doubt\x18< \x01(\tR\x05doubt\x12\x1c\n" +
+	"\twithdrawn\x18> \x01(\bR\twithdrawn\x125\n" +
 	"\bdoubtful\x18= \x01(\v2\x19.replayaudit.api.DoubtfulR\bdoubtful\x12\x1a\n" +
 	"\bunhashed\x18F \x01(\bR\bunhashedJ\x04\b\x1e\x10\x1f\"\x92\x04\n" +
 	"\x10CheckpointStatus\x12\x18\n" +
@@ -4327,7 +4434,7 @@ func file_replayaudit_api_proto_rawDescGZIP() []byte {
 }
 
 var file_replayaudit_api_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_replayaudit_api_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_replayaudit_api_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_replayaudit_api_proto_goTypes = []any{
 	(Receipt_Outcome)(0),          // 0: replayaudit.api.Receipt.Outcome
 	(MachineHistory_State)(0),     // 1: replayaudit.api.MachineHistory.State
@@ -4338,170 +4445,173 @@ var file_replayaudit_api_proto_goTypes = []any{
 	(*Receipt)(nil),               // 6: replayaudit.api.Receipt
 	(*FileCheck)(nil),             // 7: replayaudit.api.FileCheck
 	(*NewestCleanRequest)(nil),    // 8: replayaudit.api.NewestCleanRequest
-	(*NewestCleanResponse)(nil),   // 9: replayaudit.api.NewestCleanResponse
-	(*CheckpointStatus)(nil),      // 10: replayaudit.api.CheckpointStatus
-	(*Doubtful)(nil),              // 11: replayaudit.api.Doubtful
-	(*VerdictsRequest)(nil),       // 12: replayaudit.api.VerdictsRequest
-	(*VerdictsResponse)(nil),      // 13: replayaudit.api.VerdictsResponse
-	(*Verdict)(nil),               // 14: replayaudit.api.Verdict
-	(*Witness)(nil),               // 15: replayaudit.api.Witness
-	(*CheckpointsRequest)(nil),    // 16: replayaudit.api.CheckpointsRequest
-	(*CheckpointsResponse)(nil),   // 17: replayaudit.api.CheckpointsResponse
-	(*MachineRequest)(nil),        // 18: replayaudit.api.MachineRequest
-	(*MachineResponse)(nil),       // 19: replayaudit.api.MachineResponse
-	(*MachinesRequest)(nil),       // 20: replayaudit.api.MachinesRequest
-	(*MachinesResponse)(nil),      // 21: replayaudit.api.MachinesResponse
-	(*MachineHistory)(nil),        // 22: replayaudit.api.MachineHistory
-	(*Suspicion)(nil),             // 23: replayaudit.api.Suspicion
-	(*VerdictRequest)(nil),        // 24: replayaudit.api.VerdictRequest
-	(*VerdictResponse)(nil),       // 25: replayaudit.api.VerdictResponse
-	(*HelloRequest)(nil),          // 26: replayaudit.api.HelloRequest
-	(*HelloResponse)(nil),         // 27: replayaudit.api.HelloResponse
-	(*RepairRequest)(nil),         // 28: replayaudit.api.RepairRequest
-	(*Repair)(nil),                // 29: replayaudit.api.Repair
-	(*LiftHaltRequest)(nil),       // 30: replayaudit.api.LiftHaltRequest
-	(*LiftedHalt)(nil),            // 31: replayaudit.api.LiftedHalt
-	(*RevokeRequest)(nil),         // 32: replayaudit.api.RevokeRequest
-	(*RevokeResponse)(nil),        // 33: replayaudit.api.RevokeResponse
-	(*Revocation)(nil),            // 34: replayaudit.api.Revocation
-	(*RevocationsRequest)(nil),    // 35: replayaudit.api.RevocationsRequest
-	(*RevocationsResponse)(nil),   // 36: replayaudit.api.RevocationsResponse
-	(*Delivery)(nil),              // 37: replayaudit.api.Delivery
-	(*EndRequest)(nil),            // 38: replayaudit.api.EndRequest
-	(*EndResponse)(nil),           // 39: replayaudit.api.EndResponse
-	(*HostsRequest)(nil),          // 40: replayaudit.api.HostsRequest
-	(*HostsResponse)(nil),         // 41: replayaudit.api.HostsResponse
-	(*Host)(nil),                  // 42: replayaudit.api.Host
-	(*StatusRequest)(nil),         // 43: replayaudit.api.StatusRequest
-	(*StatusResponse)(nil),        // 44: replayaudit.api.StatusResponse
-	(*Member)(nil),                // 45: replayaudit.api.Member
-	(*RunStatus)(nil),             // 46: replayaudit.api.RunStatus
-	(*Case)(nil),                  // 47: replayaudit.api.Case
-	(*WatchRequest)(nil),          // 48: replayaudit.api.WatchRequest
-	(*WatchResponse)(nil),         // 49: replayaudit.api.WatchResponse
-	(*pb.Membership)(nil),         // 50: replayaudit.Membership
-	(*pb.Feedback)(nil),           // 51: replayaudit.Feedback
-	(*pb.Checkpoint)(nil),         // 52: replayaudit.Checkpoint
-	(pb.Grade)(0),                 // 53: replayaudit.Grade
-	(*pb.File)(nil),               // 54: replayaudit.File
-	(*timestamppb.Timestamp)(nil), // 55: google.protobuf.Timestamp
-	(*pb.Screening)(nil),          // 56: replayaudit.Screening
-	(*pb.Point)(nil),              // 57: replayaudit.Point
-	(*pb.Chip)(nil),               // 58: replayaudit.Chip
-	(*pb.Work)(nil),               // 59: replayaudit.Work
-	(pb.Claim_Checks)(0),          // 60: replayaudit.Claim.Checks
-	(*pb.Claim)(nil),              // 61: replayaudit.Claim
-	(*pb.Activity)(nil),           // 62: replayaudit.Activity
+	(*NotedDoubt)(nil),            // 9: replayaudit.api.NotedDoubt
+	(*NewestCleanResponse)(nil),   // 10: replayaudit.api.NewestCleanResponse
+	(*CheckpointStatus)(nil),      // 11: replayaudit.api.CheckpointStatus
+	(*Doubtful)(nil),              // 12: replayaudit.api.Doubtful
+	(*VerdictsRequest)(nil),       // 13: replayaudit.api.VerdictsRequest
+	(*VerdictsResponse)(nil),      // 14: replayaudit.api.VerdictsResponse
+	(*Verdict)(nil),               // 15: replayaudit.api.Verdict
+	(*Witness)(nil),               // 16: replayaudit.api.Witness
+	(*CheckpointsRequest)(nil),    // 17: replayaudit.api.CheckpointsRequest
+	(*CheckpointsResponse)(nil),   // 18: replayaudit.api.CheckpointsResponse
+	(*MachineRequest)(nil),        // 19: replayaudit.api.MachineRequest
+	(*MachineResponse)(nil),       // 20: replayaudit.api.MachineResponse
+	(*MachinesRequest)(nil),       // 21: replayaudit.api.MachinesRequest
+	(*MachinesResponse)(nil),      // 22: replayaudit.api.MachinesResponse
+	(*MachineHistory)(nil),        // 23: replayaudit.api.MachineHistory
+	(*Suspicion)(nil),             // 24: replayaudit.api.Suspicion
+	(*VerdictRequest)(nil),        // 25: replayaudit.api.VerdictRequest
+	(*VerdictResponse)(nil),       // 26: replayaudit.api.VerdictResponse
+	(*HelloRequest)(nil),          // 27: replayaudit.api.HelloRequest
+	(*HelloResponse)(nil),         // 28: replayaudit.api.HelloResponse
+	(*RepairRequest)(nil),         // 29: replayaudit.api.RepairRequest
+	(*Repair)(nil),                // 30: replayaudit.api.Repair
+	(*LiftHaltRequest)(nil),       // 31: replayaudit.api.LiftHaltRequest
+	(*LiftedHalt)(nil),            // 32: replayaudit.api.LiftedHalt
+	(*RevokeRequest)(nil),         // 33: replayaudit.api.RevokeRequest
+	(*RevokeResponse)(nil),        // 34: replayaudit.api.RevokeResponse
+	(*Revocation)(nil),            // 35: replayaudit.api.Revocation
+	(*RevocationsRequest)(nil),    // 36: replayaudit.api.RevocationsRequest
+	(*RevocationsResponse)(nil),   // 37: replayaudit.api.RevocationsResponse
+	(*Delivery)(nil),              // 38: replayaudit.api.Delivery
+	(*EndRequest)(nil),            // 39: replayaudit.api.EndRequest
+	(*EndResponse)(nil),           // 40: replayaudit.api.EndResponse
+	(*HostsRequest)(nil),          // 41: replayaudit.api.HostsRequest
+	(*HostsResponse)(nil),         // 42: replayaudit.api.HostsResponse
+	(*Host)(nil),                  // 43: replayaudit.api.Host
+	(*StatusRequest)(nil),         // 44: replayaudit.api.StatusRequest
+	(*StatusResponse)(nil),        // 45: replayaudit.api.StatusResponse
+	(*Member)(nil),                // 46: replayaudit.api.Member
+	(*RunStatus)(nil),             // 47: replayaudit.api.RunStatus
+	(*Case)(nil),                  // 48: replayaudit.api.Case
+	(*WatchRequest)(nil),          // 49: replayaudit.api.WatchRequest
+	(*WatchResponse)(nil),         // 50: replayaudit.api.WatchResponse
+	(*pb.Membership)(nil),         // 51: replayaudit.Membership
+	(*pb.Feedback)(nil),           // 52: replayaudit.Feedback
+	(*pb.Checkpoint)(nil),         // 53: replayaudit.Checkpoint
+	(pb.Grade)(0),                 // 54: replayaudit.Grade
+	(*pb.Point)(nil),              // 55: replayaudit.Point
+	(*pb.File)(nil),               // 56: replayaudit.File
+	(*timestamppb.Timestamp)(nil), // 57: google.protobuf.Timestamp
+	(*pb.Screening)(nil),          // 58: replayaudit.Screening
+	(*pb.Chip)(nil),               // 59: replayaudit.Chip
+	(*pb.Work)(nil),               // 60: replayaudit.Work
+	(pb.Claim_Checks)(0),          // 61: replayaudit.Claim.Checks
+	(*pb.Claim)(nil),              // 62: replayaudit.Claim
+	(*pb.Activity)(nil),           // 63: replayaudit.Activity
 }
 var file_replayaudit_api_proto_depIdxs = []int32{
 	7,  // 0: replayaudit.api.SubmitRequest.checked:type_name -> replayaudit.api.FileCheck
-	50, // 1: replayaudit.api.SubmitRequest.membership:type_name -> replayaudit.Membership
+	51, // 1: replayaudit.api.SubmitRequest.membership:type_name -> replayaudit.Membership
 	6,  // 2: replayaudit.api.SubmitResponse.receipts:type_name -> replayaudit.api.Receipt
-	51, // 3: replayaudit.api.SubmitResponse.feedback:type_name -> replayaudit.Feedback
-	52, // 4: replayaudit.api.SubmitResponse.check:type_name -> replayaudit.Checkpoint
+	52, // 3: replayaudit.api.SubmitResponse.feedback:type_name -> replayaudit.Feedback
+	53, // 4: replayaudit.api.SubmitResponse.check:type_name -> replayaudit.Checkpoint
 	0,  // 5: replayaudit.api.Receipt.outcome:type_name -> replayaudit.api.Receipt.Outcome
-	53, // 6: replayaudit.api.NewestCleanRequest.accept:type_name -> replayaudit.Grade
+	54, // 6: replayaudit.api.NewestCleanRequest.accept:type_name -> replayaudit.Grade
 	7,  // 7: replayaudit.api.NewestCleanRequest.unusable:type_name -> replayaudit.api.FileCheck
-	53, // 8: replayaudit.api.NewestCleanResponse.grade:type_name -> replayaudit.Grade
-	10, // 9: replayaudit.api.NewestCleanResponse.lost:type_name -> replayaudit.api.CheckpointStatus
-	54, // 10: replayaudit.api.NewestCleanResponse.files:type_name -> replayaudit.File
-	55, // 11: replayaudit.api.NewestCleanResponse.time:type_name -> google.protobuf.Timestamp
-	56, // 12: replayaudit.api.NewestCleanResponse.screening:type_name -> replayaudit.Screening
-	10, // 13: replayaudit.api.NewestCleanResponse.rival:type_name -> replayaudit.api.CheckpointStatus
-	11, // 14: replayaudit.api.NewestCleanResponse.doubtful:type_name -> replayaudit.api.Doubtful
-	53, // 15: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
-	55, // 16: replayaudit.api.CheckpointStatus.time:type_name -> google.protobuf.Timestamp
-	57, // 17: replayaudit.api.CheckpointStatus.resumed_from:type_name -> replayaudit.Point
-	56, // 18: replayaudit.api.CheckpointStatus.screening:type_name -> replayaudit.Screening
-	10, // 19: replayaudit.api.Doubtful.oldest:type_name -> replayaudit.api.CheckpointStatus
-	10, // 20: replayaudit.api.Doubtful.newest:type_name -> replayaudit.api.CheckpointStatus
-	58, // 21: replayaudit.api.Doubtful.suspects:type_name -> replayaudit.Chip
-	14, // 22: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
-	11, // 23: replayaudit.api.VerdictsResponse.doubtful:type_name -> replayaudit.api.Doubtful
-	15, // 24: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
-	59, // 25: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
-	60, // 26: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
-	55, // 27: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
-	10, // 28: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
-	11, // 29: replayaudit.api.CheckpointsResponse.doubtful:type_name -> replayaudit.api.Doubtful
-	14, // 30: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
-	29, // 31: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
-	22, // 32: replayaudit.api.MachinesResponse.machines:type_name -> replayaudit.api.MachineHistory
-	1,  // 33: replayaudit.api.MachineHistory.state:type_name -> replayaudit.api.MachineHistory.State
-	55, // 34: replayaudit.api.MachineHistory.since:type_name -> google.protobuf.Timestamp
-	14, // 35: replayaudit.api.MachineHistory.verdicts:type_name -> replayaudit.api.Verdict
-	29, // 36: replayaudit.api.MachineHistory.repairs:type_name -> replayaudit.api.Repair
-	23, // 37: replayaudit.api.MachineHistory.suspicions:type_name -> replayaudit.api.Suspicion
-	59, // 38: replayaudit.api.Suspicion.work:type_name -> replayaudit.Work
-	55, // 39: replayaudit.api.Suspicion.time:type_name -> google.protobuf.Timestamp
-	14, // 40: replayaudit.api.VerdictResponse.verdict:type_name -> replayaudit.api.Verdict
-	61, // 41: replayaudit.api.VerdictResponse.claims:type_name -> replayaudit.Claim
-	11, // 42: replayaudit.api.VerdictResponse.doubtful:type_name -> replayaudit.api.Doubtful
-	55, // 43: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
-	55, // 44: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
-	55, // 45: replayaudit.api.Revocation.time:type_name -> google.protobuf.Timestamp
-	34, // 46: replayaudit.api.RevocationsResponse.revocations:type_name -> replayaudit.api.Revocation
-	55, // 47: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
-	62, // 48: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
-	42, // 49: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
-	45, // 50: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
-	46, // 51: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
-	10, // 52: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
-	10, // 53: replayaudit.api.RunStatus.rival:type_name -> replayaudit.api.CheckpointStatus
-	47, // 54: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
-	47, // 55: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
-	31, // 56: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
-	57, // 57: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
-	10, // 58: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
-	53, // 59: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
-	10, // 60: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
-	62, // 61: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
-	11, // 62: replayaudit.api.RunStatus.doubtful:type_name -> replayaudit.api.Doubtful
-	58, // 63: replayaudit.api.RunStatus.training_on_named:type_name -> replayaudit.Chip
-	59, // 64: replayaudit.api.Case.work:type_name -> replayaudit.Work
-	58, // 65: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
-	14, // 66: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
-	10, // 67: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
-	47, // 68: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
-	10, // 69: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
-	62, // 70: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
-	2,  // 71: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
-	8,  // 72: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
-	12, // 73: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
-	16, // 74: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
-	18, // 75: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
-	20, // 76: replayaudit.api.Audit.Machines:input_type -> replayaudit.api.MachinesRequest
-	24, // 77: replayaudit.api.Audit.Verdict:input_type -> replayaudit.api.VerdictRequest
-	26, // 78: replayaudit.api.Audit.Hello:input_type -> replayaudit.api.HelloRequest
-	28, // 79: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
-	30, // 80: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
-	38, // 81: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
-	32, // 82: replayaudit.api.Audit.Revoke:input_type -> replayaudit.api.RevokeRequest
-	35, // 83: replayaudit.api.Audit.Revocations:input_type -> replayaudit.api.RevocationsRequest
-	40, // 84: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
-	43, // 85: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
-	48, // 86: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
-	5,  // 87: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
-	9,  // 88: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
-	13, // 89: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
-	17, // 90: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
-	19, // 91: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
-	21, // 92: replayaudit.api.Audit.Machines:output_type -> replayaudit.api.MachinesResponse
-	25, // 93: replayaudit.api.Audit.Verdict:output_type -> replayaudit.api.VerdictResponse
-	27, // 94: replayaudit.api.Audit.Hello:output_type -> replayaudit.api.HelloResponse
-	19, // 95: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
-	31, // 96: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
-	39, // 97: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
-	33, // 98: replayaudit.api.Audit.Revoke:output_type -> replayaudit.api.RevokeResponse
-	36, // 99: replayaudit.api.Audit.Revocations:output_type -> replayaudit.api.RevocationsResponse
-	41, // 100: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
-	44, // 101: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
-	49, // 102: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
-	87, // [87:103] is the sub-list for method output_type
-	71, // [71:87] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	9,  // 8: replayaudit.api.NewestCleanRequest.noted:type_name -> replayaudit.api.NotedDoubt
+	55, // 9: replayaudit.api.NotedDoubt.after:type_name -> replayaudit.Point
+	54, // 10: replayaudit.api.NewestCleanResponse.grade:type_name -> replayaudit.Grade
+	11, // 11: replayaudit.api.NewestCleanResponse.lost:type_name -> replayaudit.api.CheckpointStatus
+	56, // 12: replayaudit.api.NewestCleanResponse.files:type_name -> replayaudit.File
+	57, // 13: replayaudit.api.NewestCleanResponse.time:type_name -> google.protobuf.Timestamp
+	58, // 14: replayaudit.api.NewestCleanResponse.screening:type_name -> replayaudit.Screening
+	11, // 15: replayaudit.api.NewestCleanResponse.rival:type_name -> replayaudit.api.CheckpointStatus
+	12, // 16: replayaudit.api.NewestCleanResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	54, // 17: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
+	57, // 18: replayaudit.api.CheckpointStatus.time:type_name -> google.protobuf.Timestamp
+	55, // 19: replayaudit.api.CheckpointStatus.resumed_from:type_name -> replayaudit.Point
+	58, // 20: replayaudit.api.CheckpointStatus.screening:type_name -> replayaudit.Screening
+	11, // 21: replayaudit.api.Doubtful.oldest:type_name -> replayaudit.api.CheckpointStatus
+	11, // 22: replayaudit.api.Doubtful.newest:type_name -> replayaudit.api.CheckpointStatus
+	59, // 23: replayaudit.api.Doubtful.suspects:type_name -> replayaudit.Chip
+	15, // 24: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
+	12, // 25: replayaudit.api.VerdictsResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	16, // 26: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
+	60, // 27: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
+	61, // 28: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
+	57, // 29: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
+	11, // 30: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
+	12, // 31: replayaudit.api.CheckpointsResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	15, // 32: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
+	30, // 33: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
+	23, // 34: replayaudit.api.MachinesResponse.machines:type_name -> replayaudit.api.MachineHistory
+	1,  // 35: replayaudit.api.MachineHistory.state:type_name -> replayaudit.api.MachineHistory.State
+	57, // 36: replayaudit.api.MachineHistory.since:type_name -> google.protobuf.Timestamp
+	15, // 37: replayaudit.api.MachineHistory.verdicts:type_name -> replayaudit.api.Verdict
+	30, // 38: replayaudit.api.MachineHistory.repairs:type_name -> replayaudit.api.Repair
+	24, // 39: replayaudit.api.MachineHistory.suspicions:type_name -> replayaudit.api.Suspicion
+	60, // 40: replayaudit.api.Suspicion.work:type_name -> replayaudit.Work
+	57, // 41: replayaudit.api.Suspicion.time:type_name -> google.protobuf.Timestamp
+	15, // 42: replayaudit.api.VerdictResponse.verdict:type_name -> replayaudit.api.Verdict
+	62, // 43: replayaudit.api.VerdictResponse.claims:type_name -> replayaudit.Claim
+	12, // 44: replayaudit.api.VerdictResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	57, // 45: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
+	57, // 46: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
+	57, // 47: replayaudit.api.Revocation.time:type_name -> google.protobuf.Timestamp
+	35, // 48: replayaudit.api.RevocationsResponse.revocations:type_name -> replayaudit.api.Revocation
+	57, // 49: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
+	63, // 50: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
+	43, // 51: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
+	46, // 52: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
+	47, // 53: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
+	11, // 54: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
+	11, // 55: replayaudit.api.RunStatus.rival:type_name -> replayaudit.api.CheckpointStatus
+	48, // 56: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
+	48, // 57: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
+	32, // 58: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
+	55, // 59: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
+	11, // 60: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
+	54, // 61: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
+	11, // 62: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
+	63, // 63: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
+	12, // 64: replayaudit.api.RunStatus.doubtful:type_name -> replayaudit.api.Doubtful
+	59, // 65: replayaudit.api.RunStatus.training_on_named:type_name -> replayaudit.Chip
+	60, // 66: replayaudit.api.Case.work:type_name -> replayaudit.Work
+	59, // 67: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
+	15, // 68: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
+	11, // 69: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
+	48, // 70: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
+	11, // 71: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
+	63, // 72: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
+	2,  // 73: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
+	8,  // 74: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
+	13, // 75: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
+	17, // 76: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
+	19, // 77: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
+	21, // 78: replayaudit.api.Audit.Machines:input_type -> replayaudit.api.MachinesRequest
+	25, // 79: replayaudit.api.Audit.Verdict:input_type -> replayaudit.api.VerdictRequest
+	27, // 80: replayaudit.api.Audit.Hello:input_type -> replayaudit.api.HelloRequest
+	29, // 81: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
+	31, // 82: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
+	39, // 83: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
+	33, // 84: replayaudit.api.Audit.Revoke:input_type -> replayaudit.api.RevokeRequest
+	36, // 85: replayaudit.api.Audit.Revocations:input_type -> replayaudit.api.RevocationsRequest
+	41, // 86: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
+	44, // 87: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
+	49, // 88: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
+	5,  // 89: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
+	10, // 90: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
+	14, // 91: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
+	18, // 92: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
+	20, // 93: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
+	22, // 94: replayaudit.api.Audit.Machines:output_type -> replayaudit.api.MachinesResponse
+	26, // 95: replayaudit.api.Audit.Verdict:output_type -> replayaudit.api.VerdictResponse
+	28, // 96: replayaudit.api.Audit.Hello:output_type -> replayaudit.api.HelloResponse
+	20, // 97: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
+	32, // 98: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
+	40, // 99: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
+	34, // 100: replayaudit.api.Audit.Revoke:output_type -> replayaudit.api.RevokeResponse
+	37, // 101: replayaudit.api.Audit.Revocations:output_type -> replayaudit.api.RevocationsResponse
+	42, // 102: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
+	45, // 103: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
+	50, // 104: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
+	89, // [89:105] is the sub-list for method output_type
+	73, // [73:89] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_api_proto_init() }
@@ -4509,7 +4619,7 @@ func file_replayaudit_api_proto_init() {
 	if File_replayaudit_api_proto != nil {
 		return
 	}
-	file_replayaudit_api_proto_msgTypes[47].OneofWrappers = []any{
+	file_replayaudit_api_proto_msgTypes[48].OneofWrappers = []any{
 		(*WatchResponse_Verdict)(nil),
 		(*WatchResponse_Checkpoint)(nil),
 		(*WatchResponse_Unresolved)(nil),
@@ -4522,7 +4632,7 @@ func file_replayaudit_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replayaudit_api_proto_rawDesc), len(file_replayaudit_api_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

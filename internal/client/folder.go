@@ -1,13 +1,11 @@
 package client
 
 import (
-	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
 
 	"github.com/replayaudit/replayaudit/internal/api"
-	"github.com/replayaudit/replayaudit/internal/checkpoint"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -26,36 +24,33 @@ func HasCheckpoints(folder string) bool {
 	return false
 }
 
-// HeedingFolder wraps the service's NewestClean so that it passes over the checkpoints that the job has noted
-// as withdrawn in folder. The case that withdraws them may still be waiting in the hosts' spools.
-func HeedingFolder(folder string, ask func(*api.NewestCleanRequest) (*api.NewestCleanResponse, error),
+// HeedingFolder wraps the service's NewestClean so that it heeds the doubts that the job has noted in folder.
+// Their cases may still be waiting in the hosts' spools. With acceptDoubtful, a checkpoint in doubt will do.
+func HeedingFolder(folder string, acceptDoubtful bool, ask func(*api.NewestCleanRequest) (*api.NewestCleanResponse, error),
 ) func(*api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
 	return func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
-		for {
-			answer, err := ask(request)
-			if err != nil || !answer.Available || answer.Grade == pb.Grade_clean || !isWithdrawn(folder, answer.Attempt, answer.Step) {
-				return answer, err
-			}
-			if len(request.Unusable) == api.MaxUnusable {
-				return nil, fmt.Errorf("the newest %d checkpoints are withdrawn", api.MaxUnusable)
-			}
-			id := checkpoint.ID(&pb.Checkpoint{Path: answer.Path, Files: answer.Files})
-			request.Unusable = append(request.Unusable, &api.FileCheck{Id: id, Problem: "the job has withdrawn it, since a sample or a proof failed"})
-		}
+		request.AcceptDoubtful, request.AcceptWithdrawn = acceptDoubtful, acceptDoubtful
+		request.Noted = append(notesIn(folder, "doubtful"), notesIn(folder, "withdrawn")...)
+		return ask(request)
 	}
 }
 
-func isWithdrawn(folder string, attempt, step uint32) bool {
-	if folder == "" || step == 0 {
-		return false
+func notesIn(folder, kind string) (notes []*api.NotedDoubt) {
+	if folder == "" {
+		return nil
 	}
-	entries, _ := os.ReadDir(filepath.Join(folder, "withdrawn"))
+	entries, _ := os.ReadDir(filepath.Join(folder, kind))
 	for _, entry := range entries {
-		var afterAttempt, afterStep, lastAttempt uint32
-		_, err := fmt.Sscanf(entry.Name(), "%d-%d-%d", &afterAttempt, &afterStep, &lastAttempt)
-		if err == nil && attempt <= lastAttempt && cmp.Or(cmp.Compare(attempt, afterAttempt), cmp.Compare(step, afterStep)) > 0 {
-			return true
+		n := &api.NotedDoubt{After: &pb.Point{}, Withdrawn: kind == "withdrawn"}
+		if _, err := fmt.Sscanf(entry.Name(), "%d-%d-%d", &n.After.Attempt, &n.After.Step, &n.LastAttempt); err != nil {
+			continue
+		}
+		if len(notes) < api.MaxUnusable/2 {
+			notes = append(notes, n)
+		} else { // To join them only widens the doubt.
+			all := notes[0]
+			all.After, all.LastAttempt = &pb.Point{Attempt: min(all.After.Attempt, n.After.Attempt)}, max(all.LastAttempt, n.LastAttempt)
 		}
 	}
-	return false
+	return notes
 }

@@ -15,6 +15,16 @@ import (
 // Best, as the grade to accept, means the best grade of which the run has a usable checkpoint.
 const Best = pb.Grade_pending
 
+// AcceptDoubtful is the variable that stands for the flag --accept-doubtful, in commands and in jobs.
+const AcceptDoubtful = "REPLAYAUDIT_ACCEPT_DOUBTFUL"
+
+// WaysOn says how a run can go on from checkpoints that are in doubt.
+func WaysOn(d *api.Doubtful) string {
+	return fmt.Sprintf("A PyTorch job can prove its steps on other machines: %s\n"+
+		"    Or go on at your own risk, with --accept-doubtful or %s=1. The checkpoint and its descendants keep the mark.",
+		d.VerifyCommand, AcceptDoubtful)
+}
+
 // maxRechecks bounds how many lost checkpoints of a grade are read again, at one call each.
 const maxRechecks = 256
 
@@ -30,18 +40,19 @@ func Resume(run string, accept pb.Grade, ask func(*api.NewestCleanRequest) (*api
 		return resumeAt(run, accept, ask)
 	}
 	// A checkpoint of step 0 has no step that could have lowered its grade, so that says nothing of the run's.
-	var start *api.NewestCleanResponse
-	var startVerified bool
+	// Like a withdrawn one, it is a last resort.
+	var resort *api.NewestCleanResponse
+	var resortVerified bool
 	for _, grade := range []pb.Grade{pb.Grade_clean, pb.Grade_screened, pb.Grade_sampled} {
-		if answer, verified, err = resumeAt(run, grade, ask); err != nil || answer.Stale || answer.Available && answer.Step > 0 {
+		if answer, verified, err = resumeAt(run, grade, ask); err != nil || answer.Stale || answer.Available && answer.Step > 0 && !answer.Withdrawn {
 			return answer, verified, err
 		}
-		if answer.Available && start == nil {
-			start, startVerified = answer, verified
+		if answer.Available && (resort == nil || resort.Step == 0 && answer.Step > 0) {
+			resort, resortVerified = answer, verified
 		}
 	}
-	if start != nil {
-		return start, startVerified, nil
+	if resort != nil {
+		return resort, resortVerified, nil
 	}
 	return answer, verified, nil
 }

@@ -312,6 +312,9 @@ func (j *job) nextStart(ctx context.Context) (from history.Record) {
 		})
 		if from.Reason = cmp.Or(answer.GetProblem(), "nothing is certified"); answer.GetAvailable() {
 			from = history.Record{Attempt: int(answer.Attempt), Step: int(answer.Step), Path: answer.Path, Reason: answer.Grade.String()}
+			if answer.Doubt != "" {
+				j.logf("", "accepting a doubtful checkpoint, as with --accept-doubtful: %s", answer.Doubt)
+			}
 		}
 	}
 	if ctx.Err() == nil {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
 	"math"
 	"slices"
 	"sort"
@@ -14,7 +16,7 @@ import (
 // A screened or sampled step may hold an error that no check saw. So a chip that is found to be faulty puts
 // its earlier steps in doubt, and with them every checkpoint that they led to:
 //
-//   - A naming makes all of those checkpoints doubtful. They are still offered.
+//   - A naming makes all of those checkpoints doubtful, and so does being the lone suspect. None is recommended.
 //   - If a sample found what the checks missed, those since the chip's last passed sample are withdrawn too.
 //     That begins with an open doubt, as soon as the sample fails, since its case may never be closed.
 //
@@ -37,6 +39,24 @@ type Doubt struct {
 	through point
 	// overtaken says that its steps are proved, and only what it holds is refuted. That calls for no action.
 	overtaken bool
+}
+
+// Tolerance says which checkpoints in doubt will do. By default none does.
+type Tolerance struct {
+	Doubtful, Withdrawn bool
+	// Noted count as if the ledger had them.
+	Noted []Note
+}
+
+func (t Tolerance) allows(d Doubt) bool {
+	return d.Reason == "" || t.Withdrawn || t.Doubtful && !d.Withdrawn
+}
+
+// Note is a doubt that a job has left in the run's folder, about the steps from After to the end of an attempt.
+type Note struct {
+	After       *pb.Point
+	LastAttempt uint32
+	Withdrawn   bool
 }
 
 // span is all steps that follow `after` in time, up to last.
@@ -87,6 +107,8 @@ type doubts struct {
 	refuted, clean *boundedMap[point, bool]
 	// knowingly are the attempts that trained on a chip that was named already.
 	knowingly spans
+	// suspected has the last attempt in which each chip was a lone suspect.
+	suspected map[chipKey]uint32
 	// proved has each attempt's last step that led to a clean checkpoint.
 	proved *boundedMap[uint32, uint32]
 	// held are doubts from records that the ledger does not have yet.
@@ -99,6 +121,7 @@ type doubts struct {
 func newDoubts() doubts {
 	return doubts{
 		firstAttempt: newBoundedMap[chipKey, uint32](maxDoubtedChips),
+		suspected:    map[chipKey]uint32{},
 		closed:       newBoundedMap[point, bool](maxSpans),
 		refuted:      newBoundedMap[point, bool](maxCheckpoints),
 		clean:        newBoundedMap[point, bool](maxCheckpoints),
@@ -145,6 +168,35 @@ func missedSpan(d *pb.Doubt) span {
 
 func namedSpan(chip string, firstAttempt, lastAttempt uint32) span {
 	return span{after: point{firstAttempt, 0}, last: point{lastAttempt, math.MaxUint32}, reason: chip + " worked on it, and is named"}
+}
+
+func suspectSpan(chip string, firstAttempt, lastAttempt uint32) span {
+	s := namedSpan(chip, firstAttempt, lastAttempt)
+	s.reason = chip + " worked on it, and no other host is a suspect"
+	return s
+}
+
+// OnOneHost reports whether there are suspects, and all have the same host. Each is then a lone suspect.
+func OnOneHost(suspects []*pb.Chip) bool {
+	return len(suspects) > 0 && !slices.ContainsFunc(suspects, func(chip *pb.Chip) bool { return chip.Host != suspects[0].Host })
+}
+
+// suspect takes note of a case's lone suspects, and reports whether that is news. The ends of a
+// damaged link do not count, nor does the writer of a wrong checkpoint, whose storage may be at fault.
+func (ds *doubts) suspect(c *pb.Case) (news bool) {
+	if c.GetOutcome() != pb.Case_unresolved || len(c.Links) > 0 || !inTraining(c.Work.Kind) || !OnOneHost(c.Suspects) {
+		return false
+	}
+	for _, chip := range c.Suspects {
+		key := keyOfChip(chip)
+		if _, known := ds.suspected[key]; !known && len(ds.suspected) >= maxSpans {
+			key = chipKey{name: "a chip"} // It stands for all others, from the run's first step on.
+		}
+		if ds.suspected[key] < c.Work.Attempt {
+			ds.suspected[key], news = c.Work.Attempt, true
+		}
+	}
+	return news
 }
 
 // doubtsIn returns a case file's doubts, a report's failed sample, or its dissent as a doubt without a chip.
@@ -222,6 +274,10 @@ func (j *Judge) applyToDoubts(e *pb.Entry) {
 		if from = pointOf(c); len(c.Named) > 0 {
 			from.step, ds.knowingly = 0, ds.knowingly.with(namedSpan(c.Named[0].Name, c.Attempt, c.Attempt))
 		}
+	case e.GetCase() != nil:
+		if !ds.suspect(j.cases.byWork[keyOfWork(e.GetCase().Work)]) {
+			return
+		}
 	case e.GetVerdict() == nil:
 		return
 	}
@@ -257,14 +313,10 @@ func (j *Judge) catchUpOnDoubts() {
 // updateDoubts works out the Doubt of every checkpoint at or after a point.
 func (j *Judge) updateDoubts(from point) {
 	ds, ix := &j.doubts, &j.checkpoints
-	if ix.ofGrade[pb.Grade_sampled]+ix.ofGrade[pb.Grade_screened]+len(ix.evicted) == 0 || len(j.verdicts)+len(ds.missed)+len(ds.open)+len(ds.dissents)+len(ds.knowingly) == 0 {
+	if ix.ofGrade[pb.Grade_sampled]+ix.ofGrade[pb.Grade_screened]+len(ix.evicted) == 0 || len(j.verdicts)+len(ds.missed)+len(ds.open)+len(ds.dissents)+len(ds.knowingly)+len(ds.suspected) == 0 {
 		return
 	}
-	named := slices.Clone(ds.knowingly)
-	for _, v := range j.verdicts {
-		first, _ := ds.firstAttempt.get(chipKey{v.Host, v.Chip, v.Serial}) // Until it is known, every attempt counts.
-		named = named.with(namedSpan(v.Chip, first, v.Attempt))
-	}
+	named := j.stepsOfFaultyChips()
 	in := inDoubt{overlapsOf(ds.missed), overlapsOf(ds.open), overlapsOf(ds.dissents), overlapsOf(named)}
 	all := ix.certified()
 	for i, c := range all {
@@ -285,6 +337,60 @@ func (j *Judge) updateDoubts(from point) {
 		}
 		if c.Doubt = worse(inherited, ds.about(steps, in)); !c.Doubt.Withdrawn && ds.isRefuted(pointOf(c)) {
 			c.Doubt = Doubt{Reason: reasonRefuted, Withdrawn: true, Dissent: true, overtaken: true}
+		}
+	}
+}
+
+// stepsOfFaultyChips returns the steps of the chips that are named, or are lone suspects.
+func (j *Judge) stepsOfFaultyChips() spans {
+	ds := &j.doubts
+	all := slices.Clone(ds.knowingly)
+	for _, v := range j.verdicts {
+		first, _ := ds.firstAttempt.get(chipKey{v.Host, v.Chip, v.Serial}) // Until it is known, every attempt counts.
+		all = all.with(namedSpan(v.Chip, first, v.Attempt))
+	}
+	byName := func(a, b chipKey) int {
+		return cmp.Or(cmp.Compare(a.name, b.name), cmp.Compare(a.host, b.host), cmp.Compare(a.serial, b.serial))
+	}
+	for _, chip := range slices.SortedFunc(maps.Keys(ds.suspected), byName) {
+		first, _ := ds.firstAttempt.get(chip)
+		all = all.with(suspectSpan(chip.name, first, ds.suspected[chip]))
+	}
+	for _, d := range j.Dissents() {
+		if d.Confirmed && OnOneHost(d.Suspects) {
+			all = all.with(suspectSpan(d.Suspects[0].Name, 0, d.At.Attempt))
+		}
+	}
+	return all
+}
+
+// heeding yields the checkpoints with the doubt that they would have if the ledger had the notes.
+func (j *Judge) heeding(notes []Note, checkpoints iter.Seq[Checkpoint]) iter.Seq[Checkpoint] {
+	if len(notes) == 0 {
+		return checkpoints
+	}
+	var withdrawn, doubtful spans
+	for _, n := range notes {
+		s := span{after: pointOf(n.After), last: point{n.LastAttempt, math.MaxUint32}}
+		if n.Withdrawn {
+			s.reason = "the job has withdrawn it, since a sample or a proof failed"
+			withdrawn = withdrawn.with(s)
+		} else {
+			s.reason = "the job has noted that a faulty or suspected chip worked on it"
+			doubtful = doubtful.with(s)
+		}
+	}
+	in := inDoubt{missed: overlapsOf(withdrawn), open: overlapsOf(nil), dissents: overlapsOf(nil), named: overlapsOf(doubtful)}
+	return func(yield func(Checkpoint) bool) {
+		for c := range checkpoints {
+			if c.Grade != pb.Grade_clean && !c.Doubt.Withdrawn {
+				if noted := j.doubts.about(ancestry(c.Certificate), in); noted.Withdrawn || c.Doubt.Reason == "" {
+					c.Doubt = noted
+				}
+			}
+			if !yield(c) {
+				return
+			}
 		}
 	}
 }
@@ -360,11 +466,12 @@ type Doubtful struct {
 	ToProve Checkpoint
 }
 
-// Doubtful covers the checkpoints that would be offered but for a doubt, or are offered in spite of one.
-func (j *Judge) Doubtful() (sum Doubtful) {
-	for c := range j.selectCheckpoints(func(c *Checkpoint) bool {
-		return c.Doubt.Reason != "" && !c.Doubt.overtaken && !c.Overwritten && c.Dispute == ""
-	}) {
+// Doubtful covers the checkpoints that would be offered but for a doubt.
+func (j *Judge) Doubtful(noted ...Note) (sum Doubtful) {
+	for c := range j.Tolerable(Tolerance{Withdrawn: true, Noted: noted}, pb.Grade_sampled, pb.Grade_clean) {
+		if c.Doubt.Reason == "" || c.Doubt.overtaken {
+			continue
+		}
 		if sum.Checkpoints++; sum.Checkpoints == 1 {
 			sum.Newest = c
 		}

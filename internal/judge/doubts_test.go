@@ -26,7 +26,7 @@ func TestAWithdrawalOutlastsTheListedAncestors(t *testing.T) {
 			}
 		}
 		var offered []string
-		for c := range s.judge.Resumable(pb.Grade_sampled) {
+		for c := range s.judge.Tolerable(Tolerance{Doubtful: true}, pb.Grade_sampled) {
 			offered = append(offered, c.Path)
 		}
 		if len(offered) != 1 || offered[0] != "/saved/1-10" || s.judge.Doubtful().Withdrawn < 3 {

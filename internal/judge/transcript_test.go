@@ -32,7 +32,7 @@ import (
 //	named-elsewhere chip=
 //	repair chip=    an operator answers every verdict against the chip
 //	lift-halt       an operator lifts the halt
-//	resume [accept=]
+//	resume [accept=] [doubtful]   with the latter, a doubtful checkpoint will do
 //	doubtful        the checkpoints that are in doubt, and which to verify
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/transcripts", func(t *testing.T, path string) {
@@ -183,7 +183,7 @@ func (s *session) play(t *testing.T, d *datadriven.TestData) string {
 		s.judge.Apply(entries[0])
 		s.ledger = append(s.ledger, entries...)
 	case "resume":
-		for c := range s.judge.Resumable(pb.Grade(pb.Grade_value[arg("accept", "clean")])) {
+		for c := range s.judge.Tolerable(Tolerance{Doubtful: d.HasArg("doubtful")}, pb.Grade(pb.Grade_value[arg("accept", "clean")])) {
 			return fmt.Sprintf("%s (%s)", c.Path, c.Grade)
 		}
 		return "nothing to resume from"

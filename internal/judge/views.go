@@ -122,12 +122,24 @@ func (j *Judge) Checkpoints() iter.Seq[Checkpoint] {
 }
 
 // Resumable yields, newest first, the checkpoints of grade accept or better that are not overwritten,
-// disputed or withdrawn, leaving out the grades in except. The caller must still check that their files are intact.
+// disputed or in doubt, leaving out the grades in except. The caller must still check that their files are intact.
 func (j *Judge) Resumable(accept pb.Grade, except ...pb.Grade) iter.Seq[Checkpoint] {
+	return j.Tolerable(Tolerance{}, accept, except...)
+}
+
+// Tolerable is like Resumable, but also yields the checkpoints in doubt that t allows.
+func (j *Judge) Tolerable(t Tolerance, accept pb.Grade, except ...pb.Grade) iter.Seq[Checkpoint] {
 	accept = max(accept, pb.Grade_sampled)
-	return j.selectCheckpoints(func(c *Checkpoint) bool {
-		return c.Grade >= accept && !c.Overwritten && c.Dispute == "" && !c.Doubt.Withdrawn && !slices.Contains(except, c.Grade)
-	})
+	certified := j.heeding(t.Noted, j.selectCheckpoints(func(c *Checkpoint) bool {
+		return c.Grade >= accept && !c.Overwritten && c.Dispute == "" && !slices.Contains(except, c.Grade)
+	}))
+	return func(yield func(Checkpoint) bool) {
+		for c := range certified {
+			if t.allows(c.Doubt) && !yield(c) {
+				return
+			}
+		}
+	}
 }
 
 // Disputed yields the latest checkpoints whose certificates are disputed, newest first. total also

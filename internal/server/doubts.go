@@ -18,10 +18,17 @@ const maxSuspectsListed = 64
 
 var plainWord = regexp.MustCompile(`^[\w@./-]+$`)
 
+// Which checkpoints in doubt a search may yield.
+var (
+	noDoubt      = judge.Tolerance{}
+	notWithdrawn = judge.Tolerance{Doubtful: true}
+	anyDoubt     = judge.Tolerance{Withdrawn: true}
+)
+
 // doubtful sums up the run's doubtful checkpoints, or returns nil if it has none.
-func (r *run) doubtful() *api.Doubtful {
+func (r *run) doubtful(noted ...judge.Note) *api.Doubtful {
 	r.entries.RLock()
-	sum, dissents := r.judge.Doubtful(), r.judge.Dissents()
+	sum, dissents := r.judge.Doubtful(noted...), r.judge.Dissents()
 	r.entries.RUnlock()
 	if sum.Checkpoints == 0 {
 		return nil
@@ -45,6 +52,20 @@ func (r *run) doubtful() *api.Doubtful {
 		}
 	}
 	return shown
+}
+
+// inDoubt is doubtful, in the judge's terms.
+func (r *run) inDoubt(noted ...judge.Note) judge.Doubtful {
+	r.entries.RLock()
+	defer r.entries.RUnlock()
+	return r.judge.Doubtful(noted...)
+}
+
+func notesIn(request *api.NewestCleanRequest) (notes []judge.Note) {
+	for _, n := range request.GetNoted() {
+		notes = append(notes, judge.Note{After: n.After, LastAttempt: n.LastAttempt, Withdrawn: n.Withdrawn})
+	}
+	return notes
 }
 
 func showWithDoubt(c judge.Checkpoint, problem error) *api.CheckpointStatus {

@@ -123,10 +123,22 @@ func (s *server) refreshPins(ctx context.Context, r *run, checked []*api.FileChe
 	}
 }
 
-// watched returns the checkpoints that are, or could soon be, a resume point.
-func (r *run) watched() (watched []judge.Checkpoint) {
+// watched returns the checkpoints that are, or could soon be, a resume point, also for one who accepts a doubt.
+func (r *run) watched() []judge.Checkpoint {
+	watched := r.watchedOf(noDoubt)
+	if r.inDoubt().Checkpoints > 0 {
+		for _, c := range slices.Concat(r.watchedOf(notWithdrawn), r.watchedOf(anyDoubt)) {
+			if !slices.ContainsFunc(watched, func(other judge.Checkpoint) bool { return other.Id == c.Id }) {
+				watched = append(watched, c)
+			}
+		}
+	}
+	return watched
+}
+
+func (r *run) watchedOf(t judge.Tolerance) (watched []judge.Checkpoint) {
 	usable, lost, enough := map[pb.Grade]int{}, map[pb.Grade][]judge.Checkpoint{}, map[pb.Grade]bool{}
-	for c := range r.resumable(pb.Grade_sampled, enough) {
+	for c := range r.resumable(t, pb.Grade_sampled, enough) {
 		if r.files.reported(c) == nil {
 			usable[c.Grade]++
 			watched = append(watched, c)
@@ -152,7 +164,7 @@ func (r *run) watched() (watched []judge.Checkpoint) {
 func (r *run) pin(ctx context.Context) *pb.Feedback {
 	feedback, unfinished, enough := &pb.Feedback{}, map[pb.Grade]int{}, map[pb.Grade]bool{}
 	var newest judge.Checkpoint
-	for c := range r.resumable(pb.Grade_sampled, enough) {
+	for c := range r.resumable(notWithdrawn, pb.Grade_sampled, enough) {
 		switch err := r.files.check(ctx, c); {
 		case err == nil:
 			if enough[c.Grade] = true; newest.Certificate == nil {
@@ -165,43 +177,50 @@ func (r *run) pin(ctx context.Context) *pb.Feedback {
 		default:
 			continue
 		}
-		feedback.Pinned = append(feedback.Pinned, r.places(ctx, c)...)
+		feedback.Pinned = append(feedback.Pinned, r.places(ctx, notWithdrawn, c)...)
 	}
 	if newest.Certificate == nil {
 		return feedback
 	}
-	if newest.Grade != pb.Grade_clean {
-		for _, path := range r.fallbacks(ctx, newest.LastPassedSample) {
-			if !slices.Contains(feedback.Pinned, path) {
-				feedback.Pinned = append(feedback.Pinned, path)
-			}
+	var others []string
+	if newest.Grade != pb.Grade_clean { // No failure of the next sample could withdraw this one.
+		others = r.firstUsable(ctx, notWithdrawn, func(c judge.Checkpoint) bool {
+			return c.Step == 0 || c.Grade == pb.Grade_clean || !isAfter(c, newest.LastPassedSample)
+		})
+	}
+	held := r.inDoubt()
+	if held.Checkpoints > 0 { // One is recommended, and the other could be proved or accepted.
+		all := func(judge.Checkpoint) bool { return true }
+		others = slices.Concat(others, r.firstUsable(ctx, noDoubt, all), r.firstUsable(ctx, anyDoubt, all))
+	}
+	for _, path := range others {
+		if !slices.Contains(feedback.Pinned, path) {
+			feedback.Pinned = append(feedback.Pinned, path)
 		}
 	}
 	// Retention keeps all that is newer than `certified`. A job that goes on after a withdrawal is offered
 	// nothing new, and would fill its disk.
-	r.entries.RLock()
-	defer r.entries.RUnlock()
-	if c := r.judge.Doubtful().Newest; c.Doubt.Withdrawn && !isAfter(newest, c) {
+	if c := held.Newest; c.Doubt.Withdrawn && !isAfter(newest, c) {
 		feedback.Certified = &pb.Point{Attempt: c.Attempt, Step: c.Step}
 	}
 	return feedback
 }
 
 // places returns what to pin for c: its own path, and that which would be recommended in its place.
-func (r *run) places(ctx context.Context, c judge.Checkpoint) []string {
-	return slices.Compact([]string{c.Path, r.inPlace(ctx, c).Path})
+func (r *run) places(ctx context.Context, t judge.Tolerance, c judge.Checkpoint) []string {
+	return slices.Compact([]string{c.Path, r.inPlace(ctx, t, c).Path})
 }
 
-// fallbacks returns the path of the newest usable checkpoint that no failure of the next sample could
-// withdraw, and those of any newer such checkpoints that are still being checked.
-func (r *run) fallbacks(ctx context.Context, lastPassedSample *pb.Point) (paths []string) {
-	for c := range r.resumable(pb.Grade_sampled, nil) {
-		if c.Step > 0 && c.Grade != pb.Grade_clean && isAfter(c, lastPassedSample) {
+// firstUsable returns the path of the newest usable checkpoint that is wanted, and those of any newer such
+// checkpoints that are still being checked.
+func (r *run) firstUsable(ctx context.Context, t judge.Tolerance, wanted func(judge.Checkpoint) bool) (paths []string) {
+	for c := range r.resumable(t, pb.Grade_sampled, nil) {
+		if !wanted(c) {
 			continue
 		}
 		err := r.files.check(ctx, c)
 		if err == nil || errors.Is(err, checkpoint.ErrUnfinished) {
-			if paths = append(paths, r.places(ctx, c)...); err == nil || len(paths) >= maxUnfinished {
+			if paths = append(paths, r.places(ctx, t, c)...); err == nil || len(paths) >= maxUnfinished {
 				break
 			}
 		}

@@ -136,11 +136,11 @@ func (f *files) check(ctx context.Context, c judge.Checkpoint) error {
 
 // inPlace returns c or, if that was moved aside, a usable checkpoint of the same state that still lies where
 // its framework wrote it, and where the framework's own tools look.
-func (r *run) inPlace(ctx context.Context, c judge.Checkpoint) judge.Checkpoint {
+func (r *run) inPlace(ctx context.Context, t judge.Tolerance, c judge.Checkpoint) judge.Checkpoint {
 	if !checkpoint.IsMoved(c.Path) {
 		return c
 	}
-	for twin := range r.resumable(c.Grade, nil) {
+	for twin := range r.resumable(t, c.Grade, nil) {
 		if isAfter(c, twin) {
 			break
 		}
@@ -156,11 +156,11 @@ func (r *run) inPlace(ctx context.Context, c judge.Checkpoint) judge.Checkpoint 
 // resumable yields the resumable checkpoints of grade accept or better, newest first. The caller may add
 // grades to enough as it goes, and those are then skipped. The judge is not locked while the caller runs, so
 // the caller may check files.
-func (r *run) resumable(accept pb.Grade, enough map[pb.Grade]bool) iter.Seq[judge.Checkpoint] {
+func (r *run) resumable(t judge.Tolerance, accept pb.Grade, enough map[pb.Grade]bool) iter.Seq[judge.Checkpoint] {
 	fetch := func(limit int) (list []judge.Checkpoint) {
 		r.entries.RLock()
 		defer r.entries.RUnlock()
-		for c := range r.judge.Resumable(accept, slices.Collect(maps.Keys(enough))...) {
+		for c := range r.judge.Tolerable(t, accept, slices.Collect(maps.Keys(enough))...) {
 			if list = append(list, c); len(list) == limit {
 				break
 			}

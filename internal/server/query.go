@@ -31,8 +31,8 @@ func (s *server) NewestClean(ctx context.Context, request *api.NewestCleanReques
 	if accept < pb.Grade_sampled || accept > pb.Grade_clean {
 		return nil, invalid(fmt.Errorf("accept must be clean, screened or sampled, not %s", accept))
 	}
-	if len(request.Unusable) > api.MaxUnusable {
-		return nil, invalid(fmt.Errorf("list at most %d checkpoints as unusable", api.MaxUnusable))
+	if max(len(request.Unusable), len(request.Noted)) > api.MaxUnusable {
+		return nil, invalid(fmt.Errorf("list at most %d checkpoints as unusable, and as many noted doubts", api.MaxUnusable))
 	}
 	r, stale, err := s.runForReading(ctx, request.Run)
 	if connect.CodeOf(err) == connect.CodeFailedPrecondition { // The caller would choose among the namesakes.
@@ -44,7 +44,7 @@ func (s *server) NewestClean(ctx context.Context, request *api.NewestCleanReques
 	if err := s.checkBacked(request.Run); err != nil { // Only now, or a certificate could slip in between.
 		return nil, err
 	}
-	response.Stale, response.Doubtful = response.Stale || stale || s.mayMissEvidence(), r.doubtful()
+	response.Stale, response.Doubtful = response.Stale || stale || s.mayMissEvidence(), r.doubtful(notesIn(request)...)
 	return response, nil
 }
 
@@ -52,16 +52,44 @@ func (s *server) NewestClean(ctx context.Context, request *api.NewestCleanReques
 // checkpoint or clears a chip is then stale.
 func (s *server) mayMissEvidence() bool { return s.ledger.Status().MayRefuse() }
 
-// newest finds the newest usable checkpoint of grade accept or better, skipping those that the caller found
-// unusable. If there is none, it describes the newest certified one and says why that cannot be used.
+// newest decides where a run resumes, for every kind of job and every command.
+//
+// A checkpoint in doubt is given only if the request accepts that, and a withdrawn one only as the last resort.
+// Otherwise step 0 is not given in their place, because discarding a run's work is for a person to decide.
 func (r *run) newest(ctx context.Context, accept pb.Grade, request *api.NewestCleanRequest) *api.NewestCleanResponse {
+	t := judge.Tolerance{Doubtful: request.GetAcceptDoubtful(), Noted: notesIn(request)}
+	response := r.newestOf(ctx, t, accept, request)
+	if response.Available && response.Step > 0 || t.Doubtful && !request.AcceptWithdrawn {
+		return response
+	}
+	held := r.inDoubt(t.Noted...)
+	if held.Checkpoints == 0 || response.Available && !isAfter(held.Newest, response) {
+		return response
+	}
+	if t.Withdrawn = t.Doubtful; t.Withdrawn {
+		last := r.newestOf(ctx, t, accept, request)
+		last.Stale = last.Stale || response.Stale
+		return last
+	}
+	if response.Available {
+		return &api.NewestCleanResponse{
+			Stale: response.Stale, Lost: response.Lost,
+			Problem: fmt.Sprintf("no checkpoint after step 0 has grade %s or better and is usable, and neither doubtful nor withdrawn", accept),
+		}
+	}
+	return response
+}
+
+// newestOf finds the newest usable checkpoint of grade accept or better, skipping those that the caller found
+// unusable. If there is none, it describes the newest certified one and says why that cannot be used.
+func (r *run) newestOf(ctx context.Context, t judge.Tolerance, accept pb.Grade, request *api.NewestCleanRequest) *api.NewestCleanResponse {
 	unusable := map[string]error{}
 	for _, check := range request.GetUnusable() {
 		unusable[check.Id] = errors.New(check.Problem)
 	}
 	response, unfinished := &api.NewestCleanResponse{}, 0
-	for c := range r.resumable(accept, nil) {
-		if twin := r.inPlace(ctx, c); unusable[twin.FolderID] == nil {
+	for c := range r.resumable(t, accept, nil) {
+		if twin := r.inPlace(ctx, t, c); unusable[twin.FolderID] == nil {
 			c = twin
 		}
 		err, heldAgainst := unusable[c.FolderID], ""
@@ -79,7 +107,7 @@ func (r *run) newest(ctx context.Context, accept pb.Grade, request *api.NewestCl
 		}
 		if err == nil || response.Path == "" {
 			response.Attempt, response.Step, response.Grade, response.Path = c.Attempt, c.Step, c.Grade, c.Path
-			response.Doubt = c.Doubt.Reason
+			response.Doubt, response.Withdrawn = c.Doubt.Reason, c.Doubt.Withdrawn
 			response.State, response.MissChance, response.Screening, response.Time = c.State, c.MissChance, c.Screening, c.Time
 			response.Files = folder.GetFiles()
 		}
@@ -108,11 +136,13 @@ func (r *run) newest(ctx context.Context, accept pb.Grade, request *api.NewestCl
 	if _, disputes := r.judge.Disputed(); disputes > 0 {
 		response.Problem += " and is not disputed"
 	}
-	if r.judge.Doubtful().Withdrawn > 0 {
+	if held := r.judge.Doubtful(t.Noted...); !t.Doubtful && held.Checkpoints > 0 {
+		response.Problem += " and is neither doubtful nor withdrawn"
+	} else if !t.Withdrawn && held.Withdrawn > 0 {
 		response.Problem += " and is not withdrawn"
 	}
 	r.entries.RUnlock()
-	for c := range r.resumable(pb.Grade_sampled, nil) {
+	for c := range r.resumable(t, pb.Grade_sampled, nil) {
 		response.Problem += fmt.Sprintf("; the newest certified one, at step %d, is only %s", c.Step, c.Grade)
 		break
 	}
@@ -126,7 +156,7 @@ func (r *run) rivalOf(c judge.Checkpoint) *api.CheckpointStatus {
 	r.entries.RLock()
 	defer r.entries.RUnlock()
 	looked := 0
-	for other := range r.judge.Resumable(c.Grade) {
+	for other := range r.judge.Tolerable(notWithdrawn, c.Grade) {
 		if other.Attempt < c.Attempt && other.Step > c.Step && other.Seq > c.Seq && !checkpoint.IsMoved(other.Path) {
 			return showCheckpoint(other.Certificate, nil)
 		}
@@ -179,7 +209,7 @@ func (s *server) Checkpoints(ctx context.Context, request *api.CheckpointsReques
 		status.Available, status.Disputed = status.Problem == "", c.Dispute != ""
 		if status.Problem == checkpoint.ErrGone.Error() { // An agent's finding comes as text.
 			if newest[c.Grade] == nil {
-				newest[c.Grade] = r.newest(ctx, c.Grade, nil)
+				newest[c.Grade] = r.newestOf(ctx, notWithdrawn, c.Grade, nil)
 			}
 			if n := newest[c.Grade]; n.Available && isAfter(n, c) {
 				status.Removed, status.Problem = true, "deleted, as retention does; a newer checkpoint is usable"

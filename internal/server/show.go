@@ -1,12 +1,11 @@
 package server
 
 import (
-	"slices"
-
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/identity"
+	"github.com/replayaudit/replayaudit/internal/judge"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -51,7 +50,7 @@ func showCase(c *pb.Case) *api.Case {
 	}
 	// The ends of a damaged link are never a lone suspect, even if they share a host. They must stay in the
 	// job so that later faults can name one of them.
-	if len(c.Links) == 0 && len(c.Suspects) > 0 && !slices.ContainsFunc(c.Suspects, func(chip *pb.Chip) bool { return chip.Host != c.Suspects[0].Host }) {
+	if len(c.Links) == 0 && judge.OnOneHost(c.Suspects) {
 		shown.LoneSuspect = c.Suspects[0].Host
 	}
 	return shown

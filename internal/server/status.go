@@ -174,11 +174,15 @@ func (r *run) addBestResume(ctx context.Context, status *api.RunStatus) {
 		if status.Lost, status.Rival = c.Lost, c.Rival; c.Available {
 			status.Resume = &api.CheckpointStatus{
 				Attempt: c.Attempt, Step: c.Step, Grade: c.Grade, Path: c.Path, Available: true, State: c.State, MissChance: c.MissChance,
-				Screening: c.Screening, Time: c.Time, Doubt: c.Doubt,
+				Screening: c.Screening, Time: c.Time,
 			}
 			if c.Step > 0 {
 				return
 			}
 		}
+	}
+	if status.Resume == nil { // The run may yet go on from a doubtful one, so its loss matters too.
+		c := r.newestOf(ctx, notWithdrawn, pb.Grade_sampled, nil)
+		status.Lost, status.Rival = c.Lost, c.Rival
 	}
 }

@@ -27,6 +27,11 @@ func (c Config) launch(s start) (*job, error) {
 	if s.accept != client.Best {
 		j.cmd.Env = append(j.cmd.Env, "REPLAYAUDIT_ACCEPT="+s.accept.String())
 	}
+	if c.AcceptDoubtful {
+		j.cmd.Env = append(j.cmd.Env, client.AcceptDoubtful+"=1")
+	} else {
+		j.cmd.Env = append(j.cmd.Env, client.AcceptDoubtful+"=0")
+	}
 	j.cmd.Stdout, j.cmd.Stderr, j.cmd.SysProcAttr = os.Stdout, os.Stderr, &syscall.SysProcAttr{Setpgid: true}
 	if err := j.cmd.Start(); err != nil {
 		return nil, fmt.Errorf("cannot start the job: %w", err)

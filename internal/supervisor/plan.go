@@ -105,8 +105,8 @@ func (c Config) namedAmong(ctx context.Context, hosts []string) (string, error) 
 
 // reasonToStop says why a running job must not go on, or returns "". before is the run's status from just
 // before the job was started; it keeps the previous job's taint from being held against this one.
-func (c Config) reasonToStop(ctx context.Context, hosts []string, before *api.RunStatus) string {
-	if host, _ := c.namedAmong(ctx, hosts); host != "" {
+func (c Config) reasonToStop(ctx context.Context, s start, before *api.RunStatus) string {
+	if host, _ := c.namedAmong(ctx, s.hosts); host != "" {
 		return "a chip of " + host + " is named"
 	}
 	now, _ := c.status(ctx)
@@ -117,7 +117,7 @@ func (c Config) reasonToStop(ctx context.Context, hosts []string, before *api.Ru
 		return fmt.Sprintf("it descends from step %d of attempt %d, which is tainted", bad.Step, bad.Attempt)
 	}
 	// One verifier's word does not stop a job, or a faulty verifier could keep a sound run from ever ending.
-	if c := now.GetDoubtful().GetNewest(); c.GetWithdrawn() && !now.Doubtful.Dissent && ofThisJob(c.Attempt) {
+	if c := now.GetDoubtful().GetNewest(); c.GetWithdrawn() && !now.Doubtful.Dissent && !s.withdrawn && ofThisJob(c.Attempt) {
 		return "its newest checkpoint is " + c.Problem
 	}
 	if d := now.GetDoubtful(); d.GetVerifiersAgree() && ofThisJob(d.Newest.Attempt) && c.offersClean(ctx, now.FullName) {
@@ -128,7 +128,7 @@ func (c Config) reasonToStop(ctx context.Context, hosts []string, before *api.Ru
 
 // offersClean reports whether the best checkpoint that is not withdrawn is a clean one.
 func (c Config) offersClean(ctx context.Context, run string) bool {
-	offer, _ := ask(ctx, c, apiconnect.AuditClient.NewestClean, &api.NewestCleanRequest{Run: run, Accept: pb.Grade_sampled})
+	offer, _ := ask(ctx, c, apiconnect.AuditClient.NewestClean, &api.NewestCleanRequest{Run: run, Accept: pb.Grade_sampled, AcceptDoubtful: true})
 	return offer.GetAvailable() && offer.Grade == pb.Grade_clean
 }
 
@@ -152,8 +152,14 @@ func (c Config) plan(ctx context.Context) (s start, err error) {
 		s.hosts, s.spares = good[:c.Need], good[c.Need:]
 		var offer *api.NewestCleanResponse
 		if offer, err = c.resumePoint(ctx); err == nil && undoesDissent(offer) {
-			c.Accept = pb.Grade_clean
-			offer, err = c.resumePoint(ctx)
+			strict := c
+			strict.Accept = pb.Grade_clean
+			if clean, problem := strict.resumePoint(ctx); problem == nil || !c.AcceptDoubtful {
+				c, offer, err = strict, clean, problem
+			}
+		}
+		if s.withdrawn = offer.GetWithdrawn(); offer.GetDoubt() != "" {
+			c.Log.Warn("accepting a checkpoint in doubt", "path", offer.Path, "withdrawn", offer.Withdrawn, "doubt", offer.Doubt)
 		}
 		if s.resume, s.step, s.accept = offer.GetPath(), offer.GetStep(), c.Accept; s.step > 0 && c.Accept == client.Best {
 			s.accept = offer.Grade
@@ -243,7 +249,7 @@ func (c Config) resumePoint(ctx context.Context) (*api.NewestCleanResponse, erro
 	folder, problem := cmp.Or(c.Folder, status.GetFolder()), "the service does not know the run"
 	if status != nil {
 		run := identity.Exact(status.FullName)
-		newest := client.HeedingFolder(folder, func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
+		newest := client.HeedingFolder(folder, c.AcceptDoubtful, func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
 			return ask(ctx, c, apiconnect.AuditClient.NewestClean, request)
 		})
 		answer, _, err := client.Resume(run, c.Accept, newest)
@@ -263,6 +269,9 @@ func (c Config) resumePoint(ctx context.Context) (*api.NewestCleanResponse, erro
 			if !lowest.Available && identity.Look(filepath.Dir(certified)).Missing && !client.HasCheckpoints(folder) {
 				c.Log.Warn("the run's folder has been deleted; beginning a new run", "folder", filepath.Dir(certified))
 				return nil, nil
+			}
+			if d := answer.Doubtful; d != nil && !c.AcceptDoubtful {
+				return nil, fmt.Errorf("there is nowhere to resume from: %s. Of the newest: %s.\n    %s", problem, d.Newest.Doubt, client.WaysOn(d))
 			}
 			return nil, fmt.Errorf("there is nowhere to resume from: %s; see 'replayaudit checkpoints %s', and --accept", problem, c.Run)
 		}

@@ -40,6 +40,8 @@ type Config struct {
 	Need  int
 	// Accept is the lowest grade to resume from, or client.Best.
 	Accept pb.Grade
+	// AcceptDoubtful lets the job resume from a doubtful or withdrawn checkpoint.
+	AcceptDoubtful bool
 	// RemovalsPerHour bounds the hosts left out. Many namings at once are more likely a bug or a
 	// bad rollout than many broken chips, and call for a person.
 	RemovalsPerHour int
@@ -60,6 +62,7 @@ type start struct {
 	resume        string   // Empty if the service offers none.
 	step          uint32   // That of resume, since a job may save every checkpoint under one name.
 	accept        pb.Grade // The lowest grade that the job may resume from, or client.Best.
+	withdrawn     bool     // resume is withdrawn, and was accepted all the same.
 }
 
 // Run supervises the job until it succeeds, untainted and with none of its hosts named, and then returns nil.
@@ -124,7 +127,7 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 	}()
 	go func() {
 		for sleep(watching, pollPeriod) {
-			if reason := c.reasonToStop(watching, s.hosts, before); reason != "" {
+			if reason := c.reasonToStop(watching, s, before); reason != "" {
 				mustStop <- reason
 				return
 			}
@@ -148,7 +151,7 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 		select {
 		case <-verified:
 			sleep(ctx, c.Settle)
-			reason = c.reasonToStop(ctx, s.hosts, before)
+			reason = c.reasonToStop(ctx, s, before)
 		case reason = <-mustStop:
 		}
 		if reason != "" {
@@ -168,7 +171,7 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 		c.Log.Warn("the job ended tainted", "attempt", bad.Attempt, "step", bad.Step)
 		return false, nil
 	}
-	if reason = cmp.Or(reason, c.reasonToStop(ctx, s.hosts, before)); reason != "" {
+	if reason = cmp.Or(reason, c.reasonToStop(ctx, s, before)); reason != "" {
 		c.Log.Warn("the job ended, but its result does not stand", "reason", reason)
 		return false, nil
 	}

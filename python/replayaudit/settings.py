@@ -11,6 +11,8 @@ OFFERED, OFFERED_BY = "REPLAYAUDIT_OFFERED", "REPLAYAUDIT_OFFERED_BY"
 #: As `resume`, the order to begin at step 0. An empty value is no order: it is what a failed
 #: `$(replayaudit resume RUN)` gives.
 FROM_SCRATCH = "from-scratch"
+#: The variable that lets a restart take a doubtful or withdrawn checkpoint. Commands read it too.
+ACCEPT_DOUBTFUL = "REPLAYAUDIT_ACCEPT_DOUBTFUL"
 
 
 @dataclass(frozen=True, kw_only=True)

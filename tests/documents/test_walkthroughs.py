@@ -57,11 +57,13 @@ def test_the_readme_audits_a_trainer_script(shell):
 
 def test_the_readme_gets_a_chip_named_and_shows_what_is_printed(shell, tmp_path):
     lines = commands("README.md", "out/rehearsal")
-    training, verdicts, resume = map(shell, lines)
+    training, verdicts, proof, resume = map(shell, lines)
     assert training.returncode == 0, training.stderr
     assert verdicts.returncode == 1
     assert verdicts.stdout.splitlines()[0] == blocks("README.md", "text")[0].splitlines()[0]
-    assert resume.stdout == f"{tmp_path}/out/rehearsal/checkpoint-4\n"
+    assert proof.returncode == 0, proof.stderr
+    shown = blocks("README.md", "text")[0].splitlines()[-1]
+    assert resume.stdout == shown.replace("...", str(tmp_path)) + "\n"
 
     again = shell(lines[0])
     assert again.returncode != 0 and "holds a run already" in again.stderr
@@ -84,7 +86,7 @@ def test_the_tutorial_restarts_and_repairs_to_the_same_weights(shell, tmp_path):
         done = shell(command)
         assert done.returncode == ("verdicts" in command or "status" in command), done.stderr
         if "status" in command:
-            assert re.search(r"resume from step 12 of attempt \d: screened", done.stdout)
+            assert re.search(r"DOUBTFUL: .* to step 12 of attempt \d\), not recomm", done.stdout)
     restarted, repaired = (tmp_path / "out" / name for name in ("tutorial", "repaired"))
     weights = "model.safetensors"
     assert (restarted / weights).read_bytes() == (repaired / weights).read_bytes()

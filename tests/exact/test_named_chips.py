@@ -56,7 +56,7 @@ class Job:
         self.service.catch_up(self.root / "spools")
 
     def ask(self, verb):
-        options = ["--accept", "sampled"] if verb == "resume" else []
+        options = ["--accept", "sampled", "--accept-doubtful"] if verb == "resume" else []
         return json.loads(self.service.command(verb, self.folder, "--json", *options).stdout)
 
     @contextlib.contextmanager

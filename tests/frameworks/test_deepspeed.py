@@ -4,6 +4,7 @@ import pytest
 import torch
 
 from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
+from tests.support.service import DOUBTFUL
 
 SCRIPT = EXAMPLES / "deepspeed_zero.py"
 
@@ -30,7 +31,10 @@ def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(
         assert ending.error == "StoppedError: replays went against h1/cpu1"
     assert job.named == [("h1/cpu1", 5)]
     assert job.grades == {"global_step3": "screened"}
-    assert outcome(output, job.train(output, stage, REPLAYAUDIT_HOST="new{rank}")) == unaudited
+    assert (
+        outcome(output, job.train(output, stage, REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL))
+        == unaudited
+    )
     assert job.grades["global_step12"] == "screened"
     for name in "global_step6", "global_step12":
         verifier = {"REPLAYAUDIT_VERIFY": str(output / name), "REPLAYAUDIT_HOST": "v{rank}"}

@@ -8,6 +8,7 @@ import torch
 
 from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
 from tests.support.proofs import files_in
+from tests.support.service import DOUBTFUL
 
 SCRIPT = EXAMPLES / "lightning_fit.py"
 
@@ -40,7 +41,9 @@ def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(
     assert job.named == [("h1/cpu1", 5)]
     assert job.grades == {"epoch=0-step=3.ckpt": "screened"}
 
-    weights, rows = outcome(output, job.train(output, REPLAYAUDIT_HOST="new{rank}"), version=1)
+    weights, rows = outcome(
+        output, job.train(output, REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL), version=1
+    )
     assert (weights, rows) == (unaudited[0], unaudited[1][4:])
     assert job.grades["epoch=3-step=12.ckpt"] == "screened"
     assert not list(output.glob("**/epoch=1-step=6.ckpt*"))

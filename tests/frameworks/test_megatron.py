@@ -12,6 +12,7 @@ import torch
 from replayaudit.torch.checkpoint import formats
 from tests.support.framework_jobs import Job, fault
 from tests.support.proofs import prove_refuse_and_resume
+from tests.support.service import DOUBTFUL
 
 STOPPED = {"StoppedError: replays went against h1/cpu1"}
 
@@ -57,7 +58,7 @@ def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(
     assert job.named == [("h1/cpu1", 6)]
     assert job.grades == {"iter_2": "screened", "iter_4": "screened"}
 
-    assert job.errors(REPLAYAUDIT_HOST="new{rank}") == {""}
+    assert job.errors(REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL) == {""}
     assert job.grades["iter_8"] == "screened"
     assert plain.errors(audited=False) == {""}
     assert job.outcome() == plain.outcome()
@@ -95,18 +96,22 @@ def test_a_script_that_asks_for_a_tainted_checkpoint_gets_the_last_good_one(
     assert job.named == [("h1/cpu1", 5)]
     assert job.outcome() != unaudited
     assert (job.grades["iter_4"], job.grades["iter_8"]) == ("screened", "tainted")
-    offer = job.service.command("resume", job.run, "--accept", "screened").stdout
+    offer = job.service.command(
+        "resume", job.run, "--accept", "screened", "--accept-doubtful"
+    ).stdout
     assert offer == f"{job.output / 'iter_4'}\n"
 
     (job.output / "log.jsonl").unlink()
-    assert job.errors(REPLAYAUDIT_HOST="new{rank}") == {""}
+    assert job.errors(REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL) == {""}
     assert (job.output / "log.jsonl").read_text().startswith('{"iteration": 5,')
     assert job.outcome()[0] == unaudited[0]
-    offer = job.service.command("resume", job.run, "--accept", "screened").stdout
+    offer = job.service.command(
+        "resume", job.run, "--accept", "screened", "--accept-doubtful"
+    ).stdout
     assert offer == f"{job.output / 'iter_8'}\n"
 
     (job.output / "latest").unlink()
-    [error] = job.errors(REPLAYAUDIT_HOST="new{rank}")
+    [error] = job.errors(REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL)
     assert error.startswith("SetupError") and "the script must resume" in error
 
 

@@ -15,6 +15,7 @@ from torch.distributed.checkpoint.format_utils import dcp_to_torch_save
 
 from tests.support.framework_jobs import Job, fault
 from tests.support.proofs import prove_refuse_and_resume
+from tests.support.service import DOUBTFUL
 
 COMPARED = "loss_metrics/", "grad_norm", "n_tokens_seen", "lr"
 #: How four ranks are split. What is left over goes to FSDP2.
@@ -81,7 +82,7 @@ def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(job, 
     assert job.named == [("h1/cpu1", 5)]
     assert job.grades == {"step-3": "screened", "step-4": "screened"}
 
-    assert job.errors(recipe, REPLAYAUDIT_HOST="new{rank}") == {""}
+    assert job.errors(recipe, REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL) == {""}
     assert job.outcome() == unaudited
     assert job.grades["step-6"] == "screened"
     assert not (job.output / "checkpoint/step-3").exists()
@@ -102,7 +103,8 @@ def test_report_only_trains_on_and_retention_spares_the_last_good_checkpoint(job
     assert job.errors(recipe, faults=faults, REPLAYAUDIT_REPORT_ONLY="1") == {""}
     assert job.named == [("h1/cpu1", 5)]
     assert job.grades["step-8"] == "tainted"
-    assert job.service.command("resume", job.run).stdout == f"{job.output}/checkpoint/step-4\n"
+    offer = job.service.command("resume", job.run, "--accept-doubtful").stdout
+    assert offer == f"{job.output}/checkpoint/step-4\n"
     assert not (job.output / "checkpoint/step-5").exists()
 
 
@@ -110,7 +112,7 @@ def test_report_only_trains_on_and_retention_spares_the_last_good_checkpoint(job
 def test_a_split_job_names_its_chip_keeps_its_bits_and_is_proved(tmp_path_factory, service, split):
     plain, job = (Titan(tmp_path_factory.mktemp(split), service, split) for _ in range(2))
     assert job.errors(faults=[fault(5)]) == {"StoppedError: replays went against h1/cpu1"}
-    assert job.errors(REPLAYAUDIT_HOST="new{rank}") == {""}
+    assert job.errors(REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL) == {""}
     assert job.named == [("h1/cpu1", 5)]
     assert job.outcome() == outcome_unaudited(plain)
     last = str(job.output / "checkpoint/step-6")

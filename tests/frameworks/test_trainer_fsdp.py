@@ -6,6 +6,7 @@ import pytest
 
 from tests.support.framework_jobs import EXAMPLES, Job, fault
 from tests.support.proofs import NAMED, prove_refuse_and_resume
+from tests.support.service import DOUBTFUL
 
 
 def shard_on_cpu():
@@ -67,7 +68,7 @@ def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(
     assert job.named == [("h1/cpu1", 5)]
     assert job.grades == {"checkpoint-3": "screened", "checkpoint-4": "screened"}
 
-    assert job.errors(REPLAYAUDIT_HOST="new{rank}") == {""}
+    assert job.errors(REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL) == {""}
     assert job.grades["checkpoint-12"] == "screened"
     assert job.outcome == unaudited
 

@@ -37,6 +37,8 @@ class Job:
         self.folder, self.fault, self.processes, self.inspected = self.home / "run", {}, [], set()
         self.live, self.heard, self.patience_s, self.service = True, 0.0, 150, cluster.service
         self.step, self.has_trained, self.launches, self.supervised_pid = 0, False, [], None
+        #: Whether the job and the commands go on from what a faulty chip has worked on.
+        self.accepts_doubtful = False
         self.cursor, self.watching = 0, threading.Lock()
         self.home.mkdir()
         self.edit_limits()
@@ -62,6 +64,7 @@ class Job:
     def spawn(self, *command, hosts=()):
         variables = {"JOB": str(self.home), "FAULT": json.dumps(self.fault), "OMP_NUM_THREADS": "1"}
         variables |= {"REPLAYAUDIT_HOSTS": ",".join(hosts or self.hosts)}
+        variables["REPLAYAUDIT_ACCEPT_DOUBTFUL"] = str(self.accepts_doubtful)
         if self.cluster.service:
             variables["REPLAYAUDIT_SERVICE"] = self.service
             variables["REPLAYAUDIT_SPOOL"] = str(self.home / "spools")
@@ -166,6 +169,8 @@ class Job:
 
     def ask_once(self, *args):
         service = ["--service", self.cluster.service] if self.cluster.service else []
+        if args[0] == "resume" and self.accepts_doubtful:
+            args = *args, "--accept-doubtful"
         command, sent = [BIN, *map(str, args), "--json", *service], time.time()
         try:
             done = subprocess.run(command, capture_output=True, timeout=120)

@@ -122,6 +122,7 @@ def torch_faulty(make, draws, policy, **spec):
     job, slot = make(TorchJob, TORCH | spec, on_error=policy), draws.randrange(3)
     host, first = job.hosts[slot], draws.randrange(11, 20)
     job.fault = {"host": host, "op": "aten::addmm", "steps": list(range(first, 25, 3))}
+    job.accepts_doubtful = True
     if policy == "stop":
         job.train(32, STOPPED, mishaps=mishaps(job, draws))
         job.settle(39, named=[host])
@@ -165,6 +166,7 @@ def unseen_error(make, draws, op):
     job.verify()
     job.record("verify has seen it")
     job.verify()
+    job.accepts_doubtful = True  # The two agree against one host, which makes it the lone suspect.
     job.train(35, FINISHED)
     job.settle(35, ends="screened")
 

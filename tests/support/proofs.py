@@ -60,7 +60,7 @@ def prove_refuse_and_resume(job, errors, good, bad, flip_step, verifiers=("w",),
     before = files_in(job.output)
 
     def offer():
-        return job.service.command("resume", job.run, "--accept", "screened").stdout.strip()
+        return job.service.offer(job.run)
 
     if not late:
         assert errors(REPLAYAUDIT_VERIFY=str(good), REPLAYAUDIT_HOST="v{rank}") == {""}

@@ -11,6 +11,8 @@ from replayaudit.evidence_pb2 import Evidence
 from replayaudit.standin.local import free_address
 
 BINARY = str(Path(sys.executable).with_name("replayaudit"))
+#: The environment of a job that goes on from a checkpoint which a faulty chip has worked on.
+DOUBTFUL = {"REPLAYAUDIT_ACCEPT_DOUBTFUL": "1"}
 
 
 def spooled(folder, hosts="*"):
@@ -25,6 +27,11 @@ class Service:
     def command(self, verb, *args, **options):
         line = [BINARY, verb, "--service", self.address, *map(str, args)]
         return subprocess.run(line, capture_output=True, text=True, **options)
+
+    def offer(self, run, grade="screened"):
+        """The path that `resume --accept-doubtful` prints, or "" if that is a withdrawn one."""
+        said = self.command("resume", run, "--accept", grade, "--accept-doubtful")
+        return "" if "It is WITHDRAWN" in said.stderr else said.stdout.strip()
 
     def catch_up(self, spools):
         """Returns once all that the hosts spooled is in the ledger."""

@@ -15,6 +15,7 @@ import torch
 
 from replayaudit.torch.replay.witness import Witness
 from tests.support.framework_jobs import EXAMPLES, Job, fault
+from tests.support.service import DOUBTFUL
 
 SCRIPT = Path(__file__).with_name("own_framework.py")
 
@@ -41,10 +42,10 @@ def test_restarts_after_a_wrong_write_with_wrong_data_after_a_fault_and_on_fewer
     for ending in job.train(job.root / "out", 5, "no-function", faults=[fault(4)]):
         assert ending.error == "StoppedError: replays went against h1/cpu1"
     assert job.named == [("h1/cpu1", 4)]
-    assert train(job, 5, REPLAYAUDIT_HOST="new{rank}") == (3, weights)
+    assert train(job, 5, REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL) == (3, weights)
 
     job.ranks = 2
-    assert train(job, 6, REPLAYAUDIT_HOST="new{rank}")[0] == 4
+    assert train(job, 6, REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL)[0] == 4
     listed = json.loads(job.service.command("checkpoints", job.run, "--json").stdout)
     newest = listed["checkpoints"][0]
     assert (newest["attempt"], newest["step"], newest["grade"]) == (5, 6, "screened")

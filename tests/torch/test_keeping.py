@@ -21,7 +21,7 @@ TRAINER = EXAMPLES / "trainer.py"
 
 
 def offer(job):
-    return job.service.command("resume", job.run, "--accept", "screened").stdout.strip()
+    return job.service.offer(job.run)
 
 
 def step_of(path):

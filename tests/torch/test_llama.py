@@ -100,7 +100,7 @@ def test_a_one_off_that_only_a_sample_sees_is_not_applied(tmp_path, service, par
     job = Job(tmp_path, service, parallel, replay_share=1)
     assert final(job.train(fault("h1w0", 3, **how))) == job.unaudited()
     assert (job.named, job.suspects) == ([], {"h1w0"} | others)
-    assert "attempt-2-step-4" in service.command("resume", job.run, "--accept", "screened").stdout
+    assert "attempt-2-step-4" in service.offer(job.run)
 
 
 def test_such_a_change_makes_a_suspect_in_step_1_too(tmp_path, service):
@@ -454,7 +454,7 @@ def test_a_faulty_verifier_gets_nobody_named_and_nothing_certified(tmp_path, ser
     assert job.train(wrong, verify="attempt-1-step-2").codes == {STOPPED}
     assert (job.named, set(job.grades.values())) == ([], {"screened"})
     assert job.dissent_suspects == ["h1w0"]
-    assert "attempt-1-step-0" in service.command("resume", job.run, "--accept", "screened").stdout
+    assert not service.command("resume", job.run).stdout and not service.offer(job.run)
     assert job.train(verify="attempt-1-step-2").codes == {FINISHED}
     assert "attempt-1-step-2" in service.command("resume", job.run, "--accept", "screened").stdout
     assert job.dissent_suspects == []

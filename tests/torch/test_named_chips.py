@@ -16,7 +16,7 @@ from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit.standin import gloo
 from replayaudit.standin.torch_injector import TorchInjector
-from replayaudit.torch import Audit, StoppedError
+from replayaudit.torch import Audit, SetupError, StoppedError
 from tests.support.framework_jobs import EXAMPLES, Job, fault
 from tests.support.ranks import on_ranks
 from tests.support.service import BINARY
@@ -27,7 +27,7 @@ STUCK |= {"on_recompute": "identical", "buffer": ".*silu.*"}
 
 
 def _rank(rank, coordinator, root, hosts, steps, options):
-    host = f"{hosts}{rank}"
+    host = hosts if hosts == "one" else f"{hosts}{rank}"
     os.environ["REPLAYAUDIT_HOST"] = host
     torch.use_deterministic_algorithms(True)
     torch.set_num_threads(1)
@@ -35,7 +35,7 @@ def _rank(rank, coordinator, root, hosts, steps, options):
     gloo.connect(coordinator, rank, 3)
     model = DistributedDataParallel(nn.Sequential(nn.Linear(64, 64), nn.SiLU(), nn.Linear(64, 64)))
     optimizer = torch.optim.SGD(model.parameters(), 0.01)
-    injector, done = TorchInjector(root / "faults.json", host), []
+    injector, done = TorchInjector(root / "faults.json", f"{hosts}{rank}"), []
     try:
         folder, chip = root / "run", injector.working
         audit = Audit(model, optimizer, run="r", folder=folder, inner_mode=chip, **options)
@@ -46,7 +46,7 @@ def _rank(rank, coordinator, root, hosts, steps, options):
             optimizer.step()
             optimizer.zero_grad()
             done.append(step + 1)
-    except StoppedError as error:
+    except (StoppedError, SetupError) as error:
         return str(error), done
     except SystemExit:  # under `verify`
         pass
@@ -63,8 +63,8 @@ def command(*args):
     return subprocess.run([BINARY, *args], capture_output=True, text=True)
 
 
-def ask(verb, root):
-    return json.loads(command(verb, root / "run", "--json").stdout)
+def ask(verb, root, *options):
+    return json.loads(command(verb, root / "run", "--json", *options).stdout)
 
 
 def test_a_restart_does_not_resume_from_what_a_sampled_chip_had_spoilt(tmp_path):
@@ -75,33 +75,35 @@ def test_a_restart_does_not_resume_from_what_a_sampled_chip_had_spoilt(tmp_path)
     assert "h1" in stop and done[-1] >= STUCK["onset"], "a wrong step must have been applied"
     rescue = ask("checkpoints", tmp_path)["checkpoints"][0]
     assert (rescue["rescue"], rescue["grade"], rescue["available"]) == (True, "screened", False)
-    stop, done = train(tmp_path, hosts="new", **options)
+    refusal, done = train(tmp_path, hosts="new", **options)
+    assert (
+        "replayaudit verify" in refusal and "REPLAYAUDIT_ACCEPT_DOUBTFUL=1" in refusal and not done
+    )
+    stop, done = train(tmp_path, hosts="new", resume="from-scratch", **options)
     assert not stop and done[0] <= STUCK["onset"]
 
 
 def test_a_naming_shows_unproved_checkpoints_as_doubtful_until_they_are_verified(tmp_path):
     assert "h1" in train(tmp_path, fault(5))[0]
-    assert (ask("resume", tmp_path)["step"], ask("resume", tmp_path)["available"]) == (4, True)
+    offer = ask("resume", tmp_path, "--accept-doubtful")
+    assert (offer["step"], offer["available"]) == (4, True)
     doubtful = ask("verdicts", tmp_path)["doubtful"]
     assert (doubtful["oldest"]["step"], doubtful["newest"]["step"]) == (2, 4)
     for verb in "verdicts", "status", "checkpoints", "resume":
         said = command(verb, tmp_path / "run")
         assert doubtful["verify_command"] in said.stdout + said.stderr, verb
 
-    assert train(tmp_path, hosts="new") == ("", [5, 6])
-    assert "h1" in ask("resume", tmp_path)["doubt"]
+    assert train(tmp_path, hosts="new", accept_doubtful=True) == ("", [5, 6])
+    assert "h1" in ask("resume", tmp_path, "--accept-doubtful")["doubt"]
+    assert not ask("resume", tmp_path)["available"]
     words = shlex.split(ask("resume", tmp_path)["doubtful"]["verify_command"])
     assert words[:4] == ["replayaudit", "verify", str(tmp_path / "run"), "--checkpoint"]
     assert Path(words[4]).name == "attempt-1-step-4"
     assert train(tmp_path, hosts="v", verify=words[4])[0] == ""
     assert "doubtful" not in ask("verdicts", tmp_path)
+    assert ask("resume", tmp_path, "--accept", "screened")["step"] == 6
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a naming leaves the chip's unproved checkpoints on offer",
-)
 def test_no_unproved_step_of_a_named_chip_is_recommended(tmp_path):
     """No sample follows step 1, so nothing sees the chip's errors until the one in step 5."""
     stop, done = train(tmp_path, STUCK, fault(5), replay_share=1e-9)
@@ -111,19 +113,29 @@ def test_no_unproved_step_of_a_named_chip_is_recommended(tmp_path):
     assert not offer.get("available") or offer.get("step", 0) < STUCK["onset"]
 
 
+def test_nor_one_of_a_lone_suspect(tmp_path):
+    """With all ranks on one host, nobody can be named."""
+    stop, _ = train(tmp_path, fault(5, "one1"), hosts="one")
+    assert stop and not ask("verdicts", tmp_path)["verdicts"]
+    assert [each.name for each in (tmp_path / "run" / "doubtful").iterdir()] == ["1-0-1"]
+    refusal, done = train(tmp_path, hosts="one")
+    assert "no other host is a suspect" in refusal and "ACCEPT_DOUBTFUL=1" in refusal and not done
+    assert train(tmp_path, hosts="one", accept_doubtful=True) == ("", [5, 6])
+
+
 def test_a_job_with_its_own_service_refuses_a_named_chip_until_it_is_repaired(tmp_path):
     assert "h1" in train(tmp_path, fault(5))[0]
     refusal, done = train(tmp_path)
     assert "named and not repaired: h1/cpu1" in refusal and not done
     repair = shlex.split(refusal.partition("run: replayaudit")[2].partition(". To go on")[0])
     assert command(*repair).returncode == 0
-    assert train(tmp_path) == ("", [5, 6])
+    assert train(tmp_path, accept_doubtful=True) == ("", [5, 6])
 
 
 @pytest.mark.parametrize("choice", [{"on_error": "continue"}, {"report_only": True}], ids=str)
 def test_status_says_that_the_operator_went_on_with_a_named_chip(tmp_path, choice):
     assert "h1" in train(tmp_path, fault(5))[0]
-    assert train(tmp_path, **choice) == ("", [5, 6])
+    assert train(tmp_path, accept_doubtful=True, **choice) == ("", [5, 6])
     assert "has trained on h1/cpu1" in command("status", tmp_path / "run").stdout
 
 

@@ -23,7 +23,7 @@ from replayaudit.torch import Audit, FrameworkAudit, SetupError
 from replayaudit.torch.checkpoint import restart
 from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
 from tests.support.ranks import on_ranks, start_rank
-from tests.support.service import spooled
+from tests.support.service import DOUBTFUL, spooled
 
 
 @pytest.fixture
@@ -99,6 +99,17 @@ def test_a_restart_does_not_outrun_the_evidence_even_if_the_script_names_a_path(
     assert "step-4 is withdrawn" in begins_at(job, 5)
     job.prepare = partial(ask_for, job.root / "out" / "step-2")
     assert begins_at(job, 3) == 2
+
+
+def test_nor_does_it_go_on_from_a_faulty_chips_steps_unless_that_is_accepted(job):
+    begins_at(job, 7)
+    RunFolder(job.root / "out" / "replayaudit").note_doubtful(1, 1)
+    assert "replayaudit verify" in begins_at(job, 7)
+    job.prepare = partial(ask_for, job.root / "out" / "step-4")
+    assert "step-4 is doubtful" in begins_at(job, 8)
+    assert begins_at(job, 8, **DOUBTFUL) == 4
+    job.prepare = None
+    assert "step 8 of attempt 2" in begins_at(job, 9)  # which has kept the mark
 
 
 def test_a_trainer_takes_no_other_models_weights_and_does_not_train_over_them(tmp_path, service):

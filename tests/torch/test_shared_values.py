@@ -100,7 +100,7 @@ def outcome(service, root):
     assert not service.named(root.name)
     [run] = json.loads(service.command("status", root.name, "--json").stdout)["runs"]
     suspects = (chip for case in run.get("unresolved", []) for chip in case["suspects"])
-    offered = service.command("resume", root.name, "--accept", "sampled").stdout.strip()
+    offered = service.offer(root.name, "sampled")
     return Path(offered).name, {chip["host"][:2] for chip in suspects}
 
 

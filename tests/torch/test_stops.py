@@ -11,7 +11,7 @@ from zipfile import ZipFile
 
 import pytest
 
-from tests.support.service import BINARY
+from tests.support.service import BINARY, DOUBTFUL
 from tests.torch.test_examples import ROOT, TORCHRUN
 
 ENV = {name: value for name, value in os.environ.items() if "REPLAYAUDIT" not in name}
@@ -57,7 +57,7 @@ def test_the_last_lines_name_the_chip_and_their_commands_work(tmp_path, job):
     assert "at step 5" in last and "Faulty chip: h1/cpu1" in last and "replace host h1" in last
     assert re.search(r"aten\.\w*mm", last)
     resume = suggested(last, "resume")
-    assert run(tmp_path, *resume).stdout.endswith("-4\n")
+    assert run(tmp_path, *resume, **DOUBTFUL).stdout.endswith("-4\n")
 
     verdicts = run(tmp_path, BINARY, "verdicts", resume[-1]).stdout
     exported = run(tmp_path, *suggested(verdicts, "export"), "--out", "chip.zip")
@@ -71,7 +71,7 @@ def test_the_last_lines_name_the_chip_and_their_commands_work(tmp_path, job):
             page = re.search(r"http\S+", dashboard.stdout.readline())[0]
             assert b"<title>replayaudit" in urllib.request.urlopen(page).read()
             assert status(page)["named"] == 1
-            again = run(tmp_path, *TORCHRUN, *JOBS[job], REPLAYAUDIT_HOST="spare{rank}")
+            again = run(tmp_path, *TORCHRUN, *JOBS[job], REPLAYAUDIT_HOST="spare{rank}", **DOUBTFUL)
             assert again.returncode == 0, again.stderr
             assert status(page)["attempt"] == 2
         finally:

@@ -6,6 +6,7 @@ import pytest
 
 from tests.support.framework_jobs import EXAMPLES, Job, fault
 from tests.support.proofs import prove_refuse_and_resume
+from tests.support.service import DOUBTFUL
 
 
 def keep_metrics():
@@ -50,10 +51,12 @@ def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(job, 
         assert ending.error == "StoppedError: replays went against h1/cpu1"
     assert job.named == [("h1/cpu1", 5)]
     assert job.grades == {"checkpoint-3": "screened", "checkpoint-4": "screened"}
-    offer = job.service.command("resume", job.run, "--accept", "screened").stdout
+    offer = job.service.command(
+        "resume", job.run, "--accept", "screened", "--accept-doubtful"
+    ).stdout
     assert offer == f"{output / 'checkpoint-4'}\n"
 
-    endings = job.train(output, REPLAYAUDIT_HOST="new{rank}")
+    endings = job.train(output, REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL)
     assert outcome(output, endings) == unaudited[0]
     assert endings[0].seen[0] == unaudited[1][8:]
     last = next(entry for entry in reversed(endings[0].seen[1]) if "loss" in entry)
@@ -77,7 +80,9 @@ def test_report_only_trains_on_and_retention_spares_the_last_good_checkpoint(job
     assert [each.error for each in endings] == [""] * 3
     assert job.named == [("h1/cpu1", 5)]
     assert job.grades["checkpoint-12"] == "tainted"
-    offer = job.service.command("resume", job.run, "--accept", "screened").stdout
+    offer = job.service.command(
+        "resume", job.run, "--accept", "screened", "--accept-doubtful"
+    ).stdout
     assert offer == f"{output / 'checkpoint-4'}\n"
     assert not (output / "checkpoint-6").exists()
 

@@ -193,7 +193,7 @@ def test_an_edited_file_withdraws_until_it_is_put_back(tmp_path, service):
         (tmp_path / "limit").write_text(limit)
         on_ranks(3, clamped, tmp_path, hosts, verify)
         service.catch_up(tmp_path / "spools")
-        offer = Path(service.command("resume", tmp_path.name).stdout.strip()).name
+        offer = Path(service.offer(tmp_path.name, "best")).name
         return offer, service.named(tmp_path.name), service.dissent_suspects(tmp_path.name)
 
     assert run("h", "9", verify="") == ("attempt-1-step-4", [], [])
@@ -237,8 +237,7 @@ def test_one_verifier_withdraws_a_checkpoint_and_only_a_proof_gives_it_back(
     def run(hosts, wrong_rank=None, verify="attempt-1-step-4"):
         said = on_ranks(3, lone_replica, tmp_path, hosts, wrong_rank, verify)[0]
         service.catch_up(tmp_path / "spools")
-        offer = service.command("resume", tmp_path.name, "--accept", "screened").stdout
-        return said, Path(offer.strip()).name
+        return said, Path(service.offer(tmp_path.name)).name
 
     assert run("h", 1 if original_errs else None, "") == ("", "attempt-1-step-4")
     assert (tmp_path / "log").read_text().count("no second replica") == 1

@@ -111,7 +111,7 @@ def verify_command(tmp_path, service, hosts, step, wait):
 
 def test_a_dissent_withdraws_before_the_service_has_heard_of_it(tmp_path, service, run):
     assert verify_command(tmp_path, service, "v", 2, wait="0s") == 1
-    assert service.command("resume", tmp_path.name).stdout.endswith("-step-0\n")
+    assert "no checkpoint after step 0" in service.command("resume", tmp_path.name).stderr
     assert verify_command(tmp_path, service, "w", 2, wait="1m") == 0
     offer = service.command("resume", tmp_path.name, "--accept", "screened").stdout
     assert offer.endswith("-step-4\n")
@@ -140,7 +140,7 @@ def test_a_proof_withdraws_a_checkpoint_on_its_way_that_differs(tmp_path, servic
 def test_a_hand_started_verifiers_dissent_withdraws_at_once(tmp_path, service, run):
     order = {"REPLAYAUDIT_VERIFY": str(tmp_path / "run/attempt-1-step-2")}
     on_ranks(3, script, tmp_path, "v", order)  # No agent ships its evidence.
-    assert service.command("resume", tmp_path.name).stdout.endswith("-step-0\n")
+    assert "no checkpoint after step 0" in service.command("resume", tmp_path.name).stderr
     assert run("w", 2) == "proved"
     offer = service.command("resume", tmp_path.name, "--accept", "screened").stdout
     assert offer.endswith("-step-4\n")

@@ -111,7 +111,7 @@ def test_one_wrong_operator_anywhere_keeps_a_checkpoint_from_being_proved(tmp_pa
     assert end != "proved"
     assert not clean
     offer = service.command("resume", tmp_path.name).stdout
-    assert offer.endswith(f"-step-{max(FAULTS[fault] - 1, 0)}\n")
+    assert offer.endswith(f"-step-{FAULTS[fault] - 1}\n") if FAULTS[fault] > 1 else not offer
     # All ranks apply the summed count, and a wrong weight shows only in the whole job's state.
     ranks = {"token count": range(RANKS), "weights": ()}.get(fault, [1])
     assert service.dissent_suspects(tmp_path.name) == [
@@ -137,7 +137,7 @@ def test_a_proof_of_an_earlier_checkpoint_does_not_give_back_a_refuted_one(tmp_p
 def test_a_checkpoint_is_withdrawn_if_its_wrong_extra_shows_only_later(tmp_path, service):
     [end], _ = train_and_verify(tmp_path, service, "saved mean", 4)
     assert "step 3 differs" in end
-    assert service.command("resume", tmp_path.name).stdout.endswith("-step-0\n")
+    assert "no checkpoint after step 0" in service.command("resume", tmp_path.name).stderr
 
 
 def test_the_same_script_is_proved_if_no_chip_errs(tmp_path, service):

@@ -71,9 +71,10 @@ export function verdict(run, verdicts) {
 
 /** The checkpoints that hold unproved steps of a faulty chip, and the command that proves them. */
 export const doubtful = (d) => d && [
-  h("p.warn", `⚠ ${count(d.checkpoints, "unproved checkpoint")} doubtful, from ${at(d.oldest)} to ${at(d.newest)}. `,
+  h("p.warn", `⚠ ${count(d.checkpoints, "unproved checkpoint")} doubtful, from ${at(d.oldest)} to ${at(d.newest)}, and not recommended. `,
     d.withdrawn > 0 && `${number(d.withdrawn)} withdrawn. `, `Of the newest: ${d.newest.doubt}. A PyTorch job can prove its steps on other machines:`),
   command(d.verify_command),
+  h("p", "Or go on at your own risk, with ", h("code", "--accept-doubtful"), " or ", h("code", "REPLAYAUDIT_ACCEPT_DOUBTFUL=1"), "."),
 ];
 
 /** The checkpoint to resume from, and newer ones that cannot be used. */
@@ -82,13 +83,14 @@ export function resume(run) {
   const lost = run.lost.slice(0, 2).map((l) => h("p.warn", `⚠ The ${l.grade} checkpoint at ${at(l)} cannot be used: ${l.problem}`))
     .concat(run.disputed.slice(0, 1).map((d) => h("p.bad", `✖ The ${d.grade} checkpoint at ${at(d)} is disputed: ${d.problem}`)));
   if (!c) {
-    return [h("h2", "Resume point"), lost.length ? h("p.headline.bad", "✖ No checkpoint is usable") : h("p.headline.warn", "○ No checkpoint is certified"),
+    return [h("h2", "Resume point"), run.doubtful ? h("p.headline.warn", "⚠ No checkpoint is recommended")
+      : lost.length ? h("p.headline.bad", "✖ No checkpoint is usable") : h("p.headline.warn", "○ No checkpoint is certified"),
       lost, command(`replayaudit checkpoints ${quote(run.run)}`), doubtful(run.doubtful)];
   }
   const clean = c.grade === "clean";
   return [
     h("h2", "Resume point"),
-    h(`p.headline.${clean ? "good" : "warn"}`, `${clean ? "✔" : "⚠"} Step ${number(c.step)} is ${clean ? "" : "only "}${c.grade}${c.doubt ? ", and doubtful" : ""}`),
+    h(`p.headline.${clean ? "good" : "warn"}`, `${clean ? "✔" : "⚠"} Step ${number(c.step)} is ${clean ? "" : "only "}${c.grade}`),
     h("p", `Attempt ${c.attempt}. `, c.grade === "sampled" && `A corrupted micro-batch had a ${(100 * c.miss_chance).toPrecision(3)}% chance of going unseen. `,
       c.screening && `${(100 * c.screening.coverage * (c.screening.arithmetic ?? 0)).toFixed(1)}% of the matrix products were checked, to a relative error of ${+c.screening.tolerance.toPrecision(2)}. `,
       h("code", c.path)),

@@ -36,10 +36,11 @@ type Asker struct {
 // shortBodyBytes is the size above which an unchanged answer's body is left out of the history.
 const shortBodyBytes = 1024
 
-// NewestClean asks for the resume point at the grade that the run accepts.
+// NewestClean asks for the resume point at the grade that the run accepts. A drill must go on after a naming with
+// nobody there to verify, so it accepts a doubtful checkpoint, though not a withdrawn one.
 func (a *Asker) NewestClean(ctx context.Context) (*api.NewestCleanResponse, error) {
 	return ask(ctx, a, "newest_clean", func(ctx context.Context) (*api.NewestCleanResponse, error) {
-		return a.Conn.NewestClean(ctx, &api.NewestCleanRequest{Run: a.Run.ID, Accept: pb.Grade(pb.Grade_value[a.Run.Accept])})
+		return a.Conn.NewestClean(ctx, &api.NewestCleanRequest{Run: a.Run.ID, Accept: pb.Grade(pb.Grade_value[a.Run.Accept]), AcceptDoubtful: true})
 	})
 }
 

@@ -6,6 +6,7 @@ launches/           the chips of each start of the job, and the last sample that
 convicted           the chips that the run's inquests have convicted
 failed-saves/       the path of each framework's checkpoint that is incomplete or wrong
 withdrawn/          one empty file for each stretch of steps that a sample or a proof put in doubt
+doubtful/           likewise for the steps of each chip that is convicted or the lone suspect
 open-claims/        disputed claims whose cases are not yet decided
 evidence/           the calls that chips were convicted for
 spools/             evidence that did not fit in a host's own spool
@@ -258,9 +259,18 @@ class RunFolder:
 
     def is_withdrawn(self, point: tuple[int, int]) -> bool:
         """Whether `note_withdrawn` covers the checkpoint of this attempt and step."""
-        names = (each.name for each in self.path.glob("withdrawn/*"))
-        spans = filter(None, (re.match(r"(\d+)-(\d+)-(\d+)(-at-|$)", name) for name in names))
-        return any((int(s[1]), int(s[2])) < point and point[0] <= int(s[3]) for s in spans)
+        return self._is_noted("withdrawn", point)
+
+    def note_doubtful(self, first_attempt: int, last_attempt: int) -> None:
+        """Like `note_withdrawn`, for the attempts of a convicted chip or a lone suspect."""
+        try:
+            (folder := self.path / "doubtful").mkdir(exist_ok=True)
+            write_file(folder / f"{first_attempt}-0-{last_attempt}", b"")
+        except OSError as error:
+            log.warning("only the service will know which checkpoints are doubtful: %s", error)
+
+    def is_doubtful(self, point: tuple[int, int]) -> bool:
+        return self._is_noted("doubtful", point)
 
     def note_training(self, attempt: int) -> None:
         """Lets the service see that a run goes on, even if none of its evidence gets through."""
@@ -426,6 +436,11 @@ class RunFolder:
 
         others = ((a, step) for a, step in self.checkpoints() if step > 0 and a not in attempts)
         return [point for point in others if unrelated(self.checkpoint_path(*point))]
+
+    def _is_noted(self, kind: str, point: tuple[int, int]) -> bool:
+        names = (each.name for each in self.path.glob(f"{kind}/*"))
+        spans = filter(None, (re.match(r"(\d+)-(\d+)-(\d+)(-at-|$)", name) for name in names))
+        return any((int(s[1]), int(s[2])) < point and point[0] <= int(s[3]) for s in spans)
 
     def _set_convicted(self, serials: set[str]) -> None:
         try:

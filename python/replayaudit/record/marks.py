@@ -17,8 +17,8 @@ from replayaudit.record import checkpoint
 from replayaudit.record.files import same_place
 from replayaudit.record.folder import RunFolder
 from replayaudit.record.spool import find_command
+from replayaudit.settings import ACCEPT_DOUBTFUL
 
-_OPTION = "REPLAYAUDIT_ACCEPT_DOUBTFUL"
 _UNKNOWN_RUN = 4  # an exit code of the command
 #: The command bounds its own waits, to less than this. But the storage may hang under it.
 _COMMAND_LIMIT_S = 15 * 60
@@ -33,19 +33,20 @@ def taints(notes: Path, own: RunFolder, service: str, accepts: bool = False) -> 
     taint is the only mark that it can keep. Raises ValueError if there is a mark, or nobody can
     say, unless the job `accepts` that.
     """
-    accepts = accepts or switch(_OPTION)
+    accepts = accepts or switch(ACCEPT_DOUBTFUL)
     try:
         mark = _mark_on(notes, own, service)
     except OSError as error:
         unknown = f"cannot tell whether the run that wrote {notes} still trusts it: {error}"
         if not accepts:
-            raise ValueError(f"{unknown}. To take it as given, set {_OPTION}=1") from None
+            advice = f"To take it as given, set {ACCEPT_DOUBTFUL}=1"
+            raise ValueError(f"{unknown}. {advice}") from None
         log.warning("replayaudit: %s", unknown)
         return False
     if mark and not accepts:
         raise ValueError(
             f"the run that wrote {notes} does not trust it: {mark}. Begin from a checkpoint that "
-            f"`replayaudit verify` has proved. Or set {_OPTION}=1, and get no certificates"
+            f"`replayaudit verify` has proved. Or set {ACCEPT_DOUBTFUL}=1, and get no certificates"
         )
     if mark:
         log.warning("replayaudit: all checkpoints after %s are tainted: %s", notes, mark)
@@ -68,7 +69,16 @@ def _mark_on(notes: Path, own: RunFolder, service: str) -> str:
         return "it is withdrawn, since a sample or a proof failed"
     if (folder.path / "service" / "spools").exists():
         service = str(folder.path)
-    return _listed_mark(_listed(run or str(folder.path), service), notes, lineage)
+    listed = _listed(run or str(folder.path), service)
+    return _listed_mark(listed, notes, lineage) or noted_doubt(folder, lineage, listed)
+
+
+def noted_doubt(folder: RunFolder, lineage: Lineage, listed: list[dict[str, Any]]) -> str:
+    """Says that a run's folder notes a checkpoint as doubtful, unless a `listed` one proves it."""
+    clean = (c for c in listed if c.get("grade") == "clean" and c.get("attempt") == lineage.attempt)
+    proved = lineage.grade == Grade.clean or any(c.get("step", 0) >= lineage.step for c in clean)
+    noted = not proved and folder.is_doubtful((lineage.attempt, lineage.step))
+    return "a faulty or suspected chip worked on it" if noted else ""
 
 
 def _folder_of(notes: Path, manifest: dict[str, Any], own: RunFolder) -> RunFolder | None:

@@ -1,8 +1,8 @@
 """Works out which earlier steps a faulty chip may have got wrong without any check noticing.
 
 The service keeps no list of who took part in an attempt, so the job says it in the case file. The
-judge then shows the chip's unproved checkpoints as doubtful. If a sample found what the checks had
-missed, it also withdraws those since the chip's last passed sample.
+chip's unproved checkpoints are then doubtful, and not recommended. If a sample found what the
+checks had missed, the judge also withdraws those since the chip's last passed sample.
 """
 
 from collections.abc import Iterable, Sequence
@@ -12,19 +12,32 @@ from replayaudit.group.world import World
 
 #: The grades of steps that may hold an error which no check saw.
 UNPROVED = (Grade.sampled, Grade.screened)
+#: The judge takes no case file with more.
+MAX_DOUBTS = 512
 
 
 def doubts_about(world: World, work: Work, chips: Sequence[Chip], by_sample: bool) -> list[Doubt]:
     """The doubts that a case about `work` casts on `chips`. All ranks call it, with the same."""
-    lineage = world.lineage
-    unproved = lineage.grade in UNPROVED or lineage.HasField("last_passed_sample")
-    if not (chips and (by_sample or unproved)):
+    if not (chips and (by_sample or _has_unproved_steps(world))):
         return []
     mine = _look_up(world, work, chips, by_sample) if world.rank == 0 else []
     for doubt in mine if by_sample else ():
         world.folder.note_withdrawn(doubt.last_passed_sample, work.attempt)
     shared = world.side_channel.all_reduce(CaseFile(doubts=mine).SerializeToString())
     return list(CaseFile.FromString(shared).doubts)
+
+
+def doubt_faulty(world: World, case: CaseFile, convicted: Sequence[Chip]) -> None:
+    """Puts in doubt the steps of a case's convicted chips or lone suspects. All ranks call it."""
+    lone = len({chip.host for chip in case.suspects}) == 1
+    lone &= not case.links and case.work.kind != Work.shard  # as in the judge
+    faulty = [*convicted, *(case.suspects if lone else ())]
+    known = {doubt.chip.serial for doubt in case.doubts}
+    others = [chip for chip in faulty if chip.serial not in known][: MAX_DOUBTS - len(case.doubts)]
+    case.doubts.extend(doubts_about(world, case.work, others, by_sample=False))
+    if faulty and world.rank == 0 and _has_unproved_steps(world):
+        doubts = _look_up(world, case.work, faulty, by_sample=False)
+        world.folder.note_doubtful(min(doubt.first_attempt for doubt in doubts), case.work.attempt)
 
 
 def open_doubt(world: World, work: Work, audited: Chip) -> Doubt:
@@ -40,6 +53,10 @@ def open_doubt(world: World, work: Work, audited: Chip) -> Doubt:
 
 def widest(doubts: Iterable[Doubt]) -> Doubt:
     return min(doubts, key=lambda d: (d.last_passed_sample.attempt, d.last_passed_sample.step))
+
+
+def _has_unproved_steps(world: World) -> bool:
+    return world.lineage.grade in UNPROVED or world.lineage.HasField("last_passed_sample")
 
 
 def _look_up(world: World, work: Work, chips: Sequence[Chip], by_sample: bool) -> list[Doubt]:

@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Grade, Work
 from replayaudit.group.world import World
-from replayaudit.replay.doubts import doubts_about
+from replayaudit.replay.doubts import doubt_faulty, doubts_about
 from replayaudit.replay.links import HOSTS_TO_NAME, AccusedLinks
 from replayaudit.replay.ruling import REPLICATED, Ruling, rule
 from replayaudit.replay.witnesses import WitnessPool, cases_of
@@ -85,7 +85,7 @@ class Inquest:
             ruling = rule([arrived, *case.claims], world.named)
             if arrived in ruling.convicted and ruling.right[0].fingerprint == link.sent:
                 finding.convicted[chip.serial] = chip
-                case.doubts.extend(doubts_about(world, case.work, [chip], by_sample=False))
+                doubt_faulty(world, case, [chip])
         if not finding.convicted:
             finding.suspects.update((link.sender.name, link.receiver.name))
         self._witness_pool.close(case)
@@ -181,10 +181,10 @@ class Inquest:
             finding.witnesses_disagree |= disagree and world.roster.host_count > 2
             case.note = "no two replays agree" if disagree else "too few hosts to be witnesses"
             case.suspects.extend(claim.chip for claim in ruling.unproven[:MAX_SUSPECTS])
-        by_sample = any(claim.found_by_sample for claim in case.claims)
-        accused = ruling.convicted + ruling.unproven if by_sample else ruling.convicted
-        doubted = [claim.chip for claim in accused]
-        case.doubts.extend(doubts_about(world, work, doubted[:MAX_DISSENTERS], by_sample))
+        if any(claim.found_by_sample for claim in case.claims):
+            accused = [claim.chip for claim in ruling.convicted + ruling.unproven]
+            case.doubts.extend(doubts_about(world, work, accused[:MAX_DISSENTERS], by_sample=True))
+        doubt_faulty(world, case, [claim.chip for claim in ruling.convicted])
         self._witness_pool.close(case)
         if work.attempt != world.lineage.attempt:
             return  # a reopened case is about a step that never took effect
@@ -211,7 +211,9 @@ class Inquest:
         if len(suspects) == MAX_SUSPECTS < len(world.roster.chips):
             note += "; there may be more suspects than are listed"
         doubts = doubts_about(world, work, by_sample[:MAX_DISSENTERS], by_sample=True)
-        self._witness_pool.close(CaseFile(work=work, suspects=suspects, note=note, doubts=doubts))
+        case = CaseFile(work=work, suspects=suspects, note=note, doubts=doubts)
+        doubt_faulty(world, case, ())
+        self._witness_pool.close(case)
 
 
 def reasons_in(signs: Mapping[str, object]) -> list[str]:

@@ -97,7 +97,10 @@ def main() -> None:
         if not flips:
             sys.exit(f"rehearsal: nothing was flipped: no matrix product ran in step {args.step}")
         say(f"to see the verdict: replayaudit verdicts {folders[-1]}")
-        say("to resume: put REPLAYAUDIT_HOST='spare{rank}' before the usual launch command")
+        say(
+            "to resume: put REPLAYAUDIT_HOST='spare{rank}' before the usual launch command, "
+            "and either `verify` the checkpoint first or set REPLAYAUDIT_ACCEPT_DOUBTFUL=1"
+        )
 
 
 if __name__ == "__main__":

@@ -14,7 +14,7 @@ from replayaudit import embedded
 from replayaudit.environment import switch
 from replayaudit.evidence_pb2 import Chip
 from replayaudit.job import Ranks
-from replayaudit.settings import OFFERED_BY, Settings
+from replayaudit.settings import ACCEPT_DOUBTFUL, OFFERED_BY, Settings
 from replayaudit.torch.check.levels import DEFAULT_LEVEL, Level
 from replayaudit.torch.record.compiled import COMPILE_FOREIGN
 
@@ -25,9 +25,9 @@ DEFAULT_SPOOLS = Path(f"/var/tmp/replayaudit-{os.getuid()}")
 class TorchSettings(Settings):
     """The options of a PyTorch job's audit. Pass them to `Audit` as keyword arguments.
 
-    It also has all fields of `Settings`. `run`, `service`, `resume`, `accept`, `on_error`,
-    `screen`, `replay_share`, `reruns`, `report_only` and `check_data` default to the environment
-    variables `REPLAYAUDIT_RUN`, `REPLAYAUDIT_SERVICE` and so on. `spool` defaults to
+    It also has all fields of `Settings`. `run`, `service`, `resume`, `accept`, `accept_doubtful`,
+    `on_error`, `screen`, `replay_share`, `reruns`, `report_only` and `check_data` default to the
+    environment variables `REPLAYAUDIT_RUN`, `REPLAYAUDIT_SERVICE` and so on. `spool` defaults to
     `REPLAYAUDIT_SPOOL` if an agent has run there, and else to a folder for this host in it or under
     /var/tmp. `listen_host` defaults to this host's address.
 
@@ -42,6 +42,9 @@ class TorchSettings(Settings):
             refused if the run has checkpoints.
         accept: The lowest grade that a recommended checkpoint may have: "clean", "screened" or
             "sampled". "best" is the highest that this job can earn.
+        accept_doubtful: Also resume from a checkpoint that holds unproved steps of a chip that is
+            named or the lone suspect, or failing that from a withdrawn one. It may hold an error,
+            and it and its descendants keep the mark until `replayaudit verify` proves them.
         report_only: Never stop training, whatever the audit finds and even if the audit itself
             fails. It implies `on_error="continue"`.
         embedded: Run a private service beside rank 0. That is the default for a job on one machine
@@ -65,6 +68,7 @@ class TorchSettings(Settings):
     reruns: bool = True
     resume: str | Path | None = "recommended"
     accept: str = "best"
+    accept_doubtful: bool = False
     report_only: bool = False
     embedded: bool = False
     check_data: bool = True
@@ -76,6 +80,8 @@ class TorchSettings(Settings):
         super().__post_init__()
         if self.accept not in ("best", "clean", "screened", "sampled"):
             raise ValueError(f"accept {self.accept!r}: give best, clean, screened or sampled")
+        if self.accept_doubtful not in (True, False):
+            raise ValueError(f"accept_doubtful {self.accept_doubtful!r}: give True or False")
 
     @property
     def has_service(self) -> bool:
@@ -97,6 +103,7 @@ class TorchSettings(Settings):
             "spool": Path(spools) if standing else Path(spools) / chip.host,
             "service": os.environ.get("REPLAYAUDIT_SERVICE", ""),
             "reruns": switch("REPLAYAUDIT_RERUNS", True),
+            "accept_doubtful": switch(ACCEPT_DOUBTFUL),
             "check_data": switch("REPLAYAUDIT_CHECK_DATA", True),
         }
         for name in "run", "resume", "accept", "on_error", "screen":

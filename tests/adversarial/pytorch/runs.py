@@ -118,10 +118,16 @@ class Run:
         return {Path(each["path"]).name: each["grade"] for each in self._ask("checkpoints")}
 
     def offered(self):
-        """Where the service would have the job resume, at the lowest grade."""
+        """Where the service would have the job resume, at the lowest grade, doubtful or not.
+
+        Rather than take a withdrawn checkpoint, it goes back to step 0.
+        """
         self.grades()
-        ask = [BINARY, "resume", self.name, "--accept", "sampled", "--service", self.service]
-        path = subprocess.run(ask, capture_output=True, text=True).stdout.strip()
+        ask = "resume", self.name, "--accept", "sampled", "--accept-doubtful"
+        said = Service(self.service).command(*ask)
+        path = said.stdout.strip()
+        if "It is WITHDRAWN" in said.stderr:
+            path = str(max(self.root.glob("run/attempt-*-step-0")))
         self.note(f"offered {Path(path).name}")
         return path
 

@@ -39,7 +39,7 @@ def test_nothing_after_a_lowest_bit_is_clean(tmp_path, service, parallel, output
         assert job.dissent_suspects == ["h2w0"]
     else:  # No claim holds a sum, so all that have applied it are suspects.
         assert "h2w0" in job.dissent_suspects
-    assert "attempt-1-step-2" in service.command("resume", job.run, "--accept", "screened").stdout
+    assert "attempt-1-step-2" in service.offer(job.run)
 
 
 @pytest.mark.parametrize(("parallel", "output", "elements"), [f for f in FLIPS if "grad" in f[1]])

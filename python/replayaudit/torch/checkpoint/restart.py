@@ -19,7 +19,7 @@ from replayaudit.group.world import World
 from replayaudit.record import checkpoint, marks
 from replayaudit.record.files import write_file
 from replayaudit.record.spool import find_command
-from replayaudit.settings import FROM_SCRATCH, OFFERED, OFFERED_BY
+from replayaudit.settings import ACCEPT_DOUBTFUL, FROM_SCRATCH, OFFERED, OFFERED_BY
 from replayaudit.torch.check.fingerprint import combine
 from replayaudit.torch.check.levels import level_of
 from replayaudit.torch.checkpoint import foreign
@@ -30,6 +30,10 @@ from replayaudit.torch.replay.step_log import StepLog
 from replayaudit.torch.settings import TorchSettings
 
 HOW = f"Set REPLAYAUDIT_RESUME to a checkpoint's path, or to {FROM_SCRATCH} to start again"
+WAYS_ON = (
+    "Prove it on other machines with `replayaudit verify`, "
+    f"or set {ACCEPT_DOUBTFUL}=1 to go on from it at your own risk"
+)
 _GRADES = "clean", "screened", "sampled"
 _UNKNOWN_RUN = 4  # an exit code of the command
 #: The command bounds its own waits, to less than this. But the storage may hang under it.
@@ -153,8 +157,9 @@ def taints(world: World, settings: TorchSettings, path: Path) -> bool:
     if world.rank == 0:
         service = settings.service or world.spool.agents_service()
         notes = foreign.sidecar_folder(path)
+        accepts = settings.report_only or settings.accept_doubtful
         try:
-            tainted = marks.taints(notes, world.folder, service, settings.report_only)
+            tainted = marks.taints(notes, world.folder, service, accepts)
         except ValueError as error:
             problem = str(error)
     refuse(world, problem)
@@ -228,19 +233,22 @@ def _objection(world: World, settings: TorchSettings, path: Path, lineage: Linea
     point = lineage.attempt, lineage.step
     if lineage.grade == Grade.tainted:
         return f"{path} is tainted. {HOW}"
-    if lineage.grade != Grade.clean and world.folder.is_withdrawn(point):
-        return f"{path} is withdrawn, since a sample or a proof failed. {HOW}"
-    listed = _run(world, settings, "checkpoints", "--json", "--limit", "100000")
-    if listed is None or listed.returncode == _UNKNOWN_RUN:
-        return ""
-    if listed.returncode not in (0, 1) or not listed.stdout:
-        return f"cannot tell whether {path} is still sound: {listed.stderr.strip()} {HOW}"
-    for each in json.loads(listed.stdout).get("checkpoints", ()):
-        bad = each.get("withdrawn") or each.get("disputed") or each.get("grade") == "tainted"
-        same = (each.get("attempt"), each.get("step")) == point
-        if bad and same and (lineage.grade != Grade.clean or each.get("grade") == "clean"):
+    heeds_doubts = lineage.grade != Grade.clean and not settings.accept_doubtful
+    if heeds_doubts and world.folder.is_withdrawn(point):
+        return f"{path} is withdrawn, since a sample or a proof failed. {WAYS_ON}"
+    asked, listed = _run(world, settings, "checkpoints", "--json", "--limit", "100000"), []
+    if asked is not None and asked.returncode != _UNKNOWN_RUN:
+        if asked.returncode not in (0, 1) or not asked.stdout:
+            return f"cannot tell whether {path} is still sound: {asked.stderr.strip()} {HOW}"
+        listed = json.loads(asked.stdout).get("checkpoints", [])
+    doubt, mark = marks.noted_doubt(world.folder, lineage, listed), "doubtful"
+    for each in (each for each in listed if (each.get("attempt"), each.get("step")) == point):
+        bad = each.get("disputed") or each.get("grade") == "tainted"
+        if bad and (lineage.grade != Grade.clean or each.get("grade") == "clean"):
             return f"{path} cannot be trusted: {each.get('problem')}. {HOW}"
-    return ""
+        if each.get("doubt"):
+            doubt, mark = each["doubt"], "withdrawn" if each.get("withdrawn") else "doubtful"
+    return f"{path} is {mark}: {doubt}. {WAYS_ON}" if heeds_doubts and doubt else ""
 
 
 def _last_untainted(world: World) -> StepLog | None:
@@ -273,9 +281,9 @@ def _acceptable(settings: TorchSettings, last: StepLog) -> tuple[str, ...]:
 
 def _ask(world: World, settings: TorchSettings, grades: tuple[str, ...]) -> tuple[str, str]:
     """Returns the recommended path and "", or "" and why there is none."""
-    said = ""
+    said, doubtful = "", f"--accept-doubtful={bool(settings.accept_doubtful)}"
     for grade in grades:
-        asked = _run(world, settings, "resume", "--accept", grade)
+        asked = _run(world, settings, "resume", "--accept", grade, doubtful)
         if asked is None:
             return "", f"the run in {settings.folder} has checkpoints, but no service is set. {HOW}"
         said = asked.stderr.strip()
