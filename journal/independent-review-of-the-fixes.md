@@ -37,7 +37,7 @@ began again over the same names, ended with weights alone, and was extended. The
 
 `resume` also gave a moved `last.ckpt` while the same state lay in place. That was sound; it now prefers the one in place.
 
-**Open.** Without `--folder`, `supervise` calls a job that it never heard of a success.
+**Fixed later.** Without `--folder`, `supervise` [called a job that it never heard of a success](bug-supervise-calls-an-unheard-job-a-success.md).
 
 ## `verify`
 

@@ -164,7 +164,7 @@ func TestANameMeansOneRunOrIsRefused(t *testing.T) {
 			expect(t, "status run"+c.service, 0)
 			expect(t, "verdicts run"+c.service, 0)
 			expect(t, "verdicts "+first.Run+c.service, exitFinding, "h2w0")
-			if got := expect(t, supervise(" --folder "+filepath.Join(folders, "b")), 0); got != "\n" {
+			if got := expect(t, supervise(" --folder "+filepath.Join(folders, "b")), exitFinding, "none of its evidence"); got != "\n" {
 				t.Errorf("a new job was told to resume from %s", got)
 			}
 
@@ -191,7 +191,7 @@ func TestASupervisorBeginsAfreshOnceTheFolderIsDeleted(t *testing.T) {
 	fixture.Must(t, os.RemoveAll(path))
 	expect(t, supervise, exitFinding, "nowhere to resume from")
 	fixture.Must(t, os.RemoveAll(filepath.Dir(path)))
-	expect(t, supervise, 0, "beginning a new run")
+	expect(t, supervise, exitFinding, "beginning a new run", "none of its evidence")
 }
 
 func TestALedgerFromBeforeIdentitiesStillLoads(t *testing.T) {

@@ -94,7 +94,7 @@ func TestASupervisorKnowsWhenToCallAPerson(t *testing.T) {
 	if cmd.Wait() == nil || !strings.Contains(said.String(), "the limit is 0") {
 		t.Errorf("past its limit, the supervisor said:\n%s", &said)
 	}
-	expect(t, supervise("next", "--need 3", "printenv REPLAYAUDIT_HOSTS"), 0, "h0,h1,h3")
+	expect(t, supervise("next", "--need 3", "printenv REPLAYAUDIT_HOSTS"), exitFinding, "h0,h1,h3", "none of its evidence")
 	expect(t, supervise("next", "--need 4", "true"), exitFinding, "only 3 are not named")
 }
 
@@ -130,7 +130,7 @@ func TestNobodyStartsOverInAFolderThatTheServiceDoesNotKnow(t *testing.T) {
 	fixture.NewJob(t, "run", folder)
 	supervise := "supervise run --hosts h0 --need 1 --settle 0s --accept sampled --folder " + folder + c.service
 	expect(t, "resume "+folder+c.service, exitUnknownRun)
-	expect(t, supervise+" -- printenv REPLAYAUDIT_ACCEPT REPLAYAUDIT_OFFERED_BY", 0, "sampled\n"+c.addresses[0])
+	expect(t, supervise+" -- printenv REPLAYAUDIT_ACCEPT REPLAYAUDIT_OFFERED_BY", exitFinding, "sampled\n"+c.addresses[0], "none of its evidence")
 
 	fixture.Must(t, os.Mkdir(filepath.Join(folder, "attempt-1-step-10"), 0o777))
 	expect(t, "resume "+folder+c.service, exitFinding, "has checkpoints")
@@ -179,11 +179,17 @@ func TestWhatTheJobHasWithdrawnIsNotOfferedBeforeTheServiceHearsOfIt(t *testing.
 	expect(t, "supervise run --hosts h0 --need 1 --settle 0s"+c.service+" -- printenv REPLAYAUDIT_RESUME", 0, paths[20]+"\n")
 }
 
-// This is an expected failure: it passes while the bug shows, and fails once it is mended.
-func TestKnownBugASupervisorCallsAJobThatItKnowsNothingOfASuccess(t *testing.T) {
+func TestASupervisorCallsNoJobThatItKnowsNothingOfASuccess(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	fixture.StillOpen(t, command(strings.Fields("supervise run --hosts h0 --need 1 --settle 0s"+c.service+" -- true")...).Run() == nil)
+	supervise := "supervise run --hosts h0 --need 1 --settle 0s" + c.service + " -- true"
+	expect(t, supervise, exitFinding, "none of its evidence")
+
+	// Nor is a later start of a run that it does know.
+	c.certify("run", 10, pb.Grade_clean)
+	expect(t, supervise, 0)
+	fixture.Must(t, os.WriteFile(filepath.Join(c.job("run").Membership.Folder, "training"), []byte("2"), 0o666))
+	expect(t, supervise, exitFinding, "none of its evidence")
 }
 
 func TestAJobThatTheServiceNeverHeardOfIsNoSuccess(t *testing.T) {

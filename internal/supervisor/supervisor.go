@@ -10,9 +10,11 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
 	"time"
 
+	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/pb"
@@ -175,12 +177,23 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 		c.Log.Warn("the job ended, but its result does not stand", "reason", reason)
 		return false, nil
 	}
-	if err == nil && status == nil && identity.Look(c.Folder).Attempt > 0 {
-		return false, fmt.Errorf("the job ended, but none of its evidence reached this service; see 'replayaudit status %s'", c.Folder)
+	if err == nil && !c.hasHeard(before, status) {
+		return false, fmt.Errorf("the job ended, but none of its evidence reached this service; see 'replayaudit status %s'", cmp.Or(c.Folder, c.Run))
 	}
 	<-verified
 	err = cmp.Or(err, unproved)
 	return err == nil, err
+}
+
+// hasHeard reports whether the service knows what a job did, given the run's status before it and now. If it has
+// heard nothing new, only the run's folder can show that there was nothing to hear.
+func (c Config) hasHeard(before, now *api.RunStatus) bool {
+	if now == nil || now.FullName != before.GetFullName() || now.Attempt > before.GetAttempt() {
+		return now != nil
+	}
+	folder := cmp.Or(c.Folder, now.Folder)
+	_, err := os.Stat(folder)
+	return err == nil && identity.Look(folder).Attempt <= now.Attempt
 }
 
 func sleep(ctx context.Context, d time.Duration) bool {
