@@ -2,6 +2,7 @@
 
 import multiprocessing
 import os
+import re
 import time
 import traceback
 from multiprocessing.connection import wait
@@ -34,8 +35,8 @@ def on_ranks(count, function, *args):
             ready = wait(ranks.keys() - results.keys(), deadline - time.monotonic())
             assert ready, "the job hangs"
             failure, results[ready[0]] = ready[0].recv()
-            if "upgrade PyTorch" in failure and torch.__version__ < "2.14":
-                raise SkipTest("pipelines are refused on this PyTorch")
+            if torch.__version__ < "2.14" and re.search("upgrade PyTorch|SkipTest: ", failure):
+                raise SkipTest(failure.splitlines()[-1])
             assert not failure, failure
         return [results[pipe] for pipe in ranks]
     finally:

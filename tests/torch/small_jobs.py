@@ -11,6 +11,7 @@ import warnings
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
+from unittest import SkipTest
 
 import torch
 from torch import nn
@@ -145,6 +146,8 @@ def override(operator, before=lambda *_: None, after=lambda _: None):
         return result
 
     namespace, name = operator.split("::")
+    if namespace == "c10d" and torch.__version__ < "2.12":
+        raise SkipTest("this wrapper keeps the GIL, which deadlocks that version's gloo")
     real = torch.library.get_kernel(operator, "CPU")
     _libraries.append(library := torch.library.Library(namespace, "IMPL"))
     with warnings.catch_warnings(action="ignore"):
