@@ -1,11 +1,16 @@
 """The audit never changes a healthy job. It keeps its bits, or is refused before it loses them."""
 
+import argparse
 import itertools
 import random
+import signal
 import sys
+import threading
 import time
+from collections import UserList
 from dataclasses import dataclass
 from functools import partial
+from types import ModuleType
 
 import numpy as np
 import pytest
@@ -15,7 +20,7 @@ from torch import nn
 from torch.distributed.fsdp import fully_shard
 from torch.utils.checkpoint import checkpoint
 
-from tests.torch.small_jobs import DDP, NOW, Outside, mlp, override, run
+from tests.torch.small_jobs import DDP, NOW, Outside, flip, mlp, override, run
 
 CALLS = itertools.count(1)
 
@@ -262,7 +267,6 @@ def test_a_sample_adds_to_no_count(tmp_path, where):
     keeps_its_bits(tmp_path, counts_that_act_later, where, ranks=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is not put back")
 def test_nor_to_a_list_that_only_another_method_names(tmp_path):
     keeps_its_bits(tmp_path, counts_that_act_later, "a method's list", ranks=1)
 
@@ -373,7 +377,6 @@ def test_it_may_retry_after_running_out_of_memory(tmp_path):
     assert keeps_its_bits(tmp_path, retry_in_halves).strikes
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is stopped, with a suspect")
 def test_it_may_do_so_in_a_sampled_step(tmp_path):
     keeps_its_bits(tmp_path, retry_in_halves, replay_share=1)
 
@@ -400,10 +403,183 @@ def hidden_change_on_one_rank(me):
     me.train(model, gradient, replay_share=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no rerun shows the hidden state")
 @pytest.mark.parametrize("job", [hidden_counter_that_acts_late, hidden_change_on_one_rank])
 def test_hidden_state_that_reruns_agree_on_changes_no_bits(tmp_path, job):
     assert not run(tmp_path, job).first_difference(run(tmp_path, job, audited=False))
+
+
+LIBRARY = """
+import threading
+CALLS = 0
+
+def count():
+    global CALLS
+    CALLS += 1
+
+def counter():
+    calls = 0
+    def count(by):
+        nonlocal calls
+        calls += by
+        return calls
+    return count
+
+class Meter:
+    __slots__ = "calls", "lock"
+    everyones = 0
+
+    def __init__(self):
+        self.calls, self.lock = 0, threading.Lock()
+
+    def update(self):
+        with self.lock:
+            self.calls += 1
+            Meter.everyones += 1
+
+class Iterator:
+    drawn = 0
+
+    def __next__(self):
+        self.drawn += 1
+"""
+
+
+def library():
+    """A module with no file, which the audit takes for an installed one."""
+    exec(LIBRARY, vars(module := ModuleType("installed")))
+    return module
+
+
+def counts_in_a_library(me):
+    """The function only adds to them, and the loop reads them."""
+    model, installed, large = DDP(mlp()), library(), torch.zeros(1 << 19)
+    meter, count, options = installed.Meter(), installed.counter(), argparse.Namespace(seen=0)
+    held = Outside(list=UserList(), tensor=torch.zeros(1), chance=random.Random(0))
+    held["noise"], optimizer = torch.Generator(), torch.optim.SGD(model.parameters())
+
+    def gradient(rows, defaults=[]):  # noqa: B006
+        model(rows).square().mean().backward()
+        installed.count(), meter.update(), count(1), defaults.append(0), large.data.add_(1)
+        held["list"].append(0), held["tensor"].add_(1), held["chance"].random()
+        torch.rand(1, generator=held["noise"])
+        options.seen += 1
+        gradient.calls = getattr(gradient, "calls", 0) + 1
+
+    for rows in me.steps(model, optimizer, 3, replay_share=1):
+        me.gradient(gradient, rows)
+        seen = installed.CALLS + meter.calls + meter.everyones + count(0) + options.seen
+        seen += len(held["list"]) + held["tensor"] + large[0] + len(gradient.__defaults__[0])
+        seen += gradient.calls + held["chance"].random() + torch.rand(1, generator=held["noise"])
+        optimizer.param_groups[0]["lr"] = 1 / float(seen)
+        optimizer.step()
+        optimizer.zero_grad()
+    assert not me.audit or me.audit.lineage.last_passed_sample.step == 3
+
+
+def test_a_sample_adds_to_no_count_in_a_library(tmp_path):
+    keeps_its_bits(tmp_path, counts_in_a_library, ranks=2)
+
+
+def draws_in_turn(me):
+    """Each step advances another thing that cannot be put back."""
+    model, own = DDP(mlp()), library().Iterator()
+    kinds = (n for n in range(99)), itertools.cycle(range(4)), enumerate(itertools.repeat(0)), own
+    held, optimizer = Outside(enumerate(kinds, 1)), torch.optim.SGD(model.parameters())
+    held[5], held[6] = np.zeros(1 << 18), bytearray(1)
+    [next(held[2]) for _ in range(5)]
+
+    def gradient(rows, step):
+        model(rows).square().mean().backward()
+        if step < 5:
+            next(held[step])
+        else:
+            held[step][0] += 1
+
+    for rows in me.steps(model, optimizer, 6, replay_share=1):
+        me.gradient(gradient, rows, NOW["step"])
+        seen = next(held[1]) + next(held[2]) + next(held[3])[0] + own.drawn
+        optimizer.param_groups[0]["lr"] = 1 / float(seen + held[5][0] + held[6][0])
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+def test_a_step_that_advances_what_cannot_be_put_back_is_not_run_again(tmp_path):
+    keeps_its_bits(tmp_path, draws_in_turn, ranks=1)
+
+
+def draws_for_some_batches(me):
+    """No first run of rank 0 draws, but its replay of rank 1's batch does."""
+    model, numbers = DDP(mlp()), [(n for n in range(99)), None][me.rank]
+
+    def gradient(rows, rare):
+        model(rows).square().mean().backward()
+        if rare and numbers:
+            next(numbers)
+
+    for rows in me.steps(model, torch.optim.SGD(model.parameters()), 2):
+        me.gradient(gradient, rows, me.rank == 1)
+
+
+def test_a_replay_that_alone_advances_it_is_refused_before_the_update(tmp_path):
+    got = run(tmp_path, draws_for_some_batches, ranks=2)
+    assert got.error.startswith("SetupError") and "reruns=False" in got.error and not got.states
+
+
+def others_write_meanwhile(me):
+    """A thread and a signal's handler write what the function reaches, during each run."""
+    model, fetched, signals = DDP(mlp()), Outside(count=0), Outside(count=0)
+    asked, answered = threading.Semaphore(0), threading.Semaphore(0)
+
+    def fetch(into):
+        while asked.acquire():
+            into["count"] += 1
+            answered.release()
+
+    def gradient(rows):
+        model(rows).square().mean().backward()
+        asked.release(), answered.acquire(), signal.raise_signal(signal.SIGUSR1)
+        return fetched, signals
+
+    signal.signal(signal.SIGUSR1, lambda *_: signals.update(count=signals["count"] + 1))
+    threading.Thread(target=fetch, args=[fetched], daemon=True).start()
+    me.train(model, gradient, count=1)
+    assert fetched["count"] == signals["count"] > 1
+
+
+def test_what_others_write_during_a_sample_is_left_alone(tmp_path):
+    assert not run(tmp_path, others_write_meanwhile, ranks=1).error
+
+
+def wrong_loss_in_a_meter(me):
+    """A repair would leave the wrong run's loss in it, for the loop to steer by."""
+    model, meter = DDP(mlp()), Outside(total=0.0)
+
+    def gradient(rows):
+        (loss := model(rows).square().mean()).backward()
+        meter["total"] += loss.item()
+
+    due = lambda: (me.rank, NOW["step"], NOW["strikes"]) == (1, 3, 0)  # noqa: E731
+    override("aten::gelu", after=lambda result: due() and flip(result))
+    me.train(model, gradient)
+
+
+def test_a_step_that_wrote_such_state_is_not_redone(tmp_path):
+    got = run(tmp_path, wrong_loss_in_a_meter, replay_share=1, on_error="repair")
+    assert (got.suspects, list(got.states)) == ({"h1"}, [1, 2])
+
+
+def one_change_on_one_rank_and_a_fault(me):
+    def stuck(result):
+        if (me.rank, NOW["step"]) == (1, 3):
+            flip(result)
+
+    override("aten::gelu_backward", after=stuck)
+    hidden_change_on_one_rank(me)
+
+
+def test_such_a_change_hides_no_fault_in_its_step(tmp_path):
+    got = run(tmp_path, one_change_on_one_rank_and_a_fault)
+    assert (got.named, list(got.states)) == ({"h1"}, [1, 2])
 
 
 def function_that_runs_only_once(me):
@@ -417,9 +593,61 @@ def function_that_runs_only_once(me):
     me.train(model, gradient)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the error ends the job")
 def test_a_report_only_job_survives_an_error_in_a_replay(tmp_path):
     keeps_its_bits(tmp_path, function_that_runs_only_once, report_only=True)
+
+
+def one_rank_fails_in_a_replay(me, where, step, sharded=False):
+    """The others have gone on to a collective."""
+
+    def fail(here):
+        replaying = me.audit and me.audit.replaying
+        if replaying and (me.rank, here, NOW["step"]) == (0, where, step):
+            raise IndexError
+
+    def gradient(rows):
+        fail("first")
+        scores = model(rows.requires_grad_())
+        fail("in the loss")
+        scores.square().mean().backward()
+
+    model = mlp()
+    model[3].register_full_backward_hook(lambda *_: fail("backward"))
+    if sharded:
+        for each in *model[::2], model:
+            fully_shard(each)
+    else:
+        model = DDP(model, bucket_cap_mb=0.003, gradient_as_bucket_view=True)
+    me.train(model, gradient, count=4, replay_share=1)
+    assert not me.audit or "replay" in str(me.audit.failure)
+
+
+@pytest.mark.parametrize(
+    "how",
+    [("first", 1), ("in the loss", 2), ("backward", 1), ("backward", 2, True)],
+    ids=str,
+)
+def test_it_survives_an_error_in_one_ranks_replay(tmp_path, how):
+    keeps_its_bits(tmp_path, one_rank_fails_in_a_replay, *how, report_only=True)
+
+
+def no_memory_for_a_replay(me):
+    model = DDP(mlp())
+
+    def gradient(rows):
+        try:
+            if (me.rank, NOW["step"]) == (1, 2) and me.audit and me.audit.replaying:
+                raise torch.OutOfMemoryError
+        except torch.OutOfMemoryError:
+            rows = rows[:4]
+        model(rows).square().mean().backward()
+
+    me.train(model, gradient, count=2, replay_share=1)
+    assert not me.audit or me.audit.lineage.last_passed_sample.step == 1
+
+
+def test_a_sample_that_runs_out_of_memory_neither_passes_nor_fails(tmp_path):
+    assert not keeps_its_bits(tmp_path, no_memory_for_a_replay).listed_suspects
 
 
 def product_for_one_ranks_log(me):
@@ -433,6 +661,27 @@ def product_for_one_ranks_log(me):
     me.train(model, gradient, count=3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is stopped, with a suspect")
 def test_one_rank_may_compute_a_product_for_its_log_in_a_sampled_step(tmp_path):
     assert not run(tmp_path, product_for_one_ranks_log, replay_share=1).error
+
+
+def logs_first(me, faulty):
+    """Its extra product has the form of the model's own, and comes before those."""
+    model = DDP(mlp())
+
+    def gradient(rows):
+        if me.rank == 0:
+            rows.flip(0) @ model.module[0].weight.detach().T
+        model(rows).square().mean().backward()
+
+    due = lambda: (me.rank, NOW["step"]) == (faulty, 3)  # noqa: E731
+    override("aten::gelu_backward", after=lambda result: due() and flip(result))
+    me.train(model, gradient, count=3, replay_share=1)
+    assert me.audit.lineage.last_passed_sample.step == 3
+
+
+@pytest.mark.parametrize("faulty", [None, 0, 1])
+def test_such_a_product_costs_no_sample_and_hides_no_fault(tmp_path, faulty):
+    got = run(tmp_path, logs_first, faulty)
+    expected = (set(), [1, 2, 3]) if faulty is None else ({f"h{faulty}"}, [1, 2])
+    assert (got.named, list(got.states)) == expected

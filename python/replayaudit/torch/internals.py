@@ -265,6 +265,49 @@ def rebuilt_buckets(ddp: DistributedDataParallel) -> list[Any]:
     return ddp.reducer._get_zeros_like_grad_buckets() if ddp._has_rebuilt_buckets else []
 
 
+def can_be_reset(module: nn.Module) -> bool:
+    """Whether it can be made ready for another run, after one that ended halfway."""
+    if isinstance(module, DistributedDataParallel):
+        return not module.static_graph
+    return not isinstance(module, FSDPModule) or hasattr(module, "reset_iter_state")
+
+
+def reset_fsdp(module: Any) -> None:
+    """Ends the run of an FSDP2 root. It drops the gradients."""
+    if isinstance(module, FSDPModule) and module._get_fsdp_state()._is_root:
+        module.reset_iter_state()
+
+
+def is_halfway(ddp: Any) -> bool:
+    """Whether DDP has begun to sum gradients, and has not finished."""
+    try:
+        ddp.reducer._check_reducer_finalized()
+    except RuntimeError:
+        return True
+    return False
+
+
+def reset_ddp(ddp: Any) -> None:
+    ddp.reducer._reset_state()
+
+
+@contextmanager
+def noting_lack_of_memory(note: Callable[[], None]) -> Iterator[None]:
+    """Calls `note` for each OutOfMemoryError, also for one that the job catches."""
+    kind: Any = torch.OutOfMemoryError
+    make = kind.__init__
+
+    def noting(error: Any, *args: Any) -> None:
+        note()
+        make(error, *args)
+
+    kind.__init__ = hidden_from_dynamo(noting)
+    try:
+        yield
+    finally:
+        kind.__init__ = make
+
+
 def has_communication_hooks(module: nn.Module) -> bool:
     return isinstance(module, DistributedDataParallel) and bool(module._comm_hooks)
 

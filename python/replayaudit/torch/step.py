@@ -92,7 +92,10 @@ class Stepper:
     ) -> None:
         self.step_log, self._world, self._state = step_log, world, state
         self._settings, self._level, self._first_step = settings, level, world.step
-        self._runner = Runner(world, state, level, inner_mode, settings.deadline_s)
+        self._runner = Runner(
+            world, state, level, inner_mode, settings.deadline_s, settings.report_only
+        )
+        self._callbacks = world.observer, inner_mode
         self._witness, self._replicas = Witness(world, self._runner), Replicas(world, state)
         self._left_open = [] if proof else rendezvous.open_claims(world)
         votes = [claim for claim in self._left_open if claim.work.kind == Work.update]
@@ -149,7 +152,7 @@ class Stepper:
             self._verifier.compare_checkpoint(self.small_state)
         step = self._world.step
         sampled = bool(function) and self._gradients.is_due(step)
-        self.current = Gradient(self._state, self.held, step, sampled)
+        self.current = Gradient(self._state, self.held, step, sampled, self._callbacks)
         self.current.add(function, call)
         learned = self._verifier and self._verifier.recomputation()
         self._runner.recomputation = learned or self._runner.recomputation
@@ -305,7 +308,8 @@ class Stepper:
             misuse=bool(misuse),
             **exchange_fields(recorder.exchange, wrong_sums),
         )
-        gradient.repeatable = not run.sums["unrepeatable"]
+        # A script that has run out of memory took a way that no rerun would.
+        gradient.repeatable = not (run.sums["unrepeatable"] or run.sums["short"])
         self._gradients.unchanged = unchanged_among(rechecks if run.sums["changed"] else ())
         self._coverages.short = run.sums["unseen"]
         if run.sums["misuse"] or run.sums["unanswered"]:
@@ -315,7 +319,11 @@ class Stepper:
     def _run_again_after_restart(self, first: Run) -> Run:
         if first.sums["alarms"] or first.sums["changed"] or exchange_failed(first.sums):
             return first
-        again = self._runner.retry(self.current, {})
+        if self._settings.report_only:  # It survives an error only while it has the first run.
+            with self.current.aside():
+                self._runner.retry(self.current, {})
+        with self.current.hidden_aside():
+            again = self._runner.retry(self.current, {})
         again.sums = first.sums | again.sums
         return again
 

@@ -76,6 +76,11 @@ class Exchange:
         self._handles = [each for each in self._handles if not each.has_arrived]
         return self._unread or bool(self._handles)
 
+    def wait(self) -> None:
+        """Waits for the collectives that the job has not waited for."""
+        for each in self._handles:
+            each.wait()
+
     def imbalance(self) -> Counter[str]:
         """This rank's term for each group. A group's terms sum to 0 if its copies were exact."""
         totals = Counter[str]()

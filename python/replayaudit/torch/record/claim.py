@@ -90,6 +90,8 @@ class StepClaim:
         """Only the first entry that differs counts, since all later ones may follow from it."""
         if (self.kinds, self.values) == (other.kinds, other.values):
             return Difference.NONE
+        if self._only_does_more_than(other) or other._only_does_more_than(self):
+            return Difference.NONE
         at = self.first_difference(other)
         if self.kinds[at : at + 1] == other.kinds[at : at + 1] == [Entry.RECEIVED]:
             return Difference.FED
@@ -104,6 +106,25 @@ class StepClaim:
         at = self.first_difference(other)
         mine, theirs = self.operands[at : at + 1], other.operands[at : at + 1]
         return any(mine) and mine == theirs and self.compare(other) is Difference.VALUE
+
+    def _only_does_more_than(self, other: "StepClaim") -> bool:
+        """Whether it has all of the other's results, and more products that changed none of them.
+
+        One rank may compute those for its log. The gradients and messages are the same bit for bit.
+        """
+        products = Entry.FORWARD, Entry.RECOMPUTED
+        outputs = Entry.GRADIENT, Entry.SUMMAND, Entry.SENT, Entry.RECEIVED
+        more = self.kinds.count(Entry.FORWARD) > other.kinds.count(Entry.FORWARD)
+        if not (more and Entry.GRADIENT in self.kinds) or self._only(outputs) != other._only(
+            outputs
+        ):
+            return False
+        rest = iter(self._only(products))
+        return all(each in rest for each in other._only(products))
+
+    def _only(self, kinds: tuple[Entry, ...]) -> list[tuple[int, int, Fingerprint]]:
+        entries = zip(self.kinds, self.forms, self.values, strict=True)
+        return [each for each in entries if each[0] in kinds]
 
     def pack(self) -> str:
         fields = self.kinds, self.forms, self.codes, self.values, self.nodes, self.operands

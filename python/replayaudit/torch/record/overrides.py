@@ -42,6 +42,8 @@ class Overrides:
 
     def __init__(self, device: torch.device) -> None:
         self._listener: Listener | None = None
+        #: Is given the operator of each collective that the listener is about to get.
+        self.before_collective: Callable[[Any], None] | None = None
         self._device, self._job_thread, self._thread = device, 0, _Thread()
         self._libraries = {name: torch.library.Library(name, "IMPL") for name in ("aten", "c10d")}
         key = {"meta": "Meta"}.get(device.type, device.type.upper())
@@ -87,6 +89,8 @@ class Overrides:
             return run(*args, **kwargs)
         thread.inside = True
         try:
+            if self.before_collective and func in collectives.OPERATORS:
+                self.before_collective(func)
             return listener(func, run, args, kwargs)
         finally:
             thread.inside = False

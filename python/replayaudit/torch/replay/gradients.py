@@ -16,10 +16,12 @@ from replayaudit.manager import StoppedError
 from replayaudit.replay.inquest import Finding, reasons_in
 from replayaudit.torch.check.held import Recheck
 from replayaudit.torch.check.outliers import Outliers
+from replayaudit.torch.preflight import refuse
 from replayaudit.torch.record.claim import Difference
 from replayaudit.torch.record.evidence import Evidence, Sampler, Trace
 from replayaudit.torch.replay.disputes import CallInquest
-from replayaudit.torch.replay.inquest import FIRST_RUN, StepInquest
+from replayaudit.torch.replay.inquest import FIRST_RUN, NO_RERUNS, StepInquest
+from replayaudit.torch.replay.lockstep import ReplayError
 from replayaudit.torch.replay.replicas import Replicas
 from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.response import Response
@@ -34,6 +36,10 @@ MAX_REPAIR_RUNS = 5
 #: After this many samples in a row that the script spoilt, replicas stop replaying each other.
 MAX_UNREPEATABLE = 2
 WRONG_SUM = "a collective gave a wrong result for a sum that is known, and hides whose it is"
+LEFT_A_TRACE = (
+    "a replay of the gradient has advanced an iterator, or written an array or a large tensor, and "
+    f"the audit cannot put that back. Skip that while `audit.replaying`, or {NO_RERUNS}"
+)
 
 log = logging.getLogger("replayaudit")
 
@@ -49,6 +55,8 @@ class Sample:
     wrong_sum: bool = False
     #: Whether any rank found a difference.
     failed: bool = False
+    #: Whether a rank ran out of memory in one of its runs, which was then compared with no other.
+    incomplete: bool = False
 
 
 class GradientAudit:
@@ -104,12 +112,14 @@ class GradientAudit:
         world, step, repairs = self._world, gradient.step, dict[int, bytes]()
         largest = run.recorder.largest()
         outlier = bool(run.sums["outliers"]) and self.outliers.stands_out(largest)
-        due = self.is_due(step)
+        due, reruns = self.is_due(step), gradient.repeatable and self.may_rerun(gradient, run)
         self._prepaid = (self._prepaid and not self._is_drawn(step)) or (outlier and not due)
         self.sampled = self._owed = due or outlier
         self.passed = False
         for runs in range(1, MAX_REPAIR_RUNS + 1):
             finding, redo = self._examine(gradient, run, changed, repairs)
+            if reruns:
+                refuse(world, LEFT_A_TRACE, when=gradient.left_a_trace)
             if self.passed and (damage := self._damage_while_aside(gradient, run)).spoiled:
                 finding, redo, self.passed = damage, True, False
             if not finding.spoiled:
@@ -119,6 +129,8 @@ class GradientAudit:
             # A run of DDP's first step would now round differently from an unaudited job's.
             same_sums = step > 1 or self._runner.sums_repeat
             same_step = gradient.repeatable and not (self._strays or gradient.used_its_results)
+            # State that `rewind` does not put back would keep what the wrong run wrote there.
+            same_step &= not world.tally.take(hidden=gradient.wrote_hidden)["hidden"]
             repairable = same_step and same_sums and intact()
             if not (redo and repairable):
                 self._response.to(finding, repairable)
@@ -143,6 +155,7 @@ class GradientAudit:
                     calls.examine_samples(sample.calls, sample.dispute)
                     inquest.examine(run, sample.runs)
                     calls.suspect(WRONG_SUM, when=sample.wrong_sum)
+            refuse(self._world, "a sample ran out of memory", when=sample.incomplete)
         if calls.explained or calls.note or inquest.refusal:
             return False
         if inquest.unrepeatable and self.replicas_replay:  # Other hosts can still replay its calls.
@@ -172,6 +185,9 @@ class GradientAudit:
         with gradient.aside():
             sample = Sample() if any(signs.values()) else self._sample(gradient, run, repairs)
             if not (reasons := reasons_in(signs | {"disputes": sample.failed})):
+                if sample.incomplete:
+                    self._owed, gradient.repeatable = True, False
+                    return Finding(), False
                 self.passed = self._runner.has_passed = True
                 if sample.runs:
                     self._unrepeatable = 0
@@ -183,7 +199,12 @@ class GradientAudit:
                 calls.examine_calls(() if changed else run.recorder.evidence)
                 calls.examine_memory(changed, self.unchanged, self._replicas)
             else:
-                inquest.examine(run, sample.runs, saved)
+                try:
+                    inquest.examine(run, sample.runs, saved)
+                except ReplayError as error:  # What has been seen so far must still be recorded.
+                    calls.note = calls.note or f"an inquest could not be finished: {error}"
+                    calls.close()
+                    raise
             wrong_sum = calls.suspect(WRONG_SUM, when=sample.wrong_sum and not calls.convicted)
             self.saved = [each for each in self.saved if each not in saved]
             policy, tainted = self._settings.on_error, world.lineage.grade == Grade.tainted
@@ -204,6 +225,7 @@ class GradientAudit:
         elif inquest.unrepeatable:
             self._strays |= inquest.rerun_strays
             self._note_unrepeatable(inquest.unrepeatable)
+        self._owed |= inquest.first_run_stands
         return finding, inquest.merely_odd and not (tainted or wrong_sum)
 
     def _damage_while_aside(self, gradient: Gradient, run: Run) -> Finding:
@@ -225,6 +247,8 @@ class GradientAudit:
         seed = draw(self._key, "pairing", gradient.step)
         if self.replicas_replay:
             sample.runs += filter(None, [runner.again(gradient, runner.pairing.shifts(seed)[0])])
+        if any(each.sums["short"] for each in sample.runs):
+            return Sample(incomplete=True)
         # Ranks that hold other compiled graphs cannot compare claims, but can replay calls.
         other_code = any(first.about_me.compare(r.about_me) is Difference.CODE for r in sample.runs)
         other_code = self._world.tally.take(code=other_code and not first.compiled)["code"] > 0
@@ -237,8 +261,11 @@ class GradientAudit:
         tries_twice = self._period == 1 or lone
         comparable = runner.sums_repeat and not first.compiled
         if tries_twice and self._unrepeatable < MAX_UNREPEATABLE:
-            sample.runs.append(own := runner.retry(gradient, repairs))
-            differs |= comparable and own.outputs != first.outputs
+            own = runner.retry(gradient, repairs)
+            if not (short := bool(own.sums["short"])):
+                sample.runs.append(own)
+                differs |= comparable and own.outputs != first.outputs
+            sample.incomplete = short
         ignored = {Difference.NONE}
         if runner.forward_only:  # It may have been fed a gradient.
             ignored.add(Difference.FED)

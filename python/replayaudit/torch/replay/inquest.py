@@ -89,6 +89,8 @@ class StepInquest:
         self.merely_odd = False
         #: Whether most replicas' second tries made other claims, and left other gradients.
         self.rerun_strays = False
+        #: Whether the first run differs only for state that it changed, and that reruns kept.
+        self.first_run_stands = False
 
     def examine(self, first: Run, samples: Sequence[Run], saved: Sequence[Claim] = ()) -> None:
         """`first` was made for training. `saved` are claims that a crash left open in this step."""
@@ -152,7 +154,9 @@ class StepInquest:
                 excuse = NOT_OWN.format(operator)
         if self._calls.suspect(excuse, [each.chip for each in accused], when=accused):
             return
-        others = {(each.chip.serial, each.replay): each for each in right}.values()
+        # The judge compares digests, and would hold an extra product against a witness.
+        alike = (each for each in right if each.claim.digest() == right[0].claim.digest())
+        others = {(each.chip.serial, each.replay): each for each in alike}.values()
         claims = [self.claim_for(each, accused[0].work) for each in others] if accused else []
         self._calls.add_cases([*accused, *claims])
 
@@ -185,6 +189,11 @@ class StepInquest:
             self._check_for_drift()
         if self.refusal:
             return
+        if not (harmless or self._reruns_in_doubt) and self._is_repeated_from_the_start(first):
+            # The witnesses had the second try's inputs, so they are compared with that.
+            self.first_run_stands = harmless = True
+            self._statements[0] = mine = replace(mine, claim=self._second_try.about_me)
+            right, wrong = self._dissent()
         # An alarm that every run raises is the script's doing. So is one that comes again where
         # witnesses cannot follow the script.
         comparable = replays[:1] if self.unrepeatable else replays
@@ -228,6 +237,22 @@ class StepInquest:
         elif not calls.note:
             fed = not calls.anyone(causes) and difference is Difference.FED
             calls.suspect(f"it is faulty, or {reason}", when=causes or fed)
+
+    def _is_repeated_from_the_start(self, first: Run) -> bool:
+        """Whether the first run comes again, bit for bit, once state that it hid is put back."""
+        calls, gradient, second = self._calls, self._gradient, self._second_try
+        assert second
+        odd = first.about_me.portable().compare(second.about_me.portable()) is not Difference.NONE
+        wrote = gradient.hides_writes()
+        if first.sums["alarms"] or calls.convicted or not calls.anyone(wrote and odd):
+            return False
+        with gradient.from_the_start():
+            again = self._own_run()
+        differs = (
+            first.about_me.portable().compare(again.about_me.portable()) is not Difference.NONE
+        )
+        differs |= self._runner.sums_repeat and again.outputs != first.outputs
+        return not calls.anyone(differs or again.alarmed)
 
     def _suspect_what_lasts(self) -> None:
         """No difference that witnesses keep to may pass, unless something else has explained it."""

@@ -67,8 +67,10 @@ class Leaves:
         """Undoes the runs within it."""
         alive = (each.leaf() for each in self._before.values())
         now = [_Kept.of(leaf) for leaf in alive if leaf is not None]
-        yield
-        now = [each.in_newest_bucket() for each in now]
-        self.rewind()  # for those that only another rank's batch has reached
-        for each in now:
-            each.put_back()
+        try:
+            yield
+        finally:
+            now = [each.in_newest_bucket() for each in now]
+            self.rewind()  # for those that only another rank's batch has reached
+            for each in now:
+                each.put_back()

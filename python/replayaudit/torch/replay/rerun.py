@@ -2,7 +2,7 @@
 
 import contextlib
 import json
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -18,6 +18,8 @@ from replayaudit.torch.checkpoint.state import State, ddp_wrappers, fingerprints
 from replayaudit.torch.record import parcel
 from replayaudit.torch.replay.batch import Batch
 from replayaudit.torch.replay.leaves import Leaves
+from replayaudit.torch.replay.lockstep import ReplayError
+from replayaudit.torch.replay.reach import Reach
 from replayaudit.torch.replay.script import Attributes, Change, Snapshot
 
 
@@ -38,8 +40,25 @@ Marks = dict[str, list[Fingerprint]]
 class Gradient:
     """One step's micro-batches, with all that they change as it was before the first."""
 
-    def __init__(self, state: State, held: Held, step: int, sampled: bool = False) -> None:
-        """Only a step that is known to be `sampled` claims what it adds to sums over replicas."""
+    def __init__(
+        self,
+        state: State,
+        held: Held,
+        step: int,
+        sampled: bool = False,
+        callbacks: Sequence[Any] = (),
+    ) -> None:
+        """Only a step that is known to be `sampled` claims what it adds to sums over replicas.
+
+        `callbacks` are the job's functions that the audit calls.
+        """
+        self._callbacks = callbacks
+        #: In a step that is known to be sampled: the state that `rewind` does not put back, as it
+        #: was before the first run.
+        self._hidden: Reach | None = None
+        #: Whether a run has written such state, and whether a rerun has moved what nothing can put
+        #: back.
+        self.wrote_hidden = self.left_a_trace = False
         self._state, self._held, self.step, self.sampled = state, held, step, sampled
         self._batches: list[Batch] = []
         self._script: Script = []
@@ -57,7 +76,7 @@ class Gradient:
         self.leaves = Leaves(state.parameters.values())
         #: As each stretch of the function's own work began and ended, in the first run.
         self._starts, self._ends = list[Marks](), list[Marks]()
-        #: True while they are run again. It stays so if that fails halfway.
+        #: True while they are run again. It stays so if that fails halfway, and for good.
         self.replaying = False
         # Usually all None. If not, the job may be adding to them.
         gradients = (parameter.grad for parameter in state.parameters.values())
@@ -103,6 +122,8 @@ class Gradient:
         self.repeatable &= function is not None
         if function and not self._script:
             self._before = Snapshot(self._state, function)
+            if self.sampled:
+                self._hidden = Reach.of(self._state, [function], self._callbacks)
             others = (each for each in self._state.extra.values() if isinstance(each, nn.Module))
             weights = (w for each in others for w in each.parameters() if w.requires_grad)
             self.leaves.add([*self._before.leaves, *weights])
@@ -186,7 +207,7 @@ class Gradient:
 
     def run(self, script: Script | None, after_each: Callable[[], None]) -> None:
         """Runs all micro-batches again, or another rank's. Call `rewind` first."""
-        self.results, self.replaying, self._rest = [], True, iter(script or self._script)
+        self.results, self._rest = [], iter(script or self._script)
         for function, arguments, rng_state, changes in self._rest:
             for change in changes:
                 change.redo()
@@ -196,7 +217,6 @@ class Gradient:
             after_each()
         for change in self._last_changes:
             change.redo()
-        self.replaying = False
 
     def pack(self, attributes: Attributes, note: Any) -> bytes:
         """All that another replica needs to run this step, and `note`. Call `rewind` first."""
@@ -250,8 +270,40 @@ class Gradient:
         return [] if state.pending else list(map(local, kept))
 
     @contextlib.contextmanager
+    def hidden_aside(self) -> Iterator[None]:
+        """Undoes what the runs within it do to state that `rewind` does not put back."""
+        functions = [each.function for each in self._script]
+        places = (hidden := Reach.of(self._state, functions, self._callbacks)).places()
+        try:
+            yield
+        finally:
+            self.wrote_hidden |= hidden.restore()
+            self.left_a_trace |= hidden.places() != places
+
+    def hides_writes(self) -> bool:
+        """Undoes the last run, and tells whether the step has changed what that leaves out."""
+        self.rewind()
+        changed = bool(self._hidden and self._hidden.has_changed())
+        self.wrote_hidden |= changed
+        return changed
+
+    def from_the_start(self) -> contextlib.AbstractContextManager[None]:
+        """In it, that too is as it was before the first run. Use it only within `aside`."""
+        return self._hidden.restored() if self._hidden else contextlib.nullcontext()
+
+    @contextlib.contextmanager
     def aside(self) -> Iterator[None]:
         """Undoes the runs within it, so that the job goes on with the earlier run's results."""
+        with self.hidden_aside(), contextlib.ExitStack() as stack:
+            stack.callback(self._way_back())
+            stack.enter_context(self.leaves.aside())
+            try:
+                yield
+            except ReplayError:
+                self.replaying = False
+                raise
+
+    def _way_back(self) -> Callable[[], None]:
         state, results = self._state, self.results
         in_buckets = any(each.gradient_as_bucket_view for each in ddp_wrappers(state.models))
         gradients = [
@@ -266,21 +318,25 @@ class Gradient:
         sums = [(w.main_grad, _clone(w.main_grad)) for w in weights if hasattr(w, "main_grad")]
         after = Snapshot(state, self._script[0].function, self._before)
         batches, rng_state = [batch.now() for batch in self._batches], state.rng_state()
-        with self.leaves.aside():
-            yield
-        self.results = results
-        after.restore()
-        state.set_rng_state(rng_state)
-        torch.clear_autocast_cache()
-        for batch in batches:
-            batch.again()
-        for main_grad, kept in sums:
-            main_grad.copy_(kept)
-        for parameter, (gradient, values) in zip(state.parameters.values(), gradients, strict=True):
-            if values is None or not in_buckets or parameter.grad is None:
-                parameter.grad = gradient  # or else keep DDP's view, as it may have new buckets
-            if values is not None:
-                local(parameter.grad).copy_(local(values))  # type: ignore[arg-type]
+
+        def go_back() -> None:
+            self.results = results
+            after.restore()
+            state.set_rng_state(rng_state)
+            torch.clear_autocast_cache()
+            for batch in batches:
+                batch.again()
+            for main_grad, kept in sums:
+                main_grad.copy_(kept)
+            for parameter, (gradient, values) in zip(
+                state.parameters.values(), gradients, strict=True
+            ):
+                if values is None or not in_buckets or parameter.grad is None:
+                    parameter.grad = gradient  # or else keep DDP's view, as it may have new buckets
+                if values is not None:
+                    local(parameter.grad).copy_(local(values))  # type: ignore[arg-type]
+
+        return go_back
 
     def _set_rng_state(self, rng_state: dict[str, Any]) -> None:
         assert self._before
@@ -291,6 +347,7 @@ class Gradient:
         assert self._before
         state = self._state
         marks = {"places": self._before.places()}
+        marks["hidden"] = [self._hidden.places()] if self._hidden else []
         marks["optimizers"] = fingerprints_of([state.settings(), state.counters()])
         for name, each in state.extra.items():
             if not isinstance(each, GradScaler):  # Asking it would wait for the device.

@@ -30,6 +30,7 @@ from replayaudit.torch.record.overrides import Listener, Overrides
 from replayaudit.torch.record.recorder import Recorder
 from replayaudit.torch.record.tracer import Runner as CallRunner
 from replayaudit.torch.record.tracer import Tracer
+from replayaudit.torch.replay.lockstep import Lockstep
 from replayaudit.torch.replay.pairing import Pairing
 from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.script import Attributes
@@ -64,6 +65,8 @@ class Run:
     #: Whether graphs were compiled in it. Their kernels are missing from its claim's `codes`.
     compiled: bool = False
     kernels: frozenset[str] = frozenset()
+    #: Whether this rank ran out of memory in it. The script may have gone on by another way.
+    short_of_memory: bool = False
     #: Fingerprints of its arguments and of its gradients, as it left them. See `Run.note_outputs`.
     inputs: list[Fingerprint] = field(default_factory=list)
     outputs: list[Fingerprint] = field(default_factory=list)
@@ -77,11 +80,18 @@ class Runner:
     """All ranks make the same calls, in the same order."""
 
     def __init__(
-        self, world: World, state: State, level: Level, inner_mode: InnerMode, deadline_s: float
+        self,
+        world: World,
+        state: State,
+        level: Level,
+        inner_mode: InnerMode,
+        deadline_s: float,
+        report_only: bool,
     ) -> None:
         self._world, self._state, self._level = world, state, level
         self._inner_mode, self._deadline_s = inner_mode, deadline_s
         self.overrides, self._earlier_modes = Overrides(state.device), internals.mode_count()
+        self._lockstep = Lockstep(world, state, self.overrides) if report_only else None
         self.pairing, self.recomputation = Pairing(world, state), Recomputation()
         # DDP gives every replica rank 0's buffers, whichever batch that rank has.
         shared = any(each.broadcast_buffers for each in ddp_wrappers(state.models))
@@ -174,6 +184,10 @@ class Runner:
             with contextlib.ExitStack() as stack:
                 if gradient.repeatable:
                     stack.enter_context(internals.before_each_backward(gradient.leaves.add))
+                    note = partial(setattr, run, "short_of_memory", True)
+                    stack.enter_context(internals.noting_lack_of_memory(note))
+                if self._lockstep and not gradient.replaying:
+                    stack.enter_context(self._lockstep.learning())
                 stack.enter_context(self.watching(gradient.step, during, self._listener(), tracing))
                 yield run
         finally:
@@ -200,7 +214,7 @@ class Runner:
         recorder, alarm = run.recorder, run.recorder.alarm()
         if alarm:
             self._world.log_alarm(self._world.step, alarm)
-        run.sums = tally(alarms=bool(alarm), **fields)
+        run.sums = tally(alarms=bool(alarm), short=run.short_of_memory, **fields)
         run.about_me = recorder.forward_part() if self.forward_only else recorder.claim
         run.alarmed = bool(alarm)
 
@@ -226,8 +240,13 @@ class Runner:
         stance = (
             torch.compiler.set_stance("eager_on_recompile") if shift else contextlib.nullcontext()
         )
-        with self._deadline(), stance, self.recording(gradient, shift, trace, learned) as run:
+        gradient.replaying = True
+        together: Any = self._lockstep.replaying() if self._lockstep else contextlib.nullcontext([])
+        recording = self.recording(gradient, shift, trace, learned)
+        with self._deadline(), together as exchanges, stance, recording as run:
+            exchanges.append(run.recorder.exchange)
             gradient.run(script, self._note_draws)
+        gradient.replaying = False
         run.recorder.resolve(wrong := [run.recorder.exchange.sums.wrong()])
         self.count(run, world.tally.take, **exchange_fields(run.recorder.exchange, wrong))
         if shift:

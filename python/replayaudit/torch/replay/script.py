@@ -4,8 +4,9 @@ A replay must leave no trace, and must begin where the batch's owner began. So t
 small frozen weights, the plain attributes of modules, and the variables that the function itself
 names: counters, running sums, lists of losses, generators. It follows the script's own functions
 and objects among those, other modules, and the items of containers, but not a library's objects.
-Nothing shows that this is all. So rerun.py checks the state that checkpoints hold, and inquest.py
-refuses a job whose reruns differ from each other.
+Nothing shows that this is all. So reach.py puts back the rest once the reruns are over, rerun.py
+checks the state that checkpoints hold, and inquest.py refuses a job whose reruns differ from each
+other.
 """
 
 import contextlib
@@ -51,8 +52,8 @@ NUMBERS = NoneType, bool, int, float, str
 #: What a variable is bound to again. Functions and other objects may be a library's own business.
 _DATA = (*NUMBERS, Tensor, np.generic, tuple, list, dict)
 _CONTAINERS = list, dict, set, deque, defaultdict, OrderedDict, Counter
-_GENERATORS = torch.Generator, np.random.RandomState, np.random.Generator
-_OF_EVERY_MODULE = frozenset(vars(nn.Module())) - {"training"}
+GENERATORS = torch.Generator, np.random.RandomState, np.random.Generator, random.Random
+OF_EVERY_MODULE = frozenset(vars(nn.Module())) - {"training"}
 
 
 class Change(NamedTuple):
@@ -150,13 +151,13 @@ class Snapshot:
 
     def generator_states(self) -> list[Any]:
         """Those of the script's own random generators now, in a form that can travel."""
-        return list(map(_state_of, self._generators))
+        return list(map(state_of, self._generators))
 
     def set_generator_states(self, states: list[Any]) -> None:
         """It leaves them alone if these are another rank's, which has other generators."""
         if [kind for kind, _ in states] == [type(each).__name__ for each in self._generators]:
             for pair in zip(self._generators, states, strict=True):
-                _set_state(*pair)
+                set_state(*pair)
 
     def places(self) -> list[Fingerprint]:
         """How far all that cannot be put back has got: iterators, arrays and watched tensors."""
@@ -247,7 +248,7 @@ class Snapshot:
 
     def _keep(self, space: Any, names: Any, any_size: bool = False) -> None:
         """Without `names` it keeps all of a module's, and also undoes new ones."""
-        keys = space.keys() - _OF_EVERY_MODULE if names is None else space.keys() & names
+        keys = space.keys() - OF_EVERY_MODULE if names is None else space.keys() & names
         values = {key: space[key] for key in sorted(keys, key=str)}
         self._spaces.append((space, values))
         self._undo.append(partial(_rebind, space, values, names is None))
@@ -292,9 +293,9 @@ class Snapshot:
     def _keep_data(self, value: Any) -> bool:
         """Returns whether it is a generator, an iterator or a container."""
         kind, undo = type(value), self._undo.append
-        if kind is random.Random or isinstance(value, _GENERATORS):
+        if isinstance(value, GENERATORS) and kind is not random.SystemRandom:
             self._generators.append(value)
-            undo(partial(_set_state, value, _state_of(value)))
+            undo(partial(set_state, value, state_of(value)))
         elif kind is itertools.count or (kind.__module__ == "builtins" and _is_iterator(kind)):
             self._iterators.append(value)
         elif kind is list and len(value) > MAX_ITEMS:
@@ -456,13 +457,17 @@ def put_back(tensor: Tensor, alias: Tensor, values: Tensor) -> None:
     """Restores a tensor in place, and in its old memory. It writes only if it must."""
     if not tensor.is_set_to(alias):
         tensor.data = alias
-    flat = (each.flatten().clone(memory_format=torch.contiguous_format) for each in (alias, values))
-    if alias.numel() and not torch.equal(*(each.view(torch.uint8) for each in flat)):
+    if not same_bits(alias, values):
         once = tuple(slice(None if step else 1) for step in alias.stride())  # It may be expanded.
         alias.data[once].copy_(values[once])
 
 
-def _state_of(generator: Any) -> tuple[str, Any]:
+def same_bits(*both: Tensor) -> bool:
+    flat = (each.flatten().clone(memory_format=torch.contiguous_format) for each in both)
+    return not both[0].numel() or torch.equal(*(each.view(torch.uint8) for each in flat))
+
+
+def state_of(generator: Any) -> tuple[str, Any]:
     if isinstance(generator, torch.Generator):
         state: Any = generator.get_state()
     elif isinstance(generator, random.Random):
@@ -474,7 +479,7 @@ def _state_of(generator: Any) -> tuple[str, Any]:
     return type(generator).__name__, state
 
 
-def _set_state(generator: Any, kept: tuple[str, Any]) -> None:
+def set_state(generator: Any, kept: tuple[str, Any]) -> None:
     state = kept[1]
     if isinstance(generator, random.Random):
         generator.setstate((state[0], tuple(state[1]), state[2]))
@@ -497,7 +502,7 @@ def _is_iterator(kind: type) -> bool:
 
 
 def _rebind(space: dict[str, Any], values: dict[str, Any], drop_others: bool) -> None:
-    for key in space.keys() - _OF_EVERY_MODULE - values.keys() if drop_others else ():
+    for key in space.keys() - OF_EVERY_MODULE - values.keys() if drop_others else ():
         if isinstance(space[key], _DATA):  # a cache that the run has made
             del space[key]
     space.update({key: value for key, value in values.items() if isinstance(value, _DATA)})
