@@ -1,11 +1,11 @@
-# A product that only one rank computes stops a healthy job
+# A product that only one rank computes stopped a healthy job
 
-**This bug is open.**
+**How it showed.** Rank 0 multiplied two matrices for its log, inside the marked function. In a sampled step the job stopped, with that chip as a suspect.
 
-**How it showed.** Rank 0 multiplies two matrices for its log, inside the marked function and after the backward pass. In a sampled step the job stops, with that chip as a suspect. Nobody is named, and no bit changes.
+**Cause.** The product was in that rank's claim and not in its witness's.
 
-**Cause.** The product is in that rank's claim and not in its witness's. The trace does not take it for the script's doing.
+**Fix.** Two claims agree if one has all of the other's products, in order and with the same bits, and both have the very same gradients, summands and messages. So nothing that both chips computed may differ, and nothing is blamed on the script. The extra product still has its checksum. A case leaves out a witness whose claim has such a product, since the judge compares digests.
 
-**Not tried.** A wider excuse for the script risks applying a fault. Log outside the marked function.
+**Test.** `test_one_rank_may_compute_a_product_for_its_log_in_a_sampled_step` and `test_such_a_product_costs_no_sample_and_hides_no_fault` in `tests/torch/test_no_trace.py`.
 
-**Test.** `test_one_rank_may_compute_a_product_for_its_log_in_a_sampled_step` in `tests/torch/test_no_trace.py`, a strict expected failure.
+**Cost.** None.

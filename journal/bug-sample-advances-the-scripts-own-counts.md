@@ -8,6 +8,6 @@
 
 **Test.** `test_a_sample_adds_to_no_count`, and the last two jobs of `test_it_keeps_its_bits_and_has_no_suspect`, in `tests/torch/test_no_trace.py`.
 
-**Still open.** A container that only those other methods name is not put back: `test_nor_to_a_list_that_only_another_method_names`, a strict expected failure. Following it works, but `GradientRotsDuringASample` keeps the target of its fault in such a container, and would have to be replaced first.
+A container that only those other methods name is [put back once the reruns are over](bug-hidden-state-that-reruns-agree-on.md).
 
 **Cost.** A job that writes such a thing in every step has no samples of its gradient, as its certificates say. Each micro-batch hashes the small arrays that its function names twice.

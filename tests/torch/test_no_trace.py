@@ -525,6 +525,9 @@ def test_a_replay_that_alone_advances_it_is_refused_before_the_update(tmp_path):
     assert got.error.startswith("SetupError") and "reruns=False" in got.error and not got.states
 
 
+FETCHED = Outside(count=0)
+
+
 def others_write_meanwhile(me):
     """A thread and a signal's handler write what the function reaches, during each run."""
     model, fetched, signals = DDP(mlp()), Outside(count=0), Outside(count=0)
@@ -533,17 +536,18 @@ def others_write_meanwhile(me):
     def fetch(into):
         while asked.acquire():
             into["count"] += 1
+            FETCHED["count"] += 1
             answered.release()
 
     def gradient(rows):
         model(rows).square().mean().backward()
         asked.release(), answered.acquire(), signal.raise_signal(signal.SIGUSR1)
-        return fetched, signals
+        return fetched, signals, FETCHED
 
     signal.signal(signal.SIGUSR1, lambda *_: signals.update(count=signals["count"] + 1))
     threading.Thread(target=fetch, args=[fetched], daemon=True).start()
     me.train(model, gradient, count=1)
-    assert fetched["count"] == signals["count"] > 1
+    assert fetched["count"] == FETCHED["count"] == signals["count"] > 1
 
 
 def test_what_others_write_during_a_sample_is_left_alone(tmp_path):
@@ -580,6 +584,25 @@ def one_change_on_one_rank_and_a_fault(me):
 def test_such_a_change_hides_no_fault_in_its_step(tmp_path):
     got = run(tmp_path, one_change_on_one_rank_and_a_fault)
     assert (got.named, list(got.states)) == ({"h1"}, [1, 2])
+
+
+def counts_in_a_file(me, path):
+    model = DDP(mlp())
+    path.write_text("")
+
+    def gradient(rows):
+        with open(path, "a") as file:
+            file.write(".")
+        (model(rows).square().mean() / max(1, path.stat().st_size - 4)).backward()
+
+    me.train(model, gradient)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows the write")
+def test_a_sample_adds_to_no_count_in_a_file(tmp_path):
+    job = counts_in_a_file, tmp_path / "count"
+    got = run(tmp_path, *job, ranks=1)
+    assert not got.first_difference(run(tmp_path, *job, ranks=1, audited=False))
 
 
 def function_that_runs_only_once(me):
@@ -629,6 +652,22 @@ def one_rank_fails_in_a_replay(me, where, step, sharded=False):
 )
 def test_it_survives_an_error_in_one_ranks_replay(tmp_path, how):
     keeps_its_bits(tmp_path, one_rank_fails_in_a_replay, *how, report_only=True)
+
+
+def stages_that_fail_in_a_replay(me):
+    model = mlp()
+
+    def gradient(rows):
+        assert not me.audit.replaying
+        (dist.recv if me.rank else dist.send)(rows, 1 - me.rank)
+        model(rows).square().mean().backward()
+
+    me.train(nn.ModuleDict({f"stage{me.rank}": model}), gradient)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the error ends the job")
+def test_so_does_one_whose_ranks_take_turns(tmp_path):
+    assert not run(tmp_path, stages_that_fail_in_a_replay, ranks=2, report_only=True).error
 
 
 def no_memory_for_a_replay(me):

@@ -95,11 +95,10 @@ class Reach:
         """What `callbacks` reach is left alone, since the audit calls them between replays."""
         stacks = [list(_stack_of(each)) for each in _other_threads()]
         frames = [f for each in stacks if not any(map(_is_the_audits, each)) for f in each]
-        variables = [value for each in frames for value in list(each.f_locals.values())]
         handlers = map(signal.getsignal, signal.valid_signals())
         # The checkpointed state is rerun.py's business.
         known = [each for each in state.holders() if not isinstance(each, nn.Module)]
-        others = _Walk([*variables, *handlers, *callbacks], [*known, *state.modules])
+        others = _Walk([*frames, *handlers, *callbacks], [*known, *state.modules])
         return cls(state, _Walk([*functions, *state.modules], known, others, bool(frames)))
 
     @contextlib.contextmanager
@@ -196,6 +195,7 @@ class _Walk:
         self._seen: dict[int, Any] = (others._seen if others else {}) | {id(k): k for k in known}
         self._taken: set[tuple[int, str]] = set(others._taken if others else ())
         self._fences = (*_OUTLETS, *(_LOCKS if threads else ()))
+        self._is_of_others = others is None
         self._names = {"forward", "backward"}
         self._spaces: dict[int, Any] = {}
         self._functions: dict[int, Any] = {}
@@ -219,6 +219,9 @@ class _Walk:
         elif kind is FunctionType:
             if writable and self._functions.get(id(value)) is not value:
                 self._visit_function(value)
+        elif kind is FrameType:
+            if self._is_of_others:
+                self._visit_frame(value)
         elif kind in (MethodType, BuiltinMethodType):
             parts = value.__self__, getattr(value, "__func__", None)
             (self._queue if writable else self._unwritable).extend(parts)
@@ -276,12 +279,22 @@ class _Walk:
             inner = (_lookup(each, "cell_contents") for each in cells)
             self._queue.extend(each for each in inner if type(each) in (FunctionType, MethodType))
             return
-        self._names |= (names := _names_in(function.__code__))
-        for name in sorted(home.keys() & names):
-            self._take(home, name)
+        self._visit_code(function.__code__, home)
         for cell in cells:
             self._take(cell, "cell_contents")
         self._queue.extend([vars(function), function.__defaults__, function.__kwdefaults__])
+
+    def _visit_frame(self, frame: FrameType) -> None:
+        for each in list(frame.f_locals.values()):
+            is_thread = issubclass(type(each), threading.Thread)
+            self._queue.extend(list(vars(each).values()) if is_thread else [each])
+        if _is_followed(frame.f_globals.get("__name__")):
+            self._visit_code(frame.f_code, frame.f_globals)
+
+    def _visit_code(self, code: CodeType, home: dict[str, Any]) -> None:
+        self._names |= (names := _names_in(code))
+        for name in sorted(home.keys() & names):
+            self._take(home, name)
 
     def _add_space(self, owner: Any) -> None:
         kind: Any = type(owner)
@@ -332,7 +345,9 @@ def _lookup(owner: Any, name: str) -> Any:
 
 def _bind(owner: Any, name: str, value: Any) -> None:
     base: Any = type if isinstance(owner, type) else object
-    if type(owner) is dict:
+    if type(owner) is dict and value is _ABSENT:
+        del owner[name]
+    elif type(owner) is dict:
         owner[name] = value
     elif value is _ABSENT:
         base.__delattr__(owner, name)
@@ -386,7 +401,7 @@ def _place_of(iterator: Any) -> object:
     elif type(iterator).__module__ in ("builtins", "itertools"):
         place.append(operator.length_hint(iterator))
         if not place[-1]:  # Only its pickled form has the index of a `cycle`, say.
-            with contextlib.suppress(TypeError), warnings.catch_warnings(action="ignore"):
+            with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
                 parts = (each for each in iterator.__reduce__() if type(each) is tuple)
                 for each in itertools.chain.from_iterable(parts):
                     place.append(each if type(each) is int else operator.length_hint(each))
