@@ -376,7 +376,7 @@ func (j *Judge) heeding(notes []Note, checkpoints iter.Seq[Checkpoint]) iter.Seq
 			s.reason = "the job has withdrawn it, since a sample or a proof failed"
 			withdrawn = withdrawn.with(s)
 		} else {
-			s.reason = "the job has noted that a faulty or suspected chip worked on it"
+			s.reason = "the run's folder shows that a faulty or suspected chip worked on it"
 			doubtful = doubtful.with(s)
 		}
 	}

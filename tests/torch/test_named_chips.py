@@ -146,3 +146,28 @@ def test_the_launcher_refuses_a_chip_that_another_run_has_named(tmp_path, servic
     for ending in second.train(tmp_path / "second"):
         assert ending.error.startswith("StoppedError") and "not repaired: h1/cpu1" in ending.error
     assert not list((tmp_path / "second").glob("checkpoint-*"))
+
+
+def test_a_naming_in_another_run_puts_the_chips_steps_in_this_one_in_doubt(tmp_path, service):
+    def start(name, *faults, **options):
+        (tmp_path / name).mkdir(exist_ok=True)
+        options |= {"service": service.address, "spool": tmp_path / "spools" / "all"}
+        ending = train(tmp_path / name, *faults, replay_share=1e-9, **options)
+        service.catch_up(tmp_path / "spools")
+        return ending
+
+    def offer(name, *options):
+        return json.loads(
+            service.command("resume", tmp_path / name / "run", "--json", *options).stdout
+        )
+
+    assert start("spoilt", STUCK) == ("", [1, 2, 3, 4, 5, 6])
+    assert "h1" in start("other", fault(2))[0]
+    assert not offer("spoilt")["available"]
+    assert offer("spoilt", "--accept-doubtful")["doubt"]
+
+    assert service.command("repair", "h1", "--note", "swapped").returncode == 0
+    refusal, done = start("spoilt", hosts="new", steps=8)
+    assert "ACCEPT_DOUBTFUL=1" in refusal and not done
+    assert start("after", steps=2) == ("", [1, 2])
+    assert (offer("after")["available"], offer("after")["step"]) == (True, 2)

@@ -126,7 +126,8 @@ def begin_attempt(world: World) -> None:
         known = max(lineage.attempt, world.spool.newest_attempt())
         number = str(world.folder.new_attempt(world.data_order, after=known)).encode()
         if not world.first_attempt:
-            world.folder.note_launch(int(number), world.roster.rank_of)
+            hosts = (world.roster.chips[rank].host for rank in world.roster.reporters)
+            world.folder.note_launch(int(number), world.roster.rank_of, hosts)
     attempt = int(world.side_channel.all_reduce(number))
     world.first_attempt = world.first_attempt or attempt
     before = lineage.attempt or None
