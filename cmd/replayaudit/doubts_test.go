@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -157,4 +158,35 @@ func TestTheDashboardShowsDoubtsAndNamedChipsInUse(t *testing.T) {
 	p.shows("verdict", "4 checkpoints withdrawn")
 	p.shows("resume", "No checkpoint is recommended", "4 withdrawn")
 	p.screenshot("doubts")
+}
+
+func TestEarlierTrainingIsNotRecommendedAfterAStartAtStep0(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	certify := func(attempt, step uint32, grade pb.Grade, ancestors ...*pb.Point) string {
+		saved := fixture.Checkpoint(t, c.dir, step)
+		reports := fixture.Reports("run", step, grade, saved)
+		lineage := reports[0].GetReport().Lineage
+		lineage.Attempt, lineage.Ancestors = attempt, ancestors
+		c.write(reports...)
+		c.drain()
+		return saved.Path
+	}
+	earlier := certify(1, 50, pb.Grade_clean)
+	again := certify(2, 10, pb.Grade_screened)
+	expect(t, "resume run"+c.service, 0, again)
+	expect(t, "resume run --accept clean"+c.service, exitFinding)
+
+	inquest := fixture.Inquest("run", 15, 2)
+	inquest[0].GetClaim().Work.Attempt = 2
+	c.write(inquest...)
+	c.awaitVerdict(0, "run")
+	expect(t, "resume run"+c.service, exitFinding)
+	expect(t, "resume run --accept-doubtful"+c.service, 0, again)
+
+	// As the runbook has it: the job goes on from the earlier training, or the unwanted one is deleted.
+	back := certify(3, 60, pb.Grade_screened, &pb.Point{Attempt: 1, Step: 50})
+	expect(t, "resume run"+c.service, 0, earlier)
+	fixture.Must(t, errors.Join(os.RemoveAll(back), os.RemoveAll(again)))
+	expect(t, "resume run"+c.service, 0, earlier)
 }

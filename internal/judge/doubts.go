@@ -46,6 +46,8 @@ type Tolerance struct {
 	Doubtful, Withdrawn bool
 	// Noted count as if the ledger had them.
 	Noted []Note
+	// FirstAttempt, unless 0, leaves out the checkpoints of training that began with another attempt.
+	FirstAttempt uint32
 }
 
 func (t Tolerance) allows(d Doubt) bool {

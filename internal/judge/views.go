@@ -131,7 +131,9 @@ func (j *Judge) Resumable(accept pb.Grade, except ...pb.Grade) iter.Seq[Checkpoi
 func (j *Judge) Tolerable(t Tolerance, accept pb.Grade, except ...pb.Grade) iter.Seq[Checkpoint] {
 	accept = max(accept, pb.Grade_sampled)
 	certified := j.heeding(t.Noted, j.selectCheckpoints(func(c *Checkpoint) bool {
-		return c.Grade >= accept && !c.Overwritten && c.Dispute == "" && !slices.Contains(except, c.Grade)
+		first := c.FirstAttempt()
+		isOther := first != 0 && t.FirstAttempt != 0 && first != t.FirstAttempt
+		return c.Grade >= accept && !c.Overwritten && c.Dispute == "" && !slices.Contains(except, c.Grade) && !isOther
 	}))
 	return func(yield func(Checkpoint) bool) {
 		for c := range certified {
@@ -140,6 +142,23 @@ func (j *Judge) Tolerable(t Tolerance, accept pb.Grade, except ...pb.Grade) iter
 			}
 		}
 	}
+}
+
+// FirstAttempt returns the attempt with which a checkpoint's training began, or 0 if its lineage no longer lists that.
+func (c Checkpoint) FirstAttempt() uint32 {
+	switch len(c.Ancestors) {
+	case 0:
+		return c.Attempt
+	case maxAncestors:
+		return 0
+	}
+	return c.Ancestors[0].Attempt
+}
+
+// BeganAgain reports whether the run has checkpoints of more than one start at step 0.
+func (j *Judge) BeganAgain() bool {
+	all := j.checkpoints.all
+	return slices.ContainsFunc(all, func(c *Checkpoint) bool { return c.FirstAttempt() != all[0].FirstAttempt() })
 }
 
 // Disputed yields the latest checkpoints whose certificates are disputed, newest first. total also
