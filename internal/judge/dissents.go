@@ -3,7 +3,9 @@ package judge
 import (
 	"errors"
 	"fmt"
+	"path"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -74,10 +76,22 @@ func (ds *doubts) recordDissent(d *pb.Doubt, time *timestamppb.Timestamp) {
 	}
 }
 
-func (ds *doubts) isRefuted(checkpoint point) bool {
-	refuted, _ := ds.refuted.get(checkpoint)
-	clean, _ := ds.clean.get(checkpoint)
-	return refuted && !clean
+// original identifies a checkpoint together with its copies, which keep its name. A framework may save one step
+// under several names, with other contents.
+type original struct {
+	point
+	name string
+}
+
+func originalOf(c *pb.Certificate) original {
+	name, _, _ := strings.Cut(path.Base(c.Path), "-verified")
+	return original{pointOf(c), name}
+}
+
+func (ds *doubts) isRefuted(c *pb.Certificate) bool {
+	refuted, _ := ds.refuted.get(pointOf(c))
+	copied, _ := ds.copied.get(originalOf(c))
+	return refuted && !copied
 }
 
 // confirms reports whether both got the same result, and no host did the same suspect's work in both.

@@ -105,8 +105,9 @@ type doubts struct {
 	dissents spans
 	// heard are the newest of the dissents that have suspects.
 	heard []Dissent
-	// refuted are the checkpoints whose contents a verifier differs from, and clean those that have a clean copy.
-	refuted, clean *boundedMap[point, bool]
+	// refuted are the steps whose checkpoint a verifier differs from. copied are the checkpoints that have a clean copy.
+	refuted *boundedMap[point, bool]
+	copied  *boundedMap[original, bool]
 	// knowingly are the attempts that trained on a chip that was named already.
 	knowingly spans
 	// suspected has the last attempt in which each chip was a lone suspect.
@@ -126,7 +127,7 @@ func newDoubts() doubts {
 		suspected:    map[chipKey]uint32{},
 		closed:       newBoundedMap[point, bool](maxSpans),
 		refuted:      newBoundedMap[point, bool](maxCheckpoints),
-		clean:        newBoundedMap[point, bool](maxCheckpoints),
+		copied:       newBoundedMap[original, bool](maxCheckpoints),
 		proved:       newBoundedMap[uint32, uint32](maxSpoiledAttempts),
 	}
 }
@@ -267,7 +268,7 @@ func (j *Judge) applyToDoubts(e *pb.Entry) {
 			ds.open = slices.DeleteFunc(ds.open, func(s span) bool { return s.sample == pointOf(d.At) })
 		}
 	case c.GetGrade() == pb.Grade_clean:
-		ds.clean.put(pointOf(c), true)
+		ds.copied.put(originalOf(c), true)
 		for _, p := range ancestry(c) {
 			step, _ := ds.proved.get(p.attempt)
 			ds.proved.put(p.attempt, max(step, p.step))
@@ -337,7 +338,7 @@ func (j *Judge) updateDoubts(from point) {
 				inherited = worse(inherited, in.between(pointOf(parent), steps[0]))
 			}
 		}
-		if c.Doubt = worse(inherited, ds.about(steps, in)); !c.Doubt.Withdrawn && ds.isRefuted(pointOf(c)) {
+		if c.Doubt = worse(inherited, ds.about(steps, in)); !c.Doubt.Withdrawn && ds.isRefuted(c.Certificate) {
 			c.Doubt = Doubt{Reason: reasonRefuted, Withdrawn: true, Dissent: true, overtaken: true}
 		}
 	}

@@ -17,6 +17,7 @@ from torch.nn.parallel import DistributedDataParallel
 from replayaudit.evidence_pb2 import Chip, Grade, Lineage, Point, Report, Work
 from replayaudit.record import checkpoint
 from replayaudit.record.folder import RunFolder
+from replayaudit.record.marks import taints
 from replayaudit.record.spool import Spool
 from replayaudit.replay.doubts import doubts_about
 from replayaudit.torch import Audit, FrameworkAudit, SetupError
@@ -259,6 +260,14 @@ def test_a_new_run_does_not_lose_the_mark_on_another_runs_checkpoint(job, tmp_pa
     assert "does not trust it" in begins_at(other, 6)
     assert begins_at(other, 6, REPLAYAUDIT_ACCEPT_DOUBTFUL="1") == 4
     assert other.grades == {"step-6": "tainted"}
+
+
+def test_nor_if_only_the_folder_can_say_that_it_is_doubtful(job, monkeypatch):
+    begins_at(job, 2)
+    RunFolder(job.root / "out" / "replayaudit").note_doubtful(1, 1)
+    monkeypatch.setattr("replayaudit.record.marks.find_command", lambda: "false")
+    new = RunFolder(job.root / "new")
+    assert taints(job.root / "out" / "step-2", new, job.service.address, accepts=True)
 
 
 def test_nor_does_a_run_whose_folder_was_moved(job):

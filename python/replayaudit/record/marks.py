@@ -69,7 +69,11 @@ def _mark_on(notes: Path, own: RunFolder, service: str) -> str:
         return "it is withdrawn, since a sample or a proof failed"
     if (folder.path / "service" / "spools").exists():
         service = str(folder.path)
-    listed = _listed(run or str(folder.path), service)
+    try:
+        listed = _listed(run or str(folder.path), service)
+    except OSError:
+        if not noted_doubt(folder, lineage, listed := []):
+            raise
     return _listed_mark(listed, notes, lineage) or noted_doubt(folder, lineage, listed)
 
 
