@@ -177,14 +177,17 @@ func checkNothingLost(rs reports, peers []Peer, best report) error {
 //
 // Nodes that best records as removed may stay silent, but only while its voters outnumber them: they may have been
 // added again, and a minority of old disks would not know. Other nodes that answer need not have heard of that.
-// checkGrowthIsKnown sees to it that every voter has.
+// checkGrowthIsKnown sees to it that enough voters have. But a voter without its disk may be one of those, removed
+// since and wiped, and then it is not among the minority.
 func checkNoLaterNodes(rs reports, configured []Peer, best report) error {
-	silent := rs.silent(configured)
+	silent, intact := rs.silent(configured), true
 	for _, s := range best.DiskState.Roster.Voters {
+		disk := rs[s.Name].DiskState
+		intact = intact && disk != nil && disk.Roster.History != ""
 		silent = append(silent, rs.silent(rs[s.Name].Status.Cluster)...)
 	}
 	silent = slices.Compact(slices.Sorted(slices.Values(silent)))
-	if len(best.DiskState.Roster.Voters) > len(silent) {
+	if intact && len(best.DiskState.Roster.Voters) > len(silent) {
 		silent = slices.DeleteFunc(silent, func(name string) bool { return slices.Contains(best.DiskState.Removed, name) })
 	}
 	if len(silent) > 0 {

@@ -49,7 +49,8 @@ func TestPlanBootstrapWithMoreNodesOnTheCommandLine(t *testing.T) {
 		{"h:5:9 h:5:9 h:5:9 -", 3, "n3", true},
 		{"h:5:9 h:5:9 h:5:9 - -", 3, "n3", false},
 		{"h:5:9 h:5:9 h:5:9 - -", 3, "n3 n4", true},
-		{"h:5:9 - -", 1, "n1 n2", false}, // they may have been added again
+		{"h:5:9 h:5:9 empty -", 3, "n3", false}, // n2 may have heard that n3 is back, and then have been removed
+		{"h:5:9 - -", 1, "n1 n2", false},        // they may have been added again
 		{"h:5:9 - - empty empty", 1, "n1 n2", false},
 		{"h:5:9! - -", 1, "", true},
 	} {
