@@ -326,8 +326,10 @@ class Group(Ranks, Protocol):
     def exchange(self, step: int, gradient: Array) -> Array:
         """An all-reduce (sum) of the gradients.
 
+        While a link of a `TracedGroup` is accused, the audit repeats a finished step's exchange.
+
         Args:
-            step: The step in progress.
+            step: The step that the gradient is of.
             gradient: This rank's gradient. Leave it unchanged.
 
         Returns:

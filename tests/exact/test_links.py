@@ -200,11 +200,6 @@ def test_a_chip_that_damages_both_ways_is_named_by_its_fourth_fault(tmp_path, se
     assert [chip for chip, _ in named] == ["h2w1"]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="nothing tests a suspect, so its faults come no sooner",
-)
 def test_a_chip_whose_faults_follow_its_traffic_is_named_in_time(tmp_path, service, monkeypatch):
     """Promise 3 in small: 20 steps' ordinary traffic brings two faults, and a third is near."""
     sent, due = [0, 0], [3, 12, 23, 26]  # bytes in the first step and in all; in steps' traffic
@@ -225,6 +220,52 @@ def test_a_chip_whose_faults_follow_its_traffic_is_named_in_time(tmp_path, servi
     if len(accused(run)) < 2:
         pytest.fail("the faults did not fire")
     assert [chip for chip, _ in named] == ["h2w0"]
+
+
+def damage_probes(monkeypatch, steps):
+    """Rank 2 damages a message in step 2, and then the first probe after each of `steps`.
+
+    Returns the step of each of its exchanges.
+    """
+    exchange, exchanged, due = Butterfly.exchange, [], []
+
+    def counting(group, step, gradient):
+        if group.rank == 2:
+            exchanged.append(step)
+            due[:] = [step] if step in (2, *steps) and exchanged.count(step) == 1 + (step > 2) else []
+        return exchange(group, step, gradient)
+
+    def chooses(group, outgoing, _):
+        return [min(outgoing)] if group.rank == 2 and outgoing and due and due.pop() else (), ()
+
+    monkeypatch.setattr(Butterfly, "exchange", counting)
+    damage_in_transit(monkeypatch, chooses)
+    return exchanged
+
+
+@pytest.mark.parametrize("policy", ["repair", "replace_and_resume"])
+def test_a_damaged_probe_names_its_chip_and_spoils_nothing(
+    tmp_path, service, fault_free, monkeypatch, policy
+):
+    damage_probes(monkeypatch, [5, 9])
+    run, named = judged(tmp_path, service, on_named=policy)
+    assert named == [("h1w0", 10)]
+    assert set(service.grades(run.name).values()) == {"clean"}
+    if policy == "repair":
+        assert run.sha256 == fault_free
+    else:  # It stops only once the chip is convicted, and loses no step.
+        assert {line["step"] for line in run.record.of("stopped")} == {10}
+        assert max(run.grades) == 9
+
+
+@pytest.mark.parametrize(("hosts", "faults", "last"), [(4, [], 6), (4, [3, 4], 4), (3, [], 0)])
+def test_probes_end_when_they_find_nothing_or_can_name_nobody(
+    tmp_path, monkeypatch, hosts, faults, last
+):
+    monkeypatch.setattr(links, "PROBED_STEPS", 5)
+    exchanged = damage_probes(monkeypatch, faults)
+    Run(tmp_path, hosts=hosts, workers_per_host=1, steps=10, on_named="repair")
+    assert {step for step in exchanged if exchanged.count(step) > 1} == set(range(3, last + 1))
 
 
 def test_two_bad_senders_never_frame_a_receiver(tmp_path, service, monkeypatch):

@@ -87,6 +87,14 @@ class ExactInquest(Inquest):
             for case in messages.accuse_links(own_fault=bool(own or messages.changed)):
                 self.record_link(case, world.links)
 
+    def examine_probe(self) -> None:
+        """Accuses the links that damaged a probe: an exchange that trains nothing."""
+        world, group = self._world, self._world.group
+        transfers = group.transfers() if isinstance(group, TracedGroup) else []
+        messages = Messages(world, world.links, transfers, f"probe/{world.step}")
+        for case in messages.accuse_links(own_fault=bool(messages.changed)):
+            self.record_link(case, world.links)
+
     def preserve(self, gradient: Gradient) -> None:
         """If a rank is lost in the exchange, saves the alarms that the tally would have led to."""
         self._own_gradient(gradient)

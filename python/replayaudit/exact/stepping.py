@@ -20,6 +20,7 @@ from replayaudit.job import Array, Gradient, Outcome, PeerLostError, Update
 from replayaudit.manager import Manager, StoppedError
 from replayaudit.record import checkpoint
 from replayaudit.replay.inquest import Finding, raise_alarm, reasons_in
+from replayaudit.replay.links import PROBES
 from replayaudit.replay.sampling import Sampling
 from replayaudit.settings import Settings
 
@@ -58,11 +59,14 @@ class Stepper:
         self._saver = saving.Saver(world)
         self.manager = Manager(world, settings, self._saver.save, open_claims, saved)
         self._checks_were_exact = False  # in the last step, on every rank
+        #: The last step's gradient and its total's checksum, if this step begins with probes.
+        self._to_probe_with: tuple[Array, int] | None = None
 
     def step(self) -> None:
         """Runs a step. If it is sound, the audit makes ranks wait only once, at the tally."""
         world, job, step = self.world, self.world.job, self.world.step
         world.side_channel.expire_old_posts()
+        self._probe_links()
         world.links.arrange_relays(world, world.step)
         gradient = job.gradient(step, world.rank)
         whole, failed = gradient.whole, gradient.whole.checks == Claim.failed
@@ -95,6 +99,8 @@ class Stepper:
         if not reasons:
             if sampled:
                 self.manager.sample_passed()
+            if step < world.links.probed_until_step:
+                self._to_probe_with = gradient.values.copy(), draft.claimed
             self._commit(draft, grade)
             return
 
@@ -130,6 +136,31 @@ class Stepper:
         if convicted := self._saver.convicted:
             self._saver.convicted = {}
             self.manager.respond(Finding(convicted), repairable=True)
+
+    def _probe_links(self) -> None:
+        """Repeats the last step's exchange, which was sound, to bring a link's next fault sooner.
+
+        It repeats all of it. More traffic on the suspects' links alone would draw a faulty
+        network's errors to them, and get a healthy chip named.
+        """
+        world, probe, self._to_probe_with = self.world, self._to_probe_with, None
+        if probe is None:
+            return
+        values, claimed = probe
+        for _ in range(PROBES):
+            total = world.group.exchange(world.lineage.step, values)
+            if world.tally.take(wrong=world.job.checksum(total) != claimed)["wrong"]:
+                break
+        else:
+            return
+        if inquest := self._open_inquest("probe"):
+            inquest.examine_probe()
+            if inquest.finding.convicted:
+                self.manager.respond(Finding(inquest.finding.convicted), repairable=True)
+                self.save_again_if_spoilt()  # the rescue
+            # A case spoils its step. Training came to no harm, so it goes on in another attempt.
+            if inquest.finding.spoiled:
+                rendezvous.begin_attempt(world)
 
     def _replay_sample(self, gradient: Gradient) -> tuple[list[Claim], int]:
         """Returns this worker's replays, and a number that sums to 0 if everyone's match."""

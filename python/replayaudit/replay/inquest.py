@@ -34,6 +34,7 @@ REASONS = {
     "replicas": "the replicas differ",
     "diverged": "it differs from the original run",
     "reopened": "a case was left open",
+    "probe": "a probe of the links gave a wrong result",
 }
 
 

@@ -19,6 +19,10 @@ from replayaudit.job import Relays, TracedGroup
 #: A link is forgotten after this many steps without a fault, since relays slow every exchange. So
 #: rare a fault is beyond what we promise to name.
 REMEMBERED_STEPS = 20_000
+#: For this many steps after a link is accused, each step has `PROBES` more exchanges, which train
+#: nothing. So a fault that follows the traffic comes again sooner.
+PROBED_STEPS = 5_000
+PROBES = 3
 MAX_LINKS = 4096
 #: The judge takes no more in one case file.
 MAX_LINKS_IN_CASE = 512
@@ -31,6 +35,10 @@ SENDER, RECEIVER = range(2)
 
 def _end(link: Link, role: int) -> Chip:
     return link.receiver if role == RECEIVER else link.sender
+
+
+def _ends(link: Link) -> tuple[Chip, Chip]:
+    return link.sender, link.receiver
 
 
 def _order(point: Point) -> tuple[int, int]:
@@ -137,6 +145,8 @@ class AccusedLinks:
         self._chosen = Point()
         # Relays are chosen again when a chip is named, or from this step on.
         self._named_count = self._choose_at_step = 0
+        #: The last step that has probes.
+        self.probed_until_step = 0
 
     @classmethod
     def load(cls, world: World) -> "AccusedLinks":
@@ -152,6 +162,7 @@ class AccusedLinks:
         oldest = min((link.at.step for link in self._links), default=step)
         self._named_count, self._choose_at_step = len(world.named), oldest + REMEMBERED_STEPS + 1
         self.relays = self._choose_relays(world)
+        self.probed_until_step = self._last_step_to_probe(world.named)
         # A step may be run again within its attempt, after a link was accused in it.
         before = Point(attempt=world.lineage.attempt, step=step - 1)
         self._chosen = max([before, *(link.at for link in self._links)], key=_order)
@@ -208,13 +219,25 @@ class AccusedLinks:
             world.folder.keep_accused_links(links)
         self._links = links
 
-    def _suspects(self, named: Collection[str]) -> list[tuple[str, int]]:
-        """The serial and role of each link's more often accused end, or of both ends in a tie."""
-        far = _far_hosts(
+    def _unexplained(self, named: Collection[str]) -> list[Link]:
+        return [
             x
             for x in self._links
             if x.sender.serial not in named and x.receiver.serial not in named
-        )
+        ]
+
+    def _last_step_to_probe(self, named: Collection[str]) -> int:
+        """It is 0 unless more faults could name a chip."""
+        links = self._unexplained(named)
+        if not (links and (self.relays.outgoing or self.relays.incoming)):
+            return 0
+        if not any(_two_hosts_explain(end.host, links) for end in _ends(links[0])):
+            return 0
+        return links[-1].at.step + PROBED_STEPS
+
+    def _suspects(self, named: Collection[str]) -> list[tuple[str, int]]:
+        """The serial and role of each link's more often accused end, or of both ends in a tie."""
+        far = _far_hosts(self._unexplained(named))
         suspects = []
         for link in self._links:
             ends = [(_end(link, role).serial, role) for role in (SENDER, RECEIVER)]
