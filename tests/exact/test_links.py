@@ -232,7 +232,9 @@ def damage_probes(monkeypatch, steps):
     def counting(group, step, gradient):
         if group.rank == 2:
             exchanged.append(step)
-            due[:] = [step] if step in (2, *steps) and exchanged.count(step) == 1 + (step > 2) else []
+            due[:] = (
+                [step] if step in (2, *steps) and exchanged.count(step) == 1 + (step > 2) else []
+            )
         return exchange(group, step, gradient)
 
     def chooses(group, outgoing, _):

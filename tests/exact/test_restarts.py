@@ -1,6 +1,7 @@
 """What an exact job meets when it starts again: dead hosts, restored folders, many attempts."""
 
 import ctypes
+import itertools
 import shutil
 import socket
 import struct
@@ -10,12 +11,16 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from replayaudit import PeerLostError
 from replayaudit.evidence_pb2 import Point
 from replayaudit.group import rendezvous
+from replayaudit.group.side_channel import SideChannel
 from replayaudit.record.folder import RunFolder
 from replayaudit.standin import links
+from replayaudit.standin.exchange import Butterfly
 from replayaudit.standin.local import free_address
 from replayaudit.standin.model import Model
+from replayaudit.standin.worker import FINISHED, PEER_LOST, STOPPED
 from tests.exact.runs import Run, fault
 
 SO_ATTACH_FILTER = 26
@@ -41,6 +46,44 @@ def test_a_worker_registers_again_when_the_coordinator_loses_power(monkeypatch):
             with coordinator.accept()[0] as replacement:
                 replacement.sendall(b"[]\n")
                 registered.result()[1].close()
+
+
+def time_out(monkeypatch, rank, nth):
+    """A rank gives up on its nth wait, as it does if the other end stalls. Returns its count."""
+    count = itertools.count(1)
+
+    def impatient(wait):
+        def call(channel, *request):
+            answer = wait(channel, *request)
+            if channel.rank == rank and next(count) == nth:
+                raise PeerLostError("timed out")
+            return answer
+
+        return call
+
+    monkeypatch.setattr(SideChannel, "fetch", impatient(SideChannel.fetch))
+    monkeypatch.setattr(Butterfly, "tally", impatient(Butterfly.tally))
+    return count
+
+
+@pytest.mark.parametrize("steps", [[2], []], ids=["stops", "finishes"])
+def test_no_rank_waits_to_rejoin_others_that_have_ended(tmp_path, monkeypatch, capsys, steps):
+    monkeypatch.setattr(links, "RENDEZVOUS_S", 20)
+    monkeypatch.setattr(links, "CHECK_S", 0.05)
+    job = {"workers_per_host": 1, "steps": 2, "checkpoint_every": 2, "on_worker_loss": "rejoin"}
+
+    def run(nth):
+        with monkeypatch.context() as patch:
+            count = time_out(patch, 2, nth)
+            faults = [fault("weight_grad", ["h1w0"], steps=steps)] if steps else []
+            return Run(tmp_path / str(nth), *faults, **job).record, next(count) - 1
+
+    last = run(0)[1]
+    for nth in range(last - 2, last + 1):
+        record = run(nth)[0]
+        assert record.codes in ({STOPPED}, {FINISHED}) or (not steps and PEER_LOST in record.codes)
+        assert len({line["reason"] for line in record.of("stopped")}) <= 1
+    assert "timed out" in capsys.readouterr().err
 
 
 def test_a_restored_folder_reuses_no_attempt_though_the_service_cannot_be_asked(tmp_path):

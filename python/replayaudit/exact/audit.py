@@ -4,6 +4,7 @@ It joins a group, steps until done, and finishes.
 """
 
 import contextlib
+import json
 import os
 from pathlib import Path
 
@@ -20,6 +21,7 @@ from replayaudit.manager import StoppedError, admit
 from replayaudit.record import checkpoint, marks, reporting
 from replayaudit.record.folder import RunFolder
 from replayaudit.record.spool import Spool
+from replayaudit.replay.inquest import Finding
 from replayaudit.replay.sampling import Sampling
 from replayaudit.settings import FROM_SCRATCH, Settings
 
@@ -38,7 +40,8 @@ class Audit:
         audit.finish()
 
     Any of them may raise `PeerLostError`. The job's committed state is then intact. Call `leave`,
-    form the group again, and `join` it. Workers that were replaced get the state from the others.
+    form the group again for as long as `may_rejoin`, and `join` it. Workers that were replaced get
+    the state from the others.
 
     Args:
         job: The trainer.
@@ -90,6 +93,7 @@ class Audit:
             raise ValueError(f"{resume} was written without the audit, so it cannot be trusted")
         self._side_channel: SideChannel | None = None
         self._stepper: Stepper | None = None
+        self._world: ExactWorld | None = None  # the last that formed
 
     @property
     def lineage(self) -> Lineage:
@@ -111,7 +115,11 @@ class Audit:
             StoppedError: If a chip is named and not repaired, and `on_error` is "stop".
         """
         world, on_disk = self._form(group)
-        admit(world, self._settings)
+        try:
+            admit(world, self._settings)
+        except StoppedError as stop:
+            self._note_end(world, stop)
+            raise
         _refuse_to_start_over(world, self._from_scratch)
         new_data = on_disk and data_has_changed(world)
         open_claims = reopening.reopen_cases(
@@ -162,10 +170,11 @@ class Audit:
             stepper.step()
             self._checkpoint_if_due()
             stepper.manager.end_window()
-        except StoppedError:
+        except StoppedError as stop:
             with contextlib.suppress(PeerLostError):
                 stepper.save_again_if_spoilt()  # the rescue
-                self.finish()
+                self._disband(stepper.world)
+            self._note_end(stepper.world, stop)
             raise
 
     def finish(self) -> None:
@@ -175,9 +184,29 @@ class Audit:
             PeerLostError: If a rank fails.
         """
         world = self._joined().world
-        reporting.report_end(world)
-        world.leave()
-        self.leave()
+        self._disband(world)
+        self._note_end(world, None)
+
+    def may_rejoin(self) -> bool:
+        """Looks in the run's folder to see whether the other ranks have ended without this one.
+
+        A stall or a cut can let some ranks reach the end while the rest lose touch with them. So
+        after a `PeerLostError`, call it every few seconds while you wait for the group to form.
+
+        Returns:
+            False if the others have finished. No group will form, so exit.
+
+        Raises:
+            StoppedError: If they have stopped.
+        """
+        world = self._world
+        if not (world and (noted := world.folder.end_of(world.roster.identity))):
+            return True
+        if why := json.loads(noted):
+            reason, convicted, suspects = why
+            chips = {name: Chip(name=name) for name in convicted}
+            raise StoppedError(Finding(chips, unresolved=reason, suspects=set(suspects)))
+        return False
 
     def leave(self) -> None:
         """Disconnects at once, so that other ranks stop waiting for this one.
@@ -187,6 +216,16 @@ class Audit:
         if self._side_channel:
             self._side_channel.close()
             self._side_channel = None
+
+    def _disband(self, world: ExactWorld) -> None:
+        reporting.report_end(world)
+        world.leave()
+        self.leave()
+
+    def _note_end(self, world: ExactWorld, stop: StoppedError | None) -> None:
+        if not world.all_left:
+            why = [str(stop), stop.convicted, stop.suspects] if stop else []
+            world.folder.note_end(world.roster.identity, json.dumps(why).encode())
 
     def _form(self, group: Group) -> tuple[ExactWorld, bool]:
         """Holds the rendezvous and shares the state.
@@ -204,7 +243,7 @@ class Audit:
         holds = rendezvous.describe_state(self._origin, held) if intact else None
         parts = group, side_channel, self._spool, chip, settings, self._observer
         formed, holders = rendezvous.form_world(*parts, held, holds, job.assignment(1, 0))
-        world = ExactWorld.of(formed, job)
+        self._world = world = ExactWorld.of(formed, job)
         share_state(world, holders)
         world.named.update(world.lineage.convicted)
         world.note_replay_share(self._sampling.share)

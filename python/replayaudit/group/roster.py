@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 
 import numpy as np
 
+from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Chip
 from replayaudit.group.connection import Address
 
@@ -62,6 +63,11 @@ class Roster:
         It is built on first use, since a healthy job needs it only on rank 0.
         """
         return {each.split(b"\0", 2)[1].decode(): rank for rank, each in enumerate(self._greetings)}
+
+    @cached_property
+    def identity(self) -> bytes:
+        """Tells this forming of the group from any other, since each has new ports."""
+        return digest(b"".join(self._greetings))
 
     def ranks_by_terms(self) -> dict[bytes, list[int]]:
         return self._ranks_by(lambda each: each.rpartition(b"\0")[2])

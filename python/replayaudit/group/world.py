@@ -54,6 +54,8 @@ class World:
     newly_named: list[str] = field(default_factory=list)
     #: The open doubt of the last sample that failed. The same on every rank.
     failed_sample: Doubt | None = None
+    #: Whether every rank is known to have called `leave`.
+    all_left: bool = False
 
     @property
     def rank(self) -> int:
@@ -94,6 +96,7 @@ class World:
         # tally may still be asking for ours.
         with contextlib.suppress(PeerLostError):
             self.group.gather(b"")
+            self.all_left = True
         self.side_channel.close()
 
     def note_replay_share(self, share: float) -> None:

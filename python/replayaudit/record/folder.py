@@ -4,6 +4,7 @@ attempt-A-step-S/   checkpoints
 attempts/           one file for each attempt, so that no number is used twice
 launches/           the chips and hosts of each start, and the last sample that they passed
 convicted           the chips that the run's inquests have convicted
+ended               why the job ended, if some ranks may not have heard
 failed-saves/       the path of each framework's checkpoint that is incomplete or wrong
 withdrawn/          one empty file for each stretch of steps that a sample or a proof put in doubt
 doubtful/           likewise for the steps of each chip that is convicted or the lone suspect
@@ -226,6 +227,19 @@ class RunFolder:
             last = max(((p.attempt, p.step) for p in own), default=(0, 0))
             launches.append(Launch(first, serials, last))
         return [launch for launch in launches if launch.first_attempt <= last_attempt]
+
+    def note_end(self, group: bytes, why: bytes) -> None:
+        """Tells the ranks that have lost touch with a group that it has ended."""
+        try:
+            if not self.end_of(group):
+                _write_checked(self.path / "ended", group + why)
+        except OSError as error:
+            log.warning("some ranks may not learn that the job has ended: %s", error)
+
+    def end_of(self, group: bytes) -> bytes:
+        """What `note_end` was given for this group, or b""."""
+        noted = _read_checked(self.path / "ended")
+        return noted.removeprefix(group) if noted.startswith(group) else b""
 
     def convicted(self) -> set[str]:
         """The serials of the chips that the run has convicted, unless known to be repaired."""

@@ -202,10 +202,11 @@ class Butterfly(Exchange):
         injector: Injector | None,
         audited: bool = True,
         meanwhile: Callable[[], bool] = bool,
+        may_form: Callable[[], bool] = lambda: True,
     ) -> None:
         super().__init__(rank, size, injector, audited)
         self._coordinator, self._run, self._meanwhile = coordinator, run, meanwhile
-        self._links = links.Links({})
+        self._may_form, self._links = may_form, links.Links({})
 
     def form(self) -> None:
         def neighbours(rank: int) -> list[int]:
@@ -213,7 +214,9 @@ class Butterfly(Exchange):
 
         self.close()
         self.reroute(Relays({}, {}))
-        self._links = links.connect(self._coordinator, self._run, self.rank, self.size, neighbours)
+        self._links = links.connect(
+            self._coordinator, self._run, self.rank, self.size, neighbours, self._may_form
+        )
 
     def close(self) -> None:
         self._links.close()

@@ -18,12 +18,15 @@ DEADLINE_S = 300.0
 #: How long to wait for all workers to turn up, such as a host that is being replaced.
 RENDEZVOUS_S = 3600.0
 HANDSHAKE_S = 30.0
+#: How often a worker that waits for the others checks that they may still come.
+CHECK_S = 1.0
 #: The kernel probes the line to the coordinator this often, and gives up after three probes.
 KEEPALIVE_S = 5
 
 _HEADER = struct.Struct("<QQ")  # phase, size in bytes
 _RANK = struct.Struct("<I")
 _LINKED = b"."
+_ENDED = "the other ranks have ended"
 
 Address = tuple[str, int]
 
@@ -140,12 +143,18 @@ def own_address(coordinator: Address) -> str:
 
 
 def connect(
-    coordinator: Address, run: str, rank: int, size: int, neighbours: Callable[[int], list[int]]
+    coordinator: Address,
+    run: str,
+    rank: int,
+    size: int,
+    neighbours: Callable[[int], list[int]],
+    may_form: Callable[[], bool] = lambda: True,
 ) -> Links:
     """Waits until all ranks are here. Every time has new ports, so no old message can turn up.
 
     Each rank keeps its line to the coordinator until it has its links. If one hangs up sooner, the
-    coordinator hangs up on all, so that nobody waits for a call from the dead.
+    coordinator hangs up on all, so that nobody waits for a call from the dead. The wait also ends
+    once `may_form` is false.
     """
     sockets: dict[int, socket.socket] = {}
     try:
@@ -153,9 +162,9 @@ def connect(
             listener = listen(coordinator, size)
             mine, line = stack.enter_context(listener).getsockname(), None
             if rank == 0:  # its callers are all in the backlog once this returns
-                addresses = _coordinate(coordinator, run, size, mine, neighbours)
+                addresses = _coordinate(coordinator, run, size, mine, neighbours, may_form)
             else:
-                addresses, line = _register(coordinator, run, rank, mine)
+                addresses, line = _register(coordinator, run, rank, mine, may_form)
                 stack.enter_context(line)
             theirs = dict(zip(neighbours(rank), addresses, strict=True))
             _link_up(sockets, rank, listener, theirs, line)
@@ -202,19 +211,36 @@ def _await_caller(listener: socket.socket, line: socket.socket) -> None:
 
 
 def _register(
-    coordinator: Address, run: str, rank: int, mine: Address
+    coordinator: Address,
+    run: str,
+    rank: int,
+    mine: Address,
+    may_form: Callable[[], bool] = lambda: True,
 ) -> tuple[list[Address], socket.socket]:
     deadline = time.monotonic() + RENDEZVOUS_S
     while time.monotonic() < deadline:
+        if not may_form():
+            raise ConnectionError(_ENDED)
         with contextlib.suppress(OSError), dial(coordinator, 5) as line:
             line.settimeout(RENDEZVOUS_S)
             _keep_alive(line)
             line.sendall(json.dumps([run, rank, mine]).encode() + b"\n")
-            with line.makefile() as reply:
-                if line.getsockname() != line.getpeername():  # a port can be given to call itself
+            if line.getsockname() != line.getpeername():  # a port can be given to call itself
+                _await_input(line, may_form)
+                with line.makefile() as reply:
                     return list(json.loads(reply.readline())), line.dup()
         time.sleep(0.05)
     raise ValueError(f"no coordinator answers at {coordinator}; start the host in slot 0")
+
+
+def _await_input(waiting: socket.socket, may_form: Callable[[], bool]) -> None:
+    poll, deadline = select.poll(), time.monotonic() + RENDEZVOUS_S
+    poll.register(waiting, select.POLLIN)
+    while not poll.poll(CHECK_S * 1000):
+        if not may_form():
+            raise ConnectionError(_ENDED)
+        if time.monotonic() > deadline:
+            raise TimeoutError("timed out")
 
 
 def _keep_alive(line: socket.socket) -> None:
@@ -228,13 +254,19 @@ def _keep_alive(line: socket.socket) -> None:
 
 
 def _coordinate(
-    coordinator: Address, run: str, size: int, mine: Address, neighbours: Callable[[int], list[int]]
+    coordinator: Address,
+    run: str,
+    size: int,
+    mine: Address,
+    neighbours: Callable[[int], list[int]],
+    may_form: Callable[[], bool],
 ) -> list[Address]:
     addresses, lines = {0: mine}, dict[int, socket.socket]()
     with contextlib.ExitStack() as stack:
         server = stack.enter_context(_listen(coordinator, size))
         server.settimeout(RENDEZVOUS_S)
         while len(lines) < size - 1:
+            _await_input(server, may_form)
             line = stack.enter_context(server.accept()[0])
             line.settimeout(HANDSHAKE_S)
             with contextlib.suppress(OSError, ValueError, TypeError), line.makefile() as request:

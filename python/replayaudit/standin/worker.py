@@ -122,7 +122,9 @@ class Worker(BaseWorker):
             self._group = gloo.Gloo(host.coordinator, self.rank, config.chips, injector, audited)
         else:
             place = host.coordinator, config.id, self.rank, config.chips
-            self._group = Butterfly(*place, injector, audited, self._model.cast_ahead)
+            self._group = Butterfly(
+                *place, injector, audited, self._model.cast_ahead, self._may_form
+            )
         self._trainer: Audit | Unaudited
         if config.audit == "off":
             self._trainer = Unaudited(self._model, config, host.resume, self.tell)
@@ -138,6 +140,8 @@ class Worker(BaseWorker):
         while fruitless < MAX_FRUITLESS_REJOINS:
             before = self._trainer.lineage.step
             try:
+                if not self._may_form():
+                    break
                 self._group.form()
                 if self.host.settle and isinstance(self._trainer, Audit):
                     return self._settle(self._trainer)
@@ -156,6 +160,9 @@ class Worker(BaseWorker):
                 self._trainer.leave()
                 self._group.close()
         return PEER_LOST
+
+    def _may_form(self) -> bool:
+        return not isinstance(self._trainer, Audit) or self._trainer.may_rejoin()
 
     def _settle(self, audit: Audit) -> int:
         still_open = audit.settle(self._group)
