@@ -1,6 +1,6 @@
-"""How often the rule of three links names a faulty chip in time, and a healthy one by mistake.
+"""How often damaged messages get a faulty chip named in time, and a healthy one by mistake.
 
-It runs the workers' own rule, relays and routes, with one chip on each host. Only the faults are
+It runs the workers' own rules, relays and routes, with one chip on each host. Only the faults are
 simulated: each byte that a faulty sender or network carries is as likely to be struck as any other.
 """
 
@@ -8,13 +8,25 @@ import argparse
 import random
 from collections import Counter
 from functools import cache
+from itertools import pairwise
+from multiprocessing import Pool
 from types import SimpleNamespace
 
 from replayaudit import Relays
-from replayaudit.evidence_pb2 import Chip, Lineage
+from replayaudit.evidence_pb2 import CaseFile, Chip, Lineage
 from replayaudit.group.roster import Roster, greeting
 from replayaudit.replay import links
 from replayaudit.standin.exchange import teams_of
+
+#: What is faulty, the ranks of the faulty senders, the steps for each fault, and the job's steps.
+CASES = [
+    ("a chip", (0,), 5000, 20_000),
+    ("two chips", (0, 1), 2500, 20_000),
+    ("the network", (), 10, 200),
+    ("the network", (), 5000, 100_000),
+    ("the network", (), 20_000, 100_000),
+    ("the network", (), 100_000, 100_000),
+]
 
 
 @cache
@@ -29,65 +41,63 @@ def messages(hosts):
     return shares
 
 
-def traffic(hosts, relays, sender):
-    """What each link carries. With a `sender`, only the links that start there."""
+def traffic(hosts, relays, senders):
+    """What each link carries. With `senders`, only the links that start at one of them."""
     carried = Counter()
     for ends, share in messages(hosts).items():
-        path = relays.path(*ends)
-        for link in zip(path, path[1:], strict=False):
-            if link[0] != link[1] and sender in (None, link[0]):
+        for link in pairwise(relays.path(*ends)):
+            if link[0] != link[1] and (not senders or link[0] in senders):
                 carried[link] += share
     return carried
 
 
-def first_named(rng, hosts, sender, steps_per_fault, steps, probes):
-    """Runs a job whose `sender` is faulty, or else its network. Returns whether a chip is named."""
-    chips = [Chip(host=f"h{r}", name=f"h{r}w0", serial=f"s{r}") for r in range(hosts)]
+def is_named(seed, hosts, probes, senders, steps_per_fault, steps):
+    """Runs one job. Returns whether all faulty senders are named, or without them, any chip."""
+    rng, lineage = random.Random(seed), Lineage(attempt=1)
+    chips = [Chip(host=f"h{r}", name=f"h{r}w0", serial=str(r)) for r in range(hosts)]
     roster = Roster([greeting(chip, ("", 0), "") for chip in chips])
-    lineage = Lineage(attempt=1)
     world = SimpleNamespace(roster=roster, lineage=lineage, named=set(), rank=1, group=None)
     world.folder = SimpleNamespace(keep_accused_links=lambda _: None)
     accused, step = links.AccusedLinks([]), 1
-    usual = traffic(hosts, Relays({}, {}), sender).total()
+    usual = traffic(hosts, Relays({}, {}), senders).total()
     while step <= steps:
         lineage.digest = rng.randbytes(8).hex()
         accused.arrange_relays(world, step)
-        carried = traffic(hosts, accused.relays, sender)
-        probing = step < accused.probed_until_step
-        rate = (1 + probes * probing) * carried.total() / usual / steps_per_fault
-        change = min(accused._choose_at_step, accused.probed_until_step if probing else steps + 1)
+        carried = traffic(hosts, accused.routes(world, step), senders)
+        exchanges = 1 + probes * (step < accused.probed_until_step)
+        rate = exchanges * carried.total() / usual / steps_per_fault
+        change = min(accused._choose_at_step, steps + 1)
         step = min(change, step + 1 + int(rng.expovariate(rate)))
         if step < change:
-            [(start, world.rank)] = rng.choices(list(carried), carried.values())
+            [(sender, world.rank)] = rng.choices(list(carried), carried.values())
             world.step, world.chip = step, chips[world.rank]
-            link = accused.link(world, start, b"sent", b"arrived")
+            link = accused.link(world, sender, b"sent", b"arrived", rng.randrange(exchanges) > 0)
             accused.accuse(world, [link])
-            if links.singled_out(accused.evidence_for(link), ()):
-                return True
+            if chip := accused.blamed(world, CaseFile(links=accused.evidence_for(link))):
+                world.named.add(chip.serial)
+                if world.named >= set(map(str, senders)):
+                    return True
     return False
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--jobs", type=int, default=2000, help="for each figure")
-    parser.add_argument("--hosts", type=int, nargs="+", default=[4, 6, 8, 16, 64])
+    parser.add_argument("--jobs", type=int, default=1000, help="for each figure")
+    parser.add_argument("--hosts", type=int, nargs="+", default=[4, 8, 16])
     args = parser.parse_args()
-    # The fault, the sender, steps for each fault, and the steps that the job lasts.
-    rows = [("a chip", 0, 5000, 20_000), ("the network", None, 10, 200)]
-    rows += [("the network", None, rare, 100_000) for rare in (5000, 20_000, 100_000)]
-    print("The share of jobs in which a chip is named: without probes, and with them.\n")
-    print("| faulty | one fault in | steps |", *(f"{n} hosts |" for n in args.hosts))
+    print("The share of jobs in which chips are named: without probes, and with them.\n")
+    print("| faulty | steps for each fault | steps |", *(f"{n} hosts |" for n in args.hosts))
     print("|---" * (3 + len(args.hosts)) + "|")
-    for what, sender, rare, steps in rows:
-        print(f"| {what} | {rare:,} | {steps:,} |", end="")
-        for hosts in args.hosts:
-            shares = []
-            for probes in 0, links.PROBES:
-                jobs = (random.Random(seed) for seed in range(args.jobs))
-                named = sum(first_named(rng, hosts, sender, rare, steps, probes) for rng in jobs)
-                shares.append(f"{named / args.jobs:.1%}")
-            print("", ", ".join(shares), end=" |", flush=True)
-        print()
+    with Pool() as pool:
+        for what, *case in CASES:
+            print(f"| {what} | {case[1]:,} | {case[2]:,} |", end="")
+            for hosts in args.hosts:
+                shares = []
+                for probes in 0, links.PROBES:
+                    jobs = [(seed, hosts, probes, *case) for seed in range(args.jobs)]
+                    shares.append(f"{sum(pool.starmap(is_named, jobs)) / args.jobs:.1%}")
+                print("", ", ".join(shares), end=" |", flush=True)
+            print()
 
 
 if __name__ == "__main__":

@@ -4,6 +4,7 @@ import itertools
 import json
 import random
 import threading
+from collections import Counter
 from pathlib import Path
 
 import numpy as np
@@ -268,6 +269,44 @@ def test_probes_end_when_they_find_nothing_or_can_name_nobody(
     exchanged = damage_probes(monkeypatch, faults)
     Run(tmp_path, hosts=hosts, workers_per_host=1, steps=10, on_named="repair")
     assert {step for step in exchanged if exchanged.count(step) > 1} == set(range(3, last + 1))
+
+
+@pytest.mark.parametrize(("steps", "named"), [(11, []), (16, [("h2w0", 14)])])
+def test_after_a_damaged_probe_nobody_is_named_while_a_fault_elsewhere_is_remembered(
+    tmp_path, service, monkeypatch, steps, named
+):
+    """A faulty network leaves such records much more often than two faulty hosts do."""
+    monkeypatch.setattr(links, "REMEMBERED_STEPS", 11)
+    damage_probes(monkeypatch, [4, 6, 8, 10, 13])
+    elsewhere = fault("sent", ["h6w0"], steps=[1])
+    job = {"hosts": 8, "workers_per_host": 1, "steps": steps, "on_named": "repair"}
+    run, found = judged(tmp_path, service, elsewhere, **job)
+    assert any("h2w0" not in ends for _, *ends in accused(run))
+    assert found == named
+
+
+def test_a_damaged_probe_brings_more_traffic_to_the_links_that_avoid_the_suspects(
+    tmp_path, monkeypatch
+):
+    swap, sent = Butterfly._swap, Counter()
+
+    def counting(group, phase, outgoing, incoming):
+        for peer, values in outgoing.items():
+            if values.dtype == np.int32:
+                sent[group._step, group.rank, peer] += 1
+        swap(group, phase, outgoing, incoming)
+
+    monkeypatch.setattr(Butterfly, "_swap", counting)
+    exchanged = damage_probes(monkeypatch, [3])
+    Run(tmp_path, hosts=8, workers_per_host=1, steps=6, on_named="repair")
+
+    def share_of_suspect(step):
+        counts = {key: n for key, n in dict(sent).items() if key[0] == step}
+        return sum(n for (_, sender, _), n in counts.items() if sender == 2) / sum(counts.values())
+
+    assert exchanged.count(5) == 1 + links.PROBES
+    assert share_of_suspect(3) <= share_of_suspect(1)
+    assert share_of_suspect(5) < share_of_suspect(1) / 2
 
 
 def test_two_bad_senders_never_frame_a_receiver(tmp_path, service, monkeypatch):

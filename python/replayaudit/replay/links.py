@@ -23,6 +23,8 @@ REMEMBERED_STEPS = 20_000
 #: nothing. So a fault that follows the traffic comes again sooner.
 PROBED_STEPS = 5_000
 PROBES = 3
+#: See `AccusedLinks.routes`. In a larger job, few of a network's faults strike one chip anyway.
+MAX_DETOURS = 64
 MAX_LINKS = 4096
 #: The judge takes no more in one case file.
 MAX_LINKS_IN_CASE = 512
@@ -81,6 +83,10 @@ def _follows(link: Link, earlier: Link, serial: str) -> bool:
     return _order(earlier.at) <= _order(chosen) < _order(link.at)
 
 
+def _unexplained(links: Iterable[Link], named: Collection[str]) -> list[Link]:
+    return [x for x in links if x.sender.serial not in named and x.receiver.serial not in named]
+
+
 def _apart(chips: Iterable[Chip]) -> bool:
     """Whether no two share a host. A chip that was moved to another host still counts once."""
     return all(a.host != b.host and a.serial != b.serial for a, b in combinations(chips, 2))
@@ -133,6 +139,20 @@ def singled_out(links: Sequence[Link], named: Collection[str]) -> Chip | None:
     return None
 
 
+def stands_out(links: Sequence[Link], named: Collection[str]) -> Chip | None:
+    """Like `singled_out`, but stricter once a probe has been damaged.
+
+    The faults then follow the traffic, as a faulty network's do, and more will come soon. So faults
+    elsewhere are put down to a second faulty host only if the newest singles out a chip too.
+    """
+    chip, open_links = singled_out(links, named), _unexplained(links, named)
+    if not (chip and any(link.in_probe for link in open_links)):
+        return chip
+    elsewhere = [x for x in open_links if all(end.host != chip.host for end in _ends(x))]
+    newest = max(elsewhere, key=lambda link: _order(link.at), default=None)
+    return chip if newest is None or singled_out([newest, *links], named) else None
+
+
 class AccusedLinks:
     """The links that have damaged a message, and the relays that are in use for them.
 
@@ -145,7 +165,7 @@ class AccusedLinks:
         self._chosen = Point()
         # Relays are chosen again when a chip is named, or from this step on.
         self._named_count = self._choose_at_step = 0
-        #: The last step that has probes.
+        #: The steps before this one are followed by probes.
         self.probed_until_step = 0
 
     @classmethod
@@ -163,13 +183,39 @@ class AccusedLinks:
         self._named_count, self._choose_at_step = len(world.named), oldest + REMEMBERED_STEPS + 1
         self.relays = self._choose_relays(world)
         self.probed_until_step = self._last_step_to_probe(world.named)
+        if step < self.probed_until_step:
+            self._choose_at_step = min(self._choose_at_step, self.probed_until_step)
         # A step may be run again within its attempt, after a link was accused in it.
         before = Point(attempt=world.lineage.attempt, step=step - 1)
         self._chosen = max([before, *(link.at for link in self._links)], key=_order)
         if isinstance(world.group, TracedGroup):
-            world.group.reroute(self.relays)
+            world.group.reroute(self.routes(world, step))
 
-    def link(self, world: World, sender: int, sent: bytes, arrived: bytes) -> Link:
+    def routes(self, world: World, step: int) -> Relays:
+        """The suspects' relays and, while damaged probes are followed up, detours for other chips.
+
+        The detours triple the traffic that avoids the suspects. A faulty network then shows itself
+        there, before it can strike a suspect's link again.
+        """
+        links, relays = _unexplained(self._links, world.named), self.relays
+        if step >= self.probed_until_step or not any(link.in_probe for link in links):
+            return relays
+        chips = world.roster.chips
+        others = [
+            rank
+            for rank in world.roster.interleaved[:MAX_DETOURS]
+            if rank not in relays.outgoing
+            and rank not in relays.incoming
+            and chips[rank].serial not in world.named
+        ]
+        if len(others) < 2:
+            return relays
+        ring = list(zip(others, others[1:] + others[:1], strict=True))
+        return Relays(
+            {**dict(ring), **relays.outgoing}, {**{b: a for a, b in ring}, **relays.incoming}
+        )
+
+    def link(self, world: World, sender: int, sent: bytes, arrived: bytes, in_probe: bool) -> Link:
         """The record of a message that has just reached this worker damaged."""
         relays = self.relays
         return Link(
@@ -178,6 +224,7 @@ class AccusedLinks:
             receiver=world.chip,
             sent=sent.hex(),
             arrived=arrived.hex(),
+            in_probe=in_probe,
             receiver_chosen=self._chosen if relays.outgoing.get(sender) == world.rank else None,
             sender_chosen=self._chosen if relays.incoming.get(world.rank) == sender else None,
         )
@@ -212,23 +259,16 @@ class AccusedLinks:
 
         Witnesses must confirm it.
         """
-        return singled_out(case.links, world.named)
+        return stands_out(case.links, world.named)
 
     def _keep(self, world: World, links: list[Link]) -> None:
         if world.rank == 0 and links != self._links:
             world.folder.keep_accused_links(links)
         self._links = links
 
-    def _unexplained(self, named: Collection[str]) -> list[Link]:
-        return [
-            x
-            for x in self._links
-            if x.sender.serial not in named and x.receiver.serial not in named
-        ]
-
     def _last_step_to_probe(self, named: Collection[str]) -> int:
         """It is 0 unless more faults could name a chip."""
-        links = self._unexplained(named)
+        links = _unexplained(self._links, named)
         if not (links and (self.relays.outgoing or self.relays.incoming)):
             return 0
         if not any(_two_hosts_explain(end.host, links) for end in _ends(links[0])):
@@ -237,7 +277,7 @@ class AccusedLinks:
 
     def _suspects(self, named: Collection[str]) -> list[tuple[str, int]]:
         """The serial and role of each link's more often accused end, or of both ends in a tie."""
-        far = _far_hosts(self._unexplained(named))
+        far = _far_hosts(_unexplained(self._links, named))
         suspects = []
         for link in self._links:
             ends = [(_end(link, role).serial, role) for role in (SENDER, RECEIVER)]

@@ -72,14 +72,14 @@ class Messages:
             arrival.sender, self._key(self._world.rank, arrival.number)
         )
 
-    def accuse_links(self, own_fault: bool) -> list[CaseFile]:
+    def accuse_links(self, own_fault: bool, in_probe: bool = False) -> list[CaseFile]:
         """Returns a case for each link that damaged a message. All ranks call it, and get the same.
 
         A rank that has found a fault in its own buffers passes `own_fault`. Its account of what it
         sent and received is then ignored, so that it cannot implicate a healthy peer.
         """
         world = self._world
-        mine = CaseFile(links=self._damaged(own_fault)).SerializeToString()
+        mine = CaseFile(links=self._damaged(own_fault, in_probe)).SerializeToString()
         found = CaseFile.FromString(
             world.side_channel.all_reduce(mine, merge_up_to(MAX_MERGED_BYTES))
         )
@@ -94,7 +94,7 @@ class Messages:
             self._replay(telling)
         return on_relays + [self._case(link) for link in others[:MAX_CASES]]
 
-    def _damaged(self, own_fault: bool) -> list[Link]:
+    def _damaged(self, own_fault: bool, in_probe: bool) -> list[Link]:
         world, links = self._world, []
         for peer, fingerprints in self._sent.items():
             world.side_channel.post(
@@ -104,7 +104,7 @@ class Messages:
             sent = self._fingerprints(peer, world.rank)
             pairs = zip(sent, (each.fingerprint for each in arrivals), strict=False)
             if wrong := next((pair for pair in pairs if pair[0] != pair[1]), None):
-                links.append(self._links.link(world, peer, *wrong))
+                links.append(self._links.link(world, peer, *wrong, in_probe))
         return links
 
     def _case(self, link: Link) -> CaseFile:
