@@ -6,7 +6,7 @@
 
 **Fix.** The folder notes the change time of its first attempt's file, which no copy can keep. If that differs, the next attempt's number is the seconds since 2026.
 
-**Still open:** a file system that is rolled back in place keeps that time. `test_a_folder_that_is_rolled_back_in_place_reuses_no_attempt` is an expected failure for it.
+A file system that is [rolled back in place](bug-folder-rolled-back-in-place-reuses-an-attempt.md) keeps that time.
 
 **Test.** `tests/exact/test_restarts.py::test_a_restored_folder_reuses_no_attempt_though_the_service_cannot_be_asked`.
 

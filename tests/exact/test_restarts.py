@@ -18,7 +18,7 @@ from replayaudit.group.side_channel import SideChannel
 from replayaudit.record.folder import RunFolder
 from replayaudit.standin import links
 from replayaudit.standin.exchange import Butterfly
-from replayaudit.standin.local import free_address
+from replayaudit.standin.local import free_address, train
 from replayaudit.standin.model import Model
 from replayaudit.standin.worker import FINISHED, PEER_LOST, STOPPED
 from tests.exact.runs import Run, fault
@@ -141,10 +141,44 @@ def test_retention_goes_on_through_more_attempts_than_a_lineage_lists(tmp_path, 
     assert len(list((tmp_path / "r").glob("attempt-*"))) <= 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that time went back")
 def test_a_folder_that_is_rolled_back_in_place_reuses_no_attempt(tmp_path):
     folder = RunFolder(tmp_path)
     folder.new_attempt()
     lost = folder.new_attempt()
     (folder._attempts / str(lost)).unlink()
     assert folder.new_attempt() > lost
+
+
+def attempts_around_a_rollback(tmp_path, *launches):
+    """Starts a job three times, with these spools, and undoes the second start in place.
+
+    The last start knows of a service, which is down. Returns the number of each start's attempt.
+    """
+    folder, numbers = tmp_path / "r", []
+    for number, spools in enumerate(launches):
+        for host in range(3 if number == 2 else 0):
+            (spool := tmp_path / spools / f"h{host}").mkdir(parents=True, exist_ok=True)
+            (spool / "agent.service").write_text("127.0.0.1:9")
+        before = set(folder.rglob("*"))
+        job = {"id": "r", "folder": str(folder), "hosts": 3, "steps": 4 if number else 2}
+        resume = folder / "attempt-1-step-2" if number else None
+        record = train(job | {"checkpoint_every": 2}, tmp_path / spools, resume=resume)
+        numbers.append(record.of("attempt")[0]["attempt"])
+        for path in sorted(set(folder.rglob("*")) - before, reverse=True) if number == 1 else []:
+            path.rmdir() if path.is_dir() else path.unlink()
+    return numbers
+
+
+def test_the_same_hosts_remember_an_attempt_that_their_folder_has_lost(tmp_path):
+    assert attempts_around_a_rollback(tmp_path, "old", "old", "old") == [1, 2, 3]
+
+
+def test_new_hosts_without_the_service_reuse_no_attempt_of_a_rolled_back_folder(tmp_path):
+    _, lost, again = attempts_around_a_rollback(tmp_path, "old", "old", "new")
+    assert again > lost
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="these hosts confirm the old folder")
+def test_hosts_that_return_to_a_rolled_back_folder_reuse_no_attempt(tmp_path):
+    _, lost, again = attempts_around_a_rollback(tmp_path, "old", "new", "old")
+    assert again > lost

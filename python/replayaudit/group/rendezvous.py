@@ -122,14 +122,16 @@ def begin_attempt(world: World) -> None:
     All ranks call it before a step is run again.
     """
     lineage, number = world.lineage, b""
+    on_hosts = world.first_attempt or _hosts_last_attempt(world)
     if world.rank == 0:
-        known = max(lineage.attempt, world.spool.newest_attempt())
-        number = str(world.folder.new_attempt(world.data_order, after=known)).encode()
+        number = str(reserve_attempt(world, on_hosts)).encode()
         if not world.first_attempt:
             hosts = (world.roster.chips[rank].host for rank in world.roster.reporters)
             world.folder.note_launch(int(number), world.roster.rank_of, hosts)
     attempt = int(world.side_channel.all_reduce(number))
     world.first_attempt = world.first_attempt or attempt
+    if world.rank in world.roster.reporters:
+        world.spool.note_attempt(attempt)
     before = lineage.attempt or None
     if before:
         lineage.ancestors.append(Point(attempt=before, step=lineage.step))
@@ -154,6 +156,22 @@ def begin_attempt(world: World) -> None:
             world.folder.checkpoint_path(*earlier[-1]),
         )
     world.notify("attempt", from_attempt=before, from_step=lineage.step)
+
+
+def _hosts_last_attempt(world: World) -> int:
+    """The newest attempt that any of the job's hosts took part in."""
+    mine = world.spool.own_attempt().to_bytes(8, "big")
+    return int.from_bytes(world.side_channel.all_reduce(mine, max), "big")
+
+
+def reserve_attempt(world: World, on_hosts: int) -> int:
+    """Call it on rank 0. `on_hosts` is the newest attempt that the hosts remember.
+
+    The folder may have been rolled back. Only the service knows, or a host of its last launch.
+    """
+    known = max(world.lineage.attempt, on_hosts, world.spool.newest_attempt())
+    confirmed = not world.spool.was_cut_off or on_hosts >= world.folder.last_launch()
+    return world.folder.new_attempt(world.data_order, known, confirmed)
 
 
 def open_claims(world: World) -> list[Claim]:

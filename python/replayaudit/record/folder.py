@@ -153,22 +153,27 @@ class RunFolder:
             return "" if same_place(label["folder"], self.path) else str(label["run"])
         return ""
 
-    def new_attempt(self, data_order: str = "", after: int = 0) -> int:
+    def new_attempt(self, data_order: str = "", after: int = 0, confirmed: bool = False) -> int:
         """Reserves and returns a number that no attempt of this run has had.
 
         It is also greater than `after`, the newest attempt known from elsewhere, since the folder
         may be new or restored from a backup. What came after a backup may be known nowhere within
-        reach, so the first attempt in a copy of the folder takes its number from the clock.
+        reach, so the first attempt in a copy of the folder takes its number from the clock. A folder
+        that was rolled back in place looks as it did, so the clock is also used unless the caller
+        has `confirmed` that nothing is newer than `after` and the folder.
         """
         stamp = self._attempts / "stamp"
         if (noted := _read_checked(stamp)) not in (b"", self._stamp()):
-            after = max(after, int(time.time()) - CLOCK_ATTEMPTS_FROM_S)
+            after = max(after, _clock())
             log.warning("%s is a copy, or was restored: its attempts skip ahead", self.path)
+        elif not confirmed and self.has_begun():
+            after = max(after, _clock())
+            log.warning("nobody can confirm that %s is current: its attempts skip ahead", self.path)
         attempt = max([after, *self._taken()]) + 1
         try:
             write_file(self._attempts / str(attempt), data_order.encode(), replace=False)
         except FileExistsError:
-            return self.new_attempt(data_order, after)
+            return self.new_attempt(data_order, after, confirmed=True)
         if noted != self._stamp():
             _write_checked(stamp, self._stamp())
         return attempt
@@ -192,6 +197,10 @@ class RunFolder:
         if noted != theirs:
             _write_checked(self.path / "resumed-from", theirs)
         return ""
+
+    def last_launch(self) -> int:
+        """The first attempt of the newest launch, or 0."""
+        return max((int(path.stem) for path in self._launches.glob("*.chips")), default=0)
 
     def has_begun(self) -> bool:
         return bool(self._taken())
@@ -513,6 +522,12 @@ def _identity(name: str, folder: str, secret: bytes) -> tuple[str, bytes]:
 
 def _joined(serials: Iterable[str]) -> bytes:
     return "\0".join(["", *serials, ""]).encode()
+
+
+def _clock() -> int:
+    """Waits a second first, so that no two calls in turn return the same number."""
+    time.sleep(1)
+    return int(time.time()) - CLOCK_ATTEMPTS_FROM_S
 
 
 def _write_checked(path: Path, body: bytes) -> None:

@@ -91,6 +91,9 @@ class Spool:
         self._retry_at_s = 0.0
         self._dropped = 0
         self._has_asked_attempt = False
+        self._own_attempt = folder / "claims" / f"{run}.attempt"
+        #: Whether the service gave no fresh answer to `newest_attempt`.
+        self.was_cut_off = False
         #: Set for a verifier, whose claims and case files must not reach the service.
         self.reports_only = False
         for name in ("outbox", "claims"):  # private, since records hold the proof of membership
@@ -202,14 +205,27 @@ class Spool:
         The first call also asks the service, since this host may have had no part in that attempt.
         """
         attempts = [self.feedback().attempt]
-        if self._service and not self._has_asked_attempt:
-            self._has_asked_attempt = True
+        if not self._has_asked_attempt and (service := self._service or self.agents_service()):
+            self._has_asked_attempt = self.was_cut_off = True
             command = [find_command(), "status", self._run, "--json", "--timeout", NODES_TIMEOUT]
-            command += ["--service", self._service]
+            command += ["--service", service]
             with contextlib.suppress(OSError, ValueError, subprocess.TimeoutExpired):
                 done = subprocess.run(command, capture_output=True, timeout=COMMAND_TIMEOUT_S)
-                attempts += [r.get("attempt", 0) for r in json.loads(done.stdout).get("runs", ())]
+                answer = json.loads(done.stdout)
+                attempts += [run.get("attempt", 0) for run in answer.get("runs", ())]
+                self.was_cut_off = answer.get("stale", True)
         return max(attempts)
+
+    def own_attempt(self) -> int:
+        """The run's last attempt that this host took part in, or 0."""
+        try:
+            return int(self._own_attempt.read_text())
+        except (OSError, ValueError):
+            return 0
+
+    def note_attempt(self, attempt: int) -> None:
+        with contextlib.suppress(OSError):
+            write_file(self._own_attempt, str(attempt).encode(), sync=False)
 
     def _name_service(self) -> None:
         """Tells the agent where this run's evidence must go, since it may be an earlier job's.

@@ -138,7 +138,7 @@ class _Unaudited:
             state.set_small_state(rest)
             for tensor, value in zip(self._tensors(), tensors, strict=True):
                 tensor.copy_(value)
-        drawn = torch.tensor([self._folder.new_attempt() if worker.rank == 0 else 0])
+        drawn = torch.tensor([self._folder.new_attempt(confirmed=True) if worker.rank == 0 else 0])
         dist.broadcast(drawn, 0)
         number = drawn.tolist()
         start = {"from_attempt": before, "from_step": self._done}

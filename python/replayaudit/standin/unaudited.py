@@ -22,7 +22,7 @@ class Unaudited:
     def join(self, group: Group) -> None:
         self._group, lineage = group, self.lineage
         before = lineage.attempt or None
-        number = str(self._folder.new_attempt()) if group.rank == 0 else ""
+        number = str(self._folder.new_attempt(confirmed=True)) if group.rank == 0 else ""
         if before:
             lineage.ancestors.add(attempt=before, step=lineage.step)
         lineage.attempt = int(group.gather(number.encode())[0])

@@ -17,6 +17,7 @@ from pathlib import Path
 import xxhash
 
 from replayaudit.evidence_pb2 import Checkpoint, File, Grade, Lineage, Point, Report
+from replayaudit.group import rendezvous
 from replayaudit.group.world import World
 from replayaudit.record import checkpoint, reporting
 from replayaudit.record.files import same_place, sync_folder, write_file
@@ -86,7 +87,10 @@ class Keeper:
         if not report.lineage.attempt:
             report = Report(lineage=lineage, checkpoint=Checkpoint(files=files))
             if world.rank == 0:
-                report.lineage.attempt = folder.new_attempt(after=world.spool.newest_attempt())
+                report.lineage.attempt = rendezvous.reserve_attempt(
+                    world, world.spool.own_attempt()
+                )
+                world.spool.note_attempt(report.lineage.attempt)
                 folder.note_launch(report.lineage.attempt, ())
                 if world.roster.host_count == 1:
                     folder.note_one_host(report.lineage.attempt)
