@@ -73,7 +73,9 @@ def is_named(seed, hosts, probes, senders, steps_per_fault, steps):
             world.step, world.chip = step, chips[world.rank]
             link = accused.link(world, sender, b"sent", b"arrived", rng.randrange(exchanges) > 0)
             accused.accuse(world, [link])
-            if chip := accused.blamed(world, CaseFile(links=accused.evidence_for(link))):
+            if chip := accused.blamed(
+                world, CaseFile(links=accused.evidence_for(link, world.named))
+            ):
                 world.named.add(chip.serial)
                 if world.named >= set(map(str, senders)):
                     return True

@@ -64,7 +64,7 @@ func (j *Judge) decide(c *pb.Case) (findings []*pb.Entry) {
 	}
 	votes := newVote(c)
 	namedNow := map[chipKey]bool{}
-	disqualified := func(chip *pb.Chip) bool { return j.disqualified(chip, pointOf(c.Work)) || namedNow[keyOfChip(chip)] }
+	disqualified := func(w *pb.Claim) bool { return j.disqualified(w) || namedNow[keyOfChip(w.Chip)] }
 	// In a job that is not deterministic two replays can agree by chance, so only a chip whose own checks
 	// failed can be named.
 	notDeterministic := c.Work.Attempt <= j.facts.GetNotDeterministicAttempt()

@@ -210,19 +210,26 @@ func (j *Judge) applyVerdict(v *pb.Verdict) {
 	j.cases.addBudget(maxBudget)
 }
 
-// disqualified reports whether a chip's replays of work at some step do not count: it was named for an earlier
+// disqualified reports whether a replay does not count: its chip was named for an earlier
 // step and not repaired since, or another run has named it. A naming for the same step or a later one does
 // not bar it, because the workers could not know of that when they chose their witnesses.
-func (j *Judge) disqualified(chip *pb.Chip, at point) bool {
+//
+// The evidence for the earlier naming may still be on its way, so the workers mark the claim if they knew.
+// Once it is here the ledger decides, since that also knows of repairs.
+func (j *Judge) disqualified(w *pb.Claim) bool {
+	chip, at := w.Chip, pointOf(w.Work)
 	bars := func(n *namedChip) bool {
 		return n.at.compare(at) < 0 && (!n.repaired || at.compare(j.lastBeforeRepair(n)) <= 0)
 	}
-	return slices.ContainsFunc(j.namings[cmp.Or(chip.Serial, chip.Name)], bars) || j.isNamedElsewhere(chip)
+	return w.Barred && !j.namedBefore(chip, at) ||
+		slices.ContainsFunc(j.namings[cmp.Or(chip.Serial, chip.Name)], bars) || j.isNamedElsewhere(chip)
 }
 
-// everNamed reports whether this run has ever named a chip, or another run's verdict stands against it.
-func (j *Judge) everNamed(chip *pb.Chip) bool {
-	return len(j.namings[cmp.Or(chip.Serial, chip.Name)]) > 0 || j.isNamedElsewhere(chip)
+// namedBefore reports whether this run has named a chip for an earlier step, or another run's verdict stands
+// against it.
+func (j *Judge) namedBefore(chip *pb.Chip, at point) bool {
+	earlier := func(n *namedChip) bool { return n.at.compare(at) < 0 }
+	return slices.ContainsFunc(j.namings[cmp.Or(chip.Serial, chip.Name)], earlier) || j.isNamedElsewhere(chip)
 }
 
 func (j *Judge) isNamedElsewhere(chip *pb.Chip) bool {

@@ -113,7 +113,7 @@ type linkConviction struct {
 }
 
 // convictEnd applies the link rule to a closed case. It returns nil if neither end can be named.
-func convictEnd(c *pb.Case, named, disqualified func(*pb.Chip) bool) *linkConviction {
+func convictEnd(c *pb.Case, named func(*pb.Chip) bool, disqualified func(*pb.Claim) bool) *linkConviction {
 	link := c.Links[0]
 	for _, chip := range endsOf(c.Links[:1]) {
 		explains := func(other *pb.Chip) bool { return keyOfChip(other) != keyOfChip(chip) && named(other) }
@@ -135,7 +135,7 @@ func (j *Judge) decideLink(c *pb.Case) (findings []*pb.Entry) {
 	if len(c.Links) == 0 {
 		return nil // Its case file is still to come.
 	}
-	found := convictEnd(c, j.everNamed, func(chip *pb.Chip) bool { return j.disqualified(chip, pointOf(c.Work)) })
+	found := convictEnd(c, func(chip *pb.Chip) bool { return j.namedBefore(chip, pointOf(c.Work)) }, j.disqualified)
 	if found == nil {
 		if link := c.Links[0]; c.Outcome == pb.Case_open {
 			c.Outcome, c.Reason = pb.Case_unresolved, fmt.Sprintf(

@@ -63,8 +63,8 @@ func Rederive(v *pb.Verdict) error {
 func rejudge(v *pb.Verdict) *pb.Verdict {
 	// The verdict does not say which chips were disqualified at the time, so count only its witnesses.
 	listed := v.Claims[1 : 1+len(v.Witnesses)]
-	disqualified := func(chip *pb.Chip) bool {
-		return !slices.ContainsFunc(listed, func(w *pb.Claim) bool { return keyOfChip(w.Chip) == keyOfChip(chip) })
+	disqualified := func(claim *pb.Claim) bool {
+		return !slices.ContainsFunc(listed, func(w *pb.Claim) bool { return keyOfChip(w.Chip) == keyOfChip(claim.Chip) })
 	}
 	closed := len(v.ClosedBy) == 2 && v.ClosedBy[0] != v.ClosedBy[1]
 	if v.Claims[0].Work.Kind == pb.Work_message {

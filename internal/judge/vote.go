@@ -61,7 +61,7 @@ func canWitness(w, c *pb.Claim) bool {
 }
 
 // convict returns the witnesses against the i-th claim, or nil if its chip cannot be named for it.
-func (v *vote) convict(i int, disqualified func(*pb.Chip) bool) []*pb.Claim {
+func (v *vote) convict(i int, disqualified func(*pb.Claim) bool) []*pb.Claim {
 	accused := v.claims[i]
 	if !sound(accused) {
 		// Its own checks failed, so there is no need to wait for the case file.
@@ -77,7 +77,7 @@ func (v *vote) convict(i int, disqualified func(*pb.Chip) bool) []*pb.Claim {
 
 // outvote returns the independent witnesses in pool that agree with each other and against the accused claim.
 // It returns nil if there are too few, or if any other host supports the accused.
-func (v *vote) outvote(accused *pb.Claim, pool []*pb.Claim, disqualified func(*pb.Chip) bool) []*pb.Claim {
+func (v *vote) outvote(accused *pb.Claim, pool []*pb.Claim, disqualified func(*pb.Claim) bool) []*pb.Claim {
 	// Two chips can be wrong in the same way. So name nobody if two fingerprints each have two hosts, or if
 	// another host got the accused's fingerprint.
 	conflicting := len(v.shared) > 1 || slices.ContainsFunc(v.backers[accused.Fingerprint],
@@ -88,7 +88,7 @@ func (v *vote) outvote(accused *pb.Claim, pool []*pb.Claim, disqualified func(*p
 	var witnesses []*pb.Claim
 	for _, w := range pool {
 		agrees := w.Fingerprint != accused.Fingerprint && slices.Contains(v.shared, w.Fingerprint)
-		if len(witnesses) < maxWitnesses && agrees && canWitness(w, accused) && !disqualified(w.Chip) &&
+		if len(witnesses) < maxWitnesses && agrees && canWitness(w, accused) && !disqualified(w) &&
 			!slices.ContainsFunc(witnesses, func(other *pb.Claim) bool { return !independent(w, other) }) {
 			witnesses = append(witnesses, w)
 		}
@@ -110,7 +110,7 @@ func (v *vote) acquit() (trained string, ok bool) {
 	for _, c := range v.claims {
 		// A chip that was named for other work still counts here: its agreement can show that training was
 		// right, and that names nobody.
-		witnesses := v.outvote(c, v.heard, func(*pb.Chip) bool { return false })
+		witnesses := v.outvote(c, v.heard, func(*pb.Claim) bool { return false })
 		if c.Replay {
 			ok = c.Fingerprint == trained || witnesses != nil || slices.Equal(v.shared, []string{c.Fingerprint})
 		} else {

@@ -36,3 +36,60 @@ func TestAWitnessThatFailsLaterStillCountsInACaseThatComesLate(t *testing.T) {
 		t.Error("h0w0 is not named")
 	}
 }
+
+// namedInEitherOrder gives two judges the case that names h1w0 at step 5, and one of step 9 that needs h1w0
+// as a witness. The first judge gets them in that order, and the second in the other.
+func namedInEitherOrder(t *testing.T, workersKnew bool) (inOrder, reversed bool) {
+	work := &pb.Work{Attempt: 1, Step: 9, Kind: pb.Work_update}
+	claims := parseClaims(work, "h0w0 trained BAD\nh1w0 trained GOOD\nh2w0 trained GOOD")
+	claims[1].Barred = workersKnew
+	later := relayed(&pb.CaseFile{Work: work, Claims: claims}, "h6", "h7")
+	a, b := newSession(t), newSession(t)
+	a.hear(5, "h1w0", "h0w0", "h2w0")
+	a.send(later...)
+	b.send(later...)
+	b.hear(5, "h1w0", "h0w0", "h2w0")
+	return a.hasNamed("h0w0"), b.hasNamed("h0w0")
+}
+
+func TestAWitnessThatTheWorkersHadConvictedCountsInNeitherOrder(t *testing.T) {
+	if inOrder, reversed := namedInEitherOrder(t, true); inOrder || reversed {
+		t.Errorf("h0w0 is named: %v in order, and %v reversed", inOrder, reversed)
+	}
+}
+
+func TestKnownBugOrderMattersIfTheWorkersDidNotKnowOfTheNaming(t *testing.T) {
+	if inOrder, reversed := namedInEitherOrder(t, false); inOrder == reversed {
+		t.Error("the bug is gone: delete this test, and its line in the README's known issues")
+	}
+}
+
+func TestARepairOverridesTheWorkersWordOnAWitness(t *testing.T) {
+	s := newSession(t)
+	s.hear(5, "h1w0", "h0w0", "h2w0")
+	s.judge.Repair(s.judge.Verdicts()[0].Id)
+	work := &pb.Work{Attempt: 1, Step: 9, Kind: pb.Work_update}
+	claims := parseClaims(work, "h0w0 trained BAD\nh1w0 trained GOOD\nh2w0 trained GOOD")
+	claims[1].Barred = true
+	if s.send(relayed(&pb.CaseFile{Work: work, Claims: claims}, "h6", "h7")...); !s.hasNamed("h0w0") {
+		t.Error("h0w0 is not named")
+	}
+}
+
+func TestARelayThatIsNamedForALaterStepStillCountsInALinksCaseThatComesLate(t *testing.T) {
+	chip := func(host string) *pb.Chip { return parseClaims(&pb.Work{}, host+"w0 trained GOOD")[0].Chip }
+	link := func(step uint32, far string) *pb.Link {
+		return &pb.Link{
+			At: &pb.Point{Attempt: 1, Step: step}, ReceiverChosen: &pb.Point{Attempt: 1, Step: step - 1},
+			Sender: chip("h0"), Receiver: chip(far), Sent: "GOOD", Arrived: "BAD",
+		}
+	}
+	work := &pb.Work{Attempt: 1, Step: 6, Kind: pb.Work_message, Inputs: "GOOD"}
+	claims := parseClaims(work, "h4w0 replayed GOOD\nh5w0 replayed GOOD")
+	file := &pb.CaseFile{Work: work, Claims: claims, Links: []*pb.Link{link(6, "h3"), link(4, "h2"), link(2, "h1")}}
+	s := newSession(t)
+	s.hear(905, "h2w0", "h4w0", "h5w0")
+	if s.send(relayed(file, "h6", "h7")...); !s.hasNamed("h0w0") {
+		t.Error("h0w0 is not named")
+	}
+}

@@ -593,6 +593,9 @@ type Claim struct {
 	ResultUnconfirmed bool `protobuf:"varint,12,opt,name=result_unconfirmed,json=resultUnconfirmed,proto3" json:"result_unconfirmed,omitempty"`
 	// Only a sample put this work in dispute. No check had raised an alarm about it.
 	FoundBySample bool `protobuf:"varint,60,opt,name=found_by_sample,json=foundBySample,proto3" json:"found_by_sample,omitempty"`
+	// The workers knew this chip to be named or convicted already, so this claim counts against nobody,
+	// even if the evidence against the chip has not reached the judge.
+	Barred        bool `protobuf:"varint,70,opt,name=barred,proto3" json:"barred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -679,6 +682,13 @@ func (x *Claim) GetResultUnconfirmed() bool {
 func (x *Claim) GetFoundBySample() bool {
 	if x != nil {
 		return x.FoundBySample
+	}
+	return false
+}
+
+func (x *Claim) GetBarred() bool {
+	if x != nil {
+		return x.Barred
 	}
 	return false
 }
@@ -1735,7 +1745,7 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\x06update\x10\x05\x12\f\n" +
 	"\bexchange\x10\x06\x12\v\n" +
 	"\amessage\x10\x0f\x12\t\n" +
-	"\x05shard\x10\x10\"\xf8\x02\n" +
+	"\x05shard\x10\x10\"\x90\x03\n" +
 	"\x05Claim\x12%\n" +
 	"\x04work\x18\x01 \x01(\v2\x11.replayaudit.WorkR\x04work\x12%\n" +
 	"\x04chip\x18\x02 \x01(\v2\x11.replayaudit.ChipR\x04chip\x12\x16\n" +
@@ -1744,7 +1754,8 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\x06result\x18\x05 \x01(\tR\x06result\x121\n" +
 	"\x06checks\x18\x06 \x01(\x0e2\x19.replayaudit.Claim.ChecksR\x06checks\x12-\n" +
 	"\x12result_unconfirmed\x18\f \x01(\bR\x11resultUnconfirmed\x12&\n" +
-	"\x0ffound_by_sample\x18< \x01(\bR\rfoundBySample\"E\n" +
+	"\x0ffound_by_sample\x18< \x01(\bR\rfoundBySample\x12\x16\n" +
+	"\x06barred\x18F \x01(\bR\x06barred\"E\n" +
 	"\x06Checks\x12\r\n" +
 	"\tunchecked\x10\x00\x12\n" +
 	"\n" +

@@ -97,7 +97,7 @@ class Work(_message.Message):
     def __init__(self, attempt: _Optional[int] = ..., step: _Optional[int] = ..., kind: _Optional[_Union[Work.Kind, str]] = ..., rank: _Optional[int] = ..., part: _Optional[int] = ..., inputs: _Optional[str] = ...) -> None: ...
 
 class Claim(_message.Message):
-    __slots__ = ("work", "chip", "replay", "fingerprint", "result", "checks", "result_unconfirmed", "found_by_sample")
+    __slots__ = ("work", "chip", "replay", "fingerprint", "result", "checks", "result_unconfirmed", "found_by_sample", "barred")
     class Checks(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         unchecked: _ClassVar[Claim.Checks]
@@ -116,6 +116,7 @@ class Claim(_message.Message):
     CHECKS_FIELD_NUMBER: _ClassVar[int]
     RESULT_UNCONFIRMED_FIELD_NUMBER: _ClassVar[int]
     FOUND_BY_SAMPLE_FIELD_NUMBER: _ClassVar[int]
+    BARRED_FIELD_NUMBER: _ClassVar[int]
     work: Work
     chip: Chip
     replay: bool
@@ -124,7 +125,8 @@ class Claim(_message.Message):
     checks: Claim.Checks
     result_unconfirmed: bool
     found_by_sample: bool
-    def __init__(self, work: _Optional[_Union[Work, _Mapping]] = ..., chip: _Optional[_Union[Chip, _Mapping]] = ..., replay: _Optional[bool] = ..., fingerprint: _Optional[str] = ..., result: _Optional[str] = ..., checks: _Optional[_Union[Claim.Checks, str]] = ..., result_unconfirmed: _Optional[bool] = ..., found_by_sample: _Optional[bool] = ...) -> None: ...
+    barred: bool
+    def __init__(self, work: _Optional[_Union[Work, _Mapping]] = ..., chip: _Optional[_Union[Chip, _Mapping]] = ..., replay: _Optional[bool] = ..., fingerprint: _Optional[str] = ..., result: _Optional[str] = ..., checks: _Optional[_Union[Claim.Checks, str]] = ..., result_unconfirmed: _Optional[bool] = ..., found_by_sample: _Optional[bool] = ..., barred: _Optional[bool] = ...) -> None: ...
 
 class CaseFile(_message.Message):
     __slots__ = ("work", "claims", "suspects", "note", "links", "doubts")

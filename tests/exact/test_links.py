@@ -482,6 +482,22 @@ def test_a_damaged_greeting_gives_no_chip_the_name_of_another(tmp_path, service,
     assert named == [("h2w1", 6)]
 
 
+def test_a_case_needs_no_earlier_one_to_show_which_chips_were_convicted(tmp_path):
+    """The judge may hear the earlier one last."""
+    faults = (
+        fault("sent", ["h1w0"], steps=[1], id="a"),
+        fault("weight_grad", ["h1w0"], steps=[2]),
+        fault("weights", ["h2w0"], steps=[3]),
+        fault("sent", ["h3w0"], steps=[4, 5], id="b"),
+    )
+    run = Run(tmp_path, *faults, hosts=8, workers_per_host=1, steps=5, on_named="repair")
+    claims = [claim for case in run.case_files if case.work.step == 3 for claim in case.claims]
+    assert {claim.chip.name for claim in claims if claim.barred} == {"h1w0"}
+    lists = [case.links[1:] for case in run.case_files if case.work.step == 5]
+    assert lists
+    assert all(link.at.step != 1 for each in lists for link in each)
+
+
 def test_a_link_is_forgotten_when_its_fault_stays_away(tmp_path, service, monkeypatch):
     monkeypatch.setattr(links, "REMEMBERED_STEPS", 3)
     run, named = judged(tmp_path, service, fault("sent", steps=[3, 7, 11]), on_named="repair")

@@ -18,6 +18,9 @@ from replayaudit.record.spool import Spool
 #: Is called with the kind and the fields of each event, such as an alarm. See docs/drills.md.
 Observer = Callable[[str, dict[str, Any]], None]
 
+#: Work that every replica does, so that each one's claim is a replay of the others'.
+REPLICATED = (Work.copy, Work.update, Work.shard)
+
 log = logging.getLogger("replayaudit")
 
 
@@ -121,4 +124,7 @@ class World:
             fingerprint=digest(outcome.fingerprint, outcome.checksum).hex(),
             result=f"{outcome.checksum:016x}",
             checks=outcome.checks,
+            barred=outcome.checks != Claim.failed
+            and self.chip in self.trains_on
+            and (replay or work.kind in REPLICATED),
         )

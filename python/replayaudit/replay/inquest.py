@@ -10,10 +10,10 @@ from dataclasses import dataclass, field
 
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Grade, Work
-from replayaudit.group.world import World
+from replayaudit.group.world import REPLICATED, World
 from replayaudit.replay.doubts import doubt_faulty, doubts_about
 from replayaudit.replay.links import HOSTS_TO_NAME, AccusedLinks
-from replayaudit.replay.ruling import REPLICATED, Ruling, rule
+from replayaudit.replay.ruling import Ruling, rule
 from replayaudit.replay.witnesses import WitnessPool, cases_of
 
 #: In a vote, this many replicas (the panel) publish their results. Every other replica compares

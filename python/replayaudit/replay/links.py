@@ -246,12 +246,15 @@ class AccusedLinks:
         self._keep(world, list(reversed(newest.values()))[-MAX_LINKS:])
         self._choose_at_step = 0
 
-    def evidence_for(self, link: Link) -> list[Link]:
-        """`link`, and all other accused links.
+    def evidence_for(self, link: Link, named: Collection[str]) -> list[Link]:
+        """`link`, and all other accused links, but for those that another named chip explains.
 
+        The judge would drop those too, but only once it has heard the case against that chip.
         If `link` is not to a relay, or the others are too many, `link` alone. That names nobody.
         """
-        others = [each for each in self._links if each != link] if is_on_relay(link) else []
+        explaining = set(named) - {end.serial for end in _ends(link)}
+        others = _unexplained(self._links, explaining) if is_on_relay(link) else []
+        others = [each for each in others if each != link]
         return [link, *others] if len(others) < MAX_LINKS_IN_CASE else [link]
 
     def blamed(self, world: World, case: CaseFile) -> Chip | None:

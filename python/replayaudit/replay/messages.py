@@ -111,7 +111,7 @@ class Messages:
         world, ends = self._world, [link.sender, link.receiver]
         sender, receiver = (world.roster.rank_of[end.serial] for end in ends)
         work = world.work(Work.message, bytes.fromhex(link.sent), sender, receiver)
-        return CaseFile(work=work, links=self._links.evidence_for(link), suspects=ends)
+        return CaseFile(work=work, links=self._links.evidence_for(link, world.named), suspects=ends)
 
     def _replay(self, cases: Sequence[CaseFile]) -> None:
         """Has witnesses fetch each message from its sender again, and claim what reached them."""
@@ -128,6 +128,7 @@ class Messages:
                 )
                 found = digest(again).hex()
                 mine.append(Claim(work=work, chip=world.chip, replay=True, fingerprint=found))
+                mine[-1].barred = world.chip in world.trains_on
                 announce_replay(world, work, ends)
         item = CaseFile(claims=mine).SerializeToString()
         claims = CaseFile.FromString(world.side_channel.all_reduce(item)).claims

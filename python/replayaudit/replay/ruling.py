@@ -9,9 +9,7 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 from replayaudit.evidence_pb2 import Claim, Work
-
-#: Work that every replica does, so that each one's claim is a replay of the others'.
-REPLICATED = (Work.copy, Work.update, Work.shard)
+from replayaudit.group.world import REPLICATED
 
 
 @dataclass(frozen=True, slots=True)
