@@ -158,9 +158,9 @@ class RunFolder:
 
         It is also greater than `after`, the newest attempt known from elsewhere, since the folder
         may be new or restored from a backup. What came after a backup may be known nowhere within
-        reach, so the first attempt in a copy of the folder takes its number from the clock. A folder
-        that was rolled back in place looks as it did, so the clock is also used unless the caller
-        has `confirmed` that nothing is newer than `after` and the folder.
+        reach, so the first attempt in a copy of the folder takes its number from the clock. A
+        folder that was rolled back in place looks as it did, so the clock is also used unless the
+        caller has `confirmed` that nothing is newer than `after` and the folder.
         """
         stamp = self._attempts / "stamp"
         if (noted := _read_checked(stamp)) not in (b"", self._stamp()):
