@@ -6,12 +6,38 @@
 
 **Fix.** The workers and the judge name an end only if its host and one other explain all remembered links. A relay's case file now lists them all.
 
-**What is still open.** If three of the network's first faults strike one chip, and one other host explains the rest, the chip is named. For the first three faults the
-chance is about 2/n² with n hosts, and each of the next few adds to it, until the links need a third host. It comes again once the links are forgotten.
+We first put the remaining chance at 2/n² for n hosts. A simulation showed that to be far too low: it counts only the first three faults, in one direction. Most false namings came from
+the allowance for one other host, which excused the very faults that pointed to the network. [Probes](bug-random-message-faults-miss-the-deadline.md) made it worse, as they bring more faults. So there are three more rules, in the workers:
+
+- A probe repeats the whole exchange, so the suspects' share of the traffic does not grow.
+- Once a probe has been damaged, up to 64 other chips send and receive through each other. That triples the traffic that avoids the suspects.
+- From then on, faults elsewhere are put down to a second host only if they single out a chip too. Otherwise no witness is called, and the judge can name nobody.
+
+**What is still open.** If three of the network's faults strike one chip's links, and none strikes elsewhere, the chip is named. The chance comes again whenever the links are forgotten.
 A chip that damages three messages leaves exactly these records: the same links, and witnesses that get the sender's bytes. So no rule can name that chip and spare this one.
-Asking for a fourth link would only shrink the chance, and would name only 57% of the chips that err at random once in 5,000 steps within 20,000.
+Asking for a fourth link would only shrink the chance, and a job of four hosts has no fourth.
 
 **Test.** `test_a_faulty_switch_gets_no_chip_named_once_two_hosts_cannot_explain_it` in `tests/exact/test_links.py`, and the judge's transcript `switch.txt`.
-The test after it is an expected failure for what is open.
+The test after it is an expected failure for what is open. `test_after_a_damaged_probe_nobody_is_named_while_a_fault_elsewhere_is_remembered` and the next show the newer rules.
 
 **Cost.** If chips on three hosts damage messages within 20,000 steps, all may stay suspects. Every such step is still caught. With over 512 accused links nobody is named for one.
+A chip that has damaged a probe stays a suspect while a stray fault on other hosts is remembered, for up to 20,000 steps.
+
+## The rate
+
+`python bench/links.py` runs the workers' own rules and routes, with faults in proportion to traffic, in 1,000 jobs for each figure. Each cell has the share of jobs that name the faulty chips, or for the network
+a healthy one: first without probes and those rules, and then with them.
+
+| faulty | steps for each fault | steps | 4 hosts | 8 hosts | 16 hosts |
+|---|---|---|---|---|---|
+| a chip | 5,000 | 20,000 | 76.3%, 96.6% | 76.3%, 96.6% | 76.3%, 96.6% |
+| two chips | 2,500 | 20,000 | 0.0%, 0.0% | 54.2%, 97.8% | 53.6%, 98.0% |
+| the network | 10 | 200 | 45.6%, 9.6% | 14.4%, 2.6% | 3.4%, 0.5% |
+| the network | 5,000 | 100,000 | 88.7%, 22.1% | 41.1%, 15.9% | 11.6%, 2.7% |
+| the network | 20,000 | 100,000 | 19.3%, 21.3% | 5.0%, 5.1% | 1.4%, 0.7% |
+| the network | 100,000 | 100,000 | 0.1%, 1.0% | 0.0%, 0.3% | 0.0%, 0.0% |
+
+A network that errs often now frames a chip a third to a sixth as often. One that errs very rarely does so more often than before. More traffic cannot avoid that: whatever brings a chip's third fault sooner
+brings the network's on the same links sooner too, and so rare a fault seldom shows anywhere else. Two faulty chips among four hosts are never named, as neither has three healthy peers.
+
+We also tried probing for only 2,500 steps, which names 94% of faulty chips in time and spares few healthy ones. And we tried excusing a stray fault once the suspect had three newer ones, which nearly doubled the false namings.

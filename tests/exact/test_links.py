@@ -223,6 +223,16 @@ def test_a_chip_whose_faults_follow_its_traffic_is_named_in_time(tmp_path, servi
     assert [chip for chip, _ in named] == ["h2w0"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two links name nobody")
+def test_a_chip_whose_rare_faults_ignore_its_traffic_is_named_in_time(tmp_path, service):
+    """The same in small, but its faults follow the steps, so no probe brings the third sooner."""
+    rare = fault("sent", ["h2w0"], steps=[3, 12, 23, 26])
+    run, named = judged(tmp_path, service, rare, workers_per_host=1, steps=20, on_named="repair")
+    if len(accused(run)) != 2:
+        pytest.fail("the faults did not fire")
+    assert named
+
+
 def damage_probes(monkeypatch, steps):
     """Rank 2 damages a message in step 2, and then the first probe after each of `steps`.
 
