@@ -16,5 +16,5 @@ names a healthy chip in one of those worlds, so we never name on fewer links.
 `test_a_chip_whose_rare_faults_ignore_its_traffic_is_named_in_time` is an expected failure for what is open.
 
 **Cost.** While it probes, a step has four exchanges and three more tallies, and each worker keeps a copy of its gradient. On the benchmark's model a relay's exchange takes 450 ms, so we estimate 35% more time.
-On the stand-in's smallest model, where a step is mostly messages, it takes two to three times the processor time. One stray fault costs 5,000 such steps.
+On the stand-in's smallest model, where a step is mostly messages, eight workers take 119 ms of processor time a step, against 63 with relays alone and 52 with neither. One stray fault costs 5,000 such steps.
 A `TracedGroup` is asked to exchange a finished step's gradient again. `Link` has a new field.
