@@ -8,7 +8,9 @@
 
 A sampled step also notes that state before its first run. If the first run stands alone, and comes again bit for bit from that state, the script was the cause. The first run is then applied, the witnesses are still compared with the second try, and the next step is sampled. A step that wrote such state is never redone.
 
-**Test.** In `tests/torch/test_no_trace.py`: `test_hidden_state_that_reruns_agree_on_changes_no_bits`, `test_nor_to_a_list_that_only_another_method_names`, and the six tests from `test_a_sample_adds_to_no_count_in_a_library` on.
+The first form of this fix hung now and then: Python 3.11.7 deadlocks if it frees a `threading.local` while it lists the threads' frames. So the walk runs with the collector off (`test_looking_for_other_threads_does_not_deadlock`).
+
+**Test.** In `tests/torch/test_no_trace.py`: `test_hidden_state_that_reruns_agree_on_changes_no_bits`, `test_nor_to_a_list_that_only_another_method_names`, and the tests from `test_a_sample_adds_to_no_count_in_a_library` on.
 
 **Cost.** Two walks in a sampled step, and copies of up to 64 MiB for each. A job that updates a library's meter in its function stops at a fault that was repaired before.
 

@@ -1,6 +1,8 @@
 """The audit never changes a healthy job. It keeps its bits, or is refused before it loses them."""
 
 import argparse
+import faulthandler
+import gc
 import itertools
 import random
 import signal
@@ -20,6 +22,9 @@ from torch import nn
 from torch.distributed.fsdp import fully_shard
 from torch.utils.checkpoint import checkpoint
 
+from replayaudit.torch.checkpoint.state import State
+from replayaudit.torch.replay.reach import Reach
+from tests.support.ranks import on_ranks
 from tests.torch.small_jobs import DDP, NOW, Outside, flip, mlp, override, run
 
 CALLS = itertools.count(1)
@@ -552,6 +557,25 @@ def others_write_meanwhile(me):
 
 def test_what_others_write_during_a_sample_is_left_alone(tmp_path):
     assert not run(tmp_path, others_write_meanwhile, ranks=1).error
+
+
+def walks_beside_garbage(*_):
+    """A collection falls due at each allocation in turn, and frees a `threading.local`."""
+    faulthandler.dump_traceback_later(60, exit=True)
+    model = nn.Linear(2, 2)
+    state = State([model], [torch.optim.SGD(model.parameters())], {})
+    for allocations in range(30):
+        threading.Thread(target=time.sleep, args=[60], daemon=True).start()
+        gc.set_threshold(10**6)
+        garbage = [threading.local()]
+        garbage.append(garbage)
+        del garbage
+        gc.set_threshold(gc.get_count()[0] + allocations)
+        Reach.of(state, [], [])
+
+
+def test_looking_for_other_threads_does_not_deadlock():
+    on_ranks(1, walks_beside_garbage)
 
 
 def wrong_loss_in_a_meter(me):

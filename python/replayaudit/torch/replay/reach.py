@@ -72,6 +72,18 @@ _WRAPPERS = partial, property, staticmethod, classmethod, type(functools.cache(l
 _ABSENT = object()
 
 
+@contextlib.contextmanager
+def _without_collection() -> Iterator[None]:
+    """Python 3.11 can deadlock if it collects garbage while it lists the threads' frames."""
+    was_on = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_on:
+            gc.enable()
+
+
 class Reach:
     """That state as it is now."""
 
@@ -91,6 +103,7 @@ class Reach:
             self._keep(value, writable)
 
     @classmethod
+    @_without_collection()
     def of(cls, state: State, functions: Iterable[Any], callbacks: Iterable[Any]) -> "Reach":
         """What `callbacks` reach is left alone, since the audit calls them between replays."""
         stacks = [list(_stack_of(each)) for each in _other_threads()]
