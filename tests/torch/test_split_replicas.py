@@ -161,6 +161,27 @@ def test_a_one_off_makes_a_suspect_of_its_chip_and_is_not_applied(job):
     assert weights == job.train(audited=False)
 
 
+def pipeline_that_errs_as_it_starts(replicas, within):
+    """Rank 2 gets one bit wrong in its first micro-batch after the trial run."""
+    model, gradient = pipeline(replicas, within)
+    counter = os.open(__file__, os.O_RDONLY)  # Like a chip's state, its position is out of reach.
+
+    def strike(_module, _inputs, output):
+        if os.lseek(counter, 1, os.SEEK_CUR) == 2 and torch.distributed.get_rank() == 2:
+            output.data.view(torch.int32)[0, 0] ^= 1 << 21
+
+    for part in model.values():
+        part[1].register_forward_hook(strike)
+    return model, gradient
+
+
+def test_a_one_off_in_a_pipelines_first_step_is_not_put_down_to_its_trial_run(tmp_path, service):
+    job = Job(tmp_path, service, pipeline_that_errs_as_it_starts, 2)
+    weights, job.layout = job.train(), (pipeline, 2)
+    assert (job.named, job.suspects) == (set(), {"c"})
+    assert weights == job.train(audited=False)
+
+
 def test_a_trial_run_that_compiles_does_no_harm(tmp_path, service):
     job = Job(tmp_path, service, compiled_pipeline, 2)
     assert job.train() == job.train(audited=False)

@@ -367,6 +367,32 @@ def has_pipeline_stage() -> bool:
     return any(type(each) in kinds for each in gc.get_referrers(*kinds))
 
 
+@contextmanager
+def around_trial_runs(context: Callable[[], Any]) -> Iterator[None]:
+    """A pipeline makes one to learn its shapes: in its first step, and after an evaluation.
+
+    `context` is a function that `contextmanager` has decorated.
+    """
+    module = sys.modules.get("torch.distributed.pipelining.schedules")
+    places = [
+        (getattr(module, kind), name)
+        for kind, name in (
+            ("PipelineScheduleSingle", "_initialize_stage"),
+            ("PipelineScheduleMulti", "_initialize_stages"),
+        )
+        if module
+    ]
+    originals = [vars(kind)[name] for kind, name in places]
+
+    for (kind, name), original in zip(places, originals, strict=True):
+        setattr(kind, name, context()(original))
+    try:
+        yield
+    finally:
+        for (kind, name), original in zip(places, originals, strict=True):
+            setattr(kind, name, original)
+
+
 def compiled_modules() -> list[ModuleType]:
     """The Python modules that Inductor has generated and loaded so far."""
     cache = sys.modules.get("torch._inductor.codecache")

@@ -41,7 +41,7 @@ class Overrides:
     """They stay registered until `remove`, since other threads may be using the dispatcher."""
 
     def __init__(self, device: torch.device) -> None:
-        self._listener: Listener | None = None
+        self.listener: Listener | None = None
         #: Is given the operator of each collective that the listener is about to get.
         self.before_collective: Callable[[Any], None] | None = None
         self._device, self._job_thread, self._thread = device, 0, _Thread()
@@ -68,7 +68,7 @@ class Overrides:
 
     def listen(self, listener: Listener | None) -> None:
         """Sends it the calls of this thread and of autograd's, but not those of a data loader's."""
-        self._listener, self._job_thread = listener, threading.get_ident()
+        self.listener, self._job_thread = listener, threading.get_ident()
 
     def would_get(self, func: Any, args: Sequence[Any]) -> bool:
         """Whether a call ends in an override. One on meta or sparse tensors, say, does not."""
@@ -82,7 +82,7 @@ class Overrides:
     def hand_over(
         self, func: Any, run: Callable[..., Any], args: Sequence[Any], kwargs: dict[str, Any]
     ) -> Any:
-        thread, listener = self._thread, self._listener
+        thread, listener = self._thread, self.listener
         if not listener or thread.inside or internals.is_compiling():
             return run(*args, **kwargs)
         if threading.get_ident() != self._job_thread and not internals.in_backward():

@@ -3,10 +3,11 @@
 Nothing here waits for the device. What is still there is read in one go, by `resolve`.
 """
 
+import contextlib
 import statistics
 import threading
 from collections import Counter
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from functools import partial
 from typing import Any
 
@@ -118,6 +119,17 @@ class Recorder:
                     self._weights.append(weight)
                     ends = torch.aminmax(part)
                     self._extremes += map(float if part.is_cpu else Tensor.double, ends)
+
+    @contextlib.contextmanager
+    def leaving_out(self) -> Iterator[None]:
+        """Keeps the kernels and autograd's operators that run in it from showing in the claim."""
+        thread, count, ran = threading.get_ident(), internals.node_count(), KERNELS.ran
+        try:
+            yield
+        finally:
+            KERNELS.ran = ran
+            if thread in self._node_counts:
+                self._node_counts[thread] += internals.node_count() - count
 
     def resolve(self, *others: list[Fingerprint]) -> None:
         lists = self.claim.values, self._failed, self._extremes, self._tolerances

@@ -273,7 +273,7 @@ class GradientAudit:
             ignored.add(Difference.CODE)
         for run in sample.runs:
             difference = first.about_me.compare(run.about_me)
-            # A first run may do more, as a pipeline's does to learn shapes. Then gradients decide.
+            # A first run may do more, such as filling a cache. Then gradients decide.
             if comparable and not run.shift and run.about_me.kinds != first.about_me.kinds:
                 difference = Difference.NONE
             differs |= run.alarmed or difference not in ignored

@@ -177,7 +177,7 @@ class StepInquest:
         assert self._second_try
         codes = self._second_try.about_me.codes
         same_graphs = first.compiled and first.kernels == self._second_try.kernels
-        if same_graphs and len(codes) == len(mine.claim.codes):  # A pipeline's first run does more.
+        if same_graphs and len(codes) == len(mine.claim.codes):  # A first run may do more.
             mine.claim.codes = codes
         right, wrong = self._dissent()
         self._trace([each for each in wrong if not _wavered(each, right)], not first.sums["alarms"])

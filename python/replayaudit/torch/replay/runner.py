@@ -188,6 +188,7 @@ class Runner:
                     stack.enter_context(internals.noting_lack_of_memory(note))
                 if self._lockstep and not gradient.replaying:
                     stack.enter_context(self._lockstep.learning())
+                stack.enter_context(internals.around_trial_runs(self._trial_run))
                 stack.enter_context(self.watching(gradient.step, during, self._listener(), tracing))
                 yield run
         finally:
@@ -294,6 +295,20 @@ class Runner:
             raise
         finally:
             timer.cancel()
+
+    @contextlib.contextmanager
+    def _trial_run(self) -> Iterator[None]:
+        """No replay repeats a pipeline's trial run, and training uses none of its values."""
+        recorder, listener = self._recorder, self.overrides.listener
+        assert recorder
+        self._recorder = None
+        self.overrides.listen(recorder.exchange.on_call)
+        try:
+            with recorder.leaving_out():
+                yield
+        finally:
+            self._recorder = recorder
+            self.overrides.listen(listener)
 
     def _note_draws(self) -> None:
         assert self._recorder

@@ -179,7 +179,7 @@ class Verifier:
     def check(self, gradient: Gradient, run: Run) -> None:
         (step_log, entry), own = self._proof.at(gradient.step), run.about_me.portable()
         logged = replace(own, values=entry.values())
-        # The first step after a start may have other entries, such as a pipeline's trial messages.
+        # The first step after a start may have other entries, such as those that fill a cache.
         differs = len(own.values) == len(logged.values) and own.values != logged.values
         kind = own.kinds[own.first_difference(logged)] if differs else None
         self._signs = {
