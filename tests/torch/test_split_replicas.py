@@ -214,3 +214,10 @@ def test_a_lane_that_is_stuck_in_one_stages_kernel_names_its_chip(tmp_path, serv
     job = Job(tmp_path, service, compiled_last_stage, 6)
     job.train(STUCK_IN_A_KERNEL, replay_share=1)
     assert job.named == {"f"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no witness gets the same source")
+def test_so_does_one_in_a_kernel_that_witnesses_cannot_generate(tmp_path, service):
+    job = Job(tmp_path, service, last_stage_compiled_in_its_own_way, 6)
+    job.train(STUCK_IN_A_KERNEL, replay_share=1)
+    assert job.named == {"f"}
