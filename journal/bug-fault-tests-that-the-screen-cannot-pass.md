@@ -1,11 +1,12 @@
-# Three fault tests that the screen does not pass in their strict form
+# A flip after a product's rounding was missed on a CPU
 
-**These bugs are open.** Each strict form is an expected failure.
+**How it showed.** Three fault tests failed in their strict form. Two were about [sums](bug-small-error-in-a-sum-is-never-seen.md) and [fingerprints](bug-wrong-fingerprint-stops-or-taints-a-sound-job.md).
+In the third, a bit flipped in a product's 16-bit result, and its check passed.
 
-| Test | What happens, and why |
-|---|---|
-| `test_a_bit_that_flips_on_its_way_into_a_sum_names_its_chip` in `tests/torch/test_llama.py` | At the default share the lowest bit of a summand may flip unseen. It is far within the tolerance of the check of sums, and a collective is no call that two other hosts could replay. |
-| `test_such_wrong_prints_make_no_other_chip_a_suspect`, there too | A wrong fingerprint of a message does not show whether its sender or its receiver erred, so the whole group is suspected. |
-| `test_any_flip_of_the_rounded_result_is_caught[c]` in `tests/torch/test_products.py` | A CPU rounds and checks a product in one pass, so the check does not read the rounded result again. |
+**Cause.** One pass rounded and checked each span of a row while it was in the first cache. Nothing read the result again.
 
-No fix was tried for these.
+**Fix.** That pass also takes a weighted sum of the rounded bits. The check reads the whole result again, and compares.
+
+**Test.** `test_any_flip_of_the_rounded_result_is_caught` in `tests/torch/test_products.py`, as it first stood.
+
+**Cost.** One more read of each checked 16-bit result.

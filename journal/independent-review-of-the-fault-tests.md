@@ -17,6 +17,8 @@ No xfail is left, and a test skips only for a missing tool. No test tolerates a 
 
 ## Still looser, though the design does not ask for it
 
+The rows on [sums](bug-small-error-in-a-sum-is-never-seen.md) and [fingerprints](bug-wrong-fingerprint-stops-or-taints-a-sound-job.md) have been mended since, and so has [the flip after a rounding](bug-fault-tests-that-the-screen-cannot-pass.md).
+
 | | Measured |
 |---|---|
 | **A small error that repeats in an all-reduce is applied even at `replay_share=1`** | No alarm, other weights, and `screened`: for bit 0 of 64 sums under DDP, and bit 14 of 4 sums or summands under tensor parallelism. 8223030 named the chip for a summand. That test now passes because its flip is rounded away |

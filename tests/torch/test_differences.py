@@ -194,6 +194,37 @@ def test_a_small_error_that_repeats_in_a_sum_over_replicas_is_not_applied(tmp_pa
     assert got.error and list(got.states) == [1, 2] and not got.named
 
 
+def small_error_in_a_sum(me, where):
+    """From step 4, rank 1 gets low bits wrong: once, or always, or in sums of one length."""
+
+    def spoil(tensors, *_):
+        terms = tensors[0]
+        if not (me.rank == 1 and NOW["step"] >= 4 and terms.dtype == torch.float32):
+            return
+        long = where == "in long sums" and terms.numel() == 3168
+        if where == "always" or long or (where == "once" and once_in(4)):
+            for place in range(1024):
+                flip(terms, 0, place)
+
+    override("c10d::allreduce_", spoil)
+    me.train(DDP(mlp()))
+
+
+@pytest.mark.parametrize(
+    ("where", "share", "steps"), [("once", 0, 6), ("always", 0, 3), ("in long sums", 1, 3)]
+)
+def test_no_small_error_in_a_sum_is_applied(tmp_path, where, share, steps):
+    got = run(tmp_path, small_error_in_a_sum, where, replay_share=share)
+    assert got.strikes and (len(got.states), got.named) == (steps, set())
+    assert not got.first_difference(run(tmp_path, small_error_in_a_sum, "", audited=False))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sum's twin has the same error")
+def test_nor_is_one_that_repeats_in_just_one_sum_between_samples(tmp_path):
+    got = run(tmp_path, small_error_in_a_sum, "in long sums")
+    assert not got.first_difference(run(tmp_path, small_error_in_a_sum, "", audited=False))
+
+
 def misprint(me):
     """Rank 1 gets one fingerprint of a right gradient wrong, as the update of step 4 begins."""
     right = fingerprint._native

@@ -283,8 +283,11 @@ def test_it_takes_two_replays_to_name_the_auditor_of_a_sharded_update(tmp_path, 
     job.train(fault("h1w0", 2, output="evidence", **every_replay))
     records = spooled(spools, "h0")
     case_files = [record.case_file for record in records if record.HasField("case_file")]
-    assert case_files
+    assert any(case_file.claims for case_file in case_files)
     for case_file in case_files:
+        if "two fingerprints for the same bytes" in case_file.note:  # It accuses nobody.
+            assert ([chip.name for chip in case_file.suspects], case_file.claims) == (["h1w0"], [])
+            continue
         assert len({c.chip.host for c in case_file.claims if c.replay} - {"h1"}) == 2
 
 
@@ -325,14 +328,12 @@ def test_wrong_prints_of_right_values_that_do_not_repeat_make_a_suspect(tmp_path
     job = Job(tmp_path, service, "tp", steps=6, on_named="continue", replay_share=1)
     wrong = {"id": "c", "chips": ["h1w0"], "output": "evidence", "every": 1}
     assert final(job.train(wrong | {"on_recompute": "correct"})) == job.unaudited()
-    # A wrong print of a message makes suspects of its whole group.
-    assert job.named == [] and "h1w0" in job.suspects
+    assert (job.named, job.suspects) == ([], {"h1w0"})
     later = fault("h1w0", 3, **LARGE)
     job.train(later, resume="attempt-1-step-0", steps=4)
     assert job.named == [("h1w0", 3)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its whole group is suspected")
 def test_such_wrong_prints_make_no_other_chip_a_suspect(tmp_path, service):
     job = Job(tmp_path, service, "tp", steps=6, on_named="continue", replay_share=1)
     wrong = {"id": "c", "chips": ["h1w0"], "output": "evidence", "every": 1}
@@ -346,8 +347,26 @@ def test_wrong_prints_that_never_repeat_in_a_second_run_show_their_chip(
 ):
     job = Job(tmp_path, service, "tp", steps=8, on_named=on_named, replay_share=1)
     job.train({"id": "c", "chips": ["h1w0"], "output": "evidence", "onset": 4, "every": 1})
-    named = {chip for chip, _ in job.named}
-    assert named == {"h1w0"} or (not named and "h1w0" in job.suspects)
+    assert job.suspects | {chip for chip, _ in job.named} == {"h1w0"}
+    assert "tainted" not in job.grades.values()
+
+
+@pytest.mark.parametrize(
+    ("parallel", "on_named", "again"),
+    [
+        ("tp", "repair", "identical"),
+        ("tp", "continue", "correct"),
+        ("ddp", "continue", "identical"),
+        ("fsdp", "continue", "identical"),
+    ],
+)
+def test_wrong_prints_in_every_step_spoil_nothing(tmp_path, service, parallel, on_named, again):
+    job = Job(tmp_path, service, parallel, steps=6, on_named=on_named)
+    spare_from_samples(job, 3)
+    wrong = {"id": "c", "chips": ["h1w0"], "output": "evidence", "every": 1, "on_recompute": again}
+    assert final(job.train(wrong)) == job.unaudited()
+    assert [grade for name, grade in job.grades.items() if name.endswith("-6")] == ["screened"]
+    assert job.suspects | {chip for chip, _ in job.named} == {"h1w0"}
 
 
 def test_a_chip_that_errs_after_a_bad_value_reached_it_is_named_too(tmp_path, service):
@@ -357,26 +376,42 @@ def test_a_chip_that_errs_after_a_bad_value_reached_it_is_named_too(tmp_path, se
     assert sorted(job.named) == [("h0w0", 3), ("h2w0", 3)]
 
 
+@pytest.mark.parametrize("share", [0, 1])
 @pytest.mark.parametrize("parallel", ["fsdp", "tp"])
 @pytest.mark.parametrize("again", ["correct", "identical"])
-def test_a_bit_that_flips_on_its_way_into_a_sum_does_no_harm(tmp_path, service, parallel, again):
-    job = Job(tmp_path, service, parallel, replay_share=1)
+def test_a_bit_that_flips_on_its_way_into_a_sum_is_not_applied_and_shows_its_chip(
+    tmp_path, service, parallel, again, share
+):
+    """No other host had that summand, so only a fault in a call can name the chip."""
+    job = Job(tmp_path, service, parallel, replay_share=share)
+    spare_from_samples(job, 3)
     record = job.train(fault("h1w0", 3, output="grad_after_evidence", bits=[0], on_recompute=again))
-    if (parallel, again) == ("fsdp", "identical"):
-        assert (record.codes, job.suspects) == ({STOPPED}, {"h1w0"})
-    else:  # The sum rounds it away. With one replica, only a second try that differs shows it.
+    assert (job.named, job.suspects) == ([], {"h1w0"})
+    assert {line["step"] for line in record.of("alarm")} == {3}
+    if again == "identical":
+        assert record.codes == {STOPPED}
+        assert all(int(name.split("-")[-1]) < 3 for name in job.grades)
+    else:
         assert final(record) == job.unaudited()
-        assert record.of("alarm") or again == "identical"
-    assert job.named == []
+    if not share:
+        assert job.train(fault("h1w0", 2, **LARGE), resume="attempt-1-step-0").codes == {STOPPED}
+        assert job.named == [("h1w0", 2)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no check follows a summand's bits")
-@pytest.mark.parametrize("parallel", ["fsdp", "tp"])
-@pytest.mark.parametrize("again", ["correct", "identical"])
-def test_a_bit_that_flips_on_its_way_into_a_sum_names_its_chip(tmp_path, service, parallel, again):
+@pytest.mark.parametrize(
+    ("parallel", "output", "again"),
+    [("ddp", "grad_after_evidence", "identical"), ("fsdp", "reduction_sum", "correct")],
+)
+def test_the_lowest_bits_of_a_sum_are_not_applied(tmp_path, service, parallel, output, again):
     job = Job(tmp_path, service, parallel)
-    wrong = fault("h1w0", 3, output="grad_after_evidence", bits=[0], on_recompute=again)
-    assert (job.train(wrong).codes, job.named) == ({STOPPED}, [("h1w0", 3)])
+    spare_from_samples(job, 3)
+    record = job.train(fault("h1w0", 3, output=output, bits=[0], elements=64, on_recompute=again))
+    assert (job.named, job.suspects) == ([], {"h0w0", "h1w0", "h2w0"})
+    if again == "identical":
+        assert record.codes == {STOPPED}
+        assert all(int(name.split("-")[-1]) < 3 for name in job.grades)
+    else:
+        assert final(record) == job.unaudited()
 
 
 def test_a_damaged_tally_is_counted_again_and_a_damaged_file_spoils_one_checkpoint(
@@ -435,7 +470,8 @@ def test_only_those_in_a_wrong_collective_are_suspected(
     ],
 )
 def test_verify_finds_what_the_screen_misses(tmp_path, service, parallel, how, suspects):
-    job = Job(tmp_path, service, parallel, steps=6)
+    level = {"level": "light"} if how["output"] == "reduction_sum" else {}  # or the sum has a twin
+    job = Job(tmp_path, service, parallel, steps=6, **level)
     spare_from_samples(job, 3)
     assert not job.train(fault("h1w0", 3, **how)).of("alarm")
     assert job.train(verify="attempt-1-step-2").codes == {FINISHED}

@@ -40,17 +40,19 @@ def job(rank, coordinator, root, fault, replay_share, resume=None):
     layers.forward = lambda x: checkpoint(block, x, use_reentrant=False)
     model, said = nn.parallel.DistributedDataParallel(layers), []
     optimizer = torch.optim.SGD(model.parameters(), 0.01)
-    chip = Passing() if resume else faulty_chip.Chip()
+    chip = Passing() if fault == "one call" else faulty_chip.Chip()
     logging.getLogger("replayaudit").addFilter(lambda each: said.append(each.getMessage()))
 
     def block(x):
         return layers[2](layers[1](Attention.apply(layers[0](x)).tanh()).relu())
 
     def gradient(batch):
-        once = fault == "once" and rank == 1 and done == 5 and not audit.replaying
+        due = rank == 1 and done == 5 and not audit.replaying
+        once = due and fault in ("once", "one call")
         with chip.wrong("tanh") if once else contextlib.nullcontext():
             loss = model(batch).square().sum()
-        loss.backward()
+        with chip.wrong("tanh") if due and fault == "recomputed" else contextlib.nullcontext():
+            loss.backward()
 
     with chip:
         options = {"replay_share": replay_share, "resume": resume}
@@ -78,7 +80,8 @@ def test_a_chip_is_named_on_the_forward_pass(tmp_path):
     assert on_ranks(3, job, tmp_path, "for good", 1)[0][0] == (["h1"], [], 6)
 
 
-def test_a_one_off_there_makes_a_suspect_that_is_named_at_its_next_fault(tmp_path):
+@pytest.mark.parametrize("next_fault", ["once", "one call", "recomputed"])
+def test_a_one_off_there_makes_a_suspect_that_is_named_at_its_next_fault(tmp_path, next_fault):
     assert on_ranks(3, job, tmp_path, "once", 0)[0][0] == ([], ["h1"], 6)
     start = tmp_path / "run" / "attempt-1-step-0"
-    assert on_ranks(3, job, tmp_path, "once", 0, start)[0][0] == (["h1"], [], 6)
+    assert on_ranks(3, job, tmp_path, next_fault, 0, start)[0][0] == (["h1"], [], 6)

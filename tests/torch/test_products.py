@@ -155,13 +155,7 @@ def test_99_in_100_flips_that_change_the_result_are_caught(name):
     assert changed > 180 and caught >= 0.99 * changed
 
 
-ONE_PASS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the C rounds and checks in one pass"
-)
-
-
 @pytest.mark.parametrize("dtype", [BF16, F16])
-@pytest.mark.parametrize("path", ["plain", pytest.param("c", marks=ONE_PASS)], indirect=True)
 def test_any_flip_of_the_rounded_result_is_caught(dtype, path):
     product = on_sums(*call("mm", dtype))
     for bit in range(16):

@@ -164,7 +164,6 @@ def test_a_wrong_print_of_a_right_state_changes_no_weight_and_shows_only_its_chi
     assert on_ranks(3, job, tmp_path / "a", "misprints") == on_ranks(3, job, tmp_path / "b", "")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken for a wrong state")
 def test_wrong_prints_of_a_right_state_do_not_stop_the_job(tmp_path):
     ended = on_ranks(3, job, tmp_path / "a", "misprints", None, "stop")
     assert ended == on_ranks(3, job, tmp_path / "b", "")

@@ -25,7 +25,14 @@ from replayaudit.manager import Manager
 from replayaudit.replay.inquest import Finding, reasons_in
 from replayaudit.torch import internals, preflight
 from replayaudit.torch.check.coverage import Coverage, Coverages
-from replayaudit.torch.check.fingerprint import Fingerprint, combine, is_wrapper, local, resolve
+from replayaudit.torch.check.fingerprint import (
+    Fingerprint,
+    Rehashing,
+    combine,
+    is_wrapper,
+    local,
+    resolve,
+)
 from replayaudit.torch.check.held import Held, Recheck, unchanged_among
 from replayaudit.torch.check.levels import Level
 from replayaudit.torch.check.update import UpdateCheck
@@ -133,6 +140,7 @@ class Stepper:
         #: Is open while a gradient or an update is being watched.
         self._watching = contextlib.ExitStack()
         self._has_updated, self._sampled_bytes, self._key = False, 0, world.folder.key()
+        self._told_of_wavering = False
 
     def begin_micro_batch(self, function: Callable[..., Any] | None, call: Any) -> None:
         """The caller then runs `function` with the arguments in `call`."""
@@ -231,6 +239,7 @@ class Stepper:
             update.check.twice = self._level.update or bool(update.check.sampler)
         if update.to_step:
             return
+        update.check.exchange.sums_twice = False  # From here on, only some ranks may be watching.
         # Master weights are yet to be copied to the model, and averages of weights to be updated.
         # And a compiled function must end under the dispatch modes that it began under.
         goes_on = update.check.sampler or self._state.has_masters() or self._state.extra_tensors()
@@ -343,6 +352,7 @@ class Stepper:
         gradients = {name: local(each) for name, each in state.named_gradients().items()}
         spares = sum(each.nbytes for each in gradients.values()) <= self._spare_bytes
         check = UpdateCheck(state.device, self.held, gradients, twice, limit, spares, sampler)
+        check.exchange.sums_twice, check.exchange.sums.step = self._runner.sums_twice, step
         self._update = Update(check, entry, grade, set(map(id, state.optimizers)))
         self._update.buffers = self._update.saved = fingerprints_of(state.buffers())
         if FRAMEWORK in self.step_log.setup:
@@ -370,10 +380,14 @@ class Stepper:
             disputes=bool(dispute),
             abstained=self._witness.abstained_at == world.step,
             replicas=replicas.vote(self.state_fingerprints),
+            wavered=(wavered := Rehashing.wavered and not self._told_of_wavering),
             **exchange_fields(check.exchange, wrong_sums),
         )
         if sums["unanswered"]:
             refuse(world, UNANSWERED)
+        if sums["wavered"] and not self._verifier:
+            CallInquest(self._witness, "").report_wrong_fingerprints(wavered)
+            self._told_of_wavering |= wavered
         reasons = reasons_in(sums | {"exchange": exchange_failed(sums)})
         inquest = UpdateInquest(self._witness, self._state, replicas, self._response)
         if self._verifier:

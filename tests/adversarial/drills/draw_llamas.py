@@ -132,24 +132,37 @@ def loud(drawn, fault):
 
 
 def within_tolerance(drawn, record, fault):
-    """Only operators and sums have a tolerance, and once an alarm is raised it excuses nothing."""
+    """Operators have a tolerance, as sums do with no screen. It excuses nothing after an alarm."""
     (job,) = drawn["run"]
     screened = fault["output"] in OPERATORS and job.get("replay_share") != 1
-    summed = untraced(fault) and job["parallel"] != "pp"
+    summed = untraced(fault) and job["parallel"] != "pp" and job.get("audit") == "replay"
     if (fault["output"], job["parallel"]) == ("grad_after_evidence", "fsdp"):
-        summed = job.get("replay_share") != 1  # A claim shows what goes into a reduce-scatter.
-    # A sum that is wrong anew in every run looks like a script that draws its own random numbers.
-    if summed and plan_of(drawn, fault)["on_recompute"] == "different" and by_sample(record, fault):
-        return (fault["output"], job["parallel"]) == ("reduction_sum", "tp")
+        summed &= job.get("replay_share") != 1  # A claim shows what goes into a reduce-scatter.
     return ((screened and not loud(drawn, fault)) or summed) and not noticed(record, fault)
+
+
+def at_rest(drawn, fault):
+    in_memory = fault["output"] in UPDATE and "when" in plan_of(drawn, fault)
+    return fault["output"] == "reduced_grad" or in_memory
+
+
+def beyond_replays(drawn, fault):
+    """It is in a collective, or in memory of which no two other hosts have a copy."""
+    (job,) = drawn["run"]
+    outvoted = job["parallel"] == "ddp" or (job["parallel"], job["hosts"]) == ("hsdp", 3)
+    return untraced(fault) or (at_rest(drawn, fault) and not outvoted)
+
+
+def comes_back(drawn, fault):
+    plan = plan_of(drawn, fault)
+    return plan["on_recompute"] != "correct" or "every" in plan
 
 
 def wide_at_rest(drawn, fault):
     """More than one bit changed in memory, or a sign did. A script could have done that."""
     plan = plan_of(drawn, fault)
     one_bit = plan["op"] == "flip" and plan["elements"] == 1 and plan["bits"] != [31]
-    at_rest = fault["output"] == "reduced_grad" or (fault["output"] in UPDATE and "when" in plan)
-    return at_rest and not one_bit
+    return at_rest(drawn, fault) and not one_bit
 
 
 def only_suspected(drawn, record, fault):
@@ -162,6 +175,8 @@ def only_suspected(drawn, record, fault):
     if any(point(v) == point(fault) and v["chip"] != fault["chip"] for _, v in verdicts):
         return fault["step"] == first and by_sample(record, fault)  # That case explained the step.
     one_off = fault["output"] in OPERATORS and plan["on_recompute"] == "correct"
+    if one_off and fault["output"] not in PRODUCTS and fault["step"] == first:
+        return noticed(record, fault)  # No call was captured. From now on they all are.
     few_replicas = job["parallel"] not in ("ddp", "fsdp", "hsdp")
     return by_sample(record, fault) and one_off and (fault["step"] == first or few_replicas)
 
@@ -206,7 +221,7 @@ def excuses(drawn, outcome):
     (job,), record, said = drawn["run"], Run(outcome.history, "r"), outcome.output
     for chip in {fault["chip"] for fault in record.tainting}:
         if all(
-            untraced(fault)
+            (beyond_replays(drawn, fault) and noticed(record, fault))
             or only_suspected(drawn, record, fault)
             or within_tolerance(drawn, record, fault)
             or killed_first(record, fault)
@@ -220,7 +235,8 @@ def excuses(drawn, outcome):
         if all(within_tolerance(drawn, record, fault) for fault in applied):
             yield "finished tainted"
     last = [fault for fault in record.tainting if fault["attempt"] == max(record.attempts)]
-    if any((untraced(f) or wide_at_rest(drawn, f)) and noticed(record, f) for f in last):
+    unnamed = (f for f in last if beyond_replays(drawn, f) or wide_at_rest(drawn, f))
+    if any(comes_back(drawn, f) and noticed(record, f) for f in unnamed):
         yield "the job did not finish"  # It comes back in every attempt.
     # What a sample finds withdraws the steps since the last one that passed. If every step has one,
     # there are such steps only where another faulty chip was a witness.

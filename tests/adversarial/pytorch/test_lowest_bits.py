@@ -17,7 +17,8 @@ def lowest_bit(output, elements):
 
 @pytest.mark.parametrize(("parallel", "output", "elements"), FLIPS)
 def test_nothing_after_a_lowest_bit_is_clean(tmp_path, service, parallel, output, elements):
-    job = Job(tmp_path, service, parallel, steps=4, model_seed=7310)
+    level = {"level": "light"} if output == "reduction_sum" else {}  # or it never gets that far
+    job = Job(tmp_path, service, parallel, steps=4, model_seed=7310, **level)
     spare_from_samples(job, 3)
     trained = job.train(lowest_bit(output, elements))
     if (trained.codes, elements) == ({STOPPED}, 64):  # One of so many may fail a check.
@@ -40,6 +41,15 @@ def test_nothing_after_a_lowest_bit_is_clean(tmp_path, service, parallel, output
     else:  # No claim holds a sum, so all that have applied it are suspects.
         assert "h2w0" in job.dissent_suspects
     assert "attempt-1-step-2" in service.offer(job.run)
+
+
+@pytest.mark.parametrize(("parallel", "output", "elements"), [f for f in FLIPS if "sum" in f[1]])
+def test_the_lowest_bit_of_a_sum_stops_the_job(tmp_path, service, parallel, output, elements):
+    job = Job(tmp_path, service, parallel, steps=4, model_seed=7310)
+    spare_from_samples(job, 3)
+    assert job.train(lowest_bit(output, elements)).codes == {STOPPED}
+    assert (job.named, max(job.grades)) == ([], "attempt-1-step-2")
+    assert "h2w0" in job.suspects
 
 
 @pytest.mark.parametrize(("parallel", "output", "elements"), [f for f in FLIPS if "grad" in f[1]])

@@ -37,7 +37,10 @@ def test_a_wrong_fingerprint_that_repeats_names_its_chip(
     assert [chip for chip, _ in job.named] == ["h1w0"]
     if on_named == "repair":
         assert [grade for name, grade in job.grades.items() if name.endswith("-6")] == ["screened"]
-    else:  # It cannot show that its first gradients were right, and the job went on from them.
-        later = {grade for name, grade in job.grades.items() if int(name.split("-")[-1]) >= onset}
-        assert later == {"tainted"}
+    else:  # Wrong prints that were put right taint nothing. The one that names it may.
+        earlier, later = set(), set()
+        for name, grade in job.grades.items():
+            (earlier if int(name.split("-")[-1]) < job.named[0][1] else later).add(grade)
+        redone = any(not name.startswith("attempt-1-") for name in job.grades)
+        assert (earlier, later) == ({"screened"}, {"screened" if redone else "tainted"})
     assert final(record) == job.unaudited()

@@ -69,7 +69,8 @@ class Coverages:
         """
         level, world = self._level, self._world
         shares = recorder.checked_share(), recorder.seen_share(), recorder.tolerance()
-        self._steps.append(Coverage(*shares, tuple(self._unseen(bool(learned.trusted), samples))))
+        unseen = self._unseen(bool(learned.trusted), samples, recorder.exchange.sums_twice)
+        self._steps.append(Coverage(*shares, tuple(unseen)))
         screened = bool(level.checksums) and not self.short
         if self.falls_short(recorder) and world.lineage.grade == Grade.screened:
             log.warning(
@@ -96,7 +97,7 @@ class Coverages:
             )
             lineage.screening.CopyFrom(Screening.FromString(worst))
 
-    def _unseen(self, recomputes: bool, samples: bool) -> Iterable[str]:
+    def _unseen(self, recomputes: bool, samples: bool, sums_twice: bool) -> Iterable[str]:
         level = self._level
         if self.foreign_code:
             yield "errors in kernels that witnesses lack, and cannot generate for themselves"
@@ -122,5 +123,6 @@ class Coverages:
         yield f"a one-off error in the backward pass of {but}norms and activations, unless huge"
         yield "a one-off error in code that is not PyTorch's own, such as NumPy's"
         yield "until the next sample, an error outside products that the chip always repeats"
-        yield "a small error in a sum over ranks"
+        repeated = " that the chip always repeats" if sums_twice else ""
+        yield f"a small error in a sum over ranks{repeated}"
         yield "errors in what the script computes outside the gradient and the update"

@@ -2,7 +2,7 @@
 
 For a collective that only copies, each message must arrive with the fingerprint that it left with.
 Each rank adds up its fingerprints with weights that cancel over the group if all copies are exact,
-and the tally sums those. A sum over ranks is checked against an error bound instead (sums.py).
+and the tally sums those. A sum over ranks is checked in other ways (sums.py).
 """
 
 import threading
@@ -14,17 +14,21 @@ import torch
 
 from replayaudit.digest import draw
 from replayaudit.torch import internals
-from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint
+from replayaudit.torch.check.fingerprint import Fingerprint, sure_fingerprint
 from replayaudit.torch.check.sums import Sums
 from replayaudit.torch.record import parcel
-from replayaudit.torch.record.collectives import OPERATORS, Collective, WatchedWork
+from replayaudit.torch.record.collectives import OPERATORS, Collective, WatchedWork, call_at_return
 
 
 class Exchange:
     """This rank's terms for the collectives of one run of the gradient, or of one update."""
 
-    def __init__(self, device: torch.device) -> None:
-        self.sums = Sums(device)
+    def __init__(self, device: torch.device, sums_twice: bool = False) -> None:
+        """`sums_twice` adds collectives, so it must be the same on all ranks that share a sum."""
+        self.sums, self.sums_twice = Sums(device), sums_twice
+        #: The fingerprints of summands as the job gave them, and as they were sent.
+        self._given: list[Fingerprint] = []
+        self._sent: list[Fingerprint] = []
         self.fingerprints: list[Fingerprint] = []
         self._weights: list[tuple[str, int]] = []
         #: For each all-gather, where the fingerprints of this rank's part are.
@@ -54,22 +58,46 @@ class Exchange:
             if all(map(parcel.has_memory, call.received)):
                 with self._lock:
                     self._arrived(call)
+                    if negated:
+                        self.sums.compare(call.group.group_name, call.received, negated)
+                    # A functional sum that is done before it returns must return what was checked.
+                    if negated and call_at_return(lambda: self._add(call, call.received, -1)):
+                        self._add(call, call.received, 1)
                 then()
             else:
                 self._unread = True
 
+        launch_twin, negated, watched = None, list[torch.Tensor](), list[torch.Tensor]()
         with self._lock, internals.unwatched():
             self._leaving(call)
+            if self._has_twin(call):
+                watched = self._note_summands(call)
+                launch_twin, negated = call.negated()
         # Gloo's threads take a pointer to what is sent, which clears a held buffer's copy-on-write
         # flag (see held.py). Two that clear one flag at once crash, so this thread clears it first.
         for each in call.sent if call.pattern in ("gather", "broadcast") else ():
             if each.is_cpu:
                 each.untyped_storage().data_ptr()
-        call.sent = []  # or the job could not free them
-        result, handle = WatchedWork.put_in(launch(), arrived)
+        call.let_go()
+        result = launch()
+        with internals.unwatched():
+            self._sent += map(sure_fingerprint, watched)
+            twin = launch_twin and launch_twin()
+        result, handle = WatchedWork.put_in(result, arrived, twin)
         self._handles = [each for each in (*self._handles, handle) if not each.has_arrived]
         self.count += 1
         return result
+
+    def waiting(self) -> list[list[Fingerprint]]:
+        """What must be resolved before its tally."""
+        return [self.fingerprints, self._given, self._sent, *self.sums.differences.values()]
+
+    def changed_a_summand(self) -> bool:
+        return self._given != self._sent
+
+    def has_inexact_sum(self) -> bool:
+        """Whether a sum is wrong in any bit, or this rank's part of one."""
+        return self.changed_a_summand() or any(map(any, self.sums.differences.values()))
 
     def is_incomplete(self) -> bool:
         """Whether the job has not waited for all its collectives, so that none can be judged."""
@@ -88,6 +116,21 @@ class Exchange:
             totals[group] += draw(int(each)) * weight
         return totals
 
+    def _has_twin(self, call: Collective) -> bool:
+        negatable = all(each.element_size() > 1 for each in call.sent)  # as float8 is not
+        return self.sums_twice and bool(call.scale) and call.size > 1 and negatable
+
+    def _note_summands(self, call: Collective) -> list[torch.Tensor]:
+        """Returns those that the sum does not overwrite, to be read again after its launch."""
+        filled = {id(each.untyped_storage()) for each in call.received}
+        kept = [each for each in call.sent if id(each.untyped_storage()) not in filled]
+        if call.given is None or len(call.sent) != 1:
+            self._given += map(sure_fingerprint, kept)
+        else:
+            self._given.append(call.given)
+            self._sent += [] if kept else [sure_fingerprint(call.sent[0])]
+        return kept
+
     def _leaving(self, call: Collective) -> None:
         if call.pattern == "gather":
             self.shards.append(slice(at := len(self.fingerprints), at + len(call.sent)))
@@ -101,7 +144,7 @@ class Exchange:
                 self._add(call, [piece], -_route(call, call.index, to))
         elif call.scale:
             split = call.size if call.pattern == "scatter" and not call.sends_pieces else 1
-            self.sums.sent(call.group.group_name, call.size, call.sent, split)
+            self.sums.sent(call.group.group_name, call.size, call.sent, split, self._has_twin(call))
 
     def _arrived(self, call: Collective) -> None:
         if call.pattern in ("broadcast", "pair", "deal"):
@@ -120,7 +163,7 @@ class Exchange:
             self.sums.received(call.group.group_name, call.received, call.scale, share)
 
     def _add(self, call: Collective, tensors: Sequence[torch.Tensor], weight: int) -> None:
-        self.fingerprints += map(fingerprint, tensors)
+        self.fingerprints += map(sure_fingerprint, tensors)
         self.misfit += weight * sum(each.nbytes for each in tensors)
         self._weights += [(call.party, weight)] * len(tensors)
 

@@ -63,6 +63,8 @@ class Rehashing:
     """
 
     enabled = False
+    #: Whether this process has had two results for one fingerprint.
+    wavered = False
 
 
 @functools.cache
@@ -87,27 +89,32 @@ def tensors_in(value: Any) -> list[Tensor]:
     return found
 
 
-def fingerprint(tensor: Tensor) -> Fingerprint:
+def fingerprint(tensor: Tensor, sure: bool = False) -> Fingerprint:
     """Depends on every bit of a tensor's elements, and on their order."""
     if tensor.is_cpu and _is_dense(tensor):
-        return _of_host(_address(tensor), tensor.nbytes)
+        return _of_host(_address(tensor), tensor.nbytes, sure)
     with unwatched():
         tensor = local(tensor).detach()
         tensor = (tensor if tensor.layout == torch.strided else tensor.to_dense()).contiguous()
         if tensor.is_cpu or not tensor.numel():
-            return _of_host(_address(tensor), tensor.nbytes)
+            return _of_host(_address(tensor), tensor.nbytes, sure)
         scan = device_kernels().scan
         return scan(internals.address(tensor), tensor.nbytes, tensor.device)  # type: ignore[no-any-return]
 
 
-def fingerprints(tensors: Sequence[Tensor]) -> list[Fingerprint]:
+def sure_fingerprint(tensor: Tensor) -> Fingerprint:
+    """For one that others will rely on. A CPU takes it until two results agree."""
+    return fingerprint(tensor, sure=True)
+
+
+def fingerprints(tensors: Sequence[Tensor], sure: bool = False) -> list[Fingerprint]:
     """The same for many. On a GPU one launch takes them all, as shards are many and small."""
     together = [each for each in tensors if not each.is_cpu and each.numel() and _is_dense(each)]
     if len(together) < 2:
-        return list(map(fingerprint, tensors))
+        return [fingerprint(each, sure) for each in tensors]
     with unwatched():
         taken = dict(zip(map(id, together), device_kernels().scan_all(together), strict=True))
-    return [taken[id(each)] if id(each) in taken else fingerprint(each) for each in tensors]
+    return [taken[id(each)] if id(each) in taken else fingerprint(each, sure) for each in tensors]
 
 
 def bytes_of(storage: torch.UntypedStorage, start: int, stop: int) -> Tensor:
@@ -189,9 +196,9 @@ def _is_dense(tensor: Tensor) -> bool:
     return type(tensor) in _PLAIN and tensor.layout is torch.strided and tensor.is_contiguous()
 
 
-def _of_host(address: int, size_bytes: int) -> int:
+def _of_host(address: int, size_bytes: int, sure: bool) -> int:
     now: int = _native.scan(address, size_bytes, 0)
-    return _again(now, address, size_bytes) if Rehashing.enabled else now
+    return _again(now, address, size_bytes) if sure or Rehashing.enabled else now
 
 
 def _again(now: int, address: int, size_bytes: int) -> int:
@@ -203,4 +210,5 @@ def _again(now: int, address: int, size_bytes: int) -> int:
         now = (scaled * pow(2 * retry + 1, -1, 2**64) + 2**63) % 2**64 - 2**63
         if now in seen:
             break
+        Rehashing.wavered = True
     return now

@@ -9,7 +9,7 @@ gone its fingerprint is simply dropped. Only a pointer that was kept from earlie
 import contextlib
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
-from typing import ClassVar, cast
+from typing import cast
 from weakref import WeakKeyDictionary
 
 import numpy as np
@@ -19,10 +19,11 @@ from torch import Tensor, UntypedStorage
 from replayaudit.torch import internals
 from replayaudit.torch.check.fingerprint import (
     Fingerprint,
+    Rehashing,
     bytes_of,
-    fingerprint,
     fingerprints,
     packed,
+    sure_fingerprint,
 )
 from replayaudit.torch.record import parcel
 
@@ -62,17 +63,15 @@ class Recheck:
     name: str = ""
     #: Whether the spare copy shows what the tensor was, even if the first fingerprint is wrong.
     spare_decides: bool = False
-    #: Whether this chip has had a wrong fingerprint let off. Its next one makes it a suspect.
-    was_let_off: ClassVar[bool] = False
 
     @property
     def changed(self) -> bool:
         then, now = self.fingerprints
-        if then != now and self.spare is not None and not Recheck.was_let_off:
+        if then != now and self.spare is not None:
             # The chip may have erred in taking either fingerprint, so compare the bytes.
-            vouches = self.spare_decides or int(fingerprint(self.spare)) == then
+            vouches = self.spare_decides or int(sure_fingerprint(self.spare)) == then
             if vouches and packed([self.tensor]) == packed([self.spare]):
-                self.fingerprints[1], Recheck.was_let_off = then, True
+                self.fingerprints[1], Rehashing.wavered = then, True
         return bool(self.fingerprints[0] != self.fingerprints[1])
 
     def is_stray_bit(self) -> bool:
@@ -114,7 +113,7 @@ class Held:
         found = [m and m.values.get(_key(t)) for t, m in zip(tensors, memories, strict=True)]
         new = [i for i, value in enumerate(found) if not value]
         older = internals.clones([tensors[i] for i in new if memories[i]]) if spares is True else []
-        taken = [known[i] for i in new] if known else fingerprints([tensors[i] for i in new])
+        taken = [known[i] for i in new] if known else fingerprints([tensors[i] for i in new], True)
         for i, each in zip(new, taken, strict=True):
             found[i] = value = _Value(each, parcel.span_of(tensors[i]) if memories[i] else (0, 0))
             if memory := memories[i]:
@@ -135,7 +134,9 @@ class Held:
     def peek(self, tensors: Sequence[Tensor]) -> list[Fingerprint]:
         """Their fingerprints as software has left them. It reads only those that are not held."""
         held = (m.values.get(_key(t)) if (m := self._memory_of(t)) else None for t in tensors)
-        return [v.fingerprint if v else fingerprint(t) for t, v in zip(tensors, held, strict=True)]
+        return [
+            v.fingerprint if v else sure_fingerprint(t) for t, v in zip(tensors, held, strict=True)
+        ]
 
     def recheck(self, named: Iterable[tuple[str, Tensor]]) -> list[Recheck]:
         """Reads those tensors again that are held. A name may be empty."""
@@ -152,7 +153,9 @@ class Held:
                 found.append(Recheck(tensor, then, value.spare, memory.exposed, known_as, decides))
                 opened.append((tensor, memory))
         for each, now in zip(found, fingerprints([each.tensor for each in found]), strict=True):
-            each.fingerprints.append(now)
+            differs = each.tensor.is_cpu and now != each.fingerprints[0]
+            each.fingerprints.append(sure_fingerprint(each.tensor) if differs else now)
+            Rehashing.wavered |= differs and each.fingerprints[0] == each.fingerprints[1]
         _set_flags(opened)
         return found
 

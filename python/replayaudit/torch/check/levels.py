@@ -10,7 +10,7 @@ class Level:
     Attributes:
         checksums: How matrix products are checked: on their float32 "sums", on their "rounded"
             results, which is cheaper and about a hundred times less sensitive, or "" for not at
-            all.
+            all. With "sums", every sum over ranks is also made twice.
         recomputation: Compare the two forward passes of activation checkpointing. Products that
             come twice then need no checksum.
         everything: Give those products checksums all the same, and run attention twice.
@@ -21,6 +21,11 @@ class Level:
     recomputation: bool = True
     everything: bool = False
     update: bool = True
+
+    @property
+    def sums_twice(self) -> bool:
+        """Whether sums over ranks are checked to the last bit, which doubles their traffic."""
+        return self.checksums == "sums"
 
 
 LEVELS = {

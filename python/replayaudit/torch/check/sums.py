@@ -2,11 +2,15 @@
 
 Each rank folds what it sends and what it receives into 4,096 buckets: element i goes into bucket i
 mod 4096. Over all ranks, the two must be equal but for rounding. The bound on each bucket is the
-worst that rounding can do, so a right sum never fails, and only large errors are seen. A sample
-also tries a sum whose exact result is known, which shows a small error that a chip keeps making.
+worst that rounding can do, so a right sum never fails, and only large errors are seen.
+
+For small ones, each sum has a *twin*: the same collective on negated copies. Rounding treats both
+signs alike, so the two results must cancel exactly. An error that a chip makes whatever the values
+would cancel too, and shows in a sum whose exact result is known.
 """
 
-from collections.abc import Sequence
+import math
+from collections.abc import Iterator, Sequence
 
 import torch
 import torch.distributed as dist
@@ -18,6 +22,8 @@ from replayaudit.torch.internals import group_named, unwatched
 _BUCKETS = 4096
 #: The most rows that are added up in float32. fingerprint.c and kernels.py have the same number.
 _CHUNK_ROWS = 128
+#: A sum's group and type, whether each rank gets only a part of it, and its terms' shape.
+_Kind = tuple[str, torch.dtype, bool, tuple[int, ...]]
 
 
 class Sums:
@@ -27,18 +33,26 @@ class Sums:
         self._device = device
         #: By group: what went in less what came out, and the bound on that.
         self._balances: dict[str, Tensor] = {}
-        #: By group: the types of real numbers that were all-reduced in it.
-        self._reduced: dict[str, dict[torch.dtype, None]] = {}
+        #: The kinds of sum of real numbers, and short forms of those that had a twin.
+        self._kinds, self._short_kinds = set[_Kind](), set[_Kind]()
+        self.step = 0
+        #: By group: how many elements were wrong, in each sum that was checked exactly.
+        self.differences: dict[str, list[Fingerprint]] = {}
 
-    def sent(self, group: str, ranks: int, tensors: Sequence[Tensor], split: int) -> None:
+    def sent(
+        self, group: str, ranks: int, tensors: Sequence[Tensor], split: int, twinned: bool
+    ) -> None:
         """`split` says into how many pieces each tensor is cut, one for each rank that gets one."""
         with unwatched():
             for tensor in tensors:
                 total, size = _fold(tensor.detach().reshape(split, -1)).to(self._device)
                 # The collective rounds once for each rank, and the two folds once for each row.
                 real, terms = tensor.is_floating_point(), tensor.numel() // _BUCKETS + split
-                if real and split == 1:
-                    self._reduced.setdefault(group, {})[tensor.dtype] = None
+                if real and tensor.numel() and ranks > 1:
+                    self._kinds.add((group, tensor.dtype, split > 1, tuple(tensor.shape)))
+                    if twinned:
+                        short = (-(-_BUCKETS // ranks) * ranks,)
+                        self._short_kinds.add((group, tensor.dtype, split > 1, short))
                 limits = torch.finfo(tensor.dtype if real else torch.float32)
                 most = (limits if real else torch.iinfo(tensor.dtype)).max
                 rows = min(terms, _CHUNK_ROWS)
@@ -63,12 +77,22 @@ class Sums:
                     own = own[:, share[0] * length :][:, :length]
                 self._balance_of(group)[0].sub_(_fold(own)[0].to(self._device), alpha=scale)
 
+    def compare(self, group: str, results: Sequence[Tensor], twins: Sequence[Tensor]) -> None:
+        """Notes where they do not cancel. What is not finite is left to the bound."""
+        with unwatched():
+            for result, twin in zip(results, twins, strict=True):
+                if twin.is_cuda:
+                    twin.record_stream(torch.cuda.current_stream())
+                self._note(group, twin.add_(result.detach()).nan_to_num_(0.0))
+
     def wrong(self) -> Fingerprint:
-        """The number of buckets that exceed their bound.
+        """The number of buckets that exceed their bound. It also completes `differences`.
 
         All ranks call it. On a GPU it does not wait.
         """
         with unwatched():
+            for name, error in self._errors_of_known_sums(self._short_kinds):
+                self._note(name, error)
             return _unbalanced(sum(self._balances.values(), self._blank()), None)
 
     def wrong_in_own_groups(self) -> bool:
@@ -82,21 +106,32 @@ class Sums:
             return bool(sum(_unbalanced(each.clone(), group) for group, each in groups))
 
     def known_sum_is_wrong(self) -> bool:
-        """Repeats each kind of all-reduce on terms of which only one is not 0, so nothing rounds.
-
-        All ranks call it.
-        """
-        wrong = False
+        """For a sample: tries every kind of sum at its full length. All ranks call it."""
         with unwatched():
-            places = torch.arange(_BUCKETS, device=self._device)
-            for name, types in sorted(self._reduced.items()):
-                group = group_named(name)
-                for dtype in types:
-                    known = (1 + places % 97 / 97).to(dtype)
-                    total = known * (places % group.size() == group.rank())
-                    dist.all_reduce(total, group=group)
-                    wrong |= not torch.equal(total, known)
-        return wrong
+            errors = self._errors_of_known_sums(self._kinds)
+            return sum(bool(error.any()) for _, error in errors) > 0
+
+    def _errors_of_known_sums(self, kinds: set[_Kind]) -> Iterator[tuple[str, Tensor]]:
+        """Repeats each kind of sum on terms of which only one is not 0, so nothing rounds."""
+        for name, dtype, scatters, shape in sorted(kinds, key=str):
+            group = group_named(name)
+            size, index = group.size(), group.rank()
+            places = torch.arange(97 * size, device=self._device)
+            pattern = (1 + places % 97 / 97).to(dtype)
+            # A wrong bit of a 0 is rounded away, so each place goes to every rank in turn.
+            own = pattern * ((places + self.step) % size == index)
+            known, terms = _tiled(pattern, shape), _tiled(own, shape)
+            total = terms
+            if scatters:
+                total = torch.empty_like(known := known.view(size, -1)[index])
+                dist.reduce_scatter_tensor(total, terms.view(-1), group=group)
+            else:
+                dist.all_reduce(total, group=group)
+            yield name, total != known
+
+    def _note(self, group: str, error: Tensor) -> None:
+        count = error.count_nonzero()
+        self.differences.setdefault(group, []).append(int(count) if count.is_cpu else count)
 
     def _balance_of(self, group: str) -> Tensor:
         if group not in self._balances:
@@ -105,6 +140,11 @@ class Sums:
 
     def _blank(self) -> Tensor:
         return torch.zeros(2, _BUCKETS, dtype=torch.float64, device=self._device)
+
+
+def _tiled(pattern: Tensor, shape: tuple[int, ...]) -> Tensor:
+    count = math.prod(shape)
+    return pattern.repeat(count // len(pattern) + 1)[:count].view(shape)
 
 
 def _unbalanced(balance: Tensor, group: dist.ProcessGroup | None) -> Tensor:

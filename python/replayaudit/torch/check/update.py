@@ -90,7 +90,7 @@ class UpdateCheck:
     def resolve(self, *others: list[Fingerprint]) -> None:
         pairs = (each for first, second, _ in self._pairs for each in (first, second))
         rechecks = (each.fingerprints for each in self._rechecks)
-        resolve(self.exchange.fingerprints, *pairs, *rechecks, *others)
+        resolve(*self.exchange.waiting(), *pairs, *rechecks, *others)
 
     def failed(self) -> list[Evidence | None]:
         """The calls that gave two results. None stands for one whose inputs were not kept."""

@@ -3,6 +3,7 @@
 Functional collectives, DTensor, DDP and FSDP2 all end in these operators of `c10d`.
 """
 
+import threading
 from collections import deque
 from collections.abc import Callable, Sequence
 from typing import Any, ClassVar
@@ -12,7 +13,7 @@ import torch.distributed as dist
 from torch import Tensor
 
 from replayaudit.torch import internals
-from replayaudit.torch.check.fingerprint import tensors_in
+from replayaudit.torch.check.fingerprint import Fingerprint, sure_fingerprint, tensors_in
 
 #: For each operator: its pattern, and the places of the arguments that it sends and that it fills.
 OPERATORS: dict[Any, tuple[str, int | None, int | None]] = {
@@ -30,7 +31,43 @@ OPERATORS: dict[Any, tuple[str, int | None, int | None]] = {
     }.items()
     for name in names.split()
 }
+#: Functional sums, which hand their input, or a copy of it, to one of those operators.
+FUNCTIONAL_SUMS = {
+    getattr(torch.ops._c10d_functional, name).default
+    for name in ("all_reduce", "all_reduce_", "reduce_scatter_tensor")
+}
 _SUM, _AVERAGE, _MIN, _MAX = 0, 1, 3, 4
+
+
+class _Thread(threading.local):
+    #: In a functional sum: the fingerprint of its input.
+    given: Fingerprint | None = None
+    #: What to call as it returns.
+    at_return: Callable[[], None] | None = None
+
+
+_thread = _Thread()
+
+
+def run_functional_sum(run: Callable[[], Any], summand: Tensor) -> Any:
+    """Runs it, and lets the `Collective` that it ends in know what it was given."""
+    if _thread.given is not None:
+        return run()
+    _thread.given = sure_fingerprint(summand)
+    try:
+        result = run()
+        if _thread.at_return:
+            _thread.at_return()
+        return result
+    finally:
+        _thread.given = _thread.at_return = None
+
+
+def call_at_return(function: Callable[[], None]) -> bool:
+    """If this thread is in a functional sum, has that call `function` as it returns."""
+    if is_free := _thread.given is not None and not _thread.at_return:
+        _thread.at_return = function
+    return is_free
 
 
 class Collective:
@@ -63,6 +100,8 @@ class Collective:
         self.scale = {_SUM: 1, _AVERAGE: self.size}.get(how) if floats else None
         if how == _SUM and all(each.dtype in (torch.int32, torch.int64) for each in self.sent):
             self.scale = 1
+        self.given = _thread.given
+        self._call: Any = func, args, kwargs, source, target
         #: Whether its result is the same whichever rank gives which part, as a maximum is.
         self.is_exact = self.pattern == "reduce" and (not floats or how in (_MIN, _MAX))
 
@@ -70,6 +109,19 @@ class Collective:
     def moves_activations(self) -> bool:
         """Whether it is of a kind that replicas never use to share gradients or weights."""
         return self.pattern in ("pair", "deal", "split")
+
+    def negated(self) -> tuple[Callable[[], Any], list[Tensor]]:
+        """For a sum: what launches it on negated copies, and returns a handle; and its results."""
+        func, args, kwargs, source, target = self._call
+        args = list(args)
+        args[source] = _mapped(lambda each: each.detach().neg(), args[source])
+        if target != source:
+            args[target] = _mapped(torch.empty_like, args[target])
+        return lambda: _split_handle(func(*args, **kwargs))[1], tensors_in(args[target])
+
+    def let_go(self) -> None:
+        """Drops what was sent, or the job could not free it."""
+        self.sent, self._call = [], None
 
     def pieces(self, tensors: list[Tensor], sizes: list[int] | None) -> Sequence[Tensor]:
         """The parts of an all-to-all's buffer, one for each rank."""
@@ -93,20 +145,23 @@ class WatchedWork(dist.Work):
 
     _dropped: ClassVar[deque["WatchedWork"]] = deque(maxlen=4096)
 
-    def __init__(self, work: Any, on_arrival: Callable[[], None]) -> None:
+    def __init__(self, work: Any, on_arrival: Callable[[], None], twin: Any = None) -> None:
+        """`twin` is the handle of a collective that was launched next, and is awaited with it."""
         super().__init__()
-        self._work = work
+        self._work, self._twin = work, twin
         self._on_arrival: Callable[[], None] | None = on_arrival
 
     @classmethod
-    def put_in(cls, result: Any, on_arrival: Callable[[], None]) -> tuple[Any, "WatchedWork"]:
+    def put_in(
+        cls, result: Any, on_arrival: Callable[[], None], twin: Any = None
+    ) -> tuple[Any, "WatchedWork"]:
         """Replaces the handle in an operator's result.
 
         The caller keeps the new one till it is done.
         """
-        *values, boxed = result if isinstance(result, tuple) else [result]
+        values, work = _split_handle(result)
         # NCCL gives no handle for a call that is already in the order of the caller's stream.
-        watched = cls(dist.Work.unbox(boxed), on_arrival)
+        watched = cls(work, on_arrival, twin)
         if not watched._work:
             watched._arrive()
             return result, watched
@@ -119,16 +174,23 @@ class WatchedWork(dist.Work):
     @internals.hidden_from_dynamo
     def wait(self, *args: Any, **kwargs: Any) -> bool:
         done: bool = not self._work or self._work.wait(*args, **kwargs)
+        if twin := self._twin:
+            twin.wait(*args, **kwargs)
         self._arrive()
         return done
 
     @internals.hidden_from_dynamo
     def get_future(self) -> Any:
-        def then(future: Any) -> Any:
-            self._arrive()
-            return future.value()
+        own, twin = self._work.get_future(), self._twin
 
-        return self._work.get_future().then(then)
+        # It runs on one of Gloo's few threads, so it may wait only for what began before.
+        def then(last: Any) -> Any:
+            last.value()  # This raises its error, if any.
+            value = own.wait()
+            self._arrive()
+            return value
+
+        return (twin.get_future() if twin else own).then(then)
 
     @internals.hidden_from_dynamo
     def __getattribute__(self, name: str) -> Any:
@@ -144,7 +206,17 @@ class WatchedWork(dist.Work):
 
     @internals.hidden_from_dynamo
     def _arrive(self) -> None:
-        on_arrival, self._on_arrival = self._on_arrival, None
+        on_arrival, self._on_arrival, self._twin = self._on_arrival, None, None
         if on_arrival:
             with internals.unwatched():
                 on_arrival()
+
+
+def _split_handle(result: Any) -> tuple[list[Any], Any]:
+    """What an operator returned besides its handle, and that handle."""
+    *values, boxed = result if isinstance(result, tuple) else [result]
+    return values, dist.Work.unbox(boxed)
+
+
+def _mapped(change: Callable[[Tensor], Tensor], value: Any) -> Any:
+    return change(value) if isinstance(value, Tensor) else [_mapped(change, v) for v in value]

@@ -22,7 +22,7 @@ ATTENTION = {
     for name in _ATTENTION.split()
     for way in ("", "_backward")
 }
-OPERATORS = {*products.OPERATORS, *ATTENTION, *collectives.OPERATORS}
+OPERATORS = {*products.OPERATORS, *ATTENTION, *collectives.OPERATORS, *collectives.FUNCTIONAL_SUMS}
 
 #: Is given an operator, a function that runs it, and its arguments. It returns the result.
 Listener = Callable[[Any, Callable[..., Any], Sequence[Any], dict[str, Any]], Any]
@@ -45,7 +45,8 @@ class Overrides:
         #: Is given the operator of each collective that the listener is about to get.
         self.before_collective: Callable[[Any], None] | None = None
         self._device, self._job_thread, self._thread = device, 0, _Thread()
-        self._libraries = {name: torch.library.Library(name, "IMPL") for name in ("aten", "c10d")}
+        namespaces = {func.namespace for func in OPERATORS}
+        self._libraries = {name: torch.library.Library(name, "IMPL") for name in namespaces}
         key = {"meta": "Meta"}.get(device.type, device.type.upper())
         # On a CPU only the checksums have those overloads, and use them.
         for func in (each for each in OPERATORS if key != "CPU" or ".dtype" not in str(each)):
@@ -87,6 +88,8 @@ class Overrides:
             return run(*args, **kwargs)
         if threading.get_ident() != self._job_thread and not internals.in_backward():
             return run(*args, **kwargs)
+        if func in collectives.FUNCTIONAL_SUMS:
+            return collectives.run_functional_sum(functools.partial(run, *args, **kwargs), args[0])
         thread.inside = True
         try:
             if self.before_collective and func in collectives.OPERATORS:

@@ -50,6 +50,8 @@ class Recorder:
         self.trace, self.claim, self.exchange = trace, StepClaim(), Exchange(device)
         #: The calls that failed their checks. On a GPU that shows too late to keep their inputs.
         self.evidence: list[Evidence] = []
+        #: A suspect's two results for a call that the job itself made twice.
+        self.contradictions: list[Evidence] = []
         self._failed: list[Fingerprint] = []
         #: Whether this rank's own part of an all-reduce would be the same in any replica.
         self.all_reduces_compare = False
@@ -58,6 +60,8 @@ class Recorder:
         self.checks_all = level.everything
         #: Whether all of PyTorch's own calls are run twice, as on a chip that is a suspect.
         self.doubles = False
+        #: Then: the fingerprints of each call's outputs, by all that they depend on.
+        self._results: dict[tuple[object, ...], list[Fingerprint]] = {}
         #: The results of sums over replicas in the forward pass, by the next place in the claim.
         #: They are not claimed, since their bits depend on which replica had which batch.
         self._mixed: dict[int, list[Fingerprint]] = {}
@@ -134,14 +138,15 @@ class Recorder:
     def resolve(self, *others: list[Fingerprint]) -> None:
         lists = self.claim.values, self._failed, self._extremes, self._tolerances
         unclaimed = *self._operands.values(), *self._mixed.values()
-        resolve(*lists, self.exchange.fingerprints, *unclaimed, *others)
+        resolve(*lists, *self.exchange.waiting(), *unclaimed, *others)
         for place, parts in self._operands.items():
             self.claim.operands[place] = draw(repr(parts))
 
     def alarm(self) -> str:
         """Why the chip seems to have contradicted itself, or ""."""
         if self.failed_a_check():
-            known = (f"{each.call.operator.name}: {each.reason}" for each in self.evidence)
+            found = *self.evidence, *self.contradictions
+            known = (f"{each.call.operator.name}: {each.reason}" for each in found)
             return next(known, "a product failed its checksum")
         return self.recomputation_alarm()
 
@@ -290,7 +295,24 @@ class Recorder:
             result = self._twice(call)[0]
         # Another thread may have written an input between the two runs.
         self.evidence[kept:] = [each for each in self.evidence[kept:] if each.call.work() == work]
+        if not (call.written() or any(self._failed[failed:])):
+            self._compare_with_earlier(call, work, result)
         return result
+
+    def _compare_with_earlier(self, call: Call, work: int, result: Any) -> None:
+        """A fault may outlast both runs of a call, and be gone when the job recomputes it."""
+        if not _has_steady_inputs(call) or call.work() != work:
+            return
+        resolve(now := list(map(fingerprint, call.outputs(result))))
+        wants_gradient = torch.is_grad_enabled(), *(each.requires_grad for each in call.tensors())
+        then = self._results.setdefault((work, repr(call.autocasts), wants_gradient), now)
+        if then != now:
+            self._failed.append(1)
+            # Training used both results, so each is a claim of its own, for witnesses to decide.
+            reason = "it gave another result when it was recomputed"
+            self.contradictions = self.contradictions or [
+                Evidence(call.copy(), each, reason) for each in (then, now)
+            ]
 
     def _is_evidence(self, call: Call, wrong: Fingerprint) -> bool:
         is_known = type(wrong) is int and wrong and len(self.evidence) < MAX_EVIDENCE

@@ -8,6 +8,7 @@ its own calls are right.
 
 import contextlib
 import json
+import logging
 from collections import Counter
 from collections.abc import Iterable, Sequence
 
@@ -30,12 +31,15 @@ SCRIPT_MAY_HAVE_WRITTEN = (
     "write to tensors through pointers that are kept, or from other threads. If the job does "
     "neither, suspect this chip"
 )
+OTHER_SUMMAND = "what it gave to a sum over ranks changed on its way there"
 NOT_OWN = "its result for {} differs from other hosts', but that code is not PyTorch's own"
 READS_PAST = (
     "the result of {} depends on memory beyond its inputs, so it cannot be repeated, and the chip "
     "is probably healthy. Make the last dimension of its tensors a multiple of 16, or do not "
     "compile that code"
 )
+
+log = logging.getLogger("replayaudit")
 
 
 class CallInquest(Inquest):
@@ -199,15 +203,27 @@ class CallInquest(Inquest):
         """After a wrong collective, makes suspects of the ranks of its process group.
 
         A group that was only fed a wrong value still summed and copied it rightly, so it is left
-        out.
+        out. So is the rest of the group, if one rank's own part of a sum has changed.
         """
         mine = exchange.imbalance()
+        mine.update(
+            {group: sum(map(int, each)) for group, each in exchange.sums.differences.items()}
+        )
         totals = json.loads(self._world.side_channel.all_reduce(json.dumps(mine).encode(), _add))
         wrong = exchange.sums.wrong_in_own_groups() or any(totals[group] for group in mine)
         reason = "a collective gave a wrong result, and hides whose it is"
-        if not self.explained:
+        if not (self.explained or self.suspect(OTHER_SUMMAND, when=exchange.changed_a_summand())):
             self.suspect(reason, when=wrong)
             self.note = self.note or reason
+
+    def report_wrong_fingerprints(self, mine: bool) -> None:
+        """Lists chips as suspects for fingerprints that were put right before any was used."""
+        world, chips = self._world, self.gather(mine)
+        work = world.work(Work.shard, digest(world.lineage.state, "fingerprints"))  # spoils no step
+        note = f"{chips[0].name}: it got two fingerprints for the same bytes; no step is spoilt"
+        self._witness_pool.close(CaseFile(work=work, suspects=chips, note=note))
+        if world.rank == 0:
+            log.warning("replayaudit: suspect %s", note)
 
     def had_right_outputs(self, evidence: Sequence[Evidence]) -> bool:
         """Whether witnesses got these calls' very outputs, as when an error was rounded away."""

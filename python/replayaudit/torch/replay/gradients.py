@@ -99,7 +99,8 @@ class GradientAudit:
 
     def may_rerun(self, gradient: Gradient, run: Run) -> bool:
         """Whether `check` might run the step again."""
-        alarmed = any(run.sums[each] for each in ("alarms", "changed", "outliers", "exchange"))
+        signs = "alarms", "changed", "outliers", "exchange", "inexact"
+        alarmed = any(run.sums[each] for each in signs)
         return alarmed or self.is_due(gradient.step) or bool(self.saved)
 
     def check(

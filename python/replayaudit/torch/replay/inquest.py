@@ -97,12 +97,17 @@ class StepInquest:
         world, calls = self._world, self._calls
         kept = self._keep(first) if first.recorder.recomputation_alarm() else None
         calls.examine_calls(first.recorder.evidence)
+        for turn in range(2 * calls.anyone(both := first.recorder.contradictions)):
+            calls.examine_calls(() if world.chip.serial in calls.convicted else both[turn:][:1])
         as_witness = [each for run in samples for each in run.recorder.evidence]
         calls.examine_calls(() if world.chip.serial in world.named else as_witness, replay=True)
         known = world.chip.serial in calls.convicted or already_convicted(world, [world.chip])
         unexplained = first.alarmed and not (known or first.recorder.evidence_is_complete)
         if exchange_failed(first.sums):  # No chip answers for what it made of a damaged message.
             calls.blame_exchange(first.recorder.exchange)
+            if self._gradient.repeatable and not (first.sums["exchange"] or first.sums["alarms"]):
+                again = self._own_run()  # A sum was only slightly off, and may be right this time.
+                self.merely_odd = not (again.sums["alarms"] or exchange_failed(again.sums))
         elif not self._gradient.repeatable:
             calls.suspect(first.recorder.alarm(), when=unexplained)
         elif calls.anyone(unexplained or saved) or (samples and not calls.explained):

@@ -108,6 +108,8 @@ class Runner:
         self._is_first_step = True
         #: Whether the job's backward pass is not deterministic, and so is left out of claims.
         self.forward_only = False
+        #: A report-only audit may stop on one rank, whose next sum would then meet a peer's twin.
+        self.sums_twice = level.sums_twice and not report_only
         #: Whether a sample has passed since this job started.
         self.has_passed = False
         #: The last step in which this chip runs its operators twice. A restart reads it back.
@@ -168,7 +170,8 @@ class Runner:
             trace.forward_only = self.forward_only
         learned = recomputation or self.recomputation
         recorder = Recorder(self._level, self._state.device, learned, self.pairing.peers, trace)
-        recorder.claims_summands = gradient.sampled
+        recorder.claims_summands, recorder.exchange.sums_twice = gradient.sampled, self.sums_twice
+        recorder.exchange.sums.step = gradient.step
         # Without two other replicas, only a failed checksum can have witnesses.
         recorder.checks_all |= self.pairing.count < 3 <= self._world.roster.host_count
         # DDP has other buckets in its first step than in a replay of it.
@@ -348,6 +351,7 @@ def exchange_fields(exchange: Exchange, wrong_sums: list[Fingerprint]) -> dict[s
     """The fields of a tally that `exchange_failed` reads."""
     return {
         "exchange": exchange.imbalance().total() + int(wrong_sums[0]),
+        "inexact": exchange.has_inexact_sum(),
         "unanswered": exchange.unanswered,
         "in flight": exchange.is_incomplete(),
         "misfit": exchange.misfit,
@@ -356,9 +360,8 @@ def exchange_fields(exchange: Exchange, wrong_sums: list[Fingerprint]) -> dict[s
 
 def exchange_failed(sums: dict[str, int]) -> bool:
     """Nothing can be said while a message is on its way, or if its ends differ on its size."""
-    return bool(sums["exchange"]) and not (
-        sums["unanswered"] or sums["in flight"] or sums["misfit"]
-    )
+    unknown = sums["unanswered"] or sums["in flight"] or sums["misfit"]
+    return bool(sums["inexact"] or (sums["exchange"] and not unknown))
 
 
 def _weights_that_autograd_sees(state: State) -> dict[str, tuple[Tensor, Callable[[], Any]]]:

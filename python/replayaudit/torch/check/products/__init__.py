@@ -152,7 +152,11 @@ def _on_cpu(
     wrong, suspects = any(each.wrong for each in checked), sum(each.suspects for each in checked)
     if not wrong and any(each.undecided for each in checked):
         return None
-    return Product(result, lambda: (int(wrong), suspects), checked[0].tolerance)
+
+    def check() -> tuple[int, int]:
+        return int(wrong or any(each.result_has_changed() for each in checked)), suspects
+
+    return Product(result, check, checked[0].tolerance)
 
 
 def _checksums(terms: Terms, sums: Tensor, result: Tensor, top: int = 0) -> native.Checksums:

@@ -38,6 +38,7 @@ typedef struct {
     int64_t batches, m, n, k, width;
     float *scratch;
     double alpha, beta, rounding, limit;  // the unit roundoff of c, if narrow; stage one's limit
+    uint64_t words;  // the total of `tally` over the rounded result
 } Job;
 
 typedef void Kernel(const float *a, int64_t down, int64_t along, const float *b, int64_t depth, float *sums, int64_t width);
@@ -201,12 +202,21 @@ INLINE uint32_t rounded_again(float x, int64_t kind) {
     return bits_of(fabsf(x) + large - large) | (bits_of(x) & 1u << 31);
 }
 
+// A sum of the bits of a row's span. Its odd weights make it change with any one of the values.
+INLINE uint32_t tally(const uint16_t *x, int64_t n) {
+    uint32_t total = 0;
+    FOR(i, n) total += x[i] * (2 * (uint32_t)i + 1);
+    return total;
+}
+
 // Rounds `n` sums into the result, and reads them back to compare with a second rounding.
-INLINE void narrow(Job *job, const float *x, int64_t n, int64_t kind, uint16_t *to) {
+// Returns their tally, which is taken before that comparison.
+INLINE uint32_t narrow(Job *job, const float *x, int64_t n, int64_t kind, uint16_t *to) {
     uint32_t largest = 0, smallest = -1, differ = 0;  // The smallest is less 1, to leave out zero.
     const float *table = job->result.table;
     FOR(i, n / 32) __builtin_prefetch(to + 32 * i + 2048, 1);
     FOR(i, n) to[i] = rounded(x[i], kind);
+    uint32_t words = tally(to, n);
     FOR(i, n) {
         uint32_t size = bits_of(fabsf(x[i]));
         largest = size > largest ? size : largest, smallest = size - 1 < smallest ? size - 1 : smallest;
@@ -215,6 +225,7 @@ INLINE void narrow(Job *job, const float *x, int64_t n, int64_t kind, uint16_t *
     // Kernels differ on NaN, overflow and denormals.
     if (largest > bits_of(kind == FLOAT16 ? 65504 : 0x1p100f) || smallest < 0x7fffff) ADD(job->undecided, 1);
     else if (differ) ADD(job->wrong, 1);
+    return words;
 }
 
 // Stage one for a row, whose checksums should be `expected`.
@@ -222,15 +233,17 @@ INLINE void check_row(Job *job, int64_t z, int64_t i, const float *expected, flo
     Matrix c = job->c, result = job->result, bias = job->bias;
     int64_t width = job->width, span = SPAN / width * width;
     float sums[2][width], squares[2][width];
+    uint64_t words = 0;
     for (int64_t w = 0; w < width; w += 16) LANES(16) sums[0][w + lane] = sums[1][w + lane] = squares[0][w + lane] = squares[1][w + lane] = 0;
     for (int64_t j = 0; j < job->n; j += span) {
         int64_t n = least(span, job->n - j);
         char *from = at(c, z, i, j), *to = at(result, z, i, j);
         fold(c, from, job->scratch + j, n, width, sums[0], squares[0]);
-        if (from != to && result.kind == BFLOAT16) narrow(job, (float *)from, n, BFLOAT16, (uint16_t *)to);
-        else if (from != to) narrow(job, (float *)from, n, FLOAT16, (uint16_t *)to);
+        if (from != to && result.kind == BFLOAT16) words += narrow(job, (float *)from, n, BFLOAT16, (uint16_t *)to);
+        else if (from != to) words += narrow(job, (float *)from, n, FLOAT16, (uint16_t *)to);
         if (bias.values) fold(bias, at(bias, z, i, j), job->scratch + j, n, width, sums[1], squares[1]);
     }
+    if (words) ADD(job->words, words * (2 * (z * job->m + i) + 1));
     double scale = job->alpha * element(job->row_scales, z, i, 0, 1), beta = job->beta, terms = scale * scale * a_squares / job->k;
     double limit = job->limit * job->limit, floor = c.kind == FLOAT16 ? 0x1p-48 * job->n / width : 0, allowed[width];
     int suspect[width], any = 0;
@@ -242,6 +255,16 @@ INLINE void check_row(Job *job, int64_t z, int64_t i, const float *expected, flo
     if (any) FOR(w, width) if (suspect[w]) examine(job, z, i, w);
     if (z == 0 && i < job->band && squares[0][0] > 0 && !job->tolerance)
         job->tolerance = sqrt(allowed[0] * pieces(job->n, width) / squares[0][0]);
+}
+
+// Reads `band` rows of the rounded result again, and adds to `words` what `check_row` did.
+INLINE void reread_band(Job *job, int64_t z, int64_t top) {
+    int64_t span = SPAN / job->width * job->width;
+    uint64_t words = 0;
+    for (int64_t i = top; i < least(top + job->band, job->m); i++)
+        for (int64_t j = 0; j < job->n; j += span)
+            words += tally((uint16_t *)at(job->result, z, i, j), least(span, job->n - j)) * (uint64_t)(2 * (z * job->m + i) + 1);
+    ADD(job->words, words);
 }
 
 // Checks `band` rows. A's blocks are taken in the order in which it is stored.
@@ -292,6 +315,7 @@ INLINE void check_band(Job *job, Kernel *kernel, int64_t z, int64_t top, int by_
         if (job->b.across <= job->b.down) EACH(job->k, CHUNK) fold_rows_of_b(job, z, top);                       \
         else EACH(job->width, 1) fold_columns_of_b(job, z, top);                                                 \
     }                                                                                                            \
+    target void reread_##name(Job *job) { EACH(job->m, job->band) reread_band(job, z, top); }                    \
     target void check_##name(Job *job) {                                                                         \
         if (job->a.across <= job->a.down) EACH(job->m, job->band) check_band(job, kernel_##name, z, top, 1);     \
         else EACH(job->m, job->band) check_band(job, kernel_##name, z, top, 0);                                  \

@@ -27,14 +27,14 @@ MOST_KEPT = 1 << 25
 library = ctypes.CDLL(str(Path(__file__).with_name("libchecksums.so")))
 library.run.argtypes = library.matmul.argtypes = [ctypes.c_void_p] * 4
 _WORK = {
-    name: {work: library[f"{work}_{name}"] for work in ("fold", "check")}
+    name: {work: library[f"{work}_{name}"] for work in ("fold", "check", "reread")}
     for name in INSTRUCTION_SETS
 }
 #: GOMP_parallel of the OpenMP that PyTorch has loaded. Without one, checks take a single thread.
 _PARALLEL = getattr(ctypes.CDLL(internals.LIBRARY), "GOMP_parallel", None)
 
 # These mirror `Job` and the kinds of `Matrix` in checksums.c.
-_JOB, _Job, _RESULT = struct.Struct("54q4d"), ctypes.c_uint64 * 58, 6
+_JOB, _Job, _RESULT = struct.Struct("54q4d8x"), ctypes.c_uint64 * 59, 6
 _KINDS = {torch.float32: 0, torch.bfloat16: 1, torch.float16: 2}
 _FLOAT8, _CHUNK = 3, 64
 
@@ -62,6 +62,16 @@ class Checksums:
         #: `undecided` means that the values are too odd for a checksum to judge.
         self.wrong, self.undecided, self.suspects = work[:3]
         self.tolerance: float = struct.unpack_from("d", work, 24)[0]
+        self._work, self._reread, self._words = work, kernels["reread"], work[-1]
+        self._rounded = None if result is sums else result
+
+    def result_has_changed(self) -> bool:
+        """Whether the rounded result, read again now, differs from what was checked."""
+        if self._rounded is None:
+            return False
+        self._work[-1] = 0
+        library.run(self._work, None, self._reread, _PARALLEL, torch.get_num_threads())
+        return bool(self._work[-1] != self._words)
 
 
 @functools.cache
