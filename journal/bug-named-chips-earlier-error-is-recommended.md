@@ -11,8 +11,8 @@ is named or the lone suspect, in any attempt since the chip joined, and not step
 The job also notes the doubt in the run's folder. Commands send such notes with their question, so the rule holds before the case has reached the service.
 
 **Test.** In `tests/torch/test_named_chips.py`, `test_no_unproved_step_of_a_named_chip_is_recommended` and `test_nor_one_of_a_lone_suspect`. In
-`cmd/replayaudit/doubts_test.go`, `TestNoUnprovedStepOfAFaultyChipIsRecommendedWithoutAnOrder` and the test after it.
+`cmd/replayaudit/doubts_test.go`, `TestNoUnprovedStepOfAFaultyChipIsRecommendedWithoutAnOrder` and the two tests after it.
 
 **Cost.** A `screened` or `sampled` job no longer restarts by itself after a naming, unless a `clean` checkpoint exists, or one from before the chip joined.
 A proof takes as long as the unproved steps did. The same holds after a one-off error that a job has redone, if one host was its only suspect, and so after
-any alarm in a job on one host. Up to two more checkpoints are pinned. `NewestClean` has new fields, which older nodes ignore.
+any alarm in a job on one host. Up to three more checkpoints are pinned. `NewestClean` has new fields, which older nodes ignore.

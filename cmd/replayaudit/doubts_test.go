@@ -121,6 +121,27 @@ func TestAWithdrawnCheckpointIsTheLastThatIsAcceptedAndATaintedOneNever(t *testi
 	expect(t, "resume run --accept-doubtful"+c.service, 0, paths[30]+"\n")
 }
 
+// A framework's checkpoint can be proved only while its files are there.
+func TestTheCheckpointThatIsToBeProvedStaysPinnedAsTheJobGoesOn(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	paths := c.screenBetweenSamples()
+	c.write(fixture.Inquest("run", 55, 2)...)
+	saved := fixture.Checkpoint(t, filepath.Join(c.dir, "checkpoints", "run"), 60)
+	reports := fixture.Reports("run", 60, pb.Grade_screened, saved)
+	for _, e := range reports {
+		l := e.GetReport().Lineage
+		l.Attempt, l.Ancestors, l.LastPassedSample = 2, []*pb.Point{{Attempt: 1, Step: 50}}, &pb.Point{Attempt: 2, Step: 60}
+	}
+	c.write(reports...)
+	c.drain()
+	expect(t, "resume run"+c.service, exitFinding, "--checkpoint "+paths[50])
+	fixture.Eventually(t, "steps 50 and 60 are pinned", func() bool {
+		feedback, _ := os.ReadFile(filepath.Join(c.spool("h0"), "runs", c.job("run").Run+".json"))
+		return strings.Contains(string(feedback), paths[50]) && strings.Contains(string(feedback), saved.Path)
+	})
+}
+
 // The job may not know: it can have resumed just before the doubt reached the service.
 func TestASupervisorRestartsAJobWhoseCheckpointsAreWithdrawn(t *testing.T) {
 	t.Parallel()

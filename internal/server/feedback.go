@@ -189,9 +189,11 @@ func (r *run) pin(ctx context.Context) *pb.Feedback {
 		})
 	}
 	held := r.inDoubt()
-	if held.Checkpoints > 0 { // One is recommended, and the other could be proved or accepted.
+	if held.Checkpoints > 0 { // The one that is recommended, the one that could be accepted, and the one to prove.
 		all := func(judge.Checkpoint) bool { return true }
-		others = slices.Concat(others, r.firstUsable(ctx, noDoubt, all), r.firstUsable(ctx, anyDoubt, all))
+		toProve := func(c judge.Checkpoint) bool { return !isAfter(c, held.ToProve) && !isAfter(held.ToProve, c) }
+		others = slices.Concat(others, r.firstUsable(ctx, noDoubt, all), r.firstUsable(ctx, anyDoubt, all),
+			r.firstUsable(ctx, anyDoubt, toProve))
 	}
 	for _, path := range others {
 		if !slices.Contains(feedback.Pinned, path) {
