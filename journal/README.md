@@ -81,15 +81,21 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A checkpoint that verifiers had refuted stayed on offer](bug-refuted-checkpoint-stays-on-offer.md)
 - [A chip that always got one total's checksum wrong was never named](bug-repeatable-checksum-error-blocks-the-job.md)
 - [A chip that damaged messages both ways was named late](bug-chip-that-damages-both-ways-is-not-named.md)
+- [A chip that damages messages at random was named too late (narrowed, and still open)](bug-random-message-faults-miss-the-deadline.md)
+- [A chip that spoilt a PyTorch job's checkpoints was never suspected](bug-pytorch-chip-that-corrupts-checkpoints-is-never-named.md)
 - [A chip that spoilt every checkpoint was never named](bug-chip-that-corrupts-checkpoints-is-never-named.md)
+- [A chip that was named in another run left no doubt](bug-chip-named-in-another-run-leaves-no-doubt.md)
 - [A damaged `secret` made the folder another run](bug-a-damaged-secret-cuts-a-folder-off-from-its-run.md)
 - [A dissent's note was removed before the service had heard of it](bug-a-dissents-note-is-removed-unheard.md)
 - [A failed first save blocks every restart](bug-failed-first-checkpoint-blocks-restarts.md)
 - [A failed sample left the corrupt rescue checkpoint on offer](bug-failed-sample-leaves-corrupt-rescue-on-offer.md)
-- [A fault in a compiled kernel that only one stage has names nobody (open)](bug-a-fault-in-one-stages-compiled-kernel-names-nobody.md)
+- [A fault in a compiled kernel that only one stage has named nobody](bug-a-fault-in-one-stages-compiled-kernel-names-nobody.md)
+- [A fault in a pipeline's first step was seen, and applied](bug-fault-in-a-pipelines-first-step-is-applied.md)
 - [A fault in the verifier got a chip of the run named](bug-faulty-verifier-gets-a-healthy-chip-named.md)
 - [A faulty chip was taken for the script](bug-faulty-chip-is-taken-for-the-script.md)
 - [A faulty switch got healthy chips named](bug-faulty-switch-gets-a-healthy-chip-named.md)
+- [A flip after a product's rounding was missed on a CPU](bug-fault-tests-that-the-screen-cannot-pass.md)
+- [A folder that was rolled back in place reused an attempt's number (narrowed, and still open)](bug-folder-rolled-back-in-place-reuses-an-attempt.md)
 - [A full ledger said that all was well](bug-full-ledger-says-all-is-well.md)
 - [A grown cluster became two ledgers after a disk swap](bug-grown-cluster-splits-after-a-disk-swap.md)
 - [A healthy pipeline was suspected on an older PyTorch](bug-healthy-pipeline-is-suspected-on-old-pytorch.md)
@@ -100,21 +106,27 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A job could hang as its audit ended during a background save](bug-a-job-hangs-as-it-ends-during-a-background-save.md)
 - [A job that had ended was shown as silent](bug-last-report-is-lost-after-a-backlog.md)
 - [A job's evidence went to the previous job's service](bug-evidence-goes-to-another-jobs-service.md)
+- [A job's own service could answer before it had read the evidence that waited](bug-own-service-answers-before-reading-its-spools.md)
 - [A job's own service hung commands and restarts](bug-own-service-hangs-commands-and-restarts.md)
 - [A job's own service that could not become ready hung its commands](bug-a-jobs-own-service-hangs-commands-and-restarts.md)
+- [A kill in the first checkpoint's read-back blocked every restart](bug-kill-in-the-first-read-back-blocks-restarts.md)
 - [A kill while a checkpoint was moved aside blocked restarts](bug-kill-while-moving-aside-blocks-restarts.md)
 - [A large checkpoint that had lost its files was recommended](bug-large-rotten-checkpoint-is-recommended.md)
+- [A later proof gave back a checkpoint that a verifier had refuted](bug-later-proof-gives-back-a-refuted-checkpoint.md)
 - [A lone DDP replica failed its first sample](bug-a-lone-ddp-replica-fails-its-first-sample.md)
 - [A moved checkpoint was taken for a second job](bug-a-moved-checkpoint-is-taken-for-a-second-job.md)
+- [A named chip's earlier error was recommended](bug-named-chips-earlier-error-is-recommended.md)
 - [A named witness hid another chip's error](bug-named-witness-hides-another-chips-error.md)
+- [A new run lost the mark on another run's checkpoint](bug-new-run-loses-another-runs-mark.md)
 - [A node that may not read a checkpoint called it lost](bug-node-that-may-not-read-calls-checkpoints-lost.md)
 - [A note in the spool gave the agent's key away](bug-a-spools-note-gives-the-agents-key-away.md)
 - [A one-off error outside products goes unseen](bug-one-off-outside-products-goes-unseen.md)
-- [A product that only one rank computes stops a healthy job](bug-one-ranks-extra-product-stops-a-healthy-job.md)
+- [A product that only one rank computes stopped a healthy job](bug-one-ranks-extra-product-stops-a-healthy-job.md)
 - [A proof of an earlier checkpoint gave back a refuted one](bug-earlier-proof-gives-back-a-refuted-checkpoint.md)
 - [A query by root locked the owner out of a run](bug-a-query-by-root-locks-the-owner-out-of-a-run.md)
 - [A rare augmentation got a healthy chip named](bug-rare-augmentation-gets-a-healthy-chip-named.md)
 - [A repaired chip could not be a witness](bug-repaired-chip-cannot-witness.md)
+- [A repeated `ledger add` said that the node was not running](bug-adding-a-node-twice-fails.md)
 - [A report-only job died in a replay](bug-report-only-job-dies-in-a-replay.md)
 - [A rescue deleted the checkpoint that the run began from](bug-rescue-deletes-the-checkpoint-that-the-run-began-from.md)
 - [A restart asked before the service had heard of a failed sample](bug-restart-outruns-the-evidence.md)
@@ -137,65 +149,77 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A small error in a sum was never seen](bug-small-error-in-a-sum-is-never-seen.md)
 - [A standing agent never saw a PyTorch job's evidence](bug-standing-agent-never-sees-a-pytorch-jobs-spool.md)
 - [A start at step 0 destroyed a framework's earlier checkpoints](bug-starting-again-destroys-a-frameworks-checkpoints.md)
+- [A start at step 0 trained over what lay behind a bad save](bug-step-0-trains-over-what-lies-behind-a-bad-save.md)
+- [A step's second checkpoint was compared with its first](bug-second-save-of-a-step-is-compared-with-the-first.md)
 - [A stopped job's corrupt rescue checkpoint was recommended](bug-job-is-stopped-and-its-corrupt-rescue-is-recommended.md)
 - [A supervised verifier trained a second job](bug-supervised-verifier-trains-a-second-job.md)
+- [A suspect whose fault outlasted two runs of a call was never named](bug-a-suspect-whose-fault-outlasts-two-runs-is-never-named.md)
 - [A taint was lost after 64 attempts](bug-taint-is-lost-after-64-attempts.md)
 - [A verifier could delete the run's files if the spool's folder held them](bug-verifier-writes-through-a-spool-that-holds-the-run.md)
 - [A verifier ended a healthy run's checkpoints for good](bug-verifier-ends-a-healthy-runs-checkpoints.md)
 - [A verifier on one host got no certificate, and blocked the next try](bug-verifier-on-one-host-gets-no-certificate.md)
 - [A verifier overwrote the script's own files](bug-verifier-overwrites-the-scripts-own-files.md)
+- [A verifier that was started by hand left no note of its dissent](bug-hand-started-verifier-leaves-no-note.md)
 - [A verifier trained if its script passed an empty `verify`](bug-script-takes-a-verifiers-order-away.md)
 - [A verifier without the launcher trained over the run](bug-verify-without-the-launcher-trains-over-the-run.md)
 - [A verifier's script could write in the audit's folder](bug-verifier-writes-in-the-audits-folder.md)
 - [A wrong fingerprint stopped or tainted a sound job](bug-wrong-fingerprint-stops-or-taints-a-sound-job.md)
 - [A wrong sum was seen and applied](bug-wrong-sum-is-seen-and-applied.md)
 - [After a restart of the service, a tainted run was shown as clean](bug-status-forgets-taint-after-restart.md)
+- [After a stall, some ranks stopped and the rest waited an hour to rejoin them](bug-ranks-wait-to-rejoin-a-job-that-has-ended.md)
 - [An agent that a verifier had started reported sound checkpoints as lost](bug-verifiers-agent-reports-sound-checkpoints-lost.md)
 - [An exact trainer that is given no path begins at step 0 beside its checkpoints](bug-exact-trainer-starts-over-without-a-path.md)
 - [An outage of the storage lost checkpoints for good](bug-storage-outage-loses-checkpoints-for-good.md)
+- [Another folder's checkpoint destroyed earlier training](bug-another-folders-checkpoint-destroys-earlier-training.md)
 - [Any user of the machine controlled a job's own service](bug-another-user-controls-a-jobs-own-service.md)
 - [FSDP2 over tensor parallelism was refused on PyTorch 2.11](bug-fsdp2-over-tensor-parallelism-is-refused-on-pytorch-2-11.md)
-- [Hidden state that reruns agree on can still change a job](bug-hidden-state-that-reruns-agree-on.md)
+- [Healthy jobs deadlocked now and then on PyTorch 2.11](bug-healthy-jobs-deadlock-on-pytorch-2-11.md)
+- [Hidden state that reruns agree on changed a job](bug-hidden-state-that-reruns-agree-on.md)
 - [Lightning resumed from a withdrawn `last.ckpt`](bug-lightning-resumes-from-withdrawn-last-ckpt.md)
 - [Logging a step's time made every chip a suspect](bug-logging-a-step-time-makes-every-chip-a-suspect.md)
 - [Megatron's asynchronous save lost all training](bug-megatron-async-save-loses-all-training.md)
 - [Moving a node lost the quorum](bug-moving-a-node-loses-the-quorum.md)
 - [No rescue was written after a spoilt checkpoint](bug-no-rescue-after-a-spoilt-checkpoint.md)
-- [Old disks can start without nodes that were added again](bug-old-disks-start-without-nodes-added-again.md)
+- [Old disks could start without nodes that were added again](bug-old-disks-start-without-nodes-added-again.md)
 - [On Python 3.11.2 every sharded checkpoint of a framework was tainted](bug-debians-python-taints-sharded-checkpoints.md)
 - [On one host, retention deleted the only good checkpoint](bug-one-host-prune-deletes-the-only-good-checkpoint.md)
 - [One full disk blocked the cold start](bug-one-full-disk-blocks-the-cold-start.md)
-- [One host's credential can stall every node (eased, and still open)](bug-one-outsider-stalls-every-node-and-cannot-be-revoked.md)
+- [One host's credential could stall every node](bug-one-outsider-stalls-every-node-and-cannot-be-revoked.md)
 - [One old disk erased the other two](bug-one-old-disk-erases-the-other-two.md)
 - [One outsider can have its path given for another job's name](bug-one-outsider-has-its-path-given-for-anothers-run-name.md)
-- [Open: a chip that damages messages at random may be named too late](bug-random-message-faults-miss-the-deadline.md)
-- [Open: a chip that spoils a PyTorch job's checkpoints is never named or suspected](bug-pytorch-chip-that-corrupts-checkpoints-is-never-named.md)
-- [Open: a later proof gives back a checkpoint that a verifier refuted](bug-later-proof-gives-back-a-refuted-checkpoint.md)
-- [Open: a named chip's earlier error is recommended](bug-named-chips-earlier-error-is-recommended.md)
+- [Open: a fault in a kernel that witnesses cannot generate names nobody](bug-a-fault-in-a-kernel-that-witnesses-cannot-generate-names-nobody.md)
 - [Outsiders can fail `check` for a host that has not trained](bug-outsiders-fail-check-for-a-host-that-has-not-trained.md)
 - [Replays advanced state that was not put back](bug-replays-advance-state-that-is-not-put-back.md)
 - [Retention deleted a pin after a restart by another path](bug-retention-deletes-a-pin-after-a-restart-by-another-path.md)
 - [Retention stopped when a job repaired every step](bug-retention-stops-under-repair.md)
 - [Revoking the credential that the nodes share stops the cluster](bug-revoking-the-charts-node-credential-stops-the-cluster.md)
 - [Saving under one name overwrote the pinned checkpoint](bug-one-name-overwrites-the-pinned-checkpoint.md)
+- [The backup of an emptied ledger replaced the good one](bug-backup-of-an-emptied-ledger-replaces-the-good-one.md)
 - [The best model was loaded from a tainted checkpoint](bug-best-model-is-loaded-from-a-tainted-checkpoint.md)
 - [The default spool could belong to another user](bug-default-spool-can-belong-to-another-user.md)
+- [The ledger's quota had no alert](bug-the-quota-has-no-alert.md)
 - [The note of a failed save condemned later files of that name](bug-a-failed-saves-note-condemns-later-files.md)
 - [The rehearsal crashed on PyTorch 2.11](bug-rehearsal-crashes-on-pytorch-2-11.md)
+- [The runbook shipped a second spool unchecked](bug-runbook-ships-a-second-spool-unchecked.md)
 - [The stand-in's workers waited an hour for a dead coordinator](bug-rendezvous-waits-for-dead-coordinator.md)
 - [The wrong result of a sum was blamed on the script](bug-wrong-result-of-a-sum-is-blamed-on-the-script.md)
-- [Three fault tests that the screen does not pass in their strict form](bug-fault-tests-that-the-screen-cannot-pass.md)
+- [TorchTitan deleted certified checkpoints that it took for abandoned](bug-titan-deletes-what-it-takes-for-abandoned.md)
 - [Trainer's checkpoint on SIGTERM destroyed the certified one](bug-sigterm-checkpoint-destroys-the-certified-one.md)
 - [Two commands at once on a job's folder failed](bug-two-commands-at-once-fail.md)
 - [Under `supervise`, torchrun's own restart went back to the launch](bug-supervise-with-max-restarts-goes-back-to-step-0.md)
 - [Who was named depended on the order in which evidence arrived](bug-storm-loses-a-case.md)
-- [With `--insecure` beyond loopback, a web page can reach a node (open)](bug-an-insecure-node-accepts-any-host-name.md)
+- [Who was named depended on when a witness's own naming arrived (narrowed, and still open)](bug-a-late-naming-lets-a-barred-witness-count.md)
+- [With `--insecure` beyond loopback, a web page could reach a node](bug-an-insecure-node-accepts-any-host-name.md)
 - [With an empty host name, nothing was certified and nothing said so](bug-an-empty-host-name-silently-certifies-nothing.md)
+- [`Audit(verify=...)` got no private view of the files](bug-verify-as-an-option-gets-no-view.md)
 - [`REPLAYAUDIT_REPORT_ONLY=false` turned report-only mode on](bug-report-only-false-turns-report-only-on.md)
+- [`export` gave the vendor the run's paths](bug-export-gives-the-vendor-the-runs-paths.md)
 - [`export` ran code that a host had chosen](bug-export-runs-code-from-a-saved-call.md)
 - [`resume` gave step 0 for a job with convolutions](bug-resume-gives-step-0-for-a-convolutional-job.md)
+- [`resume` gave the training that was given up](bug-resume-gives-the-training-that-was-given-up.md)
 - [`supervise --verify` succeeded without a clean last checkpoint](bug-supervise-succeeds-without-a-clean-last-checkpoint.md)
 - [`supervise --verify` tainted a healthy run and dropped a healthy host](bug-supervise-rolls-back-a-healthy-run.md)
+- [`supervise` called a job that it never heard of a success](bug-supervise-calls-an-unheard-job-a-success.md)
 - [`supervise` can exit with 0 for a bad result](bug-supervise-succeeds-though-the-result-is-bad.md)
 - [`supervise` gives up on a job that saves under one name](bug-supervise-gives-up-on-a-job-that-advances.md)
 - [`supervise` started over among checkpoints](bug-supervise-starts-over-and-destroys-checkpoints.md)
