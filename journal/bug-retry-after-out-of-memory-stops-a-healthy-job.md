@@ -8,4 +8,4 @@
 
 **Test.** `test_it_may_retry_after_running_out_of_memory` in `tests/torch/test_no_trace.py`. So are `test_it_may_do_so_in_a_sampled_step` and `test_a_sample_that_runs_out_of_memory_neither_passes_nor_fails`.
 
-**Cost.** Such a step has only its alarms, also at `replay_share=1`.
+**Cost.** Such a step has only its alarms, also at `replay_share=1`. A job whose replays always run out of memory tries a sample in every step.
