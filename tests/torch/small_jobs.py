@@ -27,7 +27,7 @@ DDP = nn.parallel.DistributedDataParallel
 
 
 class Outside(dict):
-    """State that no replay puts back, like a library's or a chip's. The audit skips this type."""
+    """State like a library's or a chip's. No rerun begins with it put back."""
 
 
 #: The step in progress, counted from 1, and how often a fault has struck.
