@@ -110,6 +110,17 @@ def noticed(record, fault):
     return any(point(alarm) == point(fault) for alarm in after)
 
 
+def in_a_caught_step(drawn, record, fault):
+    """Its step had an alarm, or follows so many in a tainted job that inquests are paused."""
+    steps = {
+        step for attempt, step in map(point, record.lines["alarm"]) if attempt == fault["attempt"]
+    }
+    paused = (
+        drawn["run"][0]["on_named"] == "continue" and sum(s < fault["step"] for s in steps) >= 3
+    )
+    return fault["step"] in steps or paused
+
+
 def by_sample(record, fault):
     alarms = (alarm for alarm in record.lines["alarm"] if point(alarm) == point(fault))
     return any("replay on another chip" in alarm["reason"] for alarm in alarms)
@@ -221,7 +232,7 @@ def excuses(drawn, outcome):
     (job,), record, said = drawn["run"], Run(outcome.history, "r"), outcome.output
     for chip in {fault["chip"] for fault in record.tainting}:
         if all(
-            (beyond_replays(drawn, fault) and noticed(record, fault))
+            (beyond_replays(drawn, fault) and in_a_caught_step(drawn, record, fault))
             or only_suspected(drawn, record, fault)
             or within_tolerance(drawn, record, fault)
             or killed_first(record, fault)
