@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
+
 	"github.com/replayaudit/replayaudit/internal/fixture"
 	"github.com/replayaudit/replayaudit/internal/ledger"
 	"github.com/replayaudit/replayaudit/internal/pb"
@@ -49,6 +51,17 @@ func TestOutsidersCannotFailTheCheckOfAHostThatHasNotTrained(t *testing.T) {
 	expect(t, "check h3"+c.as("host-h3"), 0)
 	expect(t, "check h3 --host"+c.as("reader-bo"), 0)
 	expect(t, "check x2 --host"+c.as("reader-bo"), exitFinding)
+}
+
+func TestAnOutsiderThatHasFilledTheLedgerCanBeRevoked(t *testing.T) {
+	t.Parallel()
+	c := startSecureCluster(t, 3)
+	expect(t, "credentials --host x0 "+c.secrets, 0)
+	c.restartWith("--quota-gib=0.000001")
+	expect(t, "revoke host-x0 --note flooding --timeout=20s"+c.as("operator-ana"), 0, "is revoked")
+	if _, err := c.submitAs("x0", fixture.NewJob(t, "theirs", t.TempDir())); connect.CodeOf(err) != connect.CodePermissionDenied {
+		t.Errorf("after its revocation: %v", err)
+	}
 }
 
 func TestANodeDoesNotBelieveARevokedNodeThatItDials(t *testing.T) {

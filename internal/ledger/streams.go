@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/replayaudit/replayaudit/internal/ledger/etcd"
 )
@@ -39,6 +40,15 @@ type Revision int64
 // returns ErrConflict. It returns the new head once a majority of the configured nodes has the entries on
 // disk. Any node may call it.
 func (l *Ledger) Append(ctx context.Context, stream string, after Head, entries ...[]byte) (Head, error) {
+	return l.appendWithin(ctx, l.cfg.QuotaBytes, stream, after, entries)
+}
+
+// AppendBeyondQuota is Append for the few entries that must not wait for a larger quota.
+func (l *Ledger) AppendBeyondQuota(ctx context.Context, stream string, after Head, entries ...[]byte) (Head, error) {
+	return l.appendWithin(ctx, math.MaxInt64, stream, after, entries)
+}
+
+func (l *Ledger) appendWithin(ctx context.Context, quotaBytes int64, stream string, after Head, entries [][]byte) (Head, error) {
 	if err := checkName(stream); err != nil {
 		return Head{}, err
 	}
@@ -54,12 +64,12 @@ func (l *Ledger) Append(ctx context.Context, stream string, after Head, entries 
 	if err != nil {
 		return Head{}, err
 	}
-	if used := m.etcd.BytesInUse(); used+int64(size) > l.cfg.QuotaBytes {
+	if used := m.etcd.BytesInUse(); used+int64(size) > quotaBytes {
 		if !l.Status().Refused {
 			l.update(func() { l.status.Refused = true })
 		}
 		return Head{}, fmt.Errorf("%w: %d of %d bytes are used; restart the nodes one at a time with a larger quota",
-			ErrFull, used, l.cfg.QuotaBytes)
+			ErrFull, used, quotaBytes)
 	}
 	if err := l.disk.checkRoom(int64(size)); err != nil {
 		return Head{}, err

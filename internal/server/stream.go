@@ -138,7 +138,11 @@ func (s *stream[M]) append(ctx context.Context, after ledger.Head, messages []M)
 	}
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
-	_, err := s.ledger.Append(ctx, s.name, after, data...)
+	write := s.ledger.Append
+	if s.name == revocationsStream { // Whoever has filled the ledger would otherwise fill a larger one too.
+		write = s.ledger.AppendBeyondQuota
+	}
+	_, err := write(ctx, s.name, after, data...)
 	if err == nil {
 		return s.take(entries)
 	}
