@@ -48,8 +48,8 @@ class GlooGroup:
         # Gloo aborts the process if lengths differ, so all tallies have the same.
         total = np.zeros(2 * MAX_FIELDS + 2, np.int64)
         total[: len(words)] = words
-        first, parent = self.rank * FAN_OUT + 1, (self.rank - 1) // FAN_OUT
-        children = range(first, min(first + FAN_OUT, self.size))
+        children, parent = self._children(), self._parent()
+        first = children.start
         with raising_peer_lost():
             own, parts = torch.from_numpy(total), np.zeros((len(children), len(total)), np.int64)
             _wait(self.raw.recv([torch.from_numpy(parts[c - first])], c, 0) for c in children)
@@ -70,9 +70,21 @@ class GlooGroup:
 
     def close(self) -> None:
         """Disconnects, so that ranks that are waiting in one of these collectives fail at once."""
+        # To destroy the group is not enough, as its connections last while anything refers to it.
+        # But gloo closes them all when a wait times out. That takes a peer which is still there.
+        for peer in {*self._children(), self._parent()} - {-1}:
+            with contextlib.suppress(AttributeError, PeerLostError), raising_peer_lost():
+                self.raw.recv([_pack(b"", _LENGTH_BYTES)], peer, 1).wait(timedelta(milliseconds=1))
         with contextlib.suppress(AttributeError, AssertionError, ValueError, RuntimeError):
             dist.destroy_process_group(self.raw)
             del self.raw
+
+    def _parent(self) -> int:
+        return (self.rank - 1) // FAN_OUT
+
+    def _children(self) -> range:
+        first = self.rank * FAN_OUT + 1
+        return range(first, min(first + FAN_OUT, self.size))
 
     def _rows(self, size_bytes: int, count: int) -> list[torch.Tensor]:
         """Buffers with room for the longest item of any rank, and its length."""
