@@ -86,6 +86,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A chip that spoilt every checkpoint was never named](bug-chip-that-corrupts-checkpoints-is-never-named.md)
 - [A chip that was named in another run left no doubt](bug-chip-named-in-another-run-leaves-no-doubt.md)
 - [A damaged `secret` made the folder another run](bug-a-damaged-secret-cuts-a-folder-off-from-its-run.md)
+- [A damaged call was repeated on the damaged connection](bug-a-damaged-call-is-repeated-on-the-damaged-connection.md)
 - [A dissent's note was removed before the service had heard of it](bug-a-dissents-note-is-removed-unheard.md)
 - [A failed first save blocks every restart](bug-failed-first-checkpoint-blocks-restarts.md)
 - [A failed sample left the corrupt rescue checkpoint on offer](bug-failed-sample-leaves-corrupt-rescue-on-offer.md)
@@ -102,6 +103,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A healthy step was redone as another step](bug-step-is-redone-with-other-bits.md)
 - [A hidden write got a healthy chip named](bug-hidden-write-gets-a-healthy-chip-named.md)
 - [A hook's limit was saved up](bug-hook-limit-is-saved-up.md)
+- [A host that had filled the ledger could not be revoked](bug-a-full-ledger-refuses-a-revocation.md)
 - [A host's certificate can make a node read without end](bug-a-certificate-makes-a-node-read-without-end.md)
 - [A job could hang as its audit ended during a background save](bug-a-job-hangs-as-it-ends-during-a-background-save.md)
 - [A job that had ended was shown as silent](bug-last-report-is-lost-after-a-backlog.md)
@@ -128,6 +130,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A repaired chip could not be a witness](bug-repaired-chip-cannot-witness.md)
 - [A repeated `ledger add` said that the node was not running](bug-adding-a-node-twice-fails.md)
 - [A report-only job died in a replay](bug-report-only-job-dies-in-a-replay.md)
+- [A report-only job sometimes waited for a group that was closed](bug-report-only-job-waits-for-a-closed-group.md)
 - [A rescue deleted the checkpoint that the run began from](bug-rescue-deletes-the-checkpoint-that-the-run-began-from.md)
 - [A restart asked before the service had heard of a failed sample](bug-restart-outruns-the-evidence.md)
 - [A restart changed the bits of a job that zeroes its gradients in place](bug-restart-changes-bits-with-bucket-views.md)

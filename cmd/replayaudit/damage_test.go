@@ -2,9 +2,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,6 +21,7 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/checksum"
 	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/fixture"
 	"github.com/replayaudit/replayaudit/internal/pb"
@@ -219,4 +223,22 @@ func TestNoFlippedBitLosesEvidence(t *testing.T) {
 	fixture.Eventually(t, "the newest checkpoint is pinned", pinned)
 	fixture.Must(t, os.WriteFile(path, []byte("{}"), 0o666))
 	fixture.Eventually(t, "it is pinned again", pinned)
+}
+
+// What is left of a damaged answer would be read as the start of the next one.
+func TestADamagedCallIsRepeatedOnANewConnection(t *testing.T) {
+	t.Parallel()
+	callers := make(chan string, 2)
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		callers <- r.RemoteAddr
+		w.Header().Set(checksum.Header, "wrong")
+	}))
+	defer node.Close()
+	_, err := client.Node(node.Listener.Addr().String()).NewestClean(t.Context(), &api.NewestCleanRequest{Run: "run"})
+	if !errors.Is(err, checksum.ErrDamaged) || len(callers) != 2 {
+		t.Fatalf("%d calls ended with %v", len(callers), err)
+	}
+	if first := <-callers; first == <-callers {
+		t.Error("both calls used one connection")
+	}
 }

@@ -54,20 +54,23 @@ func nodeThrough(own *credential.Credential, address string, dial Dial) apiconne
 		IdleConnTimeout:     time.Minute,
 	}
 	return connected{apiconnect.NewAuditClient(&http.Client{Transport: checksum.Transport{Transport: transport}}, own.URL(address),
-		connect.WithAcceptCompression("gzip", nil, nil), connect.WithInterceptors(connect.UnaryInterceptorFunc(retryDamaged))), transport}
+		connect.WithAcceptCompression("gzip", nil, nil), connect.WithInterceptors(retryDamaged(transport))), transport}
 }
 
 // retryDamaged repeats a call once if it reached the node and brought no answer from the service. A flipped
 // bit need not show as a wrong checksum: it may also make the message invalid HTTP.
-func retryDamaged(call connect.UnaryFunc) connect.UnaryFunc {
-	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		response, err := call(ctx, request)
-		failure, ok := errors.AsType[*net.OpError](err)
-		unreachable := ok && failure.Op == "dial"
-		if err == nil || connect.IsWireError(err) || unreachable || ctx.Err() != nil {
-			return response, err
+func retryDamaged(transport *http.Transport) connect.UnaryInterceptorFunc {
+	return func(call connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			response, err := call(ctx, request)
+			failure, ok := errors.AsType[*net.OpError](err)
+			unreachable := ok && failure.Op == "dial"
+			if err == nil || connect.IsWireError(err) || unreachable || ctx.Err() != nil {
+				return response, err
+			}
+			transport.CloseIdleConnections() // The rest of the damaged answer may still come on one.
+			return call(ctx, request)
 		}
-		return call(ctx, request)
 	}
 }
 
