@@ -2,6 +2,7 @@
 
 import ctypes
 import itertools
+import os
 import shutil
 import socket
 import struct
@@ -35,6 +36,12 @@ def cut_power(line):
 
 @pytest.mark.skipif(sys.platform != "linux", reason="it needs a socket filter")
 def test_a_worker_registers_again_when_the_coordinator_loses_power(monkeypatch):
+    with socket.socket() as trial:
+        try:
+            cut_power(trial)
+        except PermissionError:
+            assert os.geteuid() != 0
+            pytest.skip("this kernel lets only root filter a connection")
     monkeypatch.setattr(links, "KEEPALIVE_S", 1)
     address = free_address()
     with ThreadPoolExecutor() as pool, socket.create_server(address) as coordinator:

@@ -68,7 +68,7 @@ def interpreted():
     # One of Inductor's kernels is a call, which a witness can run from what it is sent.
     source, (x, y, z) = ["triton", "triton_poi_0", GENERATED], torch.randn(3, 3000)
     torch.cuda.current_stream = lambda: SimpleNamespace(cuda_stream=0)
-    kernel = KERNELS._describe(source, internals.compile_kernel(*source))
+    kernel = KERNELS._describe(source, internals.compile_kernel(*source), None)
     assert kernel.own and kernel.written == {0, 2}
     call, expected = Call(kernel, (x, y, z, 3000), {}), 2 * (x + y)
     work, theirs = call.work(), Call.unpack(call.pack())

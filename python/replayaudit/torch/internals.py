@@ -39,6 +39,7 @@ mode_count, push_mode, pop_mode = torch._C._len_torch_dispatch_stack, _push_mode
 item = torch.ops.aten._local_scalar_dense.default
 #: By the names that a printed graph has for them.
 DTYPES = {name: dtype for dtype, name in dtype_abbrs.items()}
+functional_collectives = torch.ops._c10d_functional
 LIBRARY = torch._C.__file__
 has_kernel = torch._C._dispatch_has_kernel_for_dispatch_key
 overlap: Any = torch._C._is_alias_of  # type: ignore[attr-defined]

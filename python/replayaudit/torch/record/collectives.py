@@ -33,7 +33,7 @@ OPERATORS: dict[Any, tuple[str, int | None, int | None]] = {
 }
 #: Functional sums, which hand their input, or a copy of it, to one of those operators.
 FUNCTIONAL_SUMS = {
-    getattr(torch.ops._c10d_functional, name).default
+    getattr(internals.functional_collectives, name).default
     for name in ("all_reduce", "all_reduce_", "reduce_scatter_tensor")
 }
 _SUM, _AVERAGE, _MIN, _MAX = 0, 1, 3, 4
