@@ -1,8 +1,11 @@
 """The audit never changes a healthy job. It keeps its bits, or is refused before it loses them."""
 
 import argparse
+import asyncio
+import ctypes
 import faulthandler
 import gc
+import io
 import itertools
 import random
 import signal
@@ -10,6 +13,7 @@ import sys
 import threading
 import time
 from collections import UserList
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 from types import ModuleType
@@ -23,6 +27,7 @@ from torch.distributed.fsdp import fully_shard
 from torch.utils.checkpoint import checkpoint
 
 from replayaudit.torch.checkpoint.state import State
+from replayaudit.torch.record.overrides import Overrides
 from replayaudit.torch.replay.reach import Reach
 from tests.support.ranks import on_ranks
 from tests.torch.small_jobs import DDP, NOW, Outside, flip, mlp, override, run
@@ -559,6 +564,109 @@ def test_what_others_write_during_a_sample_is_left_alone(tmp_path):
     assert not run(tmp_path, others_write_meanwhile, ranks=1).error
 
 
+def reach_of(*roots):
+    model = nn.Linear(2, 2)
+    return Reach.of(State([model], [torch.optim.SGD(model.parameters())], {}), roots, [])
+
+
+def fetches_later(_, __, where):
+    """The thread is busy with something else as a sample begins, and writes before that ends."""
+    fetched, mine = Outside(count=0), Outside(count=0)
+    busy, free, pool = threading.Event(), threading.Event(), ThreadPoolExecutor(1)
+
+    def wait():
+        busy.set(), free.wait()
+
+    def fetch():
+        fetched["count"] += 1
+
+    def multiply_and_fetch():
+        Overrides(torch.device("cpu")).hand_over(None, wait, (), {})
+        fetch()
+
+    async def fetch_in_a_task():
+        fetch()
+
+    if where == "in a product":
+        done = pool.submit(multiply_and_fetch)
+    elif where == "in a pool":
+        done = [pool.submit(each) for each in (wait, fetch)][1]
+    else:
+        (loop := asyncio.new_event_loop()).call_soon(wait)
+        threading.Thread(target=loop.run_forever, daemon=True).start()
+        done = asyncio.run_coroutine_threadsafe(fetch_in_a_task(), loop)
+    busy.wait()
+    reach = reach_of(fetched, mine)
+    free.set(), done.result(), mine.update(count=1), reach.restore()
+    return fetched["count"], mine["count"]
+
+
+@pytest.mark.parametrize("where", ["in a product", "in a pool", "in an event loop"])
+def test_so_is_what_a_thread_has_yet_to_write(where):
+    assert on_ranks(1, fetches_later, where) == [(1, 0)]
+
+
+def replaces_handles(*_):
+    """A library rotates its log, and frees its workspace for a larger one."""
+    installed, workspace = library(), argparse.Namespace(size=1, memory=ctypes.c_void_p(1))
+    installed.LOG, installed.LINES, meter = io.StringIO(), 9, installed.Meter()
+
+    def gradient():
+        installed.LOG.close()
+        installed.LOG, installed.LINES = io.StringIO(), 0
+        workspace.size, workspace.memory = 2, ctypes.c_void_p(2)
+        meter.update()
+
+    reach = reach_of(gradient)
+    gradient(), reach.restore()
+    assert (installed.LOG.closed, installed.LINES, meter.calls) == (False, 0, 0)
+    assert (workspace.size, workspace.memory.value) == (2, 2)
+
+
+def test_a_file_or_memory_that_a_replay_has_replaced_does_not_come_back():
+    on_ranks(1, replaces_handles)
+
+
+def meets_odd_classes(*_):
+    class Unhashable(type):
+        __hash__ = None
+
+    class Slotted:
+        __slots__ = ("value",)
+
+    class Computed(Slotted):
+        value = property(lambda _: [])
+
+    held = Outside(odd=[Unhashable("Odd", (), {})(), Computed()])
+    reach = reach_of(held)
+    assert not reach.has_changed()
+    held["odd"].clear(), reach.restore()
+    assert len(held["odd"]) == 2
+
+
+def test_objects_of_odd_classes_stop_no_sample():
+    on_ranks(1, meets_odd_classes)
+
+
+def sets_up_on_demand(me):
+    """Rank 0 first needs the operator in its replay of rank 1's batch."""
+    model, installed = DDP(mlp()), Outside(defined=False)
+
+    def gradient(rows, rare):
+        if rare and not installed["defined"]:
+            torch.library.define("tests::rare", "(Tensor x) -> Tensor")
+            installed["defined"] = True
+        model(rows).square().mean().backward()
+
+    for rows in me.steps(model, torch.optim.SGD(model.parameters()), 2):
+        me.gradient(gradient, rows, me.rank == 1 or NOW["step"] > 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the flag is put back")
+def test_a_library_may_set_itself_up_in_a_replay(tmp_path):
+    assert not run(tmp_path, sets_up_on_demand, ranks=2).error
+
+
 def walks_beside_garbage(*_):
     """A collection falls due at each allocation in turn, and frees a `threading.local`."""
     faulthandler.dump_traceback_later(60, exit=True)
@@ -711,6 +819,39 @@ def no_memory_for_a_replay(me):
 
 def test_a_sample_that_runs_out_of_memory_neither_passes_nor_fails(tmp_path):
     assert not keeps_its_bits(tmp_path, no_memory_for_a_replay).listed_suspects
+
+
+def fault_and_no_memory(me, rank, runs):
+    """Rank 1 errs once in step 3, in which `rank` is short of memory in those `runs`."""
+    model, calls = DDP(mlp()), itertools.count(1)
+
+    def allocate(*_):
+        if (me.rank, NOW["step"]) == (rank, 3) and next(calls) in runs:
+            raise torch.OutOfMemoryError
+
+    def gradient(rows):
+        try:
+            rows.cumsum(0)
+        except torch.OutOfMemoryError:
+            rows = rows[:4]
+        model(rows).square().mean().backward()
+
+    due = lambda: (me.rank, NOW["step"], NOW["strikes"]) == (1, 3, 0)  # noqa: E731
+    override("aten::cumsum", allocate)
+    override("aten::gelu_backward", after=lambda result: due() and flip(result))
+    me.train(model, gradient, count=4, replay_share=1)
+
+
+def test_an_inquest_that_runs_out_of_memory_excuses_no_fault(tmp_path):
+    got = run(tmp_path, fault_and_no_memory, 1, range(4, 99))
+    assert "h1" in got.suspects and not got.named
+    assert (list(got.states), got.recommended) == ([1, 2], 2)
+
+
+def test_a_certificate_tells_of_an_earlier_step_that_missed_its_sample(tmp_path):
+    answer = run(tmp_path, fault_and_no_memory, 0, [2]).ask("resume")
+    assert answer["step"] == 4
+    assert "cannot be run for a sample" in " ".join(answer["screening"]["unseen"])
 
 
 def product_for_one_ranks_log(me):

@@ -53,6 +53,8 @@ class Coverages:
     def __init__(self, world: World, level: Level, samples_every_step: bool) -> None:
         self._world, self._level, self._samples_every_step = world, level, samples_every_step
         self._steps: list[Coverage] = []
+        #: What was not seen in a step that had no sample, though every step should.
+        self._missed: tuple[str, ...] = ()
         #: On how many ranks the newest step `falls_short`.
         self.short = 0
         self.forward_only, self.repeatable, self.foreign_code = False, True, False
@@ -71,6 +73,8 @@ class Coverages:
         shares = recorder.checked_share(), recorder.seen_share(), recorder.tolerance()
         unseen = self._unseen(bool(learned.trusted), samples, recorder.exchange.sums_twice)
         self._steps.append(Coverage(*shares, tuple(unseen)))
+        if self._samples_every_step and not self.repeatable:
+            self._missed = self._steps[-1].unseen
         screened = bool(level.checksums) and not self.short
         if self.falls_short(recorder) and world.lineage.grade == Grade.screened:
             log.warning(
@@ -89,7 +93,7 @@ class Coverages:
                 arithmetic=statistics.fmean(each.arithmetic for each in steps),
                 # The median, since a step whose gradients are all but 0 has no typical value.
                 tolerance=statistics.median_low(each.tolerance for each in steps),
-                unseen=steps[-1].unseen,
+                unseen=dict.fromkeys((*self._missed, *steps[-1].unseen)),
             )
             known = [mine, lineage.screening] if lineage.HasField("screening") else [mine]
             worst = self._world.side_channel.all_reduce(

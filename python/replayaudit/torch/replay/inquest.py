@@ -45,6 +45,7 @@ UNEXPLAINED = (
     "replays of a micro-batch keep differing, and no single call shows why. If the gradient "
     f"depends on the rank, pass that as an argument, or {NO_RERUNS}"
 )
+NO_MEMORY = "runs of a micro-batch differed or raised an alarm, and the inquest ran out of memory"
 OTHER_SHARD = "it gave other values to an all-gather than in a second try"
 
 
@@ -113,7 +114,10 @@ class StepInquest:
         elif calls.anyone(unexplained or saved) or (samples and not calls.explained):
             self._statements = [replace(self._statement(first), replay=False)]
             self._statements += map(self._statement, samples)
+            short_runs = self._runner.short_runs
             self._examine_claims(first)
+            if self._runner.short_runs > short_runs and not self.refusal:
+                self._excuse_nothing(first, samples)
             self._reopen(saved)
         if kept:  # Its case is about to be recorded, if there is one.
             world.folder.close_claim(kept)
@@ -224,6 +228,21 @@ class StepInquest:
         self._reruns_in_doubt |= calls.anyone(other_step) or len(odd_hosts) > 1
         in_doubt = first.sums["alarms"] or calls.set_up_in_doubt or self._reruns_in_doubt
         self.merely_odd = not (in_doubt or calls.convicted)
+
+    def _excuse_nothing(self, first: Run, samples: Sequence[Run]) -> None:
+        """Runs that were short of memory took another way, and explain no earlier difference."""
+        calls = self._calls
+        self.unrepeatable, self._reruns_in_doubt = "", True
+        self.only_backward = self.first_run_stands = self.merely_odd = False
+        if calls.explained:
+            return
+        odd = [
+            self._statement(each).chip
+            for each in samples
+            if each.alarmed or first.about_me.compare(each.about_me) is not Difference.NONE
+        ]
+        if not calls.suspect(NO_MEMORY, [self._world.chip, *odd], when=odd or first.alarmed):
+            calls.suspect(NO_MEMORY, when=samples)
 
     def _check_for_drift(self) -> None:
         """Runs each rank's own batch once more, to see whether reruns leave anything behind."""

@@ -10,8 +10,10 @@ It leaves alone what others may be writing meanwhile, and what stands for a file
 
 import array
 import contextlib
+import ctypes
 import functools
 import gc
+import inspect
 import io
 import itertools
 import mmap
@@ -28,6 +30,7 @@ from functools import partial
 from types import (
     BuiltinMethodType,
     CodeType,
+    CoroutineType,
     FrameType,
     FunctionType,
     GeneratorType,
@@ -66,6 +69,10 @@ _MACHINERY = (
     *("torch.distributed.", "torch.library.", "torch.profiler.", "triton.", *_FRAMEWORKS),
 )
 _OUTLETS = io.IOBase, socket.socket, mmap.mmap
+#: Whoever replaces one of these may have closed or freed the old one.
+_HANDLES = (*_OUTLETS, ctypes.c_void_p, ctypes._Pointer)
+#: Their objects hold the work that another thread has yet to begin.
+_BACKLOGS = "_asyncio.", "_queue.", "asyncio.", "concurrent.", "queue."
 _LOCKS = type(threading.Lock()), type(threading.RLock()), threading.Condition, threading.Event
 _CONTAINERS = OrderedDict, dict, list, set, deque
 _WRAPPERS = partial, property, staticmethod, classmethod, type(functools.cache(len))
@@ -96,9 +103,12 @@ class Reach:
         self._kept: list[tuple[Callable[[], bool], Callable[[], object]]] = []
         #: Each tells how far one thing has got.
         self._watched: list[Callable[[], object]] = []
-        for owner, name in walk.variables:
-            was = owner, name, _lookup(owner, name)
-            self._kept.append((partial(_is_rebound, *was), partial(_bind, *was)))
+        #: Handles, by the `id` of their owner. If one is replaced, that owner stays as it is.
+        self._handles: dict[int, list[tuple[Any, str, Any]]] = {}
+        for was in ((*each, _lookup(*each)) for each in walk.variables):
+            self._kept.append((partial(self._is_to_be_bound, *was), partial(_bind, *was)))
+            if _is_handle(was[2]):
+                self._handles.setdefault(id(was[0]), []).append(was)
         for value, writable in walk.found:
             self._keep(value, writable)
 
@@ -107,7 +117,7 @@ class Reach:
     def of(cls, state: State, functions: Iterable[Any], callbacks: Iterable[Any]) -> "Reach":
         """What `callbacks` reach is left alone, since the audit calls them between replays."""
         stacks = [list(_stack_of(each)) for each in _other_threads()]
-        frames = [f for each in stacks if not any(map(_is_the_audits, each)) for f in each]
+        frames = [f for each in stacks if not _is_the_audits(each) for f in each]
         handlers = map(signal.getsignal, signal.valid_signals())
         # The checkpointed state is rerun.py's business.
         known = [each for each in state.holders() if not isinstance(each, nn.Module)]
@@ -140,6 +150,10 @@ class Reach:
                 undo()
         return bool(undoings)
 
+    def _is_to_be_bound(self, owner: Any, name: str, value: Any) -> bool:
+        handles = self._handles.get(id(owner), ())
+        return _is_rebound(owner, name, value) and not any(_is_rebound(*each) for each in handles)
+
     def _keep(self, value: Any, writable: bool) -> None:
         keep, watch = self._kept.append, self._watched.append
         if isinstance(value, Tensor):
@@ -156,7 +170,7 @@ class Reach:
             watch(partial(kind.__len__, value))
         elif writable:
             items = _items_of(value)
-            keep((lambda: not _are_same(_items_of(value), items), partial(_refill, value, items)))
+            keep((partial(_is_to_be_refilled, value, items), partial(_refill, value, items)))
         else:
             watch(lambda: list(map(_identity, _items_of(value))))
 
@@ -220,7 +234,9 @@ class _Walk:
             value = (self._queue or self._unwritable).popleft()
             if not (type(value) in NUMBERS or id(value) in self._seen):
                 room -= 1
-                self._visit(value, writable)
+                # An odd class may raise anything, and so may what another thread is changing.
+                with contextlib.suppress(Exception):
+                    self._visit(value, writable)
         for each in known:
             self._seen.pop(id(each), None)
 
@@ -250,6 +266,8 @@ class _Walk:
                 self._visit_module(value)
             elif issubclass(kind, internals.CustomOpDef):
                 self._queue.extend(internals.functions_of(value))
+            elif self._is_of_others and (kind is CoroutineType or _is_in(value, _BACKLOGS)):
+                self._queue.extend(gc.get_referents(value))
             elif not (_is_machinery(kind) or issubclass(kind, _OUTLETS)):
                 self._visit_object(value, writable and not hasattr(kind, "__next__"))
 
@@ -290,7 +308,8 @@ class _Walk:
         home, cells = function.__globals__, function.__closure__ or ()
         if not _is_followed(home.get("__name__")):  # It may wrap one that is.
             inner = (_lookup(each, "cell_contents") for each in cells)
-            self._queue.extend(each for each in inner if type(each) in (FunctionType, MethodType))
+            code = FunctionType, MethodType, CoroutineType
+            self._queue.extend(each for each in inner if type(each) in code)
             return
         self._visit_code(function.__code__, home)
         for cell in cells:
@@ -396,6 +415,17 @@ def _items_of(container: Any) -> list[Any]:
     return list(kind.__iter__(container))
 
 
+def _is_to_be_refilled(container: Any, items: list[Any]) -> bool:
+    if _are_same(now := _items_of(container), items):
+        return False
+    return set(map(id, now)).issuperset(map(id, filter(_is_handle, items)))
+
+
+def _is_handle(value: Any) -> bool:
+    """`issubclass` would raise for a class that cannot be hashed."""
+    return type(type(value)).__hash__ is not None and issubclass(type(value), _HANDLES)
+
+
 def _refill(container: Any, items: list[Any]) -> None:
     (kind := _base_of(container)).clear(container)
     if issubclass(kind, dict):
@@ -467,8 +497,10 @@ def _stack_of(frame: FrameType | None) -> Iterator[FrameType]:
         frame = frame.f_back
 
 
-def _is_the_audits(frame: FrameType) -> bool:
-    return str(frame.f_globals.get("__name__")).startswith("replayaudit.")
+def _is_the_audits(stack: list[FrameType]) -> bool:
+    """It goes by where the thread began, since any thread's products pass through the audit."""
+    homes = (str(each.f_globals.get("__name__")) for each in reversed(stack))
+    return next((each for each in homes if each != "threading"), "").startswith("replayaudit.")
 
 
 def _is_operator(name: str) -> bool:
@@ -498,9 +530,10 @@ def _is_followed(module: str | None) -> bool:
 
 @functools.lru_cache(4096)
 def _slots_of(kind: type) -> list[str]:
+    """Without those that a subclass hides, as behind a property."""
     spaces = (vars(each) for each in kind.__mro__ if "__slots__" in vars(each))
-    members = (each for space in spaces for each in space.values())
-    return [each.__name__ for each in members if type(each) is MemberDescriptorType]
+    members = (m for space in spaces for m in space.values() if type(m) is MemberDescriptorType)
+    return [m.__name__ for m in members if inspect.getattr_static(kind, m.__name__, None) is m]
 
 
 @functools.lru_cache(4096)

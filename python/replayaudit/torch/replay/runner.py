@@ -110,6 +110,8 @@ class Runner:
         self.forward_only = False
         #: A report-only audit may stop on one rank, whose next sum would then meet a peer's twin.
         self.sums_twice = level.sums_twice and not report_only
+        #: In how many runs any rank has run out of memory.
+        self.short_runs = 0
         #: Whether a sample has passed since this job started.
         self.has_passed = False
         #: The last step in which this chip runs its operators twice. A restart reads it back.
@@ -219,6 +221,7 @@ class Runner:
         if alarm:
             self._world.log_alarm(self._world.step, alarm)
         run.sums = tally(alarms=bool(alarm), short=run.short_of_memory, **fields)
+        self.short_runs += bool(run.sums["short"])
         run.about_me = recorder.forward_part() if self.forward_only else recorder.claim
         run.alarmed = bool(alarm)
 
