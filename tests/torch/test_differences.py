@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 import torch
+import torch.distributed as dist
 from torch import nn
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
@@ -225,18 +226,82 @@ def test_nor_is_one_that_repeats_in_just_one_sum_between_samples(tmp_path):
     assert not got.first_difference(run(tmp_path, small_error_in_a_sum, "", audited=False))
 
 
-def misprint(me):
-    """Rank 1 gets one fingerprint of a right gradient wrong, as the update of step 4 begins."""
+def odd_sums(me):
+    """Sums in shapes that differ among ranks, of sparse tensors, and in inference mode."""
+    model = DDP(mlp())
+    optimizer = torch.optim.SGD(model.parameters(), 0.5)
+
+    def sums():
+        dist.all_reduce(torch.ones(()))
+        dist.all_reduce(torch.ones(1 if me.rank else ()))
+        dist.all_reduce(torch.ones(4).to_sparse())
+        with torch.inference_mode():
+            handle = dist.all_reduce(torch.ones(4), async_op=True)
+        handle.wait()
+
+    def gradient(rows):
+        sums()
+        model(rows).square().mean().backward()
+
+    for rows in me.steps(model, optimizer, 2):
+        me.gradient(gradient, rows)
+        sums()
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+def test_odd_sums_do_not_stop_a_healthy_job(tmp_path):
+    got = run(tmp_path, odd_sums)
+    assert (got.error, got.recommended, got.listed_suspects) == ("", 2, set())
+
+
+def one_stage_skips_its_step(me):
+    """Each rank has weights of its own. All sum a number after the update, as for a log."""
+    model = nn.ModuleDict({f"stage{me.rank}": (layers := mlp())})
+    optimizer = torch.optim.SGD(model.parameters(), 0.5)
+    for rows in me.steps(model, optimizer, 4):
+        me.gradient(lambda x: layers(x).square().mean().backward(), rows)
+        if (NOW["step"], me.rank) != (2, 1):
+            optimizer.step()
+        dist.all_reduce(torch.ones(1))
+        optimizer.zero_grad()
+
+
+@pytest.mark.parametrize(
+    "level",
+    ["light", pytest.param("standard", marks=pytest.mark.xfail(strict=True, reason="a lone twin"))],
+)
+def test_nor_does_a_sum_after_a_step_that_only_some_ranks_skip(tmp_path, level):
+    got = run(tmp_path, one_stage_skips_its_step, screen=level, deadline_s=20)
+    assert (got.error, len(got.states)) == ("", 4)
+
+
+def after_each_scan_in(function, change):
+    """`change` is given a fingerprint and the address of its bytes, and returns the one to use."""
     right = fingerprint._native
 
-    def scan(*args):
-        frame = sys._getframe()
-        while frame and frame.f_code.co_name != "_begin_update":
+    def scan(address, *rest):
+        frame, result = sys._getframe(), right.scan(address, *rest)
+        while frame and frame.f_code.co_name != function:
             frame = frame.f_back
-        NOW["strikes"] += (due := bool(frame) and me.rank == 1 and once_in(4))
-        return right.scan(*args) ^ due
+        return change(result, address) if frame else result
 
     fingerprint._native = SimpleNamespace(scan=scan, fold=right.fold)
+
+
+def misprint(me, fault="print"):
+    """As the update of step 4 begins, rank 1 gets one fingerprint of a right gradient wrong.
+
+    Or it gets that right, and then a bit of the gradient flips.
+    """
+
+    def change(result, address):
+        NOW["strikes"] += (due := me.rank == 1 and once_in(4))
+        if due and fault == "flip":
+            ctypes.c_uint32.from_address(address).value ^= 1 << 22
+        return result ^ (due and fault == "print")
+
+    after_each_scan_in("_begin_update", change)
     me.train(fully_shard(mlp()))
 
 
@@ -244,6 +309,28 @@ def misprint(me):
 def test_a_wrong_fingerprint_of_a_right_gradient_stops_and_taints_nothing(tmp_path, policy):
     got = run(tmp_path, misprint, on_error=policy)
     assert (got.strikes, got.error, got.recommended) == (1, "", 6)
+
+
+@pytest.mark.parametrize("room", [{}, {"max_spare_bytes": 0}])
+def test_a_flip_between_two_fingerprints_is_not_taken_for_a_wrong_one(tmp_path, room):
+    got = run(tmp_path, misprint, "flip", **room)
+    assert got.strikes == 1 and got.error and got.recommended < 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a flip in memory")
+def test_a_wrong_fingerprint_that_nothing_can_correct_stops_no_job(tmp_path):
+    assert not run(tmp_path, misprint, max_spare_bytes=0).error
+
+
+def misprinted_claims(me):
+    """From step 4, rank 1 gets the fingerprints in its claims wrong, alike in every run."""
+    after_each_scan_in("on_gradient", lambda result, _: result ^ (me.rank == 1 and NOW["step"] > 3))
+    me.train(DDP(mlp()), replay_share=1, on_error="continue")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a wrong gradient")
+def test_a_wrong_fingerprint_that_repeats_in_a_sample_taints_nothing(tmp_path):
+    assert run(tmp_path, misprinted_claims).recommended == 6
 
 
 def passes_its_first_sample(me, step):

@@ -115,9 +115,8 @@ def in_a_caught_step(drawn, record, fault):
     steps = {
         step for attempt, step in map(point, record.lines["alarm"]) if attempt == fault["attempt"]
     }
-    paused = (
-        drawn["run"][0]["on_named"] == "continue" and sum(s < fault["step"] for s in steps) >= 3
-    )
+    earlier = (s for s in steps if s < fault["step"] and record.taint(fault["attempt"], s))
+    paused = drawn["run"][0]["on_named"] == "continue" and len(list(earlier)) >= 3
     return fault["step"] in steps or paused
 
 

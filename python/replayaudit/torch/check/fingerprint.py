@@ -107,6 +107,18 @@ def sure_fingerprint(tensor: Tensor) -> Fingerprint:
     return fingerprint(tensor, sure=True)
 
 
+def confirmed(first: Fingerprint, tensor: Tensor, older_copy: Tensor) -> Fingerprint:
+    """`first`, unless a CPU took it wrongly. Only the copy tells that from a change at rest."""
+    if not tensor.is_cpu:
+        return first
+    if _is_dense(tensor):
+        now: Fingerprint = _again(int(first), _address(tensor), tensor.nbytes)
+    else:
+        now = sure_fingerprint(tensor)
+        Rehashing.wavered |= bool(now != first)
+    return first if now == first or sure_fingerprint(older_copy) == first else now
+
+
 def fingerprints(tensors: Sequence[Tensor], sure: bool = False) -> list[Fingerprint]:
     """The same for many. On a GPU one launch takes them all, as shards are many and small."""
     together = [each for each in tensors if not each.is_cpu and each.numel() and _is_dense(each)]

@@ -21,6 +21,7 @@ from replayaudit.torch.check.fingerprint import (
     Fingerprint,
     Rehashing,
     bytes_of,
+    confirmed,
     fingerprints,
     packed,
     sure_fingerprint,
@@ -104,16 +105,18 @@ class Held:
         tensors: Sequence[Tensor],
         known: Sequence[Fingerprint] = (),
         spares: bool | Sequence[Tensor] = False,
+        voted: bool = False,
     ) -> list[Fingerprint]:
         """Returns their fingerprints, which it takes only if they are not held or `known`.
 
-        `spares` says whether to keep copies, or has them.
+        `spares` says whether to keep copies, or has them. `voted` says that replicas will vote on
+        them, which would show a change between two readings. So the later ones may be trusted.
         """
         memories = list(map(self._memory_of, tensors))
         found = [m and m.values.get(_key(t)) for t, m in zip(tensors, memories, strict=True)]
         new = [i for i, value in enumerate(found) if not value]
         older = internals.clones([tensors[i] for i in new if memories[i]]) if spares is True else []
-        taken = [known[i] for i in new] if known else fingerprints([tensors[i] for i in new], True)
+        taken = [known[i] for i in new] if known else fingerprints([tensors[i] for i in new], voted)
         for i, each in zip(new, taken, strict=True):
             found[i] = value = _Value(each, parcel.span_of(tensors[i]) if memories[i] else (0, 0))
             if memory := memories[i]:
@@ -121,6 +124,8 @@ class Held:
         values = cast(list[_Value], found)
         for i, copy in zip((i for i in new if memories[i]), older, strict=False):
             values[i].spare, values[i].spare_is_older = copy, True
+            if not known:
+                values[i].fingerprint = confirmed(values[i].fingerprint, tensors[i], copy)
         lacking = [i for i, v in enumerate(values) if spares and memories[i] and v.spare is None]
         if isinstance(spares, bool):
             copies = internals.clones([tensors[i] for i in lacking])

@@ -22,19 +22,23 @@ from replayaudit.torch.internals import group_named, unwatched
 _BUCKETS = 4096
 #: The most rows that are added up in float32. fingerprint.c and kernels.py have the same number.
 _CHUNK_ROWS = 128
-#: A sum's group and type, whether each rank gets only a part of it, and its terms' shape.
-_Kind = tuple[str, torch.dtype, bool, tuple[int, ...]]
+#: A sum's group and type, whether each rank gets only a part of it, and how many terms it has.
+_Kind = tuple[str, torch.dtype, bool, int]
 
 
 class Sums:
-    """This rank's buckets for one phase of a step."""
+    """This rank's buckets for one phase of a step.
+
+    They are written in inference mode, since a sum may begin in that mode and end outside it.
+    """
 
     def __init__(self, device: torch.device) -> None:
         self._device = device
         #: By group: what went in less what came out, and the bound on that.
         self._balances: dict[str, Tensor] = {}
-        #: The kinds of sum of real numbers, and short forms of those that had a twin.
-        self._kinds, self._short_kinds = set[_Kind](), set[_Kind]()
+        #: The kinds of sum of real numbers, and short forms of those that had a twin. Each has
+        #: this rank's shape for it, which need not be its peers'.
+        self._kinds, self._short_kinds = dict[_Kind, Sequence[int]](), dict[_Kind, Sequence[int]]()
         self.step = 0
         #: By group: how many elements were wrong, in each sum that was checked exactly.
         self.differences: dict[str, list[Fingerprint]] = {}
@@ -43,16 +47,16 @@ class Sums:
         self, group: str, ranks: int, tensors: Sequence[Tensor], split: int, twinned: bool
     ) -> None:
         """`split` says into how many pieces each tensor is cut, one for each rank that gets one."""
-        with unwatched():
+        with unwatched(), torch.inference_mode():
             for tensor in tensors:
                 total, size = _fold(tensor.detach().reshape(split, -1)).to(self._device)
                 # The collective rounds once for each rank, and the two folds once for each row.
                 real, terms = tensor.is_floating_point(), tensor.numel() // _BUCKETS + split
                 if real and tensor.numel() and ranks > 1:
-                    self._kinds.add((group, tensor.dtype, split > 1, tuple(tensor.shape)))
+                    self._kinds[group, tensor.dtype, split > 1, tensor.numel()] = tensor.shape
                     if twinned:
-                        short = (-(-_BUCKETS // ranks) * ranks,)
-                        self._short_kinds.add((group, tensor.dtype, split > 1, short))
+                        short = -(-_BUCKETS // ranks) * ranks
+                        self._short_kinds[group, tensor.dtype, split > 1, short] = [short]
                 limits = torch.finfo(tensor.dtype if real else torch.float32)
                 most = (limits if real else torch.iinfo(tensor.dtype)).max
                 rows = min(terms, _CHUNK_ROWS)
@@ -69,7 +73,7 @@ class Sums:
         After an all-reduce all ranks have the same result, so each folds only its `share`, which is
         its index and the number of ranks.
         """
-        with unwatched():
+        with unwatched(), torch.inference_mode():
             for tensor in tensors:
                 own = tensor.detach().reshape(1, -1)
                 if share:
@@ -79,7 +83,7 @@ class Sums:
 
     def compare(self, group: str, results: Sequence[Tensor], twins: Sequence[Tensor]) -> None:
         """Notes where they do not cancel. What is not finite is left to the bound."""
-        with unwatched():
+        with unwatched(), torch.inference_mode():
             for result, twin in zip(results, twins, strict=True):
                 if twin.is_cuda:
                     twin.record_stream(torch.cuda.current_stream())
@@ -111,9 +115,11 @@ class Sums:
             errors = self._errors_of_known_sums(self._kinds)
             return sum(bool(error.any()) for _, error in errors) > 0
 
-    def _errors_of_known_sums(self, kinds: set[_Kind]) -> Iterator[tuple[str, Tensor]]:
+    def _errors_of_known_sums(
+        self, kinds: dict[_Kind, Sequence[int]]
+    ) -> Iterator[tuple[str, Tensor]]:
         """Repeats each kind of sum on terms of which only one is not 0, so nothing rounds."""
-        for name, dtype, scatters, shape in sorted(kinds, key=str):
+        for (name, dtype, scatters, _), shape in sorted(kinds.items(), key=str):
             group = group_named(name)
             size, index = group.size(), group.rank()
             places = torch.arange(97 * size, device=self._device)
@@ -142,7 +148,7 @@ class Sums:
         return torch.zeros(2, _BUCKETS, dtype=torch.float64, device=self._device)
 
 
-def _tiled(pattern: Tensor, shape: tuple[int, ...]) -> Tensor:
+def _tiled(pattern: Tensor, shape: Sequence[int]) -> Tensor:
     count = math.prod(shape)
     return pattern.repeat(count // len(pattern) + 1)[:count].view(shape)
 

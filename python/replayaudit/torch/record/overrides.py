@@ -14,6 +14,7 @@ import torch
 
 from replayaudit.torch import internals
 from replayaudit.torch.check import products
+from replayaudit.torch.check.fingerprint import tensors_in
 from replayaudit.torch.record import collectives
 
 _ATTENTION = "flash_attention_for_cpu flash_attention efficient_attention cudnn_attention"
@@ -75,7 +76,7 @@ class Overrides:
         """Whether a call ends in an override. One on meta or sparse tensors, say, does not."""
         if func not in OPERATORS:
             return False
-        tensors = (each for each in args if isinstance(each, torch.Tensor))
+        tensors = tensors_in(list(args))
         return all(
             t.device.type == self._device.type and t.layout is torch.strided for t in tensors
         )

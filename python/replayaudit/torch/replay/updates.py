@@ -32,7 +32,7 @@ class Ballot:
         self._state, self._held = state, held
         # A gradient scaler passes these two to a fused optimizer.
         scaling = [getattr(optimizer, name, None) for name in ("grad_scale", "found_inf")]
-        self.inputs = self._of_state() + held.hold(list(map(local, state.gradients())))
+        self.inputs = self._of_state() + held.hold(list(map(local, state.gradients())), voted=True)
         self.inputs += fingerprints_of([state.settings(), state.counters(), scaling])
         self.outputs: list[Fingerprint] = []
 
@@ -47,7 +47,7 @@ class Ballot:
         self.outputs = self._of_state()
 
     def _of_state(self) -> list[Fingerprint]:
-        return self._held.hold(list(map(local, self._state.tensors().values())))
+        return self._held.hold(list(map(local, self._state.tensors().values())), voted=True)
 
 
 class UpdateInquest:
