@@ -13,6 +13,9 @@ Either job stops once the checkpoints of two steps in a row have failed with a s
 
 Nobody is named. Each rank writes state that no other holds, and a framework does not say who wrote what, so no two other hosts can replay the work. The case taints no step.
 
+An independent review broke this in two ways, and both are mended. If the storage was out of reach during a read-back, rank 0 died as it reserved the new attempt: the job now skips that checkpoint.
+And the folder's notes of doubt, which stand in for the service, missed a corrupt rescue that was written again under a new attempt: they now cover every attempt that had the same state.
+
 **Test.** `tests/torch/test_bad_checkpoints.py`, and `test_a_chip_that_spoils_every_checkpoint_is_at_least_a_suspect` in tests/torch/test_llama.py.
 
 **Cost.** A failed checkpoint takes up to two more, and as many attempts. A job that cannot be saved now stops, unless `on_error` is "continue". Under a framework, bad storage can make a healthy chip a suspect.

@@ -9,9 +9,12 @@ import pytest
 import torch
 from torch import nn
 
+from replayaudit.evidence_pb2 import Point
+from replayaudit.record import marks
+from replayaudit.record.folder import RunFolder
 from replayaudit.standin import gloo
 from replayaudit.torch import Audit, StoppedError
-from replayaudit.torch.checkpoint import shards
+from replayaudit.torch.checkpoint import saving, shards
 from tests.support import framework_jobs
 from tests.support.ranks import on_ranks
 
@@ -50,7 +53,24 @@ def storage(*patterns, full=False):
     return begin
 
 
+def outage():
+    """The storage goes away once step 2 is written, and is back for the next step."""
+    read_back, new_attempt, down = saving._read_back, RunFolder.new_attempt, []
+
+    def read_nothing(world, device, path, *more):
+        down[:] = [True] * (world.lineage.step == 2)
+        return read_back(world, device, path.with_name("gone") if down else path, *more)
+
+    def reserve(*args):
+        if down:
+            raise OSError(errno.EIO, "the storage does not answer")
+        return new_attempt(*args)
+
+    saving._read_back, RunFolder.new_attempt = read_nothing, reserve
+
+
 TROUBLES = {
+    "outage": outage,
     "wrong weights": miscopies(torch.float32),
     "wrong bytes": miscopies(torch.uint8),  # Those are of the state that only this rank has.
     "one bad file": storage("attempt-1-step-2/*"),
@@ -115,6 +135,7 @@ def test_replicas_write_what_a_chip_spoils_and_that_can_be_proved(tmp_path, serv
         ("bad files", [1], {}, ("stopped", {"h1"}, [0])),
         ("bad files", [0, 1, 2], {}, ("stopped", set(), [0])),
         ("full twice", [0, 1, 2], {}, ("finished", set(), [0, 1, 4, 5, 6])),
+        ("outage", [0, 1, 2], {}, ("finished", set(), [0, 1, 3, 4, 5, 6])),
         ("full", [1], {}, ("stopped", set(), [0])),
     ],
 )
@@ -122,6 +143,18 @@ def test_a_job_stops_once_it_cannot_be_saved(
     tmp_path, service, trouble, troubled, options, outcome
 ):
     assert train(tmp_path, service, trouble, troubled, **options) == outcome
+
+
+def test_the_folders_notes_cover_a_checkpoint_that_was_written_again(tmp_path, service):
+    train(tmp_path, service, "one bad file", [1])
+    folder, other = RunFolder(tmp_path / "run"), RunFolder(tmp_path / "other")
+    for note, said in (
+        (lambda: folder.note_doubtful(1, 1), "chip worked on it"),
+        (lambda: folder.note_withdrawn(Point(attempt=1, step=1), 1), "withdrawn"),
+    ):
+        note()
+        with pytest.raises(ValueError, match=said):
+            marks.taints(folder.checkpoint_path(2, 2), other, service.address)
 
 
 def test_a_framework_that_keeps_writing_one_ranks_part_wrongly_is_stopped(tmp_path, service):

@@ -116,7 +116,20 @@ def _compare_terms(roster: Roster) -> tuple[dict[HeldState, list[int]], set[str]
     return holders, named
 
 
-def begin_attempt(world: World) -> None:
+def try_to_begin_attempt(world: World) -> bool:
+    """For a job that can do without one if its folder is out of reach. All ranks call it."""
+    reserved = 0
+    if world.rank == 0:
+        try:
+            reserved = reserve_attempt(world, world.first_attempt)
+        except OSError as error:
+            log.warning("cannot begin a new attempt: %s", error)
+    if possible := bool(world.side_channel.all_reduce(b"y" * bool(reserved))):
+        begin_attempt(world, reserved)
+    return possible
+
+
+def begin_attempt(world: World, reserved: int = 0) -> None:
     """Starts a new attempt from the committed state.
 
     All ranks call it before a step is run again.
@@ -124,7 +137,7 @@ def begin_attempt(world: World) -> None:
     lineage, number = world.lineage, b""
     on_hosts = world.first_attempt or _hosts_last_attempt(world)
     if world.rank == 0:
-        number = str(reserve_attempt(world, on_hosts)).encode()
+        number = str(reserved or reserve_attempt(world, on_hosts)).encode()
         if not world.first_attempt:
             hosts = (world.roster.chips[rank].host for rank in world.roster.reporters)
             world.folder.note_launch(int(number), world.roster.rank_of, hosts)

@@ -65,7 +65,7 @@ def _mark_on(notes: Path, own: RunFolder, service: str) -> str:
     run = folder.former_run(lineage.attempt)
     if not run and same_place(folder.path, own.path):
         return ""  # The service knows what descends from it.
-    if lineage.grade != Grade.clean and folder.is_withdrawn((lineage.attempt, lineage.step)):
+    if lineage.grade != Grade.clean and any(map(folder.is_withdrawn, points_of(lineage))):
         return "it is withdrawn, since a sample or a proof failed"
     if (folder.path / "service" / "spools").exists():
         service = str(folder.path)
@@ -77,11 +77,17 @@ def _mark_on(notes: Path, own: RunFolder, service: str) -> str:
     return _listed_mark(listed, notes, lineage) or noted_doubt(folder, lineage, listed)
 
 
+def points_of(lineage: Lineage) -> list[tuple[int, int]]:
+    """The attempts and step of a state. One that was written again has had several attempts."""
+    earlier = (each.attempt for each in lineage.ancestors if each.step == lineage.step)
+    return [(attempt, lineage.step) for attempt in (*earlier, lineage.attempt)]
+
+
 def noted_doubt(folder: RunFolder, lineage: Lineage, listed: list[dict[str, Any]]) -> str:
     """Says that a run's folder notes a checkpoint as doubtful, unless a `listed` one proves it."""
     clean = (c for c in listed if c.get("grade") == "clean" and c.get("attempt") == lineage.attempt)
     proved = lineage.grade == Grade.clean or any(c.get("step", 0) >= lineage.step for c in clean)
-    noted = not proved and folder.is_doubtful((lineage.attempt, lineage.step))
+    noted = not proved and any(map(folder.is_doubtful, points_of(lineage)))
     return "a faulty or suspected chip worked on it" if noted else ""
 
 

@@ -495,8 +495,8 @@ class Stepper:
         """
         world, state, damaged = self._world, self._state, set[int]()
         for rewrites in range(1 + MAX_REWRITES):
-            if rewrites:
-                rendezvous.begin_attempt(world)
+            if rewrites and not rendezvous.try_to_begin_attempt(world):
+                break
             path, voted = self._path(), (self.state_fingerprints, self.small_state)
             self.step_log.write(world, path.name, whole_fingerprint(self.small_state))
             written = saving.save(world, state, *voted, path, rescue, self._bad_writers)
@@ -510,7 +510,7 @@ class Stepper:
             self.failures.note(world.lineage, suspects, path.name)
             damaged.update(written.damaged)
             self._bad_writers.update(suspects)
-            if written.unwritable:  # A new attempt must be written to the folder too.
+            if written.unwritable:  # A full disk would only get fuller.
                 break
         return False
 

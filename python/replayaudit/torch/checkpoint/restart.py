@@ -234,7 +234,7 @@ def _objection(world: World, settings: TorchSettings, path: Path, lineage: Linea
     if lineage.grade == Grade.tainted:
         return f"{path} is tainted. {HOW}"
     heeds_doubts = lineage.grade != Grade.clean and not settings.accept_doubtful
-    if heeds_doubts and world.folder.is_withdrawn(point):
+    if heeds_doubts and any(map(world.folder.is_withdrawn, marks.points_of(lineage))):
         return f"{path} is withdrawn, since a sample or a proof failed. {WAYS_ON}"
     asked, listed = _run(world, settings, "checkpoints", "--json", "--limit", "100000"), []
     if asked is not None and asked.returncode != _UNKNOWN_RUN:
