@@ -15,4 +15,4 @@ A sample in which any witness abstains no longer counts as passed, so a later fa
 `test_a_witness_generates_the_same_source_from_a_graph` and `test_a_graph_gets_none_of_its_senders_code_run` in tests/torch/test_compiled_kernels.py.
 
 **Cost.** One to three seconds for each graph that a witness lacks, and the compiler's time for each kernel. It uses more of Inductor's private names.
-Witnesses [still abstain](bug-a-fault-in-a-kernel-that-witnesses-cannot-generate-names-nobody.md) on a Triton kernel that they lack, as they always did, and on one that was compiled with other options than theirs. Checkpoints say so.
+Witnesses [still abstain](bug-a-fault-in-a-kernel-that-witnesses-cannot-generate-names-nobody.md) on a Triton kernel that they lack, as they always did, and on one whose options they refuse. Checkpoints say so.

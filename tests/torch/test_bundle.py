@@ -1,16 +1,19 @@
 """A verdict's bundle, from the job that earns it to the chip that it tests."""
 
 import json
+import resource
 import subprocess
 from zipfile import ZipFile
 
 import pytest
+import torch
 
 from replayaudit.record import formats
 from replayaudit.standin.torch_injector import TorchInjector
 from replayaudit.torch.record.call import Call
+from replayaudit.torch.record.operator import operator_of
 from replayaudit.torch.replay import bundle
-from tests.support.ranks import on_ranks
+from tests.support.ranks import FORKSERVER, on_ranks
 from tests.support.service import BINARY
 from tests.torch.llama_jobs import Job, fault
 
@@ -63,6 +66,22 @@ def packed_call(operator, args=(), source=None):
 def test_a_call_from_elsewhere_may_only_compute_on_tensors(operator, args):
     with pytest.raises(ValueError, match=r"only to compute on tensors|not a constant"):
         Call.unpack(packed_call(operator, args).encode())
+
+
+def replay_with_a_wild_index():
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    one, index = torch.ones(1, 1, 1, 1), torch.full((1, 1, 1, 1), 1 << 60)
+    operator = operator_of(torch.ops.aten.max_pool2d_with_indices_backward.default)
+    call = Call(operator, (one, one, [1, 1], [1, 1], [0, 0], [1, 1], False, index), {})
+    Call.unpack(call.pack()).replay()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="kernels do not check their indices")
+def test_nor_may_it_reach_memory_outside_them():
+    process = FORKSERVER.Process(target=replay_with_a_wild_index)
+    process.start()
+    process.join()
+    assert process.exitcode >= 0  # No signal has ended it.
 
 
 def test_a_bundles_source_is_compiled_only_on_request(tmp_path, monkeypatch):

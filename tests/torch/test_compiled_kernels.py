@@ -11,9 +11,10 @@ from torch._inductor.codecache import CppPythonBindingsCodeCache as Kernels
 
 from replayaudit.standin.torch_memory import address, bits
 from replayaudit.torch import Audit, StoppedError, internals
-from replayaudit.torch.record.compiled import ForeignCodeError
+from replayaudit.torch.record.call import Call
+from replayaudit.torch.record.compiled import KERNELS, ForeignCodeError
 from replayaudit.torch.record.compiled import Kernels as Known
-from replayaudit.torch.record.graph import Graph, generate, graph_of
+from replayaudit.torch.record.graph import Graph, generate, graph_of, options_of
 from tests.support.ranks import on_ranks, start_rank
 
 HUGE = b"\x7e" * 16
@@ -81,6 +82,43 @@ def lacking_kernels(_rank, _coordinator):
 
 def test_a_witness_generates_the_same_source_from_a_graph():
     assert on_ranks(1, lacking_kernels) == [[[], []]]
+
+
+def packed_with_a_flag(_rank, _coordinator, options):
+    """A call of a kernel whose source is the same without the flag, and the call's result."""
+    torch.set_num_threads(1)
+    curve, calls = torch.compile(lambda x: x * x * 0.3 + x * 1.7, options=options), []
+    curve(batch := torch.linspace(-3, 3, 1024))
+    KERNELS.wrap_new_graphs()
+    KERNELS.tracer = lambda kernel, args: calls.append(Call(kernel, args, {}).copy())
+    curve(batch)
+    return calls[0].pack(for_witness=True).hex(), calls[0].replay()[0]
+
+
+def replayed(_rank, _coordinator, packed):
+    torch.set_num_threads(1)
+    results = []
+    for each in packed:
+        try:
+            results.append(Call.unpack(bytes.fromhex(each), as_witness=True).replay()[0])
+        except ForeignCodeError:
+            results.append("abstains")
+    return results
+
+
+def test_a_witness_replays_only_a_kernel_that_it_built_with_the_same_flags():
+    fused = {"cpp.enable_floating_point_contract_flag": "fast"}
+    options = {}, fused, {"cpp.enable_unsafe_math_opt_flag": True}
+    packed, results = zip(
+        *(on_ranks(1, packed_with_a_flag, each)[0] for each in options), strict=True
+    )
+    assert on_ranks(1, replayed, packed) == [[*results[:2], "abstains"]]
+
+
+def test_a_graph_brings_no_option_that_names_a_program_or_a_flag():
+    sent = {"cpp.cxx": "sh", "cpp.extra_cflags": ["-fplugin=x"], "trace.enabled": True}
+    sent |= {"cpp.enable_floating_point_contract_flag": "on -fplugin=x", "cpp.simdlen": 1}
+    assert options_of(Graph("", False, True, [], {}, [], [sent])) == [{"cpp.simdlen": 1}]
 
 
 def attacked(_rank, _coordinator, ran):

@@ -193,14 +193,21 @@ STUCK_IN_A_KERNEL |= {"on_recompute": "identical"}
 
 
 def last_stage_compiled_in_its_own_way(replicas, within):
-    """Witnesses generate other source than the last rank has."""
+    """Witnesses generate other source than the last rank has, unless they take its option."""
     if within.get_local_rank() == within.size() - 1:
         torch._inductor.config.cpp.simdlen = 1
     return compiled_last_stage(replicas, within)
 
 
+def last_stage_that_witnesses_lack(replicas, within):
+    """No witness takes this option from another host."""
+    if within.get_local_rank() == within.size() - 1:
+        torch._inductor.config.cpp.enable_unsafe_math_opt_flag = True
+    return compiled_last_stage(replicas, within)
+
+
 @pytest.mark.parametrize(
-    ("split", "lacking"), [(compiled_last_stage, False), (last_stage_compiled_in_its_own_way, True)]
+    ("split", "lacking"), [(compiled_last_stage, False), (last_stage_that_witnesses_lack, True)]
 )
 def test_checkpoints_say_that_witnesses_lack_a_kernel(tmp_path, service, split, lacking):
     Job(tmp_path, service, split, 6).train(replay_share=1)
@@ -216,8 +223,14 @@ def test_a_lane_that_is_stuck_in_one_stages_kernel_names_its_chip(tmp_path, serv
     assert job.named == {"f"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no witness gets the same source")
-def test_so_does_one_in_a_kernel_that_witnesses_cannot_generate(tmp_path, service):
+def test_so_does_one_in_a_kernel_with_an_option_of_its_own(tmp_path, service):
     job = Job(tmp_path, service, last_stage_compiled_in_its_own_way, 6)
+    job.train(STUCK_IN_A_KERNEL, replay_share=1)
+    assert job.named == {"f"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no witness builds the same kernel")
+def test_and_one_in_a_kernel_whose_options_witnesses_refuse(tmp_path, service):
+    job = Job(tmp_path, service, last_stage_that_witnesses_lack, 6)
     job.train(STUCK_IN_A_KERNEL, replay_share=1)
     assert job.named == {"f"}

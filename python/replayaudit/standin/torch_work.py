@@ -201,6 +201,7 @@ def _wrap_kernel(kernel: Callable[..., Any], names: list[str], source: str) -> C
     scratch = [i for i in outputs if re.search(rf"(loadu\(|= ){names[i]}\b", source)]
     results = [i for i in results if i not in scratch] or results
 
+    @functools.wraps(kernel)
     def run(*args: Any) -> Any:
         if not _listener:
             return kernel(*args)

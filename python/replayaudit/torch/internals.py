@@ -2,9 +2,10 @@
 
 import functools
 import gc
+import inspect
 import re
 import sys
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager
 from types import ModuleType
 from typing import Any, TypeVar, cast
@@ -463,6 +464,26 @@ def compile_kernel(method: str, *arguments: Any) -> Any:
     built = {"kernel": getattr(compiler, method)(*arguments)}
     compiler.wait(built)
     return built["kernel"]
+
+
+def build_of(kernel: Any) -> str:
+    """Inductor's hash of a C++ kernel's source and of the command line that built it."""
+    return str(getattr(getattr(inspect.unwrap(kernel), "__self__", None), "key", ""))
+
+
+def compiler_options(names: Collection[str]) -> list[dict[str, Any]]:
+    """Inductor's options of these names: as they are now, and as each `torch.compile` has them."""
+    now, kind = torch._inductor.config.get_config_copy(), torch._TorchCompileInductorWrapper
+    own = (vars(each).get("config", {}) for each in gc.get_referrers(kind) if type(each) is kind)
+    known = sorted(now.keys() & names)
+    sets = ({name: each.get(name, now[name]) for name in known} for each in (*own, now))
+    return list({repr(each): each for each in sets}.values())
+
+
+def with_compiler_options(options: dict[str, Any]) -> Any:
+    from torch._inductor import config
+
+    return config.patch(options)
 
 
 @functools.cache

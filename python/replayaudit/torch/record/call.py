@@ -150,6 +150,7 @@ class Call:
             "operator": self.operator.name,
             "source": self.operator.source,
             "graph": self.operator.graph if for_witness else None,
+            "build": self.operator.build if for_witness else None,
             "args": args,
             "kwargs": list(zip(self.kwargs, values, strict=True)),
             "checksum": self.checksum,
@@ -165,8 +166,8 @@ class Call:
         text, tensors = parcel.unpack(packed)
         header = json.loads(text)
         args, kwargs = parcel.decode([header["args"], header["kwargs"]], tensors)
-        graph = header.get("graph") if as_witness else None
-        operator = _operator_named(header["operator"], header["source"], graph)
+        graph, build = (header.get(each) if as_witness else None for each in ("graph", "build"))
+        operator = _operator_named(header["operator"], header["source"], graph, build)
         state = tensors[-1] if header["draws"] else None
         autocasts = parcel.decode(header.get("autocasts", []), tensors)
         return cls(operator, args, dict(kwargs), header["checksum"], state, "", autocasts)
@@ -215,9 +216,9 @@ def _switches(tensors: Sequence[Tensor]) -> str:
     return repr(kernel_switches(on_cpu=all(each.is_cpu for each in tensors)))
 
 
-def _operator_named(name: str, source: list[Any] | None, graph: Any) -> Operator:
+def _operator_named(name: str, source: list[Any] | None, graph: Any, build: Any) -> Operator:
     if source:
-        return KERNELS.operator(name, source, graph)
+        return KERNELS.operator(name, source, graph, build or "")
     namespace, packet, overload = name.split(".")
     func = getattr(getattr(getattr(torch.ops, namespace), packet), overload)
     if not (takes_only_tensors_and_choices(func) and operator_of(func).computes):

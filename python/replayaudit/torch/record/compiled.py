@@ -18,7 +18,7 @@ import torch
 from replayaudit.digest import digest, draw
 from replayaudit.environment import switch
 from replayaudit.torch import internals
-from replayaudit.torch.record.graph import Graph, generate, graph_of
+from replayaudit.torch.record.graph import Graph, generate, graph_of, options_of
 from replayaudit.torch.record.operator import Operator
 
 #: A Triton kernel's source names its GPU's index, which is no part of what it computes.
@@ -45,7 +45,8 @@ class Kernels:
         self.tracer: Callable[[Operator, Any], Any] | None = None
         #: Whether a graph's new buffers are zeroed, so that they are the same on every chip.
         self.zero_buffers = False
-        self._by_name: dict[str, Operator] = {}
+        #: By name, and then by build.
+        self._by_name: dict[str, dict[str, Operator]] = {}
         self._wrapped: set[ModuleType] = set()
         #: The sources that other processes' graphs have given here, by a hash of the graph.
         self._generated: dict[bytes, list[Any]] = {}
@@ -62,31 +63,42 @@ class Kernels:
                 self._wrap(vars(module), code, compiled and graph_of(compiled))
         return bool(new)
 
-    def operator(self, name: str, source: list[Any], graph: Any) -> Operator:
-        """Another process's kernel.
+    def operator(self, name: str, source: list[Any], graph: Any, build: str = "") -> Operator:
+        """Another process's kernel. A witness asks for its very `build`, since flags change bits.
 
         Its source can do anything. So it is built only if this process generates the very same
         from the operators of `graph`, or on request.
         """
         self.wrap_new_graphs()
-        if name not in self._by_name:
-            on_cpu = source[0] == "cpp_pybinding"
-            own = on_cpu and graph and source in self._generated_from(graph)
-            if not (own or (on_cpu and switch(COMPILE_FOREIGN))):
-                how = "If you trust every host of the job, give a command --compile, or a job "
-                raise ForeignCodeError(
-                    "the call holds a kernel's source that this process cannot generate. "
-                    + f"{how}{COMPILE_FOREIGN}=1" * on_cpu
-                )
-            with internals.unwatched():
-                self._describe(source, internals.compile_kernel(*source), graph)
-        return self._by_name[name]
+        on_cpu, trusted = source[0] == "cpp_pybinding", switch(COMPILE_FOREIGN)
+        for options in options_of(graph) if on_cpu else ():
+            if self._find(name, build):
+                break
+            if trusted or (graph and source in self._generated_from(graph, options)):
+                with internals.unwatched(), internals.with_compiler_options(options):
+                    kernel = internals.compile_kernel(*source)
+                self._describe(source, kernel, graph)
+        if found := self._find(name, build):
+            return found
+        if on_cpu and (trusted or name in self._by_name):
+            raise ForeignCodeError("the call's kernel was built by another compiler or its flags")
+        how = "If you trust every host of the job, give a command --compile, or a job "
+        raise ForeignCodeError(
+            "the call holds a kernel's source that this process cannot generate. "
+            + f"{how}{COMPILE_FOREIGN}=1" * on_cpu
+        )
 
-    def _generated_from(self, graph: Any) -> list[Any]:
-        if (key := digest(repr(graph))) not in self._generated:
+    def _find(self, name: str, build: str) -> Operator | None:
+        """A build is "" if any will do, or if something has wrapped the kernel and hides it."""
+        builds = self._by_name.get(name, {}).values()
+        return next((each for each in builds if not build or each.build in (build, "")), None)
+
+    def _generated_from(self, graph: Any, options: dict[str, Any]) -> list[Any]:
+        if (key := digest(repr((graph, options)))) not in self._generated:
             self._generated[key] = []
             try:
-                self._generated[key] += _sources_in(generate(Graph(*graph))).values()
+                with internals.with_compiler_options(options):
+                    self._generated[key] += _sources_in(generate(Graph(*graph))).values()
             except Exception as error:  # A compiler can raise anything.
                 log.warning("cannot compile another rank's graph: %r", error)
         return self._generated[key]
@@ -100,8 +112,8 @@ class Kernels:
         for name in [name for name in names if name.startswith("empty_strided")]:
             names[name] = functools.partial(self._allocate, names[name])
 
-    def _describe(self, source: list[Any], kernel: Any, graph: Any) -> Operator:
-        own = True
+    def _describe(self, source: list[Any], kernel: Any, graph: Any = None) -> Operator:
+        own, build = True, internals.build_of(kernel)
         if source[0] == "triton":
             # Inductor chooses a launch configuration by timing, and so perhaps not as on other
             # hosts.
@@ -118,10 +130,9 @@ class Kernels:
             name, run = digest(repr(source), internals.cpp_compiler()), kernel
             types = enumerate(source[1])
             written = [i for i, kind in types if "*" in kind and not kind.startswith("const")]
-        operator = Operator(
-            f"compiled.{name.hex()}", run, frozenset(written), own, source=source, graph=graph
-        )
-        return self._by_name.setdefault(operator.name, operator)
+        origin: Any = {"source": source, "graph": graph, "build": build}
+        operator = Operator(f"compiled.{name.hex()}", run, frozenset(written), own, **origin)
+        return self._by_name.setdefault(operator.name, {}).setdefault(build, operator)
 
     def _run(self, operator: Operator, number: int, *args: Any, **_stream: Any) -> Any:
         self.ran = hash((self.ran, number))

@@ -10,7 +10,7 @@ import ast
 import math
 import operator
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 import torch
@@ -29,6 +29,16 @@ _ARITHMETIC: dict[type, Callable[..., Any]] = {
     ast.Div: operator.truediv,
     ast.Mod: operator.mod,
 }
+#: The options that a witness takes from another host. They only choose what code is generated.
+#: Others name programs or files, or make the compiler run what it has built. Unsafe math is left
+#: out, since loading such a kernel can change how the whole process rounds.
+_OPTIONS = {
+    *("aggressive_fusion", "emulate_precision_casts", "epilogue_fusion", "inplace_buffers"),
+    *("max_fusion_size", "realize_opcount_threshold", "unroll_reductions_threshold"),
+    *("cpp.dynamic_threads", "cpp.enable_floating_point_contract_flag", "cpp.min_chunk_size"),
+    *("cpp.enable_loop_tail_vec", "cpp.enable_tiling_heuristics", "cpp.simdlen"),
+    *("cpp.max_horizontal_fusion_size", "cpp.no_redundant_loops", "cpp.use_decompose_tanh"),
+}
 
 
 class Graph(NamedTuple):
@@ -43,6 +53,8 @@ class Graph(NamedTuple):
     sizes: dict[str, str]
     #: The strides that each output was given.
     strides: list[Any]
+    #: Each set of options that its process compiles with. Inductor does not say which it had.
+    options: Sequence[dict[str, Any]] = ()
 
 
 def graph_of(compiled: Any) -> Graph:
@@ -55,7 +67,22 @@ def graph_of(compiled: Any) -> Graph:
         re.findall(r"del (\w+) +# reuse", code),
         dict(re.findall(r"^ +(\w+) = ([0-9]+)$", code, re.MULTILINE)),
         [each and list(map(str, each)) for each in compiled.output_strides or ()],
+        list(map(_allowed, internals.compiler_options(_OPTIONS))),
     )
+
+
+def options_of(graph: Any) -> list[dict[str, Any]]:
+    """The options to try for a graph that another process has sent, if it has."""
+    return [_allowed(each) for each in (graph and Graph(*graph).options) or [{}]]
+
+
+def _allowed(options: dict[str, Any]) -> dict[str, Any]:
+    """The only words among the values are a compiler flag's."""
+    return {
+        name: value
+        for name, value in sorted(options.items())
+        if name in _OPTIONS and (isinstance(value, int | None) or value in ("off", "on", "fast"))
+    }
 
 
 def generate(graph: Graph) -> str:

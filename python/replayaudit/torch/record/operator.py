@@ -49,6 +49,7 @@ class Operator:
     func: Any = None  #: as the dispatcher knows it
     source: Any = None  #: for a compiled kernel, what another rank needs to build it
     graph: Any = None  #: and the `Graph` from which it can generate that source for itself
+    build: str = ""  #: a hash of that source and of the compiler's command line
 
 
 @functools.cache
