@@ -90,7 +90,7 @@ class Spool:
         self._waiting: deque[tuple[Evidence, int]] = deque()
         self._retry_at_s = 0.0
         self._dropped = 0
-        self._has_asked_attempt = False
+        self._asks_attempt = True
         self._own_attempt = folder / "claims" / f"{run}.attempt"
         #: Whether the service gave no fresh answer to `newest_attempt`.
         self.was_cut_off = False
@@ -104,10 +104,15 @@ class Spool:
             fill_reserve(folder / "reserve", RESERVE_FILES, RESERVE_FILE_BYTES)
 
     @classmethod
-    def of(cls, settings: Settings, chip: Chip) -> "Spool":
-        """A worker's spool. Its records carry the run's identity, from the run's folder."""
+    def of(cls, settings: Settings, chip: Chip, own_service: bool = False) -> "Spool":
+        """A worker's spool. Its records carry the run's identity, from the run's folder.
+
+        A job's `own_service` lives in that folder, so it knows of no attempt that the folder lacks.
+        """
         run, membership = RunFolder(settings.folder).identify(settings.run)
-        return cls(settings.spool, run, chip, settings.service, membership)
+        spool = cls(settings.spool, run, chip, settings.service, membership)
+        spool._asks_attempt = not own_service
+        return spool
 
     def overflow_to(self, folder: Path) -> None:
         """Sets the second spool, and tells the agent of it now, while the disk still has room."""
@@ -205,8 +210,8 @@ class Spool:
         The first call also asks the service, since this host may have had no part in that attempt.
         """
         attempts = [self.feedback().attempt]
-        if not self._has_asked_attempt and (service := self._service or self.agents_service()):
-            self._has_asked_attempt = self.was_cut_off = True
+        if self._asks_attempt and (service := self._service or self.agents_service()):
+            self._asks_attempt, self.was_cut_off = False, True
             command = [find_command(), "status", self._run, "--json", "--timeout", NODES_TIMEOUT]
             command += ["--service", service]
             with contextlib.suppress(OSError, ValueError, subprocess.TimeoutExpired):
