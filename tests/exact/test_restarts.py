@@ -156,6 +156,16 @@ def test_a_folder_that_is_rolled_back_in_place_reuses_no_attempt(tmp_path):
     assert folder.new_attempt() > lost
 
 
+@pytest.mark.parametrize("year", [1970, 2200])
+def test_a_wrong_clock_gives_an_attempt_that_is_new_and_fits_a_claim(tmp_path, monkeypatch, year):
+    folder = RunFolder(tmp_path)
+    folder.new_attempt()
+    with monkeypatch.context() as patch:
+        patch.setattr("time.time", lambda: (year - 1970) * 365 * 86_400)
+        attempt = folder.new_attempt()
+    assert Point(attempt=attempt).attempt > 2
+
+
 def attempts_around_a_rollback(tmp_path, *launches):
     """Starts a job three times, with these spools, and undoes the second start in place.
 

@@ -525,9 +525,12 @@ def _joined(serials: Iterable[str]) -> bytes:
 
 
 def _clock() -> int:
-    """Waits a second first, so that no two calls in turn return the same number."""
+    """Waits a second first, so that no two calls in turn return the same number.
+
+    However wrong the clock is, the number leaves room for later attempts in a claim's 32 bits.
+    """
     time.sleep(1)
-    return int(time.time()) - CLOCK_ATTEMPTS_FROM_S
+    return (int(time.time()) - CLOCK_ATTEMPTS_FROM_S) % 2**31
 
 
 def _write_checked(path: Path, body: bytes) -> None:
