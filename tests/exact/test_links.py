@@ -187,6 +187,25 @@ def test_a_faulty_switch_gets_no_chip_named_once_two_hosts_cannot_explain_it(
     assert not any(line["convicted"] for line in run.record.of("stopped"))
 
 
+@pytest.mark.parametrize(("remembered", "named"), [(100_000, []), (8, [("h0w0", 16)])])
+def test_a_switch_that_has_shown_itself_is_remembered_for_longer_than_a_link(
+    tmp_path, service, monkeypatch, remembered, named
+):
+    monkeypatch.setattr(links, "REMEMBERED_STEPS", 5)
+    monkeypatch.setattr(links, "NETWORK_REMEMBERED_STEPS", remembered)
+    switch_that_strikes(monkeypatch, {1: 2, 2: 4, 3: 6, 12: 0, 14: 0, 16: 0})
+    reroute, relayed = Butterfly.reroute, {}
+
+    def watch(group, relays):
+        relayed[group._step + 1] = bool(relays.outgoing)
+        reroute(group, relays)
+
+    monkeypatch.setattr(Butterfly, "reroute", watch)
+    job = {"hosts": 8, "workers_per_host": 1, "steps": 16, "on_named": "repair"}
+    assert judged(tmp_path, service, **job)[1] == named
+    assert not relayed[9]
+
+
 @pytest.mark.xfail(strict=True, reason="these records are exactly those of a faulty chip")
 def test_a_faulty_switch_whose_first_faults_strike_one_chip_gets_nobody_named(
     tmp_path, service, monkeypatch
@@ -338,6 +357,16 @@ def test_two_bad_senders_never_frame_a_receiver(tmp_path, service, monkeypatch):
     run, named = judged(tmp_path, service, on_named="repair", **job)
     assert accused(run) >= {(3, "h3w0", "h0w0"), (5, f"h{senders[1]}w0", "h0w0")}
     assert {chip for chip, _ in named} == {f"h{rank}w0" for rank in senders}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither has three healthy peers")
+def test_two_bad_senders_among_four_hosts_are_named(tmp_path, service):
+    first = fault("sent", ["h0w0"], steps=[1, 3, 5, 7, 9, 11], id="a")
+    second = fault("sent", ["h1w0"], steps=[2, 4, 6, 8, 10, 12], id="b")
+    run, named = judged(tmp_path, service, first, second, workers_per_host=1, on_named="repair")
+    if len(accused(run)) != 12:
+        pytest.fail("the faults did not fire")
+    assert {chip for chip, _ in named} == {"h0w0", "h1w0"}
 
 
 def test_a_second_link_that_was_not_chosen_names_nobody(tmp_path, service, monkeypatch):

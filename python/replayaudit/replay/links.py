@@ -19,6 +19,9 @@ from replayaudit.job import Relays, TracedGroup
 #: A link is forgotten after this many steps without a fault, since relays slow every exchange. So
 #: rare a fault is beyond what we promise to name.
 REMEMBERED_STEPS = 20_000
+#: Links that look like a faulty network's are kept for this long, though without relays. Each time
+#: that they are forgotten, its next faults have a new chance to strike one healthy chip.
+NETWORK_REMEMBERED_STEPS = 100_000
 #: For this many steps after a link is accused, each step has `PROBES` more exchanges, which train
 #: nothing. So a fault that follows the traffic comes again sooner.
 PROBED_STEPS = 5_000
@@ -97,6 +100,16 @@ def _two_hosts_explain(host: str, links: Iterable[Link]) -> bool:
     ends = ({link.sender.host, link.receiver.host} for link in links)
     rest = [hosts for hosts in ends if host not in hosts]
     return not rest or bool(set.intersection(*rest))
+
+
+def _scattered(links: Iterable[Link]) -> bool:
+    """Whether every host leaves at least two faults unexplained. One fault may strike many links."""
+    explaining: dict[tuple[int, int], set[str]] = {}
+    for link in links:
+        hosts = {link.sender.host, link.receiver.host}
+        explaining[_order(link.at)] = hosts & explaining.get(_order(link.at), hosts)
+    counts = Counter(host for hosts in explaining.values() for host in hosts)
+    return len(explaining) - max(counts.values(), default=0) >= 2
 
 
 def singled_out(links: Sequence[Link], named: Collection[str]) -> Chip | None:
@@ -178,10 +191,13 @@ class AccusedLinks:
         """Call it before each step's exchange. It does nothing unless something has changed."""
         if step < self._choose_at_step and len(world.named) == self._named_count:
             return
-        self._keep(world, [x for x in self._links if step <= x.at.step + REMEMBERED_STEPS])
-        oldest = min((link.at.step for link in self._links), default=step)
-        self._named_count, self._choose_at_step = len(world.named), oldest + REMEMBERED_STEPS + 1
-        self.relays = self._choose_relays(world)
+        spans = REMEMBERED_STEPS, NETWORK_REMEMBERED_STEPS
+        recent, older = ([x for x in self._links if step <= x.at.step + span] for span in spans)
+        self._keep(world, older if _scattered(_unexplained(older, world.named)) else recent)
+        expiries = (link.at.step + span for link in self._links for span in spans)
+        expiry = min((each for each in expiries if each >= step), default=step + REMEMBERED_STEPS)
+        self._named_count, self._choose_at_step = len(world.named), expiry + 1
+        self.relays = self._choose_relays(world, recent)
         self.probed_until_step = self._last_step_to_probe(world.named)
         if step < self.probed_until_step:
             self._choose_at_step = min(self._choose_at_step, self.probed_until_step)
@@ -278,11 +294,11 @@ class AccusedLinks:
             return 0
         return links[-1].at.step + PROBED_STEPS
 
-    def _suspects(self, named: Collection[str]) -> list[tuple[str, int]]:
+    def _suspects(self, links: Iterable[Link], named: Collection[str]) -> list[tuple[str, int]]:
         """The serial and role of each link's more often accused end, or of both ends in a tie."""
         far = _far_hosts(_unexplained(self._links, named))
         suspects = []
-        for link in self._links:
+        for link in links:
             ends = [(_end(link, role).serial, role) for role in (SENDER, RECEIVER)]
             # A named chip that stays in the job keeps a relay, in case the service missed its case.
             most = max(len(far[serial]) for serial, _ in ends)
@@ -290,14 +306,14 @@ class AccusedLinks:
             suspects += [end for end in ends if end[0] in named] or likelier
         return list(dict.fromkeys(suspects))
 
-    def _choose_relays(self, world: World) -> Relays:
+    def _choose_relays(self, world: World, links: Sequence[Link]) -> Relays:
         """Prefers chips that are not suspects, since a faulty relay could get its suspect named."""
         roster, chosen = world.roster, (dict[int, int](), dict[int, int]())
-        if not self._links or roster.host_count < HOSTS_TO_NAME:
+        if not links or roster.host_count < HOSTS_TO_NAME:
             return Relays(*chosen)
         far, load = _far_hosts(self._links), Counter[int]()
         accused_hosts = {end.host for x in self._links for end in (x.sender, x.receiver)}
-        for serial, role in self._suspects(world.named):
+        for serial, role in self._suspects(links, world.named):
             if (suspect := roster.rank_of.get(serial)) is None:
                 continue
             tried = {
