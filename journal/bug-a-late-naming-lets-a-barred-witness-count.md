@@ -5,7 +5,7 @@ before the first's. The rule of three links had the same fault, in both directio
 
 **Cause.** The judge took the barred witnesses from its ledger alone.
 
-**Fix.** A case file now carries what the workers knew. The claim of a named or convicted chip is marked `barred`, and counts against nobody unless the ledger has its repair.
+**Fix.** A case file now carries what the workers knew. The claim of a named or convicted chip is marked `barred`, and counts against nobody unless the ledger has this run's verdict and its repair.
 The links of such chips are left out. The judge drops a chip's links only if it was named for an earlier step.
 
 **What is still open.** The workers may not know: the evidence is another run's and has not arrived, or a crash left the earlier case open. No rule can mend that. The later case alone must name

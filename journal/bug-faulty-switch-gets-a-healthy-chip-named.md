@@ -13,31 +13,40 @@ the allowance for one other host, which excused the very faults that pointed to 
 - Once a probe has been damaged, up to 64 other chips send and receive through each other. That triples the traffic that avoids the suspects.
 - From then on, faults elsewhere are put down to a second host only if they single out a chip too. Otherwise no witness is called, and the judge can name nobody.
 
+An independent review found that most of what was left came from forgetting: a network that had shown itself got a new chance every 20,000 steps. So while every host leaves at least two faults unexplained,
+links are kept for 100,000 steps. Only those of the last 20,000 get relays.
+
 **What is still open.** If three of the network's faults strike one chip's links, and none strikes elsewhere, the chip is named. The chance comes again whenever the links are forgotten.
 A chip that damages three messages leaves exactly these records: the same links, and witnesses that get the sender's bytes. So no rule can name that chip and spare this one.
 Asking for a fourth link would only shrink the chance, and a job of four hosts has no fourth.
 
 **Test.** `test_a_faulty_switch_gets_no_chip_named_once_two_hosts_cannot_explain_it` in `tests/exact/test_links.py`, and the judge's transcript `switch.txt`.
-The test after it is an expected failure for what is open. `test_after_a_damaged_probe_nobody_is_named_while_a_fault_elsewhere_is_remembered` and the next show the newer rules.
+The test after it is an expected failure for what is open. `test_after_a_damaged_probe_nobody_is_named_while_a_fault_elsewhere_is_remembered` and the next show the newer rules,
+and `test_a_switch_that_has_shown_itself_is_remembered_for_longer_than_a_link` the longer memory.
 
 **Cost.** If chips on three hosts damage messages within 20,000 steps, all may stay suspects. Every such step is still caught. With over 512 accused links nobody is named for one.
-A chip that has damaged a probe stays a suspect while a stray fault on other hosts is remembered, for up to 20,000 steps.
+A chip that has damaged a probe stays a suspect while a stray fault on other hosts is remembered, for up to 20,000 steps, or 100,000 if there were two.
 
 ## The rate
 
 `python bench/links.py` runs the workers' own rules and routes, with faults in proportion to traffic, in 1,000 jobs for each figure. Each cell has the share of jobs that name the faulty chips, or for the network
-a healthy one: first without probes and those rules, and then with them.
+a healthy one: first without probes and those rules, and then with them. Both have the longer memory.
 
 | faulty | steps for each fault | steps | 4 hosts | 8 hosts | 16 hosts |
 |---|---|---|---|---|---|
 | a chip | 5,000 | 20,000 | 76.3%, 96.6% | 76.3%, 96.6% | 76.3%, 96.6% |
 | two chips | 2,500 | 20,000 | 0.0%, 0.0% | 54.2%, 97.8% | 53.6%, 98.0% |
 | the network | 10 | 200 | 45.6%, 9.6% | 14.4%, 2.6% | 3.4%, 0.5% |
-| the network | 5,000 | 100,000 | 88.7%, 22.1% | 41.1%, 15.9% | 11.6%, 2.7% |
-| the network | 20,000 | 100,000 | 19.3%, 21.3% | 5.0%, 5.1% | 1.4%, 0.7% |
-| the network | 100,000 | 100,000 | 0.1%, 1.0% | 0.0%, 0.3% | 0.0%, 0.0% |
+| the network | 5,000 | 100,000 | 47.7%, 9.8% | 16.1%, 2.6% | 4.1%, 0.5% |
+| the network | 20,000 | 100,000 | 17.7%, 12.5% | 3.7%, 2.8% | 1.3%, 0.3% |
+| the network | 100,000 | 100,000 | 0.1%, 1.0% | 0.0%, 0.2% | 0.0%, 0.0% |
 
-A network that errs often now frames a chip a third to a sixth as often. One that errs very rarely does so more often than before. More traffic cannot avoid that: whatever brings a chip's third fault sooner
-brings the network's on the same links sooner too, and so rare a fault seldom shows anywhere else. Two faulty chips among four hosts are never named, as neither has three healthy peers.
+Without the longer memory, the network's row for 5,000 steps was 88.7% and 22.1% on 4 hosts, 41.1% and 15.9% on 8, and 11.6% and 2.7% on 16. Its row for 20,000 was 19.3% and 21.3% on 4 hosts. The chips' rows were the same.
+
+A network that errs very rarely frames a chip more often than without probes. Whatever brings a chip's third fault sooner brings the network's on the same links sooner too, and so rare a fault
+would show elsewhere only under many times the job's own traffic. [Two faulty chips among four hosts](bug-two-chips-that-damage-messages-among-four-hosts-are-never-named.md) are never named.
 
 We also tried probing for only 2,500 steps, which names 94% of faulty chips in time and spares few healthy ones. And we tried excusing a stray fault once the suspect had three newer ones, which nearly doubled the false namings.
+
+On 4 hosts, detours from the first fault on took 10.5% to 8% at one fault in 10 steps, but would slow every job that has one stray fault. Waiting for one more fault after a damaged probe took it to 5.5%,
+and 1.0% to 0.5% for the rarest faults. It named 95.8% of faulty chips in time, and would end the promise that a third fault names the chip.

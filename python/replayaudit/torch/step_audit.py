@@ -523,7 +523,7 @@ def as_list(model: Models) -> list[nn.Module]:
 
 def _form_world(group: GlooGroup, chip: Chip, settings: TorchSettings, observer: Observer) -> World:
     check_set_up(settings, chip)
-    spool = Spool.of(settings, chip, own_service=settings.embedded)
+    spool = Spool.of(settings, chip, own_service=settings.embedded and not settings.service)
     spool.ensure_agent()
     side_channel = SideChannel(
         settings.listen_host, RunFolder(settings.folder).secret(), settings.deadline_s
