@@ -6,6 +6,8 @@
 
 **Fix.** `record/marks.py` finds the run that wrote the checkpoint, reads its notes and asks its service. Any mark, or no answer, refuses the job. If that is accepted, a mark becomes a taint, since the new run could never prove those steps. A folder remembers which runs it was before.
 
-**Test.** `test_a_new_run_does_not_lose_the_mark_on_another_runs_checkpoint` and the three after it in `tests/torch/test_restarts.py`; `test_a_new_run_does_not_begin_from_a_checkpoint_that_another_has_withdrawn` in `tests/exact/test_restarts.py`.
+An independent review found that with no answer, the option and `report_only` still took the checkpoint as given, and so lost a mark that only the ledger had. No answer now counts as a mark (`test_nor_if_its_service_is_silent`).
 
-**Cost.** Such a start needs the service, or `REPLAYAUDIT_ACCEPT_DOUBTFUL=1`. Each worker of an exact job asks.
+**Test.** `test_a_new_run_does_not_lose_the_mark_on_another_runs_checkpoint` and the four after it in `tests/torch/test_restarts.py`; `test_a_new_run_does_not_begin_from_a_checkpoint_that_another_has_withdrawn` in `tests/exact/test_restarts.py`.
+
+**Cost.** Such a start needs the service, or else earns no certificates. Each worker of an exact job asks.

@@ -59,3 +59,12 @@ func TestADissentsNoteStaysThoughTheCheckpointWasWithdrawnBefore(t *testing.T) {
 		t.Errorf("%v after: %s", err, said)
 	}
 }
+
+func TestADissentWithdrawsThoughItsCommandIsKilled(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	paths := c.screenBetweenSamples()
+	script := `printf 1-34-1-at-1-35 > "$0"/attempt-1-step-50-verified/dissent; kill -9 $PPID`
+	_ = command("verify", "run", c.service[1:], "--checkpoint="+paths[50], "--", "sh", "-c", script, filepath.Dir(paths[50])).Run()
+	expect(t, "resume run"+c.service, 0, "Resume from step 30")
+}

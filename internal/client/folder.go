@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/pb"
@@ -60,10 +61,17 @@ func notesIn(folder, kind string) (notes []*api.NotedDoubt) {
 	if folder == "" {
 		return nil
 	}
+	var names []string
+	if kind == "withdrawn" { // First, as they move from there to the others.
+		names = dissentsIn(folder)
+	}
 	entries, _ := os.ReadDir(filepath.Join(folder, kind))
 	for _, entry := range entries {
+		names = append(names, entry.Name())
+	}
+	for _, name := range names {
 		n := &api.NotedDoubt{After: &pb.Point{}, Withdrawn: kind == "withdrawn"}
-		if _, err := fmt.Sscanf(entry.Name(), "%d-%d-%d", &n.After.Attempt, &n.After.Step, &n.LastAttempt); err != nil {
+		if _, err := fmt.Sscanf(name, "%d-%d-%d", &n.After.Attempt, &n.After.Step, &n.LastAttempt); err != nil {
 			continue
 		}
 		if len(notes) < maxNotes {
@@ -74,4 +82,19 @@ func notesIn(folder, kind string) (notes []*api.NotedDoubt) {
 		}
 	}
 	return notes
+}
+
+// dissentsIn returns the names of the notes that are still in the folders of internal/proof. 'replayaudit verify'
+// may be killed before it has passed one on.
+func dissentsIn(folder string) (names []string) {
+	entries, _ := os.ReadDir(folder)
+	for _, entry := range entries {
+		if !strings.Contains(entry.Name(), "-verified") {
+			continue
+		}
+		if name, err := os.ReadFile(filepath.Join(folder, entry.Name(), "dissent")); err == nil {
+			names = append(names, string(name))
+		}
+	}
+	return names
 }

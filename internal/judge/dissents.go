@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	maxDissentSuspects = 64
-	reasonRefuted      = "its steps are proved, but a verifier differs from what it holds, and only its own proof gives it back"
+	maxDissentSuspects  = 64
+	reasonRefuted       = "its steps are proved, but a verifier differs from what it holds, and only its own proof gives it back"
+	reasonRefutedOrigin = "its job resumed from a checkpoint that a verifier differs from"
 )
 
 // Dissent is a verifier's word that it got another result than the run. It withdraws checkpoints until a proof
@@ -77,7 +78,7 @@ func (ds *doubts) recordDissent(d *pb.Doubt, time *timestamppb.Timestamp) {
 }
 
 // original identifies a checkpoint together with its copies, which keep its name. A framework may save one step
-// under several names, with other contents.
+// under several names, with other contents. No name stands for any of them.
 type original struct {
 	point
 	name string
@@ -92,6 +93,21 @@ func (ds *doubts) isRefuted(c *pb.Certificate) bool {
 	refuted, _ := ds.refuted.get(pointOf(c))
 	copied, _ := ds.copied.get(originalOf(c))
 	return refuted && !copied
+}
+
+// refutedOrigin returns the doubt about a state whose job has loaded a refuted checkpoint, and is not proved since.
+func (ds *doubts) refutedOrigin(ancestry []point) Doubt {
+	for i := len(ancestry) - 1; i > 0; i-- {
+		origin := ancestry[i-1]
+		if proved, _ := ds.proved.get(ancestry[i].attempt); proved > origin.step {
+			break
+		}
+		refuted, _ := ds.refuted.get(origin)
+		if copied, _ := ds.copied.get(original{point: origin}); refuted && !copied {
+			return Doubt{Reason: reasonRefutedOrigin, Withdrawn: true, Dissent: true, through: ancestry[len(ancestry)-1]}
+		}
+	}
+	return Doubt{}
 }
 
 // confirms reports whether both got the same result, and no host did the same suspect's work in both.

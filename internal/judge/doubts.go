@@ -127,7 +127,7 @@ func newDoubts() doubts {
 		suspected:    map[chipKey]uint32{},
 		closed:       newBoundedMap[point, bool](maxSpans),
 		refuted:      newBoundedMap[point, bool](maxCheckpoints),
-		copied:       newBoundedMap[original, bool](maxCheckpoints),
+		copied:       newBoundedMap[original, bool](2 * maxCheckpoints),
 		proved:       newBoundedMap[uint32, uint32](maxSpoiledAttempts),
 	}
 }
@@ -269,6 +269,7 @@ func (j *Judge) applyToDoubts(e *pb.Entry) {
 		}
 	case c.GetGrade() == pb.Grade_clean:
 		ds.copied.put(originalOf(c), true)
+		ds.copied.put(original{point: pointOf(c)}, true)
 		for _, p := range ancestry(c) {
 			step, _ := ds.proved.get(p.attempt)
 			ds.proved.put(p.attempt, max(step, p.step))
@@ -338,7 +339,10 @@ func (j *Judge) updateDoubts(from point) {
 				inherited = worse(inherited, in.between(pointOf(parent), steps[0]))
 			}
 		}
-		if c.Doubt = worse(inherited, ds.about(steps, in)); !c.Doubt.Withdrawn && ds.isRefuted(c.Certificate) {
+		if c.Doubt = worse(inherited, ds.about(steps, in)); !c.Doubt.Withdrawn {
+			c.Doubt = cmp.Or(ds.refutedOrigin(steps), c.Doubt)
+		}
+		if !c.Doubt.Withdrawn && ds.isRefuted(c.Certificate) {
 			c.Doubt = Doubt{Reason: reasonRefuted, Withdrawn: true, Dissent: true, overtaken: true}
 		}
 	}

@@ -29,6 +29,7 @@ const (
 	// reported says that the service has been told of the copy, and so that a certificate may be on its way.
 	reported = "proved"
 	// dissent has the name of a note for the run's folder, if the job got another result than the run.
+	// It counts as that note while it is there.
 	dissent = "dissent"
 )
 
@@ -165,23 +166,33 @@ func (f *Folder) Holds(c *api.CheckpointStatus) bool { return nameOf(c) == f.nam
 
 // Withdraw notes the job's dissent in the run's folder, where a restart sees it even if the service has not heard
 // of it. It returns the note's path, or "" if the job left no dissent.
-func (f *Folder) Withdraw() (string, error) {
-	text, _ := os.ReadFile(filepath.Join(f.Path, dissent))
+func (f *Folder) Withdraw() (string, error) { return f.run.withdraw(f.name) }
+
+func (r Run) withdraw(n name) (string, error) {
+	text, _ := os.ReadFile(r.path(n, dissent))
 	if !notePattern.Match(text) {
 		return "", nil
 	}
-	note := filepath.Join(f.run.Folder, notes, string(text))
+	note := filepath.Join(r.Folder, notes, string(text))
 	return note, cmp.Or(os.MkdirAll(filepath.Dir(note), 0o777), os.WriteFile(note, nil, 0o666))
 }
 
 // GiveBack removes the notes of the dissents that this proof has answered.
 func (f *Folder) GiveBack() {
+	all := map[string]string{}
+	for _, n := range f.run.onDisk() {
+		text, _ := os.ReadFile(f.run.path(n, dissent))
+		all[f.run.path(n, dissent)] = string(text)
+	}
 	entries, _ := os.ReadDir(filepath.Join(f.run.Folder, notes))
 	for _, entry := range entries {
+		all[filepath.Join(f.run.Folder, notes, entry.Name())] = entry.Name()
+	}
+	for file, note := range all {
 		var last, attempt, step int
-		if _, err := fmt.Sscanf(entry.Name(), "%d-%d-%d-at-%d-%d", new(int), new(int), &last, &attempt, &step); err == nil &&
+		if _, err := fmt.Sscanf(note, "%d-%d-%d-at-%d-%d", new(int), new(int), &last, &attempt, &step); err == nil &&
 			(f.name.attempt == attempt || f.name.attempt == last) && f.name.step >= step {
-			_ = os.Remove(filepath.Join(f.run.Folder, notes, entry.Name())) // If it stays, the clean copy is still offered.
+			_ = os.Remove(file) // If it stays, the clean copy is still offered.
 		}
 	}
 }
@@ -208,7 +219,11 @@ func (r Run) Prune(keep int) (err error) {
 		replaced := keep > 0 && len(kept) == keep &&
 			cmp.Or(cmp.Compare(n.attempt, int(kept[keep-1].Attempt)), cmp.Compare(n.step, int(kept[keep-1].Step))) <= 0
 		if replaced || r.has(n, order) && !r.has(n, reported) && !slices.Contains(graded, n) {
-			err = errors.Join(err, r.discard(n))
+			_, failed := r.withdraw(n)
+			if failed == nil {
+				failed = r.discard(n)
+			}
+			err = errors.Join(err, failed)
 		}
 	}
 	return err

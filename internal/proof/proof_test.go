@@ -68,3 +68,24 @@ func TestADamagedCopyIsNeitherAStartNorOneOfThoseKept(t *testing.T) {
 		t.Errorf("a proof may begin at %q", starts)
 	}
 }
+
+func TestAKilledCommandsDissentLastsUntilItIsAnswered(t *testing.T) {
+	r := &Run{Folder: t.TempDir()}
+	killed := func() {
+		f := begin(t, r, 4, taken)
+		fixture.Must(t, os.WriteFile(filepath.Join(f.Path, dissent), []byte("1-2-1-at-1-3"), 0o666))
+		f.Lock.Close()
+	}
+	note := filepath.Join(r.Folder, notes, "1-2-1-at-1-3")
+	killed()
+	fixture.Must(t, r.Prune(1))
+	_, err := os.Stat(note)
+	fixture.Must(t, err)
+
+	killed()
+	begin(t, r, 4, taken, reported).GiveBack()
+	fixture.Must(t, r.Prune(1))
+	if _, err := os.Stat(note); err == nil {
+		t.Error("an answered dissent is still noted")
+	}
+}

@@ -199,3 +199,44 @@ def test_the_second_checkpoint_of_a_step_is_compared_with_the_second_save(tmp_pa
     [target] = output.glob("**/epoch.ckpt")
     endings = job.train(output, REPLAYAUDIT_VERIFY=str(target), REPLAYAUDIT_HOST="v{rank}")
     assert ({each.error for each in endings}, job.grades[target.name]) == ({""}, "clean")
+
+
+#: It saves after each epoch's steps, and then ranks the epoch by a validation. A chip may get that
+#: wrong after step ERRS.
+SCORED = {
+    "max_epochs=4,": """max_epochs=3, callbacks=[
+        lightning.pytorch.callbacks.ModelCheckpoint(sys.argv[1], "any{step}", save_top_k=-1),
+        lightning.pytorch.callbacks.ModelCheckpoint(sys.argv[1], "best{step}", "v", save_top_k=3),
+    ],""",
+    "    def configure_optimizers": """    def validation_step(self, tokens, _):
+        error = str(self.global_step) == os.environ.get("ERRS")
+        self.log("v", self.llama(tokens, labels=tokens).loss - float(error))
+
+    def configure_optimizers""",
+    "shuffle=True))": "shuffle=True), DataLoader(TEXT[None, :16]))",
+}
+
+
+def scored_run(root, service, errs):
+    """Returns a function that verifies one of its checkpoints, and gives the error."""
+    job, output = Job(root, service, edited(SCRIPT, root, SCORED)), root / "out"
+    assert {each.error for each in job.train(output, ERRS=errs)} == {""}
+
+    def verify(name, **env):
+        order = {"REPLAYAUDIT_VERIFY": str(output / f"{name}.ckpt"), "REPLAYAUDIT_HOST": "v{rank}"}
+        return job.train(output, **order, **env)[0].error
+
+    return verify
+
+
+def test_a_proof_compares_the_scores_of_the_best_checkpoints(tmp_path, service):
+    verify = scored_run(tmp_path, service, errs="6")
+    assert verify("anystep=3") == ""
+    assert verify("beststep=6", ERRS="6") == ""  # It cannot get the score of step 3 again.
+    assert "its ModelCheckpoint scores" in verify("beststep=9", ERRS="9")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no verifier gets that score")
+def test_even_that_of_the_step_that_it_begins_at(tmp_path, service):
+    verify = scored_run(tmp_path, service, errs="3")
+    assert verify("anystep=3") or verify("beststep=6")

@@ -113,6 +113,16 @@ def test_nor_does_it_go_on_from_a_faulty_chips_steps_unless_that_is_accepted(job
     assert "step 8 of attempt 2" in begins_at(job, 9)  # which has kept the mark
 
 
+def test_a_dissent_that_is_still_in_its_proofs_folder_withdraws(tmp_path):
+    """`verify` was killed before it could pass the note on."""
+    (note := tmp_path / "attempt-1-step-6-verified" / "dissent").parent.mkdir()
+    note.write_text("1-2-1-at-1-3")
+    folder = RunFolder(tmp_path)
+    assert folder.is_withdrawn((1, 4)) and not folder.is_withdrawn((1, 2))
+    folder.forget_dissents(Lineage(attempt=1, step=4))
+    assert not folder.is_withdrawn((1, 4))
+
+
 def test_a_trainer_takes_no_other_models_weights_and_does_not_train_over_them(tmp_path, service):
     second = "Trainer(LlamaForCausalLM(config), arguments, train_dataset=texts).train()"
     edits = {"max_steps=STEPS": "max_steps=3", "trainer.save_model()": second}
@@ -268,6 +278,21 @@ def test_nor_if_only_the_folder_can_say_that_it_is_doubtful(job, monkeypatch):
     monkeypatch.setattr("replayaudit.record.marks.find_command", lambda: "false")
     new = RunFolder(job.root / "new")
     assert taints(job.root / "out" / "step-2", new, job.service.address, accepts=True)
+
+
+def test_nor_if_its_service_is_silent(job, tmp_path):
+    begins_at(job, 4)
+    dissent(job, job.root / "out" / "replayaudit", 3)
+    (new := tmp_path / "new").mkdir()
+    other = Job(new, job.service, job.script, silence_the_service, ranks=1)
+    other.env["REPLAYAUDIT_RESUME"] = str(job.root / "out" / "step-4")
+    assert "cannot tell" in begins_at(other, 6)
+    assert begins_at(other, 6, **DOUBTFUL) == 4
+    assert other.grades == {"step-6": "tainted"}
+
+
+def silence_the_service():
+    import_module("replayaudit.record.marks").find_command = lambda: "false"
 
 
 def test_nor_does_a_run_whose_folder_was_moved(job):

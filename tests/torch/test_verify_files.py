@@ -203,3 +203,17 @@ def test_a_proof_compares_the_trainers_best_metric(tmp_path, service):
     order = {"REPLAYAUDIT_VERIFY": str(output / "checkpoint-3"), "REPLAYAUDIT_HOST": "v{rank}"}
     assert "its best_metric" in job.train(output, METRIC="0.7", **order)[0].error
     assert job.train(output, METRIC="0.1", **order)[0].error == ""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a proof compares only its target")
+def test_a_frameworks_proof_gives_back_no_checkpoint_on_its_way_that_differs(tmp_path, service):
+    """The run's best metric is wrong until a better one replaces it, in step 7."""
+    evaluates = EVALUATES.replace('"METRIC"])', '"METRIC"]) * (state.global_step < 7)')
+    edits = {"trainer.train()": evaluates, "save_total_limit=1": "save_total_limit=9"}
+    job = Job(tmp_path, service, edited(EXAMPLES / "trainer.py", tmp_path, edits))
+    job.train(output := tmp_path / "out", METRIC="0.1")
+    for step in 6, 9:
+        order = {"REPLAYAUDIT_VERIFY": str(output / f"checkpoint-{step}")}
+        job.train(output, METRIC="0.7", REPLAYAUDIT_HOST="v{rank}", **order)
+    listed = json.loads(service.command("checkpoints", job.run, "--json").stdout)["checkpoints"]
+    assert sorted(each["step"] for each in listed if each.get("withdrawn")) == [3, 6]

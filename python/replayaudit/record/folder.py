@@ -279,8 +279,8 @@ class RunFolder:
         """Deletes the notes of dissents about the steps that led to a proved checkpoint."""
         reached = {each.attempt: each.step for each in proved.ancestors}
         reached[proved.attempt] = proved.step
-        for note in self.path.glob("withdrawn/*"):
-            at = re.search(r"-at-(\d+)-(\d+)$", note.name)
+        for note, name in self._notes("withdrawn").items():
+            at = re.search(r"-at-(\d+)-(\d+)$", name)
             if at and int(at[2]) <= reached.get(int(at[1]), 0):
                 note.unlink(missing_ok=True)
 
@@ -464,8 +464,16 @@ class RunFolder:
         others = ((a, step) for a, step in self.checkpoints() if step > 0 and a not in attempts)
         return [point for point in others if unrelated(self.checkpoint_path(*point))]
 
+    def _notes(self, kind: str) -> dict[Path, str]:
+        """With their names. A dissent's stays in its proof's folder if `verify` is killed."""
+        notes = {each: each.name for each in self.path.glob(f"{kind}/*")}
+        for each in self.path.glob("attempt-*-verified*/dissent") if kind == "withdrawn" else ():
+            with contextlib.suppress(OSError, ValueError):
+                notes[each] = each.read_text()
+        return notes
+
     def _is_noted(self, kind: str, point: tuple[int, int]) -> bool:
-        names = (each.name for each in self.path.glob(f"{kind}/*"))
+        names = self._notes(kind).values()
         spans = filter(None, (re.match(r"(\d+)-(\d+)-(\d+)(-at-|$)", name) for name in names))
         return any((int(s[1]), int(s[2])) < point and point[0] <= int(s[3]) for s in spans)
 

@@ -36,13 +36,11 @@ def taints(notes: Path, own: RunFolder, service: str, accepts: bool = False) -> 
     accepts = accepts or switch(ACCEPT_DOUBTFUL)
     try:
         mark = _mark_on(notes, own, service)
-    except OSError as error:
-        unknown = f"cannot tell whether the run that wrote {notes} still trusts it: {error}"
+    except OSError as error:  # There may be a mark that only the ledger knows.
+        mark = f"cannot tell whether the run that wrote {notes} still trusts it: {error}"
         if not accepts:
-            advice = f"To take it as given, set {ACCEPT_DOUBTFUL}=1"
-            raise ValueError(f"{unknown}. {advice}") from None
-        log.warning("replayaudit: %s", unknown)
-        return False
+            advice = f"Try again once its service answers. Or set {ACCEPT_DOUBTFUL}=1"
+            raise ValueError(f"{mark}. {advice}, and get no certificates") from None
     if mark and not accepts:
         raise ValueError(
             f"the run that wrote {notes} does not trust it: {mark}. Begin from a checkpoint that "
@@ -69,11 +67,7 @@ def _mark_on(notes: Path, own: RunFolder, service: str) -> str:
         return "it is withdrawn, since a sample or a proof failed"
     if (folder.path / "service" / "spools").exists():
         service = str(folder.path)
-    try:
-        listed = _listed(run or str(folder.path), service)
-    except OSError:
-        if not noted_doubt(folder, lineage, listed := []):
-            raise
+    listed = _listed(run or str(folder.path), service)
     return _listed_mark(listed, notes, lineage) or noted_doubt(folder, lineage, listed)
 
 

@@ -4,6 +4,7 @@ import contextlib
 import copy
 import functools
 import importlib
+import math
 import re
 import shutil
 from collections import OrderedDict
@@ -15,6 +16,7 @@ from unittest import mock
 
 import torch
 
+from replayaudit.record import checkpoint
 from replayaudit.torch import adapters
 from replayaudit.torch.checkpoint import foreign
 from replayaudit.torch.checkpoint.foreign import Framework
@@ -30,6 +32,8 @@ RANDOM_STATES = "replayaudit_random_states"
 _BESIDE_TOTALS = "_update_count", "_forward_cache"
 #: The names that `ModelCheckpoint` gives the newest checkpoint.
 _LAST = re.compile(r"(^|/)last(-v\d+)?\.ckpt$")
+#: Under this name a proof checks that a checkpoint ranks others only by scores that it has got too.
+_SCORES = "ModelCheckpoint scores"
 #: The attribute in which a trainer keeps the audit of its last `fit`, once that is over.
 _LAST_AUDIT = "_replayaudit_last_audit"
 _STRATEGIES = ("SingleDeviceStrategy", "DDPStrategy")
@@ -93,6 +97,9 @@ class AuditedFit(Framework):
         self._metrics_before: dict[int, dict[str, Any]] = {}
         #: Checkpoints that Lightning has asked to delete, and that are still needed.
         self._spared: list[str] = []
+        #: For a verifier: the scores that it has got or loaded, and the step that it began at.
+        self._scores: set[float] = set()
+        self._first_step = 0
 
     @contextlib.contextmanager
     def wrapping(self) -> Iterator[None]:
@@ -131,13 +138,15 @@ class AuditedFit(Framework):
         }
 
     def read(self, path: Path, rank: int) -> Mapping[str, Any]:
-        found = _training_state(read_torch(path))
+        found = _training_state(saved := read_torch(path))
         states = found.pop(RANDOM_STATES)
+        if self.audit.verifying:
+            found[_SCORES] = all(map(self._knows_scores, _rankings(saved)))
         return found | {"rng": states[rank % len(states)]}
 
     def remainder(self) -> Mapping[str, Any]:
         whole = _training_state(self._trainer._checkpoint_connector.dump_checkpoint(False))
-        return whole if self._trainer.is_global_zero else {}
+        return whole | {_SCORES: True} if self._trainer.is_global_zero else {}
 
     def existing(self) -> Path | None:
         savers = [
@@ -171,7 +180,36 @@ class AuditedFit(Framework):
         self.audit.refuse(self._unsupported())
         path = self.audit.resume_point(asked, self._asked_for_newest)
         restore(path and str(path), *args)
-        self._random_states = trainer._checkpoint_connector._loaded_checkpoint.get(RANDOM_STATES)
+        loaded = trainer._checkpoint_connector._loaded_checkpoint
+        self._random_states = loaded.get(RANDOM_STATES)
+        if self.audit.verifying:
+            self._first_step = loaded.get("global_step", 0)
+            self._scores.update(*map(_scores_in, _rankings(loaded)))
+            for each in trainer.checkpoint_callbacks:
+                if getattr(each, "monitor", None):
+                    note = functools.partial(self._note_score, each._monitor_candidates, each)
+                    self._stack.enter_context(mock.patch.object(each, "_monitor_candidates", note))
+
+    def _note_score(self, candidates: Callable[[Any], Any], saver: Any, trainer: Any) -> Any:
+        if saver.monitor in (metrics := candidates(trainer)):
+            self._scores.add(float(metrics[saver.monitor]))
+        return metrics
+
+    def _knows_scores(self, ranking: dict[str, Any]) -> bool:
+        """Which scores a ranking keeps depends on restarts, so only their values are compared.
+
+        The step that the proof began at may have got its score after that checkpoint was saved.
+        """
+        unknown = _scores_in(ranking) - self._scores
+        if len(unknown) != 1 or not self._first_step:
+            return not unknown
+        for path, score in ranking["best_k_models"].items():
+            if float(score) in unknown:
+                with contextlib.suppress(ValueError):
+                    step = checkpoint.read_lineage(foreign.sidecar_folder(Path(path))).step
+                    return not self._first_step < step <= self._trainer.global_step
+                return True
+        return False
 
     def _fit(self, run: Callable[[], None]) -> None:
         trainer = self._trainer
@@ -319,6 +357,20 @@ def _training_state(saved: dict[str, Any]) -> dict[str, Any]:
     if "current_model_state" in saved:  # `WeightAveraging` puts its average in their place.
         saved |= {"average": saved["state_dict"], "state_dict": saved.pop("current_model_state")}
     return saved
+
+
+def _rankings(saved: dict[str, Any]) -> list[dict[str, Any]]:
+    """The states of the `ModelCheckpoint`s that keep the best, unless they go by the clock."""
+    return [
+        state
+        for key, state in saved.get("callbacks", {}).items()
+        if key.startswith("ModelCheckpoint") and "timedelta" not in key and state.get("monitor")
+    ]
+
+
+def _scores_in(ranking: dict[str, Any]) -> set[float]:
+    scores = *ranking["best_k_models"].values(), ranking["best_model_score"], ranking["kth_value"]
+    return {float(each) for each in scores if each is not None and math.isfinite(each)}
 
 
 def _copy(value: Any) -> Any:
