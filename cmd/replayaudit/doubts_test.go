@@ -211,3 +211,19 @@ func TestEarlierTrainingIsNotRecommendedAfterAStartAtStep0(t *testing.T) {
 	fixture.Must(t, errors.Join(os.RemoveAll(back), os.RemoveAll(again)))
 	expect(t, "resume run"+c.service, 0, earlier)
 }
+
+func TestACleanStep0IsNotGivenInPlaceOfWhatAnotherRunsNamingPutsInDoubt(t *testing.T) {
+	t.Parallel()
+	c, inquest := startCluster(t, 1), fixture.Inquest("other", 5, 3)
+	c.certify("run", 0, pb.Grade_clean)
+	c.screenBetweenSamples()
+	launches, chip := filepath.Join(c.job("run").Membership.Folder, "launches"), inquest[0].Sender
+	fixture.Must(t, os.MkdirAll(launches, 0o777))
+	for name, listed := range map[string]string{"1.hosts": chip.Host, "1.chips": chip.Serial} {
+		fixture.Must(t, os.WriteFile(filepath.Join(launches, name), []byte("\x00"+listed+"\x00"), 0o666))
+	}
+	c.write(inquest...)
+	c.drain()
+	expect(t, "resume run"+c.service, exitFinding, "--accept-doubtful")
+	expect(t, "resume run --accept-doubtful"+c.service, 0, "Resume from step 50")
+}

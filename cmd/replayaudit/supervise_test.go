@@ -192,6 +192,19 @@ func TestASupervisorCallsNoJobThatItKnowsNothingOfASuccess(t *testing.T) {
 	expect(t, supervise, exitFinding, "none of its evidence")
 }
 
+// The evidence that is missing may say that the job ended tainted.
+func TestNorOneWhoseLastCheckpointTheServiceHasNotHeardOf(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.certify("run", 10, pb.Grade_clean)
+	supervise := "supervise run --hosts h0 --need 1 --settle 0s --grace 0s" + c.service + " -- mkdir -p "
+	for _, name := range []string{"attempt-1-step-20", "trails/attempt-1-step-20"} {
+		path := filepath.Join(c.job("run").Membership.Folder, name)
+		expect(t, supervise+path, exitFinding, "has not heard of step 20")
+		fixture.Must(t, os.Remove(path))
+	}
+}
+
 func TestAJobThatTheServiceNeverHeardOfIsNoSuccess(t *testing.T) {
 	t.Parallel()
 	c, folder := startCluster(t, 1), t.TempDir()

@@ -25,6 +25,20 @@ func HasCheckpoints(folder string) bool {
 	return false
 }
 
+// CheckpointAfter returns a checkpoint that a run's folder shows from after an attempt and step, or nil.
+func CheckpointAfter(folder string, attempt, step uint32) *pb.Point {
+	own, _ := os.ReadDir(folder)
+	trails, _ := os.ReadDir(filepath.Join(folder, "trails"))
+	for _, entry := range append(own, trails...) {
+		p := &pb.Point{}
+		_, err := fmt.Sscanf(entry.Name(), "attempt-%d-step-%d", &p.Attempt, &p.Step)
+		if err == nil && (p.Attempt > attempt || p.Attempt == attempt && p.Step > step) {
+			return p
+		}
+	}
+	return nil
+}
+
 // HeedingFolder wraps the service's NewestClean so that it heeds the doubts that the job has noted in folder.
 // Their cases may still be waiting in the hosts' spools. With acceptDoubtful, a checkpoint in doubt will do.
 //
@@ -36,7 +50,7 @@ func HeedingFolder(folder string, acceptDoubtful bool, machines func() (*api.Mac
 		request.AcceptDoubtful, request.AcceptWithdrawn = acceptDoubtful, acceptDoubtful
 		request.Noted = append(notesIn(folder, "doubtful"), notesIn(folder, "withdrawn")...)
 		answer, err := ask(request)
-		if err != nil || answer.Stale || !answer.Available || answer.Grade == pb.Grade_clean || launchesIn(folder) == nil {
+		if err != nil || answer.Stale || !answer.Available || answer.Grade == pb.Grade_clean && answer.Step > 0 || launchesIn(folder) == nil {
 			return answer, err
 		}
 		fleet, err := machines()

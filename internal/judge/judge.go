@@ -89,7 +89,7 @@ func (j *Judge) Submit(ev *pb.Evidence) error {
 
 func (j *Judge) take(ev *pb.Evidence) {
 	j.updateProgress(ev)
-	j.doubts.hold(ev)
+	j.holdDoubts(ev)
 	switch {
 	case j.recorded(ev):
 	case ev.GetReport() != nil:
@@ -102,7 +102,7 @@ func (j *Judge) take(ev *pb.Evidence) {
 // Settled reports whether everything that follows from a valid record is in the ledger, so that its agent may
 // delete it. Otherwise the agent must send it again later.
 func (j *Judge) Settled(ev *pb.Evidence) bool {
-	return len(j.checkpoints.disputesDue) == 0 && j.recorded(ev) && (j.isSingleHostReport(ev) || !slices.ContainsFunc(doubtsIn(ev), j.doubts.isNew))
+	return len(j.checkpoints.disputesDue) == 0 && j.recorded(ev) && (j.isSingleHostReport(ev) || len(j.newDoubtsIn(ev)) == 0)
 }
 
 // recorded reports whether a record would tell the ledger nothing new.

@@ -47,7 +47,8 @@ type Config struct {
 	// RemovalsPerHour bounds the hosts left out. Many namings at once are more likely a bug or a
 	// bad rollout than many broken chips, and call for a person.
 	RemovalsPerHour int
-	// Grace is how long the job gets to stop by itself after a naming, and again after SIGTERM.
+	// Grace is how long the job gets to stop by itself after a naming, and again after SIGTERM. Evidence
+	// that the run's folder shows to be missing is awaited as long.
 	Grace time.Duration
 	// Settle is how long evidence gets to reach the ledger after the job ends.
 	Settle time.Duration
@@ -146,6 +147,11 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 	failure := j.stop(c.Grace)
 	c.Log.Info("the job has ended", "error", failure)
 	sleep(ctx, c.Settle)
+	for began := time.Now(); failure == nil && time.Since(began) < c.Grace; {
+		if now, _ := c.status(ctx); c.unheard(now) == nil || !sleep(ctx, pollPeriod) {
+			break
+		}
+	}
 	if c.Verify != nil && failure == nil {
 		if close(ended); reason != "" {
 			return false, nil
@@ -180,6 +186,10 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 	if err == nil && !c.hasHeard(before, status) {
 		return false, fmt.Errorf("the job ended, but none of its evidence reached this service; see 'replayaudit status %s'", cmp.Or(c.Folder, c.Run))
 	}
+	if p := c.unheard(status); p != nil {
+		return false, fmt.Errorf("the job ended, but this service has not heard of step %d of attempt %d, so it may be tainted; see 'replayaudit status %s'",
+			p.Step, p.Attempt, cmp.Or(c.Folder, c.Run))
+	}
 	<-verified
 	err = cmp.Or(err, unproved)
 	return err == nil, err
@@ -194,6 +204,15 @@ func (c Config) hasHeard(before, now *api.RunStatus) bool {
 	folder := cmp.Or(c.Folder, now.Folder)
 	_, err := os.Stat(folder)
 	return err == nil && identity.Look(folder).Attempt <= now.Attempt
+}
+
+// unheard returns a checkpoint of the run that is further on than all the evidence that its service has, or nil.
+func (c Config) unheard(now *api.RunStatus) *pb.Point {
+	folder := cmp.Or(c.Folder, now.GetFolder())
+	if now == nil || folder == "" {
+		return nil
+	}
+	return client.CheckpointAfter(folder, now.Attempt, now.Step)
 }
 
 func sleep(ctx context.Context, d time.Duration) bool {

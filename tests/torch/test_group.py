@@ -1,5 +1,6 @@
 """The audit's own process group."""
 
+import os
 import time
 
 import numpy as np
@@ -31,3 +32,27 @@ def close_or_wait(rank, coordinator, root):
 
 def test_a_rank_that_closes_the_group_frees_the_others_though_it_is_still_referred_to(tmp_path):
     assert max(on_ranks(3, close_or_wait, tmp_path)) < DEADLINE_S / 2
+
+
+def fail_in_a_ring(rank, coordinator, root, forks):
+    """Rank 1 leaves before an all-gather, and each other rank once that has failed for it."""
+    start_rank(rank, coordinator, root, 6)
+    group, (ended, end) = GlooGroup(DEADLINE_S), os.pipe()
+    if forks and not os.fork():  # as a data loader does
+        os.close(end)
+        os._exit(len(os.read(ended, 1)))
+    dist.barrier()
+    began = time.monotonic()
+    if rank != 1:
+        with pytest.raises(PeerLostError) as _kept:
+            group.gather(b"")
+    group.close()
+    waited_s = time.monotonic() - began
+    dist.barrier()
+    os.close(end)
+    return waited_s
+
+
+@pytest.mark.parametrize("forks", [False, True])
+def test_so_does_one_whose_neighbours_have_left_or_that_has_forked(tmp_path, forks):
+    assert max(on_ranks(6, fail_in_a_ring, tmp_path, forks)) < DEADLINE_S / 2

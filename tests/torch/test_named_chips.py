@@ -123,6 +123,15 @@ def test_nor_one_of_a_lone_suspect(tmp_path):
     assert train(tmp_path, hosts="one", accept_doubtful=True) == ("", [5, 6])
 
 
+def test_nor_one_that_a_lone_suspect_has_trained_since(tmp_path):
+    assert train(tmp_path, fault(5, "one1"), hosts="one")[0]
+    assert train(tmp_path, hosts="one", steps=2, resume="from-scratch") == ("", [1, 2])
+    assert not ask("resume", tmp_path)["available"]
+    offer = ask("resume", tmp_path, "--accept-doubtful")
+    assert offer["step"] == 2 and "the only suspect of an earlier error" in offer["doubt"]
+    assert (tmp_path / "run" / "doubtful" / "{0}-0-{0}".format(offer["attempt"])).exists()
+
+
 def test_a_job_with_its_own_service_refuses_a_named_chip_until_it_is_repaired(tmp_path):
     assert "h1" in train(tmp_path, fault(5))[0]
     refusal, done = train(tmp_path)

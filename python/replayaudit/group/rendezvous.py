@@ -138,9 +138,11 @@ def begin_attempt(world: World, reserved: int = 0) -> None:
     on_hosts = world.first_attempt or _hosts_last_attempt(world)
     if world.rank == 0:
         number = str(reserved or reserve_attempt(world, on_hosts)).encode()
+        hosts = [world.roster.chips[rank].host for rank in world.roster.reporters]
         if not world.first_attempt:
-            hosts = (world.roster.chips[rank].host for rank in world.roster.reporters)
             world.folder.note_launch(int(number), world.roster.rank_of, hosts)
+        if world.folder.suspects().intersection(hosts):
+            world.folder.note_doubtful(int(number), int(number))
     attempt = int(world.side_channel.all_reduce(number))
     world.first_attempt = world.first_attempt or attempt
     if world.rank in world.roster.reporters:

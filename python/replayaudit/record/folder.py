@@ -8,6 +8,7 @@ ended               why the job ended, if some ranks may not have heard
 failed-saves/       the path of each framework's checkpoint that is incomplete or wrong
 withdrawn/          one empty file for each stretch of steps that a sample or a proof put in doubt
 doubtful/           likewise for the steps of each chip that is convicted or the lone suspect
+suspects            the hosts that were a case's lone suspect
 open-claims/        disputed claims whose cases are not yet decided
 evidence/           the calls that chips were convicted for
 spools/             evidence that did not fit in a host's own spool
@@ -295,6 +296,14 @@ class RunFolder:
             write_file(folder / f"{first_attempt}-0-{last_attempt}", b"")
         except OSError as error:
             log.warning("only the service will know which checkpoints are doubtful: %s", error)
+
+    def suspects(self) -> set[str]:
+        return set(filter(None, _read_checked(self.path / "suspects").decode().split("\0")))
+
+    def note_suspect(self, host: str) -> None:
+        """A later attempt on this host is doubtful, even if the service never hears from it."""
+        with contextlib.suppress(OSError):
+            _write_checked(self.path / "suspects", _joined(self.suspects() | {host}))
 
     def is_doubtful(self, point: tuple[int, int]) -> bool:
         return self._is_noted("doubtful", point)

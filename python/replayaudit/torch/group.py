@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import socket
 from collections.abc import Iterable, Iterator, Sequence
 from datetime import timedelta
 from typing import Any
@@ -16,6 +17,7 @@ from replayaudit.job import Array, PeerLostError
 from replayaudit.torch import internals
 
 _LENGTH_BYTES = 8
+_AT_ONCE = timedelta(milliseconds=1)
 
 
 class GlooGroup:
@@ -48,8 +50,8 @@ class GlooGroup:
         # Gloo aborts the process if lengths differ, so all tallies have the same.
         total = np.zeros(2 * MAX_FIELDS + 2, np.int64)
         total[: len(words)] = words
-        children, parent = self._children(), self._parent()
-        first = children.start
+        first, parent = self.rank * FAN_OUT + 1, (self.rank - 1) // FAN_OUT
+        children = range(first, min(first + FAN_OUT, self.size))
         with raising_peer_lost():
             own, parts = torch.from_numpy(total), np.zeros((len(children), len(total)), np.int64)
             _wait(self.raw.recv([torch.from_numpy(parts[c - first])], c, 0) for c in children)
@@ -70,27 +72,48 @@ class GlooGroup:
 
     def close(self) -> None:
         """Disconnects, so that ranks that are waiting in one of these collectives fail at once."""
-        # To destroy the group is not enough, as its connections last while anything refers to it.
-        # But gloo closes them all when a wait times out. That takes a peer which is still there.
-        for peer in {*self._children(), self._parent()} - {-1}:
-            with contextlib.suppress(AttributeError, PeerLostError), raising_peer_lost():
-                self.raw.recv([_pack(b"", _LENGTH_BYTES)], peer, 1).wait(timedelta(milliseconds=1))
+        # To destroy the group is not enough, as its connections last while anything refers to it,
+        # such as an error's traceback. But gloo closes them all when a wait times out. That takes a
+        # peer which is still there.
+        with _shutting_down_closed_sockets():
+            for peer in (each for each in range(self.size) if each != self.rank):
+                with contextlib.suppress(AttributeError, PeerLostError), raising_peer_lost():
+                    self.raw.recv([_pack(b"", _LENGTH_BYTES)], peer, 1).wait(_AT_ONCE)
         with contextlib.suppress(AttributeError, AssertionError, ValueError, RuntimeError):
             dist.destroy_process_group(self.raw)
             del self.raw
-
-    def _parent(self) -> int:
-        return (self.rank - 1) // FAN_OUT
-
-    def _children(self) -> range:
-        first = self.rank * FAN_OUT + 1
-        return range(first, min(first + FAN_OUT, self.size))
 
     def _rows(self, size_bytes: int, count: int) -> list[torch.Tensor]:
         """Buffers with room for the longest item of any rank, and its length."""
         longest = torch.tensor([size_bytes], device="cpu")
         dist.all_reduce(longest, dist.ReduceOp.MAX, self.raw)
         return list(torch.from_numpy(np.zeros((count, _LENGTH_BYTES + int(longest)), np.uint8)))
+
+
+@contextlib.contextmanager
+def _shutting_down_closed_sockets() -> Iterator[None]:
+    """Ends the connections that are closed inside it. A forked data loader would keep them up."""
+    copies = []
+    with contextlib.suppress(OSError):
+        fds = map(int, os.listdir("/proc/self/fd"))
+        for fd in [fd for fd in fds if _target(fd).startswith("socket:")]:
+            with contextlib.suppress(OSError):
+                copies.append((fd, os.dup(fd)))
+    try:
+        yield
+    finally:
+        for fd, copy in copies:
+            if _target(fd) != _target(copy):
+                with contextlib.suppress(OSError), socket.socket(fileno=os.dup(copy)) as closed:
+                    closed.shutdown(socket.SHUT_RDWR)
+            os.close(copy)
+
+
+def _target(fd: int) -> str:
+    try:
+        return os.readlink(f"/proc/self/fd/{fd}")
+    except OSError:
+        return ""
 
 
 def _wait(works: Iterable[Any]) -> None:
