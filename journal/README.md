@@ -73,7 +73,9 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A Lightning job with `max_steps` could not restart](bug-lightning-with-max-steps-cannot-restart.md)
 - [A `clean` copy held a best metric that nothing had proved](bug-clean-copy-has-an-unproved-best-metric.md)
 - [A `clean` copy held a file that nothing had proved](bug-clean-copy-has-an-unproved-file.md)
+- [A `clean` copy held scores that nothing had proved (partly open)](bug-clean-copy-has-unproved-scores.md)
 - [A `clean` copy held the verifier's wrong `extra`](bug-clean-copy-has-the-verifiers-wrong-extra.md)
+- [A `verify` that was killed lost its job's dissent](bug-killed-verify-loses-its-dissent.md)
 - [A backup hung on a paused node](bug-backup-hangs-on-a-paused-node.md)
 - [A brief outage hid the proved checkpoint](bug-brief-outage-hides-the-proved-checkpoint.md)
 - [A caller with no credential could exhaust a node's memory](bug-no-credential-needed-to-exhaust-a-nodes-memory.md)
@@ -85,6 +87,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A chip that spoilt a PyTorch job's checkpoints was never suspected](bug-pytorch-chip-that-corrupts-checkpoints-is-never-named.md)
 - [A chip that spoilt every checkpoint was never named](bug-chip-that-corrupts-checkpoints-is-never-named.md)
 - [A chip that was named in another run left no doubt](bug-chip-named-in-another-run-leaves-no-doubt.md)
+- [A clean step 0 was given in place of what another run's naming had put in doubt](bug-clean-step-0-is-given-for-a-chip-named-elsewhere.md)
 - [A damaged `secret` made the folder another run](bug-a-damaged-secret-cuts-a-folder-off-from-its-run.md)
 - [A damaged call was repeated on the damaged connection](bug-a-damaged-call-is-repeated-on-the-damaged-connection.md)
 - [A dissent's note was removed before the service had heard of it](bug-a-dissents-note-is-removed-unheard.md)
@@ -111,11 +114,13 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A job's own service could answer before it had read the evidence that waited](bug-own-service-answers-before-reading-its-spools.md)
 - [A job's own service hung commands and restarts](bug-own-service-hangs-commands-and-restarts.md)
 - [A job's own service that could not become ready hung its commands](bug-a-jobs-own-service-hangs-commands-and-restarts.md)
+- [A kernel's own compiler flags got a healthy chip named](bug-a-kernels-own-flags-get-a-healthy-chip-named.md)
 - [A kill in the first checkpoint's read-back blocked every restart](bug-kill-in-the-first-read-back-blocks-restarts.md)
 - [A kill while a checkpoint was moved aside blocked restarts](bug-kill-while-moving-aside-blocks-restarts.md)
 - [A large checkpoint that had lost its files was recommended](bug-large-rotten-checkpoint-is-recommended.md)
 - [A later proof gave back a checkpoint that a verifier had refuted](bug-later-proof-gives-back-a-refuted-checkpoint.md)
 - [A lone DDP replica failed its first sample](bug-a-lone-ddp-replica-fails-its-first-sample.md)
+- [A lone suspect's later steps were recommended](bug-kept-suspects-steps-are-recommended.md)
 - [A moved checkpoint was taken for a second job](bug-a-moved-checkpoint-is-taken-for-a-second-job.md)
 - [A named chip's earlier error was recommended](bug-named-chips-earlier-error-is-recommended.md)
 - [A named witness hid another chip's error](bug-named-witness-hides-another-chips-error.md)
@@ -155,6 +160,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A start at step 0 trained over what lay behind a bad save](bug-step-0-trains-over-what-lies-behind-a-bad-save.md)
 - [A step's second checkpoint was compared with its first](bug-second-save-of-a-step-is-compared-with-the-first.md)
 - [A stopped job's corrupt rescue checkpoint was recommended](bug-job-is-stopped-and-its-corrupt-rescue-is-recommended.md)
+- [A sum that only some ranks watch crashes a healthy job](bug-a-sum-that-only-some-ranks-watch.md)
 - [A supervised verifier trained a second job](bug-supervised-verifier-trains-a-second-job.md)
 - [A suspect whose fault outlasted two runs of a call was never named](bug-a-suspect-whose-fault-outlasts-two-runs-is-never-named.md)
 - [A taint was lost after 64 attempts](bug-taint-is-lost-after-64-attempts.md)
@@ -172,6 +178,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [After a stall, some ranks stopped and the rest waited an hour to rejoin them](bug-ranks-wait-to-rejoin-a-job-that-has-ended.md)
 - [An agent that a verifier had started reported sound checkpoints as lost](bug-verifiers-agent-reports-sound-checkpoints-lost.md)
 - [An exact trainer that is given no path begins at step 0 beside its checkpoints](bug-exact-trainer-starts-over-without-a-path.md)
+- [An inquest that ran out of memory excused a fault](bug-inquest-without-memory-excuses-a-fault.md)
 - [An outage of the storage lost checkpoints for good](bug-storage-outage-loses-checkpoints-for-good.md)
 - [Another folder's checkpoint destroyed earlier training](bug-another-folders-checkpoint-destroys-earlier-training.md)
 - [Any user of the machine controlled a job's own service](bug-another-user-controls-a-jobs-own-service.md)
@@ -183,6 +190,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Megatron's asynchronous save lost all training](bug-megatron-async-save-loses-all-training.md)
 - [Moving a node lost the quorum](bug-moving-a-node-loses-the-quorum.md)
 - [No rescue was written after a spoilt checkpoint](bug-no-rescue-after-a-spoilt-checkpoint.md)
+- [Odd sums crashed a healthy job](bug-odd-sums-crash-a-healthy-job.md)
 - [Old disks could start without nodes that were added again](bug-old-disks-start-without-nodes-added-again.md)
 - [On Python 3.11.2 every sharded checkpoint of a framework was tainted](bug-debians-python-taints-sharded-checkpoints.md)
 - [On one host, retention deleted the only good checkpoint](bug-one-host-prune-deletes-the-only-good-checkpoint.md)
@@ -190,8 +198,11 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [One host's credential could stall every node](bug-one-outsider-stalls-every-node-and-cannot-be-revoked.md)
 - [One old disk erased the other two](bug-one-old-disk-erases-the-other-two.md)
 - [One outsider can have its path given for another job's name](bug-one-outsider-has-its-path-given-for-anothers-run-name.md)
+- [Open: a crafted call reaches memory outside its tensors](bug-a-crafted-call-reaches-other-memory.md)
 - [Open: a fault in a kernel that witnesses cannot generate names nobody](bug-a-fault-in-a-kernel-that-witnesses-cannot-generate-names-nobody.md)
+- [Open: a framework's proof gives back a checkpoint that it passes without comparing](bug-frameworks-proof-gives-back-what-it-passes.md)
 - [Outsiders can fail `check` for a host that has not trained](bug-outsiders-fail-check-for-a-host-that-has-not-trained.md)
+- [Putting back hidden state broke healthy jobs](bug-putting-back-breaks-a-healthy-job.md)
 - [Replays advanced state that was not put back](bug-replays-advance-state-that-is-not-put-back.md)
 - [Retention deleted a pin after a restart by another path](bug-retention-deletes-a-pin-after-a-restart-by-another-path.md)
 - [Retention stopped when a job repaired every step](bug-retention-stops-under-repair.md)
@@ -208,6 +219,8 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [The wrong result of a sum was blamed on the script](bug-wrong-result-of-a-sum-is-blamed-on-the-script.md)
 - [TorchTitan deleted certified checkpoints that it took for abandoned](bug-titan-deletes-what-it-takes-for-abandoned.md)
 - [Trainer's checkpoint on SIGTERM destroyed the certified one](bug-sigterm-checkpoint-destroys-the-certified-one.md)
+- [Training from a refuted checkpoint was given back](bug-training-from-a-refuted-checkpoint-is-given-back.md)
+- [Two chips that damage messages among four hosts are never named (open)](bug-two-chips-that-damage-messages-among-four-hosts-are-never-named.md)
 - [Two commands at once on a job's folder failed](bug-two-commands-at-once-fail.md)
 - [Under `supervise`, torchrun's own restart went back to the launch](bug-supervise-with-max-restarts-goes-back-to-step-0.md)
 - [Who was named depended on the order in which evidence arrived](bug-storm-loses-a-case.md)
