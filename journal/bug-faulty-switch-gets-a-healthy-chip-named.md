@@ -38,6 +38,7 @@ a healthy one: first without probes and those rules, and then with them. Both ha
 | two chips | 2,500 | 20,000 | 0.0%, 0.0% | 54.2%, 97.8% | 53.6%, 98.0% |
 | the network | 10 | 200 | 45.6%, 9.6% | 14.4%, 2.6% | 3.4%, 0.5% |
 | the network | 5,000 | 100,000 | 47.7%, 9.8% | 16.1%, 2.6% | 4.1%, 0.5% |
+| the network | 10,000 | 100,000 | 46.8%, 11.1% | 12.8%, 2.5% | 3.6%, 0.4% |
 | the network | 20,000 | 100,000 | 17.7%, 12.5% | 3.7%, 2.8% | 1.3%, 0.3% |
 | the network | 100,000 | 100,000 | 0.1%, 1.0% | 0.0%, 0.2% | 0.0%, 0.0% |
 
