@@ -4,8 +4,8 @@
 
 **Cause.** The commands did not ask about other runs' chips when the answer was `clean`, so the service saw no reason to hold step 0 back.
 
-**Fix.** They also ask if it is step 0.
+**Fix.** The service now [knows each start's chips](bug-chip-named-in-another-run-leaves-no-doubt.md), so it holds step 0 back as it does after any naming.
 
 **Test.** `TestACleanStep0IsNotGivenInPlaceOfWhatAnotherRunsNamingPutsInDoubt`, in `cmd/replayaudit/doubts_test.go`.
 
-**Cost.** One more call in that case.
+**Cost.** None of its own.

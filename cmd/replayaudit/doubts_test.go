@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -217,11 +218,7 @@ func TestACleanStep0IsNotGivenInPlaceOfWhatAnotherRunsNamingPutsInDoubt(t *testi
 	c, inquest := startCluster(t, 1), fixture.Inquest("other", 5, 3)
 	c.certify("run", 0, pb.Grade_clean)
 	c.screenBetweenSamples()
-	launches, chip := filepath.Join(c.job("run").Membership.Folder, "launches"), inquest[0].Sender
-	fixture.Must(t, os.MkdirAll(launches, 0o777))
-	for name, listed := range map[string]string{"1.hosts": chip.Host, "1.chips": chip.Serial} {
-		fixture.Must(t, os.WriteFile(filepath.Join(launches, name), []byte("\x00"+listed+"\x00"), 0o666))
-	}
+	c.certifyOn("run", 1, time.Now(), inquest[0].Sender)
 	c.write(inquest...)
 	c.drain()
 	expect(t, "resume run"+c.service, exitFinding, "--accept-doubtful")

@@ -91,10 +91,7 @@ func (q *query) resume(ctx context.Context, run string, accept pb.Grade, doubtfu
 			folder = each.Folder
 		}
 	}
-	machines := func() (*api.MachinesResponse, error) {
-		return ask(ctx, q, apiconnect.AuditClient.Machines, &api.MachinesRequest{})
-	}
-	answer, verified, err = client.Resume(run, accept, client.HeedingFolder(folder, doubtful, machines, func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
+	answer, verified, err = client.Resume(run, accept, client.HeedingFolder(folder, doubtful, func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
 		return ask(ctx, q, apiconnect.AuditClient.NewestClean, request)
 	}))
 	if exit := (exitError{}); errors.As(err, &exit) && exit.code == exitUnknownRun && client.HasCheckpoints(folder) {

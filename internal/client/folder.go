@@ -41,35 +41,14 @@ func CheckpointAfter(folder string, attempt, step uint32) *pb.Point {
 
 // HeedingFolder wraps the service's NewestClean so that it heeds the doubts that the job has noted in folder.
 // Their cases may still be waiting in the hosts' spools. With acceptDoubtful, a checkpoint in doubt will do.
-//
-// It also heeds what other runs have found out about this one's chips. machines calls the service's Machines.
-func HeedingFolder(folder string, acceptDoubtful bool, machines func() (*api.MachinesResponse, error),
-	ask func(*api.NewestCleanRequest) (*api.NewestCleanResponse, error),
+func HeedingFolder(folder string, acceptDoubtful bool, ask func(*api.NewestCleanRequest) (*api.NewestCleanResponse, error),
 ) func(*api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
 	return func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
 		request.AcceptDoubtful, request.AcceptWithdrawn = acceptDoubtful, acceptDoubtful
 		request.Noted = append(notesIn(folder, "doubtful"), notesIn(folder, "withdrawn")...)
-		answer, err := ask(request)
-		if err != nil || answer.Stale || !answer.Available || answer.Grade == pb.Grade_clean && answer.Step > 0 || launchesIn(folder) == nil {
-			return answer, err
-		}
-		fleet, err := machines()
-		if err != nil {
-			return nil, err
-		}
-		if named := onNamedChips(folder, fleet); len(named) > 0 {
-			request.Noted = append(request.Noted, named...)
-			if answer, err = ask(request); err != nil {
-				return nil, err
-			}
-		}
-		answer.Stale = answer.Stale || fleet.Stale
-		return answer, nil
+		return ask(request)
 	}
 }
-
-// maxNotes bounds each of the three kinds of note.
-const maxNotes = api.MaxUnusable / 3
 
 func notesIn(folder, kind string) (notes []*api.NotedDoubt) {
 	if folder == "" {
@@ -88,7 +67,7 @@ func notesIn(folder, kind string) (notes []*api.NotedDoubt) {
 		if _, err := fmt.Sscanf(name, "%d-%d-%d", &n.After.Attempt, &n.After.Step, &n.LastAttempt); err != nil {
 			continue
 		}
-		if len(notes) < maxNotes {
+		if len(notes) < api.MaxUnusable/2 {
 			notes = append(notes, n)
 		} else { // To join them only widens the doubt.
 			all := notes[0]

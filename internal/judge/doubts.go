@@ -320,6 +320,10 @@ func (j *Judge) applyToDoubts(e *pb.Entry) {
 		if !ds.suspect(j.cases.byWork[keyOfWork(e.GetCase().Work)]) {
 			return
 		}
+	case e.Launch != nil:
+		if !j.launches.apply(e) {
+			return
+		}
 	case e.GetVerdict() == nil:
 		return
 	}
@@ -355,7 +359,8 @@ func (j *Judge) catchUpOnDoubts() {
 // updateDoubts works out the Doubt of every checkpoint at or after a point.
 func (j *Judge) updateDoubts(from point) {
 	ds, ix := &j.doubts, &j.checkpoints
-	if ix.ofGrade[pb.Grade_sampled]+ix.ofGrade[pb.Grade_screened]+len(ix.evicted) == 0 || len(j.verdicts)+len(ds.missed)+len(ds.open)+len(ds.dissents)+len(ds.knowingly)+len(ds.suspected) == 0 {
+	if ix.ofGrade[pb.Grade_sampled]+ix.ofGrade[pb.Grade_screened]+len(ix.evicted) == 0 ||
+		len(j.verdicts)+len(ds.missed)+len(ds.open)+len(ds.dissents)+len(ds.knowingly)+len(ds.suspected) == 0 && !j.launches.everInDoubt {
 		return
 	}
 	named := j.stepsOfFaultyChips()
@@ -406,7 +411,7 @@ func (j *Judge) stepsOfFaultyChips() spans {
 			all = all.with(suspectSpan(d.Suspects[0].Name, 0, d.At.Attempt))
 		}
 	}
-	return all
+	return append(all, j.launches.inDoubt()...)
 }
 
 // heeding yields the checkpoints with the doubt that they would have if the ledger had the notes.

@@ -32,6 +32,7 @@ type Judge struct {
 	cases        caseIndex
 	checkpoints  checkpointIndex
 	doubts       doubts
+	launches     launches
 	halts        halts
 	facts        *pb.Facts
 	position     Progress // the newest report in any entry
@@ -90,6 +91,7 @@ func (j *Judge) Submit(ev *pb.Evidence) error {
 func (j *Judge) take(ev *pb.Evidence) {
 	j.updateProgress(ev)
 	j.holdDoubts(ev)
+	j.launches.hold(ev.Launch)
 	switch {
 	case j.recorded(ev):
 	case ev.GetReport() != nil:
@@ -102,7 +104,8 @@ func (j *Judge) take(ev *pb.Evidence) {
 // Settled reports whether everything that follows from a valid record is in the ledger, so that its agent may
 // delete it. Otherwise the agent must send it again later.
 func (j *Judge) Settled(ev *pb.Evidence) bool {
-	return len(j.checkpoints.disputesDue) == 0 && j.recorded(ev) && (j.isSingleHostReport(ev) || len(j.newDoubtsIn(ev)) == 0)
+	return len(j.checkpoints.disputesDue) == 0 && j.recorded(ev) &&
+		(j.isSingleHostReport(ev) || len(j.newDoubtsIn(ev)) == 0 && !j.launches.isNew(ev.Launch))
 }
 
 // recorded reports whether a record would tell the ledger nothing new.
@@ -125,7 +128,7 @@ func (j *Judge) Propose() []*pb.Entry {
 	// stages' entries applied, and never has to allow for entries that may not be appended.
 	stages := []func(*proposal){
 		j.proposeRepairs, j.proposeFacts, j.proposeDoubts, j.proposeCases, j.proposeEvictions,
-		j.proposeObjections, j.proposeDisputes, j.proposeCertificates, j.proposeOverwrites,
+		j.proposeObjections, j.proposeDisputes, j.proposeLaunches, j.proposeCertificates, j.proposeOverwrites,
 	}
 	for _, stage := range stages {
 		p := proposal{}

@@ -43,6 +43,9 @@ func Validate(ev *pb.Evidence) error {
 	if err := validateChip(ev.Sender); err != nil {
 		return fmt.Errorf("sender: %w", err)
 	}
+	if err := validateLaunch(ev); err != nil {
+		return err
+	}
 	switch {
 	case ev.GetClaim() != nil:
 		if err := validateClaim(ev.GetClaim()); err != nil {

@@ -159,7 +159,7 @@ func (x Work_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Work_Kind.Descriptor instead.
 func (Work_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{3, 0}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type Claim_Checks int32
@@ -212,7 +212,7 @@ func (x Claim_Checks) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Claim_Checks.Descriptor instead.
 func (Claim_Checks) EnumDescriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{4, 0}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // Evidence is one record of a spool. Records may arrive late, twice, or out of order.
@@ -235,7 +235,9 @@ type Evidence struct {
 	// The agent sends this with its calls, as proof of membership. It never goes into the ledger.
 	Membership *Membership `protobuf:"bytes,40,opt,name=membership,proto3" json:"membership,omitempty"`
 	// See docs/operations.md. 0 means 1. A service that knows only older formats leaves the record with its agent.
-	Format        uint32 `protobuf:"varint,42,opt,name=format,proto3" json:"format,omitempty"`
+	Format uint32 `protobuf:"varint,42,opt,name=format,proto3" json:"format,omitempty"`
+	// With a report of unproved steps: the chips that did them. Unlike the report, it may differ between hosts.
+	Launch        *Launch `protobuf:"bytes,43,opt,name=launch,proto3" json:"launch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +348,13 @@ func (x *Evidence) GetFormat() uint32 {
 	return 0
 }
 
+func (x *Evidence) GetLaunch() *Launch {
+	if x != nil {
+		return x.Launch
+	}
+	return nil
+}
+
 type isEvidence_Body interface {
 	isEvidence_Body()
 }
@@ -369,6 +378,70 @@ func (*Evidence_CaseFile) isEvidence_Body() {}
 
 func (*Evidence_Report) isEvidence_Body() {}
 
+// Launch lists chips of one start of the job, which lasts until the next one's first attempt. A large
+// job's hosts each list a part. The service needs it for a chip that is named later, in any run.
+type Launch struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	FirstAttempt uint32                 `protobuf:"varint,1,opt,name=first_attempt,json=firstAttempt,proto3" json:"first_attempt,omitempty"`
+	// For each chip, the first 8 bytes of its serial's SHA-256, and then those of its host's.
+	Chips []byte `protobuf:"bytes,2,opt,name=chips,proto3" json:"chips,omitempty"`
+	// In seconds since 1970, by the host's clock. A repair before that answers for the chip.
+	BeganS        float64 `protobuf:"fixed64,3,opt,name=began_s,json=beganS,proto3" json:"began_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Launch) Reset() {
+	*x = Launch{}
+	mi := &file_replayaudit_evidence_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Launch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Launch) ProtoMessage() {}
+
+func (x *Launch) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_evidence_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Launch.ProtoReflect.Descriptor instead.
+func (*Launch) Descriptor() ([]byte, []int) {
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Launch) GetFirstAttempt() uint32 {
+	if x != nil {
+		return x.FirstAttempt
+	}
+	return 0
+}
+
+func (x *Launch) GetChips() []byte {
+	if x != nil {
+		return x.Chips
+	}
+	return nil
+}
+
+func (x *Launch) GetBeganS() float64 {
+	if x != nil {
+		return x.BeganS
+	}
+	return 0
+}
+
 // Membership shows that a host takes part in a run. The run's ID is the first 12 bytes, in
 // hexadecimal, of SHA-256(name, NUL, folder, NUL, token).
 type Membership struct {
@@ -383,7 +456,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[1]
+	mi := &file_replayaudit_evidence_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +468,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[1]
+	mi := &file_replayaudit_evidence_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +481,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{1}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Membership) GetFolder() string {
@@ -440,7 +513,7 @@ type Chip struct {
 
 func (x *Chip) Reset() {
 	*x = Chip{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[2]
+	mi := &file_replayaudit_evidence_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +525,7 @@ func (x *Chip) String() string {
 func (*Chip) ProtoMessage() {}
 
 func (x *Chip) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[2]
+	mi := &file_replayaudit_evidence_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +538,7 @@ func (x *Chip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chip.ProtoReflect.Descriptor instead.
 func (*Chip) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{2}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Chip) GetHost() string {
@@ -505,7 +578,7 @@ type Work struct {
 
 func (x *Work) Reset() {
 	*x = Work{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[3]
+	mi := &file_replayaudit_evidence_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +590,7 @@ func (x *Work) String() string {
 func (*Work) ProtoMessage() {}
 
 func (x *Work) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[3]
+	mi := &file_replayaudit_evidence_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +603,7 @@ func (x *Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Work.ProtoReflect.Descriptor instead.
 func (*Work) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{3}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Work) GetAttempt() uint32 {
@@ -602,7 +675,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[4]
+	mi := &file_replayaudit_evidence_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +687,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[4]
+	mi := &file_replayaudit_evidence_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +700,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{4}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Claim) GetWork() *Work {
@@ -716,7 +789,7 @@ type CaseFile struct {
 
 func (x *CaseFile) Reset() {
 	*x = CaseFile{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[5]
+	mi := &file_replayaudit_evidence_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +801,7 @@ func (x *CaseFile) String() string {
 func (*CaseFile) ProtoMessage() {}
 
 func (x *CaseFile) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[5]
+	mi := &file_replayaudit_evidence_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +814,7 @@ func (x *CaseFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaseFile.ProtoReflect.Descriptor instead.
 func (*CaseFile) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{5}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CaseFile) GetWork() *Work {
@@ -810,7 +883,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[6]
+	mi := &file_replayaudit_evidence_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +895,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[6]
+	mi := &file_replayaudit_evidence_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +908,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{6}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Doubt) GetChip() *Chip {
@@ -908,7 +981,7 @@ type Dissent struct {
 
 func (x *Dissent) Reset() {
 	*x = Dissent{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[7]
+	mi := &file_replayaudit_evidence_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +993,7 @@ func (x *Dissent) String() string {
 func (*Dissent) ProtoMessage() {}
 
 func (x *Dissent) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[7]
+	mi := &file_replayaudit_evidence_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1006,7 @@ func (x *Dissent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent.ProtoReflect.Descriptor instead.
 func (*Dissent) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{7}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Dissent) GetSince() *Point {
@@ -992,7 +1065,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[8]
+	mi := &file_replayaudit_evidence_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1077,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[8]
+	mi := &file_replayaudit_evidence_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1090,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{8}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Link) GetAt() *Point {
@@ -1103,7 +1176,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[9]
+	mi := &file_replayaudit_evidence_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1188,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[9]
+	mi := &file_replayaudit_evidence_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1201,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{9}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Report) GetLineage() *Lineage {
@@ -1237,7 +1310,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[10]
+	mi := &file_replayaudit_evidence_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1322,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[10]
+	mi := &file_replayaudit_evidence_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1335,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{10}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Lineage) GetAttempt() uint32 {
@@ -1375,7 +1448,7 @@ type Screening struct {
 
 func (x *Screening) Reset() {
 	*x = Screening{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[11]
+	mi := &file_replayaudit_evidence_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1460,7 @@ func (x *Screening) String() string {
 func (*Screening) ProtoMessage() {}
 
 func (x *Screening) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[11]
+	mi := &file_replayaudit_evidence_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1473,7 @@ func (x *Screening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Screening.ProtoReflect.Descriptor instead.
 func (*Screening) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{11}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Screening) GetCoverage() float64 {
@@ -1443,7 +1516,7 @@ type Point struct {
 
 func (x *Point) Reset() {
 	*x = Point{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[12]
+	mi := &file_replayaudit_evidence_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1528,7 @@ func (x *Point) String() string {
 func (*Point) ProtoMessage() {}
 
 func (x *Point) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[12]
+	mi := &file_replayaudit_evidence_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1541,7 @@ func (x *Point) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Point.ProtoReflect.Descriptor instead.
 func (*Point) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{12}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Point) GetAttempt() uint32 {
@@ -1498,7 +1571,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[13]
+	mi := &file_replayaudit_evidence_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1583,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[13]
+	mi := &file_replayaudit_evidence_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1596,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{13}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Checkpoint) GetPath() string {
@@ -1565,7 +1638,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[14]
+	mi := &file_replayaudit_evidence_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1650,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[14]
+	mi := &file_replayaudit_evidence_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1663,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{14}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *File) GetName() string {
@@ -1654,7 +1727,7 @@ type Feedback struct {
 
 func (x *Feedback) Reset() {
 	*x = Feedback{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[15]
+	mi := &file_replayaudit_evidence_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1739,7 @@ func (x *Feedback) String() string {
 func (*Feedback) ProtoMessage() {}
 
 func (x *Feedback) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[15]
+	mi := &file_replayaudit_evidence_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1752,7 @@ func (x *Feedback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feedback.ProtoReflect.Descriptor instead.
 func (*Feedback) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{15}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Feedback) GetPinned() []string {
@@ -1714,7 +1787,7 @@ var File_replayaudit_evidence_proto protoreflect.FileDescriptor
 
 const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x1areplayaudit/evidence.proto\x12\vreplayaudit\"\xf2\x02\n" +
+	"\x1areplayaudit/evidence.proto\x12\vreplayaudit\"\x9f\x03\n" +
 	"\bEvidence\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12)\n" +
 	"\x06sender\x18\x02 \x01(\v2\x11.replayaudit.ChipR\x06sender\x12*\n" +
@@ -1727,8 +1800,13 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18( \x01(\v2\x17.replayaudit.MembershipR\n" +
 	"membership\x12\x16\n" +
-	"\x06format\x18* \x01(\rR\x06formatB\x06\n" +
-	"\x04bodyJ\x04\b)\x10*\":\n" +
+	"\x06format\x18* \x01(\rR\x06format\x12+\n" +
+	"\x06launch\x18+ \x01(\v2\x13.replayaudit.LaunchR\x06launchB\x06\n" +
+	"\x04bodyJ\x04\b)\x10*\"\\\n" +
+	"\x06Launch\x12#\n" +
+	"\rfirst_attempt\x18\x01 \x01(\rR\ffirstAttempt\x12\x14\n" +
+	"\x05chips\x18\x02 \x01(\fR\x05chips\x12\x17\n" +
+	"\abegan_s\x18\x03 \x01(\x01R\x06beganS\":\n" +
 	"\n" +
 	"Membership\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x14\n" +
@@ -1880,73 +1958,75 @@ func file_replayaudit_evidence_proto_rawDescGZIP() []byte {
 }
 
 var file_replayaudit_evidence_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_replayaudit_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_replayaudit_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_replayaudit_evidence_proto_goTypes = []any{
 	(Grade)(0),         // 0: replayaudit.Grade
 	(Work_Kind)(0),     // 1: replayaudit.Work.Kind
 	(Claim_Checks)(0),  // 2: replayaudit.Claim.Checks
 	(*Evidence)(nil),   // 3: replayaudit.Evidence
-	(*Membership)(nil), // 4: replayaudit.Membership
-	(*Chip)(nil),       // 5: replayaudit.Chip
-	(*Work)(nil),       // 6: replayaudit.Work
-	(*Claim)(nil),      // 7: replayaudit.Claim
-	(*CaseFile)(nil),   // 8: replayaudit.CaseFile
-	(*Doubt)(nil),      // 9: replayaudit.Doubt
-	(*Dissent)(nil),    // 10: replayaudit.Dissent
-	(*Link)(nil),       // 11: replayaudit.Link
-	(*Report)(nil),     // 12: replayaudit.Report
-	(*Lineage)(nil),    // 13: replayaudit.Lineage
-	(*Screening)(nil),  // 14: replayaudit.Screening
-	(*Point)(nil),      // 15: replayaudit.Point
-	(*Checkpoint)(nil), // 16: replayaudit.Checkpoint
-	(*File)(nil),       // 17: replayaudit.File
-	(*Feedback)(nil),   // 18: replayaudit.Feedback
+	(*Launch)(nil),     // 4: replayaudit.Launch
+	(*Membership)(nil), // 5: replayaudit.Membership
+	(*Chip)(nil),       // 6: replayaudit.Chip
+	(*Work)(nil),       // 7: replayaudit.Work
+	(*Claim)(nil),      // 8: replayaudit.Claim
+	(*CaseFile)(nil),   // 9: replayaudit.CaseFile
+	(*Doubt)(nil),      // 10: replayaudit.Doubt
+	(*Dissent)(nil),    // 11: replayaudit.Dissent
+	(*Link)(nil),       // 12: replayaudit.Link
+	(*Report)(nil),     // 13: replayaudit.Report
+	(*Lineage)(nil),    // 14: replayaudit.Lineage
+	(*Screening)(nil),  // 15: replayaudit.Screening
+	(*Point)(nil),      // 16: replayaudit.Point
+	(*Checkpoint)(nil), // 17: replayaudit.Checkpoint
+	(*File)(nil),       // 18: replayaudit.File
+	(*Feedback)(nil),   // 19: replayaudit.Feedback
 }
 var file_replayaudit_evidence_proto_depIdxs = []int32{
-	5,  // 0: replayaudit.Evidence.sender:type_name -> replayaudit.Chip
-	7,  // 1: replayaudit.Evidence.claim:type_name -> replayaudit.Claim
-	8,  // 2: replayaudit.Evidence.case_file:type_name -> replayaudit.CaseFile
-	12, // 3: replayaudit.Evidence.report:type_name -> replayaudit.Report
-	4,  // 4: replayaudit.Evidence.membership:type_name -> replayaudit.Membership
-	1,  // 5: replayaudit.Work.kind:type_name -> replayaudit.Work.Kind
-	6,  // 6: replayaudit.Claim.work:type_name -> replayaudit.Work
-	5,  // 7: replayaudit.Claim.chip:type_name -> replayaudit.Chip
-	2,  // 8: replayaudit.Claim.checks:type_name -> replayaudit.Claim.Checks
-	6,  // 9: replayaudit.CaseFile.work:type_name -> replayaudit.Work
-	7,  // 10: replayaudit.CaseFile.claims:type_name -> replayaudit.Claim
-	5,  // 11: replayaudit.CaseFile.suspects:type_name -> replayaudit.Chip
-	11, // 12: replayaudit.CaseFile.links:type_name -> replayaudit.Link
-	9,  // 13: replayaudit.CaseFile.doubts:type_name -> replayaudit.Doubt
-	5,  // 14: replayaudit.Doubt.chip:type_name -> replayaudit.Chip
-	15, // 15: replayaudit.Doubt.at:type_name -> replayaudit.Point
-	15, // 16: replayaudit.Doubt.last_passed_sample:type_name -> replayaudit.Point
-	10, // 17: replayaudit.Doubt.dissent:type_name -> replayaudit.Dissent
-	15, // 18: replayaudit.Dissent.since:type_name -> replayaudit.Point
-	5,  // 19: replayaudit.Dissent.suspects:type_name -> replayaudit.Chip
-	5,  // 20: replayaudit.Dissent.verifiers:type_name -> replayaudit.Chip
-	15, // 21: replayaudit.Link.at:type_name -> replayaudit.Point
-	5,  // 22: replayaudit.Link.sender:type_name -> replayaudit.Chip
-	5,  // 23: replayaudit.Link.receiver:type_name -> replayaudit.Chip
-	15, // 24: replayaudit.Link.receiver_chosen:type_name -> replayaudit.Point
-	15, // 25: replayaudit.Link.sender_chosen:type_name -> replayaudit.Point
-	13, // 26: replayaudit.Report.lineage:type_name -> replayaudit.Lineage
-	16, // 27: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
-	5,  // 28: replayaudit.Report.named:type_name -> replayaudit.Chip
-	15, // 29: replayaudit.Report.dissent:type_name -> replayaudit.Point
-	10, // 30: replayaudit.Report.dissent_details:type_name -> replayaudit.Dissent
-	9,  // 31: replayaudit.Report.failed_sample:type_name -> replayaudit.Doubt
-	0,  // 32: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
-	15, // 33: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
-	15, // 34: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
-	14, // 35: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
-	15, // 36: replayaudit.Lineage.last_passed_sample:type_name -> replayaudit.Point
-	17, // 37: replayaudit.Checkpoint.files:type_name -> replayaudit.File
-	15, // 38: replayaudit.Feedback.certified:type_name -> replayaudit.Point
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	6,  // 0: replayaudit.Evidence.sender:type_name -> replayaudit.Chip
+	8,  // 1: replayaudit.Evidence.claim:type_name -> replayaudit.Claim
+	9,  // 2: replayaudit.Evidence.case_file:type_name -> replayaudit.CaseFile
+	13, // 3: replayaudit.Evidence.report:type_name -> replayaudit.Report
+	5,  // 4: replayaudit.Evidence.membership:type_name -> replayaudit.Membership
+	4,  // 5: replayaudit.Evidence.launch:type_name -> replayaudit.Launch
+	1,  // 6: replayaudit.Work.kind:type_name -> replayaudit.Work.Kind
+	7,  // 7: replayaudit.Claim.work:type_name -> replayaudit.Work
+	6,  // 8: replayaudit.Claim.chip:type_name -> replayaudit.Chip
+	2,  // 9: replayaudit.Claim.checks:type_name -> replayaudit.Claim.Checks
+	7,  // 10: replayaudit.CaseFile.work:type_name -> replayaudit.Work
+	8,  // 11: replayaudit.CaseFile.claims:type_name -> replayaudit.Claim
+	6,  // 12: replayaudit.CaseFile.suspects:type_name -> replayaudit.Chip
+	12, // 13: replayaudit.CaseFile.links:type_name -> replayaudit.Link
+	10, // 14: replayaudit.CaseFile.doubts:type_name -> replayaudit.Doubt
+	6,  // 15: replayaudit.Doubt.chip:type_name -> replayaudit.Chip
+	16, // 16: replayaudit.Doubt.at:type_name -> replayaudit.Point
+	16, // 17: replayaudit.Doubt.last_passed_sample:type_name -> replayaudit.Point
+	11, // 18: replayaudit.Doubt.dissent:type_name -> replayaudit.Dissent
+	16, // 19: replayaudit.Dissent.since:type_name -> replayaudit.Point
+	6,  // 20: replayaudit.Dissent.suspects:type_name -> replayaudit.Chip
+	6,  // 21: replayaudit.Dissent.verifiers:type_name -> replayaudit.Chip
+	16, // 22: replayaudit.Link.at:type_name -> replayaudit.Point
+	6,  // 23: replayaudit.Link.sender:type_name -> replayaudit.Chip
+	6,  // 24: replayaudit.Link.receiver:type_name -> replayaudit.Chip
+	16, // 25: replayaudit.Link.receiver_chosen:type_name -> replayaudit.Point
+	16, // 26: replayaudit.Link.sender_chosen:type_name -> replayaudit.Point
+	14, // 27: replayaudit.Report.lineage:type_name -> replayaudit.Lineage
+	17, // 28: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
+	6,  // 29: replayaudit.Report.named:type_name -> replayaudit.Chip
+	16, // 30: replayaudit.Report.dissent:type_name -> replayaudit.Point
+	11, // 31: replayaudit.Report.dissent_details:type_name -> replayaudit.Dissent
+	10, // 32: replayaudit.Report.failed_sample:type_name -> replayaudit.Doubt
+	0,  // 33: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
+	16, // 34: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
+	16, // 35: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
+	15, // 36: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
+	16, // 37: replayaudit.Lineage.last_passed_sample:type_name -> replayaudit.Point
+	18, // 38: replayaudit.Checkpoint.files:type_name -> replayaudit.File
+	16, // 39: replayaudit.Feedback.certified:type_name -> replayaudit.Point
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_evidence_proto_init() }
@@ -1965,7 +2045,7 @@ func file_replayaudit_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replayaudit_evidence_proto_rawDesc), len(file_replayaudit_evidence_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

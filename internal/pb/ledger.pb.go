@@ -134,7 +134,7 @@ func (Activity_State) EnumDescriptor() ([]byte, []int) {
 // Entry is one record of a run's stream.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// By the clock of the node that appended it. It is only for display. Views copy it
+	// By the clock of the node that appended it. No grade or verdict depends on it. Views copy it
 	// into the `time` of the message below.
 	Time *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
 	// Types that are valid to be assigned to Body:
@@ -157,7 +157,9 @@ type Entry struct {
 	// node knows the job's position and grade between two checkpoints.
 	Report *Report `protobuf:"bytes,70,opt,name=report,proto3" json:"report,omitempty"`
 	// With an Activity: how many records the run's hosts were known to have dropped.
-	Dropped       uint32 `protobuf:"varint,71,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	Dropped uint32 `protobuf:"varint,71,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	// With the Facts, repeated so that an earlier release can read the entry: more chips of a launch.
+	Launch        *Launch `protobuf:"bytes,72,opt,name=launch,proto3" json:"launch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -335,6 +337,13 @@ func (x *Entry) GetDropped() uint32 {
 		return x.Dropped
 	}
 	return 0
+}
+
+func (x *Entry) GetLaunch() *Launch {
+	if x != nil {
+		return x.Launch
+	}
+	return nil
 }
 
 type isEntry_Body interface {
@@ -1596,7 +1605,7 @@ var File_replayaudit_ledger_proto protoreflect.FileDescriptor
 
 const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18replayaudit/ledger.proto\x12\vreplayaudit\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\"\x8e\x06\n" +
+	"\x18replayaudit/ledger.proto\x12\vreplayaudit\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\"\xbb\x06\n" +
 	"\x05Entry\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x120\n" +
 	"\averdict\x18\x02 \x01(\v2\x14.replayaudit.VerdictH\x00R\averdict\x12'\n" +
@@ -1614,7 +1623,8 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\bactivity\x18\x16 \x01(\v2\x15.replayaudit.ActivityH\x00R\bactivity\x12*\n" +
 	"\x05doubt\x18< \x01(\v2\x12.replayaudit.DoubtH\x00R\x05doubt\x12+\n" +
 	"\x06report\x18F \x01(\v2\x13.replayaudit.ReportR\x06report\x12\x18\n" +
-	"\adropped\x18G \x01(\rR\adroppedB\x06\n" +
+	"\adropped\x18G \x01(\rR\adropped\x12+\n" +
+	"\x06launch\x18H \x01(\v2\x13.replayaudit.LaunchR\x06launchB\x06\n" +
 	"\x04body\"\xa3\x03\n" +
 	"\aVerdict\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
@@ -1761,14 +1771,15 @@ var file_replayaudit_ledger_proto_goTypes = []any{
 	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
 	(*Doubt)(nil),                 // 17: replayaudit.Doubt
 	(*Report)(nil),                // 18: replayaudit.Report
-	(*Claim)(nil),                 // 19: replayaudit.Claim
-	(*Link)(nil),                  // 20: replayaudit.Link
-	(*Point)(nil),                 // 21: replayaudit.Point
-	(*Work)(nil),                  // 22: replayaudit.Work
-	(*Chip)(nil),                  // 23: replayaudit.Chip
-	(Grade)(0),                    // 24: replayaudit.Grade
-	(*File)(nil),                  // 25: replayaudit.File
-	(*Screening)(nil),             // 26: replayaudit.Screening
+	(*Launch)(nil),                // 19: replayaudit.Launch
+	(*Claim)(nil),                 // 20: replayaudit.Claim
+	(*Link)(nil),                  // 21: replayaudit.Link
+	(*Point)(nil),                 // 22: replayaudit.Point
+	(*Work)(nil),                  // 23: replayaudit.Work
+	(*Chip)(nil),                  // 24: replayaudit.Chip
+	(Grade)(0),                    // 25: replayaudit.Grade
+	(*File)(nil),                  // 26: replayaudit.File
+	(*Screening)(nil),             // 27: replayaudit.Screening
 }
 var file_replayaudit_ledger_proto_depIdxs = []int32{
 	16, // 0: replayaudit.Entry.time:type_name -> google.protobuf.Timestamp
@@ -1786,41 +1797,42 @@ var file_replayaudit_ledger_proto_depIdxs = []int32{
 	11, // 12: replayaudit.Entry.activity:type_name -> replayaudit.Activity
 	17, // 13: replayaudit.Entry.doubt:type_name -> replayaudit.Doubt
 	18, // 14: replayaudit.Entry.report:type_name -> replayaudit.Report
-	5,  // 15: replayaudit.Verdict.witnesses:type_name -> replayaudit.Witness
-	19, // 16: replayaudit.Verdict.claims:type_name -> replayaudit.Claim
-	16, // 17: replayaudit.Verdict.time:type_name -> google.protobuf.Timestamp
-	20, // 18: replayaudit.Verdict.links:type_name -> replayaudit.Link
-	21, // 19: replayaudit.Repaired.after:type_name -> replayaudit.Point
-	22, // 20: replayaudit.Case.work:type_name -> replayaudit.Work
-	0,  // 21: replayaudit.Case.outcome:type_name -> replayaudit.Case.Outcome
-	19, // 22: replayaudit.Case.heard:type_name -> replayaudit.Claim
-	19, // 23: replayaudit.Case.unheard:type_name -> replayaudit.Claim
-	23, // 24: replayaudit.Case.suspects:type_name -> replayaudit.Chip
-	16, // 25: replayaudit.Case.time:type_name -> google.protobuf.Timestamp
-	20, // 26: replayaudit.Case.links:type_name -> replayaudit.Link
-	6,  // 27: replayaudit.Summary.cases:type_name -> replayaudit.Case
-	24, // 28: replayaudit.Certificate.grade:type_name -> replayaudit.Grade
-	25, // 29: replayaudit.Certificate.files:type_name -> replayaudit.File
-	21, // 30: replayaudit.Certificate.ancestors:type_name -> replayaudit.Point
-	24, // 31: replayaudit.Certificate.earned:type_name -> replayaudit.Grade
-	16, // 32: replayaudit.Certificate.time:type_name -> google.protobuf.Timestamp
-	26, // 33: replayaudit.Certificate.screening:type_name -> replayaudit.Screening
-	21, // 34: replayaudit.Certificate.last_passed_sample:type_name -> replayaudit.Point
-	23, // 35: replayaudit.Certificate.named:type_name -> replayaudit.Chip
-	21, // 36: replayaudit.Taint.first_bad:type_name -> replayaudit.Point
-	24, // 37: replayaudit.Dispute.grade:type_name -> replayaudit.Grade
-	1,  // 38: replayaudit.Activity.state:type_name -> replayaudit.Activity.State
-	16, // 39: replayaudit.Activity.since:type_name -> google.protobuf.Timestamp
-	21, // 40: replayaudit.Overwrite.by:type_name -> replayaudit.Point
-	19, // 41: replayaudit.Halt.claims:type_name -> replayaudit.Claim
-	16, // 42: replayaudit.Halt.time:type_name -> google.protobuf.Timestamp
-	21, // 43: replayaudit.HaltLifted.after:type_name -> replayaudit.Point
-	16, // 44: replayaudit.HaltLifted.time:type_name -> google.protobuf.Timestamp
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	19, // 15: replayaudit.Entry.launch:type_name -> replayaudit.Launch
+	5,  // 16: replayaudit.Verdict.witnesses:type_name -> replayaudit.Witness
+	20, // 17: replayaudit.Verdict.claims:type_name -> replayaudit.Claim
+	16, // 18: replayaudit.Verdict.time:type_name -> google.protobuf.Timestamp
+	21, // 19: replayaudit.Verdict.links:type_name -> replayaudit.Link
+	22, // 20: replayaudit.Repaired.after:type_name -> replayaudit.Point
+	23, // 21: replayaudit.Case.work:type_name -> replayaudit.Work
+	0,  // 22: replayaudit.Case.outcome:type_name -> replayaudit.Case.Outcome
+	20, // 23: replayaudit.Case.heard:type_name -> replayaudit.Claim
+	20, // 24: replayaudit.Case.unheard:type_name -> replayaudit.Claim
+	24, // 25: replayaudit.Case.suspects:type_name -> replayaudit.Chip
+	16, // 26: replayaudit.Case.time:type_name -> google.protobuf.Timestamp
+	21, // 27: replayaudit.Case.links:type_name -> replayaudit.Link
+	6,  // 28: replayaudit.Summary.cases:type_name -> replayaudit.Case
+	25, // 29: replayaudit.Certificate.grade:type_name -> replayaudit.Grade
+	26, // 30: replayaudit.Certificate.files:type_name -> replayaudit.File
+	22, // 31: replayaudit.Certificate.ancestors:type_name -> replayaudit.Point
+	25, // 32: replayaudit.Certificate.earned:type_name -> replayaudit.Grade
+	16, // 33: replayaudit.Certificate.time:type_name -> google.protobuf.Timestamp
+	27, // 34: replayaudit.Certificate.screening:type_name -> replayaudit.Screening
+	22, // 35: replayaudit.Certificate.last_passed_sample:type_name -> replayaudit.Point
+	24, // 36: replayaudit.Certificate.named:type_name -> replayaudit.Chip
+	22, // 37: replayaudit.Taint.first_bad:type_name -> replayaudit.Point
+	25, // 38: replayaudit.Dispute.grade:type_name -> replayaudit.Grade
+	1,  // 39: replayaudit.Activity.state:type_name -> replayaudit.Activity.State
+	16, // 40: replayaudit.Activity.since:type_name -> google.protobuf.Timestamp
+	22, // 41: replayaudit.Overwrite.by:type_name -> replayaudit.Point
+	20, // 42: replayaudit.Halt.claims:type_name -> replayaudit.Claim
+	16, // 43: replayaudit.Halt.time:type_name -> google.protobuf.Timestamp
+	22, // 44: replayaudit.HaltLifted.after:type_name -> replayaudit.Point
+	16, // 45: replayaudit.HaltLifted.time:type_name -> google.protobuf.Timestamp
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_ledger_proto_init() }

@@ -87,6 +87,7 @@ func (s *server) catchUp(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	s.passOnNamings()
 	if !old.caughtUp {
 		s.Log.Info("caught up with the ledger; answering")
 	}

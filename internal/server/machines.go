@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
@@ -17,6 +18,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/credential"
 	"github.com/replayaudit/replayaudit/internal/identity"
+	"github.com/replayaudit/replayaudit/internal/judge"
 )
 
 const (
@@ -33,6 +35,8 @@ type machines struct {
 	byName   map[string][]*api.Verdict // by host, by chip and by serial
 	repaired map[string]*api.Repair    // by verdict
 	hosts    map[string]bool           // those that have shown a credential in any run
+	bySerial map[uint64][]*api.Verdict // as in judge.ChipID
+	changed  []judge.ChipID            // named or repaired since the runs' judges were last told
 
 	// The rest covers the verdicts that have not been repaired. Readers keep these slices, so they are
 	// appended to or replaced, and never modified.
@@ -46,8 +50,10 @@ func (m *machines) add(v *api.Verdict) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.byName == nil {
-		m.byName, m.named = map[string][]*api.Verdict{}, map[string][]string{}
+		m.byName, m.bySerial, m.named = map[string][]*api.Verdict{}, map[uint64][]*api.Verdict{}, map[string][]string{}
 	}
+	id := judge.IDOf(v.Host, v.Serial)
+	m.bySerial[id.Serial], m.changed = append(m.bySerial[id.Serial], v), append(m.changed, id)
 	for name := range map[string]bool{v.Host: true, v.Chip: true, v.Serial: true} {
 		m.byName[name] = append(m.byName[name], v)
 	}
@@ -93,7 +99,39 @@ func (m *machines) repair(r *api.Repair) {
 	before := m.standing
 	m.standing, m.serials, m.version, m.named = nil, nil, "", map[string][]string{}
 	for _, v := range before {
-		m.addStanding(v)
+		if m.addStanding(v); m.repaired[v.Id] != nil {
+			m.changed = append(m.changed, judge.IDOf(v.Host, v.Serial))
+		}
+	}
+}
+
+// faultyAt is a judge.FaultyAt. With TLS the host must match too, since a stranger can give its own chips any serial.
+func (s *server) faultyAt(id judge.ChipID, at time.Time) (name string) {
+	m := &s.machines
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	for _, v := range m.bySerial[id.Serial] {
+		isSame := s.Credential == nil && v.Serial != "" || judge.IDOf(v.Host, v.Serial) == id
+		if r := m.repaired[v.Id]; isSame && (r == nil || !r.Time.AsTime().Before(at)) {
+			name = min(cmp.Or(name, v.Chip), v.Chip)
+		}
+	}
+	return name
+}
+
+// passOnNamings tells every run's judge which chips have been named or repaired, in any run.
+func (s *server) passOnNamings() {
+	s.machines.mu.Lock()
+	changed := s.machines.changed
+	s.machines.changed = nil
+	s.machines.mu.Unlock()
+	if len(changed) == 0 {
+		return
+	}
+	for _, r := range s.recordedRuns() {
+		r.entries.Lock()
+		r.judge.Reconsider(changed)
+		r.entries.Unlock()
 	}
 }
 

@@ -56,6 +56,7 @@ func (s *server) newRun(name string) *run {
 		setAside: map[string]uint32{}, committing: make(chan struct{}, 1),
 	}
 	r.judge = judge.New(name, func(serial string) bool { return r.members.bars(s.machines.hostsNamedElsewhere(serial, name)) })
+	r.judge.Heed(s.faultyAt)
 	r.members.init(s, name)
 	r.entries.ledger, r.entries.name = s.ledger, runPrefix+name
 	r.entries.batch = r.judge.Batch

@@ -249,10 +249,7 @@ func (c Config) resumePoint(ctx context.Context) (*api.NewestCleanResponse, erro
 	folder, problem := cmp.Or(c.Folder, status.GetFolder()), "the service does not know the run"
 	if status != nil {
 		run := identity.Exact(status.FullName)
-		machines := func() (*api.MachinesResponse, error) {
-			return ask(ctx, c, apiconnect.AuditClient.Machines, &api.MachinesRequest{})
-		}
-		newest := client.HeedingFolder(folder, c.AcceptDoubtful, machines, func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
+		newest := client.HeedingFolder(folder, c.AcceptDoubtful, func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
 			return ask(ctx, c, apiconnect.AuditClient.NewestClean, request)
 		})
 		answer, _, err := client.Resume(run, c.Accept, newest)

@@ -21,7 +21,7 @@ screened: Grade
 clean: Grade
 
 class Evidence(_message.Message):
-    __slots__ = ("run", "sender", "claim", "case_file", "report", "dropped", "relayed_for", "membership", "format")
+    __slots__ = ("run", "sender", "claim", "case_file", "report", "dropped", "relayed_for", "membership", "format", "launch")
     RUN_FIELD_NUMBER: _ClassVar[int]
     SENDER_FIELD_NUMBER: _ClassVar[int]
     CLAIM_FIELD_NUMBER: _ClassVar[int]
@@ -31,6 +31,7 @@ class Evidence(_message.Message):
     RELAYED_FOR_FIELD_NUMBER: _ClassVar[int]
     MEMBERSHIP_FIELD_NUMBER: _ClassVar[int]
     FORMAT_FIELD_NUMBER: _ClassVar[int]
+    LAUNCH_FIELD_NUMBER: _ClassVar[int]
     run: str
     sender: Chip
     claim: Claim
@@ -40,7 +41,18 @@ class Evidence(_message.Message):
     relayed_for: _containers.RepeatedScalarFieldContainer[str]
     membership: Membership
     format: int
-    def __init__(self, run: _Optional[str] = ..., sender: _Optional[_Union[Chip, _Mapping]] = ..., claim: _Optional[_Union[Claim, _Mapping]] = ..., case_file: _Optional[_Union[CaseFile, _Mapping]] = ..., report: _Optional[_Union[Report, _Mapping]] = ..., dropped: _Optional[int] = ..., relayed_for: _Optional[_Iterable[str]] = ..., membership: _Optional[_Union[Membership, _Mapping]] = ..., format: _Optional[int] = ...) -> None: ...
+    launch: Launch
+    def __init__(self, run: _Optional[str] = ..., sender: _Optional[_Union[Chip, _Mapping]] = ..., claim: _Optional[_Union[Claim, _Mapping]] = ..., case_file: _Optional[_Union[CaseFile, _Mapping]] = ..., report: _Optional[_Union[Report, _Mapping]] = ..., dropped: _Optional[int] = ..., relayed_for: _Optional[_Iterable[str]] = ..., membership: _Optional[_Union[Membership, _Mapping]] = ..., format: _Optional[int] = ..., launch: _Optional[_Union[Launch, _Mapping]] = ...) -> None: ...
+
+class Launch(_message.Message):
+    __slots__ = ("first_attempt", "chips", "began_s")
+    FIRST_ATTEMPT_FIELD_NUMBER: _ClassVar[int]
+    CHIPS_FIELD_NUMBER: _ClassVar[int]
+    BEGAN_S_FIELD_NUMBER: _ClassVar[int]
+    first_attempt: int
+    chips: bytes
+    began_s: float
+    def __init__(self, first_attempt: _Optional[int] = ..., chips: _Optional[bytes] = ..., began_s: _Optional[float] = ...) -> None: ...
 
 class Membership(_message.Message):
     __slots__ = ("folder", "token")

@@ -174,9 +174,13 @@ def test_a_naming_in_another_run_puts_the_chips_steps_in_this_one_in_doubt(tmp_p
     assert "h1" in start("other", fault(2))[0]
     assert not offer("spoilt")["available"]
     assert offer("spoilt", "--accept-doubtful")["doubt"]
+    for verb in "status", "checkpoints":
+        assert "DOUBTFUL" in service.command(verb, tmp_path / "spoilt" / "run").stdout, verb
 
     assert service.command("repair", "h1", "--note", "swapped").returncode == 0
     refusal, done = start("spoilt", hosts="new", steps=8)
     assert "ACCEPT_DOUBTFUL=1" in refusal and not done
+    refusal, done = start("heir", hosts="new", resume=tmp_path / "spoilt/run/attempt-1-step-6")
+    assert "does not trust it" in refusal and not done
     assert start("after", steps=2) == ("", [1, 2])
     assert (offer("after")["available"], offer("after")["step"]) == (True, 2)

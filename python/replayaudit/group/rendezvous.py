@@ -4,14 +4,17 @@ It also starts attempts. An attempt is one stretch of training without a rollbac
 used again after a restart or a repair, so work is identified by its attempt and its step.
 """
 
+import hashlib
 import json
 import logging
+import math
+import time
 import zlib
 from dataclasses import replace
 from pathlib import Path
 
 from replayaudit.digest import digest
-from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Lineage, Point
+from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Launch, Lineage, Point
 from replayaudit.group.roster import Roster, greeting
 from replayaudit.group.side_channel import SideChannel
 from replayaudit.group.tally import Tally
@@ -23,6 +26,7 @@ from replayaudit.record.spool import Spool
 from replayaudit.settings import Settings
 
 MAX_ANCESTORS = 64
+CHIPS_PER_PART = 1024
 #: The CRC-32 of any bytes that end in their own CRC-32.
 _CRC_OF_INTACT = 0x2144DF1C
 
@@ -140,13 +144,14 @@ def begin_attempt(world: World, reserved: int = 0) -> None:
         number = str(reserved or reserve_attempt(world, on_hosts)).encode()
         hosts = [world.roster.chips[rank].host for rank in world.roster.reporters]
         if not world.first_attempt:
-            world.folder.note_launch(int(number), world.roster.rank_of, hosts)
+            world.folder.note_launch(int(number), world.roster.rank_of)
         if world.folder.suspects().intersection(hosts):
             world.folder.note_doubtful(int(number), int(number))
     attempt = int(world.side_channel.all_reduce(number))
     world.first_attempt = world.first_attempt or attempt
     if world.rank in world.roster.reporters:
         world.spool.note_attempt(attempt)
+        world.launch = world.launch or _launch_of(world)
     before = lineage.attempt or None
     if before:
         lineage.ancestors.append(Point(attempt=before, step=lineage.step))
@@ -171,6 +176,16 @@ def begin_attempt(world: World, reserved: int = 0) -> None:
             world.folder.checkpoint_path(*earlier[-1]),
         )
     world.notify("attempt", from_attempt=before, from_step=lineage.step)
+
+
+def _launch_of(world: World) -> Launch:
+    """This host's part of the list of the job's chips. Up to `CHIPS_PER_PART`, that is all."""
+    chips = world.roster.chips
+    parts = min(math.ceil(len(chips) / CHIPS_PER_PART), world.roster.host_count)
+    mine = chips[world.roster.reporters[world.rank] % parts :: parts]
+    names = (name for chip in mine for name in (chip.serial, chip.host))
+    ids = (hashlib.sha256(name.encode()).digest()[:8] for name in names)
+    return Launch(first_attempt=world.first_attempt, chips=b"".join(ids), began_s=time.time())
 
 
 def _hosts_last_attempt(world: World) -> int:

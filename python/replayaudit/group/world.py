@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from replayaudit.digest import digest
-from replayaudit.evidence_pb2 import Chip, Claim, Doubt, Grade, Lineage, Point, Work
+from replayaudit.evidence_pb2 import Chip, Claim, Doubt, Grade, Launch, Lineage, Point, Work
 from replayaudit.group.roster import Roster
 from replayaudit.group.side_channel import SideChannel
 from replayaudit.group.tally import Tally
@@ -49,6 +49,8 @@ class World:
     last_alarm: tuple[int, str] = (0, "")
     #: The first attempt of these chips together, by which the run's folder knows their launch.
     first_attempt: int = 0
+    #: What this rank tells the service of that launch, if it reports for its host.
+    launch: Launch | None = None
     #: The named chips that the job has trained on. The same on every rank.
     trains_on: tuple[Chip, ...] = ()
     #: The serials that this host's feedback listed at the start. Some may have been repaired.

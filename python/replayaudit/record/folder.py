@@ -2,7 +2,7 @@
 
 attempt-A-step-S/   checkpoints
 attempts/           one file for each attempt, so that no number is used twice
-launches/           the chips and hosts of each start, and the last sample that they passed
+launches/           the chips of each start of the job, and the last sample that they passed
 convicted           the chips that the run's inquests have convicted
 ended               why the job ended, if some ranks may not have heard
 failed-saves/       the path of each framework's checkpoint that is incomplete or wrong
@@ -214,11 +214,7 @@ class RunFolder:
         """Once a run has had several hosts, the service ignores any later job on just one."""
         return all(map(self._had_one_host, self._taken()))
 
-    def note_launch(
-        self, first_attempt: int, serials: Iterable[str], hosts: Iterable[str] = ()
-    ) -> None:
-        """internal/client reads these too, for chips that another run names."""
-        _write_checked(self._launches / f"{first_attempt}.hosts", _joined(hosts))
+    def note_launch(self, first_attempt: int, serials: Iterable[str]) -> None:
         _write_checked(self._launches / f"{first_attempt}.chips", _joined(serials))
 
     def note_passed_sample(self, first_attempt: int, sample: Point) -> None:

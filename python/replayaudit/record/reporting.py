@@ -8,7 +8,7 @@ import threading
 import time
 
 from replayaudit.digest import digest, draw
-from replayaudit.evidence_pb2 import Checkpoint, Dissent, Doubt, Point, Report
+from replayaudit.evidence_pb2 import Checkpoint, Dissent, Doubt, Grade, Launch, Point, Report
 from replayaudit.group import admission
 from replayaudit.group.world import World
 from replayaudit.job import PeerLostError
@@ -32,7 +32,7 @@ def report_checkpoint(world: World, saved: Checkpoint) -> None:
             peers = _hosts_that_agree(world, mine)
     finally:
         if mine:
-            world.spool.report(mine, peers)
+            world.spool.report(mine, peers, _launch_for(world, mine))
 
 
 def report_alone(world: World, saved: Checkpoint) -> None:
@@ -90,7 +90,7 @@ def report_own_end(world: World, chips_counted: int) -> None:
 def report(world: World, chips_counted: int) -> None:
     """Reports the committed step, without a checkpoint."""
     if mine := _report_of(world, chips_counted, None):
-        world.spool.report(mine)
+        world.spool.report(mine, launch=_launch_for(world, mine))
 
 
 def report_dissent(world: World, at: Point, details: Dissent) -> None:
@@ -106,6 +106,18 @@ def report_failed_sample(world: World, doubt: Doubt) -> None:
     mine = _report(world, 0, None)
     mine.failed_sample.CopyFrom(doubt)
     world.spool.report(mine)
+
+
+def _launch_for(world: World, report: Report) -> Launch | None:
+    """The job's chips, if a naming could put the report's steps in doubt.
+
+    They go with every checkpoint, so that they reach the ledger ahead of its certificate. A few
+    hosts send them in between, since an exact job can lose a chip before it saves one.
+    """
+    lineage = report.lineage
+    unproved = lineage.grade in (Grade.sampled, Grade.screened)
+    due = report.HasField("checkpoint") or world.roster.reporters[world.rank] < HEARTBEAT_HOSTS
+    return world.launch if unproved and due and world.first_attempt <= lineage.attempt else None
 
 
 def _report_of(world: World, chips_counted: int, saved: Checkpoint | None) -> Report | None:

@@ -34,6 +34,7 @@ from replayaudit.evidence_pb2 import (
     Evidence,
     Feedback,
     Grade,
+    Launch,
     Membership,
     Report,
 )
@@ -151,13 +152,15 @@ class Spool:
         self._case_files.append((case_file, path))
         return path is not None
 
-    def report(self, report: Report, relayed_for: Sequence[str] = ()) -> None:
+    def report(
+        self, report: Report, relayed_for: Sequence[str] = (), launch: Launch | None = None
+    ) -> None:
         """Queues a report. A progress report replaces the previous one, if that is still unsent."""
         progress = not any(map(report.HasField, ("checkpoint", "dissent", "failed_sample")))
         if not progress and report.lineage.grade != Grade.tainted:
             self._repeat_case_files()
         limit = MAX_RECORDS - RESERVED_FOR_CASES
-        evidence = Evidence(report=report, relayed_for=relayed_for)
+        evidence = Evidence(report=report, relayed_for=relayed_for, launch=launch)
         with self._lock:
             path = self._write(evidence, limit, keep=not progress or report.ended)
             if path and progress:

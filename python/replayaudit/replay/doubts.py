@@ -1,6 +1,6 @@
 """Works out which earlier steps a faulty chip may have got wrong without any check noticing.
 
-The service keeps no list of who took part in an attempt, so the job says it in the case file. The
+The service may not have heard who took part in an attempt, so the job says it in the case file. The
 chip's unproved checkpoints are then doubtful, and not recommended. If a sample found what the
 checks had missed, the judge also withdraws those since the chip's last passed sample.
 """
