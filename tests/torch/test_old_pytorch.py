@@ -91,6 +91,11 @@ for _ in range(20000):
 dist.all_reduce(torch.ones(2).to_sparse())
 dist.barrier()
 assert len(heard) == 20000
+later = Overrides(torch.device("cpu"))  # as of a second audit, which must not deafen the first
+dist.all_reduce(torch.ones(2))
+later.remove()
+dist.all_reduce(torch.ones(2))
+assert len(heard) == 20002
 overrides.remove()
 dist.destroy_process_group()
 """

@@ -31,6 +31,8 @@ Listener = Callable[[Any, Callable[..., Any], Sequence[Any], dict[str, Any]], An
 #: Every override that was ever registered. PyTorch would free one as it is removed, although
 #: another thread, such as a checkpoint's writer, may be inside it and waiting for the interpreter.
 _NEVER_FREED: list[Any] = []
+#: The dispatch key of each `Overrides` that is not removed, oldest first.
+_IN_USE: dict["Overrides", str] = {}
 
 
 class _Thread(threading.local):
@@ -48,7 +50,7 @@ class Overrides:
         self._device, self._job_thread, self._thread = device, 0, _Thread()
         namespaces = {func.namespace for func in OPERATORS}
         self._libraries = {name: torch.library.Library(name, "IMPL") for name in namespaces}
-        key = {"meta": "Meta"}.get(device.type, device.type.upper())
+        key = _IN_USE[self] = {"meta": "Meta"}.get(device.type, device.type.upper())
         # On a CPU only the checksums have those overloads, and use them.
         for func in (each for each in OPERATORS if key != "CPU" or ".dtype" not in str(each)):
             try:
@@ -57,7 +59,7 @@ class Overrides:
                 continue
             override, place = functools.partial(self._override, func, kernel.call_boxed), key
             if func in collectives.OPERATORS:
-                override, place = functools.partial(self._collective, func, key), "BackendSelect"
+                override, place = functools.partial(self._collective, func), "BackendSelect"
             with warnings.catch_warnings(action="ignore"):  # PyTorch warns of every override.
                 library = self._libraries[func.namespace]
                 library.impl(func, override, place, with_keyset=True, allow_override=True)
@@ -65,6 +67,7 @@ class Overrides:
         internals.unlist_overrides(self._libraries["aten"])
 
     def remove(self) -> None:
+        _IN_USE.pop(self, None)
         while self._libraries:
             internals.remove_overrides(self._libraries.popitem()[1])
 
@@ -108,12 +111,15 @@ class Overrides:
             return self.hand_over(func, functools.partial(kernel, keys), args, kwargs)
 
     @internals.hidden_from_dynamo
-    def _collective(self, func: Any, key: str, keys: Any, /, *args: Any, **kwargs: Any) -> Any:
+    def _collective(self, func: Any, keys: Any, /, *args: Any, **kwargs: Any) -> Any:
         """Sits just above the kernel, since only the dispatcher calls one without the GIL.
 
         An older gloo waits for the GIL while it holds the lock that the next collective needs.
+        The dispatcher calls only the newest audit's override, so that passes through the others'.
         """
         keys = keys.remove(torch.DispatchKey.BackendSelect)
-        if keys.highestPriorityTypeId().name != key:
-            return func.redispatch(keys, *args, **kwargs)
-        return self._override(func, func.redispatch, keys, *args, **kwargs)
+        kernel = func.redispatch
+        for each, key in _IN_USE.copy().items():
+            if key == keys.highestPriorityTypeId().name:
+                kernel = functools.partial(each._override, func, kernel)
+        return kernel(keys, *args, **kwargs)
