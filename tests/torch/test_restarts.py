@@ -378,6 +378,17 @@ def test_another_folders_checkpoint_is_not_taken_for_one_of_earlier_training_her
     assert ends == [["refused", "trained", "trained", "refused"]] * 3
 
 
+def test_another_folders_checkpoint_is_known_without_a_key_in_its_manifest(tmp_path):
+    """An earlier release wrote it."""
+    folders = [RunFolder(tmp_path / name) for name in "ab"]
+    for folder in folders:
+        folder.key()
+        (path := folder.checkpoint_path(folder.new_attempt(), 3)).mkdir()
+        (path / "manifest.json").write_bytes(checkpoint.manifest_text(Lineage(attempt=1, step=3)))
+    assert "Go on in a new folder" in folders[0].take_in(path)
+    assert not folders[1].take_in(path)
+
+
 def restarts_that_differ(rank, coordinator, root):
     start_rank(rank, coordinator, root)
     views, unused = {"gradient_as_bucket_view": True}, {"find_unused_parameters": True}

@@ -186,6 +186,8 @@ class RunFolder:
         must not be taken for the ones of earlier training here, which retention would then delete.
         """
         theirs = read_manifest(path).get("key", "").encode()
+        with contextlib.suppress(OSError):  # An earlier release's manifest may lack it.
+            theirs = theirs or (path.parent / "key").read_bytes().hex().encode()
         if theirs in (b"", self.key().hex().encode()) or same_place(path.parent, self.path):
             return ""
         noted = _read_checked(self.path / "resumed-from")
