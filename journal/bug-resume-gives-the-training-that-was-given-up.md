@@ -8,6 +8,6 @@ though the job's warning and the runbook say that they give the new one's. A fra
 **Fix.** A training is known by its first attempt. The present one is that of the newest certified checkpoint whose files are intact, even if it is in doubt, and no other's is given.
 To resume from an earlier training's path makes that the present one again, and so does deleting the newer one's checkpoints.
 
-**Test.** `TestEarlierTrainingIsNotRecommendedAfterAStartAtStep0` in `cmd/replayaudit`.
+**Test.** `TestEarlierTrainingIsNotRecommendedAfterAStartAtStep0` and `TestTrainingOfManyAttemptsIsStillToldFromEarlierTraining` in `cmd/replayaudit`.
 
-**Cost.** A job stops where it used to go back to other training. A lineage with 64 ancestors or more no longer shows its first attempt in a certificate, and is not told apart.
+**Cost.** A job stops where it used to go back to other training. Certificates have a new field, `first_attempt`, since a lineage lists only 64 ancestors.

@@ -182,6 +182,22 @@ func TestTheDashboardShowsDoubtsAndNamedChipsInUse(t *testing.T) {
 	p.screenshot("doubts")
 }
 
+func TestTrainingOfManyAttemptsIsStillToldFromEarlierTraining(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.certify("run", 500, pb.Grade_clean)
+	saved := fixture.Checkpoint(t, c.dir, 100)
+	reports := fixture.Reports("run", 100, pb.Grade_screened, saved)
+	lineage := reports[0].GetReport().Lineage
+	lineage.Attempt, lineage.FirstAttempt = 70, 2
+	for attempt := uint32(6); attempt < 70; attempt++ {
+		lineage.Ancestors = append(lineage.Ancestors, &pb.Point{Attempt: attempt, Step: attempt})
+	}
+	c.write(reports...)
+	c.drain()
+	expect(t, "resume run"+c.service, 0, saved.Path)
+}
+
 func TestEarlierTrainingIsNotRecommendedAfterAStartAtStep0(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)

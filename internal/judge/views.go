@@ -144,13 +144,13 @@ func (j *Judge) Tolerable(t Tolerance, accept pb.Grade, except ...pb.Grade) iter
 	}
 }
 
-// FirstAttempt returns the attempt with which a checkpoint's training began, or 0 if its lineage no longer lists that.
+// FirstAttempt returns the attempt with which a checkpoint's training began, or 0 if an earlier release forgot that.
 func (c Checkpoint) FirstAttempt() uint32 {
 	switch len(c.Ancestors) {
 	case 0:
 		return c.Attempt
 	case maxAncestors:
-		return 0
+		return c.GetFirstAttempt()
 	}
 	return c.Ancestors[0].Attempt
 }

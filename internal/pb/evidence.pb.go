@@ -1302,7 +1302,7 @@ type Lineage struct {
 	Screening *Screening `protobuf:"bytes,11,opt,name=screening,proto3" json:"screening,omitempty"`
 	// The last step that was sampled, and in which no replay differed.
 	LastPassedSample *Point `protobuf:"bytes,60,opt,name=last_passed_sample,json=lastPassedSample,proto3" json:"last_passed_sample,omitempty"`
-	// The oldest ancestor's attempt, once `ancestors` no longer lists it.
+	// The oldest ancestor's attempt, once `ancestors` is full.
 	FirstAttempt  uint32 `protobuf:"varint,70,opt,name=first_attempt,json=firstAttempt,proto3" json:"first_attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

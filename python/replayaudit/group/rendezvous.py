@@ -155,7 +155,7 @@ def begin_attempt(world: World, reserved: int = 0) -> None:
     before = lineage.attempt or None
     if before:
         lineage.ancestors.append(Point(attempt=before, step=lineage.step))
-        if len(lineage.ancestors) > MAX_ANCESTORS:
+        if len(lineage.ancestors) >= MAX_ANCESTORS:
             lineage.first_attempt = lineage.first_attempt or lineage.ancestors[0].attempt
         del lineage.ancestors[:-MAX_ANCESTORS]
     lineage.attempt = attempt
