@@ -318,7 +318,7 @@ def test_supervise_proves_a_run_and_takes_it_back_from_an_unseen_fault(tmp_path,
     assert service.dissent_suspects(tmp_path / "run") == ["h1/cpu1"]
     assert re.search("starting the job.*attempt-1-step-2-verified", done.stderr)
     assert "stopped the proof at step 3" in done.stderr
-    assert done.stderr.count("starting the job") == 2
+    assert done.stderr.count("starting the job") == 2, done.stderr
     offer = service.command("resume", tmp_path / "run", "--accept", "clean").stdout
     assert offer.endswith("attempt-2-step-4-verified\n")
 
