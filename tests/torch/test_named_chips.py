@@ -14,6 +14,7 @@ import torch
 from torch import nn
 from torch.nn.parallel import DistributedDataParallel
 
+from replayaudit.record.folder import RunFolder
 from replayaudit.standin import gloo
 from replayaudit.standin.torch_injector import TorchInjector
 from replayaudit.torch import Audit, SetupError, StoppedError
@@ -130,6 +131,17 @@ def test_nor_one_that_a_lone_suspect_has_trained_since(tmp_path):
     offer = ask("resume", tmp_path, "--accept-doubtful")
     assert offer["step"] == 2 and "the only suspect of an earlier error" in offer["doubt"]
     assert (tmp_path / "run" / "doubtful" / "{0}-0-{0}".format(offer["attempt"])).exists()
+
+
+def test_the_note_of_a_lone_suspect_leaves_room_for_those_about_chips(tmp_path):
+    """One is a file, and the others are in a folder. Either may come first."""
+    for first in "file", "folder":
+        (chips := tmp_path / first / "suspects").parent.mkdir()
+        if first == "folder":
+            chips.mkdir()
+        RunFolder(chips.parent).note_suspect("h1")
+        chips.mkdir(exist_ok=True)
+        assert RunFolder(chips.parent).suspects() == {"h1"}
 
 
 def test_a_job_with_its_own_service_refuses_a_named_chip_until_it_is_repaired(tmp_path):

@@ -296,12 +296,12 @@ class RunFolder:
             log.warning("only the service will know which checkpoints are doubtful: %s", error)
 
     def suspects(self) -> set[str]:
-        return set(filter(None, _read_checked(self.path / "suspects").decode().split("\0")))
+        return set(filter(None, _read_checked(self.path / "suspect-hosts").decode().split("\0")))
 
     def note_suspect(self, host: str) -> None:
         """A later attempt on this host is doubtful, even if the service never hears from it."""
         with contextlib.suppress(OSError):
-            _write_checked(self.path / "suspects", _joined(self.suspects() | {host}))
+            _write_checked(self.path / "suspect-hosts", _joined(self.suspects() | {host}))
 
     def is_doubtful(self, point: tuple[int, int]) -> bool:
         return self._is_noted("doubtful", point)
