@@ -1,8 +1,11 @@
 """A compiled kernel that is not repeatable must never be held against a chip."""
 
 import ctypes
+import errno
 import functools
 import json
+import os
+import threading
 
 import pytest
 import torch
@@ -113,6 +116,42 @@ def test_a_witness_replays_only_a_kernel_that_it_built_with_the_same_flags():
         *(on_ranks(1, packed_with_a_flag, each)[0] for each in options), strict=True
     )
     assert on_ranks(1, replayed, packed) == [[*results[:2], "abstains"]]
+
+
+class Pass:
+    """A script's own pass for Inductor, which cannot be copied."""
+
+    def __init__(self):
+        self.lock = threading.Lock()
+
+    def __call__(self, _graph):
+        pass
+
+
+def packed_beside_a_pass(rank, coordinator):
+    torch._inductor.config.post_grad_custom_post_pass = Pass()
+    return packed_with_a_flag(rank, coordinator, None)
+
+
+def test_a_scripts_own_compiler_pass_does_no_harm():
+    [(packed, result)] = on_ranks(1, packed_beside_a_pass)
+    assert on_ranks(1, replayed, [packed]) == [[result]]
+
+
+def replayed_with_a_cache(rank, coordinator, packed, cache, full):
+    def refuse(*_args, **_kwargs):
+        raise OSError(errno.ENOSPC, "no space left")
+
+    os.environ["TORCHINDUCTOR_CACHE_DIR"] = str(cache)
+    if full:
+        Kernels.load_pybinding_async = refuse
+    return replayed(rank, coordinator, [packed])
+
+
+def test_a_witness_may_have_its_own_cache_and_abstains_if_that_is_full(tmp_path):
+    [(packed, result)] = on_ranks(1, packed_with_a_flag, None)
+    assert on_ranks(1, replayed_with_a_cache, packed, tmp_path, True) == [["abstains"]]
+    assert on_ranks(1, replayed_with_a_cache, packed, tmp_path, False) == [[result]]
 
 
 def test_a_graph_brings_no_option_that_names_a_program_or_a_flag():

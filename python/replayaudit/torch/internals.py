@@ -473,10 +473,11 @@ def build_of(kernel: Any) -> str:
 
 def compiler_options(names: Collection[str]) -> list[dict[str, Any]]:
     """Inductor's options of these names: as they are now, and as each `torch.compile` has them."""
-    now, kind = torch._inductor.config.get_config_copy(), torch._TorchCompileInductorWrapper
+    config, kind = torch._inductor.config, torch._TorchCompileInductorWrapper
+    # Only these are read. Others may hold a script's own objects, which cannot all be copied.
+    now = {name: getattr(config, name) for name in sorted(names) if hasattr(config, name)}
     own = (vars(each).get("config", {}) for each in gc.get_referrers(kind) if type(each) is kind)
-    known = sorted(now.keys() & names)
-    sets = ({name: each.get(name, now[name]) for name in known} for each in (*own, now))
+    sets = ({name: each.get(name, now[name]) for name in now} for each in (*own, now))
     return list({repr(each): each for each in sets}.values())
 
 

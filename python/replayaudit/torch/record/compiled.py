@@ -75,9 +75,7 @@ class Kernels:
             if self._find(name, build):
                 break
             if trusted or (graph and source in self._generated_from(graph, options)):
-                with internals.unwatched(), internals.with_compiler_options(options):
-                    kernel = internals.compile_kernel(*source)
-                self._describe(source, kernel, graph)
+                self._describe(source, _compiled(source, options), graph)
         if found := self._find(name, build):
             return found
         if on_cpu and (trusted or name in self._by_name):
@@ -145,6 +143,14 @@ class Kernels:
             with internals.unwatched():
                 tensor.untyped_storage().fill_(0)
         return tensor
+
+
+def _compiled(source: list[Any], options: dict[str, Any]) -> Any:
+    try:
+        with internals.unwatched(), internals.with_compiler_options(options):
+            return internals.compile_kernel(*source)
+    except Exception as error:  # A witness with a full disk must abstain, and not end the job.
+        raise ForeignCodeError(f"the call's kernel cannot be built here: {error!r}") from error
 
 
 def _sources_in(code: str) -> dict[str, list[Any]]:
