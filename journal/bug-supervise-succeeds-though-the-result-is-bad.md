@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Still open.** Without `--folder`, a command that reports nothing to this service counts as a success. `TestKnownBugASupervisorCallsAJobThatItKnowsNothingOfASuccess` is an expected failure.
+Without `--folder`, a command that reported nothing still counted as a success. That was [fixed later](bug-supervise-calls-an-unheard-job-a-success.md).

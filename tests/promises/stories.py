@@ -129,6 +129,7 @@ def torch_faulty(make, draws, policy, **spec):
         job.hosts[slot] = job.new_hosts(1)[0]
     job.train(35 if policy == "stop" else 33, FINISHED)
     job.settle(39, named=[host], ends="screened")
+    job.accepts_doubtful = False
     job.expect(47, "verify", job.verify(), 0)
     job.settle(47, ends="clean")
 
@@ -228,6 +229,30 @@ def earlier_error(make, draws):
     job.record("screen is blind")
     job.train(32, STOPPED)
     job.settle(51, named=[job.fault["host"]])
+
+
+def named_in_another_run(make, draws):
+    """Two runs share hosts, and the second names one. Nothing goes on from either until a proof."""
+    first, second = make(TorchJob, TORCH), make(TorchJob, TORCH)
+    first.train(31, FINISHED)
+    last, host = first.settle(31, ends="screened"), draws.choice(first.hosts)
+    second.hosts, second.fault = first.hosts, {"host": host, "op": "aten::addmm", "steps": [14]}
+    second.train(32, STOPPED)
+    second.settle(39, named=[host])
+    for promise, job in (51, second), (70, first):
+        job.hosts, job.fault = job.new_hosts(3), {}
+        job.expect(promise, "what `resume` recommends", job.resume_point(), None)
+        job.expect(promise, "the exit code of a restart", job.wait(job.launch()), REFUSED)
+    third = make(TorchJob, TORCH, resume=last)
+    third.expect(71, "the exit code of a new run from there", third.wait(third.launch()), REFUSED)
+    second.accepts_doubtful = True
+    second.train(72, FINISHED)
+    second.settle(72, ends="screened")
+    second.accepts_doubtful = False
+    second.expect(72, "what `resume` recommends afterwards", second.resume_point(), None)
+    for job in first, second:
+        job.expect(47, "verify", job.verify(), 0)
+        job.settle(47, ends="clean")
 
 
 def two_hosts(make, draws):
@@ -451,4 +476,5 @@ STORIES = ONCE | {
     "full_spools_and_folder": partial(full_spools, folder_too=True),
     "own_service": own_service,
     "own_service_repairs": own_service_repairs,
+    "named_in_another_run": named_in_another_run,
 }

@@ -83,6 +83,23 @@ def test_a_hidden_write_stops_the_job_and_names_nobody(tmp_path, what):
     assert (got.named, got.suspects, list(got.states)) == (set(), {"h1"}, [1, 2, 3, 4])
 
 
+def write_to_a_replicated_weight(me):
+    """Software on rank 1 changes one bit, through a pointer from before the audit began."""
+    model = DDP(mlp())
+    weight = Outside(of=ctypes.c_int32.from_address(next(model.parameters()).data_ptr()))
+    optimizer = torch.optim.AdamW(model.parameters())
+    for rows in me.steps(model, optimizer, 6):
+        weight["of"].value ^= (me.rank, NOW["step"]) == (1, 5)
+        me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like failing memory")
+def test_nor_does_a_hidden_write_of_one_bit_to_a_replicated_weight(tmp_path):
+    assert not run(tmp_path, write_to_a_replicated_weight).named
+
+
 def one_offs(me, steps, count):
     override("aten::gelu_backward", after=lambda r: me.rank == 1 and once_in(*steps) and flip(r))
     me.train(DDP(mlp()), count=count)
