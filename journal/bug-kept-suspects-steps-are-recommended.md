@@ -5,9 +5,11 @@
 
 **Cause.** The doubt ended with the attempt of the case. A named chip's later attempts were in doubt, but not a suspect's.
 
-**Fix.** Every host reports a checkpoint. When such a report comes from the host of a lone suspect, the judge puts that attempt in doubt.
-The job also notes it in the run's folder, in case that host is cut off. Only the judge knows of a suspect that two verifiers agree against.
+**Fix.** The ledger has [each start's chips and hosts](bug-chip-named-in-another-run-leaves-no-doubt.md), and the judge doubts every later attempt that had a lone suspect's host.
+The job also notes it in the run's folder, in case the case is late. Only the judge knows of a suspect that two verifiers agree against.
 
-**Test.** `tests/torch/test_named_chips.py::test_nor_one_that_a_lone_suspect_has_trained_since`, and the judge's transcript `kept-suspect.txt`.
+A first fix waited for that host's own report of a checkpoint. An independent review found that it missed a host that was cut off, and one that became a suspect only after its reports were in.
 
-**Cost.** One entry for each such attempt, with a new field. After one alarm, every restart of a job on one host needs `verify` or `--accept-doubtful`.
+**Test.** `tests/torch/test_named_chips.py::test_nor_one_that_a_lone_suspect_has_trained_since`, and the judge's transcripts `kept-suspect.txt` and `kept-suspect-found-late.txt`.
+
+**Cost.** After one alarm, every restart of a job on one host needs `verify` or `--accept-doubtful`.

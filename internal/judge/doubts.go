@@ -108,7 +108,7 @@ type doubts struct {
 	// refuted are the steps whose checkpoint a verifier differs from. copied are the checkpoints that have a clean copy.
 	refuted *boundedMap[point, bool]
 	copied  *boundedMap[original, bool]
-	// knowingly are the attempts that trained on a chip that was named already, or on the host of a lone suspect.
+	// knowingly are the attempts that trained on a chip that was named already.
 	knowingly spans
 	// suspected has the last attempt in which each chip was a lone suspect.
 	suspected map[chipKey]uint32
@@ -138,7 +138,7 @@ func validateDoubts(file *pb.CaseFile) error {
 	}
 	for _, d := range file.Doubts {
 		at := pointOf(file.Work)
-		if d.Open || d.Kept || pointOf(d.At) != at || d.FirstAttempt == 0 || d.FirstAttempt > at.attempt || pointOf(d.LastPassedSample).compare(at) > 0 {
+		if d.Open || pointOf(d.At) != at || d.FirstAttempt == 0 || d.FirstAttempt > at.attempt || pointOf(d.LastPassedSample).compare(at) > 0 {
 			return errors.New("a doubt must be about the steps that came before its case")
 		}
 		if err := validateChip(d.Chip); err != nil {
@@ -153,7 +153,7 @@ func validateFailedSample(r *pb.Report) error {
 	if d == nil {
 		return nil
 	}
-	if !d.Open || d.Kept || d.At.GetAttempt() == 0 || d.At.Attempt > r.Lineage.Attempt || d.LastPassedSample == nil || pointOf(d.LastPassedSample).compare(pointOf(d.At)) > 0 {
+	if !d.Open || d.At.GetAttempt() == 0 || d.At.Attempt > r.Lineage.Attempt || d.LastPassedSample == nil || pointOf(d.LastPassedSample).compare(pointOf(d.At)) > 0 {
 		return errors.New("a failed sample must be an open doubt about the steps that came before it")
 	}
 	return validateChip(d.Chip)
@@ -202,43 +202,19 @@ func (ds *doubts) suspect(c *pb.Case) (news bool) {
 	return news
 }
 
-func keptSpan(d *pb.Doubt) span {
-	s := namedSpan("", d.At.GetAttempt(), d.At.GetAttempt())
-	s.reason = "host " + d.Chip.Host + " worked on it, and was the only suspect of an earlier error"
-	return s
-}
-
-// lastSuspected returns the last attempt in which a host had a lone suspect, or 0.
-func (j *Judge) lastSuspected(host string) (last uint32) {
+// suspectedHosts returns the hosts that had a lone suspect, each with an attempt in which it did, the oldest known.
+func (j *Judge) suspectedHosts() map[string]uint32 {
+	since := map[string]uint32{}
+	note := func(host string, attempt uint32) { since[host] = min(attempt, cmp.Or(since[host], attempt)) }
 	for chip, attempt := range j.doubts.suspected {
-		if chip.host == host {
-			last = max(last, attempt)
-		}
+		note(chip.host, attempt)
 	}
 	for _, d := range j.Dissents() {
-		if d.Confirmed && OnOneHost(d.Suspects) && d.Suspects[0].Host == host {
-			last = max(last, d.At.Attempt)
+		if d.Confirmed && OnOneHost(d.Suspects) {
+			note(d.Suspects[0].Host, d.At.Attempt)
 		}
 	}
-	return last
-}
-
-// newDoubtsIn returns the doubts that a record would add to the ledger. Every host reports a checkpoint, so that
-// shows whether a lone suspect was kept in the job.
-func (j *Judge) newDoubtsIn(ev *pb.Evidence) []*pb.Doubt {
-	all := slices.Clone(doubtsIn(ev))
-	if r := ev.GetReport(); r.GetCheckpoint() != nil && (r.Lineage.Grade == pb.Grade_sampled || r.Lineage.Grade == pb.Grade_screened) {
-		all = append(all, &pb.Doubt{Chip: ev.Sender, At: &pb.Point{Attempt: r.Lineage.Attempt}, Kept: true})
-	}
-	return slices.DeleteFunc(all, j.knowsDoubt)
-}
-
-func (j *Judge) knowsDoubt(d *pb.Doubt) bool {
-	if !d.Kept {
-		return !j.doubts.isNew(d)
-	}
-	last := j.lastSuspected(d.Chip.Host)
-	return last == 0 || last >= d.At.Attempt || j.doubts.knowingly.cover(keptSpan(d))
+	return since
 }
 
 // doubtsIn returns a case file's doubts, a report's failed sample, or its dissent as a doubt without a chip.
@@ -266,17 +242,20 @@ func (ds *doubts) isNew(d *pb.Doubt) bool {
 	return !known || d.FirstAttempt < first || d.LastPassedSample != nil && (len(open) > 0 || !ds.missed.cover(missedSpan(d)))
 }
 
-// holdDoubts keeps a record's new doubts. One host's word is enough, since it errs on the safe side. Those that
+// hold keeps a record's new doubts. One host's word is enough, since it errs on the safe side. Those that
 // do not fit come again, because their record is not settled.
-func (j *Judge) holdDoubts(ev *pb.Evidence) {
-	ds, all := &j.doubts, j.newDoubtsIn(ev)
-	ds.held = append(ds.held, all[:min(len(all), maxDoubtedChips-len(ds.held))]...)
+func (ds *doubts) hold(ev *pb.Evidence) {
+	for _, d := range doubtsIn(ev) {
+		if ds.isNew(d) && len(ds.held) < maxDoubtedChips {
+			ds.held = append(ds.held, d)
+		}
+	}
 }
 
 // proposeDoubts comes before the cases, so that whoever sees a verdict is no longer offered what it withdraws.
 func (j *Judge) proposeDoubts(p *proposal) {
 	ds, proposed := &j.doubts, map[chipKey]bool{}
-	ds.held = slices.DeleteFunc(ds.held, j.knowsDoubt)
+	ds.held = slices.DeleteFunc(ds.held, func(d *pb.Doubt) bool { return !ds.isNew(d) })
 	for _, d := range ds.held {
 		if chip := keyOfChip(d.Chip); !proposed[chip] { // Several hosts send the same case file.
 			proposed[chip] = true
@@ -291,8 +270,6 @@ func (j *Judge) applyToDoubts(e *pb.Entry) {
 	switch d, c := e.GetDoubt(), e.GetCertificate(); {
 	case d != nil && d.Chip == nil:
 		ds.recordDissent(d, e.Time)
-	case d.GetKept():
-		from.attempt, ds.knowingly = d.At.GetAttempt(), ds.knowingly.with(keptSpan(d))
 	case d.GetOpen() && len(ds.open) < maxSpans:
 		ds.open = append(ds.open, missedSpan(d))
 	case d.GetOpen(): // There is no room to keep it apart, so it stands until it is proved.
@@ -321,9 +298,7 @@ func (j *Judge) applyToDoubts(e *pb.Entry) {
 			return
 		}
 	case e.Launch != nil:
-		if !j.launches.apply(e) {
-			return
-		}
+		j.launches.apply(e)
 	case e.GetVerdict() == nil:
 		return
 	}
@@ -411,7 +386,7 @@ func (j *Judge) stepsOfFaultyChips() spans {
 			all = all.with(suspectSpan(d.Suspects[0].Name, 0, d.At.Attempt))
 		}
 	}
-	return append(all, j.launches.inDoubt()...)
+	return slices.Concat(all, j.launches.inDoubt(), j.launches.onSuspects(j.suspectedHosts()))
 }
 
 // heeding yields the checkpoints with the doubt that they would have if the ledger had the notes.

@@ -90,7 +90,7 @@ func (j *Judge) Submit(ev *pb.Evidence) error {
 
 func (j *Judge) take(ev *pb.Evidence) {
 	j.updateProgress(ev)
-	j.holdDoubts(ev)
+	j.doubts.hold(ev)
 	j.launches.hold(ev.Launch)
 	switch {
 	case j.recorded(ev):
@@ -105,7 +105,7 @@ func (j *Judge) take(ev *pb.Evidence) {
 // delete it. Otherwise the agent must send it again later.
 func (j *Judge) Settled(ev *pb.Evidence) bool {
 	return len(j.checkpoints.disputesDue) == 0 && j.recorded(ev) &&
-		(j.isSingleHostReport(ev) || len(j.newDoubtsIn(ev)) == 0 && !j.launches.isNew(ev.Launch))
+		(j.isSingleHostReport(ev) || !slices.ContainsFunc(doubtsIn(ev), j.doubts.isNew) && !j.launches.isNew(ev.Launch))
 }
 
 // recorded reports whether a record would tell the ledger nothing new.

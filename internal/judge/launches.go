@@ -14,9 +14,9 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-// A chip that is named in any run puts in doubt each launch that had it before its repair. So a job's reports
-// list its chips, and the ledger has them ahead of the certificate. One host's word is enough, since it errs on
-// the safe side.
+// A chip that is named in any run puts in doubt each launch that had it before its repair, and a lone suspect
+// each later one that had its host. So a job's reports list its chips, and the ledger has them ahead of the
+// certificate. One host's word is enough, since it errs on the safe side.
 
 const (
 	chipIDBytes = 16
@@ -125,8 +125,8 @@ func (j *Judge) proposeLaunches(p *proposal) {
 	}
 }
 
-// apply takes in an entry's launch, and reports whether that can change any Doubt.
-func (ls *launches) apply(e *pb.Entry) bool {
+// apply takes in an entry's launch.
+func (ls *launches) apply(e *pb.Entry) {
 	first, ids := e.Launch.FirstAttempt, idsIn(e.Launch)
 	i, found := ls.find(first)
 	if !found {
@@ -150,7 +150,6 @@ func (ls *launches) apply(e *pb.Entry) bool {
 		ls.lookAgain(oldest)
 		ls.all, total = slices.Delete(ls.all, 1, 2), total+len(oldest.chips)
 	}
-	return ls.everInDoubt
 }
 
 // look sees whether some of a launch's chips are faulty. It keeps the first name, so that all nodes give the same.
@@ -170,14 +169,44 @@ func (ls *launches) lookAgain(l *launch) {
 	ls.look(l, l.chips)
 }
 
+// lastAttempt returns the last attempt that a launch may have had.
+func (ls *launches) lastAttempt(i int) uint32 {
+	if i+1 < len(ls.all) {
+		return ls.all[i+1].first - 1
+	}
+	return math.MaxUint32
+}
+
 // inDoubt returns the steps of the launches that had a faulty chip.
 func (ls *launches) inDoubt() (steps spans) {
 	for i, l := range ls.all {
-		if last := uint32(math.MaxUint32); l.faulty != "" {
-			if i+1 < len(ls.all) {
-				last = ls.all[i+1].first - 1
+		if l.faulty != "" {
+			steps = append(steps, namedSpan(l.faulty, l.first, ls.lastAttempt(i)))
+		}
+	}
+	return steps
+}
+
+// onSuspects returns the steps that hosts took part in after the attempt in which each was a lone suspect.
+func (ls *launches) onSuspects(suspectedIn map[string]uint32) (steps spans) {
+	if len(suspectedIn) == 0 {
+		return nil
+	}
+	names := map[uint64]string{}
+	for host := range suspectedIn {
+		names[IDOf(host, "").Host] = host
+	}
+	for i, l := range ls.all {
+		earliest := ""
+		for _, id := range l.chips {
+			if host := names[id.Host]; host != "" && (earliest == "" || suspectedIn[host] < suspectedIn[earliest]) {
+				earliest = host
 			}
-			steps = append(steps, namedSpan(l.faulty, l.first, last))
+		}
+		if last := ls.lastAttempt(i); earliest != "" && suspectedIn[earliest] < last {
+			s := namedSpan("", max(l.first, suspectedIn[earliest]+1), last)
+			s.reason = "host " + earliest + " worked on it, and was the only suspect of an earlier error"
+			steps = append(steps, s)
 		}
 	}
 	return steps

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strconv"
@@ -27,6 +28,7 @@ import (
 //	report at= from= [grade=] [after=(ATTEMPT/STEP,…)] [path=] [hosts=] [counted=] [reader=] [torn] [not-deterministic]
 //	       [bad=ATTEMPT/STEP] the first bad step   [unsaved] without a checkpoint   [dissent=ATTEMPT/STEP [of-checkpoint]]
 //	       [failed=ATTEMPT/STEP passed=ATTEMPT/STEP]   with an open doubt about a sample of h2w0
+//	       [began=ATTEMPT on=(CHIP,…)]   with the first attempt and the chips of its launch
 //	failover        a new node takes over from the ledger
 //	resend          the agents send what they still have
 //	named-elsewhere chip=
@@ -164,6 +166,9 @@ func (s *session) play(t *testing.T, d *datadriven.TestData) string {
 		records := reported(r, args["from"]...)
 		for _, record := range records {
 			record.RelayedFor = args["for"]
+			if d.HasArg("began") {
+				record.Launch = launchOn(number(arg("began", "")), args["on"])
+			}
 		}
 		entries = s.send(records...)
 	case "resend":
@@ -226,6 +231,9 @@ func describe(e *pb.Entry) string {
 	case *pb.Entry_Halt:
 		return "HALT" + because(body.Halt.Reason)
 	}
+	if e.Launch != nil {
+		return "launch"
+	}
 	return kindOf(e)
 }
 
@@ -250,6 +258,15 @@ func chipNamed(text string) *pb.Chip {
 	}
 	host, _, _ := strings.Cut(name, "w")
 	return &pb.Chip{Host: host, Name: name, Serial: serial}
+}
+
+func launchOn(firstAttempt uint32, names []string) *pb.Launch {
+	l := &pb.Launch{FirstAttempt: firstAttempt}
+	for _, name := range names {
+		id := IDOf(chipNamed(name).Host, chipNamed(name).Serial)
+		l.Chips = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(l.Chips, id.Serial), id.Host)
+	}
+	return l
 }
 
 func parseClaims(work *pb.Work, lines string) (claims []*pb.Claim) {

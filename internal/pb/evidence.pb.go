@@ -873,10 +873,8 @@ type Doubt struct {
 	LastPassedSample *Point `protobuf:"bytes,4,opt,name=last_passed_sample,json=lastPassedSample,proto3" json:"last_passed_sample,omitempty"`
 	// The sample of the chip's work has failed, but no replay has shown yet whether the chip or its
 	// auditor erred. `last_passed_sample` is the older of theirs. The case's own doubts replace this one.
-	Open    bool     `protobuf:"varint,70,opt,name=open,proto3" json:"open,omitempty"`
-	Dissent *Dissent `protobuf:"bytes,20,opt,name=dissent,proto3" json:"dissent,omitempty"`
-	// The chip's host had a lone suspect, and has trained again in the attempt of `at`. Only the judge sets it.
-	Kept          bool `protobuf:"varint,21,opt,name=kept,proto3" json:"kept,omitempty"`
+	Open          bool     `protobuf:"varint,70,opt,name=open,proto3" json:"open,omitempty"`
+	Dissent       *Dissent `protobuf:"bytes,20,opt,name=dissent,proto3" json:"dissent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -951,13 +949,6 @@ func (x *Doubt) GetDissent() *Dissent {
 		return x.Dissent
 	}
 	return nil
-}
-
-func (x *Doubt) GetKept() bool {
-	if x != nil {
-		return x.Kept
-	}
-	return false
 }
 
 // Dissent describes a difference between a run and its proof. A verifier cannot show that it had the
@@ -1856,15 +1847,14 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\bsuspects\x18\x03 \x03(\v2\x11.replayaudit.ChipR\bsuspects\x12\x12\n" +
 	"\x04note\x18\x04 \x01(\tR\x04note\x12'\n" +
 	"\x05links\x18\x0f \x03(\v2\x11.replayaudit.LinkR\x05links\x12*\n" +
-	"\x06doubts\x18< \x03(\v2\x12.replayaudit.DoubtR\x06doubts\"\x91\x02\n" +
+	"\x06doubts\x18< \x03(\v2\x12.replayaudit.DoubtR\x06doubts\"\xfd\x01\n" +
 	"\x05Doubt\x12%\n" +
 	"\x04chip\x18\x01 \x01(\v2\x11.replayaudit.ChipR\x04chip\x12\"\n" +
 	"\x02at\x18\x02 \x01(\v2\x12.replayaudit.PointR\x02at\x12#\n" +
 	"\rfirst_attempt\x18\x03 \x01(\rR\ffirstAttempt\x12@\n" +
 	"\x12last_passed_sample\x18\x04 \x01(\v2\x12.replayaudit.PointR\x10lastPassedSample\x12\x12\n" +
 	"\x04open\x18F \x01(\bR\x04open\x12.\n" +
-	"\adissent\x18\x14 \x01(\v2\x14.replayaudit.DissentR\adissent\x12\x12\n" +
-	"\x04kept\x18\x15 \x01(\bR\x04kept\"\xd0\x01\n" +
+	"\adissent\x18\x14 \x01(\v2\x14.replayaudit.DissentR\adissent\"\xd0\x01\n" +
 	"\aDissent\x12(\n" +
 	"\x05since\x18\x01 \x01(\v2\x12.replayaudit.PointR\x05since\x12-\n" +
 	"\bsuspects\x18\x02 \x03(\v2\x11.replayaudit.ChipR\bsuspects\x12/\n" +

@@ -157,22 +157,20 @@ class CaseFile(_message.Message):
     def __init__(self, work: _Optional[_Union[Work, _Mapping]] = ..., claims: _Optional[_Iterable[_Union[Claim, _Mapping]]] = ..., suspects: _Optional[_Iterable[_Union[Chip, _Mapping]]] = ..., note: _Optional[str] = ..., links: _Optional[_Iterable[_Union[Link, _Mapping]]] = ..., doubts: _Optional[_Iterable[_Union[Doubt, _Mapping]]] = ...) -> None: ...
 
 class Doubt(_message.Message):
-    __slots__ = ("chip", "at", "first_attempt", "last_passed_sample", "open", "dissent", "kept")
+    __slots__ = ("chip", "at", "first_attempt", "last_passed_sample", "open", "dissent")
     CHIP_FIELD_NUMBER: _ClassVar[int]
     AT_FIELD_NUMBER: _ClassVar[int]
     FIRST_ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     LAST_PASSED_SAMPLE_FIELD_NUMBER: _ClassVar[int]
     OPEN_FIELD_NUMBER: _ClassVar[int]
     DISSENT_FIELD_NUMBER: _ClassVar[int]
-    KEPT_FIELD_NUMBER: _ClassVar[int]
     chip: Chip
     at: Point
     first_attempt: int
     last_passed_sample: Point
     open: bool
     dissent: Dissent
-    kept: bool
-    def __init__(self, chip: _Optional[_Union[Chip, _Mapping]] = ..., at: _Optional[_Union[Point, _Mapping]] = ..., first_attempt: _Optional[int] = ..., last_passed_sample: _Optional[_Union[Point, _Mapping]] = ..., open: _Optional[bool] = ..., dissent: _Optional[_Union[Dissent, _Mapping]] = ..., kept: _Optional[bool] = ...) -> None: ...
+    def __init__(self, chip: _Optional[_Union[Chip, _Mapping]] = ..., at: _Optional[_Union[Point, _Mapping]] = ..., first_attempt: _Optional[int] = ..., last_passed_sample: _Optional[_Union[Point, _Mapping]] = ..., open: _Optional[bool] = ..., dissent: _Optional[_Union[Dissent, _Mapping]] = ...) -> None: ...
 
 class Dissent(_message.Message):
     __slots__ = ("since", "suspects", "verifiers", "result", "of_checkpoint")
