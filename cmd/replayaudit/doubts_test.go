@@ -161,6 +161,26 @@ func TestASupervisorRestartsAJobWhoseCheckpointsAreWithdrawn(t *testing.T) {
 	awaitStart(paths[20])
 }
 
+func TestASupervisorCallsNoDoubtfulResultASuccess(t *testing.T) {
+	t.Parallel()
+	for option, code := range map[string]int{"--accept-doubtful=false": exitFinding, "--accept-doubtful": 0} {
+		c, gate := startCluster(t, 1), filepath.Join(t.TempDir(), "gate")
+		supervisor := command("supervise", "run", c.service[1:], "--hosts=h0,h1,h2", "--need=3", "--settle=0s", option, "--",
+			"sh", "-c", `touch "$0"; while [ -e "$0" ]; do sleep 0.1; done`, gate)
+		var said strings.Builder
+		supervisor.Stderr = &said
+		fixture.Must(t, supervisor.Start())
+		fixture.Eventually(t, "the job starts", func() bool { _, err := os.Stat(gate); return err == nil })
+		c.certifyOn("run", 1, time.Now(), fixture.Chip("other", 2))
+		c.write(fixture.Inquest("other", 25, 2)...)
+		c.awaitVerdict(0, "other")
+		fixture.Must(t, os.Remove(gate))
+		if err := supervisor.Wait(); supervisor.ProcessState.ExitCode() != code || !strings.Contains(said.String(), "h2w0 worked on it") {
+			t.Errorf("with %s it ended with %v, and said:\n%s", option, err, &said)
+		}
+	}
+}
+
 func TestTheDashboardShowsDoubtsAndNamedChipsInUse(t *testing.T) {
 	t.Parallel()
 	p, c := openBrowser(t), startCluster(t, 1)

@@ -68,7 +68,7 @@ type start struct {
 	withdrawn     bool     // resume is withdrawn, and was accepted all the same.
 }
 
-// Run supervises the job until it succeeds, untainted and with none of its hosts named, and then returns nil.
+// Run supervises the job until it succeeds, with no taint, doubt or named host, and then returns nil.
 // It returns an error when a person is needed: too few hosts are left, too many were removed, there is
 // nowhere to resume from, or the job keeps failing.
 func Run(ctx context.Context, c Config) error {
@@ -191,8 +191,21 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 			p.Step, p.Attempt, cmp.Or(c.Folder, c.Run))
 	}
 	<-verified
-	err = cmp.Or(err, unproved)
+	err = cmp.Or(err, unproved, c.doubtAbout(before, status))
 	return err == nil, err
+}
+
+// doubtAbout says why the checkpoints of a job that has ended are not recommended, unless that is accepted.
+func (c Config) doubtAbout(before, now *api.RunStatus) error {
+	d := now.GetDoubtful()
+	if d == nil || now.FullName == before.GetFullName() && d.Newest.Attempt <= before.GetAttempt() {
+		return nil
+	}
+	if c.AcceptDoubtful {
+		c.Log.Warn("accepting a result in doubt", "path", d.Newest.Path, "doubt", d.Newest.Doubt)
+		return nil
+	}
+	return fmt.Errorf("the job ended, but its checkpoint of step %d is in doubt: %s.\n    %s", d.Newest.Step, d.Newest.Doubt, client.WaysOn(d))
 }
 
 // hasHeard reports whether the service knows what a job did, given the run's status before it and now. If it has

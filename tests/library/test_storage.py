@@ -15,6 +15,7 @@ from replayaudit.evidence_pb2 import (
     Evidence,
     Feedback,
     Grade,
+    Launch,
     Point,
     Report,
     Work,
@@ -75,6 +76,14 @@ def test_a_newer_progress_report_replaces_the_last(tmp_path):
     for step in range(5):
         mine.report(Report(lineage=Lineage(step=step)))
     assert [e.report.lineage.step for e in records(tmp_path)] == [4]
+
+
+def test_but_not_the_last_of_an_earlier_launch(tmp_path):
+    """It may be the only record of a chip that was lost before any checkpoint."""
+    mine = spool.Spool(tmp_path, "run", Chip(name="c"), "")
+    for step, first in enumerate([1, 1, 2, 2]):
+        mine.report(Report(lineage=Lineage(step=step)), launch=Launch(first_attempt=first))
+    assert [e.report.lineage.step for e in records(tmp_path)] == [1, 3]
 
 
 def test_a_lost_case_file_is_spooled_again_until_something_later_is_certified(tmp_path):

@@ -80,6 +80,7 @@ class Spool:
         self._claim_log = folder / "claims" / f"{run}.{chip.name.replace('/', '_')}.log"
         self._open_log: io.FileIO | None = None
         self._last_progress: Path | None = None
+        self._last_launch: Launch | None = None  # in that report
         self._agents: dict[Path, subprocess.Popen[bytes]] = {}  # by the folder that each ships
         self._agentless: set[Path] = set()
         self._overflow: Path | None = None
@@ -155,7 +156,7 @@ class Spool:
     def report(
         self, report: Report, relayed_for: Sequence[str] = (), launch: Launch | None = None
     ) -> None:
-        """Queues a report. A progress report replaces the previous one, if that is still unsent."""
+        """Queues a report. A progress report replaces an unsent one of the same launch."""
         progress = not any(map(report.HasField, ("checkpoint", "dissent", "failed_sample")))
         if not progress and report.lineage.grade != Grade.tainted:
             self._repeat_case_files()
@@ -164,11 +165,12 @@ class Spool:
         with self._lock:
             path = self._write(evidence, limit, keep=not progress or report.ended)
             if path and progress:
-                if self._last_progress:
+                if self._last_progress and self._last_launch in (None, launch):
                     with contextlib.suppress(OSError):
                         self._last_progress.unlink()
                 # Keep an attempt's final report, since the next attempt's reports do not repeat it.
                 self._last_progress = None if report.ended else path
+                self._last_launch = launch
             self.ensure_agent()
 
     def drain(self) -> None:
