@@ -7,11 +7,12 @@
 **Fix.** The workers and the judge name an end only if its host and one other explain all remembered links. A relay's case file now lists them all.
 
 We first put the remaining chance at 2/n² for n hosts. A simulation showed that to be far too low: it counts only the first three faults, in one direction. Most false namings came from
-the allowance for one other host, which excused the very faults that pointed to the network. [Probes](bug-random-message-faults-miss-the-deadline.md) made it worse, as they bring more faults. So there are three more rules, in the workers:
+the allowance for one other host, which excused the very faults that pointed to the network. [Probes](bug-random-message-faults-miss-the-deadline.md) made it worse, as they bring more faults. So there are four more rules, in the workers:
 
 - A probe repeats the whole exchange, so the suspects' share of the traffic does not grow.
 - Once a probe has been damaged, up to 64 other chips send and receive through each other. That triples the traffic that avoids the suspects.
 - From then on, faults elsewhere are put down to a second host only if they single out a chip too. Otherwise no witness is called, and the judge can name nobody.
+- And naming then [takes five faults](bug-probes-get-a-healthy-chip-named-more-often.md).
 
 An independent review found that most of what was left came from forgetting: a network that had shown itself got a new chance every 20,000 steps. So while every host leaves at least two faults unexplained,
 links are kept for 100,000 steps. Only those of the last 20,000 get relays.
@@ -34,20 +35,19 @@ a healthy one: first without probes and those rules, and then with them. Both ha
 
 | faulty | steps for each fault | steps | 4 hosts | 8 hosts | 16 hosts |
 |---|---|---|---|---|---|
-| a chip | 5,000 | 20,000 | 76.3%, 96.6% | 76.3%, 96.6% | 76.3%, 96.6% |
-| two chips | 2,500 | 20,000 | 0.0%, 0.0% | 54.2%, 97.8% | 53.6%, 98.0% |
-| the network | 10 | 200 | 45.6%, 9.6% | 14.4%, 2.6% | 3.4%, 0.5% |
-| the network | 5,000 | 100,000 | 47.7%, 9.8% | 16.1%, 2.6% | 4.1%, 0.5% |
-| the network | 10,000 | 100,000 | 46.8%, 11.1% | 12.8%, 2.5% | 3.6%, 0.4% |
-| the network | 20,000 | 100,000 | 17.7%, 12.5% | 3.7%, 2.8% | 1.3%, 0.3% |
-| the network | 100,000 | 100,000 | 0.1%, 1.0% | 0.0%, 0.2% | 0.0%, 0.0% |
+| a chip | 5,000 | 20,000 | 76.3%, 93.4% | 76.3%, 93.4% | 76.3%, 93.4% |
+| two chips | 2,500 | 20,000 | 0.0%, 0.0% | 54.2%, 96.7% | 53.6%, 96.4% |
+| the network | 10 | 200 | 45.6%, 1.7% | 14.4%, 0.6% | 3.4%, 0.1% |
+| the network | 5,000 | 100,000 | 47.7%, 1.7% | 16.1%, 0.6% | 4.1%, 0.1% |
+| the network | 10,000 | 100,000 | 46.8%, 2.9% | 12.8%, 0.7% | 3.6%, 0.1% |
+| the network | 20,000 | 100,000 | 17.7%, 3.6% | 3.7%, 0.6% | 1.3%, 0.1% |
+| the network | 100,000 | 100,000 | 0.1%, 0.3% | 0.0%, 0.1% | 0.0%, 0.0% |
 
-Without the longer memory, the network's row for 5,000 steps was 88.7% and 22.1% on 4 hosts, 41.1% and 15.9% on 8, and 11.6% and 2.7% on 16. Its row for 20,000 was 19.3% and 21.3% on 4 hosts. The chips' rows were the same.
+Without the longer memory, the first figures in the network's row for 5,000 steps were 88.7%, 41.1% and 11.6%. The chips' rows were the same.
 
-A network that errs very rarely frames a chip more often than without probes. Whatever brings a chip's third fault sooner brings the network's on the same links sooner too, and so rare a fault
-would show elsewhere only under many times the job's own traffic. [Two faulty chips among four hosts](bug-two-chips-that-damage-messages-among-four-hosts-are-never-named.md) are never named.
+The last row is too small for 1,000 jobs. On 4 hosts, 100,000 jobs gave 0.22% and 0.18%; on 8, 30,000 gave 0.04% and 0.05%, which is one job more.
+[Two faulty chips among four hosts](bug-two-chips-that-damage-messages-among-four-hosts-are-never-named.md) are never named.
 
 We also tried probing for only 2,500 steps, which names 94% of faulty chips in time and spares few healthy ones. And we tried excusing a stray fault once the suspect had three newer ones, which nearly doubled the false namings.
 
-On 4 hosts, detours from the first fault on took 10.5% to 8% at one fault in 10 steps, but would slow every job that has one stray fault. Waiting for one more fault after a damaged probe took it to 5.5%,
-and 1.0% to 0.5% for the rarest faults. It named 95.8% of faulty chips in time, and would end the promise that a third fault names the chip.
+On 4 hosts, and before the rule of five faults, detours from the first fault on took 10.5% to 8% at one fault in 10 steps, but would slow every job that has one stray fault.

@@ -5,10 +5,10 @@
 **Cause.** Naming takes three faults, and the job only waited for the next.
 
 **Fix.** For 5,000 steps after a link is accused, the job repeats each sound step's exchange three times, through the relays. These *probes* train nothing. A damaged one accuses its link like any other message,
-and the job goes on in a new attempt, so it taints nothing. Probes end once the chip is named, or two hosts no longer explain the links. Naming still takes three links.
-In `bench/links.py`, 97% of such chips are now named in time. [The table](bug-faulty-switch-gets-a-healthy-chip-named.md#the-rate) also shows what probes do to a faulty network.
+and the job goes on in a new attempt, so it taints nothing. Probes end once the chip is named, or two hosts no longer explain the links. Naming still takes three links, and [five faults](bug-probes-get-a-healthy-chip-named-more-often.md) once a probe has been damaged.
+In `bench/links.py`, 93% of such chips are now named in time. [The table](bug-faulty-switch-gets-a-healthy-chip-named.md#the-rate) also shows what probes do to a faulty network.
 
-**What is still open.** The other 3%, of which 1.8% have no fault at all in that time. And probes help only with faults that follow traffic. For others there is no sound fix. After one fault, a bad sender, a bad cable and a bad receiver have left the same record.
+**What is still open.** The other 7%, of which 1.8% have no fault at all in that time. And probes help only with faults that follow traffic. For others there is no sound fix. After one fault, a bad sender, a bad cable and a bad receiver have left the same record.
 After two, so have one bad chip and two bad peers. If the faults strike one pair alone, no third host ever sees one. A rule that names on such records
 names a healthy chip in one of those worlds, so we never name on fewer links.
 

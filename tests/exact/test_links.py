@@ -222,7 +222,7 @@ def test_a_chip_that_damages_both_ways_is_named_by_its_fourth_fault(tmp_path, se
 
 def test_a_chip_whose_faults_follow_its_traffic_is_named_in_time(tmp_path, service, monkeypatch):
     """Promise 3 in small: 20 steps' ordinary traffic brings two faults, and a third is near."""
-    sent, due = [0, 0], [3, 12, 23, 26]  # bytes in the first step and in all; in steps' traffic
+    sent, due = [0, 0], [3, 12, 23, 26, 33]  # bytes in step 1 and in all; in steps' traffic
 
     def by_traffic(group, outgoing, _):
         if group.rank != 2 or not outgoing:
@@ -279,7 +279,7 @@ def damage_probes(monkeypatch, steps):
 def test_a_damaged_probe_names_its_chip_and_spoils_nothing(
     tmp_path, service, fault_free, monkeypatch, policy
 ):
-    damage_probes(monkeypatch, [5, 9])
+    damage_probes(monkeypatch, [5, 6, 8, 9])
     run, named = judged(tmp_path, service, on_named=policy)
     assert named == [("h1w0", 10)]
     assert set(service.grades(run.name).values()) == {"clean"}
@@ -290,7 +290,20 @@ def test_a_damaged_probe_names_its_chip_and_spoils_nothing(
         assert max(run.grades) == 9
 
 
-@pytest.mark.parametrize(("hosts", "faults", "last"), [(4, [], 6), (4, [3, 4], 4), (3, [], 0)])
+def test_probes_that_draw_a_networks_faults_to_one_chip_get_it_named_no_sooner(
+    tmp_path, service, monkeypatch
+):
+    """Without probes this job would have had one fault. With them it has four, on three links."""
+    damage_probes(monkeypatch, [4, 6, 8])
+    run, named = judged(tmp_path, service, workers_per_host=1, on_named="repair")
+    assert len({receiver for _, _, receiver in accused(run)}) == 3
+    assert len(accused(run)) == 4
+    assert not named
+
+
+@pytest.mark.parametrize(
+    ("hosts", "faults", "last"), [(4, [], 6), (4, [3, 4, 5, 6], 6), (3, [], 0)]
+)
 def test_probes_end_when_they_find_nothing_or_can_name_nobody(
     tmp_path, monkeypatch, hosts, faults, last
 ):

@@ -26,6 +26,9 @@ NETWORK_REMEMBERED_STEPS = 100_000
 #: nothing. So a fault that follows the traffic comes again sooner.
 PROBED_STEPS = 5_000
 PROBES = 3
+#: Probes bring a faulty network's errors sooner too. So once one is damaged, naming takes this many
+#: faults. With fewer, probes would get more healthy chips named than a job without them.
+FAULTS_WITH_PROBES = 5
 #: See `AccusedLinks.routes`. In a larger job, few of a network's faults strike one chip anyway.
 MAX_DETOURS = 64
 MAX_LINKS = 4096
@@ -103,7 +106,7 @@ def _two_hosts_explain(host: str, links: Iterable[Link]) -> bool:
 
 
 def _scattered(links: Iterable[Link]) -> bool:
-    """Whether every host leaves at least two faults unexplained. One fault may strike many links."""
+    """Whether every host leaves two or more faults unexplained. A fault may strike many links."""
     explaining: dict[tuple[int, int], set[str]] = {}
     for link in links:
         hosts = {link.sender.host, link.receiver.host}
@@ -155,12 +158,15 @@ def singled_out(links: Sequence[Link], named: Collection[str]) -> Chip | None:
 def stands_out(links: Sequence[Link], named: Collection[str]) -> Chip | None:
     """Like `singled_out`, but stricter once a probe has been damaged.
 
-    The faults then follow the traffic, as a faulty network's do, and more will come soon. So faults
-    elsewhere are put down to a second faulty host only if the newest singles out a chip too.
+    The faults then follow the traffic, as a faulty network's do, and more will come soon. So it
+    waits for more of them. And faults elsewhere are put down to a second faulty host only if the
+    newest singles out a chip too.
     """
     chip, open_links = singled_out(links, named), _unexplained(links, named)
     if not (chip and any(link.in_probe for link in open_links)):
         return chip
+    if len({_order(x.at) for x in open_links if chip in _ends(x)}) < FAULTS_WITH_PROBES:
+        return None
     elsewhere = [x for x in open_links if all(end.host != chip.host for end in _ends(x))]
     newest = max(elsewhere, key=lambda link: _order(link.at), default=None)
     return chip if newest is None or singled_out([newest, *links], named) else None
@@ -248,18 +254,23 @@ class AccusedLinks:
     def accuse(self, world: World, links: Sequence[Link]) -> None:
         """Adds newly damaged links.
 
-        It keeps each link's newest record, and few of a named chip's.
+        It keeps each link's newest record, or as many as `stands_out` counts once a probe has been
+        damaged, and few of a named chip's.
         """
-        newest: dict[tuple[str, str], Link] = {}
-        counts: Counter[str] = Counter()
-        for link in reversed(links):
-            newest.setdefault((link.sender.serial, link.receiver.serial), link)
-        for link in reversed(self._links):
+        every = [*self._links, *links]
+        probed = any(link.in_probe for link in _unexplained(every, world.named))
+        kept: list[Link] = []
+        records, counts = Counter[tuple[str, str]](), Counter[str]()
+        for age, link in enumerate(reversed(every)):
             pair = link.sender.serial, link.receiver.serial
-            counts.update(serial for serial in pair if serial in world.named)
-            if all(counts[serial] <= 2 for serial in pair):
-                newest.setdefault(pair, link)
-        self._keep(world, list(reversed(newest.values()))[-MAX_LINKS:])
+            if age >= len(links):
+                counts.update(serial for serial in pair if serial in world.named)
+            if records[pair] < (FAULTS_WITH_PROBES if probed else 1) and all(
+                counts[serial] <= 2 for serial in pair
+            ):
+                records[pair] += 1
+                kept.append(link)
+        self._keep(world, kept[:MAX_LINKS][::-1])
         self._choose_at_step = 0
 
     def evidence_for(self, link: Link, named: Collection[str]) -> list[Link]:
