@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import contextvars
 import ctypes
 import faulthandler
 import gc
@@ -12,11 +13,12 @@ import signal
 import sys
 import threading
 import time
+import weakref
 from collections import UserList
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from functools import partial
-from types import ModuleType
+from functools import cache, lru_cache, partial
+from types import MappingProxyType, ModuleType
 
 import numpy as np
 import pytest
@@ -435,7 +437,7 @@ def counter():
     return count
 
 class Meter:
-    __slots__ = "calls", "lock"
+    __slots__ = "calls", "lock", "__weakref__"
     everyones = 0
 
     def __init__(self):
@@ -488,6 +490,49 @@ def counts_in_a_library(me):
 
 def test_a_sample_adds_to_no_count_in_a_library(tmp_path):
     keeps_its_bits(tmp_path, counts_in_a_library, ranks=2)
+
+
+def counts_behind_a_reference(me):
+    """No code names them: only a hook, a cache or the like leads there."""
+    model, meter_class = DDP(mlp()), library().Meter
+    weight, layer, meters = model.module[0].weight, model.module[2], []
+
+    def new():
+        meters.append(meter_class())
+        return meters[-1]
+
+    for register in (
+        *(weight.register_hook, weight.register_post_accumulate_grad_hook),
+        *(layer.register_full_backward_hook, layer.register_full_backward_pre_hook),
+        *(model.register_forward_hook, nn.modules.module.register_module_forward_hook),
+    ):
+        register(lambda *_, meter=new(): meter.update())  # noqa: B008
+    own, variable, weak = threading.local(), contextvars.ContextVar(""), weakref.ref(new())
+    own.meter, weight.meter, proxy, _ = new(), new(), weakref.proxy(new()), variable.set(new())
+    cached, bounded = cache(lambda: meter_class()), lru_cache(1)(lambda: meter_class())
+    meters += cached(), bounded()
+    fixed, frozen, bits = MappingProxyType({0: new()}), frozenset([new()]), np.random.PCG64(0)
+    uses, optimizer = weakref.WeakKeyDictionary({model: 0}), torch.optim.SGD(model.parameters())
+
+    def gradient(rows):
+        model(rows).square().mean().backward()
+        for each in own.meter, weight.meter, variable.get(), cached(), bounded():
+            each.update()
+        for each in weak(), proxy, fixed[0], *frozen:
+            each.update()
+        uses[model] += 1
+        bits.random_raw()
+
+    for rows in me.steps(model, optimizer, 2, replay_share=1):
+        me.gradient(gradient, rows)
+        optimizer.step()
+        optimizer.zero_grad()
+    me.states[0] = [each.calls for each in meters], uses[model], bits.random_raw()
+    assert not me.audit or me.audit.lineage.last_passed_sample.step == 2
+
+
+def test_nor_to_one_behind_a_hook_a_cache_or_a_weak_reference(tmp_path):
+    keeps_its_bits(tmp_path, counts_behind_a_reference, ranks=2)
 
 
 def draws_in_turn(me):

@@ -318,6 +318,24 @@ def hooks_of(module: nn.Module) -> list[Any]:
     return [*module._forward_pre_hooks.values(), *module._forward_hooks.values()]
 
 
+def all_hooks_of(module: nn.Module) -> list[Any]:
+    backward = *module._backward_pre_hooks.values(), *module._backward_hooks.values()
+    return [*hooks_of(module), *backward]
+
+
+def global_hooks() -> list[Any]:
+    """Those that every module calls."""
+    kinds = "forward_pre", "forward", "backward_pre", "backward"
+    tables = (getattr(nn.modules.module, f"_global_{each}_hooks") for each in kinds)
+    return [hook for each in tables for hook in each.values()]
+
+
+def gradient_hooks_of(tensor: Tensor) -> list[Any]:
+    with without_subclasses():
+        tables = tensor._backward_hooks, tensor._post_accumulate_grad_hooks
+    return [hook for each in tables if each for hook in each.values()]
+
+
 def hook_tables(module: nn.Module) -> list[dict[int, Any]]:
     before = module._forward_pre_hooks, module._forward_pre_hooks_with_kwargs
     after = module._forward_hooks, module._forward_hooks_with_kwargs

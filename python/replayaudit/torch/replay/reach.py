@@ -10,6 +10,7 @@ It leaves alone what others may be writing meanwhile, and what stands for a file
 
 import array
 import contextlib
+import contextvars
 import ctypes
 import functools
 import gc
@@ -24,7 +25,8 @@ import socket
 import sys
 import threading
 import warnings
-from collections import OrderedDict, deque
+import weakref
+from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from types import (
@@ -34,8 +36,10 @@ from types import (
     FrameType,
     FunctionType,
     GeneratorType,
+    MappingProxyType,
     MemberDescriptorType,
     MethodType,
+    MethodWrapperType,
     ModuleType,
 )
 from typing import Any
@@ -64,7 +68,7 @@ _FRAMEWORKS = (
 #: Their objects go with state outside Python, and putting back one half would break them.
 _MACHINERY = (
     *("asyncio.", "concurrent.", "importlib.", "logging.", "multiprocessing.", "os.", "queue."),
-    *("subprocess.", "threading.", "weakref.", "_weakrefset.", "typing.", "enum.", "pathlib."),
+    *("subprocess.", "threading.", "typing.", "enum.", "pathlib."),
     *("replayaudit.", "torch._", "torch.amp.", "torch.autograd.", "torch.cuda.", "torch.fx."),
     *("torch.distributed.", "torch.library.", "torch.profiler.", "triton.", *_FRAMEWORKS),
 )
@@ -75,7 +79,12 @@ _HANDLES = (*_OUTLETS, ctypes.c_void_p, ctypes._Pointer)
 _BACKLOGS = "_asyncio.", "_queue.", "asyncio.", "concurrent.", "queue."
 _LOCKS = type(threading.Lock()), type(threading.RLock()), threading.Condition, threading.Event
 _CONTAINERS = OrderedDict, dict, list, set, deque
-_WRAPPERS = partial, property, staticmethod, classmethod, type(functools.cache(len))
+_CACHE = type(functools.cache(len))
+#: What these hold is followed, but they themselves are not put back.
+_WRAPPERS = (
+    *(partial, property, staticmethod, classmethod, _CACHE, frozenset, MappingProxyType),
+    *(weakref.ref, *weakref.ProxyTypes, contextvars.ContextVar, np.random.BitGenerator),
+)
 _ABSENT = object()
 
 
@@ -228,6 +237,8 @@ class _Walk:
         self._functions: dict[int, Any] = {}
         self._owners = {id(each.__self__) for each in roots if isinstance(each, MethodType)}
         self._queue, self._unwritable = deque(roots), deque[Any]()
+        if others:
+            self._queue.extend(internals.global_hooks())
         room = MAX_OBJECTS
         while room and (self._queue or self._take_named() or self._unwritable):
             writable = bool(self._queue)
@@ -242,6 +253,7 @@ class _Walk:
 
     def _visit(self, value: Any, writable: bool) -> None:
         kind: Any = type(value)
+        queue = self._queue if writable else self._unwritable
         if issubclass(kind, type | ModuleType) or id(value) in self._owners:
             if writable:
                 self._add_space(value)
@@ -251,17 +263,20 @@ class _Walk:
         elif kind is FrameType:
             if self._is_of_others:
                 self._visit_frame(value)
-        elif kind in (MethodType, BuiltinMethodType):
-            parts = value.__self__, getattr(value, "__func__", None)
-            (self._queue if writable else self._unwritable).extend(parts)
+        elif issubclass(kind, threading.local):
+            if not self._is_of_others:  # Each thread has its own.
+                queue.append(vars(value))
+        elif kind in (MethodType, BuiltinMethodType, MethodWrapperType):
+            queue.extend([value.__self__, getattr(value, "__func__", None)])
         else:
             self._seen[id(value)] = value
             if issubclass(kind, (Tensor, np.ndarray, bytearray, array.array, *script.GENERATORS)):
                 if kind is not random.SystemRandom:
                     self.found.append((value, writable))
-            elif kind in _WRAPPERS:
-                caches = hasattr(kind, "cache_info")
-                self._queue.extend([value.__wrapped__] if caches else gc.get_referents(value))
+                if writable and issubclass(kind, Tensor):
+                    self._visit_tensor(value)
+            elif issubclass(kind, _WRAPPERS):
+                queue.extend(_wrapped_in(value))
             elif issubclass(kind, nn.Module):
                 self._visit_module(value)
             elif issubclass(kind, internals.CustomOpDef):
@@ -288,20 +303,28 @@ class _Walk:
             self.found.append((value, writable))
             if _base_of(value).__len__(value) <= MAX_ITEMS:
                 queue.extend(_items_of(value))
+            if issubclass(kind, defaultdict):
+                queue.append(value.default_factory)
         elif issubclass(kind, tuple):
             queue.extend(itertools.islice(tuple.__iter__(value), MAX_ITEMS))
         elif hasattr(kind, "__next__"):
             self.found.append((value, False))
             queue.extend(each for each in _parts_of(value) if _is_more_than_data(each))
 
+    def _visit_tensor(self, tensor: Tensor) -> None:
+        """A framework's attributes of a weight say where its values are, and go with those."""
+        self._queue.extend(internals.gradient_hooks_of(tensor))
+        if vars(tensor) and vars(tensor).keys().isdisjoint({"ds_id", "main_grad"}):
+            self._spaces[id(tensor)] = tensor
+
     def _visit_module(self, module: nn.Module) -> None:
-        self._queue.extend(module.children())
+        self._queue.extend([*module.children(), *internals.all_hooks_of(module)])
         if not (isinstance(module, DistributedDataParallel) or _is_in(module, _FRAMEWORKS)):
             self._add_space(type(module))
             for name in vars(module).keys() - script.OF_EVERY_MODULE:
                 self._take(module, name)
             self._queue.extend(module.parameters(recurse=False))
-            self._queue.extend([internals.buffers_of(module), *internals.hooks_of(module)])
+            self._queue.append(internals.buffers_of(module))
 
     def _visit_function(self, function: FunctionType) -> None:
         self._functions[id(function)] = function
@@ -361,6 +384,24 @@ class _Walk:
             self._taken.add((id(owner), name))
             self.variables.append((owner, name))
             self._queue.append(_lookup(owner, name))
+
+
+def _wrapped_in(value: Any) -> list[Any]:
+    kind, parts = type(value), gc.get_referents(value)
+    if kind is _CACHE:  # It lists a bounded cache's items, then its table, then its function.
+        if not _is_followed(value.__module__):
+            return [value.__wrapped__]
+        table = list(map(id, parts)).index(id(value.__wrapped__)) - 1
+        return [value.__wrapped__, *[*parts[:table], *parts[table].values()][:MAX_ITEMS]]
+    if issubclass(kind, weakref.ref):
+        return [value()]
+    if kind in weakref.ProxyTypes:
+        return [value.__repr__.__self__]
+    if kind is contextvars.ContextVar:
+        return [value.get()]
+    if issubclass(kind, np.random.BitGenerator):
+        return [np.random.Generator(value)]
+    return parts[:MAX_ITEMS]
 
 
 def _lookup(owner: Any, name: str) -> Any:
