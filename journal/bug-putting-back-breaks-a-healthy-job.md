@@ -10,4 +10,4 @@
 
 **Cost.** A count that lies beside such a handle, or that waiting work reaches, is not put back.
 
-**Still open.** Native state with no handle that can be told from a number: a flag that says an operator is defined, a registry that an import fills, or an address in an `int`. It takes a replay that is the first to need it. `test_a_library_may_set_itself_up_in_a_replay` is a strict expected failure. Such a flag looks just like one that steers training, which must be put back, and to refuse every write that only a replay makes would stop each job that has a cache.
+**Still open.** See [what a library sets up in a replay](bug-library-sets-itself-up-in-a-replay.md).

@@ -6,6 +6,7 @@ import contextvars
 import ctypes
 import faulthandler
 import gc
+import importlib
 import io
 import itertools
 import random
@@ -693,23 +694,90 @@ def test_objects_of_odd_classes_stop_no_sample():
     on_ranks(1, meets_odd_classes)
 
 
-def sets_up_on_demand(me):
+def sets_up_on_demand(me, how):
     """Rank 0 first needs the operator in its replay of rank 1's batch."""
-    model, installed = DDP(mlp()), Outside(defined=False)
+    model, installed, schema = DDP(mlp()), Outside(defined=False), "(Tensor x) -> Tensor"
 
     def gradient(rows, rare):
         if rare and not installed["defined"]:
-            torch.library.define("tests::rare", "(Tensor x) -> Tensor")
+            if how == "in parts":
+                torch.library.define("tests::rare", schema)
+                torch.library.impl("tests::rare", "cpu", torch.clone)
+            else:
+                options = {"mutates_args": (), "schema": schema}
+                torch.library.custom_op("tests::rare", lambda x: x.clone(), **options)
+            torch.library.register_fake("tests::rare", torch.empty_like)
             installed["defined"] = True
-        model(rows).square().mean().backward()
+        model(torch.ops.tests.rare(rows) if rare else rows).square().mean().backward()
 
     for rows in me.steps(model, torch.optim.SGD(model.parameters()), 2):
         me.gradient(gradient, rows, me.rank == 1 or NOW["step"] > 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the flag is put back")
-def test_a_library_may_set_itself_up_in_a_replay(tmp_path):
-    assert not run(tmp_path, sets_up_on_demand, ranks=2).error
+@pytest.mark.parametrize("how", ["in parts", "as a custom operator"])
+def test_a_library_may_set_itself_up_in_a_replay(tmp_path, how):
+    keeps_its_bits(tmp_path, sets_up_on_demand, how, ranks=2)
+
+
+PLUG_IN = """
+import host
+host.KINDS["rare"] = lambda rows: rows * 2
+host.NAMES.append("rare")
+host.DEFAULT = 3
+"""
+
+
+def imports_on_demand(me, folder, whose):
+    """Rank 1 imports the plug-in in its first run, and rank 0 in its replay of that."""
+    model, host = DDP(mlp()), ModuleType("host")
+    host.KINDS, host.NAMES, host.DEFAULT, sys.modules["host"] = {"calls": 0}, [], 1, host
+    host.__file__ = str(folder / "host.py") if whose == "the script's" else None
+    sys.path.append(str(folder))
+
+    def gradient(rows, rare):
+        host.KINDS["calls"] += 1
+        if rare:
+            importlib.import_module("plug_in")
+            rows = host.KINDS.get("rare", abs)(rows) * len(host.NAMES) * host.DEFAULT
+        model(rows).square().mean().backward()
+
+    optimizer = torch.optim.SGD(model.parameters())
+    for rows in me.steps(model, optimizer, 3, replay_share=1):
+        me.gradient(gradient, rows, me.rank == 1 or NOW["step"] > 1)
+        optimizer.step()
+        optimizer.zero_grad()
+    assert host.KINDS["calls"] == 3
+    assert not me.audit or me.audit.lineage.last_passed_sample.step == 3
+
+
+@pytest.mark.parametrize("whose", ["a library's", "the script's"])
+def test_a_plug_in_that_a_replay_imports_stays_in_its_registry(tmp_path, whose):
+    (tmp_path / "plug_in.py").write_text(PLUG_IN)
+    keeps_its_bits(tmp_path, imports_on_demand, tmp_path, whose, ranks=2)
+
+
+def grows_a_workspace(_, __, through):
+    """It keeps the address as a plain number. Returns whether it goes on with the new one."""
+    old, new = np.zeros(1 << 20), np.zeros(1 << 21)
+    larger, space = str(new.ctypes.data), argparse.Namespace(size=1, address=old.ctypes.data)
+    free = ctypes.CDLL(None).labs if through == "ctypes" else abs
+
+    def gradient():
+        free(space.address)
+        space.size, space.address = 2, int(larger)
+
+    reach = reach_of(gradient)
+    gradient(), reach.restore()
+    return (space.size, space.address) == (2, new.ctypes.data)
+
+
+def test_an_address_that_a_replay_has_freed_does_not_come_back():
+    assert on_ranks(1, grows_a_workspace, "ctypes") == [True]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that it was freed")
+def test_nor_does_one_that_an_extension_has_freed():
+    assert on_ranks(1, grows_a_workspace, "an extension") == [True]
 
 
 def walks_beside_garbage(*_):

@@ -2,11 +2,13 @@
 
 import functools
 import gc
+import importlib
 import inspect
 import re
 import sys
+import threading
 from collections.abc import Callable, Collection, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from types import ModuleType
 from typing import Any, TypeVar, cast
 
@@ -169,6 +171,66 @@ def unlist_overrides(library: torch.library.Library) -> None:
 
 def remove_overrides(library: torch.library.Library) -> None:
     library._destroy()
+
+
+def defined_operators() -> set[str]:
+    """Those that Python code has defined."""
+    return set(torch.library._defs)
+
+
+_definable_again = set[str]()
+
+
+def allow_defining_again(names: set[str]) -> None:
+    """For operators whose library is about to forget that it has defined them."""
+    if names and not _definable_again:
+        kind: Any = torch.library.Library
+        kind.define = functools.partialmethod(_define, kind.define)
+        for name in "impl", "_register_fake":
+            setattr(kind, name, functools.partialmethod(_register, getattr(kind, name)))
+    _definable_again.update(names)
+
+
+def _define(library: Any, define: Any, schema: str, *args: Any, **kwargs: Any) -> Any:
+    name = _full_name(library, schema)
+    if name in _definable_again:
+        packet, _, overload = name.partition(".")
+        with suppress(RuntimeError):  # The first definition may have been dropped since.
+            torch._C._dispatch_find_schema_or_throw(packet, overload)
+            return packet.partition("::")[2]
+    return define(library, schema, *args, **kwargs)
+
+
+def _register(library: Any, register: Any, op_name: Any, *args: Any, **kwargs: Any) -> Any:
+    name = op_name.name() if isinstance(op_name, OpOverload) else str(op_name)
+    if _full_name(library, name) in _definable_again:
+        kwargs["allow_override"] = True
+    if "_stacklevel" in kwargs:  # PyTorch checks which module has called it.
+        kwargs["_stacklevel"] += 1
+    return register(library, op_name, *args, **kwargs)
+
+
+def _full_name(library: Any, schema: str) -> str:
+    return f"{library.ns}::{schema.partition('(')[0].rpartition('::')[2]}"
+
+
+@contextmanager
+def around_imports(context: Callable[[str], Any]) -> Iterator[None]:
+    """Runs each module that this thread imports for the first time in `context(its name)`."""
+    bootstrap: Any = importlib._bootstrap
+    load, thread = bootstrap._load_unlocked, threading.get_ident()
+
+    def loading(spec: Any) -> Any:
+        if threading.get_ident() != thread or is_compiling():
+            return load(spec)
+        with context(spec.name):
+            return load(spec)
+
+    bootstrap._load_unlocked = hidden_from_dynamo(loading)
+    try:
+        yield
+    finally:
+        bootstrap._load_unlocked = load
 
 
 def replaced_kernels() -> tuple[str, ...]:

@@ -75,17 +75,19 @@ _MACHINERY = (
 _OUTLETS = io.IOBase, socket.socket, mmap.mmap
 #: Whoever replaces one of these may have closed or freed the old one.
 _HANDLES = (*_OUTLETS, ctypes.c_void_p, ctypes._Pointer)
+_FOREIGN = ctypes.CDLL, *ctypes.CFUNCTYPE(None).__bases__
 #: Their objects hold the work that another thread has yet to begin.
 _BACKLOGS = "_asyncio.", "_queue.", "asyncio.", "concurrent.", "queue."
 _LOCKS = type(threading.Lock()), type(threading.RLock()), threading.Condition, threading.Event
 _CONTAINERS = OrderedDict, dict, list, set, deque
 _CACHE = type(functools.cache(len))
 #: What these hold is followed, but they themselves are not put back.
-_WRAPPERS = (
+_WRAPPERS: Any = (
     *(partial, property, staticmethod, classmethod, _CACHE, frozenset, MappingProxyType),
     *(weakref.ref, *weakref.ProxyTypes, contextvars.ContextVar, np.random.BitGenerator),
 )
 _ABSENT = object()
+_MS_ASYNC = 1
 
 
 @contextlib.contextmanager
@@ -112,26 +114,20 @@ class Reach:
         self._kept: list[tuple[Callable[[], bool], Callable[[], object]]] = []
         #: Each tells how far one thing has got.
         self._watched: list[Callable[[], object]] = []
+        self._operators = internals.defined_operators()
         #: Handles, by the `id` of their owner. If one is replaced, that owner stays as it is.
         self._handles: dict[int, list[tuple[Any, str, Any]]] = {}
         for was in ((*each, _lookup(*each)) for each in walk.variables):
             self._kept.append((partial(self._is_to_be_bound, *was), partial(_bind, *was)))
-            if _is_handle(was[2]):
+            if _is_handle(was[2]) or (walk.calls_native_code and _is_address(was[2])):
                 self._handles.setdefault(id(was[0]), []).append(was)
         for value, writable in walk.found:
             self._keep(value, writable)
 
     @classmethod
-    @_without_collection()
     def of(cls, state: State, functions: Iterable[Any], callbacks: Iterable[Any]) -> "Reach":
         """What `callbacks` reach is left alone, since the audit calls them between replays."""
-        stacks = [list(_stack_of(each)) for each in _other_threads()]
-        frames = [f for each in stacks if not _is_the_audits(each) for f in each]
-        handlers = map(signal.getsignal, signal.valid_signals())
-        # The checkpointed state is rerun.py's business.
-        known = [each for each in state.holders() if not isinstance(each, nn.Module)]
-        others = _Walk([*frames, *handlers, *callbacks], [*known, *state.modules])
-        return cls(state, _Walk([*functions, *state.modules], known, others, bool(frames)))
+        return cls(state, _walk(state, functions, callbacks))
 
     @contextlib.contextmanager
     def restored(self) -> Iterator[None]:
@@ -157,6 +153,8 @@ class Reach:
             undoings = [undo for changed, undo in self._kept if changed()]
             for undo in undoings:
                 undo()
+        if undoings:  # One of them may be the flag that says an operator is defined.
+            internals.allow_defining_again(internals.defined_operators() - self._operators)
         return bool(undoings)
 
     def _is_to_be_bound(self, owner: Any, name: str, value: Any) -> bool:
@@ -179,7 +177,9 @@ class Reach:
             watch(partial(kind.__len__, value))
         elif writable:
             items = _items_of(value)
-            keep((partial(_is_to_be_refilled, value, items), partial(_refill, value, items)))
+            addresses = list(filter(_is_address, items)) if self._walk.calls_native_code else []
+            changed = partial(_is_to_be_refilled, value, items, addresses)
+            keep((changed, partial(_refill, value, items)))
         else:
             watch(lambda: list(map(_identity, _items_of(value))))
 
@@ -209,6 +209,58 @@ class Reach:
         return fits
 
 
+class Imports:
+    """What modules wrote as a step's runs imported them, such as a plug-in's entry in a registry.
+
+    No module runs twice, so that must be written again whenever it has been put back.
+    """
+
+    def __init__(self, state: State, functions: Callable[[], Any], callbacks: Any) -> None:
+        self._state, self._functions, self._callbacks = state, functions, callbacks
+        self._writes, self._is_noting = list[Callable[[], object]](), False
+
+    @contextlib.contextmanager
+    def noting(self, module: str) -> Iterator[None]:
+        if self._is_noting or _is_left_out(module):
+            yield
+            return
+        walk = _walk(self._state, self._functions(), self._callbacks)
+        variables = [(*each, _lookup(*each)) for each in walk.variables]
+        containers = [
+            (each, _items_of(each))
+            for each, writable in walk.found
+            if writable and issubclass(type(each), _CONTAINERS)
+            if _base_of(each).__len__(each) <= MAX_COPIED_ITEMS
+        ]
+        self._is_noting = True
+        try:
+            yield
+        finally:
+            self._is_noting = False
+            rebound = (each[:2] for each in variables if _is_rebound(*each))
+            self._writes += (partial(_bind_again, *each, _lookup(*each)) for each in rebound)
+            added = ((each, _added_to(each, items)) for each, items in containers)
+            self._writes += (partial(_add_again, each, new) for each, new in added if new)
+
+    def __len__(self) -> int:
+        return len(self._writes)
+
+    def write_again(self, first: int = 0) -> None:
+        for write in self._writes[first:]:
+            write()
+
+
+@_without_collection()
+def _walk(state: State, functions: Iterable[Any], callbacks: Iterable[Any]) -> "_Walk":
+    stacks = [list(_stack_of(each)) for each in _other_threads()]
+    frames = [f for each in stacks if not _is_the_audits(each) for f in each]
+    handlers = map(signal.getsignal, signal.valid_signals())
+    # The checkpointed state is rerun.py's business.
+    known = [each for each in state.holders() if not isinstance(each, nn.Module)]
+    others = _Walk([*frames, *handlers, *callbacks], [*known, *state.modules])
+    return _Walk([*functions, *state.modules], known, others, bool(frames))
+
+
 class _Walk:
     """Finds what some roots lead to.
 
@@ -228,6 +280,8 @@ class _Walk:
         self.found: list[tuple[Any, bool]] = []
         #: Owners and names.
         self.variables: list[tuple[Any, str]] = []
+        #: Whether it has come upon a library or a function of `ctypes`, which may free memory.
+        self.calls_native_code = False
         self._seen: dict[int, Any] = (others._seen if others else {}) | {id(k): k for k in known}
         self._taken: set[tuple[int, str]] = set(others._taken if others else ())
         self._fences = (*_OUTLETS, *(_LOCKS if threads else ()))
@@ -277,6 +331,8 @@ class _Walk:
                     self._visit_tensor(value)
             elif issubclass(kind, _WRAPPERS):
                 queue.extend(_wrapped_in(value))
+            elif issubclass(kind, _FOREIGN):
+                self.calls_native_code = True
             elif issubclass(kind, nn.Module):
                 self._visit_module(value)
             elif issubclass(kind, internals.CustomOpDef):
@@ -430,6 +486,11 @@ def _bind(owner: Any, name: str, value: Any) -> None:
         base.__setattr__(owner, name, value)
 
 
+def _bind_again(owner: Any, name: str, value: Any) -> None:
+    if _is_rebound(owner, name, value):
+        _bind(owner, name, value)
+
+
 def _is_rebound(owner: Any, name: str, value: Any) -> bool:
     return not _are_same([_lookup(owner, name)], [value])
 
@@ -456,15 +517,45 @@ def _items_of(container: Any) -> list[Any]:
     return list(kind.__iter__(container))
 
 
-def _is_to_be_refilled(container: Any, items: list[Any]) -> bool:
+def _is_to_be_refilled(container: Any, items: list[Any], addresses: list[int]) -> bool:
     if _are_same(now := _items_of(container), items):
         return False
-    return set(map(id, now)).issuperset(map(id, filter(_is_handle, items)))
+    handles = *filter(_is_handle, items), *addresses
+    return not handles or set(map(_identity, now)).issuperset(map(_identity, handles))
 
 
 def _is_handle(value: Any) -> bool:
     """`issubclass` would raise for a class that cannot be hashed."""
     return type(type(value)).__hash__ is not None and issubclass(type(value), _HANDLES)
+
+
+def _is_address(value: Any) -> bool:
+    """Whether it is a number that points into this process's memory. A small one may be a count."""
+    if type(value) is not int or not 1 << 46 <= value < 1 << 63:
+        return False
+    page = ctypes.c_void_p(value - value % mmap.PAGESIZE)
+    return not ctypes.pythonapi.msync(page, ctypes.c_size_t(1), _MS_ASYNC)
+
+
+def _add_again(container: Any, new: list[Any]) -> None:
+    """For a dict, `new` are pairs."""
+    if issubclass(kind := _base_of(container), dict):
+        for key, value in new:
+            kind.__setitem__(container, key, value)
+    else:
+        there = set(map(_identity, _items_of(container)))
+        missing = [each for each in new if _identity(each) not in there]
+        (set.update if kind is set else kind.extend)(container, missing)
+
+
+def _added_to(container: Any, items: list[Any]) -> list[Any]:
+    """What it has now, and did not have when it had those `items`."""
+    if not issubclass(type(container), dict):
+        there = set(map(_identity, items))
+        return [each for each in _items_of(container) if _identity(each) not in there]
+    was = dict(zip(map(_identity, items[::2]), items[1::2], strict=True))
+    pairs = _base_of(container).items(container)
+    return [(k, v) for k, v in pairs if not _are_same([was.get(_identity(k), _ABSENT)], [v])]
 
 
 def _refill(container: Any, items: list[Any]) -> None:
@@ -564,9 +655,12 @@ def _is_machinery(kind: type) -> bool:
 @functools.cache
 def _is_followed(module: str | None) -> bool:
     """Whether its code's globals are looked into. Those of Python and PyTorch are not."""
+    return module == "__main__" or script.is_the_scripts(module) or not _is_left_out(module)
+
+
+def _is_left_out(module: str | None) -> bool:
     own = f"{module}.".startswith((*_MACHINERY, "torch.", "numpy."))
-    pythons = str(module).partition(".")[0] in sys.stdlib_module_names
-    return module == "__main__" or script.is_the_scripts(module) or not (own or pythons)
+    return own or str(module).partition(".")[0] in sys.stdlib_module_names
 
 
 @functools.lru_cache(4096)

@@ -19,7 +19,7 @@ from replayaudit.torch.record import parcel
 from replayaudit.torch.replay.batch import Batch
 from replayaudit.torch.replay.leaves import Leaves
 from replayaudit.torch.replay.lockstep import ReplayError
-from replayaudit.torch.replay.reach import Reach
+from replayaudit.torch.replay.reach import Imports, Reach
 from replayaudit.torch.replay.script import Attributes, Change, Snapshot
 
 
@@ -62,6 +62,8 @@ class Gradient:
         self._state, self._held, self.step, self.sampled = state, held, step, sampled
         self._batches: list[Batch] = []
         self._script: Script = []
+        script = self._script
+        self.imports = Imports(state, lambda: [each.function for each in script], callbacks)
         self._rest = iter(self._script)  # what a rerun has yet to get to
         self._before: Snapshot | None = None
         self._changes_since: Callable[[], list[Change]] = list
@@ -196,6 +198,7 @@ class Gradient:
         """Undoes the last run."""
         assert self._before
         self._before.restore()
+        self.imports.write_again()
         self.leaves.rewind()
         torch.clear_autocast_cache()
         for parameter, gradient in zip(
@@ -274,10 +277,12 @@ class Gradient:
         """Undoes what the runs within it do to state that `rewind` does not put back."""
         functions = [each.function for each in self._script]
         places = (hidden := Reach.of(self._state, functions, self._callbacks)).places()
+        imported = len(self.imports)
         try:
             yield
         finally:
             self.wrote_hidden |= hidden.restore()
+            self.imports.write_again(imported)
             self.left_a_trace |= hidden.places() != places
 
     def hides_writes(self) -> bool:

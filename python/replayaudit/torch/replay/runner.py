@@ -189,6 +189,7 @@ class Runner:
             with contextlib.ExitStack() as stack:
                 if gradient.repeatable:
                     stack.enter_context(internals.before_each_backward(gradient.leaves.add))
+                    stack.enter_context(internals.around_imports(gradient.imports.noting))
                     note = partial(setattr, run, "short_of_memory", True)
                     stack.enter_context(internals.noting_lack_of_memory(note))
                 if self._lockstep and not gradient.replaying:
