@@ -8,6 +8,8 @@
 
 An independent review found that with no answer, the option and `report_only` still took the checkpoint as given, and so lost a mark that only the ledger had. No answer now counts as a mark (`test_nor_if_its_service_is_silent`).
 
+Another found that the folder's notes were held only against the checkpoint's own attempt. They now count for each earlier one that is not proved (`test_nor_if_its_note_is_about_an_earlier_attempt`).
+
 **Test.** `test_a_new_run_does_not_lose_the_mark_on_another_runs_checkpoint` and the four after it in `tests/torch/test_restarts.py`; `test_a_new_run_does_not_begin_from_a_checkpoint_that_another_has_withdrawn` in `tests/exact/test_restarts.py`.
 
 **Cost.** Such a start needs the service, or else earns no certificates. Each worker of an exact job asks.

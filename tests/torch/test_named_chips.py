@@ -169,7 +169,10 @@ def test_the_launcher_refuses_a_chip_that_another_run_has_named(tmp_path, servic
     assert not list((tmp_path / "second").glob("checkpoint-*"))
 
 
-def test_a_naming_in_another_run_puts_the_chips_steps_in_this_one_in_doubt(tmp_path, service):
+@pytest.fixture
+def start(tmp_path, service):
+    """Trains one of several runs that share a service."""
+
     def start(name, *faults, **options):
         (tmp_path / name).mkdir(exist_ok=True)
         options |= {"service": service.address, "spool": tmp_path / "spools" / "all"}
@@ -177,11 +180,22 @@ def test_a_naming_in_another_run_puts_the_chips_steps_in_this_one_in_doubt(tmp_p
         service.catch_up(tmp_path / "spools")
         return ending
 
+    return start
+
+
+@pytest.fixture
+def offer(tmp_path, service):
     def offer(name, *options):
         return json.loads(
             service.command("resume", tmp_path / name / "run", "--json", *options).stdout
         )
 
+    return offer
+
+
+def test_a_naming_in_another_run_puts_the_chips_steps_in_this_one_in_doubt(
+    tmp_path, service, start, offer
+):
     assert start("spoilt", STUCK) == ("", [1, 2, 3, 4, 5, 6])
     assert "h1" in start("other", fault(2))[0]
     assert not offer("spoilt")["available"]
@@ -196,3 +210,25 @@ def test_a_naming_in_another_run_puts_the_chips_steps_in_this_one_in_doubt(tmp_p
     assert "does not trust it" in refusal and not done
     assert start("after", steps=2) == ("", [1, 2])
     assert (offer("after")["available"], offer("after")["step"]) == (True, 2)
+
+
+def test_and_those_that_a_run_has_inherited(tmp_path, start, offer):
+    start("spoilt", STUCK, steps=4)
+    assert start("heir", hosts="a", resume=offer("spoilt")["path"]) == ("", [5, 6])
+    (tmp_path / "heir").rename(tmp_path / "moved")
+    last = next(tmp_path.glob("moved/run/attempt-*-step-6"))
+    assert start("moved", hosts="b", steps=8, resume=last) == ("", [7, 8])
+    assert offer("moved")["step"] == 8
+
+    assert "h1" in start("other", fault(2))[0]
+    assert not offer("moved")["available"]
+    assert "h1" in offer("moved", "--accept-doubtful")["doubt"]
+
+
+def test_but_not_those_that_were_proved_before(start, offer):
+    assert "h1" in start("first", fault(5))[0]
+    assert not start("first", hosts="v", verify=offer("first", "--accept-doubtful")["path"])[0]
+    assert start("first", hosts="a") == ("", [5, 6])
+    last = offer("first", "--accept", "screened")["path"]
+    assert start("heir", hosts="b", steps=8, resume=last) == ("", [7, 8])
+    assert (offer("heir")["available"], offer("heir")["step"]) == (True, 8)

@@ -280,6 +280,26 @@ def test_nor_if_only_the_folder_can_say_that_it_is_doubtful(job, monkeypatch):
     assert taints(job.root / "out" / "step-2", new, job.service.address, accepts=True)
 
 
+@pytest.mark.parametrize("kind", ["doubtful", "withdrawn"])
+def test_nor_if_its_note_is_about_an_earlier_attempt(job, kind):
+    """The new run has another service, or none."""
+    assert (begins_at(job, 2), begins_at(job, 4)) == (0, 2)
+    (notes := job.root / "out" / "replayaudit" / kind).mkdir()
+    (notes / "1-0-1").touch()
+    assert taints(job.root / "out" / "step-4", RunFolder(job.root / "new"), "", accepts=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks only as it begins")
+def test_nor_one_that_comes_after_it_has_begun(job, tmp_path):
+    (new := tmp_path / "new").mkdir()
+    other = Job(new, job.service, job.script, ranks=1)
+    origin = str(job.root / "out" / "step-4")
+    if (begins_at(job, 4), begins_at(other, 6, REPLAYAUDIT_RESUME=origin)) != (0, 4):
+        raise RuntimeError("the runs did not train as planned")
+    dissent(job, job.root / "out" / "replayaudit", 3)
+    assert not job.service.command("resume", other.run).stdout
+
+
 def test_nor_if_its_service_is_silent(job, tmp_path):
     begins_at(job, 4)
     dissent(job, job.root / "out" / "replayaudit", 3)

@@ -27,6 +27,8 @@ from replayaudit.settings import Settings
 
 MAX_ANCESTORS = 64
 CHIPS_PER_PART = 1024
+#: A job with few hosts has longer parts. With more than this, the judge could refuse its reports.
+MAX_CHIPS_PER_PART = 16384
 #: The CRC-32 of any bytes that end in their own CRC-32.
 _CRC_OF_INTACT = 0x2144DF1C
 
@@ -144,7 +146,7 @@ def begin_attempt(world: World, reserved: int = 0) -> None:
         number = str(reserved or reserve_attempt(world, on_hosts)).encode()
         hosts = [world.roster.chips[rank].host for rank in world.roster.reporters]
         if not world.first_attempt:
-            world.folder.note_launch(int(number), world.roster.rank_of)
+            world.folder.note_launch(int(number), world.roster.rank_of, b"".join(_chip_ids(world)))
         if world.folder.suspects().intersection(hosts):
             world.folder.note_doubtful(int(number), int(number))
     attempt = int(world.side_channel.all_reduce(number))
@@ -180,12 +182,21 @@ def begin_attempt(world: World, reserved: int = 0) -> None:
 
 def _launch_of(world: World) -> Launch:
     """This host's part of the list of the job's chips. Up to `CHIPS_PER_PART`, that is all."""
-    chips = world.roster.chips
-    parts = min(math.ceil(len(chips) / CHIPS_PER_PART), world.roster.host_count)
-    mine = chips[world.roster.reporters[world.rank] % parts :: parts]
-    names = (name for chip in mine for name in (chip.serial, chip.host))
-    ids = (hashlib.sha256(name.encode()).digest()[:8] for name in names)
-    return Launch(first_attempt=world.first_attempt, chips=b"".join(ids), began_s=time.time())
+    ids = _chip_ids(world)
+    parts = min(math.ceil(len(ids) / CHIPS_PER_PART), world.roster.host_count)
+    mine = ids[world.roster.reporters[world.rank] % parts :: parts][:MAX_CHIPS_PER_PART]
+    return Launch(first_attempt=world.first_attempt, chips=b"".join(mine), began_s=time.time())
+
+
+def _chip_ids(world: World) -> list[bytes]:
+    """The job's chips, and then those that did the unproved steps which it has from another run.
+
+    The service follows no lineage into another run, so they count as this launch's own.
+    """
+    names = ((chip.serial, chip.host) for chip in world.roster.chips)
+    own = [b"".join(hashlib.sha256(name.encode()).digest()[:8] for name in each) for each in names]
+    inherited = world.folder.inherited() if world.lineage.step else set()
+    return own + sorted(inherited.difference(own))
 
 
 def _hosts_last_attempt(world: World) -> int:

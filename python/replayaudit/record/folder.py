@@ -15,6 +15,7 @@ spools/             evidence that did not fit in a host's own spool
 verifying           the path of the checkpoint that `replayaudit verify` is proving
 moves/              the hosts that have reported a checkpoint's move in mid-step
 origin, origin.report   the checkpoint that a framework's run began from, and its certificate
+inherited           the chips that did another run's unproved steps, in the checkpoint last loaded
 resumed-from        the key of the other folder whose attempts this run's descend from
 former-runs/        the runs that this folder was before it was moved, copied or renamed
 key, secret         random bytes, which are made once for the run
@@ -57,6 +58,7 @@ from replayaudit.record.files import same_place, write_file
 
 MAX_OPEN_CLAIMS = 1024
 _ID_DIGITS = 24
+_CHIP_ID_BYTES = 16
 
 #: The start of 2026. No run begins more than one attempt a second for long, so the seconds since
 #: then are a number that none has reached.
@@ -216,8 +218,23 @@ class RunFolder:
         """Once a run has had several hosts, the service ignores any later job on just one."""
         return all(map(self._had_one_host, self._taken()))
 
-    def note_launch(self, first_attempt: int, serials: Iterable[str]) -> None:
+    def note_launch(self, first_attempt: int, serials: Iterable[str], ids: bytes = b"") -> None:
+        """`ids` are as in the `Launch` that the service is sent."""
+        _write_checked(self._launches / f"{first_attempt}.ids", ids)
         _write_checked(self._launches / f"{first_attempt}.chips", _joined(serials))
+
+    def chip_ids(self, attempts: Iterable[int]) -> set[bytes]:
+        """The chips of the launches that had these attempts."""
+        known = [int(path.stem) for path in self._launches.glob("*.chips")]
+        firsts = {max((n for n in known if n <= attempt), default=0) for attempt in attempts}
+        return set().union(*(_read_ids(self._launches / f"{first}.ids") for first in firsts))
+
+    def note_inherited(self, ids: set[bytes]) -> None:
+        if ids != self.inherited():
+            _write_checked(self.path / "inherited", b"".join(sorted(ids)))
+
+    def inherited(self) -> set[bytes]:
+        return _read_ids(self.path / "inherited")
 
     def note_passed_sample(self, first_attempt: int, sample: Point) -> None:
         """Without this record, a failed sample only withdraws more checkpoints."""
@@ -537,6 +554,11 @@ def _identity(name: str, folder: str, secret: bytes) -> tuple[str, bytes]:
 
 def _joined(serials: Iterable[str]) -> bytes:
     return "\0".join(["", *serials, ""]).encode()
+
+
+def _read_ids(path: Path) -> set[bytes]:
+    ids = _read_checked(path)
+    return {ids[at : at + _CHIP_ID_BYTES] for at in range(0, len(ids), _CHIP_ID_BYTES)}
 
 
 def _clock() -> int:

@@ -31,11 +31,12 @@ def taints(notes: Path, own: RunFolder, service: str, accepts: bool = False) -> 
 
     `notes` is the folder with its manifest. The new run could never prove the other's steps, so a
     taint is the only mark that it can keep. Raises ValueError if there is a mark, or nobody can
-    say, unless the job `accepts` that.
+    say, unless the job `accepts` that. It also notes whose unproved steps the job inherits, as one
+    of those chips may be named later.
     """
-    accepts = accepts or switch(ACCEPT_DOUBTFUL)
+    accepts, chips = accepts or switch(ACCEPT_DOUBTFUL), set[bytes]()
     try:
-        mark = _mark_on(notes, own, service)
+        mark, chips = _look_up(notes, own, service)
     except OSError as error:  # There may be a mark that only the ledger knows.
         mark = f"cannot tell whether the run that wrote {notes} still trusts it: {error}"
         if not accepts:
@@ -48,27 +49,30 @@ def taints(notes: Path, own: RunFolder, service: str, accepts: bool = False) -> 
         )
     if mark:
         log.warning("replayaudit: all checkpoints after %s are tainted: %s", notes, mark)
+    own.note_inherited(chips)
     return bool(mark)
 
 
-def _mark_on(notes: Path, own: RunFolder, service: str) -> str:
+def _look_up(notes: Path, own: RunFolder, service: str) -> tuple[str, set[bytes]]:
+    """Another run's mark on a checkpoint or "", and the chips that did its unproved steps."""
     try:
         manifest, lineage = checkpoint.read_manifest(notes), checkpoint.read_lineage(notes)
     except ValueError:  # It was not audited, or loading it will fail.
-        return ""
+        return "", set()
     if lineage.grade == Grade.tainted or manifest.get("problem") or not lineage.step:
-        return ""  # Its manifest says all.
+        return "", set()  # Its manifest says all.
     if not (folder := _folder_of(notes, manifest, own)):
-        return ""
+        return "", set()
     run = folder.former_run(lineage.attempt)
     if not run and same_place(folder.path, own.path):
-        return ""  # The service knows what descends from it.
+        return "", set()  # The service knows what descends from it.
     if lineage.grade != Grade.clean and any(map(folder.is_withdrawn, points_of(lineage))):
-        return "it is withdrawn, since a sample or a proof failed"
+        return "it is withdrawn, since a sample or a proof failed", set()
     if (folder.path / "service" / "spools").exists():
         service = str(folder.path)
     listed = _listed(run or str(folder.path), service)
-    return _listed_mark(listed, notes, lineage) or noted_doubt(folder, lineage, listed)
+    mark = _listed_mark(listed, notes, lineage) or noted_doubt(folder, lineage, listed)
+    return mark, folder.chip_ids(attempt for attempt, _ in _unproved(lineage, listed))
 
 
 def points_of(lineage: Lineage) -> list[tuple[int, int]]:
@@ -78,11 +82,27 @@ def points_of(lineage: Lineage) -> list[tuple[int, int]]:
 
 
 def noted_doubt(folder: RunFolder, lineage: Lineage, listed: list[dict[str, Any]]) -> str:
-    """Says that a run's folder notes a checkpoint as doubtful, unless a `listed` one proves it."""
-    clean = (c for c in listed if c.get("grade") == "clean" and c.get("attempt") == lineage.attempt)
-    proved = lineage.grade == Grade.clean or any(c.get("step", 0) >= lineage.step for c in clean)
-    noted = not proved and any(map(folder.is_doubtful, points_of(lineage)))
-    return "a faulty or suspected chip worked on it" if noted else ""
+    """Says that a run's folder notes a doubt about steps that no `listed` checkpoint proves."""
+    points = _unproved(lineage, listed)
+    if any(map(folder.is_withdrawn, points)):
+        return "a sample or a proof failed in the steps that led to it"
+    doubted = any(map(folder.is_doubtful, points))
+    return "a faulty or suspected chip worked on it" if doubted else ""
+
+
+def _unproved(lineage: Lineage, listed: list[dict[str, Any]]) -> list[tuple[int, int]]:
+    """The last step of each attempt whose unproved steps led to a state."""
+    points = [(each.attempt, each.step) for each in lineage.ancestors]
+    points.append((lineage.attempt, lineage.step))
+    clean = [(c.get("attempt"), c.get("step", 0)) for c in listed if c.get("grade") == "clean"]
+    unproved, resumed_at = list[tuple[int, int]](), 0
+    for attempt, step in points if lineage.grade != Grade.clean else ():
+        if proofs := [each for of, each in clean if of == attempt]:  # They cover all before too.
+            unproved, resumed_at = [], max(resumed_at, *proofs)
+        if step > resumed_at:
+            unproved.append((attempt, step))
+        resumed_at = step
+    return unproved
 
 
 def _folder_of(notes: Path, manifest: dict[str, Any], own: RunFolder) -> RunFolder | None:

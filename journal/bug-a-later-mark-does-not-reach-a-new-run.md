@@ -1,0 +1,16 @@
+# A mark that came later did not reach the run that had gone on from the checkpoint
+
+**How it showed.** A chip spoilt steps of one run, unseen. A second run began from its `screened` checkpoint, on other hosts. Then the chip was named, and the second run's checkpoints
+were still recommended. So were those of a run whose folder had been moved.
+
+**Cause.** A new run looks for marks only as it begins, and the service follows no lineage into another run.
+
+**Fix.** The new run's first start lists the chips of the other run's unproved steps as its own, from that run's folder. So a naming in any run puts it in doubt, and its heirs too.
+
+**Test.** `test_and_those_that_a_run_has_inherited` and `test_but_not_those_that_were_proved_before`, in `tests/torch/test_named_chips.py`.
+
+**Cost.** 16 bytes a chip in the folder for each start, and in the ledger for each inherited chip. A later proof in the other run does not end the new run's doubt.
+
+**Still open.** A dissent, a dispute or a lone suspect is about one run's steps, and is not passed on. A framework's run also goes on offering the very checkpoint that it began from, though a start from it is refused.
+Asking again at each restart was weighed, and would leave `resume`, `status` and the API wrong. The whole cure is for the service to work out one run's doubts from another's, which has not been built.
+`test_nor_one_that_comes_after_it_has_begun` in `tests/torch/test_restarts.py` is an expected failure.
