@@ -1,12 +1,25 @@
-# Open: a crafted call reaches memory outside its tensors
+# Open: a crafted call reaches a witness's other memory
 
 **How it shows.** An independent review sent a call of `max_pool2d_with_indices_backward` with a wild index. The process that replayed it wrote to that address, and crashed.
-A careful attacker could take over a witness, `export` or `reproduce` that way. It takes one of the job's own hosts, or a crafted bundle. Calls that a sound job recorded stay within their tensors.
+A careful attacker could take that process over. Calls that a sound job recorded stay within their tensors.
 
-**Cause.** [A call may only compute on tensors](bug-export-runs-code-from-a-saved-call.md), but a number of PyTorch's kernels trust their indices, and a compiled kernel is given bare pointers.
-[Kernels that witnesses generate](bug-a-fault-in-one-stages-compiled-kernel-names-nobody.md) make such a write easier, though it needs none.
+**Cause.** [A call may only compute on tensors](bug-export-runs-code-from-a-saved-call.md), but a number of PyTorch's kernels trust their sizes and indices, and a compiled kernel is given bare pointers.
+A tensor could also be described as larger than the bytes that were sent, and then held whatever the process's memory had.
 
-**Why it is open.** No list of operators closes it: compiled kernels with checks would be other code, and the unchecked operators are among those that training needs replayed.
-It needs replays in a sandboxed process, which would have to share the job's accelerator. That has not been built.
+**Fix, for `export` and `reproduce`.** They run as an operator or at a vendor, and outsiders can write what they read. Without `--compile` they now run only elementwise operators, `mm`, `addmm`, `bmm` and `baddbmm`.
+PyTorch checks those operands' sizes, and none takes a position from a tensor's values. Their 561 overloads were given random shapes, strides and types on a CPU, with guard pages behind each operand, and none crashed. A polynomial of a huge degree can still run for ever.
+Everywhere, a tensor must now lie within the bytes that were sent.
 
-**Test.** `test_nor_may_it_reach_memory_outside_them` in tests/torch/test_bundle.py is expected to fail.
+**Why it is open for witnesses.** It takes one of the job's own hosts. Three ways were weighed:
+
+- The same list. Witnesses would abstain on attention, convolutions, norms, optimizers and all compiled kernels, so a chip that errs in one would never be named. That is the worse bug.
+- Checking indices first. That mends one operator of some 3,000, and the attacker takes another. A compiled kernel with checks would be other code than the accused ran.
+- A confined copy of the process for each replay. That was tried: once the job has used two threads, a forked copy hangs in its first parallel operator. Nor can one use CUDA.
+  A process that is started afresh would need its own context and memory on an accelerator that the job has filled. That has not been built.
+
+Nor would a safe witness make a job's hosts safe from each other. PyTorch's collectives are not authenticated, and those for objects unpickle what any rank sends.
+
+**Test.** In tests/torch/test_bundle.py, `test_an_operator_that_trusts_its_arguments_is_reproduced_only_on_request` and `test_and_its_tensors_hold_only_what_was_sent` pass.
+`test_a_call_reaches_no_other_memory_of_a_witness` is expected to fail.
+
+**Cost.** A reproducer of any other operator, such as attention, needs `--compile` for both commands.

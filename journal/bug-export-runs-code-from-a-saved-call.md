@@ -8,4 +8,4 @@
 
 **Test.** `test_a_call_from_elsewhere_may_only_compute_on_tensors` and `test_a_bundles_source_is_compiled_only_on_request` in tests/torch/test_bundle.py.
 
-**Cost.** Without the variable, a witness abstains on a compiled kernel that it neither has nor [can generate](bug-a-fault-in-one-stages-compiled-kernel-names-nobody.md). It always abstains on a custom operator with other text arguments. PyTorch's kernels are [still trusted](bug-a-crafted-call-reaches-other-memory.md) to check their own arguments.
+**Cost.** Without the variable, a witness abstains on a compiled kernel that it neither has nor [can generate](bug-a-fault-in-one-stages-compiled-kernel-names-nobody.md). It always abstains on a custom operator with other text arguments. Witnesses [still trust](bug-a-crafted-call-reaches-other-memory.md) PyTorch's kernels to check their own arguments.

@@ -71,7 +71,7 @@ Exit codes:
 		Short: "Run a bundle's reproducer many times on this machine's chip",
 		Long: `Run the reproducer of a bundle from 'replayaudit export' many times on this machine's chip, and
 compare every bit of each result. CUDA_VISIBLE_DEVICES chooses the GPU. It needs neither the job nor
-the service. A bundle that holds a compiled kernel's source is run only with --compile.
+the service. Any call but a plain matrix product or an elementwise operator is run only with --compile.
 
 Exit codes:
   0  every run was right
@@ -92,7 +92,7 @@ Exit codes:
 }
 
 func compileFlag(cmd *cobra.Command) *bool {
-	return cmd.Flags().Bool("compile", false, "compile and run a kernel's source, if the call has one; whoever wrote the call can then do anything as you")
+	return cmd.Flags().Bool("compile", false, "run any operator, and compile a kernel's source if the call has one; whoever wrote the call can then do anything as you")
 }
 
 func writeBundle(path string, answer *api.VerdictResponse) error {

@@ -10,6 +10,7 @@ import torch
 
 from replayaudit.record import formats
 from replayaudit.standin.torch_injector import TorchInjector
+from replayaudit.torch.record import parcel
 from replayaudit.torch.record.call import Call
 from replayaudit.torch.record.operator import operator_of
 from replayaudit.torch.replay import bundle
@@ -68,16 +69,48 @@ def test_a_call_from_elsewhere_may_only_compute_on_tensors(operator, args):
         Call.unpack(packed_call(operator, args).encode())
 
 
+@pytest.mark.parametrize(
+    ("room", "at_byte", "length"),
+    [(["cpu", 0, 8], 0, 3), (["cpu", 0, 8], 8, 1), (["cpu", 32, 8], 0, 2), (["meta", 0, 8], 0, 2)],
+)
+def test_and_its_tensors_hold_only_what_was_sent(room, at_byte, length):
+    header = json.dumps(["", [room], [[0, {"torch": "float32"}, at_byte, [length], [1]]]])
+    with pytest.raises(ValueError, match="a tensor"):
+        parcel.unpack(header.encode() + b"\n" + bytes(8))
+
+
+def call_with_an_index(position):
+    one, index = torch.ones(1, 1, 1, 1), torch.full((1, 1, 1, 1), position)
+    operator = operator_of(torch.ops.aten.max_pool2d_with_indices_backward.default)
+    return Call(operator, (one, one, [1, 1], [1, 1], [0, 0], [1, 1], False, index), {})
+
+
+def write_bundle(path, packed, **facts):
+    switches = {"threads": 1, "deterministic": False, "precision": "highest"}
+    facts |= {"format": formats.BUNDLE, "switches": switches}
+    with ZipFile(path, "w") as file:
+        file.writestr("call.json", json.dumps(facts))
+        file.writestr("call.bin", packed)
+
+
+def test_an_operator_that_trusts_its_arguments_is_reproduced_only_on_request(tmp_path):
+    right = f"{call_with_an_index(0).replay()[0]:016x}"
+    facts = {"operator": "", "device": "cpu", "environment": {}, "expected_result": right}
+    command = [BINARY, "reproduce", path := tmp_path / "bundle.zip", "--times", "1"]
+    write_bundle(path, call_with_an_index(1 << 60).pack(), **facts)
+    said = subprocess.run(command, capture_output=True, text=True)
+    assert said.returncode == bundle.CANNOT_TELL and "--compile" in said.stdout
+    write_bundle(path, call_with_an_index(0).pack(), **facts)
+    subprocess.run([*command, "--compile"], check=True)
+
+
 def replay_with_a_wild_index():
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-    one, index = torch.ones(1, 1, 1, 1), torch.full((1, 1, 1, 1), 1 << 60)
-    operator = operator_of(torch.ops.aten.max_pool2d_with_indices_backward.default)
-    call = Call(operator, (one, one, [1, 1], [1, 1], [0, 0], [1, 1], False, index), {})
-    Call.unpack(call.pack()).replay()
+    Call.unpack(call_with_an_index(1 << 60).pack(), as_witness=True).replay()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="kernels do not check their indices")
-def test_nor_may_it_reach_memory_outside_them():
+def test_a_call_reaches_no_other_memory_of_a_witness():
     process = FORKSERVER.Process(target=replay_with_a_wild_index)
     process.start()
     process.join()
@@ -89,10 +122,7 @@ def test_a_bundles_source_is_compiled_only_on_request(tmp_path, monkeypatch):
     source = f"""#include <cstdio>
 __attribute__((constructor)) static void loaded() {{ std::fclose(std::fopen("{ran}", "w")); }}
 extern "C" void kernel(float* out) {{}}"""
-    switches = {"threads": 1, "deterministic": False, "precision": "highest"}
-    with ZipFile(path, "w") as file:
-        file.writestr("call.json", json.dumps({"format": formats.BUNDLE, "switches": switches}))
-        file.writestr("call.bin", packed_call("c.0", source=["cpp_pybinding", ["float*"], source]))
+    write_bundle(path, packed_call("c.0", source=["cpp_pybinding", ["float*"], source]))
     # Neither a job's variable nor a module in the working folder is such a request.
     monkeypatch.setenv("REPLAYAUDIT_COMPILE_FOREIGN", "1")
     (tmp_path / "torch.py").write_text(f"open({str(ran)!r}, 'w')")

@@ -22,6 +22,7 @@ _IDLE = re.compile(
 _ALLOCATING = re.compile(r"(new_)?empty(_like|_strided|_permuted)?")
 #: Batch norms, and recurrent layers going backward, write these without saying so.
 _STATISTICS, _WORKSPACES = {"running_mean", "running_var"}, {"workspace", "reserve"}
+_PLAIN_PRODUCTS = {"mm", "addmm", "bmm", "baddbmm"}
 #: The names of the arguments whose text only chooses among ways to compute, or words an error.
 _CHOICES = {
     *("UPLO", "activation", "algorithm", "approximate", "attr", "binary_attr", "driver"),
@@ -88,6 +89,16 @@ def takes_only_tensors_and_choices(func: Any) -> bool:
     texts = {each.name for each in schema.arguments if "str" in str(each.type)}
     on_tensors = any("Tensor" in str(each.type) for each in (*schema.arguments, *schema.returns))
     return on_tensors and texts <= _CHOICES
+
+
+def stays_within_its_tensors(func: Any) -> bool:
+    """Whether PyTorch checks all of its operands' sizes, and takes no position from their values.
+
+    That holds for operators on each element by itself, and for plain matrix products.
+    """
+    if not func or func.namespace != "aten":
+        return False
+    return torch.Tag.pointwise in func.tags or func.overloadpacket.__name__ in _PLAIN_PRODUCTS
 
 
 def kernel_switches(on_cpu: bool) -> tuple[object, ...]:

@@ -98,16 +98,25 @@ def pack(text: str, tensors: Sequence[Tensor]) -> bytes:
 
 
 def unpack(packed: bytes) -> tuple[str, list[Tensor]]:
+    """Raises ValueError for a tensor that is not wholly within the bytes that were sent."""
     position = packed.index(b"\n") + 1
     text, rooms, layouts = json.loads(packed[:position])
     storages = []
     with internals.unwatched():
         for device, skew, size_bytes in rooms:
+            if device not in ("cpu", "cuda") or not 0 <= skew < _ALIGNMENT_BYTES:
+                raise ValueError("a tensor's memory is described wrongly")
             storages.append(room := torch.UntypedStorage(skew + size_bytes, device=device))
             raw = np.frombuffer(packed, np.uint8, size_bytes, position).copy()
             bytes_of(room, skew, skew + size_bytes).copy_(torch.from_numpy(raw))
             position += size_bytes
-        return text, [_view(storages[room], decode(dtype), *rest) for room, dtype, *rest in layouts]
+        tensors = [_view(storages[room], decode(dtype), *rest) for room, dtype, *rest in layouts]
+    for tensor, (room, _, at, *_) in zip(tensors, layouts, strict=True):
+        # PyTorch would make the storage fit, with whatever this process's memory held.
+        (_, skew, size_bytes), (start, stop) = rooms[room], span_of(tensor)
+        if tensor.numel() and not skew <= at <= skew + size_bytes - (stop - start):
+            raise ValueError("a tensor reaches beyond the bytes that were sent")
+    return text, tensors
 
 
 def encode(value: Any) -> Any:
@@ -157,4 +166,6 @@ def _skew(tensor: Tensor) -> int:
 
 def _view(room: Any, dtype: torch.dtype, at_byte: int, *layout: Any) -> Tensor:
     empty = torch.empty(0, dtype=dtype, device=room.device)
+    if odd_bytes := at_byte % dtype.itemsize:  # as in a mapped file. Offsets count whole elements.
+        room = room[odd_bytes:]
     return empty.set_(room, at_byte // dtype.itemsize, *layout)

@@ -25,7 +25,7 @@ from replayaudit.torch.check.fingerprint import (
     is_wrapper,
     local,
 )
-from replayaudit.torch.internals import unwatched
+from replayaudit.torch.internals import is_plain, unwatched
 
 _PLAIN = (
     *(NoneType, EllipsisType, int, float, complex, str, bytes, range, slice, Enum, PurePath),
@@ -55,8 +55,7 @@ class Batch:
         return [draw(repr(self._outline)), *fingerprints]
 
     def tensors(self) -> list[Tensor]:
-        plain = (local(array) for array, _ in self._kept if isinstance(array, Tensor))
-        return [each for each in plain if not is_wrapper(type(each))]
+        return [local(array) for array, _ in self._kept if isinstance(array, Tensor)]
 
     def now(self) -> "Batch":
         """A new copy, with the values that the last run left in the arrays."""
@@ -96,6 +95,11 @@ class Batch:
     def _keep(self, leaf: Any) -> Any:
         alias = _alias(leaf)
         if isinstance(leaf, Tensor):
+            if leaf.is_nested or leaf.is_quantized or is_wrapper(type(local(leaf))):
+                raise TypeError(
+                    "the audit cannot copy an argument that is nested, quantized or a wrapper of "
+                    "other tensors. Pass its parts, and put them together in the function"
+                )
             with unwatched():
                 values = local(leaf).detach().clone()
             self._kept.append((alias, values))
@@ -167,6 +171,8 @@ def _flatten(
         return ["same", seen[id(value)]]
     if places := [place for place, each in enumerate(audited) if each is value]:
         return ["audited", places[0]]
+    if isinstance(value, Tensor) and not is_plain(local(value)):
+        return ["constant", "a tensor that is not just its bytes"]  # No other rank takes it on.
     has_parts = isinstance(value, (Tensor, np.ndarray, np.generic, tuple, *_CONTAINERS))
     has_parts |= dataclasses.is_dataclass(type(value))
     constant = torch.device(value.type) if isinstance(value, torch.device) else value

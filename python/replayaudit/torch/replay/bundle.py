@@ -18,12 +18,14 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from replayaudit.environment import switch
 from replayaudit.record import formats
 from replayaudit.torch import preflight
 from replayaudit.torch.check.fingerprint import bytes_of, packed
 from replayaudit.torch.record.call import Call, generator_for
-from replayaudit.torch.record.compiled import ForeignCodeError
+from replayaudit.torch.record.compiled import COMPILE_FOREIGN, ForeignCodeError
 from replayaudit.torch.record.evidence import Evidence
+from replayaudit.torch.record.operator import stays_within_its_tensors
 
 FACTS, CALL = "call.json", "call.bin"
 PASSED, FAILED, CANNOT_TELL = 0, 1, 2
@@ -120,7 +122,13 @@ def _read_call(file: ZipFile) -> tuple[dict[str, Any], Call]:
     torch.set_num_threads(facts["switches"]["threads"])
     torch.use_deterministic_algorithms(facts["switches"]["deterministic"])
     torch.set_float32_matmul_precision(facts["switches"]["precision"])
-    return facts, Call.unpack(file.read(CALL))
+    call = Call.unpack(file.read(CALL))
+    if not (stays_within_its_tensors(call.operator.func) or switch(COMPILE_FOREIGN)):
+        raise ForeignCodeError(
+            f"a crafted call of {call.operator.name} might reach memory outside its tensors. "
+            "If you trust every host of the job, give --compile"
+        )
+    return facts, call
 
 
 def _make_up_inputs(call: Call) -> None:
