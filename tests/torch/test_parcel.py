@@ -5,7 +5,7 @@ import torch
 from torch import nn
 from torch.testing._internal.two_tensor import TwoTensor
 
-from replayaudit.torch import Audit, StoppedError
+from replayaudit.torch import Audit, StoppedError, internals
 from replayaudit.torch.record import parcel
 from replayaudit.torch.replay.batch import Batch
 from tests.support.ranks import on_ranks, start_rank
@@ -59,8 +59,16 @@ def test_an_unusual_batch_stops_no_job(tmp_path, kind):
     assert on_ranks(3, job, tmp_path, kind) == ["finished"] * 3
 
 
+class WithItsOwnMemory(torch.Tensor):
+    @classmethod
+    def __torch_dispatch__(cls, func, _types, args=(), kwargs=None):
+        with internals.unwatched():
+            return func(*args, **(kwargs or {}))
+
+
 def refused(_rank, _coordinator):
     plain = torch.ones(4, 8)
+    Batch([torch.Tensor._make_subclass(WithItsOwnMemory, plain)], list).again()
     for each in (
         torch.nested.nested_tensor(list(plain), layout=torch.jagged),
         torch.quantize_per_tensor(plain, 0.1, 0, torch.qint8),

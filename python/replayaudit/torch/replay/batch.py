@@ -21,6 +21,7 @@ from replayaudit.digest import draw
 from replayaudit.torch.check.fingerprint import (
     SEQUENCES,
     Fingerprint,
+    address_of,
     fingerprint,
     is_wrapper,
     local,
@@ -55,7 +56,8 @@ class Batch:
         return [draw(repr(self._outline)), *fingerprints]
 
     def tensors(self) -> list[Tensor]:
-        return [local(array) for array, _ in self._kept if isinstance(array, Tensor)]
+        plain = (local(array) for array, _ in self._kept if isinstance(array, Tensor))
+        return [each for each in plain if not is_wrapper(type(each))]
 
     def now(self) -> "Batch":
         """A new copy, with the values that the last run left in the arrays."""
@@ -95,7 +97,7 @@ class Batch:
     def _keep(self, leaf: Any) -> Any:
         alias = _alias(leaf)
         if isinstance(leaf, Tensor):
-            if leaf.is_nested or leaf.is_quantized or is_wrapper(type(local(leaf))):
+            if leaf.is_nested or leaf.is_quantized or _has_no_values(local(leaf)):
                 raise TypeError(
                     "the audit cannot copy an argument that is nested, quantized or a wrapper of "
                     "other tensors. Pass its parts, and put them together in the function"
@@ -265,6 +267,11 @@ def _alias(leaf: Any) -> Any:
     if isinstance(leaf, Tensor) and not isinstance(leaf, nn.Parameter):
         return leaf.detach().requires_grad_(leaf.requires_grad)
     return leaf
+
+
+def _has_no_values(tensor: Tensor) -> bool:
+    """Whether it only stands for other tensors. Some such classes do have memory of their own."""
+    return is_wrapper(type(tensor)) and bool(tensor.numel()) and not address_of(tensor)
 
 
 def _bytes(tensor: Tensor) -> Tensor:
