@@ -11,7 +11,7 @@ the allowance for one other host, which excused the very faults that pointed to 
 
 - A probe repeats the whole exchange, so the suspects' share of the traffic does not grow.
 - Once a probe has been damaged, up to 64 other chips send and receive through each other. That triples the traffic that avoids the suspects.
-- From then on, faults elsewhere are put down to a second host only if they single out a chip too. Otherwise no witness is called, and the judge can name nobody.
+- From then on, faults elsewhere are put down to a second host only if they single out a chip too, or [ten of the suspect's have followed](bug-a-bad-cable-shields-a-faulty-chip.md). Otherwise no witness is called, and the judge can name nobody.
 - And naming then [takes five faults](bug-probes-get-a-healthy-chip-named-more-often.md).
 
 An independent review found that most of what was left came from forgetting: a network that had shown itself got a new chance every 20,000 steps. So while every host leaves at least two faults unexplained,
@@ -26,7 +26,7 @@ The test after it is an expected failure for what is open. `test_after_a_damaged
 and `test_a_switch_that_has_shown_itself_is_remembered_for_longer_than_a_link` the longer memory.
 
 **Cost.** If chips on three hosts damage messages within 20,000 steps, all may stay suspects. Every such step is still caught. With over 512 accused links nobody is named for one.
-A chip that has damaged a probe stays a suspect while a stray fault on other hosts is remembered, for up to 20,000 steps, or 100,000 if there were two.
+Two stray faults on unrelated links keep a faulty chip a suspect for up to 100,000 steps.
 
 ## The rate
 
@@ -36,7 +36,7 @@ a healthy one: first without probes and those rules, and then with them. Both ha
 | faulty | steps for each fault | steps | 4 hosts | 8 hosts | 16 hosts |
 |---|---|---|---|---|---|
 | a chip | 5,000 | 20,000 | 76.3%, 93.4% | 76.3%, 93.4% | 76.3%, 93.4% |
-| two chips | 2,500 | 20,000 | 0.0%, 0.0% | 54.2%, 96.7% | 53.6%, 96.4% |
+| two chips | 2,500 | 20,000 | 0.0%, 0.0% | 54.2%, 96.6% | 53.6%, 96.3% |
 | the network | 10 | 200 | 45.6%, 1.7% | 14.4%, 0.6% | 3.4%, 0.1% |
 | the network | 5,000 | 100,000 | 47.7%, 1.7% | 16.1%, 0.6% | 4.1%, 0.1% |
 | the network | 10,000 | 100,000 | 46.8%, 2.9% | 12.8%, 0.7% | 3.6%, 0.1% |

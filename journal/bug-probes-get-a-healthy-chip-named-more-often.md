@@ -4,7 +4,7 @@
 
 **Cause.** Probes give a network four times the chances to strike a suspect's links, and naming still took only three faults. So rare a fault hardly ever shows elsewhere meanwhile.
 
-**Fix.** Once a probe has been damaged, the workers call witnesses only at the chip's fifth fault. A faulty chip soon has two more, and a network that rare does not. They keep up to five records of a link, since a job of four hosts has only three.
+**Fix.** Once a probe has been damaged, the workers call witnesses only at the chip's fifth fault. A faulty chip soon has two more, and a network that rare does not. They keep several records of a link, since a job of four hosts has only three.
 Five is the least that undoes the harm. These are the shares of jobs on four hosts:
 
 | | no probes | three faults | four | five |

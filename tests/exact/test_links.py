@@ -327,6 +327,27 @@ def test_after_a_damaged_probe_nobody_is_named_while_a_fault_elsewhere_is_rememb
     assert found == named
 
 
+@pytest.mark.parametrize("hosts", [4, 8])
+def test_but_ten_faults_in_a_row_name_a_chip_beside_a_bad_cable(
+    tmp_path, service, monkeypatch, hosts
+):
+    switch_that_strikes(monkeypatch, {1: 0})
+    damage_probes(monkeypatch, range(3, 12))
+    run, named = judged(tmp_path, service, hosts=hosts, workers_per_host=1, on_named="repair")
+    assert (1, "h0w0", "h1w0") in accused(run)
+    assert named == [("h2w0", 12)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a faulty network looks the same")
+def test_a_chip_is_named_in_spite_of_two_stray_faults_elsewhere(tmp_path, service, monkeypatch):
+    switch_that_strikes(monkeypatch, {1: 4, 2: 6})
+    chip = fault("sent", ["h2w0"], steps=[3, 5, 7, 9, 11])
+    run, named = judged(tmp_path, service, chip, hosts=8, workers_per_host=1, on_named="repair")
+    if len(accused(run)) != 7:
+        pytest.fail("the faults did not fire")
+    assert named
+
+
 def test_a_damaged_probe_brings_more_traffic_to_the_links_that_avoid_the_suspects(
     tmp_path, monkeypatch
 ):

@@ -29,6 +29,8 @@ PROBES = 3
 #: Probes bring a faulty network's errors sooner too. So once one is damaged, naming takes this many
 #: faults. With fewer, probes would get more healthy chips named than a job without them.
 FAULTS_WITH_PROBES = 5
+#: And this many since the last fault elsewhere, which a faulty network hardly ever gives one chip.
+FAULTS_IN_A_ROW = 10
 #: See `AccusedLinks.routes`. In a larger job, few of a network's faults strike one chip anyway.
 MAX_DETOURS = 64
 MAX_LINKS = 4096
@@ -160,16 +162,19 @@ def stands_out(links: Sequence[Link], named: Collection[str]) -> Chip | None:
 
     The faults then follow the traffic, as a faulty network's do, and more will come soon. So it
     waits for more of them. And faults elsewhere are put down to a second faulty host only if the
-    newest singles out a chip too.
+    newest singles out a chip too, or this chip has had many since.
     """
     chip, open_links = singled_out(links, named), _unexplained(links, named)
     if not (chip and any(link.in_probe for link in open_links)):
         return chip
-    if len({_order(x.at) for x in open_links if chip in _ends(x)}) < FAULTS_WITH_PROBES:
+    faults = {_order(x.at) for x in open_links if chip in _ends(x)}
+    if len(faults) < FAULTS_WITH_PROBES:
         return None
     elsewhere = [x for x in open_links if all(end.host != chip.host for end in _ends(x))]
     newest = max(elsewhere, key=lambda link: _order(link.at), default=None)
-    return chip if newest is None or singled_out([newest, *links], named) else None
+    if newest is None or sum(each > _order(newest.at) for each in faults) >= FAULTS_IN_A_ROW:
+        return chip
+    return chip if singled_out([newest, *links], named) else None
 
 
 class AccusedLinks:
@@ -265,7 +270,7 @@ class AccusedLinks:
             pair = link.sender.serial, link.receiver.serial
             if age >= len(links):
                 counts.update(serial for serial in pair if serial in world.named)
-            if records[pair] < (FAULTS_WITH_PROBES if probed else 1) and all(
+            if records[pair] < (FAULTS_IN_A_ROW if probed else 1) and all(
                 counts[serial] <= 2 for serial in pair
             ):
                 records[pair] += 1
