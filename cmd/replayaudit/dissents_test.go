@@ -1,9 +1,12 @@
 package main
 
 import (
+	"cmp"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/replayaudit/replayaudit/internal/fixture"
 	"github.com/replayaudit/replayaudit/internal/pb"
@@ -67,4 +70,32 @@ func TestADissentWithdrawsThoughItsCommandIsKilled(t *testing.T) {
 	script := `printf 1-34-1-at-1-35 > "$0"/attempt-1-step-50-verified/dissent; kill -9 $PPID`
 	_ = command("verify", "run", c.service[1:], "--checkpoint="+paths[50], "--", "sh", "-c", script, filepath.Dir(paths[50])).Run()
 	expect(t, "resume run"+c.service, 0, "Resume from step 30")
+}
+
+func TestAJobEndsWithItsCommandEvenIfItIsOnlyStarting(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	paths := c.screenBetweenSamples()
+	folder := filepath.Join(filepath.Dir(paths[50]), "attempt-1-step-50-verified")
+	for delay := time.Millisecond; delay < time.Second/2; delay += delay / 3 {
+		fixture.Must(t, os.RemoveAll(folder))
+		verify := command("verify", "run", c.service[1:], "--checkpoint="+paths[50], "--", "sleep", "60")
+		output, err := verify.StderrPipe()
+		fixture.Must(t, cmp.Or(err, verify.Start()))
+		for began := time.Now(); ; time.Sleep(time.Millisecond) {
+			if _, err := os.Stat(folder); err == nil {
+				break
+			} else if time.Since(began) > time.Minute {
+				kill(verify)
+				t.Fatal(err)
+			}
+		}
+		time.Sleep(delay)
+		_ = verify.Process.Kill()
+		fixture.Must(t, output.(*os.File).SetReadDeadline(time.Now().Add(30*time.Second)))
+		_, err = io.ReadAll(output)
+		if _ = verify.Wait(); err != nil {
+			t.Fatalf("the job outlived a command that was killed after %v", delay)
+		}
+	}
 }

@@ -29,7 +29,14 @@ const (
 	dissentWait = 5 * time.Second
 )
 
+// entersView says that this process is about to become a verifier's job. It must leave SIGTERM alone, and stay on
+// its first thread: only that one has asked for the signal at its parent's death, and exec keeps no other's wish.
+var entersView = len(os.Args) > 1 && os.Args[1] == "private-view"
+
 func init() {
+	if entersView {
+		runtime.LockOSThread()
+	}
 	var places view.Places
 	enter := &cobra.Command{
 		Use: "private-view -- COMMAND...", Short: "Run a verifier's command in its private view of the files", Hidden: true,
