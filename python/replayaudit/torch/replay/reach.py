@@ -74,7 +74,7 @@ _MACHINERY = (
 )
 _OUTLETS = io.IOBase, socket.socket, mmap.mmap
 #: Whoever replaces one of these may have closed or freed the old one.
-_HANDLES = (*_OUTLETS, ctypes.c_void_p, ctypes._Pointer)
+_HANDLES = (*_OUTLETS, ctypes.c_void_p, *ctypes.POINTER(ctypes.c_char).__bases__)
 _FOREIGN = ctypes.CDLL, *ctypes.CFUNCTYPE(None).__bases__
 #: Their objects hold the work that another thread has yet to begin.
 _BACKLOGS = "_asyncio.", "_queue.", "asyncio.", "concurrent.", "queue."
