@@ -103,6 +103,7 @@ def compiled():
     kernels.check_product(Terms(a, a.T, a.dtype, a[0]), sums, a.clone(), 0.0)
     kernels.scan_all([a, sums])
     assert len(built) == 6 and "wgmma" in built[3]
+    assert "cp.async" not in built[3], "loads that run ahead of this product spoil it on a GPU"
     for ptx in built:
         assert ".target sm_90" in ptx and ("ld.global.v" in ptx or "cp.async.cg" in ptx)
     kernels.scan((1 << 40) + 2, 1 << 20, a.device)

@@ -36,7 +36,8 @@ def sums(device: torch.device) -> None:
 def products(device: torch.device) -> None:
     """A right product passes and is rounded rightly, and a wrong one fails, as with plain.py."""
     torch.manual_seed(0)
-    for kind, wide in itertools.product(["plain", "turned", "batch", "float8"], [False, True]):
+    kinds = "plain", "aligned", "turned", "batch", "float8"
+    for kind, wide in itertools.product(kinds, [False, True]):
         terms, exact = _product(kind)
         terms = Terms(*(x.to(device) if isinstance(x, Tensor) else x for x in terms))  # type: ignore[arg-type]
         # A GPU adds float8 products far less precisely.
@@ -60,7 +61,9 @@ ALL = fingerprints, sums, products
 
 def _product(kind: str) -> tuple[Terms, Tensor]:
     batch = (2,) if kind == "batch" else ()
-    a, b = torch.randn(*batch, 70, 100).bfloat16(), torch.randn(*batch, 100, 130).bfloat16()
+    # Triton compiles other code if the sides are multiples of 16, as those of real jobs are.
+    m, k, n = (128, 256, 128) if kind == "aligned" else (70, 100, 130)
+    a, b = torch.randn(*batch, m, k).bfloat16(), torch.randn(*batch, k, n).bfloat16()
     if kind == "float8":
         a, b = a.to(torch.float8_e4m3fn), b.T.contiguous().T.to(torch.float8_e4m3fn)
         rows, columns = 0.5 + torch.rand(70, 1) / 2, 0.5 + torch.rand(1, 130) / 2

@@ -100,7 +100,8 @@ def check_product(
     bands = triton.cdiv(rows, 128)
     share = 64 * triton.cdiv(inner, 64 * triton.cdiv(256, bands * batches))
     args = *_matrix(a), b_terms, totals, rows, inner, share, 128, 64, CHECKSUMS
-    launch(_expect, (bands, batches, triton.cdiv(inner, share)), *args, num_warps=8, num_stages=4)
+    # With more stages, Triton 3.6 gives other sums in each run on Hopper.
+    launch(_expect, (bands, batches, triton.cdiv(inner, share)), *args, num_warps=8, num_stages=1)
     matrices = sums, None if result is sums else result, terms.bias, terms.row_scales
     limit += 4 * 2.0**-16  # for the two bfloat16 terms
     args = *chain(*map(_matrix, matrices)), totals, wrong, tolerance, *sides, limit
