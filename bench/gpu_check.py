@@ -100,8 +100,9 @@ class FaultyChip:
                 self._library.impl(func, partial(self._product, kernel), key, with_keyset=True)
 
     def reach_kernels(self) -> None:
-        for operator in KERNELS._by_name.values():
-            object.__setattr__(operator, "run", partial(self._kernel, operator, operator.run))
+        for builds in KERNELS._by_name.values():
+            for operator in builds.values():
+                object.__setattr__(operator, "run", partial(self._kernel, operator, operator.run))
 
     def _product(self, kernel: Any, *args: Any, **kwargs: Any) -> Any:
         result = kernel.call_boxed(*args, **kwargs)
