@@ -68,6 +68,12 @@ class Call:
             self._tensors = tensors_in([*self.args, *self.kwargs.values()])
         return self._tensors
 
+    def inputs(self) -> list[Tensor]:
+        """Without a product's `out`, which in a compiled graph holds whatever it last did."""
+        if "out" in self.kwargs and self.operator.func in products.OPERATORS:
+            return tensors_in([*self.args, *(self.kwargs | {"out": None}).values()])
+        return self.tensors()
+
     def written(self) -> list[Tensor]:
         if not self.operator.written:
             return []
@@ -137,9 +143,9 @@ class Call:
         return draw(self.operator.name, repr(arguments), self.checksum, switches)
 
     def work(self) -> int:
-        """The same with those values. It waits for the device."""
+        """The same with its inputs' values. It waits for the device."""
         state = [] if self.random_state is None else [self.random_state]
-        return draw(self.manner(), result_of([*self.tensors(), *state]))
+        return draw(self.manner(), result_of([*self.inputs(), *state]))
 
     def pack(self, for_witness: bool = False) -> bytes:
         """Only a witness gets a kernel's whole graph, which shows much of the model."""

@@ -406,7 +406,7 @@ def _operands_of(call: Call) -> list[Fingerprint]:
     """All that a call's result depends on, or nothing if that cannot be told."""
     if not (call.can_be_copied() and _has_steady_inputs(call)):
         return []
-    return [call.manner(), *(fingerprint(_in_memory_order(each)) for each in call.tensors())]
+    return [call.manner(), *(fingerprint(_in_memory_order(each)) for each in call.inputs())]
 
 
 def _in_memory_order(tensor: Tensor) -> Tensor:
