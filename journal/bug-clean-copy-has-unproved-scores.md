@@ -4,10 +4,12 @@
 
 **Cause.** A proof left out the state of `ModelCheckpoint`, whose paths and rankings depend on restarts.
 
-**Fix.** Each score in the copy must be one that the verifier has got too, or has loaded from the `clean` copy that it began at.
+**Fix.** Each score in the copy must be one that this verifier or an earlier one has got, and none that is better than one in it may be missing.
 
-**Open.** That copy may have been saved before its step was scored, as when a job has two such callbacks, and Lightning does not score it again. The fix was first tried without an exception, and withdrew the checkpoints of healthy jobs. So one score in each ranking is taken as given, unless its checkpoint's manifest shows that it is of another step of the proof. Rankings that go by the clock are not compared. No weight depends on any of these.
+A copy may be saved before its step is scored, and Lightning does not score it again. The first fix took that score as given. Now a verifier runs on to the end of its step, and leaves its scores with the copy before that is certified. If the next proof finds another, it refuses and does not dissent, since the first verifier may have erred, and no new try could show that.
 
-**Test.** `test_a_proof_compares_the_scores_of_the_best_checkpoints` in `tests/frameworks/test_lightning.py`, and the expected failure after it.
+**Open.** A score that a chip has made too bad to be kept leaves no wrong value, only a gap, and healthy jobs leave the same gap. Lightning keeps a score only if it is better on every rank, and saves only rank 0's. A callback that goes by steps or time takes an old score, which a restart does not have. And a restart may empty a ranking. So gaps are looked for only in shared scores of whole validations since the last restart. No weight depends on any of these.
 
-**Cost.** A job whose monitored metric does not repeat bit for bit cannot be proved, and trying withdraws its checkpoints. An epoch's mean does not repeat if the proof begins within that epoch.
+**Test.** `test_a_proof_compares_the_scores_of_the_best_checkpoints` in `tests/frameworks/test_lightning.py`, the three after it, and the expected failure after those.
+
+**Cost.** A job whose monitored metric does not repeat bit for bit cannot be proved, and trying withdraws its checkpoints. An epoch's mean does not repeat if the proof begins within that epoch. A proof may run one more validation. After a verifier's wrong score, a person must remove its copy.

@@ -17,6 +17,7 @@ const (
 	maxDissentSuspects  = 64
 	reasonRefuted       = "its steps are proved, but a verifier differs from what it holds, and only its own proof gives it back"
 	reasonRefutedOrigin = "its job resumed from a checkpoint that a verifier differs from"
+	reasonUncompared    = "; a later checkpoint's proof has not compared what this one holds"
 )
 
 // Dissent is a verifier's word that it got another result than the run. It withdraws checkpoints until a proof
@@ -87,6 +88,54 @@ type original struct {
 func originalOf(c *pb.Certificate) original {
 	name, _, _ := strings.Cut(path.Base(c.Path), "-verified")
 	return original{pointOf(c), name}
+}
+
+// recordCopy takes note of a clean checkpoint. A framework's lies inside its proof's folder.
+func (ds *doubts) recordCopy(c *pb.Certificate) {
+	ds.copied.put(originalOf(c), true)
+	ds.copied.put(original{point: pointOf(c)}, true)
+	i, known := slices.BinarySearchFunc(ds.frameworkCopies, pointOf(c), point.compare)
+	if !known && !strings.Contains(path.Base(c.Path), "-verified") && strings.Contains(path.Base(path.Dir(c.Path)), "-verified") {
+		all := slices.Insert(ds.frameworkCopies, i, pointOf(c))
+		ds.frameworkCopies = all[max(0, len(all)-maxCheckpoints):] // To forget one only widens a doubt.
+	}
+}
+
+// orUncompared returns the doubt about a checkpoint's steps, or the one about its contents if that is worse.
+//
+// A framework's proof compares only its target. A checkpoint that it passes may hold a wrong value which later
+// steps replace, so for that one only its own proof counts, and those of the checkpoints that led to it.
+func (ds *doubts) orUncompared(doubt Doubt, c *pb.Certificate, in inDoubt) Doubt {
+	if copied, _ := ds.copied.get(originalOf(c)); len(ds.frameworkCopies) == 0 || copied || doubt.Withdrawn {
+		return doubt
+	}
+	steps, left := ancestry(c), Doubt{}
+	for i, last := range slices.Backward(steps) {
+		after := point{attempt: last.attempt}
+		if i > 0 {
+			after.step = steps[i-1].step
+		}
+		n, found := slices.BinarySearchFunc(ds.frameworkCopies, last, point.compare)
+		if found && last != pointOf(c) { // A copy at its own point is of another save.
+			n++
+		}
+		hasCopy := n > 0 && ds.frameworkCopies[n-1].attempt == last.attempt
+		if hasCopy {
+			after = later(after, ds.frameworkCopies[n-1])
+		}
+		if after.step < last.step {
+			left = worse(in.between(after, last), left)
+		}
+		if hasCopy {
+			break
+		}
+	}
+	if left.Reason == "" || doubt.Reason != "" && !left.Withdrawn {
+		return doubt
+	}
+	proved, _ := ds.proved.get(c.Attempt)
+	left.Reason, left.overtaken = left.Reason+reasonUncompared, proved >= c.Step
+	return left
 }
 
 func (ds *doubts) isRefuted(c *pb.Certificate) bool {

@@ -37,7 +37,7 @@ type Doubt struct {
 	Dissent bool
 	// through is the last step in doubt that led to the checkpoint.
 	through point
-	// overtaken says that its steps are proved, and only what it holds is refuted. That calls for no action.
+	// overtaken says that its steps are proved, and only what else it holds is not. That calls for no action.
 	overtaken bool
 }
 
@@ -108,6 +108,8 @@ type doubts struct {
 	// refuted are the steps whose checkpoint a verifier differs from. copied are the checkpoints that have a clean copy.
 	refuted *boundedMap[point, bool]
 	copied  *boundedMap[original, bool]
+	// frameworkCopies are the points of the clean copies of a framework's checkpoints, in order.
+	frameworkCopies []point
 	// knowingly are the attempts that trained on a chip that was named already.
 	knowingly spans
 	// suspected has the last attempt in which each chip was a lone suspect.
@@ -283,8 +285,7 @@ func (j *Judge) applyToDoubts(e *pb.Entry) {
 			ds.open = slices.DeleteFunc(ds.open, func(s span) bool { return s.sample == pointOf(d.At) })
 		}
 	case c.GetGrade() == pb.Grade_clean:
-		ds.copied.put(originalOf(c), true)
-		ds.copied.put(original{point: pointOf(c)}, true)
+		ds.recordCopy(c)
 		for _, p := range ancestry(c) {
 			step, _ := ds.proved.get(p.attempt)
 			ds.proved.put(p.attempt, max(step, p.step))
@@ -358,7 +359,7 @@ func (j *Judge) updateDoubts(from point) {
 			}
 		}
 		if c.Doubt = worse(inherited, ds.about(steps, in)); !c.Doubt.Withdrawn {
-			c.Doubt = cmp.Or(ds.refutedOrigin(steps), c.Doubt)
+			c.Doubt = cmp.Or(ds.refutedOrigin(steps), ds.orUncompared(c.Doubt, c.Certificate, in))
 		}
 		if !c.Doubt.Withdrawn && ds.isRefuted(c.Certificate) {
 			c.Doubt = Doubt{Reason: reasonRefuted, Withdrawn: true, Dissent: true, overtaken: true}
@@ -409,7 +410,8 @@ func (j *Judge) heeding(notes []Note, checkpoints iter.Seq[Checkpoint]) iter.Seq
 	return func(yield func(Checkpoint) bool) {
 		for c := range checkpoints {
 			if c.Grade != pb.Grade_clean && !c.Doubt.Withdrawn {
-				if noted := j.doubts.about(ancestry(c.Certificate), in); noted.Withdrawn || c.Doubt.Reason == "" {
+				noted := j.doubts.orUncompared(j.doubts.about(ancestry(c.Certificate), in), c.Certificate, in)
+				if noted.Withdrawn || c.Doubt.Reason == "" {
 					c.Doubt = noted
 				}
 			}

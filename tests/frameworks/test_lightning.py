@@ -2,6 +2,7 @@
 
 import csv
 import json
+import shutil
 
 import pytest
 import torch
@@ -202,41 +203,67 @@ def test_the_second_checkpoint_of_a_step_is_compared_with_the_second_save(tmp_pa
 
 
 #: It saves after each epoch's steps, and then ranks the epoch by a validation. A chip may get that
-#: wrong after step ERRS.
+#: wrong after step ERRS, by BY. If it KEEPS fewer, step 6 is the best. OWN sets the ranks apart.
 SCORED = {
     "max_epochs=4,": """max_epochs=3, callbacks=[
         lightning.pytorch.callbacks.ModelCheckpoint(sys.argv[1], "any{step}", save_top_k=-1),
-        lightning.pytorch.callbacks.ModelCheckpoint(sys.argv[1], "best{step}", "v", save_top_k=3),
+        lightning.pytorch.callbacks.ModelCheckpoint(
+            sys.argv[1], "best{step}", "v", save_top_k=int(os.environ.get("KEEPS", 3))
+        ),
     ],""",
     "    def configure_optimizers": """    def validation_step(self, tokens, _):
-        error = str(self.global_step) == os.environ.get("ERRS")
-        self.log("v", self.llama(tokens, labels=tokens).loss - float(error))
+        error = float(os.environ.get("BY", -1)) * (str(self.global_step) == os.environ.get("ERRS"))
+        own = self.global_rank * self.global_step * float(os.environ.get("OWN", 0))
+        dip = float(self.global_step == 6 and "KEEPS" in os.environ)
+        self.log("v", self.llama(tokens, labels=tokens).loss + error + own - dip)
+
+    def on_train_end(self):
+        assert "REPLAYAUDIT_VERIFY" not in os.environ, "it would publish the model"
 
     def configure_optimizers""",
     "shuffle=True))": "shuffle=True), DataLoader(TEXT[None, :16]))",
 }
 
 
-def scored_run(root, service, errs):
+def scored_run(root, service, **fault):
     """Returns a function that verifies one of its checkpoints, and gives the error."""
     job, output = Job(root, service, edited(SCRIPT, root, SCORED)), root / "out"
-    assert {each.error for each in job.train(output, ERRS=errs)} == {""}
+    job.env |= {name: fault.pop(name) for name in ("KEEPS", "OWN") if name in fault}
+    assert {each.error for each in job.train(output, **fault)} == {""}
 
     def verify(name, **env):
         order = {"REPLAYAUDIT_VERIFY": str(output / f"{name}.ckpt"), "REPLAYAUDIT_HOST": "v{rank}"}
-        return job.train(output, **order, **env)[0].error
+        error = job.train(output, **order, **env)[0].error
+        assert (job.grades[f"{name}.ckpt"] == "clean") == (not error)
+        return error
 
     return verify
 
 
 def test_a_proof_compares_the_scores_of_the_best_checkpoints(tmp_path, service):
-    verify = scored_run(tmp_path, service, errs="6")
+    verify = scored_run(tmp_path, service, ERRS="6")
     assert verify("anystep=3") == ""
     assert verify("beststep=6", ERRS="6") == ""  # It cannot get the score of step 3 again.
     assert "its ModelCheckpoint scores" in verify("beststep=9", ERRS="9")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no verifier gets that score")
 def test_even_that_of_the_step_that_it_begins_at(tmp_path, service):
-    verify = scored_run(tmp_path, service, errs="3")
-    assert verify("anystep=3") or verify("beststep=6")
+    verify = scored_run(tmp_path, service, ERRS="3")
+    assert verify("anystep=3") == ""
+    assert "a score from before the proof's start" in verify("beststep=6")
+    shutil.rmtree(tmp_path / "out/replayaudit/attempt-1-step-3-verified")
+    assert "its ModelCheckpoint scores" in verify("beststep=6")
+
+
+def test_and_misses_no_best_score_that_the_run_got_too_bad_to_keep(tmp_path, service):
+    verify = scored_run(tmp_path, service, KEEPS="1", ERRS="6", BY="5")
+    assert "its ModelCheckpoint scores" in verify("anystep=9")
+
+
+def test_but_a_score_that_only_one_rank_would_keep_need_not_be_there(tmp_path, service):
+    assert scored_run(tmp_path, service, KEEPS="1", OWN="1")("anystep=9") == ""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only rank 0's scores are saved")
+def test_though_one_that_all_ranks_would_keep_should_be(tmp_path, service):
+    assert scored_run(tmp_path, service, KEEPS="1", OWN="0.001", ERRS="6", BY="5")("anystep=9")

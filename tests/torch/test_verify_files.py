@@ -205,7 +205,6 @@ def test_a_proof_compares_the_trainers_best_metric(tmp_path, service):
     assert job.train(output, METRIC="0.1", **order)[0].error == ""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a proof compares only its target")
 def test_a_frameworks_proof_gives_back_no_checkpoint_on_its_way_that_differs(tmp_path, service):
     """The run's best metric is wrong until a better one replaces it, in step 7."""
     evaluates = EVALUATES.replace('"METRIC"])', '"METRIC"]) * (state.global_step < 7)')

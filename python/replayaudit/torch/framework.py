@@ -68,6 +68,8 @@ class FrameworkAudit(StepAudit):
         self._framework, self._rescuing = framework, False
         self._taken_before = FrameworkAudit._taken
         self._resumed: Path | None = None
+        #: Whether this is a verifier that has found its target to be right. `finish` certifies it.
+        self.has_matched = False
         self._pending: list[Pending] = []
         self._written: tuple[Path, int] | None = None
         #: The step of the last save, and how many saves that step has had.
@@ -187,6 +189,8 @@ class FrameworkAudit(StepAudit):
 
     def begin_step(self) -> None:
         """As `StepAudit.begin_step`."""
+        if self.has_matched:
+            self.finish()
         if self._at_target:
             self._framework.rescue()  # The script saves nothing here, so the target is a rescue.
             self.refuse("the script no longer saves a checkpoint at this step")
@@ -221,16 +225,16 @@ class FrameworkAudit(StepAudit):
         pending = Pending(path, Lineage(), [], self._rescuing)
         if self.verifying:
             sound = self._stage in ("between steps", "begun") and not self.failure
-            if sound and self._at_target:
+            if sound and self._at_target and not self.has_matched:
                 with self._auditing():
                     self._stepper.small_state = self._state.small_state()
                     self._stepper.tally_state()
                     with self._stepper.held.reading():
                         self._expect(pending, self._framework.contents())
-                        proved = self._copy.certify(pending, self._framework, self._state.device)
-                if proved:
+                        device = self._state.device
+                        self.has_matched = self._copy.compare(pending, self._framework, device)
+                if self.has_matched and not self._framework.proves_to_step_end:
                     self.finish()
-                    raise SystemExit(0)  # Skip the rest of the script, which may publish a model.
             yield pending
             return
         # A framework may save as it handles an error. That checkpoint gets no certificate.
@@ -342,12 +346,21 @@ class FrameworkAudit(StepAudit):
                 self._certify(wait=False)
 
     def finish(self) -> None:
-        """As `StepAudit.finish`. It first waits for checkpoints that are still being written."""
+        """As `StepAudit.finish`. It first waits for checkpoints that are still being written.
+
+        Raises:
+            SystemExit: Under `replayaudit verify`, once the checkpoint is proved.
+        """
+        if self.has_matched and not self.failure:
+            with self._auditing(), self._stepper.held.reading():
+                self._copy.certify(self._framework, self._state.device)
         # Ending the audit takes its kernels out of the dispatcher, which a writer may be using.
         if self._pending and not self.failure:
             with self._auditing():
                 self._certify(wait=True)
         super().finish()
+        if self.has_matched:
+            raise SystemExit(0)  # Skip the rest of the script, which may publish a model.
 
     def _unwatch(self) -> None:
         # As in `finish`. After any other failure, the writer's peers may be gone.

@@ -4,7 +4,6 @@ import contextlib
 import copy
 import functools
 import importlib
-import math
 import re
 import shutil
 from collections import OrderedDict
@@ -16,8 +15,8 @@ from unittest import mock
 
 import torch
 
-from replayaudit.record import checkpoint
 from replayaudit.torch import adapters
+from replayaudit.torch.adapters.lightning_scores import AGREE, Scores
 from replayaudit.torch.checkpoint import foreign
 from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.checkpoint.formats import read_torch
@@ -32,8 +31,6 @@ RANDOM_STATES = "replayaudit_random_states"
 _BESIDE_TOTALS = "_update_count", "_forward_cache"
 #: The names that `ModelCheckpoint` gives the newest checkpoint.
 _LAST = re.compile(r"(^|/)last(-v\d+)?\.ckpt$")
-#: Under this name a proof checks that a checkpoint ranks others only by scores that it has got too.
-_SCORES = "ModelCheckpoint scores"
 #: The attribute in which a trainer keeps the audit of its last `fit`, once that is over.
 _LAST_AUDIT = "_replayaudit_last_audit"
 _STRATEGIES = ("SingleDeviceStrategy", "DDPStrategy")
@@ -85,7 +82,7 @@ class AuditedFit(Framework):
     Each wrapper gets the original method as its first argument.
     """
 
-    verifiable = rank_0_writes = True
+    verifiable = rank_0_writes = proves_to_step_end = True
 
     def __init__(self, trainer: Any, options: dict[str, Any]) -> None:
         self._trainer = trainer
@@ -97,9 +94,7 @@ class AuditedFit(Framework):
         self._metrics_before: dict[int, dict[str, Any]] = {}
         #: Checkpoints that Lightning has asked to delete, and that are still needed.
         self._spared: list[str] = []
-        #: For a verifier: the scores that it has got or loaded, and the step that it began at.
-        self._scores: set[float] = set()
-        self._first_step = 0
+        self._scores: Scores | None = None  # only for a verifier
 
     @contextlib.contextmanager
     def wrapping(self) -> Iterator[None]:
@@ -110,6 +105,7 @@ class AuditedFit(Framework):
             (checkpoints, "_restore_modules_and_callbacks", self._restore),
             (checkpoints, "dump_checkpoint", self._dump),
             (trainer.fit_loop, "run", self._fit),
+            (trainer.fit_loop, "on_run_end", self._end_fit),
             (epoch, "advance", self._advance),
             (epoch.automatic_optimization, "_make_closure", self._make_closure),
             (epoch, "update_lr_schedulers", self._schedule),
@@ -140,13 +136,17 @@ class AuditedFit(Framework):
     def read(self, path: Path, rank: int) -> Mapping[str, Any]:
         found = _training_state(saved := read_torch(path))
         states = found.pop(RANDOM_STATES)
-        if self.audit.verifying:
-            found[_SCORES] = all(map(self._knows_scores, _rankings(saved)))
+        if self._scores and self._trainer.is_global_zero:
+            found |= self._scores.compare(path, saved)
         return found | {"rng": states[rank % len(states)]}
 
     def remainder(self) -> Mapping[str, Any]:
         whole = _training_state(self._trainer._checkpoint_connector.dump_checkpoint(False))
-        return whole | {_SCORES: True} if self._trainer.is_global_zero else {}
+        return whole | {AGREE: True} if self._trainer.is_global_zero else {}
+
+    def leave_notes(self, copy: Path) -> None:
+        if self._scores:
+            self._scores.keep(copy)
 
     def existing(self) -> Path | None:
         savers = [
@@ -183,33 +183,8 @@ class AuditedFit(Framework):
         loaded = trainer._checkpoint_connector._loaded_checkpoint
         self._random_states = loaded.get(RANDOM_STATES)
         if self.audit.verifying:
-            self._first_step = loaded.get("global_step", 0)
-            self._scores.update(*map(_scores_in, _rankings(loaded)))
-            for each in trainer.checkpoint_callbacks:
-                if getattr(each, "monitor", None):
-                    note = functools.partial(self._note_score, each._monitor_candidates, each)
-                    self._stack.enter_context(mock.patch.object(each, "_monitor_candidates", note))
-
-    def _note_score(self, candidates: Callable[[Any], Any], saver: Any, trainer: Any) -> Any:
-        if saver.monitor in (metrics := candidates(trainer)):
-            self._scores.add(float(metrics[saver.monitor]))
-        return metrics
-
-    def _knows_scores(self, ranking: dict[str, Any]) -> bool:
-        """Which scores a ranking keeps depends on restarts, so only their values are compared.
-
-        The step that the proof began at may have got its score after that checkpoint was saved.
-        """
-        unknown = _scores_in(ranking) - self._scores
-        if len(unknown) != 1 or not self._first_step:
-            return not unknown
-        for path, score in ranking["best_k_models"].items():
-            if float(score) in unknown:
-                with contextlib.suppress(ValueError):
-                    step = checkpoint.read_lineage(foreign.sidecar_folder(Path(path))).step
-                    return not self._first_step < step <= self._trainer.global_step
-                return True
-        return False
+            self._scores = Scores(trainer, path, loaded)
+            self._stack.enter_context(self._scores.watching())
 
     def _fit(self, run: Callable[[], None]) -> None:
         trainer = self._trainer
@@ -221,6 +196,11 @@ class AuditedFit(Framework):
         self.audit.start(trainer.strategy.model, trainer.optimizers, trainer.global_step, extra)
         run()
         self.audit.finish()
+
+    def _end_fit(self, call_last_hooks: Callable[[], None]) -> None:
+        if self.audit.has_matched:  # Those hooks may publish a model.
+            self.audit.finish()
+        call_last_hooks()
 
     def _advance(self, advance: Callable[..., None], *args: Any) -> None:
         if not self._in_step:
@@ -357,20 +337,6 @@ def _training_state(saved: dict[str, Any]) -> dict[str, Any]:
     if "current_model_state" in saved:  # `WeightAveraging` puts its average in their place.
         saved |= {"average": saved["state_dict"], "state_dict": saved.pop("current_model_state")}
     return saved
-
-
-def _rankings(saved: dict[str, Any]) -> list[dict[str, Any]]:
-    """The states of the `ModelCheckpoint`s that keep the best, unless they go by the clock."""
-    return [
-        state
-        for key, state in saved.get("callbacks", {}).items()
-        if key.startswith("ModelCheckpoint") and "timedelta" not in key and state.get("monitor")
-    ]
-
-
-def _scores_in(ranking: dict[str, Any]) -> set[float]:
-    scores = *ranking["best_k_models"].values(), ranking["best_model_score"], ranking["kth_value"]
-    return {float(each) for each in scores if each is not None and math.isfinite(each)}
 
 
 def _copy(value: Any) -> Any:

@@ -51,6 +51,8 @@ class Framework(abc.ABC):
     #: Whether rank 0 writes the weights for all. If not, each rank that holds a value is suspected
     #: when a checkpoint has it wrong.
     rank_0_writes = False
+    #: Whether a verifier runs on from its last save to `begin_step` or `finish`, for `leave_notes`.
+    proves_to_step_end = False
     #: Patterns for the files that `read` reads, if a checkpoint is a folder. A clean copy has only
     #: these.
     compared_files: tuple[str, ...] = ()
@@ -93,6 +95,13 @@ class Framework(abc.ABC):
             Values of the same kinds as `contents`. Any that `read` does not give is ignored.
         """
         return {}
+
+    def leave_notes(self, copy: Path) -> None:  # noqa: B027
+        """Lets a verifier leave something for the next proof. Only rank 0 calls it.
+
+        Args:
+            copy: The checkpoint that is about to be certified `clean`, where that proof will begin.
+        """
 
     def existing(self) -> Path | None:
         """Looks for earlier training where this job will save. Only rank 0 calls it.

@@ -73,10 +73,10 @@ class CopyToProve:
         refuse(self._world, reason, when=elsewhere)
         return proof
 
-    def certify(
+    def compare(
         self, now: foreign.Pending, framework: foreign.Framework, device: torch.device
     ) -> bool:
-        """Certifies the copy `clean`, if it holds what the verifier would save `now`.
+        """Says whether the copy holds what the verifier would save `now`.
 
         Returns False if it differs, but is of a later save of this step. Otherwise a difference
         raises StoppedError.
@@ -98,11 +98,17 @@ class CopyToProve:
         if unknown:
             reason = f"all steps match, but the copy also holds {unknown}, which nothing proves"
             raise StoppedError(Finding(unresolved=reason))
-        self._proof.folder.note_writing()
-        if not foreign.certify(world, pending, read, device):
-            raise StoppedError(Finding(unresolved="all steps match, but hosts differ on the files"))
-        self._proof.folder.note_proved(lineage)
+        self._matched = pending
         return True
+
+    def certify(self, framework: foreign.Framework, device: torch.device) -> None:
+        """Certifies the copy `clean`, once `compare` has said yes."""
+        if self._world.rank == 0:
+            framework.leave_notes(self._path)
+        self._proof.folder.note_writing()
+        if not foreign.certify(self._world, self._matched, framework.read, device):
+            raise StoppedError(Finding(unresolved="all steps match, but hosts differ on the files"))
+        self._proof.folder.note_proved(self._matched.lineage)
 
 
 def _keep_only_compared(path: Path, framework: foreign.Framework) -> str:
