@@ -202,6 +202,24 @@ def test_the_second_checkpoint_of_a_step_is_compared_with_the_second_save(tmp_pa
     assert ({each.error for each in endings}, job.grades[target.name]) == ({""}, "clean")
 
 
+def test_a_proof_that_cannot_go_on_within_an_epoch_withdraws_nothing(tmp_path, service):
+    saves = """max_epochs=2, callbacks=lightning.pytorch.callbacks.ModelCheckpoint(
+        sys.argv[1], "{step}", save_top_k=-1, every_n_train_steps=2
+    ),"""
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, {"max_epochs=4,": saves}))
+    job.train(output := tmp_path / "out")
+
+    def verify(step):
+        target = str(output / f"step={step}.ckpt")
+        return job.train(output, REPLAYAUDIT_VERIFY=target, REPLAYAUDIT_HOST="v{rank}")[0].error
+
+    assert verify(2) == ""
+    assert "was saved within an epoch" in verify(4)
+    assert service.offer(job.run) == str(output / "step=6.ckpt")
+    shutil.rmtree(output / "replayaudit/attempt-1-step-2-verified")
+    assert verify(4) == ""
+
+
 #: It saves after each epoch's steps, and then ranks the epoch by a validation. A chip may get that
 #: wrong after step ERRS, by BY. If it KEEPS fewer, step 6 is the best. OWN sets the ranks apart.
 SCORED = {

@@ -167,6 +167,7 @@ class FrameworkAudit(StepAudit):
             self._setup[step_log.FRAMEWORK] = type(self._framework).__name__
             if self.verifying:
                 self._proof = self._copy.begin(path, step, self._setup)
+                self._proof.lost_position = self._framework.lost_position
             tainted = path and not self._proof and restart.taints(world, self._settings, path)
             if path and foreign.has_manifest(world, path):
                 world.lineage = self._lineage_of(path, step)

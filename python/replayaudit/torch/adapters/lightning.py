@@ -183,6 +183,7 @@ class AuditedFit(Framework):
         loaded = trainer._checkpoint_connector._loaded_checkpoint
         self._random_states = loaded.get(RANDOM_STATES)
         if self.audit.verifying:
+            self.lost_position = bool(loaded) and _lacks_position(loaded["loops"]["fit_loop"])
             self._scores = Scores(trainer, path, loaded)
             self._stack.enter_context(self._scores.watching())
 
@@ -326,6 +327,13 @@ def _leave_finished_epoch(loop: Any) -> None:
         # The setter of the loop's own class would ignore the value.
         base = importlib.import_module("lightning.pytorch.loops.loop")._Loop
         base.restarting.fset(loop, False)
+
+
+def _lacks_position(loop: dict[str, Any]) -> bool:
+    """Whether a loop was saved within an epoch, and with no loader's state."""
+    batches = loop["epoch_loop.batch_progress"]
+    within = batches["current"]["ready"] and not batches["is_last_batch"]
+    return bool(within) and not loop["state_dict"].get("combined_loader")
 
 
 def _training_state(saved: dict[str, Any]) -> dict[str, Any]:

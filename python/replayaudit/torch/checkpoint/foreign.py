@@ -53,6 +53,8 @@ class Framework(abc.ABC):
     rank_0_writes = False
     #: Whether a verifier runs on from its last save to `begin_step` or `finish`, for `leave_notes`.
     proves_to_step_end = False
+    #: Whether the checkpoint that it has loaded is known to lack the position in the data.
+    lost_position = False
     #: Patterns for the files that `read` reads, if a checkpoint is a folder. A clean copy has only
     #: these.
     compared_files: tuple[str, ...] = ()

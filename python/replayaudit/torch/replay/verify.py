@@ -50,6 +50,8 @@ class Proof:
         self.first_step = self.lineage.step - len(self._steps)
         #: The checkpoints on the way that hold something which this verifier did not have there.
         self.refuted: list[Point] = []
+        #: Whether `start` is known to lack the position in the data.
+        self.lost_position = False
 
     def dissent(
         self,
@@ -186,6 +188,8 @@ class Verifier:
             "batch": differs and gradient.digest() != entry.batch,
             "claim": differs and kind != Kind.RECEIVED,
         }
+        if self._proof.lost_position and gradient.step == self._proof.first_step + 1:
+            self._refuse_other_data()
         # What a named chip got wrong has been repaired, if the state is the same.
         computed = differs and kind not in (Kind.SENT, Kind.RECEIVED)
         self._other_value = computed and step_log.chip.serial not in self._named
@@ -213,6 +217,15 @@ class Verifier:
         if self._sample_failed or "disputes" in alarms:
             what = "all steps match, but these chips fail a sample, and may share a defect with"
             proof.dissent(world, f"{what} the original's", proof.first_step + 1, step, False)
+
+    def _refuse_other_data(self) -> None:
+        """If every rank begins with another batch, then this was never the run's job."""
+        alike = self._world.tally.take(alike=not self._signs["batch"])["alike"]
+        reason = (
+            f"{self._proof.start} was saved within an epoch, and the data loader does not go on "
+            "from there. Remove that copy, so that the proof begins earlier"
+        )
+        preflight.refuse(self._world, reason, when=not alike)
 
 
 def _first_suspects(messages: list[bytes]) -> bytes:
