@@ -161,6 +161,26 @@ def test_a_one_off_makes_a_suspect_of_its_chip_and_is_not_applied(job):
     assert weights == job.train(audited=False)
 
 
+def v_shaped_pipeline(replicas, within):
+    """Its last stage sets its weights' gradients by hand, before any whole backward pass."""
+    rank, cpu, group = within.get_local_rank(), torch.device("cpu"), within.get_group()
+    parts = {place: fully_shard(block(), mesh=replicas) for place in (rank, 3 - rank)}
+    stages = [pipelining.PipelineStage(part, at, 4, cpu, group=group) for at, part in parts.items()]
+    schedule = pipelining.ScheduleDualPipeV(stages, 4, nn.functional.mse_loss)
+
+    def gradient(batch):
+        schedule.step() if rank else schedule.step(batch, target=batch)
+
+    return nn.ModuleDict({f"stage{place}": part for place, part in parts.items()}), gradient
+
+
+def test_nor_is_one_in_a_pipeline_that_splits_some_backward_passes(tmp_path, service):
+    job = Job(tmp_path, service, v_shaped_pipeline, 2)
+    weights = job.train(SILU | {"chips": ["r2"], "steps": [3]}, replay_share=1)
+    assert (job.named, job.suspects) == (set(), {"c"})
+    assert weights == job.train(audited=False)
+
+
 def pipeline_that_errs_as_it_starts(replicas, within):
     """Rank 2 gets one bit wrong in its first micro-batch after the trial run."""
     model, gradient = pipeline(replicas, within)

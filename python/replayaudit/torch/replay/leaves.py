@@ -9,7 +9,7 @@ from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 
 from replayaudit.torch import internals
 
@@ -46,17 +46,22 @@ class _Kept(NamedTuple):
 class Leaves:
     """Each one's gradient as it was before any run of this step added to it."""
 
-    def __init__(self, weights: Iterable[Tensor]) -> None:
+    def __init__(self, weights: Iterable[Tensor], modules: Iterable[nn.Module]) -> None:
         """`weights` are the model's, which are left to the caller."""
         self._weights = set(map(id, weights))
         self._before: dict[int, _Kept] = {}
+        groups = (group for each in modules for group in internals.fsdp_groups(each))
+        self._sharded = [each for group in groups for each in group.fsdp_params]
 
     def add(self, leaves: Iterable[Tensor]) -> None:
         """Call it before a backward pass reaches them."""
+        # FSDP2's whole weights begin a step with no gradient. A pipeline may have set one by now.
+        gathered = {id(internals.gathered(each)) for each in self._sharded}
         for leaf in leaves:
             known = self._before.get(id(leaf))
             if id(leaf) not in self._weights and not (known and known.leaf() is leaf):
-                self._before[id(leaf)] = _Kept.of(leaf)
+                empty = _Kept(weakref.ref(leaf), None, None)
+                self._before[id(leaf)] = empty if id(leaf) in gathered else _Kept.of(leaf)
 
     def rewind(self) -> None:
         for each in self._before.values():

@@ -75,7 +75,7 @@ class Gradient:
         #: False if the job gave no function to run again, or if on any rank the first run changed
         #: state that `rewind` does not put back.
         self.repeatable = True
-        self.leaves = Leaves(state.parameters.values())
+        self.leaves = Leaves(state.parameters.values(), state.modules)
         #: As each stretch of the function's own work began and ended, in the first run.
         self._starts, self._ends = list[Marks](), list[Marks]()
         #: True while they are run again. It stays so if that fails halfway, and for good.
