@@ -961,6 +961,14 @@ def test_an_inquest_that_runs_out_of_memory_excuses_no_fault(tmp_path):
     assert (list(got.states), got.recommended) == ([1, 2], 2)
 
 
+@pytest.mark.parametrize(("policy", "first"), [("repair", 4), ("stop", 9), ("continue", 9)])
+def test_a_step_is_not_redone_by_the_scripts_way_round_a_lack_of_memory(tmp_path, policy, first):
+    """The inquest ends with the eighth run."""
+    got = run(tmp_path, fault_and_no_memory, 1, range(first, 99), on_error=policy)
+    assert "h1" in got.listed_suspects and got.recommended == 2
+    assert list(got.states) == ([1, 2, 3, 4] if policy == "continue" else [1, 2])
+
+
 def test_a_certificate_tells_of_an_earlier_step_that_missed_its_sample(tmp_path):
     answer = run(tmp_path, fault_and_no_memory, 0, [2]).ask("resume")
     assert answer["step"] == 4

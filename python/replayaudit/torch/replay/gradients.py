@@ -142,6 +142,9 @@ class GradientAudit:
             rendezvous.begin_attempt(world)  # The recorded cases are about the wrong run.
             run, changed = self._runner.retry(gradient, repairs), ()
             self._owed = True
+            if run.sums["short"]:  # The script went on by another way, with other bits.
+                self._response.to(finding, repairable=False)
+                return run, True
         self._response.manager.rescue(last_chance=True)
         raise StoppedError(finding)
 
