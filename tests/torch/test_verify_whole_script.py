@@ -110,8 +110,11 @@ def test_one_wrong_operator_anywhere_keeps_a_checkpoint_from_being_proved(tmp_pa
     [end], clean = train_and_verify(tmp_path, service, fault, 4)
     assert end != "proved"
     assert not clean
-    offer = service.command("resume", tmp_path.name).stdout
-    assert offer.endswith(f"-step-{FAULTS[fault] - 1}\n") if FAULTS[fault] > 1 else not offer
+    offer = service.command("resume", tmp_path.name)
+    if FAULTS[fault] > 1:
+        assert offer.stdout.endswith(f"-step-{FAULTS[fault] - 1}\n")
+    else:
+        assert not offer.stdout and "no checkpoint after step 0" in offer.stderr
     # All ranks apply the summed count, and a wrong weight shows only in the whole job's state.
     ranks = {"token count": range(RANKS), "weights": ()}.get(fault, [1])
     assert service.dissent_suspects(tmp_path.name) == [
