@@ -2,6 +2,9 @@
 
 import ctypes
 import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
@@ -272,7 +275,7 @@ def test_odd_sums_do_not_stop_a_healthy_job(tmp_path):
     assert (got.error, got.recommended, got.listed_suspects) == ("", 2, set())
 
 
-def one_stage_skips_its_step(me):
+def one_stage_skips_its_step(me, scatters):
     """Each rank has weights of its own. All sum a number after the update, as for a log."""
     model = nn.ModuleDict({f"stage{me.rank}": (layers := mlp())})
     optimizer = torch.optim.SGD(model.parameters(), 0.5)
@@ -280,17 +283,130 @@ def one_stage_skips_its_step(me):
         me.gradient(lambda x: layers(x).square().mean().backward(), rows)
         if (NOW["step"], me.rank) != (2, 1):
             optimizer.step()
-        dist.all_reduce(torch.ones(1))
+        total = torch.ones(1) * me.rank**2
+        dist.reduce_scatter_tensor(total, total.repeat(3)) if scatters else dist.all_reduce(total)
+        assert total == 5
         optimizer.zero_grad()
 
 
+@pytest.mark.parametrize("scatters", [False, True])
+@pytest.mark.parametrize("level", ["light", "standard"])
+def test_nor_does_a_sum_after_a_step_that_only_some_ranks_skip(tmp_path, level, scatters):
+    got = run(tmp_path, one_stage_skips_its_step, scatters, screen=level, deadline_s=20)
+    assert (got.error, len(got.states), got.listed_suspects) == ("", 4, set())
+
+
+def with_a_further_sum(me, make_sum, places):
+    model = DDP(mlp())
+    optimizer = torch.optim.SGD(model.parameters(), 0.5)
+
+    def at(place):
+        if place in places:
+            make_sum(me.rank)
+
+    def gradient(rows):
+        at("gradient")
+        model(rows).square().mean().backward()
+
+    for rows in me.steps(model, optimizer, 4):
+        me.gradient(gradient, rows)
+        at("update")
+        optimizer.step()
+        at("end")
+        optimizer.zero_grad()
+
+
+def in_a_callback(rank):
+    """Rank 1 runs the callback on the job's thread, and the others on another."""
+    future = torch.futures.Future()
+    if rank == 1:
+        future.set_result(None)
+    chained = future.then(lambda _: dist.all_reduce(torch.ones(2)))
+    if rank != 1:
+        threading.Thread(target=future.set_result, args=[None]).start()
+    chained.wait()
+
+
+def after_an_error(_):
+    with pytest.raises(RuntimeError):
+        dist.reduce_scatter_tensor(torch.ones(5), torch.ones(6))
+    dist.all_reduce(torch.ones(6))
+
+
+def in_a_group_that_is_then_destroyed(_):
+    dist.all_reduce(torch.ones(2), group=(group := dist.new_group()))
+    dist.barrier()
+    dist.destroy_process_group(group)
+
+
+def on_another_thread_of_one_rank(rank):
+    with ThreadPoolExecutor(1) as pool:
+        make = partial(dist.all_reduce, torch.ones(2))
+        pool.submit(make).result() if rank == 1 else make()
+
+
+def written_before_its_wait(_):
+    handle = dist.all_reduce(total := torch.ones(2), async_op=True)
+    dist.barrier()
+    total /= 3
+    handle.wait()
+
+
 @pytest.mark.parametrize(
-    "level",
-    ["light", pytest.param("standard", marks=pytest.mark.xfail(strict=True, reason="a lone twin"))],
+    "make_sum", [in_a_callback, after_an_error, in_a_group_that_is_then_destroyed]
 )
-def test_nor_does_a_sum_after_a_step_that_only_some_ranks_skip(tmp_path, level):
-    got = run(tmp_path, one_stage_skips_its_step, screen=level, deadline_s=20)
-    assert (got.error, len(got.states)) == ("", 4)
+def test_nor_does_one_that_is_made_in_an_unusual_way(tmp_path, make_sum):
+    got = run(tmp_path, with_a_further_sum, make_sum, ["gradient", "update", "end"])
+    assert (got.error, got.recommended, got.listed_suspects) == ("", 4, set())
+
+
+@pytest.mark.xfail(strict=True, reason="its twin meets none")
+def test_nor_does_one_that_only_some_ranks_make_on_the_jobs_thread(tmp_path):
+    assert not run(tmp_path, with_a_further_sum, on_another_thread_of_one_rank, ["gradient"]).error
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a wrong sum")
+def test_nor_does_one_whose_result_is_written_before_its_wait(tmp_path):
+    assert not run(tmp_path, with_a_further_sum, written_before_its_wait, ["gradient"]).error
+
+
+def sums_in_changing_order(me):
+    """In each sum the ranks pass their terms one place further round, which changes no term."""
+
+    def rotate(tensors, *_):
+        if (mine := tensors[0]).dtype == torch.float32:
+            NOW["strikes"] += 1
+            dist.all_gather(terms := [torch.empty_like(mine) for _ in range(me.size)], mine)
+            mine.copy_(terms[(me.rank + NOW["strikes"]) % me.size])
+
+    override("c10d::allreduce_", rotate)
+    me.train(DDP(mlp()))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a small error")
+def test_nor_does_a_library_that_changes_its_order_of_addition(tmp_path):
+    assert not run(tmp_path, sums_in_changing_order).error
+
+
+def test_such_a_job_is_told_of_a_level_that_it_can_use(tmp_path):
+    assert 'screen="light"' in run(tmp_path / "a", sums_in_changing_order).error
+    assert not run(tmp_path / "b", sums_in_changing_order, screen="light").error
+
+
+def small_error_in_the_update(me):
+    """Rank 1 errs once in a sum of the update, just after a collective that raised an error."""
+
+    def spoil(tensors, *_):
+        if me.rank == 1 and tensors[0].shape == (6,) and once_in(3):
+            flip(tensors[0], 2)
+
+    override("c10d::allreduce_", spoil)
+    with_a_further_sum(me, after_an_error, ["update"])
+
+
+def test_a_small_error_in_a_sum_of_the_update_stops_the_job(tmp_path):
+    got = run(tmp_path, small_error_in_the_update)
+    assert (got.strikes, got.named, got.recommended) == (1, set(), 2) and got.error
 
 
 def after_each_scan_in(function, change):

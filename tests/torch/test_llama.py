@@ -398,6 +398,15 @@ def test_a_bit_that_flips_on_its_way_into_a_sum_is_not_applied_and_shows_its_chi
         assert job.named == [("h1w0", 2)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other host had that summand")
+@pytest.mark.parametrize("parallel", ["fsdp", "tp"])
+@pytest.mark.parametrize("again", ["correct", "identical"])
+def test_a_bit_that_flips_on_its_way_into_a_sum_names_its_chip(tmp_path, service, parallel, again):
+    job = Job(tmp_path, service, parallel)
+    wrong = fault("h1w0", 3, output="grad_after_evidence", bits=[0], on_recompute=again)
+    assert (job.train(wrong).codes, job.named) == ({STOPPED}, [("h1w0", 3)])
+
+
 @pytest.mark.parametrize(
     ("parallel", "output", "again"),
     [("ddp", "grad_after_evidence", "identical"), ("fsdp", "reduction_sum", "correct")],

@@ -50,7 +50,6 @@ overlap: Any = torch._C._is_alias_of  # type: ignore[attr-defined]
 unfilled: Callable[..., Tensor] = torch._C._dynamo.guards._empty_strided_cpu  # type: ignore[attr-defined]
 #: How many operators autograd has recorded on this thread.
 node_count = torch._C._autograd._get_sequence_nr
-group_named: Any = _resolve_process_group
 #: Sets a storage's copy-on-write flag. Nothing is ever copied, as the clone is dropped at once.
 set_copy_on_write, is_copy_on_write = torch._lazy_clone, torch._C._is_cow_tensor
 #: A context in which a subclass's `__torch_function__` is not called.
@@ -80,6 +79,14 @@ def is_compiling() -> bool:
 def hidden_from_dynamo(function: F) -> F:
     """For a function through which PyTorch enters the audit, perhaps within a compiled one."""
     return cast(F, _disable_dynamo(function))
+
+
+def group_named(name: Any) -> Any:
+    """That process group, or None if the job has destroyed it."""
+    try:
+        return _resolve_process_group(name)
+    except RuntimeError:
+        return None
 
 
 def in_compiled_function() -> bool:
@@ -370,6 +377,28 @@ def noting_lack_of_memory(note: Callable[[], None]) -> Iterator[None]:
         yield
     finally:
         kind.__init__ = make
+
+
+@contextmanager
+def around_adding_callbacks(context: Callable[[], Any]) -> Iterator[None]:
+    """Enters `context()` while a future is given a callback. One that is done runs it at once."""
+    kind = torch._C.Future
+    methods = {name: vars(kind)[name] for name in ("then", "add_done_callback")}
+
+    def within(method: Any) -> Any:
+        def adding(*args: Any) -> Any:
+            with context():
+                return method(*args)
+
+        return hidden_from_dynamo(adding)
+
+    for name, method in methods.items():
+        setattr(kind, name, within(method))
+    try:
+        yield
+    finally:
+        for name, method in methods.items():
+            setattr(kind, name, method)
 
 
 def has_communication_hooks(module: nn.Module) -> bool:

@@ -239,14 +239,16 @@ class Stepper:
             update.check.twice = self._level.update or bool(update.check.sampler)
         if update.to_step:
             return
-        update.check.exchange.sums_twice = False  # From here on, only some ranks may be watching.
         # Master weights are yet to be copied to the model, and averages of weights to be updated.
         # And a compiled function must end under the dispatch modes that it began under.
         goes_on = update.check.sampler or self._state.has_masters() or self._state.extra_tensors()
         if goes_on or internals.in_compiled_function():
             update.check.only = {id(each.untyped_storage()) for each in self._lasting.values()}
-        else:
-            self._watching.close()
+            return
+        self._watching.close()
+        if self._runner.sums_twice:  # A rank that has skipped this is watching until the step ends.
+            self._runner.overrides.listen(update.check.exchange.only_twins)
+            self._watching.callback(self._runner.overrides.listen, None)
 
     def end_update(self) -> None:
         self._watching.close()

@@ -50,6 +50,16 @@ class Exchange:
             return run(*args, **kwargs)
         return self.run(Collective(func, args, kwargs), lambda: run(*args, **kwargs), lambda: None)
 
+    def only_twins(
+        self, func: Any, run: Callable[..., Any], args: Sequence[Any], kwargs: dict[str, Any]
+    ) -> Any:
+        """A listener that checks nothing, but makes the twins that other ranks may be making."""
+        if func not in OPERATORS or not self._has_twin(call := Collective(func, args, kwargs)):
+            return run(*args, **kwargs)
+        with internals.unwatched():
+            launch_twin, _ = call.negated()
+        return self._launched(call, run(*args, **kwargs), launch_twin, lambda: None)[0]
+
     def run(self, call: Collective, launch: Callable[[], Any], then: Callable[[], None]) -> Any:
         """Launches a collective. `then` is called as its result arrives."""
 
@@ -67,23 +77,28 @@ class Exchange:
             else:
                 self._unread = True
 
-        launch_twin, negated, watched = None, list[torch.Tensor](), list[torch.Tensor]()
+        launch_twin, negated, given = None, list[torch.Tensor](), list[Fingerprint]()
+        sent, watched = list[Fingerprint](), list[torch.Tensor]()
         with self._lock, internals.unwatched():
-            self._leaving(call)
             if self._has_twin(call):
-                watched = self._note_summands(call)
+                given, sent, watched = _summands_of(call)
                 launch_twin, negated = call.negated()
+            self._leaving(call, 1)
         # Gloo's threads take a pointer to what is sent, which clears a held buffer's copy-on-write
         # flag (see held.py). Two that clear one flag at once crash, so this thread clears it first.
         for each in call.sent if call.pattern in ("gather", "broadcast") else ():
             if each.is_cpu:
                 each.untyped_storage().data_ptr()
-        call.let_go()
-        result = launch()
+        try:
+            result = launch()
+        except Exception:  # Nothing was sent, and the script may go on by another way.
+            with self._lock, internals.unwatched():
+                self._leaving(call, -1)
+            raise
         with internals.unwatched():
-            self._sent += map(sure_fingerprint, watched)
-            twin = launch_twin and launch_twin()
-        result, handle = WatchedWork.put_in(result, arrived, twin)
+            self._given += given
+            self._sent += [*sent, *map(sure_fingerprint, watched)]
+        result, handle = self._launched(call, result, launch_twin, arrived)
         self._handles = [each for each in (*self._handles, handle) if not each.has_arrived]
         self.count += 1
         return result
@@ -120,31 +135,38 @@ class Exchange:
         negatable = all(each.element_size() > 1 for each in call.sent)  # as float8 is not
         return self.sums_twice and bool(call.scale) and call.size > 1 and negatable
 
-    def _note_summands(self, call: Collective) -> list[torch.Tensor]:
-        """Returns those that the sum does not overwrite, to be read again after its launch."""
-        filled = {id(each.untyped_storage()) for each in call.received}
-        kept = [each for each in call.sent if id(each.untyped_storage()) not in filled]
-        if call.given is None or len(call.sent) != 1:
-            self._given += map(sure_fingerprint, kept)
-        else:
-            self._given.append(call.given)
-            self._sent += [] if kept else [sure_fingerprint(call.sent[0])]
-        return kept
+    def _launched(
+        self,
+        call: Collective,
+        result: Any,
+        launch_twin: Callable[[], Any] | None,
+        arrived: Callable[[], None],
+    ) -> tuple[Any, WatchedWork]:
+        """Launches any twin of a collective that is under way, and gives the two one handle."""
+        if call.scale:
+            self.sums.note_kinds(call.party, call.size, call.sent, call.split, bool(launch_twin))
+        call.let_go()
+        with internals.unwatched():
+            twin = launch_twin and launch_twin()
+        return WatchedWork.put_in(result, arrived, twin)
 
-    def _leaving(self, call: Collective) -> None:
+    def _leaving(self, call: Collective, sign: int) -> None:
+        """A `sign` of -1 takes it back."""
         if call.pattern == "gather":
             self.shards.append(slice(at := len(self.fingerprints), at + len(call.sent)))
         if call.pattern in ("broadcast", "pair", "gather", "deal"):
-            self._add(call, call.sent, -call.size if call.pattern == "broadcast" else -1)
-            self.unanswered += (
+            self._add(call, call.sent, -sign * (call.size if call.pattern == "broadcast" else 1))
+            self.unanswered += sign * (
                 bool(call.sent) - bool(call.received) if call.pattern == "pair" else 0
             )
         elif call.pattern == "split":
             for to, piece in enumerate(call.pieces(call.sent, call.sent_sizes)):
-                self._add(call, [piece], -_route(call, call.index, to))
+                self._add(call, [piece], -sign * _route(call, call.index, to))
         elif call.scale:
-            split = call.size if call.pattern == "scatter" and not call.sends_pieces else 1
-            self.sums.sent(call.group.group_name, call.size, call.sent, split, self._has_twin(call))
+            self.sums.sent(call.group.group_name, call.size, call.sent, call.split, sign)
+            if call.pattern == "scatter":  # This cancels only if all of its ranks are watching.
+                weight = sign * (1 if call.index else 1 - call.size)
+                self.misfit += weight * sum(each.nbytes for each in call.sent)
 
     def _arrived(self, call: Collective) -> None:
         if call.pattern in ("broadcast", "pair", "deal"):
@@ -166,6 +188,20 @@ class Exchange:
         self.fingerprints += map(sure_fingerprint, tensors)
         self.misfit += weight * sum(each.nbytes for each in tensors)
         self._weights += [(call.party, weight)] * len(tensors)
+
+
+def _summands_of(
+    call: Collective,
+) -> tuple[list[Fingerprint], list[Fingerprint], list[torch.Tensor]]:
+    """The fingerprints of a sum's terms as the job gave them, and as they are sent.
+
+    The terms that it does not overwrite come third, to be read after its launch instead.
+    """
+    filled = {id(each.untyped_storage()) for each in call.received}
+    kept = [each for each in call.sent if id(each.untyped_storage()) not in filled]
+    if call.given is None or len(call.sent) != 1:
+        return list(map(sure_fingerprint, kept)), [], kept
+    return [call.given], [] if kept else [sure_fingerprint(call.sent[0])], kept
 
 
 def _route(call: Collective, sender: int, receiver: int) -> int:

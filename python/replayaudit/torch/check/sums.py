@@ -43,27 +43,33 @@ class Sums:
         #: By group: how many elements were wrong, in each sum that was checked exactly.
         self.differences: dict[str, list[Fingerprint]] = {}
 
-    def sent(
+    def note_kinds(
         self, group: str, ranks: int, tensors: Sequence[Tensor], split: int, twinned: bool
     ) -> None:
-        """`split` says into how many pieces each tensor is cut, one for each rank that gets one."""
+        """Notes which known sums are to be tried. All of the group's ranks must note the same."""
+        for tensor in tensors:
+            if tensor.is_floating_point() and tensor.numel() and ranks > 1:
+                self._kinds[group, tensor.dtype, split > 1, tensor.numel()] = tensor.shape
+                if twinned:
+                    short = -(-_BUCKETS // ranks) * ranks
+                    self._short_kinds[group, tensor.dtype, split > 1, short] = [short]
+
+    def sent(
+        self, group: str, ranks: int, tensors: Sequence[Tensor], split: int, sign: int
+    ) -> None:
+        """Adds terms, each of which is cut into `split` pieces. A `sign` of -1 takes them back."""
         with unwatched(), torch.inference_mode():
             for tensor in tensors:
                 total, size = _fold(tensor.detach().reshape(split, -1)).to(self._device)
                 # The collective rounds once for each rank, and the two folds once for each row.
                 real, terms = tensor.is_floating_point(), tensor.numel() // _BUCKETS + split
-                if real and tensor.numel() and ranks > 1:
-                    self._kinds[group, tensor.dtype, split > 1, tensor.numel()] = tensor.shape
-                    if twinned:
-                        short = -(-_BUCKETS // ranks) * ranks
-                        self._short_kinds[group, tensor.dtype, split > 1, short] = [short]
                 limits = torch.finfo(tensor.dtype if real else torch.float32)
                 most = (limits if real else torch.iinfo(tensor.dtype)).max
                 rows = min(terms, _CHUNK_ROWS)
                 rounding = (ranks + 1) * limits.eps + 2 * rows * torch.finfo(torch.float32).eps
                 bound = size * rounding + terms * ranks * limits.tiny
                 bound.masked_fill_(~(size < most / 2 / ranks), torch.inf)
-                self._balance_of(group).add_(torch.stack([total, bound]))
+                self._balance_of(group).add_(torch.stack([sign * total, bound]))
 
     def received(
         self, group: str, tensors: Sequence[Tensor], scale: int, share: tuple[int, int] | None
@@ -107,7 +113,7 @@ class Sums:
         with unwatched():
             balance = sorted(self._balances.items())  # so that no two groups wait for each other
             groups = ((group_named(name), each) for name, each in balance)
-            return bool(sum(_unbalanced(each.clone(), group) for group, each in groups))
+            return bool(sum(_unbalanced(each.clone(), group) for group, each in groups if group))
 
     def known_sum_is_wrong(self) -> bool:
         """For a sample: tries every kind of sum at its full length. All ranks call it."""
@@ -120,7 +126,8 @@ class Sums:
     ) -> Iterator[tuple[str, Tensor]]:
         """Repeats each kind of sum on terms of which only one is not 0, so nothing rounds."""
         for (name, dtype, scatters, _), shape in sorted(kinds.items(), key=str):
-            group = group_named(name)
+            if not (group := group_named(name)):
+                continue
             size, index = group.size(), group.rank()
             places = torch.arange(97 * size, device=self._device)
             pattern = (1 + places % 97 / 97).to(dtype)

@@ -89,8 +89,9 @@ class Collective:
             source = None
         self.sent = [] if source is None else list(tensors_in(args[source]))
         self.received = [] if target is None else list(tensors_in(args[target]))
-        #: Whether each tensor that it sends is for one rank, and not to be cut into pieces.
-        self.sends_pieces = func is torch.ops.c10d.reduce_scatter_.default
+        sends_pieces = func is torch.ops.c10d.reduce_scatter_.default
+        #: For a sum: into how many pieces each tensor is cut, one for each rank that gets one.
+        self.split = self.size if self.pattern == "scatter" and not sends_pieces else 1
         self._fills_pieces = func is torch.ops.c10d.allgather_.default
         self.sent_sizes = named.get("input_split_sizes")
         self.received_sizes = named.get("output_split_sizes")

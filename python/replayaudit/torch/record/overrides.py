@@ -4,10 +4,11 @@ That reaches them alike in eager and compiled code, and beneath DTensor, while e
 runs without Python. Each override hands its call to the recorder, if one is listening.
 """
 
+import contextlib
 import functools
 import threading
 import warnings
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import torch
@@ -65,8 +66,14 @@ class Overrides:
                 library.impl(func, override, place, with_keyset=True, allow_override=True)
             _NEVER_FREED.append(torch.library.get_kernel(func, place))
         internals.unlist_overrides(self._libraries["aten"])
+        self._patches = contextlib.ExitStack()
+        # Gloo's own thread runs a future's callback, unless the result has come already. So none is
+        # watched, or some ranks would watch what others do not. NCCL leaves them all to the job.
+        if key == "CPU":
+            self._patches.enter_context(internals.around_adding_callbacks(self._unheard))
 
     def remove(self) -> None:
+        self._patches.close()
         _IN_USE.pop(self, None)
         while self._libraries:
             internals.remove_overrides(self._libraries.popitem()[1])
@@ -101,6 +108,14 @@ class Overrides:
             return listener(func, run, args, kwargs)
         finally:
             thread.inside = False
+
+    @contextlib.contextmanager
+    def _unheard(self) -> Iterator[None]:
+        was_inside, self._thread.inside = self._thread.inside, True
+        try:
+            yield
+        finally:
+            self._thread.inside = was_inside
 
     @internals.hidden_from_dynamo
     def _override(self, func: Any, kernel: Any, keys: Any, /, *args: Any, **kwargs: Any) -> Any:

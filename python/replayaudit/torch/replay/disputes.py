@@ -32,6 +32,7 @@ SCRIPT_MAY_HAVE_WRITTEN = (
     "neither, suspect this chip"
 )
 OTHER_SUMMAND = "what it gave to a sum over ranks changed on its way there"
+IF_REORDERED = '. If its library does not repeat its order of addition, use screen="light"'
 NOT_OWN = "its result for {} differs from other hosts', but that code is not PyTorch's own"
 READS_PAST = (
     "the result of {} depends on memory beyond its inputs, so it cannot be repeated, and the chip "
@@ -212,6 +213,8 @@ class CallInquest(Inquest):
         totals = json.loads(self._world.side_channel.all_reduce(json.dumps(mine).encode(), _add))
         wrong = exchange.sums.wrong_in_own_groups() or any(totals[group] for group in mine)
         reason = "a collective gave a wrong result, and hides whose it is"
+        if self._world.step == 1 and exchange.sums_twice:
+            reason += IF_REORDERED
         if not (self.explained or self.suspect(OTHER_SUMMAND, when=exchange.changed_a_summand())):
             self.suspect(reason, when=wrong)
             self.note = self.note or reason
