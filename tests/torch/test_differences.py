@@ -352,8 +352,15 @@ def written_before_its_wait(_):
     handle.wait()
 
 
+def never_awaited(_):
+    dist.all_reduce(total := torch.ones(2), async_op=True)
+    dist.barrier()
+    total /= 3
+    dist.all_reduce(torch.ones(2), async_op=True)
+
+
 @pytest.mark.parametrize(
-    "make_sum", [in_a_callback, after_an_error, in_a_group_that_is_then_destroyed]
+    "make_sum", [in_a_callback, after_an_error, in_a_group_that_is_then_destroyed, never_awaited]
 )
 def test_nor_does_one_that_is_made_in_an_unusual_way(tmp_path, make_sum):
     got = run(tmp_path, with_a_further_sum, make_sum, ["gradient", "update", "end"])
@@ -407,6 +414,67 @@ def small_error_in_the_update(me):
 def test_a_small_error_in_a_sum_of_the_update_stops_the_job(tmp_path):
     got = run(tmp_path, small_error_in_the_update)
     assert (got.strikes, got.named, got.recommended) == (1, set(), 2) and got.error
+
+
+def with_a_count(me, late, faulty):
+    """The gradient returns a sum, which scales it. Rank 1 errs once, in the operator `faulty`.
+
+    `late` is a collective that outlasts the marked function.
+    """
+
+    def spoil(tensors, *_):
+        if me.rank == 1 and tensors[0].shape == (5,) and once_in(3):
+            flip(tensors[0])
+
+    def gradient(rows):
+        dist.broadcast(scale := torch.ones(5), 1)
+        (model(rows).square().mean() * scale.sum()).backward()
+        handle = dist.all_reduce(total := torch.ones(5), async_op=True)
+        if late != "the sum":
+            handle.wait()
+        if late == "one in another group":
+            handle = dist.all_reduce(torch.tensor(1), group=group, async_op=True)
+        if late == "a send":
+            handle = dist.isend(torch.ones(2), (me.rank + 1) % 3, group)
+            dist.recv(torch.empty(2), (me.rank - 1) % 3, group)
+        return total, handle
+
+    if faulty:
+        override(f"c10d::{faulty}", spoil)
+    model, group = DDP(mlp()), dist.new_group()
+    optimizer = torch.optim.SGD(model.parameters(), 0.01)
+    for rows in me.steps(model, optimizer, 4):
+        total, handle = me.gradient(gradient, rows)
+        handle.wait()
+        model.module[0].bias.grad /= total.sum()
+        optimizer.step()
+        optimizer.zero_grad()
+        if me.audit:
+            told = any("a damaged message" in each for each in me.audit.report.unseen)
+            assert told == (late == "one in another group")
+
+
+@pytest.mark.parametrize("level", ["light", "standard"])
+@pytest.mark.parametrize("late", ["", "the sum"])
+def test_a_wrong_sum_that_the_gradient_only_returns_is_made_again(tmp_path, late, level):
+    got = run(tmp_path, with_a_count, late, "allreduce_", screen=level)
+    assert (got.strikes, got.error, got.named) == (1, "", set())
+    assert got.states == run(tmp_path, with_a_count, late, "", audited=False).states
+
+
+@pytest.mark.parametrize("late", ["the sum", "a send"])
+def test_a_collective_that_outlasts_the_gradient_hides_no_error(tmp_path, late):
+    got = run(tmp_path, with_a_count, late, "broadcast_")
+    assert (got.strikes, got.named, list(got.states)) == (1, set(), [1, 2]) and got.error
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="to wait for it could hang the job")
+def test_nor_does_one_in_a_group_without_sums_of_real_numbers(tmp_path):
+    assert list(run(tmp_path, with_a_count, "one in another group", "broadcast_").states) == [1, 2]
+
+
+def test_such_a_job_is_told_what_is_not_checked(tmp_path):
+    assert not run(tmp_path, with_a_count, "one in another group", "").error
 
 
 def after_each_scan_in(function, change):

@@ -300,7 +300,7 @@ class Stepper:
         # The update rechecks an optimizer's state. Doing so now too pays only with a spare copy.
         later = "optimizer." if self._level.update and self._spare_bytes < 0 else ()
         rechecks = self.held.recheck(p for p in self._lasting.items() if not p[0].startswith(later))
-        wrong_sums = [recorder.exchange.sums.wrong()]
+        wrong_sums = recorder.exchange.wrong_sums()
         waiting = gradient.fingerprints, runner.added_to, *(each.fingerprints for each in rechecks)
         recorder.resolve(wrong_sums, *waiting)
         changed = [each for each in rechecks if each.changed]
@@ -369,7 +369,7 @@ class Stepper:
         world, check, replicas, dispute = self._world, update.check, self._replicas, None
         # Otherwise the next gradient's tally rechecks the state, but not what that has written.
         found = self.held.recheck(((self._lasting if rechecks else {}) | self._carried()).items())
-        wrong_sums = [check.exchange.sums.wrong()]
+        wrong_sums = check.exchange.wrong_sums()
         self._hold_state()
         waiting = self.state_fingerprints, update.buffers, *(each.fingerprints for each in found)
         check.resolve(wrong_sums, update.saved, *waiting)

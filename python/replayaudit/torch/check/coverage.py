@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from replayaudit.evidence_pb2 import Grade, Screening
 from replayaudit.group.world import World
 from replayaudit.record.screening import weakest
+from replayaudit.torch.check.exchange import Exchange
 from replayaudit.torch.check.levels import Level
 from replayaudit.torch.check.recomputation import Recomputation
 from replayaudit.torch.record.recorder import Recorder
@@ -71,7 +72,7 @@ class Coverages:
         """
         level, world = self._level, self._world
         shares = recorder.checked_share(), recorder.seen_share(), recorder.tolerance()
-        unseen = self._unseen(bool(learned.trusted), samples, recorder.exchange.sums_twice)
+        unseen = self._unseen(bool(learned.trusted), samples, recorder.exchange)
         self._steps.append(Coverage(*shares, tuple(unseen)))
         if self._samples_every_step and not self.repeatable:
             self._missed = self._steps[-1].unseen
@@ -101,8 +102,10 @@ class Coverages:
             )
             lineage.screening.CopyFrom(Screening.FromString(worst))
 
-    def _unseen(self, recomputes: bool, samples: bool, sums_twice: bool) -> Iterable[str]:
+    def _unseen(self, recomputes: bool, samples: bool, exchange: Exchange) -> Iterable[str]:
         level = self._level
+        if exchange.is_incomplete():
+            yield "a damaged message between ranks: the gradient does not wait for one of them"
         if self.foreign_code:
             yield "errors in kernels that witnesses lack, and cannot generate for themselves"
         if not self.repeatable:
@@ -127,6 +130,6 @@ class Coverages:
         yield f"a one-off error in the backward pass of {but}norms and activations, unless huge"
         yield "a one-off error in code that is not PyTorch's own, such as NumPy's"
         yield "until the next sample, an error outside products that the chip always repeats"
-        repeated = " that the chip always repeats" if sums_twice else ""
+        repeated = " that the chip always repeats" if exchange.sums_twice else ""
         yield f"a small error in a sum over ranks{repeated}"
         yield "errors in what the script computes outside the gradient and the update"

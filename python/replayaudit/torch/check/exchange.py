@@ -5,6 +5,7 @@ Each rank adds up its fingerprints with weights that cancel over the group if al
 and the tally sums those. A sum over ranks is checked in other ways (sums.py).
 """
 
+import contextlib
 import threading
 from collections import Counter
 from collections.abc import Callable, Sequence
@@ -33,8 +34,8 @@ class Exchange:
         self._weights: list[tuple[str, int]] = []
         #: For each all-gather, where the fingerprints of this rank's part are.
         self.shards: list[slice] = []
-        #: How many collectives there were, and the handles of those that were not done at the last.
-        self.count, self._handles = 0, list[WatchedWork]()
+        #: How many collectives there were, and those that were not done at the last.
+        self.count, self._pending = 0, list[tuple[Collective, WatchedWork]]()
         self._lock = threading.Lock()  # DDP's sums arrive on other threads.
         #: Messages sent, less messages received. The terms cancel only if this does too.
         self.unanswered = 0
@@ -99,9 +100,22 @@ class Exchange:
             self._given += given
             self._sent += [*sent, *map(sure_fingerprint, watched)]
         result, handle = self._launched(call, result, launch_twin, arrived)
-        self._handles = [each for each in (*self._handles, handle) if not each.has_arrived]
+        self._pending = [p for p in (*self._pending, (call, handle)) if not p[1].has_arrived]
         self.count += 1
         return result
+
+    def wrong_sums(self) -> list[Fingerprint]:
+        """Completes the checks, for a tally. All ranks call it.
+
+        It waits for what the job has not, in groups whose ranks meet for a known sum anyway.
+        """
+        for call, handle in self._pending:
+            in_step = call.pattern != "pair" and self.sums.has_kinds(call.party)
+            if in_step and not call.sum_was_written():
+                with contextlib.suppress(RuntimeError):  # The job gets it from its own `wait`.
+                    handle.wait()
+        self._pending = [each for each in self._pending if not each[1].has_arrived]
+        return [self.sums.wrong()]
 
     def waiting(self) -> list[list[Fingerprint]]:
         """What must be resolved before its tally."""
@@ -115,14 +129,13 @@ class Exchange:
         return self.changed_a_summand() or any(map(any, self.sums.differences.values()))
 
     def is_incomplete(self) -> bool:
-        """Whether the job has not waited for all its collectives, so that none can be judged."""
-        self._handles = [each for each in self._handles if not each.has_arrived]
-        return self._unread or bool(self._handles)
+        """Whether something that it was to receive is missing, so that no terms can cancel."""
+        return self._unread or any(call.received for call, _ in self._pending)
 
     def wait(self) -> None:
         """Waits for the collectives that the job has not waited for."""
-        for each in self._handles:
-            each.wait()
+        for _, handle in self._pending:
+            handle.wait()
 
     def imbalance(self) -> Counter[str]:
         """This rank's term for each group. A group's terms sum to 0 if its copies were exact."""

@@ -54,6 +54,9 @@ class Sums:
                     short = -(-_BUCKETS // ranks) * ranks
                     self._short_kinds[group, tensor.dtype, split > 1, short] = [short]
 
+    def has_kinds(self, group: str) -> bool:
+        return any(kind[0] == group for kind in self._kinds)
+
     def sent(
         self, group: str, ranks: int, tensors: Sequence[Tensor], split: int, sign: int
     ) -> None:

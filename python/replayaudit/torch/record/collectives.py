@@ -123,6 +123,11 @@ class Collective:
     def let_go(self) -> None:
         """Drops what was sent, or the job could not free it."""
         self.sent, self._call = [], None
+        self._versions = list(map(internals.version_of, self.received)) if self.scale else []
+
+    def sum_was_written(self) -> bool:
+        """Whether the job has written in a sum's buffer since `let_go`."""
+        return bool(self.scale) and self._versions != list(map(internals.version_of, self.received))
 
     def pieces(self, tensors: list[Tensor], sizes: list[int] | None) -> Sequence[Tensor]:
         """The parts of an all-to-all's buffer, one for each rank."""
@@ -149,7 +154,7 @@ class WatchedWork(dist.Work):
     def __init__(self, work: Any, on_arrival: Callable[[], None], twin: Any = None) -> None:
         """`twin` is the handle of a collective that was launched next, and is awaited with it."""
         super().__init__()
-        self._work, self._twin = work, twin
+        self._work, self._twin, self._lock = work, twin, threading.Lock()
         self._on_arrival: Callable[[], None] | None = on_arrival
 
     @classmethod
@@ -207,10 +212,10 @@ class WatchedWork(dist.Work):
 
     @internals.hidden_from_dynamo
     def _arrive(self) -> None:
-        on_arrival, self._on_arrival, self._twin = self._on_arrival, None, None
-        if on_arrival:
-            with internals.unwatched():
-                on_arrival()
+        with self._lock, internals.unwatched():  # A tally may wait while a future's thread is here.
+            if self._on_arrival:
+                self._on_arrival()
+            self._on_arrival = self._twin = None
 
 
 def _split_handle(result: Any) -> tuple[list[Any], Any]:

@@ -137,7 +137,11 @@ class StepInquest:
             right = recorder.evidence_is_complete and calls.had_right_outputs(recorder.evidence)
             return not (exchange_failed(first.sums) or calls.anyone(not right))
         # A chip that keeps to a wrong claim leaves the same gradients in every run.
-        return not (self._traced or self._reruns_in_doubt) and self.is_harmless(first)
+        harmless = not (self._traced or self._reruns_in_doubt) and self.is_harmless(first)
+        if harmless and exchange_failed(first.sums):
+            # The script may have kept the collective's wrong result, so the step is run again.
+            harmless, self.merely_odd = False, True
+        return harmless
 
     def hear_witnesses(self) -> list[Statement]:
         """Runs the second try and the witnesses. Returns their statements about this batch."""

@@ -255,7 +255,7 @@ class Runner:
             exchanges.append(run.recorder.exchange)
             gradient.run(script, self._note_draws)
         gradient.replaying = False
-        run.recorder.resolve(wrong := [run.recorder.exchange.sums.wrong()])
+        run.recorder.resolve(wrong := run.recorder.exchange.wrong_sums())
         self.count(run, world.tally.take, **exchange_fields(run.recorder.exchange, wrong))
         if shift:
             theirs = self.swap(
