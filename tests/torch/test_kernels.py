@@ -50,6 +50,7 @@ def interpreted():
 
     from replayaudit.standin import kernel_trials
     from replayaudit.torch import internals
+    from replayaudit.torch.check import kernels
     from replayaudit.torch.record.call import Call, result_of
     from replayaudit.torch.record.compiled import KERNELS
 
@@ -64,6 +65,11 @@ def interpreted():
     )
     for trial in kernel_trials.ALL:
         trial(torch.device("cpu"))
+
+    # A script may make its GPU the default device, where no table can be pinned.
+    ones = torch.ones(8)
+    with torch.device("meta"):
+        assert int(kernels.scan_all([ones])[0])
 
     # One of Inductor's kernels is a call, which a witness can run from what it is sent.
     source, (x, y, z) = ["triton", "triton_poi_0", GENERATED], torch.randn(3, 3000)
@@ -84,7 +90,7 @@ def compiled():
     from triton.backends.compiler import GPUTarget
     from triton.runtime.jit import create_function_from_signature
 
-    from replayaudit.torch.check import kernels
+    from replayaudit.torch.check import kernels, products
     from replayaudit.torch.check.products.terms import Terms
 
     target, built = GPUTarget("cuda", 90, 32), []
@@ -107,6 +113,15 @@ def compiled():
     for ptx in built:
         assert ".target sm_90" in ptx and ("ld.global.v" in ptx or "cp.async.cg" in ptx)
     kernels.scan((1 << 40) + 2, 1 << 20, a.device)
+
+    # A grid has under 2^16 matrices, and the totals' places have 32 bits. plain.py takes the rest.
+    launched, torch.backends.cuda.matmul.allow_bf16_reduced_precision_reduction = [], False
+    kernels.launch = lambda *_args, **_named: launched.append(shape)
+    for shape in (65_535, 16), (65_536, 16), (1, 34_000_000):
+        sides = (*shape, 16), (shape[0], 16, 16)
+        pair = [torch.empty(each, dtype=a.dtype, device="meta") for each in sides]
+        assert products.multiply(torch.ops.aten.bmm.default, pair, {}, sums=False)
+    assert set(launched) == {(65_535, 16)}
 
 
 if __name__ == "__main__":

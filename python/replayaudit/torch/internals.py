@@ -151,7 +151,8 @@ def clones(tensors: list[Tensor]) -> list[Tensor]:
 
 
 def raw_stream(device: torch.device) -> int:
-    return torch._C._cuda_getCurrentRawStream(device.index)
+    """The stream that work now goes to, or 0 on a device that has none."""
+    return torch._C._cuda_getCurrentRawStream(device.index) if device.type == "cuda" else 0
 
 
 def schema_of(func: OpOverload) -> Any:

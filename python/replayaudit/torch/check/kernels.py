@@ -34,7 +34,7 @@ _compiled: dict[Any, Any] = {}
 
 
 def slot(device: torch.device, dtype: torch.dtype = torch.int64) -> Tensor:
-    stream = internals.raw_stream(device) if device.type == "cuda" else None
+    stream = internals.raw_stream(device)
     if not (free := _free.get((device, stream, dtype))):
         page = torch.zeros(_PAGE_SLOTS, dtype=dtype, device=device)
         free = _free[device, stream, dtype] = list(page.unbind())
@@ -64,7 +64,8 @@ def scan(start: int, size_bytes: int, device: torch.device) -> Tensor:
 def scan_all(tensors: list[Tensor]) -> list[Slot]:
     """The fingerprints of contiguous tensors."""
     device, sizes = tensors[0].device, [each.nbytes for each in tensors]
-    table = torch.tensor([list(map(address, tensors)), sizes], pin_memory=device.type == "cuda")
+    rows = [list(map(address, tensors)), sizes]
+    table = torch.tensor(rows, device="cpu", pin_memory=device.type == "cuda")
     page = torch.zeros(len(tensors), dtype=torch.int64, device=device)
     grid = len(tensors), min(-(-max(sizes) >> 16), _PROGRAMS_EACH), 1
     launch(_scan_all, grid, table.to(device, non_blocking=True), page.data_ptr())
@@ -77,6 +78,12 @@ def fold_buckets(pieces: Tensor, folded: Tensor) -> None:
     grid = triton.cdiv(count * triton.cdiv(length, buckets), BUCKET_ROWS), buckets // 1024, 1
     constants = address(pieces) % 16 == length % 8 == 0, _TYPES[pieces.dtype], buckets, BUCKET_ROWS
     launch(_fold_buckets, grid, address(pieces), folded, count, length, *constants)
+
+
+def can_check(terms: "Terms") -> bool:
+    """Whether a launch's grid holds its matrices, and 32 bits hold the places of its totals."""
+    batches, rows = (1, *terms.shape)[-3:-1]
+    return batches < 1 << 16 and batches * (rows + 1) * (CHECKSUMS + 1) < 1 << 31
 
 
 def check_product(

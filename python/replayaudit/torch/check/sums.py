@@ -16,6 +16,7 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 
+from replayaudit.torch import internals
 from replayaudit.torch.check.fingerprint import Fingerprint, device_kernels, fold_on_host
 from replayaudit.torch.internals import group_named, unwatched
 
@@ -34,8 +35,9 @@ class Sums:
 
     def __init__(self, device: torch.device) -> None:
         self._device = device
-        #: By group: what went in less what came out, and the bound on that.
-        self._balances: dict[str, Tensor] = {}
+        #: By group: what went in less what came out, and the bound on that. Each of a GPU's streams
+        #: has a part of its own, since two that add to one part at once lose a term.
+        self._balances: dict[str, dict[int, Tensor]] = {}
         #: The kinds of sum of real numbers, and short forms of those that had a twin. Each has
         #: this rank's shape for it, which need not be its peers'.
         self._kinds, self._short_kinds = dict[_Kind, Sequence[int]](), dict[_Kind, Sequence[int]]()
@@ -106,7 +108,7 @@ class Sums:
         with unwatched():
             for name, error in self._errors_of_known_sums(self._short_kinds):
                 self._note(name, error)
-            return _unbalanced(sum(self._balances.values(), self._blank()), None)
+            return _unbalanced(sum(map(self._total_of, self._balances), self._blank()), None)
 
     def wrong_in_own_groups(self) -> bool:
         """Whether a sum was wrong in a group that this rank is in.
@@ -114,9 +116,9 @@ class Sums:
         All ranks call it, in an inquest.
         """
         with unwatched():
-            balance = sorted(self._balances.items())  # so that no two groups wait for each other
-            groups = ((group_named(name), each) for name, each in balance)
-            return bool(sum(_unbalanced(each.clone(), group) for group, each in groups if group))
+            names = sorted(self._balances)  # so that no two groups wait for each other
+            totals = ((group_named(name), self._total_of(name)) for name in names)
+            return bool(sum(_unbalanced(each, group) for group, each in totals if group))
 
     def known_sum_is_wrong(self) -> bool:
         """For a sample: tries every kind of sum at its full length. All ranks call it."""
@@ -150,9 +152,13 @@ class Sums:
         self.differences.setdefault(group, []).append(int(count) if count.is_cpu else count)
 
     def _balance_of(self, group: str) -> Tensor:
-        if group not in self._balances:
-            self._balances[group] = self._blank()
-        return self._balances[group]
+        parts, stream = self._balances.setdefault(group, {}), internals.raw_stream(self._device)
+        if stream not in parts:
+            parts[stream] = self._blank()
+        return parts[stream]
+
+    def _total_of(self, group: str) -> Tensor:
+        return sum(self._balances[group].values(), self._blank())
 
     def _blank(self) -> Tensor:
         return torch.zeros(2, _BUCKETS, dtype=torch.float64, device=self._device)

@@ -181,7 +181,8 @@ def _on_device(
     # The kernels multiply in bfloat16, which holds any float8 exactly.
     fits = terms.dtype != torch.float16 and terms.a.dtype not in (torch.float16, torch.float32)
     with internals.unwatched():
-        if fits and terms.alpha == terms.beta == 1 and not terms.a.is_cpu:
+        fits &= terms.alpha == terms.beta == 1 and not terms.a.is_cpu
+        if fits and device_kernels().can_check(terms):
             limit = plain.relative_limit(terms, unrounded)
             wrong, tolerance = device_kernels().check_product(terms, unrounded, result, limit)
             return Product(result, lambda: (wrong, 0), tolerance)
