@@ -73,6 +73,7 @@ def refused(_rank, _coordinator):
         torch.nested.nested_tensor(list(plain), layout=torch.jagged),
         torch.quantize_per_tensor(plain, 0.1, 0, torch.qint8),
         TwoTensor(plain, plain.clone()),
+        TwoTensor(plain, plain.clone())[1:],
     ):
         with pytest.raises(TypeError, match="Pass its parts"):
             Batch([each], list).again()

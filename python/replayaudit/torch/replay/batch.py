@@ -271,7 +271,9 @@ def _alias(leaf: Any) -> Any:
 
 def _has_no_values(tensor: Tensor) -> bool:
     """Whether it only stands for other tensors. Some such classes do have memory of their own."""
-    return is_wrapper(type(tensor)) and bool(tensor.numel()) and not address_of(tensor)
+    if not (is_wrapper(type(tensor)) and tensor.numel()):
+        return False
+    return bool(address_of(tensor) == tensor.storage_offset() * tensor.element_size())
 
 
 def _bytes(tensor: Tensor) -> Tensor:
