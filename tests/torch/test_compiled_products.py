@@ -14,7 +14,7 @@ from replayaudit.torch import Audit, StoppedError
 from tests.support.ranks import on_ranks, start_rank
 
 
-def job(rank, coordinator, root, recompute):
+def job(rank, coordinator, root, recompute, error):
     """Returns who is named after h1's first product of the third step is wrong, once."""
     os.environ["TORCHINDUCTOR_COMPILE_THREADS"] = "1"
     start_rank(rank, coordinator, root)
@@ -46,7 +46,7 @@ def job(rank, coordinator, root, recompute):
     torch.manual_seed(rank)
     try:
         for step in audit.steps(4):
-            faults += [1.0] * ((rank, step) == (1, 2))
+            faults += [error] * ((rank, step) == (1, 2))
             gradient(torch.randn(16, 32))
             optimizer.step()
             optimizer.zero_grad()
@@ -55,9 +55,13 @@ def job(rank, coordinator, root, recompute):
     return []
 
 
-@pytest.mark.parametrize("suspect", [False, True], ids=["recomputed", "a suspect's"])
-def test_a_wrong_product_names_its_chip_whatever_its_buffer_held(tmp_path, suspect):
+@pytest.mark.parametrize(
+    ("suspect", "error"),
+    [(False, 1.0), (True, 1.0), (True, 2e-7)],
+    ids=["recomputed", "a suspect's", "a suspect's, within its checksum's tolerance"],
+)
+def test_a_wrong_product_names_its_chip_whatever_its_buffer_held(tmp_path, suspect, error):
     if suspect:  # It runs its operators twice up to this step.
         (tmp_path / "run" / "suspects").mkdir(parents=True)
         (tmp_path / "run" / "suspects" / digest("h1").hex()).write_text("9")
-    assert on_ranks(3, job, tmp_path, not suspect) == [["h1"]] * 3
+    assert on_ranks(3, job, tmp_path, not suspect, error) == [["h1"]] * 3

@@ -82,6 +82,10 @@ class Call:
             written = written - {1}  # A fused optimizer writes them only to unscale them.
         return tensors_in([value for name, value in named if name in written])
 
+    def writes_an_input(self) -> bool:
+        written = {id(each.untyped_storage()) for each in self.written()}
+        return bool(written) and any(id(t.untyped_storage()) in written for t in self.inputs())
+
     def can_be_copied(self) -> bool:
         def known(value: Any) -> bool:
             if isinstance(value, SEQUENCES):  # A list's items are all of one kind.

@@ -249,11 +249,8 @@ class Recorder:
 
     def _checked(self, call: Call) -> tuple[Any, bool]:
         """Runs a product with its checksum, or twice if it has none."""
-        written = {id(each.untyped_storage()) for each in call.written()}
-        if written and any(
-            id(t.untyped_storage()) in written for t in call.args if torch.is_tensor(t)
-        ):
-            return self._twice(call)  # Its result overwrites an input.
+        if call.writes_an_input():
+            return self._twice(call)
         result, made = self._run(call)
         if not made:
             return self._twice(call, result)
@@ -289,13 +286,13 @@ class Recorder:
         work = call.work()
         if call.checksum:
             result = self._checked(call)[0]
-            if not (call.written() or any(self._failed[failed:])):
+            if not (call.writes_an_input() or any(self._failed[failed:])):
                 self._twice(call, result)
         else:
             result = self._twice(call)[0]
         # Another thread may have written an input between the two runs.
         self.evidence[kept:] = [each for each in self.evidence[kept:] if each.call.work() == work]
-        if not (call.written() or any(self._failed[failed:])):
+        if not (call.writes_an_input() or any(self._failed[failed:])):
             self._compare_with_earlier(call, work, result)
         return result
 
