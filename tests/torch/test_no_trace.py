@@ -248,6 +248,20 @@ def other_gradients_that_are_kept(me):
             each.zero_grad(set_to_none=False)
 
 
+def sharded_critic_in_a_library(me, faulty=False):
+    """No backward pass reaches its shards: FSDP2 adds to their gradients by hand."""
+    model, hidden = DDP(mlp()), Outside(critic=fully_shard(mlp()))
+    others = list(hidden["critic"].parameters())
+    due = lambda: faulty and (me.rank, NOW["step"], NOW["strikes"]) == (1, 3, 0)  # noqa: E731
+    override("aten::mm", after=lambda result: due() and flip(result, 30))
+
+    def gradient(rows):
+        hidden["critic"](model(rows)).square().mean().backward()
+
+    optimizers = [torch.optim.SGD(each, 0.1) for each in (model.parameters(), others)]
+    me.train(model, gradient, 4, optimizers, others)
+
+
 def keeps_its_bits(root, job, *args, ranks=3, **options):
     got = run(root, job, *args, ranks=ranks, **options)
     assert (got.error, got.states) == ("", run(root, job, *args, ranks=ranks, audited=False).states)
@@ -267,6 +281,7 @@ def keeps_its_bits(root, job, *args, ranks=3, **options):
         slowest_rank_logged,
         probe_trained_in_the_function,
         other_gradients_that_are_kept,
+        sharded_critic_in_a_library,
     ],
 )
 def test_it_keeps_its_bits_and_has_no_suspect(tmp_path, job):
@@ -799,7 +814,7 @@ def test_looking_for_other_threads_does_not_deadlock():
     on_ranks(1, walks_beside_garbage)
 
 
-def wrong_loss_in_a_meter(me):
+def wrong_loss_in_a_meter(me, operator="aten::gelu", bit=20):
     """A repair would leave the wrong run's loss in it, for the loop to steer by."""
     model, meter = DDP(mlp()), Outside(total=0.0)
 
@@ -808,13 +823,23 @@ def wrong_loss_in_a_meter(me):
         meter["total"] += loss.item()
 
     due = lambda: (me.rank, NOW["step"], NOW["strikes"]) == (1, 3, 0)  # noqa: E731
-    override("aten::gelu", after=lambda result: due() and flip(result))
+    override(operator, after=lambda result: due() and flip(result, bit))
     me.train(model, gradient)
 
 
 def test_a_step_that_wrote_such_state_is_not_redone(tmp_path):
     got = run(tmp_path, wrong_loss_in_a_meter, replay_share=1, on_error="repair")
     assert (got.suspects, list(got.states)) == ({"h1"}, [1, 2])
+
+
+def test_nor_is_one_whose_inquest_needed_no_rerun(tmp_path):
+    got = run(tmp_path, wrong_loss_in_a_meter, "aten::addmm", 27, on_error="repair")
+    assert (got.named, list(got.states)) == ({"h1"}, [1, 2])
+
+
+def test_nor_is_one_that_added_to_a_gradient_by_hand_before_it_was_found(tmp_path):
+    got = run(tmp_path, sharded_critic_in_a_library, True, on_error="repair")
+    assert (got.named, list(got.states)) == ({"h1"}, [1, 2])
 
 
 def one_change_on_one_rank_and_a_fault(me):

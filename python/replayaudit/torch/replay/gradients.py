@@ -140,9 +140,11 @@ class GradientAudit:
             if runs == MAX_REPAIR_RUNS:
                 break
             rendezvous.begin_attempt(world)  # The recorded cases are about the wrong run.
-            run, changed = self._runner.retry(gradient, repairs), ()
+            with gradient.redoing():
+                run, changed = self._runner.retry(gradient, repairs), ()
             self._owed = True
-            if run.sums["short"]:  # The script went on by another way, with other bits.
+            # A script that was short of memory went on by another way, with other bits.
+            if run.sums["short"] or world.tally.take(hidden=gradient.wrote_hidden)["hidden"]:
                 self._response.to(finding, repairable=False)
                 return run, True
         self._response.manager.rescue(last_chance=True)

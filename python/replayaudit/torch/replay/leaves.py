@@ -12,6 +12,7 @@ import torch
 from torch import Tensor, nn
 
 from replayaudit.torch import internals
+from replayaudit.torch.replay.script import same_bits
 
 
 class _Kept(NamedTuple):
@@ -36,6 +37,12 @@ class _Kept(NamedTuple):
                     else:  # A sparse one has no memory to write into.
                         leaf.grad = self.values.clone()
 
+    def has_changed(self) -> bool:
+        if (leaf := self.leaf()) is None or leaf.grad is None or self.values is None:
+            return leaf is not None and leaf.grad is not self.gradient
+        with internals.unwatched():
+            return not same_bits(internals.local(leaf.grad).to_dense(), self.values.to_dense())
+
     def in_newest_bucket(self) -> "_Kept":
         """A DDP may have made new buckets since, and rounds only a gradient in those as ever."""
         now = None if (leaf := self.leaf()) is None else leaf.grad
@@ -50,6 +57,8 @@ class Leaves:
         """`weights` are the model's, which are left to the caller."""
         self._weights = set(map(id, weights))
         self._before: dict[int, _Kept] = {}
+        #: Those that were found only after the first run, and whether a rerun has added to one.
+        self._late, self.missed_a_write = list[_Kept](), False
         groups = (group for each in modules for group in internals.fsdp_groups(each))
         self._sharded = [each for group in groups for each in group.fsdp_params]
 
@@ -63,7 +72,14 @@ class Leaves:
                 empty = _Kept(weakref.ref(leaf), None, None)
                 self._before[id(leaf)] = empty if id(leaf) in gathered else _Kept.of(leaf)
 
+    def add_late(self, leaves: Iterable[Tensor]) -> None:
+        """For those that the first run may have added to by hand, as FSDP2 does to its shards."""
+        known = dict(self._before)
+        self.add(leaves)
+        self._late += (each for key, each in self._before.items() if each is not known.get(key))
+
     def rewind(self) -> None:
+        self.missed_a_write |= any(each.has_changed() for each in self._late)
         for each in self._before.values():
             each.put_back()
 

@@ -139,6 +139,11 @@ class Reach:
         finally:
             now.restore()
 
+    def leaves(self) -> list[Tensor]:
+        """The tensors that may get a gradient."""
+        tensors = (each for each, _ in self._walk.found if issubclass(type(each), Tensor))
+        return [each for each in tensors if each.requires_grad and each.is_leaf]
+
     def places(self) -> int:
         """A hash of how far all that cannot be put back has got."""
         return draw(repr([each() for each in self._watched]))

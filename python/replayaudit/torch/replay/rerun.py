@@ -126,6 +126,7 @@ class Gradient:
             self._before = Snapshot(self._state, function)
             if self.sampled:
                 self._hidden = Reach.of(self._state, [function], self._callbacks)
+                self.leaves.add(self._hidden.leaves())
             others = (each for each in self._state.extra.values() if isinstance(each, nn.Module))
             weights = (w for each in others for w in each.parameters() if w.requires_grad)
             self.leaves.add([*self._before.leaves, *weights])
@@ -278,12 +279,25 @@ class Gradient:
         functions = [each.function for each in self._script]
         places = (hidden := Reach.of(self._state, functions, self._callbacks)).places()
         imported = len(self.imports)
+        self.leaves.add_late(hidden.leaves())
         try:
             yield
         finally:
-            self.wrote_hidden |= hidden.restore()
+            self.wrote_hidden |= hidden.restore() or self.leaves.missed_a_write
             self.imports.write_again(imported)
             self.left_a_trace |= hidden.places() != places
+
+    @contextlib.contextmanager
+    def redoing(self) -> Iterator[None]:
+        """For a run that replaces the first. It may be the first to show what that one hid."""
+        self.rewind()
+        functions = [each.function for each in self._script]
+        hidden = Reach.of(self._state, functions, self._callbacks)
+        places = hidden.places()
+        yield
+        with self.aside():
+            self.rewind()
+            self.wrote_hidden |= hidden.has_changed() or hidden.places() != places
 
     def hides_writes(self) -> bool:
         """Undoes the last run, and tells whether the step has changed what that leaves out."""
