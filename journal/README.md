@@ -70,13 +70,17 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 
 - [A DDP job whose steps cannot be run again restarted with other bits](bug-job-without-reruns-restarts-with-other-bits.md)
 - [A DeepSpeed job got an earlier experiment's weights](bug-deepspeed-resumes-another-experiment.md)
+- [A GPU's checks could not be launched for some healthy jobs](bug-a-gpus-checks-cannot-be-launched.md)
 - [A Lightning job with `max_steps` could not restart](bug-lightning-with-max-steps-cannot-restart.md)
+- [A Lightning proof that began within an epoch withdrew a healthy run](bug-proof-within-an-epoch-withdraws-a-healthy-run.md)
 - [A `clean` copy held a best metric that nothing had proved](bug-clean-copy-has-an-unproved-best-metric.md)
 - [A `clean` copy held a file that nothing had proved](bug-clean-copy-has-an-unproved-file.md)
 - [A `clean` copy held scores that nothing had proved (partly open)](bug-clean-copy-has-unproved-scores.md)
 - [A `clean` copy held the verifier's wrong `extra`](bug-clean-copy-has-the-verifiers-wrong-extra.md)
 - [A `verify` that was killed lost its job's dissent](bug-killed-verify-loses-its-dissent.md)
 - [A backup hung on a paused node](bug-backup-hangs-on-a-paused-node.md)
+- [A bad cable shielded a faulty chip (narrowed, and still open)](bug-a-bad-cable-shields-a-faulty-chip.md)
+- [A batch at an odd address got a healthy chip named](bug-a-batch-at-an-odd-address-names-a-healthy-chip.md)
 - [A brief outage hid the proved checkpoint](bug-brief-outage-hides-the-proved-checkpoint.md)
 - [A caller with no credential could exhaust a node's memory](bug-no-credential-needed-to-exhaust-a-nodes-memory.md)
 - [A checkpoint could make the unpickler follow any pointer](bug-the-unpicklers-allow-list-is-not-memory-safe.md)
@@ -88,6 +92,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A chip that spoilt every checkpoint was never named](bug-chip-that-corrupts-checkpoints-is-never-named.md)
 - [A chip that was named in another run left no doubt](bug-chip-named-in-another-run-leaves-no-doubt.md)
 - [A clean step 0 was given in place of what another run's naming had put in doubt](bug-clean-step-0-is-given-for-a-chip-named-elsewhere.md)
+- [A collective that failed, or a group that was destroyed, stopped a healthy job](bug-a-failed-collective-stops-a-healthy-job.md)
 - [A damaged `secret` made the folder another run](bug-a-damaged-secret-cuts-a-folder-off-from-its-run.md)
 - [A damaged call was repeated on the damaged connection](bug-a-damaged-call-is-repeated-on-the-damaged-connection.md)
 - [A dissent's note was removed before the service had heard of it](bug-a-dissents-note-is-removed-unheard.md)
@@ -100,6 +105,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A faulty switch got healthy chips named](bug-faulty-switch-gets-a-healthy-chip-named.md)
 - [A flip after a product's rounding was missed on a CPU](bug-fault-tests-that-the-screen-cannot-pass.md)
 - [A folder that was rolled back in place reused an attempt's number (narrowed, and still open)](bug-folder-rolled-back-in-place-reuses-an-attempt.md)
+- [A framework's proof gave back a checkpoint that it passed without comparing](bug-frameworks-proof-gives-back-what-it-passes.md)
 - [A full ledger said that all was well](bug-full-ledger-says-all-is-well.md)
 - [A grown cluster became two ledgers after a disk swap](bug-grown-cluster-splits-after-a-disk-swap.md)
 - [A healthy pipeline was suspected on an older PyTorch](bug-healthy-pipeline-is-suspected-on-old-pytorch.md)
@@ -119,8 +125,10 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A kill while a checkpoint was moved aside blocked restarts](bug-kill-while-moving-aside-blocks-restarts.md)
 - [A large checkpoint that had lost its files was recommended](bug-large-rotten-checkpoint-is-recommended.md)
 - [A later proof gave back a checkpoint that a verifier had refuted](bug-later-proof-gives-back-a-refuted-checkpoint.md)
+- [A library that set itself up in a replay was half put back](bug-library-sets-itself-up-in-a-replay.md)
 - [A lone DDP replica failed its first sample](bug-a-lone-ddp-replica-fails-its-first-sample.md)
 - [A lone suspect's later steps were recommended](bug-kept-suspects-steps-are-recommended.md)
+- [A mark that came later did not reach the run that had gone on from the checkpoint](bug-a-later-mark-does-not-reach-a-new-run.md)
 - [A moved checkpoint was taken for a second job](bug-a-moved-checkpoint-is-taken-for-a-second-job.md)
 - [A named chip's earlier error was recommended](bug-named-chips-earlier-error-is-recommended.md)
 - [A named witness hid another chip's error](bug-named-witness-hides-another-chips-error.md)
@@ -132,6 +140,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A proof of an earlier checkpoint gave back a refuted one](bug-earlier-proof-gives-back-a-refuted-checkpoint.md)
 - [A query by root locked the owner out of a run](bug-a-query-by-root-locks-the-owner-out-of-a-run.md)
 - [A rare augmentation got a healthy chip named](bug-rare-augmentation-gets-a-healthy-chip-named.md)
+- [A repair counted a step twice in a library's object](bug-repair-counts-twice-in-a-library.md)
 - [A repaired chip could not be a witness](bug-repaired-chip-cannot-witness.md)
 - [A repeated `ledger add` said that the node was not running](bug-adding-a-node-twice-fails.md)
 - [A report-only job died in a replay](bug-report-only-job-dies-in-a-replay.md)
@@ -147,6 +156,8 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A revoked node is still believed when another dials it](bug-a-revoked-node-is-still-believed-when-dialled.md)
 - [A run could begin from a rotten checkpoint, and certify it](bug-a-rotten-origin-is-certified.md)
 - [A run that has saved nothing trains over unaudited checkpoints](bug-begun-run-trains-over-unaudited-checkpoints.md)
+- [A sample added its gradient to a sharded second network](bug-sample-adds-to-a-sharded-second-network.md)
+- [A sample added to counts behind hooks and caches](bug-sample-adds-to-counts-behind-hooks-and-caches.md)
 - [A sample advanced counts that the script keeps](bug-sample-advances-the-scripts-own-counts.md)
 - [A sample silently changed a healthy job](bug-sample-silently-changes-a-healthy-job.md)
 - [A save after Lightning's `fit` destroyed the certified checkpoint](bug-a-save-after-fit-destroys-the-certified-checkpoint.md)
@@ -155,13 +166,16 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A second proof said `clean`, but its copy was unusable](bug-second-proof-says-clean-but-is-unusable.md)
 - [A slower verifier destroyed the clean copy](bug-slower-verifier-destroys-the-clean-copy.md)
 - [A small error in a sum was never seen](bug-small-error-in-a-sum-is-never-seen.md)
+- [A sparse, nested or quantized batch crashed the job](bug-an-unusual-batch-crashes-the-job.md)
 - [A standing agent never saw a PyTorch job's evidence](bug-standing-agent-never-sees-a-pytorch-jobs-spool.md)
 - [A start at step 0 destroyed a framework's earlier checkpoints](bug-starting-again-destroys-a-frameworks-checkpoints.md)
 - [A start at step 0 trained over what lay behind a bad save](bug-step-0-trains-over-what-lies-behind-a-bad-save.md)
+- [A step that was redone without enough memory had other bits](bug-step-is-redone-without-enough-memory.md)
 - [A step's second checkpoint was compared with its first](bug-second-save-of-a-step-is-compared-with-the-first.md)
 - [A stopped job's corrupt rescue checkpoint was recommended](bug-job-is-stopped-and-its-corrupt-rescue-is-recommended.md)
 - [A sum that only some ranks watch crashes a healthy job](bug-a-sum-that-only-some-ranks-watch.md)
 - [A supervised verifier trained a second job](bug-supervised-verifier-trains-a-second-job.md)
+- [A suspect in a compiled job ran its products only once](bug-a-compiled-suspects-products-run-once.md)
 - [A suspect whose fault outlasted two runs of a call was never named](bug-a-suspect-whose-fault-outlasts-two-runs-is-never-named.md)
 - [A taint was lost after 64 attempts](bug-taint-is-lost-after-64-attempts.md)
 - [A verifier could delete the run's files if the spool's folder held them](bug-verifier-writes-through-a-spool-that-holds-the-run.md)
@@ -171,18 +185,24 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A verifier that was started by hand left no note of its dissent](bug-hand-started-verifier-leaves-no-note.md)
 - [A verifier trained if its script passed an empty `verify`](bug-script-takes-a-verifiers-order-away.md)
 - [A verifier without the launcher trained over the run](bug-verify-without-the-launcher-trains-over-the-run.md)
+- [A verifier's job outlived its command](bug-a-verifiers-job-outlives-its-command.md)
 - [A verifier's script could write in the audit's folder](bug-verifier-writes-in-the-audits-folder.md)
 - [A wrong fingerprint stopped or tainted a sound job](bug-wrong-fingerprint-stops-or-taints-a-sound-job.md)
+- [A wrong product in a compiled graph only made a suspect](bug-compiled-products-buffer-hides-the-faulty-chip.md)
+- [A wrong sum that the gradient only returned was seen, and applied](bug-a-wrong-sum-that-is-only-returned-is-applied.md)
 - [A wrong sum was seen and applied](bug-wrong-sum-is-seen-and-applied.md)
 - [After a restart of the service, a tainted run was shown as clean](bug-status-forgets-taint-after-restart.md)
 - [After a stall, some ranks stopped and the rest waited an hour to rejoin them](bug-ranks-wait-to-rejoin-a-job-that-has-ended.md)
 - [An agent that a verifier had started reported sound checkpoints as lost](bug-verifiers-agent-reports-sound-checkpoints-lost.md)
 - [An exact trainer that is given no path begins at step 0 beside its checkpoints](bug-exact-trainer-starts-over-without-a-path.md)
 - [An inquest that ran out of memory excused a fault](bug-inquest-without-memory-excuses-a-fault.md)
+- [An outage could lose the list of a start's chips](bug-an-outage-loses-a-starts-chips.md)
 - [An outage of the storage lost checkpoints for good](bug-storage-outage-loses-checkpoints-for-good.md)
+- [An unfinished collective hid every wrong message of its step](bug-an-unfinished-collective-hides-wrong-messages.md)
 - [Another folder's checkpoint destroyed earlier training](bug-another-folders-checkpoint-destroys-earlier-training.md)
 - [Any user of the machine controlled a job's own service](bug-another-user-controls-a-jobs-own-service.md)
 - [FSDP2 over tensor parallelism was refused on PyTorch 2.11](bug-fsdp2-over-tensor-parallelism-is-refused-on-pytorch-2-11.md)
+- [Generating kernels for witnesses could end a healthy job](bug-generating-kernels-ends-a-healthy-job.md)
 - [Healthy jobs deadlocked now and then on PyTorch 2.11](bug-healthy-jobs-deadlock-on-pytorch-2-11.md)
 - [Hidden state that reruns agree on changed a job](bug-hidden-state-that-reruns-agree-on.md)
 - [Lightning resumed from a withdrawn `last.ckpt`](bug-lightning-resumes-from-withdrawn-last-ckpt.md)
@@ -193,21 +213,25 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Odd sums crashed a healthy job](bug-odd-sums-crash-a-healthy-job.md)
 - [Old disks could start without nodes that were added again](bug-old-disks-start-without-nodes-added-again.md)
 - [On Python 3.11.2 every sharded checkpoint of a framework was tainted](bug-debians-python-taints-sharded-checkpoints.md)
+- [On a GPU, a healthy job's products failed their checksums](bug-healthy-products-fail-their-checksums-on-a-gpu.md)
+- [On a GPU, two streams could lose a term of a sum's check](bug-two-streams-lose-a-term-of-a-sums-check.md)
 - [On one host, retention deleted the only good checkpoint](bug-one-host-prune-deletes-the-only-good-checkpoint.md)
 - [One full disk blocked the cold start](bug-one-full-disk-blocks-the-cold-start.md)
 - [One host's credential could stall every node](bug-one-outsider-stalls-every-node-and-cannot-be-revoked.md)
 - [One old disk erased the other two](bug-one-old-disk-erases-the-other-two.md)
 - [One outsider can have its path given for another job's name](bug-one-outsider-has-its-path-given-for-anothers-run-name.md)
-- [Open: a crafted call reaches memory outside its tensors](bug-a-crafted-call-reaches-other-memory.md)
+- [Open: a crafted call reaches a witness's other memory](bug-a-crafted-call-reaches-other-memory.md)
 - [Open: a fault in a kernel that witnesses cannot generate names nobody](bug-a-fault-in-a-kernel-that-witnesses-cannot-generate-names-nobody.md)
-- [Open: a framework's proof gives back a checkpoint that it passes without comparing](bug-frameworks-proof-gives-back-what-it-passes.md)
 - [Outsiders can fail `check` for a host that has not trained](bug-outsiders-fail-check-for-a-host-that-has-not-trained.md)
+- [Probes got a healthy chip named more often](bug-probes-get-a-healthy-chip-named-more-often.md)
 - [Putting back hidden state broke healthy jobs](bug-putting-back-breaks-a-healthy-job.md)
 - [Replays advanced state that was not put back](bug-replays-advance-state-that-is-not-put-back.md)
+- [Replays of a V-shaped pipeline counted a gradient twice](bug-replays-of-a-v-shaped-pipeline-count-a-gradient-twice.md)
 - [Retention deleted a pin after a restart by another path](bug-retention-deletes-a-pin-after-a-restart-by-another-path.md)
 - [Retention stopped when a job repaired every step](bug-retention-stops-under-repair.md)
 - [Revoking the credential that the nodes share stops the cluster](bug-revoking-the-charts-node-credential-stops-the-cluster.md)
 - [Saving under one name overwrote the pinned checkpoint](bug-one-name-overwrites-the-pinned-checkpoint.md)
+- [The PyTorch audit costs more than 5% (open)](bug-the-pytorch-audit-costs-more-than-5-percent.md)
 - [The backup of an emptied ledger replaced the good one](bug-backup-of-an-emptied-ledger-replaces-the-good-one.md)
 - [The best model was loaded from a tainted checkpoint](bug-best-model-is-loaded-from-a-tainted-checkpoint.md)
 - [The default spool could belong to another user](bug-default-spool-can-belong-to-another-user.md)
@@ -222,6 +246,8 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Training from a refuted checkpoint was given back](bug-training-from-a-refuted-checkpoint-is-given-back.md)
 - [Two chips that damage messages among four hosts are never named (open)](bug-two-chips-that-damage-messages-among-four-hosts-are-never-named.md)
 - [Two commands at once on a job's folder failed](bug-two-commands-at-once-fail.md)
+- [Two kinds of note about suspects had one name](bug-two-notes-of-suspects-share-a-name.md)
+- [Two kinds of right sum look wrong, and stop a healthy job](bug-sums-that-look-wrong-stop-a-healthy-job.md)
 - [Under `supervise`, torchrun's own restart went back to the launch](bug-supervise-with-max-restarts-goes-back-to-step-0.md)
 - [Who was named depended on the order in which evidence arrived](bug-storm-loses-a-case.md)
 - [Who was named depended on when a witness's own naming arrived (narrowed, and still open)](bug-a-late-naming-lets-a-barred-witness-count.md)
@@ -235,6 +261,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`resume` gave the training that was given up](bug-resume-gives-the-training-that-was-given-up.md)
 - [`supervise --verify` succeeded without a clean last checkpoint](bug-supervise-succeeds-without-a-clean-last-checkpoint.md)
 - [`supervise --verify` tainted a healthy run and dropped a healthy host](bug-supervise-rolls-back-a-healthy-run.md)
+- [`supervise` called a doubtful result a success](bug-supervise-calls-a-doubtful-result-a-success.md)
 - [`supervise` called a job that it never heard of a success](bug-supervise-calls-an-unheard-job-a-success.md)
 - [`supervise` can exit with 0 for a bad result](bug-supervise-succeeds-though-the-result-is-bad.md)
 - [`supervise` gives up on a job that saves under one name](bug-supervise-gives-up-on-a-job-that-advances.md)
