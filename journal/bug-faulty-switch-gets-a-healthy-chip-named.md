@@ -37,8 +37,8 @@ a healthy one: first without probes and those rules, and then with them. Both ha
 |---|---|---|---|---|---|
 | a chip | 5,000 | 20,000 | 76.3%, 93.4% | 76.3%, 93.4% | 76.3%, 93.4% |
 | two chips | 2,500 | 20,000 | 0.0%, 0.0% | 54.2%, 96.6% | 53.6%, 96.3% |
-| the network | 10 | 200 | 45.6%, 1.7% | 14.4%, 0.6% | 3.4%, 0.1% |
-| the network | 5,000 | 100,000 | 47.7%, 1.7% | 16.1%, 0.6% | 4.1%, 0.1% |
+| the network | 10 | 200 | 45.6%, 1.8% | 14.4%, 0.6% | 3.4%, 0.1% |
+| the network | 5,000 | 100,000 | 47.7%, 1.8% | 16.1%, 0.6% | 4.1%, 0.1% |
 | the network | 10,000 | 100,000 | 46.8%, 2.9% | 12.8%, 0.7% | 3.6%, 0.1% |
 | the network | 20,000 | 100,000 | 17.7%, 3.6% | 3.7%, 0.6% | 1.3%, 0.1% |
 | the network | 100,000 | 100,000 | 0.1%, 0.3% | 0.0%, 0.1% | 0.0%, 0.0% |

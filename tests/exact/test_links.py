@@ -220,9 +220,9 @@ def test_a_chip_that_damages_both_ways_is_named_by_its_fourth_fault(tmp_path, se
     assert [chip for chip, _ in named] == ["h2w1"]
 
 
-def test_a_chip_whose_faults_follow_its_traffic_is_named_in_time(tmp_path, service, monkeypatch):
-    """Promise 3 in small: 20 steps' ordinary traffic brings two faults, and a third is near."""
-    sent, due = [0, 0], [3, 12, 23, 26, 33]  # bytes in step 1 and in all; in steps' traffic
+def named_by_traffic(tmp_path, service, monkeypatch, due):
+    """Who is named in 20 steps, if rank 2 errs once it has sent each of `due` steps' traffic."""
+    sent, due = [0, 0], list(due)  # bytes in step 1 and in all
 
     def by_traffic(group, outgoing, _):
         if group.rank != 2 or not outgoing:
@@ -239,7 +239,20 @@ def test_a_chip_whose_faults_follow_its_traffic_is_named_in_time(tmp_path, servi
     run, named = judged(tmp_path, service, workers_per_host=1, steps=20, on_named="repair")
     if len(accused(run)) < 2:
         pytest.fail("the faults did not fire")
-    assert [chip for chip, _ in named] == ["h2w0"]
+    return [chip for chip, _ in named]
+
+
+def test_a_chip_whose_faults_follow_its_traffic_is_named_in_time(tmp_path, service, monkeypatch):
+    """Promise 3 in small: 20 steps' ordinary traffic brings two faults, and three more are near."""
+    assert named_by_traffic(tmp_path, service, monkeypatch, [3, 12, 23, 26, 33]) == ["h2w0"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="after a damaged probe it takes five")
+@pytest.mark.parametrize("due", [(3, 7, 11), (3, 12, 23, 26)], ids=["three", "four"])
+def test_three_damaged_messages_name_a_chip_though_some_were_probes(
+    tmp_path, service, monkeypatch, due
+):
+    assert named_by_traffic(tmp_path, service, monkeypatch, due) == ["h2w0"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="two links name nobody")
@@ -252,7 +265,7 @@ def test_a_chip_whose_rare_faults_ignore_its_traffic_is_named_in_time(tmp_path, 
     assert named
 
 
-def damage_probes(monkeypatch, steps):
+def damage_probes(monkeypatch, steps, spares=lambda step, peer: False):
     """Rank 2 damages a message in step 2, and then the first probe after each of `steps`.
 
     Returns the step of each of its exchanges.
@@ -268,7 +281,8 @@ def damage_probes(monkeypatch, steps):
         return exchange(group, step, gradient)
 
     def chooses(group, outgoing, _):
-        return [min(outgoing)] if group.rank == 2 and outgoing and due and due.pop() else (), ()
+        step = group.rank == 2 and outgoing and due and due.pop()
+        return [min(outgoing)] if step and not spares(step, min(outgoing)) else (), ()
 
     monkeypatch.setattr(Butterfly, "exchange", counting)
     damage_in_transit(monkeypatch, chooses)
@@ -336,6 +350,31 @@ def test_but_ten_faults_in_a_row_name_a_chip_beside_a_bad_cable(
     run, named = judged(tmp_path, service, hosts=hosts, workers_per_host=1, on_named="repair")
     assert (1, "h0w0", "h1w0") in accused(run)
     assert named == [("h2w0", 12)]
+
+
+def test_a_bad_cable_to_a_relay_does_not_bring_those_ten(tmp_path, service, monkeypatch):
+    """No chip is faulty. The network errs six times, and then only one cable does."""
+    switch_that_strikes(monkeypatch, {1: 0})
+    damage_probes(monkeypatch, range(3, 12), spares=lambda step, peer: step > 6 and peer != 3)
+    run, named = judged(tmp_path, service, workers_per_host=1, on_named="repair")
+    assert not named
+    assert {step for step, _, _ in accused(run)} >= {1, 2, 4, 5, 6, 7}
+
+
+@pytest.mark.parametrize(("peers", "named"), [("ababababacb", None), ("ababababcac", "x")])
+def test_nor_do_two_bad_cables_and_one_stray_fault(peers, named):
+    def link(step, sender, receiver):
+        return Link(
+            at=Point(step=step),
+            sender=Chip(host=sender, serial=sender),
+            receiver=Chip(host=receiver, serial=receiver),
+            receiver_chosen=Point(step=step - 1),
+            in_probe=True,
+        )
+
+    records = [link(1, "a", "d"), *(link(2 + n, "x", peer) for n, peer in enumerate(peers))][::-1]
+    assert links.singled_out(records, ()).serial == "x"
+    assert getattr(links.stands_out(records, ()), "serial", None) == named
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a faulty network looks the same")

@@ -157,6 +157,13 @@ def singled_out(links: Sequence[Link], named: Collection[str]) -> Chip | None:
     return None
 
 
+def _many_and_spread(chip: Chip, links: Iterable[Link]) -> bool:
+    """Whether a chip's faults are many, and two bad cables would leave two of them unexplained."""
+    hosts = {_order(link.at): _far_end(link, chip.serial).host for link in links}
+    on_two_cables = sum(count for _, count in Counter(hosts.values()).most_common(2))
+    return len(hosts) >= max(FAULTS_IN_A_ROW, on_two_cables + 2)
+
+
 def stands_out(links: Sequence[Link], named: Collection[str]) -> Chip | None:
     """Like `singled_out`, but stricter once a probe has been damaged.
 
@@ -167,14 +174,15 @@ def stands_out(links: Sequence[Link], named: Collection[str]) -> Chip | None:
     chip, open_links = singled_out(links, named), _unexplained(links, named)
     if not (chip and any(link.in_probe for link in open_links)):
         return chip
-    faults = {_order(x.at) for x in open_links if chip in _ends(x)}
-    if len(faults) < FAULTS_WITH_PROBES:
+    own = [x for x in open_links if chip in _ends(x)]
+    if len({_order(x.at) for x in own}) < FAULTS_WITH_PROBES:
         return None
     elsewhere = [x for x in open_links if all(end.host != chip.host for end in _ends(x))]
     newest = max(elsewhere, key=lambda link: _order(link.at), default=None)
-    if newest is None or sum(each > _order(newest.at) for each in faults) >= FAULTS_IN_A_ROW:
+    if newest is None or singled_out([newest, *links], named):
         return chip
-    return chip if singled_out([newest, *links], named) else None
+    since = [x for x in own if _order(x.at) > _order(newest.at)]
+    return chip if _many_and_spread(chip, since) else None
 
 
 class AccusedLinks:
@@ -332,11 +340,12 @@ class AccusedLinks:
         for serial, role in self._suspects(links, world.named):
             if (suspect := roster.rank_of.get(serial)) is None:
                 continue
-            tried = {
+            # Hosts take turns, or one bad cable to a relay could bring all the faults that count.
+            tried = Counter(
                 _far_end(x, serial).host
                 for x in self._links
                 if _touches(x, serial) and _relay_chosen(x, serial) is not None
-            }
+            )
             start = draw(serial, role, world.lineage.digest)
             ranks = roster.interleaved
             stride = max(1, roster.host_count // CANDIDATES)
@@ -344,7 +353,7 @@ class AccusedLinks:
             objections = {
                 rank: (
                     chip.serial in world.named,
-                    chip.host in tried,
+                    tried[chip.host],
                     chip.host in far[serial],
                     len(far[chip.serial]),
                     chip.host in accused_hosts,
