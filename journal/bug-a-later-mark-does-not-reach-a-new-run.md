@@ -11,6 +11,4 @@ were still recommended. So were those of a run whose folder had been moved.
 
 **Cost.** 16 bytes a chip in the folder for each start, and in the ledger for each inherited chip. A later proof in the other run does not end the new run's doubt.
 
-**Still open.** A dissent, a dispute or a lone suspect is about one run's steps, and is not passed on. A framework's run also goes on offering the very checkpoint that it began from, though a start from it is refused.
-Asking again at each restart was weighed, and would leave `resume`, `status` and the API wrong. The whole cure is for the service to work out one run's doubts from another's, which has not been built.
-`test_nor_one_that_comes_after_it_has_begun` in `tests/torch/test_restarts.py` is an expected failure.
+**Since.** That passed on only namings. [Another fix](bug-a-later-dissent-does-not-reach-a-new-run.md) passes on the rest.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"crypto/sha256"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -94,4 +95,70 @@ func TestOutsidersCannotPutARunInDoubtByNamingItsChips(t *testing.T) {
 	c.drain()
 	c.awaitVerdict(0, "other")
 	expect(t, "resume "+c.job("run").Run+reader, exitFinding)
+}
+
+// certifyHeir has a run certify its first checkpoint, ten steps after the one of another run that it began from.
+func (c *cluster) certifyHeir(run, of string, from *pb.Lineage, grade pb.Grade) *pb.Lineage {
+	at, step := &pb.Point{Attempt: from.Attempt, Step: from.Step}, from.Step+10
+	reports := fixture.Reports(run, step, grade, fixture.Checkpoint(c.t, c.job(run).Membership.Folder, step))
+	lineage := reports[0].GetReport().Lineage
+	lineage.Attempt, lineage.Ancestors = at.Attempt+1, append(slices.Clone(from.Ancestors), at)
+	for _, e := range reports {
+		e.Launch = &pb.Launch{FirstAttempt: lineage.Attempt, Origin: &pb.Origin{Run: c.job(of).Run, Lineage: from, At: at}}
+	}
+	c.write(reports...)
+	c.drain()
+	return lineage
+}
+
+func lineageAt(step uint32, grade pb.Grade) *pb.Lineage {
+	return fixture.Reports("", step, grade, nil)[0].GetReport().Lineage
+}
+
+func TestALaterDissentReachesTheRunsThatBeganFromTheCheckpoint(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.certify("first", 10, pb.Grade_screened)
+	c.certify("first", 20, pb.Grade_screened)
+	c.certifyHeir("early", "first", lineageAt(10, pb.Grade_screened), pb.Grade_screened)
+	c.certifyHeir("unlisted", "first", lineageAt(18, pb.Grade_screened), pb.Grade_screened)
+	second := c.certifyHeir("second", "first", lineageAt(20, pb.Grade_screened), pb.Grade_screened)
+	third := c.certifyHeir("third", "second", second, pb.Grade_screened)
+	c.certifyHeir("second", "third", third, pb.Grade_screened) // a circle of runs
+	expect(t, "resume third"+c.service, 0)
+
+	dissent := fixture.Reports("first", 15, pb.Grade_screened, nil)[0]
+	dissent.GetReport().Dissent = &pb.Point{Attempt: 1, Step: 15}
+	c.write(dissent)
+	c.drain()
+	expect(t, "resume third"+c.service, exitFinding, "no longer trusts")
+	kill(c.nodes[0])
+	c.start(0)
+	for _, run := range []string{"third", "second", "unlisted"} {
+		expect(t, "resume "+run+c.service, exitFinding, "no longer trusts")
+		expect(t, "resume --accept-doubtful "+run+c.service, 0)
+	}
+	expect(t, "resume early"+c.service, 0)
+
+	c.certify("first", 30, pb.Grade_clean)
+	expect(t, "resume third"+c.service, 0)
+	expect(t, "ledger verify"+c.service, 0)
+}
+
+func TestSoDoesALaterDisputeOfACleanOne(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.certify("first", 10, pb.Grade_clean)
+	c.certify("first", 20, pb.Grade_clean)
+	c.certifyHeir("early", "first", lineageAt(10, pb.Grade_clean), pb.Grade_clean)
+	second := c.certifyHeir("second", "first", lineageAt(20, pb.Grade_clean), pb.Grade_clean)
+	c.certifyHeir("third", "second", second, pb.Grade_clean)
+	expect(t, "resume third"+c.service, 0)
+
+	c.write(fixture.Inquest("first", 15, 2)...)
+	c.awaitVerdict(0, "first")
+	c.drain()
+	expect(t, "resume third --accept-doubtful"+c.service, exitFinding)
+	expect(t, "checkpoints second"+c.service, exitFinding, "no longer trusts")
+	expect(t, "resume early"+c.service, 0)
 }

@@ -252,6 +252,7 @@ type descendant interface {
 	GetAttempt() uint32
 	GetStep() uint32
 	GetAncestors() []*pb.Point
+	GetFirstAttempt() uint32
 }
 
 // ancestry returns the last step of each attempt that led to a state.

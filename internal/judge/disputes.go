@@ -176,10 +176,14 @@ func (b *bundle) contested() bool {
 // suspension says why a certified checkpoint is temporarily not offered, or returns "".
 //
 // An alarm that arrives after the certificate may never get an outcome, so the checkpoint is withheld while
-// the case is open. The alarm may also prove harmless, so no Dispute is appended yet.
+// the case is open. The alarm may also prove harmless, so no Dispute is appended yet. Nor is one for another
+// run's dispute of an origin.
 func (j *Judge) suspension(c *Checkpoint) string {
-	if len(j.cases.openAlarms) == 0 || c.Grade <= pb.Grade_tainted {
+	if c.Grade <= pb.Grade_tainted {
 		return ""
+	}
+	if dispute := j.originsDispute(c); dispute != "" || len(j.cases.openAlarms) == 0 {
+		return dispute
 	}
 	for _, p := range ancestry(c) {
 		if step, ok := j.cases.openAlarms[p.attempt]; ok && step <= p.step {

@@ -339,9 +339,7 @@ func (j *Judge) updateDoubts(from point) {
 		len(j.verdicts)+len(ds.missed)+len(ds.open)+len(ds.dissents)+len(ds.knowingly)+len(ds.suspected) == 0 && !j.launches.everInDoubt {
 		return
 	}
-	named := j.stepsOfFaultyChips()
-	in := inDoubt{overlapsOf(ds.missed), overlapsOf(ds.open), overlapsOf(ds.dissents), overlapsOf(named)}
-	all := ix.certified()
+	in, all := j.stepsInDoubt(), ix.certified()
 	for i, c := range all {
 		if pointOf(c).compare(from) < 0 || c.Grade != pb.Grade_sampled && c.Grade != pb.Grade_screened {
 			continue
@@ -365,6 +363,11 @@ func (j *Judge) updateDoubts(from point) {
 			c.Doubt = Doubt{Reason: reasonRefuted, Withdrawn: true, Dissent: true, overtaken: true}
 		}
 	}
+}
+
+func (j *Judge) stepsInDoubt() inDoubt {
+	ds, named := &j.doubts, append(j.stepsOfFaultyChips(), j.launches.originsInDoubt()...)
+	return inDoubt{overlapsOf(ds.missed), overlapsOf(ds.open), overlapsOf(ds.dissents), overlapsOf(named)}
 }
 
 // stepsOfFaultyChips returns the steps of the chips that are named, or are lone suspects.

@@ -74,7 +74,8 @@ type launches struct {
 	// everInDoubt stays set, since a doubt ends if a node reads of the repair only after the verdict.
 	everInDoubt bool
 	// held are from records that the ledger does not have yet.
-	held []*pb.Launch
+	held    []*pb.Launch
+	origins []origin
 }
 
 func idsIn(l *pb.Launch) (ids []ChipID) {
@@ -89,7 +90,7 @@ func validateLaunch(ev *pb.Evidence) error {
 	if l != nil && (l.FirstAttempt == 0 || l.FirstAttempt > ev.GetReport().GetLineage().GetAttempt() || len(l.Chips)%chipIDBytes != 0) {
 		return errors.New("a launch must list whole chips, and come with a report of one of its attempts")
 	}
-	return nil
+	return validateOrigin(l.GetOrigin())
 }
 
 // find returns the place of the launch that began with an attempt, or where that would go.
@@ -104,7 +105,8 @@ func (ls *launches) isNew(l *pb.Launch) bool {
 		return false
 	}
 	i, found := ls.find(l.FirstAttempt)
-	return !found || len(ls.all[i].chips) < maxLaunchChips && slices.ContainsFunc(idsIn(l), func(id ChipID) bool { return !ls.all[i].has(id) })
+	return !found || ls.isNewOrigin(l.Origin) ||
+		len(ls.all[i].chips) < maxLaunchChips && slices.ContainsFunc(idsIn(l), func(id ChipID) bool { return !ls.all[i].has(id) })
 }
 
 // hold keeps a new launch. One that does not fit comes again, because its record is not settled.
@@ -135,6 +137,9 @@ func (ls *launches) apply(e *pb.Entry) {
 			began = time.UnixMicro(int64(s * 1e6))
 		}
 		ls.all = slices.Insert(ls.all, i, &launch{first: first, lastFirst: first, began: began})
+	}
+	if o := e.Launch.Origin; ls.isNewOrigin(o) {
+		ls.origins = append(ls.origins, origin{Origin: o})
 	}
 	ls.all[i].add(ids)
 	ls.look(ls.all[i], ids)

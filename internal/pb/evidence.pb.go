@@ -159,7 +159,7 @@ func (x Work_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Work_Kind.Descriptor instead.
 func (Work_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{4, 0}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type Claim_Checks int32
@@ -212,7 +212,7 @@ func (x Claim_Checks) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Claim_Checks.Descriptor instead.
 func (Claim_Checks) EnumDescriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{5, 0}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // Evidence is one record of a spool. Records may arrive late, twice, or out of order.
@@ -387,6 +387,7 @@ type Launch struct {
 	Chips []byte `protobuf:"bytes,2,opt,name=chips,proto3" json:"chips,omitempty"`
 	// In seconds since 1970, by the host's clock. A repair before that answers for the chip.
 	BeganS        float64 `protobuf:"fixed64,3,opt,name=began_s,json=beganS,proto3" json:"began_s,omitempty"`
+	Origin        *Origin `protobuf:"bytes,4,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -442,6 +443,76 @@ func (x *Launch) GetBeganS() float64 {
 	return 0
 }
 
+func (x *Launch) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+// Origin is another run's checkpoint that a launch began from. What is found out about it later counts here too.
+type Origin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That run's full name, and the checkpoint's lineage there.
+	Run     string   `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Lineage *Lineage `protobuf:"bytes,2,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// The same state, as this run's lineages list it.
+	At            *Point `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Origin) Reset() {
+	*x = Origin{}
+	mi := &file_replayaudit_evidence_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Origin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Origin) ProtoMessage() {}
+
+func (x *Origin) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_evidence_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Origin.ProtoReflect.Descriptor instead.
+func (*Origin) Descriptor() ([]byte, []int) {
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Origin) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *Origin) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *Origin) GetAt() *Point {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
 // Membership shows that a host takes part in a run. The run's ID is the first 12 bytes, in
 // hexadecimal, of SHA-256(name, NUL, folder, NUL, token).
 type Membership struct {
@@ -456,7 +527,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[2]
+	mi := &file_replayaudit_evidence_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +539,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[2]
+	mi := &file_replayaudit_evidence_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +552,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{2}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Membership) GetFolder() string {
@@ -513,7 +584,7 @@ type Chip struct {
 
 func (x *Chip) Reset() {
 	*x = Chip{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[3]
+	mi := &file_replayaudit_evidence_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +596,7 @@ func (x *Chip) String() string {
 func (*Chip) ProtoMessage() {}
 
 func (x *Chip) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[3]
+	mi := &file_replayaudit_evidence_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +609,7 @@ func (x *Chip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chip.ProtoReflect.Descriptor instead.
 func (*Chip) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{3}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Chip) GetHost() string {
@@ -578,7 +649,7 @@ type Work struct {
 
 func (x *Work) Reset() {
 	*x = Work{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[4]
+	mi := &file_replayaudit_evidence_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +661,7 @@ func (x *Work) String() string {
 func (*Work) ProtoMessage() {}
 
 func (x *Work) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[4]
+	mi := &file_replayaudit_evidence_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +674,7 @@ func (x *Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Work.ProtoReflect.Descriptor instead.
 func (*Work) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{4}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Work) GetAttempt() uint32 {
@@ -675,7 +746,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[5]
+	mi := &file_replayaudit_evidence_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +758,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[5]
+	mi := &file_replayaudit_evidence_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +771,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{5}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Claim) GetWork() *Work {
@@ -789,7 +860,7 @@ type CaseFile struct {
 
 func (x *CaseFile) Reset() {
 	*x = CaseFile{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[6]
+	mi := &file_replayaudit_evidence_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +872,7 @@ func (x *CaseFile) String() string {
 func (*CaseFile) ProtoMessage() {}
 
 func (x *CaseFile) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[6]
+	mi := &file_replayaudit_evidence_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +885,7 @@ func (x *CaseFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaseFile.ProtoReflect.Descriptor instead.
 func (*CaseFile) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{6}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CaseFile) GetWork() *Work {
@@ -881,7 +952,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[7]
+	mi := &file_replayaudit_evidence_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +964,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[7]
+	mi := &file_replayaudit_evidence_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +977,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{7}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Doubt) GetChip() *Chip {
@@ -972,7 +1043,7 @@ type Dissent struct {
 
 func (x *Dissent) Reset() {
 	*x = Dissent{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[8]
+	mi := &file_replayaudit_evidence_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1055,7 @@ func (x *Dissent) String() string {
 func (*Dissent) ProtoMessage() {}
 
 func (x *Dissent) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[8]
+	mi := &file_replayaudit_evidence_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1068,7 @@ func (x *Dissent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent.ProtoReflect.Descriptor instead.
 func (*Dissent) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{8}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Dissent) GetSince() *Point {
@@ -1056,7 +1127,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[9]
+	mi := &file_replayaudit_evidence_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1139,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[9]
+	mi := &file_replayaudit_evidence_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1152,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{9}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Link) GetAt() *Point {
@@ -1167,7 +1238,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[10]
+	mi := &file_replayaudit_evidence_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1250,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[10]
+	mi := &file_replayaudit_evidence_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1263,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{10}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Report) GetLineage() *Lineage {
@@ -1301,7 +1372,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[11]
+	mi := &file_replayaudit_evidence_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1384,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[11]
+	mi := &file_replayaudit_evidence_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1397,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{11}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Lineage) GetAttempt() uint32 {
@@ -1439,7 +1510,7 @@ type Screening struct {
 
 func (x *Screening) Reset() {
 	*x = Screening{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[12]
+	mi := &file_replayaudit_evidence_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1522,7 @@ func (x *Screening) String() string {
 func (*Screening) ProtoMessage() {}
 
 func (x *Screening) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[12]
+	mi := &file_replayaudit_evidence_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1535,7 @@ func (x *Screening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Screening.ProtoReflect.Descriptor instead.
 func (*Screening) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{12}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Screening) GetCoverage() float64 {
@@ -1507,7 +1578,7 @@ type Point struct {
 
 func (x *Point) Reset() {
 	*x = Point{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[13]
+	mi := &file_replayaudit_evidence_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1590,7 @@ func (x *Point) String() string {
 func (*Point) ProtoMessage() {}
 
 func (x *Point) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[13]
+	mi := &file_replayaudit_evidence_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1603,7 @@ func (x *Point) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Point.ProtoReflect.Descriptor instead.
 func (*Point) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{13}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Point) GetAttempt() uint32 {
@@ -1562,7 +1633,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[14]
+	mi := &file_replayaudit_evidence_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1645,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[14]
+	mi := &file_replayaudit_evidence_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1658,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{14}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Checkpoint) GetPath() string {
@@ -1629,7 +1700,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[15]
+	mi := &file_replayaudit_evidence_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1712,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[15]
+	mi := &file_replayaudit_evidence_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1725,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{15}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *File) GetName() string {
@@ -1718,7 +1789,7 @@ type Feedback struct {
 
 func (x *Feedback) Reset() {
 	*x = Feedback{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[16]
+	mi := &file_replayaudit_evidence_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1801,7 @@ func (x *Feedback) String() string {
 func (*Feedback) ProtoMessage() {}
 
 func (x *Feedback) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[16]
+	mi := &file_replayaudit_evidence_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1814,7 @@ func (x *Feedback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feedback.ProtoReflect.Descriptor instead.
 func (*Feedback) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{16}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Feedback) GetPinned() []string {
@@ -1793,11 +1864,16 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"membership\x12\x16\n" +
 	"\x06format\x18* \x01(\rR\x06format\x12+\n" +
 	"\x06launch\x18+ \x01(\v2\x13.replayaudit.LaunchR\x06launchB\x06\n" +
-	"\x04bodyJ\x04\b)\x10*\"\\\n" +
+	"\x04bodyJ\x04\b)\x10*\"\x89\x01\n" +
 	"\x06Launch\x12#\n" +
 	"\rfirst_attempt\x18\x01 \x01(\rR\ffirstAttempt\x12\x14\n" +
 	"\x05chips\x18\x02 \x01(\fR\x05chips\x12\x17\n" +
-	"\abegan_s\x18\x03 \x01(\x01R\x06beganS\":\n" +
+	"\abegan_s\x18\x03 \x01(\x01R\x06beganS\x12+\n" +
+	"\x06origin\x18\x04 \x01(\v2\x13.replayaudit.OriginR\x06origin\"n\n" +
+	"\x06Origin\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12.\n" +
+	"\alineage\x18\x02 \x01(\v2\x14.replayaudit.LineageR\alineage\x12\"\n" +
+	"\x02at\x18\x03 \x01(\v2\x12.replayaudit.PointR\x02at\":\n" +
 	"\n" +
 	"Membership\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x14\n" +
@@ -1948,75 +2024,79 @@ func file_replayaudit_evidence_proto_rawDescGZIP() []byte {
 }
 
 var file_replayaudit_evidence_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_replayaudit_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_replayaudit_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_replayaudit_evidence_proto_goTypes = []any{
 	(Grade)(0),         // 0: replayaudit.Grade
 	(Work_Kind)(0),     // 1: replayaudit.Work.Kind
 	(Claim_Checks)(0),  // 2: replayaudit.Claim.Checks
 	(*Evidence)(nil),   // 3: replayaudit.Evidence
 	(*Launch)(nil),     // 4: replayaudit.Launch
-	(*Membership)(nil), // 5: replayaudit.Membership
-	(*Chip)(nil),       // 6: replayaudit.Chip
-	(*Work)(nil),       // 7: replayaudit.Work
-	(*Claim)(nil),      // 8: replayaudit.Claim
-	(*CaseFile)(nil),   // 9: replayaudit.CaseFile
-	(*Doubt)(nil),      // 10: replayaudit.Doubt
-	(*Dissent)(nil),    // 11: replayaudit.Dissent
-	(*Link)(nil),       // 12: replayaudit.Link
-	(*Report)(nil),     // 13: replayaudit.Report
-	(*Lineage)(nil),    // 14: replayaudit.Lineage
-	(*Screening)(nil),  // 15: replayaudit.Screening
-	(*Point)(nil),      // 16: replayaudit.Point
-	(*Checkpoint)(nil), // 17: replayaudit.Checkpoint
-	(*File)(nil),       // 18: replayaudit.File
-	(*Feedback)(nil),   // 19: replayaudit.Feedback
+	(*Origin)(nil),     // 5: replayaudit.Origin
+	(*Membership)(nil), // 6: replayaudit.Membership
+	(*Chip)(nil),       // 7: replayaudit.Chip
+	(*Work)(nil),       // 8: replayaudit.Work
+	(*Claim)(nil),      // 9: replayaudit.Claim
+	(*CaseFile)(nil),   // 10: replayaudit.CaseFile
+	(*Doubt)(nil),      // 11: replayaudit.Doubt
+	(*Dissent)(nil),    // 12: replayaudit.Dissent
+	(*Link)(nil),       // 13: replayaudit.Link
+	(*Report)(nil),     // 14: replayaudit.Report
+	(*Lineage)(nil),    // 15: replayaudit.Lineage
+	(*Screening)(nil),  // 16: replayaudit.Screening
+	(*Point)(nil),      // 17: replayaudit.Point
+	(*Checkpoint)(nil), // 18: replayaudit.Checkpoint
+	(*File)(nil),       // 19: replayaudit.File
+	(*Feedback)(nil),   // 20: replayaudit.Feedback
 }
 var file_replayaudit_evidence_proto_depIdxs = []int32{
-	6,  // 0: replayaudit.Evidence.sender:type_name -> replayaudit.Chip
-	8,  // 1: replayaudit.Evidence.claim:type_name -> replayaudit.Claim
-	9,  // 2: replayaudit.Evidence.case_file:type_name -> replayaudit.CaseFile
-	13, // 3: replayaudit.Evidence.report:type_name -> replayaudit.Report
-	5,  // 4: replayaudit.Evidence.membership:type_name -> replayaudit.Membership
+	7,  // 0: replayaudit.Evidence.sender:type_name -> replayaudit.Chip
+	9,  // 1: replayaudit.Evidence.claim:type_name -> replayaudit.Claim
+	10, // 2: replayaudit.Evidence.case_file:type_name -> replayaudit.CaseFile
+	14, // 3: replayaudit.Evidence.report:type_name -> replayaudit.Report
+	6,  // 4: replayaudit.Evidence.membership:type_name -> replayaudit.Membership
 	4,  // 5: replayaudit.Evidence.launch:type_name -> replayaudit.Launch
-	1,  // 6: replayaudit.Work.kind:type_name -> replayaudit.Work.Kind
-	7,  // 7: replayaudit.Claim.work:type_name -> replayaudit.Work
-	6,  // 8: replayaudit.Claim.chip:type_name -> replayaudit.Chip
-	2,  // 9: replayaudit.Claim.checks:type_name -> replayaudit.Claim.Checks
-	7,  // 10: replayaudit.CaseFile.work:type_name -> replayaudit.Work
-	8,  // 11: replayaudit.CaseFile.claims:type_name -> replayaudit.Claim
-	6,  // 12: replayaudit.CaseFile.suspects:type_name -> replayaudit.Chip
-	12, // 13: replayaudit.CaseFile.links:type_name -> replayaudit.Link
-	10, // 14: replayaudit.CaseFile.doubts:type_name -> replayaudit.Doubt
-	6,  // 15: replayaudit.Doubt.chip:type_name -> replayaudit.Chip
-	16, // 16: replayaudit.Doubt.at:type_name -> replayaudit.Point
-	16, // 17: replayaudit.Doubt.last_passed_sample:type_name -> replayaudit.Point
-	11, // 18: replayaudit.Doubt.dissent:type_name -> replayaudit.Dissent
-	16, // 19: replayaudit.Dissent.since:type_name -> replayaudit.Point
-	6,  // 20: replayaudit.Dissent.suspects:type_name -> replayaudit.Chip
-	6,  // 21: replayaudit.Dissent.verifiers:type_name -> replayaudit.Chip
-	16, // 22: replayaudit.Link.at:type_name -> replayaudit.Point
-	6,  // 23: replayaudit.Link.sender:type_name -> replayaudit.Chip
-	6,  // 24: replayaudit.Link.receiver:type_name -> replayaudit.Chip
-	16, // 25: replayaudit.Link.receiver_chosen:type_name -> replayaudit.Point
-	16, // 26: replayaudit.Link.sender_chosen:type_name -> replayaudit.Point
-	14, // 27: replayaudit.Report.lineage:type_name -> replayaudit.Lineage
-	17, // 28: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
-	6,  // 29: replayaudit.Report.named:type_name -> replayaudit.Chip
-	16, // 30: replayaudit.Report.dissent:type_name -> replayaudit.Point
-	11, // 31: replayaudit.Report.dissent_details:type_name -> replayaudit.Dissent
-	10, // 32: replayaudit.Report.failed_sample:type_name -> replayaudit.Doubt
-	0,  // 33: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
-	16, // 34: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
-	16, // 35: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
-	15, // 36: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
-	16, // 37: replayaudit.Lineage.last_passed_sample:type_name -> replayaudit.Point
-	18, // 38: replayaudit.Checkpoint.files:type_name -> replayaudit.File
-	16, // 39: replayaudit.Feedback.certified:type_name -> replayaudit.Point
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	5,  // 6: replayaudit.Launch.origin:type_name -> replayaudit.Origin
+	15, // 7: replayaudit.Origin.lineage:type_name -> replayaudit.Lineage
+	17, // 8: replayaudit.Origin.at:type_name -> replayaudit.Point
+	1,  // 9: replayaudit.Work.kind:type_name -> replayaudit.Work.Kind
+	8,  // 10: replayaudit.Claim.work:type_name -> replayaudit.Work
+	7,  // 11: replayaudit.Claim.chip:type_name -> replayaudit.Chip
+	2,  // 12: replayaudit.Claim.checks:type_name -> replayaudit.Claim.Checks
+	8,  // 13: replayaudit.CaseFile.work:type_name -> replayaudit.Work
+	9,  // 14: replayaudit.CaseFile.claims:type_name -> replayaudit.Claim
+	7,  // 15: replayaudit.CaseFile.suspects:type_name -> replayaudit.Chip
+	13, // 16: replayaudit.CaseFile.links:type_name -> replayaudit.Link
+	11, // 17: replayaudit.CaseFile.doubts:type_name -> replayaudit.Doubt
+	7,  // 18: replayaudit.Doubt.chip:type_name -> replayaudit.Chip
+	17, // 19: replayaudit.Doubt.at:type_name -> replayaudit.Point
+	17, // 20: replayaudit.Doubt.last_passed_sample:type_name -> replayaudit.Point
+	12, // 21: replayaudit.Doubt.dissent:type_name -> replayaudit.Dissent
+	17, // 22: replayaudit.Dissent.since:type_name -> replayaudit.Point
+	7,  // 23: replayaudit.Dissent.suspects:type_name -> replayaudit.Chip
+	7,  // 24: replayaudit.Dissent.verifiers:type_name -> replayaudit.Chip
+	17, // 25: replayaudit.Link.at:type_name -> replayaudit.Point
+	7,  // 26: replayaudit.Link.sender:type_name -> replayaudit.Chip
+	7,  // 27: replayaudit.Link.receiver:type_name -> replayaudit.Chip
+	17, // 28: replayaudit.Link.receiver_chosen:type_name -> replayaudit.Point
+	17, // 29: replayaudit.Link.sender_chosen:type_name -> replayaudit.Point
+	15, // 30: replayaudit.Report.lineage:type_name -> replayaudit.Lineage
+	18, // 31: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
+	7,  // 32: replayaudit.Report.named:type_name -> replayaudit.Chip
+	17, // 33: replayaudit.Report.dissent:type_name -> replayaudit.Point
+	12, // 34: replayaudit.Report.dissent_details:type_name -> replayaudit.Dissent
+	11, // 35: replayaudit.Report.failed_sample:type_name -> replayaudit.Doubt
+	0,  // 36: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
+	17, // 37: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
+	17, // 38: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
+	16, // 39: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
+	17, // 40: replayaudit.Lineage.last_passed_sample:type_name -> replayaudit.Point
+	19, // 41: replayaudit.Checkpoint.files:type_name -> replayaudit.File
+	17, // 42: replayaudit.Feedback.certified:type_name -> replayaudit.Point
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_evidence_proto_init() }
@@ -2035,7 +2115,7 @@ func file_replayaudit_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replayaudit_evidence_proto_rawDesc), len(file_replayaudit_evidence_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -54,6 +54,42 @@ func (r *run) doubtful(noted ...judge.Note) *api.Doubtful {
 	return shown
 }
 
+// inherit tells a run's judge what other runs now hold against the checkpoints that it began from.
+func (s *server) inherit(r *run) {
+	if len(r.origins()) > 0 {
+		s.inheriting.Lock()
+		defer s.inheriting.Unlock()
+		s.inheritOnce(r, map[*run]bool{})
+	}
+}
+
+func (r *run) origins() []*pb.Origin {
+	r.entries.RLock()
+	defer r.entries.RUnlock()
+	return r.judge.Origins()
+}
+
+// inheritOnce begins with the oldest runs, and never holds the locks of two.
+func (s *server) inheritOnce(r *run, seen map[*run]bool) {
+	origins := r.origins()
+	if seen[r] || len(origins) == 0 {
+		return
+	}
+	seen[r] = true
+	marks := make([]judge.Mark, len(origins))
+	for i, o := range origins {
+		if other := s.findRun(o.Run); other != nil && other != r {
+			s.inheritOnce(other, seen)
+			other.entries.RLock()
+			marks[i] = other.judge.MarkOn(o.Lineage)
+			other.entries.RUnlock()
+		}
+	}
+	r.entries.Lock()
+	defer r.entries.Unlock()
+	r.judge.Inherit(marks)
+}
+
 // inDoubt is doubtful, in the judge's terms.
 func (r *run) inDoubt(noted ...judge.Note) judge.Doubtful {
 	r.entries.RLock()

@@ -83,6 +83,7 @@ func (s *server) feedback(l *leader, r *run, request *api.SubmitRequest) (feedba
 // refreshPins checks the watched checkpoints and works out the pins. It records any change in their state in
 // the ledger, for the nodes that cannot see the files. checked has an agent's findings.
 func (s *server) refreshPins(ctx context.Context, r *run, checked []*api.FileCheck) {
+	s.inherit(r)
 	f := &r.files
 	var unseen []*pb.Checkpoint
 	var changes []*api.FileCheck

@@ -133,7 +133,10 @@ func (s *server) runForReading(ctx context.Context, name string) (r *run, stale 
 	if stale, err = s.barrier(ctx); err != nil {
 		return nil, false, err
 	}
-	if r, err = s.resolve(name); r != nil || err != nil {
+	if r, err = s.resolve(name); r != nil {
+		s.inherit(r)
+	}
+	if r != nil || err != nil {
 		return r, stale, err
 	}
 	if stale {

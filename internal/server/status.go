@@ -93,6 +93,7 @@ func (s *server) statusHere(ctx context.Context, request *api.StatusRequest) (*a
 		if labels[r.name] == "" && request.Run == "" {
 			continue
 		}
+		s.inherit(r)
 		status := r.status(&s.machines)
 		status.FullName, status.Folder = identity.Exact(r.name), r.describe().Folder
 		status.Run = cmp.Or(labels[r.name], status.FullName)

@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from replayaudit import PeerLostError
-from replayaudit.evidence_pb2 import Point
+from replayaudit.evidence_pb2 import Grade, Point
 from replayaudit.group import rendezvous
 from replayaudit.group.side_channel import SideChannel
 from replayaudit.record.folder import RunFolder
@@ -23,6 +23,7 @@ from replayaudit.standin.local import free_address, train
 from replayaudit.standin.model import Model
 from replayaudit.standin.worker import FINISHED, PEER_LOST, STOPPED
 from tests.exact.runs import Run, fault
+from tests.support.service import spooled
 
 SO_ATTACH_FILTER = 26
 
@@ -112,6 +113,19 @@ def test_a_new_run_does_not_begin_from_a_checkpoint_that_another_has_withdrawn(t
     shutil.copy(old / "r" / "key", tmp_path / "r")
     with pytest.raises(ValueError, match="does not trust it"):
         Run(tmp_path, resume=old / "r" / "attempt-1-step-4", workers_per_host=1, audit="replay")
+
+
+def test_but_tells_the_service_which_one_it_began_from(tmp_path):
+    """Even a `clean` one may be disputed later."""
+    Run(old := tmp_path / "old", steps=4, workers_per_host=1)
+    (new := tmp_path / "new" / "r").mkdir(parents=True)
+    shutil.copy(old / "r" / "key", new)
+    Run(new.parent, steps=8, resume=old / "r" / "attempt-1-step-4", workers_per_host=1)
+    reports = [e for e in spooled(new.parent / "spools") if e.report.HasField("checkpoint")]
+    origins = {
+        (e.report.lineage.grade, e.launch.origin.run, e.launch.origin.at.step) for e in reports
+    }
+    assert origins == {(Grade.clean, RunFolder(old / "r").full_name(), 4)}
 
 
 def test_a_chip_that_always_gets_one_totals_checksum_wrong_is_convicted(tmp_path, monkeypatch):

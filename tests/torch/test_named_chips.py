@@ -232,3 +232,22 @@ def test_but_not_those_that_were_proved_before(start, offer):
     last = offer("first", "--accept", "screened")["path"]
     assert start("heir", hosts="b", steps=8, resume=last) == ("", [7, 8])
     assert (offer("heir")["available"], offer("heir")["step"]) == (True, 8)
+
+
+def test_a_lone_suspect_of_later_steps_puts_the_heir_in_doubt_too(start, offer):
+    start("first", hosts="one", steps=4)
+    assert start("heir", hosts="a", resume=offer("first")["path"]) == ("", [5, 6])
+    assert offer("heir")["step"] == 6
+    assert start("first", fault(5, "one1"), hosts="one")[0]
+    assert not offer("heir")["available"]
+    assert "no longer trusts" in offer("heir", "--accept-doubtful")["doubt"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="services do not ask each other")
+def test_even_if_each_has_a_service_of_its_own(tmp_path):
+    (first := tmp_path / "first").mkdir()
+    train(first, hosts="one", steps=4)
+    heir = train(tmp_path, hosts="a", resume=ask("resume", first)["path"])
+    if heir != ("", [5, 6]) or not train(first, fault(5, "one1"), hosts="one")[0]:
+        raise RuntimeError("the runs did not train as planned")
+    assert not ask("resume", tmp_path)["available"]

@@ -289,15 +289,16 @@ def test_nor_if_its_note_is_about_an_earlier_attempt(job, kind):
     assert taints(job.root / "out" / "step-4", RunFolder(job.root / "new"), "", accepts=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks only as it begins")
 def test_nor_one_that_comes_after_it_has_begun(job, tmp_path):
     (new := tmp_path / "new").mkdir()
     other = Job(new, job.service, job.script, ranks=1)
     origin = str(job.root / "out" / "step-4")
-    if (begins_at(job, 4), begins_at(other, 6, REPLAYAUDIT_RESUME=origin)) != (0, 4):
-        raise RuntimeError("the runs did not train as planned")
+    assert (begins_at(job, 4), begins_at(other, 6, REPLAYAUDIT_RESUME=origin)) == (0, 4)
+    assert begins_at(other, 8) == 6
     dissent(job, job.root / "out" / "replayaudit", 3)
-    assert not job.service.command("resume", other.run).stdout
+    offer = job.service.command("resume", other.run)
+    assert not offer.stdout and "no longer trusts" in offer.stderr
+    assert begins_at(other, 9, **DOUBTFUL) == 8
 
 
 def test_nor_if_its_service_is_silent(job, tmp_path):

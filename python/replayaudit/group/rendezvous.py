@@ -21,7 +21,8 @@ from replayaudit.group.tally import Tally
 from replayaudit.group.world import Observer, World
 from replayaudit.job import PeerLostError, Ranks
 from replayaudit.record import formats
-from replayaudit.record.folder import RunFolder
+from replayaudit.record.folder import RunFolder, split_ids
+from replayaudit.record.marks import points_of
 from replayaudit.record.spool import Spool
 from replayaudit.settings import Settings
 
@@ -145,6 +146,8 @@ def begin_attempt(world: World, reserved: int = 0) -> None:
     if world.rank == 0:
         number = str(reserved or reserve_attempt(world, on_hosts)).encode()
         hosts = [world.roster.chips[rank].host for rank in world.roster.reporters]
+        if not lineage.step:  # An exact job's next launch begins in memory, and loads nothing.
+            world.folder.note_inherited(Launch())
         if not world.first_attempt:
             world.folder.note_launch(int(number), world.roster.rank_of, b"".join(_chip_ids(world)))
         if world.folder.suspects().intersection(hosts):
@@ -185,18 +188,22 @@ def _launch_of(world: World) -> Launch:
     ids = _chip_ids(world)
     parts = min(math.ceil(len(ids) / CHIPS_PER_PART), world.roster.host_count)
     mine = ids[world.roster.reporters[world.rank] % parts :: parts][:MAX_CHIPS_PER_PART]
-    return Launch(first_attempt=world.first_attempt, chips=b"".join(mine), began_s=time.time())
+    launch = Launch(first_attempt=world.first_attempt, chips=b"".join(mine), began_s=time.time())
+    if world.lineage.step and (origin := world.folder.inherited().origin).run:
+        origin.at.attempt, origin.at.step = points_of(world.lineage)[0]
+        launch.origin.CopyFrom(origin)
+    return launch
 
 
 def _chip_ids(world: World) -> list[bytes]:
     """The job's chips, and then those that did the unproved steps which it has from another run.
 
-    The service follows no lineage into another run, so they count as this launch's own.
+    That run may have another service, so they count as this launch's own.
     """
     names = ((chip.serial, chip.host) for chip in world.roster.chips)
     own = [b"".join(hashlib.sha256(name.encode()).digest()[:8] for name in each) for each in names]
-    inherited = world.folder.inherited() if world.lineage.step else set()
-    return own + sorted(inherited.difference(own))
+    inherited = world.folder.inherited().chips if world.lineage.step else b""
+    return own + sorted(split_ids(inherited).difference(own))
 
 
 def _hosts_last_attempt(world: World) -> int:

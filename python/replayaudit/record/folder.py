@@ -15,7 +15,7 @@ spools/             evidence that did not fit in a host's own spool
 verifying           the path of the checkpoint that `replayaudit verify` is proving
 moves/              the hosts that have reported a checkpoint's move in mid-step
 origin, origin.report   the checkpoint that a framework's run began from, and its certificate
-inherited           the chips that did another run's unproved steps, in the checkpoint last loaded
+inherited           the checkpoint last loaded, if another run's, and its unproved steps' chips
 resumed-from        the key of the other folder whose attempts this run's descend from
 former-runs/        the runs that this folder was before it was moved, copied or renamed
 key, secret         random bytes, which are made once for the run
@@ -52,6 +52,7 @@ from replayaudit.evidence_pb2 import (
     Report,
     Work,
 )
+from replayaudit.evidence_pb2 import Launch as Inherited
 from replayaudit.record import formats
 from replayaudit.record.checkpoint import MANIFEST, MAX_SHARDS, read_lineage, read_manifest
 from replayaudit.record.files import same_place, write_file
@@ -223,18 +224,25 @@ class RunFolder:
         _write_checked(self._launches / f"{first_attempt}.ids", ids)
         _write_checked(self._launches / f"{first_attempt}.chips", _joined(serials))
 
-    def chip_ids(self, attempts: Iterable[int]) -> set[bytes]:
+    def chip_ids(self, attempts: Iterable[int]) -> bytes:
         """The chips of the launches that had these attempts."""
         known = [int(path.stem) for path in self._launches.glob("*.chips")]
         firsts = {max((n for n in known if n <= attempt), default=0) for attempt in attempts}
-        return set().union(*(_read_ids(self._launches / f"{first}.ids") for first in firsts))
+        ids = (split_ids(_read_checked(self._launches / f"{first}.ids")) for first in firsts)
+        return b"".join(sorted(set().union(*ids)))
 
-    def note_inherited(self, ids: set[bytes]) -> None:
-        if ids != self.inherited():
-            _write_checked(self.path / "inherited", b"".join(sorted(ids)))
+    def note_inherited(self, inherited: Inherited) -> None:
+        if inherited != self.inherited():
+            _write_checked(self.path / "inherited", inherited.SerializeToString())
 
-    def inherited(self) -> set[bytes]:
-        return _read_ids(self.path / "inherited")
+    def inherited(self) -> Inherited:
+        return Inherited.FromString(_read_checked(self.path / "inherited"))
+
+    def full_name(self) -> str:
+        """That of the run which `identify` last found here, or ""."""
+        with contextlib.suppress(ValueError, KeyError, TypeError):
+            return str(json.loads((self.path / "run.json").read_bytes())["run"])
+        return ""
 
     def note_passed_sample(self, first_attempt: int, sample: Point) -> None:
         """Without this record, a failed sample only withdraws more checkpoints."""
@@ -556,8 +564,7 @@ def _joined(serials: Iterable[str]) -> bytes:
     return "\0".join(["", *serials, ""]).encode()
 
 
-def _read_ids(path: Path) -> set[bytes]:
-    ids = _read_checked(path)
+def split_ids(ids: bytes) -> set[bytes]:
     return {ids[at : at + _CHIP_ID_BYTES] for at in range(0, len(ids), _CHIP_ID_BYTES)}
 
 

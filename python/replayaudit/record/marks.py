@@ -1,7 +1,7 @@
 """Finds what another run holds against one of its checkpoints, before a new run begins from it.
 
 A manifest cannot say what was found out after it was written. That is in the other run's folder and
-in its part of the ledger, where nothing leads to the new run's checkpoints.
+in its part of the ledger. Only a new run with the same service learns of what is found out later.
 """
 
 import contextlib
@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from replayaudit.environment import switch
-from replayaudit.evidence_pb2 import Grade, Lineage
+from replayaudit.evidence_pb2 import Grade, Launch, Lineage, Origin
 from replayaudit.record import checkpoint
 from replayaudit.record.files import same_place
 from replayaudit.record.folder import RunFolder
@@ -31,12 +31,12 @@ def taints(notes: Path, own: RunFolder, service: str, accepts: bool = False) -> 
 
     `notes` is the folder with its manifest. The new run could never prove the other's steps, so a
     taint is the only mark that it can keep. Raises ValueError if there is a mark, or nobody can
-    say, unless the job `accepts` that. It also notes whose unproved steps the job inherits, as one
-    of those chips may be named later.
+    say, unless the job `accepts` that. It also notes what the job inherits, as the checkpoint may
+    be marked later, or one of its chips named.
     """
-    accepts, chips = accepts or switch(ACCEPT_DOUBTFUL), set[bytes]()
+    accepts, inherited = accepts or switch(ACCEPT_DOUBTFUL), Launch()
     try:
-        mark, chips = _look_up(notes, own, service)
+        mark, inherited = _look_up(notes, own, service)
     except OSError as error:  # There may be a mark that only the ledger knows.
         mark = f"cannot tell whether the run that wrote {notes} still trusts it: {error}"
         if not accepts:
@@ -49,30 +49,32 @@ def taints(notes: Path, own: RunFolder, service: str, accepts: bool = False) -> 
         )
     if mark:
         log.warning("replayaudit: all checkpoints after %s are tainted: %s", notes, mark)
-    own.note_inherited(chips)
+    own.note_inherited(inherited)
     return bool(mark)
 
 
-def _look_up(notes: Path, own: RunFolder, service: str) -> tuple[str, set[bytes]]:
-    """Another run's mark on a checkpoint or "", and the chips that did its unproved steps."""
+def _look_up(notes: Path, own: RunFolder, service: str) -> tuple[str, Launch]:
+    """Another run's mark on a checkpoint or "", and what a launch from it must tell the service."""
     try:
         manifest, lineage = checkpoint.read_manifest(notes), checkpoint.read_lineage(notes)
     except ValueError:  # It was not audited, or loading it will fail.
-        return "", set()
+        return "", Launch()
     if lineage.grade == Grade.tainted or manifest.get("problem") or not lineage.step:
-        return "", set()  # Its manifest says all.
+        return "", Launch()  # Its manifest says all.
     if not (folder := _folder_of(notes, manifest, own)):
-        return "", set()
+        return "", Launch()
     run = folder.former_run(lineage.attempt)
     if not run and same_place(folder.path, own.path):
-        return "", set()  # The service knows what descends from it.
+        return "", Launch()  # The service knows what descends from it.
     if lineage.grade != Grade.clean and any(map(folder.is_withdrawn, points_of(lineage))):
-        return "it is withdrawn, since a sample or a proof failed", set()
+        return "it is withdrawn, since a sample or a proof failed", Launch()
     if (folder.path / "service" / "spools").exists():
         service = str(folder.path)
     listed = _listed(run or str(folder.path), service)
     mark = _listed_mark(listed, notes, lineage) or noted_doubt(folder, lineage, listed)
-    return mark, folder.chip_ids(attempt for attempt, _ in _unproved(lineage, listed))
+    chips = folder.chip_ids(attempt for attempt, _ in _unproved(lineage, listed))
+    name = run or folder.full_name()
+    return mark, Launch(chips=chips, origin=Origin(run=name, lineage=lineage) if name else None)
 
 
 def points_of(lineage: Lineage) -> list[tuple[int, int]]:

@@ -109,13 +109,14 @@ def report_failed_sample(world: World, doubt: Doubt) -> None:
 
 
 def _launch_for(world: World, report: Report) -> Launch | None:
-    """The job's chips, if a naming could put the report's steps in doubt.
+    """The job's chips and origin, if a naming or another run could put the report in doubt.
 
     They go with every checkpoint, so that they reach the ledger ahead of its certificate. A few
     hosts send them in between, since an exact job can lose a chip before it saves one.
     """
     lineage = report.lineage
     unproved = lineage.grade in (Grade.sampled, Grade.screened)
+    unproved |= lineage.grade == Grade.clean and bool(world.launch and world.launch.origin.run)
     due = report.HasField("checkpoint") or world.roster.reporters[world.rank] < HEARTBEAT_HOSTS
     return world.launch if unproved and due and world.first_attempt <= lineage.attempt else None
 

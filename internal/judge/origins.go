@@ -1,0 +1,116 @@
+package judge
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/replayaudit/replayaudit/internal/identity"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// A run may begin from another run's checkpoint. While that is disputed there, so is all that it led to here, and
+// while it is in doubt there, so are its steps here. The ledger has only the origin: each node works out the rest.
+
+// Mark is what a run holds against one of its states. The zero value means nothing.
+type Mark struct{ Doubted, Disputed bool }
+
+type origin struct {
+	*pb.Origin
+	mark Mark
+}
+
+func (o origin) reason() string {
+	return fmt.Sprintf("it descends from %s of run %q, which that run no longer trusts", pointOf(o.Lineage), identity.Name(o.Run))
+}
+
+func validateOrigin(o *pb.Origin) error {
+	if o == nil {
+		return nil
+	}
+	if o.At.GetStep() == 0 || o.Lineage == nil || len(o.Lineage.Ancestors) > maxAncestors {
+		return errors.New("an origin must have a step and a lineage")
+	}
+	return checkLength("an origin's run", o.Run)
+}
+
+func (ls *launches) isNewOrigin(o *pb.Origin) bool {
+	return o != nil && len(ls.origins) < maxSpans && !slices.ContainsFunc(ls.origins, func(old origin) bool { return proto.Equal(old.Origin, o) })
+}
+
+// Origins returns the other runs' checkpoints that this one began from. The list only grows.
+func (j *Judge) Origins() (all []*pb.Origin) {
+	for _, o := range j.launches.origins {
+		all = append(all, o.Origin)
+	}
+	return all
+}
+
+// MarkOn returns what this run holds against a state. Of several saves of it, one sound one will do.
+func (j *Judge) MarkOn(l *pb.Lineage) (mark Mark) {
+	for c := range j.selectCheckpoints(func(c *Checkpoint) bool {
+		return pointOf(c.Certificate) == pointOf(l) && c.State == l.State && (l.Grade == pb.Grade_clean || c.Grade != pb.Grade_clean)
+	}) {
+		switch {
+		case c.Dispute != "" || c.Grade == pb.Grade_tainted:
+			mark = cmp.Or(mark, Mark{Disputed: true})
+		case c.Doubt.Reason != "":
+			mark = Mark{Doubted: true}
+		case c.Grade > pb.Grade_tainted:
+			return Mark{}
+		}
+	}
+	if mark != (Mark{}) {
+		return mark
+	}
+	// It is not certified, or no longer in memory.
+	if _, spoiled := j.spoiledAncestor(l); spoiled || j.originsDispute(l) != "" {
+		return Mark{Disputed: true}
+	}
+	if l.Grade != pb.Grade_clean {
+		mark.Doubted = j.doubts.about(ancestry(l), j.stepsInDoubt()).Reason != ""
+	}
+	return mark
+}
+
+// Inherit takes the present marks on Origins, in their order.
+func (j *Judge) Inherit(marks []Mark) {
+	ls, changed := &j.launches, false
+	for i, mark := range marks {
+		changed, ls.origins[i].mark = changed || ls.origins[i].mark != mark, mark
+	}
+	if changed {
+		ls.everInDoubt = true
+		j.updateDoubts(point{})
+	}
+}
+
+// originsInDoubt returns the last step of each origin that is in doubt.
+func (ls *launches) originsInDoubt() (steps spans) {
+	for _, o := range ls.origins {
+		if at := pointOf(o.At); o.mark.Doubted {
+			steps = append(steps, span{after: point{at.attempt, at.step - 1}, last: at, reason: o.reason()})
+		}
+	}
+	return steps
+}
+
+// originsDispute says that a state descends from a disputed origin, or returns "".
+func (j *Judge) originsDispute(c descendant) string {
+	for _, o := range j.launches.origins {
+		if o.mark.Disputed && mayDescend(c, pointOf(o.At)) {
+			return o.reason()
+		}
+	}
+	return ""
+}
+
+// mayDescend reports whether a point led to a state, or lies in the part of its history that it no longer lists.
+func mayDescend(c descendant, from point) bool {
+	steps := ancestry(c)
+	forgotten := len(steps) > maxAncestors && c.GetFirstAttempt() <= from.attempt && from.attempt < steps[0].attempt
+	return forgotten || slices.ContainsFunc(steps, func(last point) bool { return last.attempt == from.attempt && last.step >= from.step })
+}
