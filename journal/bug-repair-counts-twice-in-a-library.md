@@ -8,4 +8,4 @@
 
 **Test.** `test_nor_is_one_whose_inquest_needed_no_rerun` in `tests/torch/test_no_trace.py`.
 
-**Cost.** Two walks for each repair, and that stop.
+**Cost.** Two walks for each repair, and that stop. It also comes where a repair would have been right, since a new value cannot be told from a sum: if a backward hook notes a norm, or a module keeps its last distribution.

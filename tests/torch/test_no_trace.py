@@ -315,6 +315,76 @@ def test_a_job_whose_steps_cannot_be_run_again_restarts_with_the_same_bits(tmp_p
     assert list(restarted.states) == [5, 6] and not restarted.first_difference(unbroken)
 
 
+def restarts_with_a_sharded_critic(me, resume):
+    """Only the second micro-batch's function leads to it."""
+    model, hidden = DDP(mlp()), Outside(critic=fully_shard(mlp()))
+    others = list(hidden["critic"].parameters())
+    optimizers = [torch.optim.SGD(each, 0.1) for each in (model.parameters(), others)]
+
+    def own(rows):
+        model(rows).square().mean().backward()
+
+    def critics(rows):
+        hidden["critic"](rows).square().mean().backward()
+
+    options = {"resume": resume, "extra": {"critic": Shards(others)}}
+    for rows in me.steps(model, optimizers[0], 6, others, **options):
+        for function in own, critics:
+            me.audit.micro_batch(function, rows)
+        me.audit.end_gradient()
+        for each in optimizers:
+            each.step()
+            each.zero_grad()
+
+
+class Shards:
+    def __init__(self, weights):
+        self.parts = {str(at): each.detach().to_local() for at, each in enumerate(weights)}
+
+    def state_dict(self):
+        return self.parts
+
+    def load_state_dict(self, saved):
+        for name, each in self.parts.items():
+            each.copy_(saved[name])
+
+
+def test_so_does_one_that_adds_to_gradients_by_hand(tmp_path):
+    job = restarts_with_a_sharded_critic
+    unbroken = run(tmp_path, job, None)
+    restarted = run(tmp_path, job, tmp_path / "run" / "attempt-1-step-4")
+    assert list(restarted.states) == [5, 6] and not restarted.first_difference(unbroken)
+
+
+def restarts_short_of_memory(me, resume, runs):
+    """Rank 0 is short of memory in those `runs` of step 5."""
+    model, calls = DDP(mlp()), itertools.count(1)
+
+    def allocate(*_):
+        if (me.rank, NOW["step"]) == (0, 5) and next(calls) in runs:
+            raise torch.OutOfMemoryError
+
+    def gradient(rows):
+        try:
+            rows.cumsum(0)
+        except torch.OutOfMemoryError:
+            rows = rows[:4]
+        model(rows).square().mean().backward()
+
+    override("aten::cumsum", allocate)
+    me.train(model, gradient, resume=resume)
+
+
+def test_a_restart_does_not_go_on_by_the_scripts_way_round_a_lack_of_memory(tmp_path):
+    job, saved = restarts_short_of_memory, tmp_path / "run" / "attempt-1-step-4"
+    unbroken = run(tmp_path, job, None, [])
+    got = run(tmp_path, job, saved, [2])
+    assert got.error.startswith("SetupError") and "out of memory" in got.error
+    assert not (got.states or got.listed_suspects)
+    advised = run(tmp_path, job, saved, [])
+    assert list(advised.states) == [5, 6] and not advised.first_difference(unbroken)
+
+
 @pytest.mark.parametrize("ranks", [1, 3])
 def test_reruns_that_differ_from_each_other_are_refused_before_the_update(tmp_path, ranks):
     got = run(tmp_path, hidden_counter, ranks=ranks)

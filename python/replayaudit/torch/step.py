@@ -61,6 +61,10 @@ from replayaudit.torch.replay.verify import Proof, Verifier
 from replayaudit.torch.replay.witness import CallWitnessPool, Witness
 from replayaudit.torch.settings import TorchSettings
 
+NO_MEMORY_TO_RESTART = (
+    "it ran out of memory as the first step after the restart was run a second time, to get DDP's "
+    "earlier order of sums. Restart with more free memory"
+)
 UNANSWERED = "a message that is sent in the gradient or the update must arrive there"
 #: How often a checkpoint that does not read back is written again.
 MAX_REWRITES = 2
@@ -332,11 +336,18 @@ class Stepper:
             return first
         if self._settings.report_only:  # It survives an error only while it has the first run.
             with self.current.aside():
-                self._runner.retry(self.current, {})
+                self._retry_with_enough_memory()
         with self.current.hidden_aside():
-            again = self._runner.retry(self.current, {})
+            again = self._retry_with_enough_memory()
+        self.current.leaves.put_back_late()
         again.sums = first.sums | again.sums
         return again
+
+    def _retry_with_enough_memory(self) -> Run:
+        """A script that was short of memory went on by another way, with other bits."""
+        run = self._runner.retry(self.current, {})
+        refuse(self._world, NO_MEMORY_TO_RESTART, when=run.short_of_memory)
+        return run
 
     def _samples_update(self, step: int) -> bool:
         """A gradient that cannot be run again stays due for a sample, step after step. Sampling

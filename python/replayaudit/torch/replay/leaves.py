@@ -78,6 +78,11 @@ class Leaves:
         self.add(leaves)
         self._late += (each for key, each in self._before.items() if each is not known.get(key))
 
+    def put_back_late(self) -> None:
+        """They keep what the first run left, since no rerun began without that."""
+        for each in self._late:
+            each.put_back()
+
     def rewind(self) -> None:
         self.missed_a_write |= any(each.has_changed() for each in self._late)
         for each in self._before.values():

@@ -1,0 +1,11 @@
+# A restart's second run went on without enough memory
+
+**How it showed.** A DDP job's first step after a restart is run twice, and the second run counts. A script caught an `OutOfMemoryError` in that run alone, and took a smaller batch. If the sample then had enough memory, the job stopped with a healthy chip as its suspect. If not, it trained on with other bits.
+
+**Cause.** [A step that is redone after a fault](bug-step-is-redone-without-enough-memory.md) was checked for a lack of memory, but this run was not.
+
+**Fix.** The job gets a `SetupError` before the update. A restart with enough memory then has the same bits.
+
+**Test.** `test_a_restart_does_not_go_on_by_the_scripts_way_round_a_lack_of_memory` in `tests/torch/test_no_trace.py`.
+
+**Cost.** That stop.
