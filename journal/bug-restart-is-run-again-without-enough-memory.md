@@ -9,3 +9,5 @@
 **Test.** `test_a_restart_does_not_go_on_by_the_scripts_way_round_a_lack_of_memory` in `tests/torch/test_no_trace.py`.
 
 **Cost.** That stop.
+
+**Still open.** A report-only job may not stop. It makes a trial first, and keeps its first run if that is short of memory. If only the run after the trial is, the first is gone, and the job trains on by the script's way round: `test_nor_does_a_report_only_one_whose_trial_had_enough`, a strict expected failure. To hold the first run's gradients until then should mend it, and has not been tried.

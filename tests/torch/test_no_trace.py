@@ -385,6 +385,15 @@ def test_a_restart_does_not_go_on_by_the_scripts_way_round_a_lack_of_memory(tmp_
     assert list(advised.states) == [5, 6] and not advised.first_difference(unbroken)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has given up its first run")
+def test_nor_does_a_report_only_one_whose_trial_had_enough(tmp_path):
+    """Its second run is a trial. If that is short of memory, it goes on with the first."""
+    job, saved = restarts_short_of_memory, tmp_path / "run" / "attempt-1-step-4"
+    run(tmp_path, job, None, [], report_only=True)
+    kept_the_first, got = (run(tmp_path, job, saved, [at], report_only=True) for at in (2, 3))
+    assert got.states == kept_the_first.states
+
+
 @pytest.mark.parametrize("ranks", [1, 3])
 def test_reruns_that_differ_from_each_other_are_refused_before_the_update(tmp_path, ranks):
     got = run(tmp_path, hidden_counter, ranks=ranks)
