@@ -3,6 +3,7 @@
 import ctypes
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from types import SimpleNamespace
@@ -14,6 +15,7 @@ from torch import nn
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, parallelize_module
+from torch.multiprocessing.reductions import StorageWeakRef
 from torch.utils.checkpoint import checkpoint
 
 from replayaudit.torch.check import fingerprint
@@ -365,6 +367,37 @@ def never_awaited(_):
 def test_nor_does_one_that_is_made_in_an_unusual_way(tmp_path, make_sum):
     got = run(tmp_path, with_a_further_sum, make_sum, ["gradient", "update", "end"])
     assert (got.error, got.recommended, got.listed_suspects) == ("", 4, set())
+
+
+def a_broadcast_behind_a_barrier(_):
+    dist.broadcast(copied := torch.ones(2), 0, async_op=True)
+    dist.barrier()
+    copied += 1
+
+
+def a_gather_that_is_polled(_):
+    handle = dist.all_gather_into_tensor(whole := torch.ones(6), torch.ones(2), async_op=True)
+    while not handle.is_completed():
+        time.sleep(0.001)
+    whole += 1
+
+
+@pytest.mark.parametrize("collective", [a_broadcast_behind_a_barrier, a_gather_that_is_polled])
+def test_nor_does_another_collective_that_is_never_awaited(tmp_path, collective):
+    got = run(tmp_path, with_a_further_sum, collective, ["gradient"])
+    assert (got.error, got.recommended, got.listed_suspects) == ("", 4, set())
+
+
+def an_evaluation(_):
+    buffers = []
+    for _ in range(50):
+        dist.all_reduce(total := torch.ones(2))
+        buffers.append(StorageWeakRef(total.untyped_storage()))
+    assert sum(not each.expired() for each in buffers) < 10  # Gloo's threads may have the last.
+
+
+def test_sums_after_the_optimizers_step_let_go_of_their_buffers(tmp_path):
+    assert not run(tmp_path, with_a_further_sum, an_evaluation, ["end"]).error
 
 
 @pytest.mark.xfail(strict=True, reason="its twin meets none")

@@ -36,6 +36,8 @@ class Exchange:
         self.shards: list[slice] = []
         #: How many collectives there were, and those that were not done at the last.
         self.count, self._pending = 0, list[tuple[Collective, WatchedWork]]()
+        #: Handles from `only_twins`. One that is dropped before it is done keeps its buffers.
+        self._unchecked: list[WatchedWork] = []
         self._lock = threading.Lock()  # DDP's sums arrive on other threads.
         #: Messages sent, less messages received. The terms cancel only if this does too.
         self.unanswered = 0
@@ -59,7 +61,9 @@ class Exchange:
             return run(*args, **kwargs)
         with internals.unwatched():
             launch_twin, _ = call.negated()
-        return self._launched(call, run(*args, **kwargs), launch_twin, lambda: None)[0]
+        result, handle = self._launched(call, run(*args, **kwargs), launch_twin, lambda: None)
+        self._unchecked = [each for each in (*self._unchecked, handle) if not each.has_arrived]
+        return result
 
     def run(self, call: Collective, launch: Callable[[], Any], then: Callable[[], None]) -> Any:
         """Launches a collective. `then` is called as its result arrives."""
@@ -111,7 +115,7 @@ class Exchange:
         """
         for call, handle in self._pending:
             in_step = call.pattern != "pair" and self.sums.has_kinds(call.party)
-            if in_step and not call.sum_was_written():
+            if in_step and not call.result_was_written():
                 with contextlib.suppress(RuntimeError):  # The job gets it from its own `wait`.
                     handle.wait()
         self._pending = [each for each in self._pending if not each[1].has_arrived]

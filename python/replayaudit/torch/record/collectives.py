@@ -3,6 +3,7 @@
 Functional collectives, DTensor, DDP and FSDP2 all end in these operators of `c10d`.
 """
 
+import contextlib
 import threading
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -123,11 +124,12 @@ class Collective:
     def let_go(self) -> None:
         """Drops what was sent, or the job could not free it."""
         self.sent, self._call = [], None
-        self._versions = list(map(internals.version_of, self.received)) if self.scale else []
+        self._versions = list(map(internals.version_of, self.received))
 
-    def sum_was_written(self) -> bool:
-        """Whether the job has written in a sum's buffer since `let_go`."""
-        return bool(self.scale) and self._versions != list(map(internals.version_of, self.received))
+    def result_was_written(self) -> bool:
+        """Whether the job is known to have written in its result since `let_go`."""
+        can_tell = self.pattern not in ("gather", "deal")  # Gloo's own copies count as writes.
+        return can_tell and self._versions != list(map(internals.version_of, self.received))
 
     def pieces(self, tensors: list[Tensor], sizes: list[int] | None) -> Sequence[Tensor]:
         """The parts of an all-to-all's buffer, one for each rank."""
@@ -186,6 +188,15 @@ class WatchedWork(dist.Work):
         return done
 
     @internals.hidden_from_dynamo
+    def is_completed(self) -> bool:
+        """A job that is told so may write in the result, and need never wait."""
+        done: bool = not self._work or self._work.is_completed()
+        if done and not self.has_arrived:
+            with contextlib.suppress(RuntimeError):  # The job gets it from its own `wait`.
+                self.wait()
+        return done
+
+    @internals.hidden_from_dynamo
     def get_future(self) -> Any:
         own, twin = self._work.get_future(), self._twin
 
@@ -200,8 +211,8 @@ class WatchedWork(dist.Work):
 
     @internals.hidden_from_dynamo
     def __getattribute__(self, name: str) -> Any:
-        """Every other method of a handle, such as `is_completed`, is the real one's."""
-        if name in vars(dist.Work) and name not in ("wait", "get_future", "boxed"):
+        """Every other method of a handle, such as `result`, is the real one's."""
+        if name in vars(dist.Work) and name not in ("wait", "is_completed", "get_future", "boxed"):
             return getattr(self._work, name)
         return super().__getattribute__(name)
 

@@ -1,0 +1,12 @@
+# A collective that was never awaited stopped a healthy job
+
+**How it showed.** A script began a broadcast, a maximum, an all-gather or an all-to-all, polled `is_completed`, and then wrote in the result. It was stopped, with all as suspects.
+
+**Cause.** It came with [the tally's wait for unfinished collectives](bug-an-unfinished-collective-hides-wrong-messages.md). That took the script's values for what had arrived, since it looked for writes only in sums.
+
+**Fix.** A result is checked as soon as `is_completed` tells the job that it is there. And the tally leaves out any result that the job is known to have written in.
+Gloo's own copies into a gather's result look like writes. So a script that neither waits nor polls, and writes in the result of a gather or a scatter, is [still stopped](bug-sums-that-look-wrong-stop-a-healthy-job.md).
+
+**Test.** `test_nor_does_another_collective_that_is_never_awaited` in `tests/torch/test_differences.py`.
+
+**Cost.** The poll that finds a sum done also waits for its twin.
