@@ -935,6 +935,23 @@ def test_such_a_change_hides_no_fault_in_its_step(tmp_path):
     assert (got.named, list(got.states)) == ({"h1"}, [1, 2])
 
 
+def first_runs_that_never_repeat(me):
+    """All replays compute another loss than the first run, and rank 1 errs once in step 3."""
+    model = DDP(mlp())
+
+    def gradient(rows):
+        (model(rows).square().mean() * (1.0 if me.audit.replaying else 0.5)).backward()
+
+    due = lambda: (me.rank, NOW["step"], NOW["strikes"]) == (1, 3, 0)  # noqa: E731
+    override("aten::gelu_backward", after=lambda result: due() and flip(result))
+    me.train(model, gradient, count=4, replay_share=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no rerun shows what was right")
+def test_nor_does_a_script_whose_first_runs_never_repeat(tmp_path):
+    assert 3 not in run(tmp_path, first_runs_that_never_repeat).states
+
+
 def counts_in_a_file(me, path):
     model = DDP(mlp())
     path.write_text("")
