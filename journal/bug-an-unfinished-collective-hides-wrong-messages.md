@@ -9,7 +9,10 @@
 **Fix.** A send is complete at its launch. And the tally waits for a collective in any group that has had a sum of real numbers, since its ranks are about to meet for a known sum anyway.
 
 **Open.** To wait for a receive, or in another group, would hang a job whose peers begin their half only after the tally. And a result that the job has written in is gone. There the terms are still ignored, and if that is in the gradient, the report and the certificate say so.
-Leaving out only the unfinished collective's terms would narrow this, and has not been tried.
+
+**What was tried.** Each rank left out the terms of its unfinished collectives, and added a mark that cancels only if the whole group does so. That caught the expected failure's damage.
+It was not kept. A result that arrives on another thread just afterwards would enter half of its terms, and stop a healthy job. It also does nothing for a receive, or for a collective that only some ranks have finished.
+Those need the ranks to agree on what to leave out, in a further round at each such tally, which has not been tried.
 
 **Test.** `test_a_collective_that_outlasts_the_gradient_hides_no_error` and `test_such_a_job_is_told_what_is_not_checked` in `tests/torch/test_differences.py`. `test_nor_does_one_in_a_group_without_sums_of_real_numbers` is a strict expected failure.
 
