@@ -1,11 +1,15 @@
-# A Lightning proof that began within an epoch withdrew a healthy run
+# A Lightning proof that began within an epoch withdrew a healthy run (partly open)
 
 **How it showed.** A job saved with `every_n_train_steps`. Its first proof succeeded. Every later one dissented in its first step, withdrew all that followed, and made every chip a suspect.
 
 **Cause.** Such a proof begins at the `clean` copy, and Lightning starts an ordinary data loader again from its beginning. The verifier had other batches than the run.
 
-**Fix.** The verifier refuses if its copy is from within an epoch and holds no loader's state, and every rank's first batch is another than the run's. If only some are, or the copy does hold the position, that is still a dissent.
+**Fix.** The verifier refuses if its copy is from before an epoch's end, its first step differs, and every rank had another batch or random state in it than the run. If only some had, that is still a dissent.
 
-**Test.** `test_a_proof_that_cannot_go_on_within_an_epoch_withdraws_nothing` in `tests/frameworks/test_lightning.py`.
+The first fix missed three cases: a loader that saves its state, whose new start draws a random number; a save as the validation ends; and a step whose number of products depends on its batch.
 
-**Cost.** Nothing after that copy is proved until a person removes it. `--follow` needs checkpoints at the ends of epochs, or a loader that saves its state.
+**Open.** If the first step matches and a later one uses the shifted random state, that is a dissent. To refuse there too would excuse every real fault in a job that draws no random numbers. A proof that begins earlier gives the checkpoints back.
+
+**Test.** `test_a_proof_that_cannot_go_on_within_an_epoch_withdraws_nothing` in `tests/frameworks/test_lightning.py`, and the three after it, of which one is an expected failure.
+
+**Cost.** Nothing after that copy is proved until a person removes it. `--follow` needs checkpoints at the ends of epochs. A fault that changed every rank's batch in just that step withdraws nothing until a proof begins earlier, but nothing after it becomes `clean`.

@@ -220,6 +220,93 @@ def test_a_proof_that_cannot_go_on_within_an_epoch_withdraws_nothing(tmp_path, s
     assert verify(4) == ""
 
 
+STATEFUL_LOADER = """class Loader(DataLoader):
+    at = 0
+
+    def __iter__(self):
+        self.at %= len(self)
+        for batch in list(super().__iter__())[self.at :]:
+            self.at += 1
+            yield batch
+
+    def state_dict(self):
+        return {"at": self.at}
+
+    def load_state_dict(self, state):
+        self.at = state["at"]
+
+
+lightning.seed_everything"""
+#: When a job saves, the step of its first checkpoint, and what else it does.
+WITHIN_AN_EPOCH = {
+    "a stateful loader": (
+        "every_n_train_steps=2",
+        2,
+        {"lightning.seed_everything": STATEFUL_LOADER, "model, DataLoader": "model, Loader"},
+    ),
+    "work that depends on the batch": (
+        "every_n_train_steps=2",
+        2,
+        {
+            '        self.log("loss"': "        for _ in range(int(tokens.sum()) % 7):\n"
+            "            loss = loss + (torch.zeros(2, 2) @ torch.ones(2, 2)).sum()\n"
+            '        self.log("loss"'
+        },
+    ),
+    "a save as the validation ends": (
+        "save_on_train_epoch_end=False",
+        3,
+        {old: new for old, new in SAVES_TWICE.items() if old != "max_epochs=4,"},
+    ),
+}
+
+
+@pytest.mark.parametrize("case", WITHIN_AN_EPOCH)
+def test_nor_does_it_in_other_such_jobs(tmp_path, service, case):
+    when, step, edits = WITHIN_AN_EPOCH[case]
+    saves = f"""max_epochs=2, callbacks=lightning.pytorch.callbacks.ModelCheckpoint(
+        sys.argv[1], "{{step}}", save_top_k=-1, {when}
+    ),"""
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits | {"max_epochs=4,": saves}))
+    job.train(output := tmp_path / "out")
+    for each, error in (step, ""), (2 * step, "SetupError"):
+        order = {"REPLAYAUDIT_VERIFY": str(output / f"step={each}.ckpt")}
+        ending = job.train(output, REPLAYAUDIT_HOST="v{rank}", **order)[0]
+        assert ending.error.partition(":")[0] == error
+    assert "was saved within an epoch" in ending.error
+    assert service.offer(job.run) == str(output / "step=6.ckpt")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fault would look the same")
+def test_nor_if_only_a_later_step_draws_a_random_number(tmp_path, service):
+    saves = """max_epochs=2, callbacks=lightning.pytorch.callbacks.ModelCheckpoint(
+        sys.argv[1], "{step}", save_top_k=-1, every_n_train_steps=2
+    ),"""
+    edits = WITHIN_AN_EPOCH["a stateful loader"][2] | {
+        "max_epochs=4,": saves,
+        "attention_dropout=0.1": "attention_dropout=0.0",
+        "return loss": "return loss * torch.rand(()) if self.global_step == 3 else loss",
+    }
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits))
+    job.train(output := tmp_path / "out")
+    for step in 2, 4:
+        order = {"REPLAYAUDIT_VERIFY": str(output / f"step={step}.ckpt")}
+        error = job.train(output, REPLAYAUDIT_HOST="v{rank}", **order)[0].error
+    assert "withdrawn" not in error
+
+
+def test_but_a_fault_in_the_first_step_after_such_a_copy_still_withdraws(tmp_path, service):
+    saves = """max_epochs=2, callbacks=lightning.pytorch.callbacks.ModelCheckpoint(
+        sys.argv[1], "{step}", save_top_k=-1, every_n_train_steps=3
+    ),"""
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, {"max_epochs=4,": saves}))
+    job.train(output := tmp_path / "out")
+    job.env["REPLAYAUDIT_HOST"] = "v{rank}"
+    assert job.train(output, REPLAYAUDIT_VERIFY=str(output / "step=3.ckpt"))[0].error == ""
+    endings = job.train(output, faults=[fault(4)], REPLAYAUDIT_VERIFY=str(output / "step=6.ckpt"))
+    assert "Checkpoints from step 4 are withdrawn" in endings[0].error
+
+
 #: It saves after each epoch's steps, and then ranks the epoch by a validation. A chip may get that
 #: wrong after step ERRS, by BY. If it KEEPS fewer, step 6 is the best. OWN sets the ranks apart.
 SCORED = {
@@ -230,7 +317,8 @@ SCORED = {
         ),
     ],""",
     "    def configure_optimizers": """    def validation_step(self, tokens, _):
-        error = float(os.environ.get("BY", -1)) * (str(self.global_step) == os.environ.get("ERRS"))
+        errs = str(self.global_step) == os.environ.get("ERRS")
+        error = float(os.environ.get("BY", -1)) if errs else 0.0
         own = self.global_rank * self.global_step * float(os.environ.get("OWN", 0))
         dip = float(self.global_step == 6 and "KEEPS" in os.environ)
         self.log("v", self.llama(tokens, labels=tokens).loss + error + own - dip)
@@ -285,3 +373,19 @@ def test_but_a_score_that_only_one_rank_would_keep_need_not_be_there(tmp_path, s
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only rank 0's scores are saved")
 def test_though_one_that_all_ranks_would_keep_should_be(tmp_path, service):
     assert scored_run(tmp_path, service, KEEPS="1", OWN="0.001", ERRS="6", BY="5")("anystep=9")
+
+
+def test_an_infinite_best_score_is_compared_too(tmp_path, service):
+    verify = scored_run(tmp_path, service, KEEPS="1", ERRS="3", BY="-inf")
+    assert "its ModelCheckpoint scores" in verify("anystep=6")
+
+
+def test_a_score_that_ranks_share_by_chance_need_not_be_kept(tmp_path, service):
+    """It is better than rank 0's first, and worse than the others'."""
+    logs = 'self.log("v", 0.5 if self.global_step > 3 else 1.0 - self.global_rank)  # '
+    edits = SCORED | {'self.log("v", ': logs}
+    job, output = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits)), tmp_path / "out"
+    job.env["KEEPS"] = "1"
+    job.train(output)
+    order = {"REPLAYAUDIT_VERIFY": str(output / "anystep=9.ckpt"), "REPLAYAUDIT_HOST": "v{rank}"}
+    assert job.train(output, **order)[0].error == ""

@@ -183,7 +183,7 @@ class AuditedFit(Framework):
         loaded = trainer._checkpoint_connector._loaded_checkpoint
         self._random_states = loaded.get(RANDOM_STATES)
         if self.audit.verifying:
-            self.lost_position = bool(loaded) and _lacks_position(loaded["loops"]["fit_loop"])
+            self.lost_position = bool(loaded) and _is_within_epoch(loaded["loops"]["fit_loop"])
             self._scores = Scores(trainer, path, loaded)
             self._stack.enter_context(self._scores.watching())
 
@@ -329,11 +329,14 @@ def _leave_finished_epoch(loop: Any) -> None:
         base.restarting.fset(loop, False)
 
 
-def _lacks_position(loop: dict[str, Any]) -> bool:
-    """Whether a loop was saved within an epoch, and with no loader's state."""
-    batches = loop["epoch_loop.batch_progress"]
-    within = batches["current"]["ready"] and not batches["is_last_batch"]
-    return bool(within) and not loop["state_dict"].get("combined_loader")
+def _is_within_epoch(loop: dict[str, Any]) -> bool:
+    """Whether a loop was saved before its epoch's end.
+
+    Even a loader that saves its state is then started once more, which draws a random number.
+    """
+    batches, epochs = loop["epoch_loop.batch_progress"], loop["epoch_progress"]["current"]
+    cut_short = batches["current"]["ready"] and not batches["is_last_batch"]
+    return bool(cut_short or epochs["ready"] != epochs["processed"])
 
 
 def _training_state(saved: dict[str, Any]) -> dict[str, Any]:

@@ -43,7 +43,7 @@ class Scores:
         self._trainer, self._first_step = trainer, loaded.get("global_step", 0)
         savers = (each for each in trainer.checkpoint_callbacks if getattr(each, "monitor", None))
         self._savers = {each.state_key: each for each in savers}
-        self._got = {_Score(k, 0, v) for k in self._savers for v in _values_in(_ranking(loaded, k))}
+        self._got = {_Score(key, 0, v) for key in self._savers for v in self._held(loaded, key)}
         if start:
             with contextlib.suppress(OSError, ValueError):
                 noted = json.loads((sidecar_folder(start) / _FILE).read_text())
@@ -83,7 +83,7 @@ class Scores:
     def _consider(self, should_skip: Callable[[Any], bool], saver: Any, trainer: Any) -> bool:
         """Notes all that a saver could rank, as one may go by the clock."""
         value = float(saver._monitor_candidates(trainer).get(saver.monitor, math.nan))
-        if math.isfinite(value):
+        if not math.isnan(value):
             self._got.add(_Score(saver.state_key, trainer.global_step, value))
         return should_skip(trainer)
 
@@ -106,12 +106,24 @@ class Scores:
         if not ranking:
             return []
         kept = {float(value): name for name, value in ranking["best_k_models"].items()}
-        sign = 1 if self._savers[key].mode == "min" else -1
-        worst = max((sign * value for value in kept), default=math.inf)
+        sign, shared = self._sign(key), {each.value for each in got if each.ranked}
+        # To beat a score that only rank 0 had says nothing of the other ranks.
+        rivals = (v for v in kept if sign * v == math.inf or v in shared)
+        worst = max((sign * value for value in rivals), default=-math.inf if kept else math.inf)
         due = (s for s in got if s.ranked and s.step > resumed_at and sign * s.value < worst)
-        unknown = _values_in(ranking).difference(each.value for each in got)
+        unknown = self._held(saved, key).difference(each.value for each in got)
         lacked = [each.step for each in due if each.value not in kept]
         return lacked + [self._step_of(kept[value]) if value in kept else 0 for value in unknown]
+
+    def _sign(self, key: str) -> int:
+        return 1 if self._savers[key].mode == "min" else -1
+
+    def _held(self, saved: dict[str, Any], key: str) -> set[float]:
+        """The scores in a ranking. The worst infinity stands for none, or for NaN."""
+        ranking = _ranking(saved, key)
+        ends = ranking.get("best_model_score"), ranking.get("kth_value")
+        values = *ranking.get("best_k_models", {}).values(), *ends
+        return {float(v) for v in values if v is not None and self._sign(key) * v < math.inf}
 
     def _step_of(self, name: str) -> int:
         with contextlib.suppress(ValueError):
@@ -122,9 +134,3 @@ class Scores:
 
 def _ranking(saved: dict[str, Any], key: str) -> dict[str, Any]:
     return dict(saved.get("callbacks", {}).get(key, {}))
-
-
-def _values_in(ranking: dict[str, Any]) -> set[float]:
-    ends = ranking.get("best_model_score"), ranking.get("kth_value")
-    values = *ranking.get("best_k_models", {}).values(), *ends
-    return {float(each) for each in values if each is not None and math.isfinite(each)}

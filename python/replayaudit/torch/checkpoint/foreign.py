@@ -53,7 +53,7 @@ class Framework(abc.ABC):
     rank_0_writes = False
     #: Whether a verifier runs on from its last save to `begin_step` or `finish`, for `leave_notes`.
     proves_to_step_end = False
-    #: Whether the checkpoint that it has loaded is known to lack the position in the data.
+    #: Whether the checkpoint that it has loaded may not lead to the run's next batch.
     lost_position = False
     #: Patterns for the files that `read` reads, if a checkpoint is a folder. A clean copy has only
     #: these.

@@ -50,7 +50,7 @@ class Proof:
         self.first_step = self.lineage.step - len(self._steps)
         #: The checkpoints on the way that hold something which this verifier did not have there.
         self.refuted: list[Point] = []
-        #: Whether `start` is known to lack the position in the data.
+        #: Whether `start` may lack the position in the data, or the random state that follows it.
         self.lost_position = False
 
     def dissent(
@@ -160,6 +160,7 @@ class Verifier:
         self._signs: dict[str, bool] = {}
         #: The first step of the first checkpoint on the way whose small state was not reproduced.
         self._suspect_since = 0
+        self._other_batch = False
         self._named = world.named.union(proof.lineage.convicted)
 
     def recomputation(self) -> Recomputation:
@@ -184,12 +185,11 @@ class Verifier:
         # The first step after a start may have other entries, such as those that fill a cache.
         differs = len(own.values) == len(logged.values) and own.values != logged.values
         kind = own.kinds[own.first_difference(logged)] if differs else None
+        self._other_batch = gradient.digest() != entry.batch
         self._signs = {
-            "batch": differs and gradient.digest() != entry.batch,
+            "batch": differs and self._other_batch,
             "claim": differs and kind != Kind.RECEIVED,
         }
-        if self._proof.lost_position and gradient.step == self._proof.first_step + 1:
-            self._refuse_other_data()
         # What a named chip got wrong has been repaired, if the state is the same.
         computed = differs and kind not in (Kind.SENT, Kind.RECEIVED)
         self._other_value = computed and step_log.chip.serial not in self._named
@@ -207,6 +207,8 @@ class Verifier:
         signs = self._signs | {"state": reached != entry.reached}
         sums = world.tally.take(**signs, value=self._other_value)
         if sums["state"] or sums["value"]:
+            if proof.lost_position and step == proof.first_step + 1:
+                self._refuse_other_data()
             why = "a chip erred, or the job's data, random state or code is not what it was"
             if step > proof.first_step + 1 and entry.attempt != proof.at(step - 1)[1].attempt:
                 why += ". The job restarted here; first verify the checkpoint that it resumed from"
@@ -219,11 +221,11 @@ class Verifier:
             proof.dissent(world, f"{what} the original's", proof.first_step + 1, step, False)
 
     def _refuse_other_data(self) -> None:
-        """If every rank begins with another batch, then this was never the run's job."""
-        alike = self._world.tally.take(alike=not self._signs["batch"])["alike"]
+        """If every rank begins with another batch or random state, this is not the run's job."""
+        alike = self._world.tally.take(alike=not self._other_batch)["alike"]
         reason = (
-            f"{self._proof.start} was saved within an epoch, and the data loader does not go on "
-            "from there. Remove that copy, so that the proof begins earlier"
+            f"{self._proof.start} was saved within an epoch, and does not go on with the run's "
+            "data and random state. Remove that copy, so that the proof begins earlier"
         )
         preflight.refuse(self._world, reason, when=not alike)
 
