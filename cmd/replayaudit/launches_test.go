@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -161,4 +162,44 @@ func TestSoDoesALaterDisputeOfACleanOne(t *testing.T) {
 	expect(t, "resume third --accept-doubtful"+c.service, exitFinding)
 	expect(t, "checkpoints second"+c.service, exitFinding, "no longer trusts")
 	expect(t, "resume early"+c.service, 0)
+}
+
+func TestEveryNodeSaysTheSameOfARunWithSeveralOrigins(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	offers := func(run string, step uint32) {
+		t.Helper()
+		var asking sync.WaitGroup
+		defer asking.Wait()
+		for _, address := range slices.Repeat(c.addresses, 3) {
+			ask := func(t *testing.T) {
+				var answer *api.NewestCleanResponse
+				fixture.Eventually(t, "the node is current", func() bool {
+					answer, _ = client.NodeAs(nil, address).NewestClean(t.Context(), &api.NewestCleanRequest{Run: run, Accept: pb.Grade_screened})
+					return answer != nil && !answer.Stale
+				})
+				if answer.Available != (step > 0) || answer.Available && answer.Step != step {
+					t.Errorf("%s says: %v", address, answer)
+				}
+			}
+			asking.Go(func() { t.Run(run, ask) })
+		}
+	}
+	for _, step := range []uint32{10, 20} {
+		c.certify("first", step, pb.Grade_screened)
+		c.certifyHeir("second", "first", lineageAt(step, pb.Grade_screened), pb.Grade_screened)
+	}
+	second := c.certifyHeir("second", "first", lineageAt(25, pb.Grade_screened), pb.Grade_screened)
+	c.certifyHeir("third", "second", second, pb.Grade_screened)
+	offers("third", 45)
+
+	dissent := fixture.Reports("first", 15, pb.Grade_screened, nil)[0]
+	dissent.GetReport().Dissent = &pb.Point{Attempt: 1, Step: 15}
+	c.write(dissent)
+	c.drain()
+	offers("third", 0)
+	offers("second", 20)
+	offers("first", 10)
+	c.certify("first", 30, pb.Grade_clean)
+	offers("third", 45)
 }

@@ -182,6 +182,10 @@ func (j *Judge) suspension(c *Checkpoint) string {
 	if c.Grade <= pb.Grade_tainted {
 		return ""
 	}
+	return j.suspensionOf(c)
+}
+
+func (j *Judge) suspensionOf(c descendant) string {
 	if dispute := j.originsDispute(c); dispute != "" || len(j.cases.openAlarms) == 0 {
 		return dispute
 	}

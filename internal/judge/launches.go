@@ -139,7 +139,7 @@ func (ls *launches) apply(e *pb.Entry) {
 		ls.all = slices.Insert(ls.all, i, &launch{first: first, lastFirst: first, began: began})
 	}
 	if o := e.Launch.Origin; ls.isNewOrigin(o) {
-		ls.origins = append(ls.origins, origin{Origin: o})
+		ls.origins = append(ls.origins, origin{Origin: essentials(o)})
 	}
 	ls.all[i].add(ids)
 	ls.look(ls.all[i], ids)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -34,11 +35,26 @@ func validateOrigin(o *pb.Origin) error {
 	if o.At.GetStep() == 0 || o.Lineage == nil || len(o.Lineage.Ancestors) > maxAncestors {
 		return errors.New("an origin must have a step and a lineage")
 	}
-	return checkLength("an origin's run", o.Run)
+	return checkLength("an origin's run and state", o.Run, o.Lineage.State)
+}
+
+// essentials leaves out what no mark depends on, since a host could make that large.
+func essentials(o *pb.Origin) *pb.Origin {
+	plain := func(p *pb.Point) *pb.Point { return &pb.Point{Attempt: p.GetAttempt(), Step: p.GetStep()} }
+	l := o.Lineage
+	kept := &pb.Lineage{Attempt: l.Attempt, Step: l.Step, State: l.State, Grade: l.Grade, FirstAttempt: l.FirstAttempt}
+	for _, p := range l.Ancestors {
+		kept.Ancestors = append(kept.Ancestors, plain(p))
+	}
+	return &pb.Origin{Run: o.Run, Lineage: kept, At: plain(o.At)}
 }
 
 func (ls *launches) isNewOrigin(o *pb.Origin) bool {
-	return o != nil && len(ls.origins) < maxSpans && !slices.ContainsFunc(ls.origins, func(old origin) bool { return proto.Equal(old.Origin, o) })
+	if o == nil || len(ls.origins) >= maxSpans {
+		return false
+	}
+	o = essentials(o)
+	return !slices.ContainsFunc(ls.origins, func(old origin) bool { return proto.Equal(old.Origin, o) })
 }
 
 // Origins returns the other runs' checkpoints that this one began from. The list only grows.
@@ -49,12 +65,24 @@ func (j *Judge) Origins() (all []*pb.Origin) {
 	return all
 }
 
-// MarkOn returns what this run holds against a state. Of several saves of it, one sound one will do.
-func (j *Judge) MarkOn(l *pb.Lineage) (mark Mark) {
-	for c := range j.selectCheckpoints(func(c *Checkpoint) bool {
-		return pointOf(c.Certificate) == pointOf(l) && c.State == l.State && (l.Grade == pb.Grade_clean || c.Grade != pb.Grade_clean)
-	}) {
+// MarksOn returns what this run holds against each of some states.
+func (j *Judge) MarksOn(states []*pb.Lineage) (marks []Mark) {
+	in := sync.OnceValue(j.stepsInDoubt)
+	for _, l := range states {
+		marks = append(marks, j.markOn(l, in))
+	}
+	return marks
+}
+
+// markOn is content with one sound save of the state.
+func (j *Judge) markOn(l *pb.Lineage, in func() inDoubt) (mark Mark) {
+	if j.suspensionOf(l) != "" {
+		return Mark{Disputed: true}
+	}
+	at := pointOf(l)
+	for _, c := range j.checkpoints.all {
 		switch {
+		case pointOf(c.Certificate) != at || c.State != l.State || c.Grade == pb.Grade_clean && l.Grade != pb.Grade_clean:
 		case c.Dispute != "" || c.Grade == pb.Grade_tainted:
 			mark = cmp.Or(mark, Mark{Disputed: true})
 		case c.Doubt.Reason != "":
@@ -67,11 +95,11 @@ func (j *Judge) MarkOn(l *pb.Lineage) (mark Mark) {
 		return mark
 	}
 	// It is not certified, or no longer in memory.
-	if _, spoiled := j.spoiledAncestor(l); spoiled || j.originsDispute(l) != "" {
+	if _, spoiled := j.spoiledAncestor(l); spoiled {
 		return Mark{Disputed: true}
 	}
 	if l.Grade != pb.Grade_clean {
-		mark.Doubted = j.doubts.about(ancestry(l), j.stepsInDoubt()).Reason != ""
+		mark.Doubted = j.doubts.about(ancestry(l), in()).Reason != ""
 	}
 	return mark
 }
@@ -100,8 +128,15 @@ func (ls *launches) originsInDoubt() (steps spans) {
 
 // originsDispute says that a state descends from a disputed origin, or returns "".
 func (j *Judge) originsDispute(c descendant) string {
+	var steps []point
 	for _, o := range j.launches.origins {
-		if o.mark.Disputed && mayDescend(c, pointOf(o.At)) {
+		if !o.mark.Disputed {
+			continue
+		}
+		if steps == nil {
+			steps = ancestry(c)
+		}
+		if mayDescend(steps, c.GetFirstAttempt(), pointOf(o.At)) {
 			return o.reason()
 		}
 	}
@@ -109,8 +144,7 @@ func (j *Judge) originsDispute(c descendant) string {
 }
 
 // mayDescend reports whether a point led to a state, or lies in the part of its history that it no longer lists.
-func mayDescend(c descendant, from point) bool {
-	steps := ancestry(c)
-	forgotten := len(steps) > maxAncestors && c.GetFirstAttempt() <= from.attempt && from.attempt < steps[0].attempt
+func mayDescend(steps []point, firstAttempt uint32, from point) bool {
+	forgotten := len(steps) > maxAncestors && firstAttempt <= from.attempt && from.attempt < steps[0].attempt
 	return forgotten || slices.ContainsFunc(steps, func(last point) bool { return last.attempt == from.attempt && last.step >= from.step })
 }

@@ -54,12 +54,11 @@ func (r *run) doubtful(noted ...judge.Note) *api.Doubtful {
 	return shown
 }
 
-// inherit tells a run's judge what other runs now hold against the checkpoints that it began from.
-func (s *server) inherit(r *run) {
-	if len(r.origins()) > 0 {
-		s.inheriting.Lock()
-		defer s.inheriting.Unlock()
-		s.inheritOnce(r, map[*run]bool{})
+// inherit tells runs' judges what other runs now hold against the checkpoints that they began from.
+func (s *server) inherit(runs ...*run) {
+	round, seen := s.inheritRounds.Add(1), map[*run]bool{}
+	for _, r := range runs {
+		s.inheritOnce(r, round, seen)
 	}
 }
 
@@ -70,24 +69,35 @@ func (r *run) origins() []*pb.Origin {
 }
 
 // inheritOnce begins with the oldest runs, and never holds the locks of two.
-func (s *server) inheritOnce(r *run, seen map[*run]bool) {
+func (s *server) inheritOnce(r *run, round uint64, seen map[*run]bool) {
 	origins := r.origins()
 	if seen[r] || len(origins) == 0 {
 		return
 	}
 	seen[r] = true
+	states, found := map[string][]*pb.Lineage{}, map[string][]judge.Mark{}
+	for _, o := range origins {
+		states[o.Run] = append(states[o.Run], o.Lineage)
+	}
 	marks := make([]judge.Mark, len(origins))
 	for i, o := range origins {
-		if other := s.findRun(o.Run); other != nil && other != r {
-			s.inheritOnce(other, seen)
-			other.entries.RLock()
-			marks[i] = other.judge.MarkOn(o.Lineage)
-			other.entries.RUnlock()
+		if _, asked := found[o.Run]; !asked {
+			found[o.Run] = make([]judge.Mark, len(states[o.Run]))
+			if other := s.findRun(o.Run); other != nil && other != r {
+				s.inheritOnce(other, round, seen)
+				other.entries.RLock()
+				found[o.Run] = other.judge.MarksOn(states[o.Run])
+				other.entries.RUnlock()
+			}
 		}
+		marks[i], found[o.Run] = found[o.Run][0], found[o.Run][1:]
 	}
 	r.entries.Lock()
 	defer r.entries.Unlock()
-	r.judge.Inherit(marks)
+	if round > r.inheritRound { // An older look must not replace a newer one.
+		r.inheritRound = round
+		r.judge.Inherit(marks)
+	}
 }
 
 // inDoubt is doubtful, in the judge's terms.

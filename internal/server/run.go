@@ -42,6 +42,8 @@ type run struct {
 	activity *pb.Activity      // guarded by entries; nil until the first change
 	// passedOn is how many repairs and verdicts there were when the judge was last told of repairs.
 	passedOn [2]int // guarded by entries
+	// inheritRound is the call of inherit that the judge has its marks from.
+	inheritRound uint64 // guarded by entries
 
 	committing  chan struct{} // holds one token, so that one append at a time is in flight
 	queuedBytes atomic.Int64

@@ -60,7 +60,8 @@ type server struct {
 	looks       singleflight.Group // shares concurrent looks at a run's folder
 	forwards    forwardLimiter
 	decoder     decoder
-	inheriting  sync.Mutex // keeps an older look at other runs from replacing a newer one
+
+	inheritRounds atomic.Uint64 // numbers the calls of inherit
 
 	mu        sync.RWMutex
 	runs      map[string]*run   // by full name

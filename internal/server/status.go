@@ -81,6 +81,7 @@ func (s *server) statusHere(ctx context.Context, request *api.StatusRequest) (*a
 		runs[0], stale, err = s.runForReading(ctx, request.Run)
 	} else if stale, err = s.barrier(ctx); err == nil {
 		runs = s.recordedRuns()
+		s.inherit(runs...)
 	}
 	if connect.CodeOf(err) == connect.CodeUnavailable {
 		return s.nodeStatus(true), nil
@@ -93,7 +94,6 @@ func (s *server) statusHere(ctx context.Context, request *api.StatusRequest) (*a
 		if labels[r.name] == "" && request.Run == "" {
 			continue
 		}
-		s.inherit(r)
 		status := r.status(&s.machines)
 		status.FullName, status.Folder = identity.Exact(r.name), r.describe().Folder
 		status.Run = cmp.Or(labels[r.name], status.FullName)

@@ -1,0 +1,48 @@
+package judge
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+func (j *Judge) beginFrom(l *pb.Lineage) {
+	origin := &pb.Origin{Run: "other", Lineage: l, At: &pb.Point{Attempt: l.Attempt, Step: l.Step}}
+	j.Apply(&pb.Entry{Body: &pb.Entry_Facts{Facts: &pb.Facts{}}, Launch: &pb.Launch{FirstAttempt: 1, Origin: origin}})
+}
+
+// Any host can make two runs with many origins and checkpoints. Allocations count the work whatever the machine's load.
+func TestALookAtOriginsDoesNotCostTheirNumberForEachCheckpoint(t *testing.T) {
+	const count = 100
+	j, disputed := newSession(t).judge, make([]Mark, count)
+	for i := range uint32(count) {
+		j.beginFrom(&pb.Lineage{Attempt: 1, Step: 1 + i, Grade: pb.Grade_screened})
+		j.Apply(&pb.Entry{Body: &pb.Entry_Certificate{Certificate: &pb.Certificate{Attempt: 2, Step: 1, Grade: pb.Grade_screened, Path: fmt.Sprint("/", i)}}})
+		disputed[i].Disputed = i > 0
+	}
+	j.Inherit(disputed)
+	asked := []*pb.Lineage{{Attempt: 2, Step: 1}}
+	for i := range uint32(count) {
+		asked = append(asked, &pb.Lineage{Attempt: 3, Step: 1 + i})
+	}
+	if allocations := testing.AllocsPerRun(1, func() { j.MarksOn(asked) }); allocations > 10*count {
+		t.Errorf("the marks on %d states take %v allocations", len(asked), allocations)
+	}
+}
+
+func TestAnOriginTakesLittleMemory(t *testing.T) {
+	j := newSession(t).judge
+	for range 2 {
+		j.beginFrom(&pb.Lineage{Attempt: 1, Step: 1, Convicted: []string{strings.Repeat("x", maxRecordBytes/2)}})
+	}
+	if all := j.Origins(); len(all) != 1 || proto.Size(all[0]) > maxTextBytes {
+		t.Errorf("%d origins are kept, the first of %d bytes", len(all), proto.Size(all[0]))
+	}
+	if validateOrigin(&pb.Origin{At: &pb.Point{Step: 1}, Lineage: &pb.Lineage{State: strings.Repeat("x", maxTextBytes)}}) == nil {
+		t.Error("an origin's state may have any length")
+	}
+}
