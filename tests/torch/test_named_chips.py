@@ -234,6 +234,20 @@ def test_but_not_those_that_were_proved_before(start, offer):
     assert (offer("heir")["available"], offer("heir")["step"]) == (True, 8)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="proofs stay with the former run")
+def test_nor_if_the_run_was_moved_after_the_proof(tmp_path, start, offer):
+    stop = start("first", fault(5))[0]
+    start("first", hosts="v", verify=offer("first", "--accept-doubtful")["path"])
+    start("first", hosts="a")
+    if "h1" not in stop or offer("first", "--accept", "screened").get("step") != 6:
+        raise RuntimeError("the doubt did not come and go as planned")
+    (tmp_path / "first").rename(tmp_path / "moved")
+    last = next(tmp_path.glob("moved/run/attempt-*-step-6"))
+    if start("moved", hosts="b", steps=8, resume=last) != ("", [7, 8]):
+        raise RuntimeError("the moved run did not train")
+    assert offer("moved")["step"] == 8
+
+
 def test_a_lone_suspect_of_later_steps_puts_the_heir_in_doubt_too(start, offer):
     start("first", hosts="one", steps=4)
     assert start("heir", hosts="a", resume=offer("first")["path"]) == ("", [5, 6])
