@@ -72,14 +72,16 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A DeepSpeed job got an earlier experiment's weights](bug-deepspeed-resumes-another-experiment.md)
 - [A GPU's checks could not be launched for some healthy jobs](bug-a-gpus-checks-cannot-be-launched.md)
 - [A Lightning job with `max_steps` could not restart](bug-lightning-with-max-steps-cannot-restart.md)
-- [A Lightning proof that began within an epoch withdrew a healthy run](bug-proof-within-an-epoch-withdraws-a-healthy-run.md)
+- [A Lightning proof that began within an epoch withdrew a healthy run (partly open)](bug-proof-within-an-epoch-withdraws-a-healthy-run.md)
 - [A `clean` copy held a best metric that nothing had proved](bug-clean-copy-has-an-unproved-best-metric.md)
 - [A `clean` copy held a file that nothing had proved](bug-clean-copy-has-an-unproved-file.md)
+- [A `clean` copy held a wrong, infinite best score](bug-infinite-best-score-is-clean.md)
 - [A `clean` copy held scores that nothing had proved (partly open)](bug-clean-copy-has-unproved-scores.md)
 - [A `clean` copy held the verifier's wrong `extra`](bug-clean-copy-has-the-verifiers-wrong-extra.md)
 - [A `verify` that was killed lost its job's dissent](bug-killed-verify-loses-its-dissent.md)
 - [A backup hung on a paused node](bug-backup-hangs-on-a-paused-node.md)
 - [A bad cable shielded a faulty chip (narrowed, and still open)](bug-a-bad-cable-shields-a-faulty-chip.md)
+- [A bad cable to a relay got a healthy chip named (narrowed, and still open)](bug-a-bad-cable-to-a-relay-gets-a-healthy-chip-named.md)
 - [A batch at an odd address got a healthy chip named](bug-a-batch-at-an-odd-address-names-a-healthy-chip.md)
 - [A brief outage hid the proved checkpoint](bug-brief-outage-hides-the-proved-checkpoint.md)
 - [A caller with no credential could exhaust a node's memory](bug-no-credential-needed-to-exhaust-a-nodes-memory.md)
@@ -93,11 +95,13 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A chip that was named in another run left no doubt](bug-chip-named-in-another-run-leaves-no-doubt.md)
 - [A clean step 0 was given in place of what another run's naming had put in doubt](bug-clean-step-0-is-given-for-a-chip-named-elsewhere.md)
 - [A collective that failed, or a group that was destroyed, stopped a healthy job](bug-a-failed-collective-stops-a-healthy-job.md)
+- [A collective that was never awaited stopped a healthy job](bug-a-collective-that-is-never-awaited-stops-a-healthy-job.md)
 - [A damaged `secret` made the folder another run](bug-a-damaged-secret-cuts-a-folder-off-from-its-run.md)
 - [A damaged call was repeated on the damaged connection](bug-a-damaged-call-is-repeated-on-the-damaged-connection.md)
 - [A dissent's note was removed before the service had heard of it](bug-a-dissents-note-is-removed-unheard.md)
 - [A failed first save blocks every restart](bug-failed-first-checkpoint-blocks-restarts.md)
 - [A failed sample left the corrupt rescue checkpoint on offer](bug-failed-sample-leaves-corrupt-rescue-on-offer.md)
+- [A fault hides in a first run that never repeats](bug-fault-hides-in-a-first-run-that-never-repeats.md)
 - [A fault in a compiled kernel that only one stage has named nobody](bug-a-fault-in-one-stages-compiled-kernel-names-nobody.md)
 - [A fault in a pipeline's first step was seen, and applied](bug-fault-in-a-pipelines-first-step-is-applied.md)
 - [A fault in the verifier got a chip of the run named](bug-faulty-verifier-gets-a-healthy-chip-named.md)
@@ -124,6 +128,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A kill in the first checkpoint's read-back blocked every restart](bug-kill-in-the-first-read-back-blocks-restarts.md)
 - [A kill while a checkpoint was moved aside blocked restarts](bug-kill-while-moving-aside-blocks-restarts.md)
 - [A large checkpoint that had lost its files was recommended](bug-large-rotten-checkpoint-is-recommended.md)
+- [A later dissent, dispute or lone suspect did not reach the run that had gone on from the checkpoint](bug-a-later-dissent-does-not-reach-a-new-run.md)
 - [A later proof gave back a checkpoint that a verifier had refuted](bug-later-proof-gives-back-a-refuted-checkpoint.md)
 - [A library that set itself up in a replay was half put back](bug-library-sets-itself-up-in-a-replay.md)
 - [A lone DDP replica failed its first sample](bug-a-lone-ddp-replica-fails-its-first-sample.md)
@@ -148,9 +153,11 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A rescue deleted the checkpoint that the run began from](bug-rescue-deletes-the-checkpoint-that-the-run-began-from.md)
 - [A restart asked before the service had heard of a failed sample](bug-restart-outruns-the-evidence.md)
 - [A restart changed the bits of a job that zeroes its gradients in place](bug-restart-changes-bits-with-bucket-views.md)
+- [A restart doubled a gradient that is added by hand](bug-restart-doubles-a-gradient-that-is-added-by-hand.md)
 - [A restart from a tainted checkpoint overwrote the good one](bug-report-only-restart-overwrites-the-kept-checkpoint.md)
 - [A restart took a checkpoint that a verifier had just refuted](bug-restart-outruns-a-verifiers-dissent.md)
 - [A restart took a stale answer](bug-restart-takes-a-stale-resume-point.md)
+- [A restart's second run went on without enough memory](bug-restart-is-run-again-without-enough-memory.md)
 - [A restored folder reused an attempt's number](bug-restored-folder-reuses-an-attempt.md)
 - [A retry after running out of memory stopped a healthy job](bug-retry-after-out-of-memory-stops-a-healthy-job.md)
 - [A revoked node is still believed when another dials it](bug-a-revoked-node-is-still-believed-when-dialled.md)
@@ -162,6 +169,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A sample silently changed a healthy job](bug-sample-silently-changes-a-healthy-job.md)
 - [A save after Lightning's `fit` destroyed the certified checkpoint](bug-a-save-after-fit-destroys-the-certified-checkpoint.md)
 - [A save on an exception left no resume point](bug-save-on-exception-leaves-no-resume-point.md)
+- [A score that ranks shared by chance withdrew a healthy run](bug-score-shared-by-chance-withdraws-a-healthy-run.md)
 - [A script's second model was replaced by its first](bug-second-fit-takes-the-first-ones-weights.md)
 - [A second proof said `clean`, but its copy was unusable](bug-second-proof-says-clean-but-is-unusable.md)
 - [A slower verifier destroyed the clean copy](bug-slower-verifier-destroys-the-clean-copy.md)
@@ -231,6 +239,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Retention stopped when a job repaired every step](bug-retention-stops-under-repair.md)
 - [Revoking the credential that the nodes share stops the cluster](bug-revoking-the-charts-node-credential-stops-the-cluster.md)
 - [Saving under one name overwrote the pinned checkpoint](bug-one-name-overwrites-the-pinned-checkpoint.md)
+- [Sums after the optimizer's step kept their buffers](bug-sums-after-the-step-keep-their-buffers.md)
 - [The PyTorch audit costs more than 5% (open)](bug-the-pytorch-audit-costs-more-than-5-percent.md)
 - [The backup of an emptied ledger replaced the good one](bug-backup-of-an-emptied-ledger-replaces-the-good-one.md)
 - [The best model was loaded from a tainted checkpoint](bug-best-model-is-loaded-from-a-tainted-checkpoint.md)
@@ -241,6 +250,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [The runbook shipped a second spool unchecked](bug-runbook-ships-a-second-spool-unchecked.md)
 - [The stand-in's workers waited an hour for a dead coordinator](bug-rendezvous-waits-for-dead-coordinator.md)
 - [The wrong result of a sum was blamed on the script](bug-wrong-result-of-a-sum-is-blamed-on-the-script.md)
+- [Three damaged messages name nobody after a damaged probe (open)](bug-three-damaged-messages-name-nobody-after-a-probe.md)
 - [TorchTitan deleted certified checkpoints that it took for abandoned](bug-titan-deletes-what-it-takes-for-abandoned.md)
 - [Trainer's checkpoint on SIGTERM destroyed the certified one](bug-sigterm-checkpoint-destroys-the-certified-one.md)
 - [Training from a refuted checkpoint was given back](bug-training-from-a-refuted-checkpoint-is-given-back.md)

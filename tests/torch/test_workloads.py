@@ -1,6 +1,7 @@
 """Every way of splitting the drill's model trains the same model."""
 
 import pytest
+import torch
 from torch.autograd.graph import saved_tensors_hooks
 from torch.distributed.tensor import DTensor
 
@@ -13,6 +14,7 @@ RANKS = 4
 
 
 def gradient_norms(rank, coordinator, cases):
+    torch.set_num_threads(1)
     gloo.connect(coordinator, rank, RANKS)
     norms = []
     for keys in cases:
@@ -41,6 +43,7 @@ def test_each_split_gives_the_gradient_of_data_parallelism():
 
 def saved_and_gradient(rank, coordinator, keys):
     """How many values the forward pass kept for the backward pass, and the gradient's norms."""
+    torch.set_num_threads(1)
     gloo.connect(coordinator, rank, 2)
     job, saved = LlamaJob(Config(workload="llama", hosts=2, rows=64, **keys)), []
     with saved_tensors_hooks(lambda each: saved.append(each.numel()) or each, lambda each: each):
