@@ -60,7 +60,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Release 0.2](release-0.2.md): the README, a rehearsal in your own script, the site and the wheel |
 | | [An independent review for the release](independent-review-for-the-release.md), also across machines |
 | | [An independent review for release 0.3](independent-review-for-release-0.3.md): `verify`, the frameworks, and separate machines |
-| | [Independent reviews of the fixes after release 0.3](independent-review-of-the-fixes.md) |
+| | [Independent reviews of the fixes after release 0.3](independent-review-of-the-fixes.md), and [of the later ones](independent-review-of-the-later-fixes.md) |
 | | [A stop that is easy to act on](stops-and-cost.md), and no figure for the cost |
 | | [What a restart must check](what-a-restart-must-check.md) |
 
@@ -135,6 +135,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A lone suspect's later steps were recommended](bug-kept-suspects-steps-are-recommended.md)
 - [A mark that came later did not reach the run that had gone on from the checkpoint](bug-a-later-mark-does-not-reach-a-new-run.md)
 - [A moved checkpoint was taken for a second job](bug-a-moved-checkpoint-is-taken-for-a-second-job.md)
+- [A moved run is in doubt again, though its doubt was proved (open)](bug-a-moved-run-is-in-doubt-again.md)
 - [A named chip's earlier error was recommended](bug-named-chips-earlier-error-is-recommended.md)
 - [A named witness hid another chip's error](bug-named-witness-hides-another-chips-error.md)
 - [A new run lost the mark on another run's checkpoint](bug-new-run-loses-another-runs-mark.md)
@@ -208,6 +209,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [An outage of the storage lost checkpoints for good](bug-storage-outage-loses-checkpoints-for-good.md)
 - [An unfinished collective hid every wrong message of its step](bug-an-unfinished-collective-hides-wrong-messages.md)
 - [Another folder's checkpoint destroyed earlier training](bug-another-folders-checkpoint-destroys-earlier-training.md)
+- [Any host could stall a node with the origins of its own runs](bug-origins-can-stall-a-node.md)
 - [Any user of the machine controlled a job's own service](bug-another-user-controls-a-jobs-own-service.md)
 - [FSDP2 over tensor parallelism was refused on PyTorch 2.11](bug-fsdp2-over-tensor-parallelism-is-refused-on-pytorch-2-11.md)
 - [Generating kernels for witnesses could end a healthy job](bug-generating-kernels-ends-a-healthy-job.md)
@@ -254,7 +256,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [TorchTitan deleted certified checkpoints that it took for abandoned](bug-titan-deletes-what-it-takes-for-abandoned.md)
 - [Trainer's checkpoint on SIGTERM destroyed the certified one](bug-sigterm-checkpoint-destroys-the-certified-one.md)
 - [Training from a refuted checkpoint was given back](bug-training-from-a-refuted-checkpoint-is-given-back.md)
-- [Two chips that damage messages among four hosts are never named (open)](bug-two-chips-that-damage-messages-among-four-hosts-are-never-named.md)
+- [Two chips that damage messages among four hosts are seldom named (open)](bug-two-chips-that-damage-messages-among-four-hosts-are-never-named.md)
 - [Two commands at once on a job's folder failed](bug-two-commands-at-once-fail.md)
 - [Two kinds of note about suspects had one name](bug-two-notes-of-suspects-share-a-name.md)
 - [Two kinds of right sum look wrong, and stop a healthy job](bug-sums-that-look-wrong-stop-a-healthy-job.md)

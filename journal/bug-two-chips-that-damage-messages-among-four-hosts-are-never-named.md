@@ -1,6 +1,6 @@
-# Two chips that damage messages among four hosts are never named (open)
+# Two chips that damage messages among four hosts are seldom named (open)
 
-**How it showed.** Two of four hosts each have a chip that damages what it sends. However many faults follow, both stay suspects. Each fault is caught in its step.
+**How it showed.** Two of four hosts each have a chip that damages what it sends. However many faults follow, both stay suspects. Each fault is caught in its step. With random faults, one of them was named in 9% of simulated jobs; at 17ca23d it was 71%.
 
 **Cause.** Naming takes links to three hosts that are less often accused than the chip. Here one of the three is the other faulty chip, so only two links count.
 
