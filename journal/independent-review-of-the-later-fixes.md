@@ -223,3 +223,5 @@ The faulty jobs run without the option. So adapted, `one_name_overwrites` would 
 **Known issues.** The 24 lines and the 24 expected failures match. Each script has its journal file, which names a test. One bug was only in the limits, and is now listed: a hidden write of one bit names a healthy chip.
 
 **Not checked.** That those tests fail at a9cb277, and the simulated rates.
+
+Both checks were repeated once at 3d57d6b, with seeds 8531 (3 nodes) and 4720 (5 nodes). The results were the same.

@@ -133,6 +133,7 @@ def packed_beside_a_pass(rank, coordinator):
     return packed_with_a_flag(rank, coordinator, None)
 
 
+@pytest.mark.skipif(torch.__version__ < "2.12", reason="it cannot compile with this pass at all")
 def test_a_scripts_own_compiler_pass_does_no_harm():
     [(packed, result)] = on_ranks(1, packed_beside_a_pass)
     assert on_ranks(1, replayed, [packed]) == [[result]]

@@ -1011,9 +1011,17 @@ def one_rank_fails_in_a_replay(me, where, step, sharded=False):
     assert not me.audit or "replay" in str(me.audit.failure)
 
 
+OLD_FSDP = pytest.mark.xfail(
+    torch.__version__ < "2.12", strict=True, reason="this FSDP2 cannot abandon a run"
+)
+
+
 @pytest.mark.parametrize(
     "how",
-    [("first", 1), ("in the loss", 2), ("backward", 1), ("backward", 2, True)],
+    [
+        *(("first", 1), ("in the loss", 2), ("backward", 1)),
+        pytest.param(("backward", 2, True), marks=OLD_FSDP),
+    ],
     ids=str,
 )
 def test_it_survives_an_error_in_one_ranks_replay(tmp_path, how):
