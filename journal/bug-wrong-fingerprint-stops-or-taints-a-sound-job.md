@@ -16,6 +16,7 @@ A message has no such copy, so a flip in that moment is missed, like one just be
 
 - Without a spare copy, nothing tells a wrong fingerprint from a flip just after it. Trusting the later readings was tried, and applied the flip above. A GPU's readings come too late to be taken again, and its test stands on a CPU without spare copies: `test_a_wrong_fingerprint_that_nothing_can_correct_stops_no_job`.
 - A chip that makes the same wrong claim in every run looks like one that computes wrongly, since the tensors are gone by then. Taking claims twice would double the hashing of every step, and still miss a fault in both readings: `test_a_wrong_fingerprint_that_repeats_in_a_sample_taints_nothing`.
+  Two cases of `test_wrong_prints_in_every_step_spoil_nothing` meet this on Python 3.11.2. They train on Python's manual, and that version's text gets a step sampled.
 
 **Test.** `test_a_wrong_fingerprint_of_a_right_gradient_stops_and_taints_nothing` in `tests/torch/test_differences.py`, `test_wrong_prints_of_a_right_state_do_not_stop_the_job` in `tests/torch/test_setups.py`,
 and `test_such_wrong_prints_make_no_other_chip_a_suspect` and `test_wrong_prints_in_every_step_spoil_nothing` in `tests/torch/test_llama.py`.
