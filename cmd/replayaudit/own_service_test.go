@@ -93,10 +93,11 @@ func TestAnOwnServiceAnswersOnlyOnceItHasReadTheEvidenceThatWaited(t *testing.T)
 	lock, err := os.Open(filepath.Join(spool, "agent.lock"))
 	fixture.Must(t, err)
 	defer lock.Close()
-	fixture.Must(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_SH))
+	held := int(lock.Fd()) // Read here, since nothing orders the timer's goroutine before Close.
+	fixture.Must(t, syscall.Flock(held, syscall.LOCK_SH))
 	givesUp(t, folder, "not been able to read the evidence in "+spool)
 
-	defer time.AfterFunc(2*time.Second, func() { _ = syscall.Flock(int(lock.Fd()), syscall.LOCK_UN) }).Stop()
+	defer time.AfterFunc(2*time.Second, func() { _ = syscall.Flock(held, syscall.LOCK_UN) }).Stop()
 	expect(t, "resume "+folder+" --timeout=30s", 1)
 }
 
