@@ -74,6 +74,7 @@ test-go: all
 	@command -v prometheus >/dev/null || echo "SKIPPED: the alerts' tests need prometheus and promtool"
 
 # To keep the dashboard up afterwards: make demo STAY=1
+# STAY is off, so that a demo ends by itself. Gain not measured; no journal entry.
 demo: all
 	.venv/bin/replayaudit drill scenarios/demo.toml --out out/demo $(if $(STAY),--stay)
 
@@ -82,6 +83,7 @@ demo-llama: torch
 	.venv/bin/python scenarios/demo_llama.py $(if $(STAY),--stay)
 
 # The documentation site, in build/site. A broken link or anchor fails it. To browse: make docs SERVE=1
+# SERVE is off, as it never ends. Gain not measured; no journal entry.
 .PHONY: docs dist check-dist
 docs: build/docs-tools/.installed
 	NO_MKDOCS_2_WARNING=1 build/docs-tools/bin/mkdocs $(if $(SERVE),serve,build) --strict
@@ -218,6 +220,8 @@ ledger-faults:
 
 # Attacks on the promises; see tests/README.md. CI makes the short run.
 # For a part: make test-adversarial ONLY=threaded ARGS='--seeds 501-600'
+# LONG=--long adds more seeds and the slow tests. Off, as it takes hours; run `make
+# adversarial-long` before a release. Gain not measured. See journal/one-test-tree.md.
 ADVERSARIAL = OPENBLAS_NUM_THREADS=1 OMP_WAIT_POLICY=PASSIVE $(UNSHARE) .venv/bin/pytest -q -rsx tests/adversarial/$(ONLY) $(LONG) $(ARGS)
 .PHONY: test-adversarial adversarial-long llama-drills
 # Tests that need an idle machine come last, by themselves. pytest exits 5 if there are none.

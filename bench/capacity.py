@@ -75,6 +75,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", type=Path, default=BINARY)
     parser.add_argument("--hosts", type=int, default=16384)
+    # Shows what TLS costs the nodes. Off, to measure the service alone; give it to size a real
+    # cluster. journal/who-belongs-to-a-run.md has runs with and without it.
     parser.add_argument("--tls", action="store_true", help="with a credential for each host")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder, ExitStack() as stack:

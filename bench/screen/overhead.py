@@ -66,6 +66,8 @@ if __name__ == "__main__":
     parser.add_argument("--threads", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=4)
     parser.add_argument("--warm", type=int, default=2, help="whole steps that are not timed")
+    # Shows where the time goes. Off, as it takes one more step; give it when you look for savings.
+    # Gain not measured; no journal entry.
     parser.add_argument("--account", action="store_true", help="of one more audited step, by part")
     parser.add_argument("--old", help="a built checkout of another commit, to take turns as well")
     parser.set_defaults(pin=True, layers=1, modes=["compiled"])

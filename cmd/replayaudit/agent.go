@@ -27,7 +27,11 @@ says so and exits with 0.`,
 	}
 	service := serviceFlag(cmd)
 	cmd.Flags().StringVar(&config.Spool, "spool", "", "the folder that this host's workers write evidence to")
+	// Leaves no agent behind after a job. Off, as a standing agent must wait for the next job. Set it for an agent
+	// that serves one job, as the library does. Gain not measured; no journal entry.
 	cmd.Flags().DurationVar(&config.ExitWhenIdle, "exit-when-idle", 0, "exit once there has been nothing to ship for this long, such as 1m")
+	// Keeps one host from posing as another. Off, as a host's own spool needs no tags. Always give it when you ship a
+	// second spool by hand. Gain not measured. See journal/bug-runbook-ships-a-second-spool-unchecked.md.
 	cmd.Flags().BoolVar(&config.Shared, "shared", false, "the spool is a second spool, which other hosts can write to: ship only what this host has tagged")
 	cobra.CheckErr(cmd.MarkFlagRequired("spool"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {

@@ -26,6 +26,9 @@ Exit codes:
 		Example: "  replayaudit check\n  replayaudit check GPU-6f1c2a90 --json",
 		Args:    cobra.MaximumNArgs(1),
 	}
+	// Keeps outsiders from failing a host's check by giving its name to a chip. Off, as MACHINE may be a chip or a
+	// serial. Give it in scripts that drain hosts. Gain not measured. See
+	// journal/bug-outsiders-fail-check-for-a-host-that-has-not-trained.md.
 	hostOnly := cmd.Flags().Bool("host", false, "MACHINE is a host, even if another host has given that name to a chip")
 	addQuery(cmd, func(ctx context.Context, q *query, args []string) (err error) {
 		machine := strings.Join(args, "")

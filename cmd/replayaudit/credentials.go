@@ -16,6 +16,9 @@ import (
 var ownCredential *credential.Credential
 
 func init() {
+	// TLS keeps strangers out, and holds each host to its own evidence. Off, as the credentials must be made first.
+	// Turn it on beyond loopback. That gain was not measured. With 4,096 hosts, on an overloaded machine, the nodes
+	// used 38.8 and 36.6 CPU seconds in 79 s with it, and 27.4 and 30.3 without. See journal/who-belongs-to-a-run.md.
 	dir := root.PersistentFlags().String("credential", os.Getenv("REPLAYAUDIT_CREDENTIAL"),
 		"a folder made by 'replayaudit credentials'; turns on TLS; also read from $REPLAYAUDIT_CREDENTIAL")
 	root.PersistentPreRunE = func(*cobra.Command, []string) (err error) {

@@ -33,10 +33,13 @@ Exit codes:
 	}
 	service, flags := serviceFlag(cmd), cmd.Flags()
 	flags.StringVar(&config.Host, "host", "", "what the workers call this host (default: its host name)")
+	// Each of the next three adds a check. Off, as doctor cannot guess the value; give them on a training host. Gain
+	// not measured; no journal entry.
 	flags.StringVar(&config.Spool, "spool", "", "this host's spool")
 	flags.StringVar(&config.Folder, "folder", "", "the run's folder")
 	flags.StringVar(&config.Library, "library", "", "the worker library's release, to compare with this command's")
 	flags.DurationVar(&config.Timeout, "timeout", 5*time.Second, "how long to wait for the nodes")
+	// For scripts; off, as people read text. Gain not measured; no journal entry.
 	asJSON := flags.Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		nodes, err := service()

@@ -49,8 +49,12 @@ The exit code is 0 if the promises held, 1 if one broke, and 2 if the drill coul
 		},
 	}
 	command.Flags().StringVar(&out, "out", "", "the folder for history.jsonl, summary.json, disks and logs (default out/NAME)")
+	// Tries a deployment of your own. Off, as a drill can strike only nodes that it started. Gain not measured; no
+	// journal entry.
 	command.Flags().StringVar(&service, "service", "", "use this running cluster, as HOST:PORT,...; events that strike nodes are skipped")
 	command.Flags().StringSliceVar(&only, "only", nil, `play only these runs, and the readers if "reads" is listed`)
+	// Lets you browse the result. Off, so that a drill ends by itself; give it for a demo. Gain not measured; no
+	// journal entry.
 	command.Flags().BoolVar(&stay, "stay", false, "keep the service and its dashboard up afterwards, until interrupted")
 	root.AddCommand(command, &cobra.Command{
 		// bench/capacity.py calls older builds by this name.

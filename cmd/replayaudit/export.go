@@ -37,6 +37,8 @@ Exit codes:
 		Args:    cobra.ExactArgs(1),
 	}
 	out := export.Flags().String("out", "", "the file to write (default verdict-ID.zip)")
+	// Lets the vendor repeat a fault that depends on the values. Off, as they are the job's weights and data. Give it
+	// if made-up inputs do not show the fault and you may share the real ones. Gain not measured; no journal entry.
 	withData := export.Flags().Bool("with-data", false, "include the call's real inputs, which are confidential")
 	compileSaved := compileFlag(export)
 	addQuery(export, func(ctx context.Context, q *query, args []string) error {
@@ -92,6 +94,10 @@ Exit codes:
 }
 
 func compileFlag(cmd *cobra.Command) *bool {
+	// Reproduces any operator, such as attention or a compiled kernel, and not only elementwise ones and plain
+	// products. Off, as a crafted call could take over this process. Give it only if you trust every host of the job.
+	// Gain not measured. See journal/bug-a-crafted-call-reaches-other-memory.md and
+	// journal/bug-export-runs-code-from-a-saved-call.md.
 	return cmd.Flags().Bool("compile", false, "run any operator, and compile a kernel's source if the call has one; whoever wrote the call can then do anything as you")
 }
 

@@ -83,6 +83,7 @@ func onPeerPort(cmd *cobra.Command, change func(node *ledger.Remote, args []stri
 
 func membersCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "members", Short: "List the nodes with their releases, and say why any is not ready", Args: cobra.NoArgs}
+	// --json is for scripts; off, as people read text. Gain not measured; no journal entry.
 	anyNode, asJSON := anyNodeFlag(cmd), cmd.Flags().Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		var members []ledger.Member
@@ -180,6 +181,9 @@ could be contradicted. Bring the missing nodes back instead if you can; if not, 
 		Example: "  replayaudit ledger override --peer n0:7301 --accept-loss",
 		Args:    cobra.NoArgs,
 	}
+	// Starts a cluster that waits for a disk. Off, as verdicts and certificates that only that disk held are lost.
+	// Give it only if the missing nodes cannot come back, and are off. Gain not measured. See
+	// journal/no-node-trusts-its-disk.md.
 	accepted := cmd.Flags().Bool("accept-loss", false, "confirm that acknowledged entries may be lost")
 	return onPeerPort(cmd, func(node *ledger.Remote, _ []string) (string, error) {
 		if !*accepted {

@@ -26,6 +26,8 @@ cluster that has lost entries does not cost you their backup too. With --data it
 instead, which may be behind the cluster; from a damaged disk it saves the entries before the damage.`,
 		Args: cobra.ExactArgs(1),
 	}
+	// --data makes a backup without a running cluster. Off, as one disk may be behind the others. Give it when the
+	// cluster cannot start. Gain not measured; no journal entry.
 	anyNode, data := anyNodeFlag(cmd), cmd.Flags().String("data", "", "the --data folder of a stopped node")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		partial, err := os.CreateTemp(filepath.Dir(args[0]), ".backup-")
@@ -146,6 +148,7 @@ func verifyCommand() *cobra.Command {
 It reads a backup, or else the running service. Either way, the checking is done here.`,
 		Args: cobra.MaximumNArgs(1),
 	}
+	// --json is for scripts; off, as people read text. Gain not measured; no journal entry.
 	anyNode, asJSON := anyNodeFlag(cmd), cmd.Flags().Bool("json", false, "print JSON, with each stream's last hash")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		var v server.Verified

@@ -83,6 +83,7 @@ func addQuery(cmd *cobra.Command, run func(ctx context.Context, q *query, args [
 	if cmd.Long += exitCodesHelp; takesRun {
 		cmd.Long += runHelp
 	}
+	// For scripts; off, as people read text. Gain not measured; no journal entry.
 	cmd.Flags().BoolVar(&q.json, "json", false, "print the API's JSON")
 	cmd.Flags().DurationVar(&q.timeout, "timeout", 5*time.Second, "how long to wait for an answer that is up to date")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {

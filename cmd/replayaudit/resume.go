@@ -106,6 +106,8 @@ func explainRival(c *api.CheckpointStatus) string {
 
 // acceptFlag adds --accept to cmd. The function that it returns parses the grade.
 func acceptFlag(cmd *cobra.Command) func() (pb.Grade, error) {
+	// "clean" takes only proved checkpoints. It is not the default, as a PyTorch job has none without a verifier. Ask
+	// for it if you would rather lose steps than keep unproved ones. Gain not measured; no journal entry.
 	accept := cmd.Flags().String("accept", "best", "the lowest grade to take: clean, screened, sampled, or the best that the run has")
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("accept", cobra.FixedCompletions([]string{"best", "clean", "screened", "sampled"}, cobra.ShellCompDirectiveNoFileComp)))
 	return func() (pb.Grade, error) {
@@ -121,6 +123,9 @@ func acceptFlag(cmd *cobra.Command) func() (pb.Grade, error) {
 
 // acceptDoubtfulFlag adds --accept-doubtful to cmd. The function that it returns reads the flag, or else its variable.
 func acceptDoubtfulFlag(cmd *cobra.Command) func() (bool, error) {
+	// Saves the wait for a proof, which takes as long as the unproved steps did. Off, as such a checkpoint may hold a
+	// faulty chip's error. Give it if you cannot verify first, and can bear that risk. Gain not measured. See
+	// journal/bug-named-chips-earlier-error-is-recommended.md.
 	given := cmd.Flags().Bool("accept-doubtful", false,
 		"also take a doubtful checkpoint, or failing that a withdrawn one; it keeps its mark (default $"+client.AcceptDoubtful+")")
 	return func() (bool, error) {

@@ -31,6 +31,8 @@ Exit codes:
 		Args: cobra.MaximumNArgs(1),
 	}
 	note := cmd.Flags().String("note", "", "why, for the record")
+	// Lets a holder back in. Off, so that all its credentials are refused; give it once you have issued a new one.
+	// Gain not measured. See journal/who-belongs-to-a-run.md.
 	keep := cmd.Flags().String("keep", "", "the folder of the one credential of that holder that stays good")
 	addQuery(cmd, func(ctx context.Context, q *query, args []string) error {
 		if len(args) == 0 {

@@ -38,12 +38,23 @@ Start a node with the same flags every time, whatever state its disk is in.`,
 	flags.StringVar(&listen, "listen", defaultAddress, "HOST:PORT for agents and clients")
 	flags.StringVar(&node.Name, "name", "", "this node's name in --cluster")
 	flags.StringVar(&node.PeerListen, "peer-listen", "", "HOST:PORT for the other nodes")
+	// With three or five nodes the service outlives the loss of one. Off, as one node needs no setting up. Use it in
+	// production. Its gain over one node was not measured. See journal/no-node-trusts-its-disk.md.
 	flags.StringVar(&cluster, "cluster", "", "every node, as NAME=HOST:PORT,... with the address at which the others reach its peer port")
 	flags.Float64Var(&quotaGiB, "quota-gib", 8, "the most that the ledger may grow to")
+	// Keeps a node from calling good checkpoints lost. Off, as a node that sees the files can check them without an
+	// agent. Give it where their path is another folder on this machine. Gain not measured. See
+	// journal/are-the-files-still-there.md.
 	flags.BoolVar(&config.NoFileChecks, "no-file-checks", false, "never read checkpoints on this machine; go by what agents report")
 	flags.DurationVar(&config.SilentAfter, "silent-after", server.DefaultSilentAfter, "how long a run that has not ended may go unheard before that counts as trouble")
+	// For a log collector; off, as people read text. Gain not measured; no journal entry.
 	flags.BoolVar(&logJSON, "log-json", false, "log one JSON object a line")
+	// Saves making credentials, and TLS's CPU time, for which see --credential. Off, as anyone on the network can
+	// then read and write. Give it only for a trial on a network that you trust. See
+	// journal/bug-an-insecure-node-accepts-any-host-name.md.
 	flags.BoolVar(&insecure, "insecure", false, "listen beyond loopback without TLS")
+	// Lets jobs from before runs had IDs go on under TLS. Off, as any host can write to such a run. Give it only
+	// until those jobs are upgraded. Gain not measured. See journal/who-belongs-to-a-run.md.
 	flags.BoolVar(&config.AcceptBareNames, "accept-old-workers", false,
 		"during an upgrade, take evidence for runs that have no identity; any host can then tamper with those runs")
 	hooks := hookFlags(cmd)

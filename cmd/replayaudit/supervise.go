@@ -55,11 +55,16 @@ Exit codes:
 	addresses, accept, flags := serviceAddresses(cmd), acceptFlag(cmd), cmd.Flags()
 	acceptDoubtful := acceptDoubtfulFlag(cmd)
 	flags.StringSliceVar(&config.Hosts, "hosts", nil, "the hosts that the job may use, spares last, named as their workers name them")
+	// Tells this job from others of its name. Off, as only COMMAND knows the folder. Give it wherever a name may be
+	// used twice. Gain not measured. See journal/who-belongs-to-a-run.md.
 	flags.StringVar(&config.Folder, "folder", "", "the run's folder, so that no other job with the same name is taken for this one")
 	flags.IntVar(&config.Need, "need", 0, "how many of them it runs on")
 	flags.IntVar(&config.RemovalsPerHour, "removals-per-hour", 4, "give up rather than leave out more hosts than this in an hour")
 	flags.DurationVar(&config.Grace, "grace", 30*time.Second, "how long the job gets to stop by itself after a naming, and again after SIGTERM")
 	flags.DurationVar(&config.Settle, "settle", 5*time.Second, "how long evidence gets to reach the ledger after the job ends")
+	// Makes checkpoints clean as the job runs, so that it can restart by itself after a naming. Off, as it takes as
+	// many hosts again. Give it if you have them to spare. Gain not measured. See
+	// journal/bug-named-chips-earlier-error-is-recommended.md.
 	verify := flags.Bool("verify", false, "prove a PyTorch job's checkpoints as it runs, on the spare hosts")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if cmd.ArgsLenAtDash() != 1 || len(args) < 2 {

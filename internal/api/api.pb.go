@@ -562,13 +562,21 @@ type NewestCleanRequest struct {
 	// The lowest grade to take: `clean` (the default), `screened` or `sampled`.
 	Accept pb.Grade `protobuf:"varint,2,opt,name=accept,proto3,enum=replayaudit.Grade" json:"accept,omitempty"`
 	// Also list the files, so that the caller can check them.
+	// Off, as the list grows with the job. Set it before you load the checkpoint. Gain not measured.
+	// See journal/are-the-files-still-there.md.
 	WithFiles bool `protobuf:"varint,3,opt,name=with_files,json=withFiles,proto3" json:"with_files,omitempty"`
 	// Checkpoints that the caller found damaged, at most 4,096. They are skipped in this answer only.
 	Unusable []*FileCheck `protobuf:"bytes,4,rep,name=unusable,proto3" json:"unusable,omitempty"`
 	// The caller will read the files itself, so do not skip a checkpoint that the service takes for lost.
 	// Such a one is given as `available`, with what was found in `problem`.
+	// It finds checkpoints again after an outage of the storage. Off, as a caller that reads no files
+	// could be given a lost one. Gain not measured. See
+	// journal/bug-storage-outage-loses-checkpoints-for-good.md.
 	Recheck bool `protobuf:"varint,33,opt,name=recheck,proto3" json:"recheck,omitempty"`
 	// Also take a doubtful checkpoint. Without this, step 0 is not given in place of one that is in doubt.
+	// This and the next save the wait for a proof. Off, as the checkpoint may hold an error. Set them
+	// if you cannot verify first, and can bear that risk. Gain not measured. See
+	// journal/bug-named-chips-earlier-error-is-recommended.md.
 	AcceptDoubtful bool `protobuf:"varint,62,opt,name=accept_doubtful,json=acceptDoubtful,proto3" json:"accept_doubtful,omitempty"`
 	// With `accept_doubtful`: take a withdrawn one if no other comes after step 0. `--accept-doubtful` sets
 	// both. A tainted or disputed checkpoint is never given.
@@ -1712,6 +1720,8 @@ type MachineRequest struct {
 	// Names mean something only within a run. Without one, all runs are searched.
 	Run string `protobuf:"bytes,2,opt,name=run,proto3" json:"run,omitempty"`
 	// Take `machine` only for a host's name. Other hosts can give that name to a chip, or use it as a serial.
+	// Off, so that chips and serials are found too. Set it before you drain a host. Gain not
+	// measured. See journal/bug-outsiders-fail-check-for-a-host-that-has-not-trained.md.
 	HostOnly      bool `protobuf:"varint,3,opt,name=host_only,json=hostOnly,proto3" json:"host_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3293,6 +3303,8 @@ type StatusRequest struct {
 	// Only this run.
 	Run string `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
 	// Also ask every node how it is, which takes up to a second if one does not answer.
+	// Off for that wait. Set it to find a sick node, and not when you poll. Gain not measured; no
+	// journal entry.
 	AskNodes      bool `protobuf:"varint,2,opt,name=ask_nodes,json=askNodes,proto3" json:"ask_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

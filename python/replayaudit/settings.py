@@ -54,9 +54,19 @@ class Settings:
     spool: Path
     service: str = ""
     listen_host: str = "127.0.0.1"
+    # At 1, a PyTorch job also sees one-off errors outside products, for about three times the work,
+    # which is why it is not the default. Raise it on hardware that you suspect. See
+    # journal/bug-one-off-outside-products-goes-unseen.md. In an exact job without its self-check,
+    # a share of 0.05 added 7.8% to the time, and named a rarely faulty chip in 22 of 100 seeds. A
+    # share of 1 added 99%, and named it in 4 of 4. See journal/baseline.md.
     replay_share: float = 0.0
+    # "repair" and "continue" save a restart. They are off, as the job then stays on a faulty chip.
+    # Use "repair" if no spare host is at hand, and "continue" only if you can do without the later
+    # checkpoints. Gain not measured. See journal/keeping-off-named-chips.md.
     on_error: Literal["stop", "continue", "repair"] = "stop"
     checkpoint_every: int = 200
+    # Above 0, it saves disk. Off, so that nothing is deleted unasked; set it for a long run. Gain
+    # not measured. See journal/doubting-earlier-steps.md for what is kept besides.
     checkpoint_keep: int = 0
     honour_pin: bool = True
     rescue: bool = True

@@ -9,6 +9,8 @@ service:
   credentialSecret: replayaudit-node
   storage: 20Gi
   # More flags of `replayaudit serve`, such as --webhook.
+  # None by default. cmd/replayaudit/serve.go and hooks.go say what each gains, why it is off and
+  # when to give it.
   flags: []
   resources:
     requests: {cpu: "1", memory: 2Gi}
@@ -25,5 +27,7 @@ agent:
   tolerations:
     - operator: Exists
   # The shared storage, mounted where the job has it: agents check checkpoints and ship second spools.
+  # Off, as the chart cannot know your storage. Set both if the hosts share one. Gain not measured.
+  # See journal/are-the-files-still-there.md and journal/late-and-missing-evidence.md.
   volumes: []
   volumeMounts: []

@@ -21,10 +21,12 @@ type Event struct {
 	Delay     Seconds  `toml:"delay_s"`
 	For       *Seconds `toml:"for_s"` // Nil: for good.
 
-	Offset     Seconds    `toml:"offset_s"`
-	CopyAt     Seconds    `toml:"copy_at_s"`
-	LatencyMs  float64    `toml:"latency_ms"`
-	Sides      []Side     `toml:"sides"`
+	Offset    Seconds `toml:"offset_s"`
+	CopyAt    Seconds `toml:"copy_at_s"`
+	LatencyMs float64 `toml:"latency_ms"`
+	Sides     []Side  `toml:"sides"`
+	// Cuts one direction only. Off, as a plain partition cuts both; turn it on to drill a node that is heard but
+	// cannot hear. Gain not measured; no journal entry.
 	OneWay     bool       `toml:"one_way"`
 	Loss       float64    `toml:"loss"`
 	Duplicate  float64    `toml:"duplicate"`

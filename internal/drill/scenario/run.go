@@ -10,19 +10,24 @@ import (
 
 // Run is one training job. Its JSON form is the trainer's JOB.json, without the drill's own keys.
 type Run struct {
-	ID              string       `toml:"id" json:"id"`
-	Count           int          `toml:"count" json:"-"`
-	Hosts           int          `toml:"hosts" json:"hosts"`
-	WorkersPerHost  int          `toml:"workers_per_host" json:"workers_per_host"`
-	SpareHosts      int          `toml:"spare_hosts" json:"-"`
-	Pack            bool         `toml:"pack" json:"-"`
-	Steps           int          `toml:"steps" json:"steps"`
-	MicroBatches    int          `toml:"micro_batches" json:"micro_batches,omitempty"`
-	ModelSeed       *int64       `toml:"model_seed" json:"model_seed,omitempty"`
-	MaxStepsPerS    *float64     `toml:"max_steps_per_s" json:"max_steps_per_s,omitempty"`
-	Width           int          `toml:"width" json:"width,omitempty"`
-	Layers          int          `toml:"layers" json:"layers,omitempty"`
-	Rows            int          `toml:"rows" json:"rows,omitempty"`
+	ID             string `toml:"id" json:"id"`
+	Count          int    `toml:"count" json:"-"`
+	Hosts          int    `toml:"hosts" json:"hosts"`
+	WorkersPerHost int    `toml:"workers_per_host" json:"workers_per_host"`
+	// Spares let a run go on without a named host. None by default, as not every drill names one; give some to those
+	// that do. Gain not measured; no journal entry.
+	SpareHosts int `toml:"spare_hosts" json:"-"`
+	// Saves processes. Off, as a chip then cannot fail alone. Turn it on to fit many chips on one machine. Gain not
+	// measured; no journal entry.
+	Pack         bool     `toml:"pack" json:"-"`
+	Steps        int      `toml:"steps" json:"steps"`
+	MicroBatches int      `toml:"micro_batches" json:"micro_batches,omitempty"`
+	ModelSeed    *int64   `toml:"model_seed" json:"model_seed,omitempty"`
+	MaxStepsPerS *float64 `toml:"max_steps_per_s" json:"max_steps_per_s,omitempty"`
+	Width        int      `toml:"width" json:"width,omitempty"`
+	Layers       int      `toml:"layers" json:"layers,omitempty"`
+	Rows         int      `toml:"rows" json:"rows,omitempty"`
+	// This and the trainer's other switches below are explained in python/replayaudit/standin/config.py.
 	Features        List[string] `toml:"features" json:"features,omitempty"`
 	Workload        string       `toml:"workload" json:"workload"`
 	Dtype           string       `toml:"dtype" json:"dtype"`

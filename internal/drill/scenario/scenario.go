@@ -19,8 +19,11 @@ import (
 // Scenario is a validated scenario file, with its defaults filled in and each run's `count` expanded into
 // copies.
 type Scenario struct {
-	Name        string       `toml:"name"`
-	Purpose     string       `toml:"purpose"`
+	Name    string `toml:"name"`
+	Purpose string `toml:"purpose"`
+	// "synthetic" loads the service with far more hosts than one machine could train on. Off, as they do no
+	// arithmetic, and so try none of a worker's checks. Choose it for drills of scale; journal/raising-the-load.md
+	// has their figures.
 	Mode        string       `toml:"mode"`
 	Seed        int64        `toml:"seed"`
 	TimeLimit   Seconds      `toml:"time_limit_s"`

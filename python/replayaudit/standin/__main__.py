@@ -27,11 +27,17 @@ def parse() -> argparse.Namespace:
     add("--spool", type=Path, default=Path("spool"), help="a folder on this machine's own disk")
     add("--service", default="", metavar="A,B,C", help="the service's nodes")
     add("--resume", type=Path, help="a checkpoint to start from")
+    # Gets a verdict for a case whose job died. Off, as it trains nothing. Give it on spare hosts if
+    # the run will not be restarted. Gain not measured. See journal/cases-that-outlive-their-job.md.
     add("--settle", action="store_true", help="decide the run's open cases, and train nothing")
+    # These two let a drill inject faults, and strike at an exact moment. Off, as they corrupt or
+    # hold up the job; give them only to test the audit. Gain not measured; no journal entry.
     add("--faults", type=Path, help="the injector's plan")
     add("--pause-on", default="", metavar="KINDS", help="wait for input after such lines")
     which = parser.add_mutually_exclusive_group()
     which.add_argument("--chip", type=int, help="run only this chip")
+    # Saves processes. Off, as a chip then cannot fail alone. Give it to fit many chips on one
+    # machine. Gain not measured; no journal entry.
     which.add_argument("--pack", action="store_true", help="run the chips as threads")
     return parser.parse_args()
 

@@ -56,17 +56,31 @@ class Config:
     width: int = 32
     layers: int = 2
     rows: int = 16  #: in a micro-batch
+    # Each makes the training more like a real job's. Off, to keep the default job plain; list those
+    # that a drill should cover. Gain not measured; no journal entry.
     features: Sequence[str] = ()
+    # "llama" tries the PyTorch audit. Off, as it needs PyTorch; choose it to drill that audit. Gain
+    # not measured; no journal entry.
     workload: str = "standin"
     dtype: str = "float32"  #: of a Llama, like the next six
     parallel: str = "ddp"
     model: str = "dense"
     arithmetic: str = "float"
+    # Covers the audit of compiled kernels. Off, as compiling slows each start; turn it on to drill
+    # a compiled job. Gain not measured; no journal entry.
     compile: bool = False
+    # With it the audit caught 81% of one-off faults in SmolLM2-135M, and without it 53%
+    # (docs/results.md). Off, as the forward pass runs twice; turn it on to drill a job that does
+    # that. See journal/alarms-and-samples.md.
     recompute: bool = False  #: activation checkpointing, for each layer
+    # For "full", see `everything` in torch/check/levels.py.
     level: str | None = None  #: of the self-check; None leaves it to the library
+    # "torch" covers sums over torch.distributed. Off, as it needs PyTorch; choose it to drill that
+    # path. Gain not measured. See journal/telling-a-links-ends-apart.md.
     exchange: str = "sockets"
     audit: str = "full"
+    # For a higher share, and for `on_named` below, see `replay_share` and `on_error` in
+    # settings.py.
     replay_share: float | None = None  #: None leaves it to the library
     checkpoint_every: int = 100
     checkpoint_keep: int = 3
@@ -76,6 +90,8 @@ class Config:
     on_worker_loss: str = "rejoin"
     folder: str = "checkpoints"
     data_seed: int = None  # type: ignore[assignment]  # model_seed by default
+    # Odd data shows whether a healthy chip gets blamed for it. Off, as it disturbs the training;
+    # give it in drills of false alarms. Gain not measured; no journal entry.
     anomalies: Mapping[int, str] = field(default_factory=dict)
     fleet: str = ""  #: `id` by default
 

@@ -89,6 +89,8 @@ def install(**options: Any) -> None:
         version = importlib.metadata.version(adapter.distribution)
         found, advice = f"{adapter.distribution} {version}", f"Install {adapter.version}"
         same_major = version.split(".")[0] == adapter.version.split(".")[0]
+        # The variable lets you audit another major version of a framework. Off, as the adapter was
+        # not tested with it. Turn it on to try such a version. Gain not measured; no journal entry.
         if not (same_major or switch("REPLAYAUDIT_ANY_VERSION")):
             complain(f"{found} is not supported. {advice}, or try with REPLAYAUDIT_ANY_VERSION=1")
             return

@@ -19,6 +19,12 @@ class Level:
 
     checksums: str = "sums"
     recomputation: bool = True
+    # The level "full". It also sees one-off errors in attention that no recomputation covers. Off,
+    # as attention then runs twice. Turn it on for hardware that you suspect. Its gain and cost were
+    # not measured with today's checks. The default level caught 69% of one-off faults in attention
+    # with activation checkpointing, and 3% without (docs/results.md). See
+    # journal/alarms-and-samples.md for the checks; the figures for "full" in
+    # journal/screening-floating-point.md are of code that is gone.
     everything: bool = False
     update: bool = True
 

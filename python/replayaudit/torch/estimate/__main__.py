@@ -102,6 +102,7 @@ def main() -> None:
     parser.add_argument("--flops", type=float, default=Rates.flops, help="a second: %(default)g")
     parser.add_argument("--bytes", type=float, default=Rates.bytes, help="a second: %(default)g")
     parser.add_argument("--levels", nargs="+", choices=LEVELS, default=list(LEVELS))
+    # For scripts; off, as people read text. Gain not measured; no journal entry.
     parser.add_argument("--json", action="store_true", help="its top level is the first level's")
     options = parser.parse_args()
     shape = Shape(**{each.name: getattr(options, each.name) for each in fields(Shape)})

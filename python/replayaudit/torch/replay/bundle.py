@@ -174,6 +174,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description="for `replayaudit export` and `reproduce`")
     parser.add_argument("bundle", type=Path)
     parser.add_argument("--add", type=Path)
+    # `replayaudit export` passes this on. cmd/replayaudit/export.go says why it is off.
     parser.add_argument("--with-data", action="store_true")
     parser.add_argument("--times", type=int, default=1)
     given = parser.parse_args()
