@@ -3,17 +3,22 @@
 **This bug is open in part.**
 
 **How it showed.** A job began a sum in the marked function, and waited for it afterwards. A chip spoilt that sum, or a broadcast in the same step. Nothing noticed, and the checkpoints were `screened`. A send that nobody waited for had the same effect.
+After the first fix, an independent review still showed it with an unfinished receive, and with a collective in a group without sums of real numbers. A certificate told of that only if it was in the gradient of its last step.
 
 **Cause.** The ranks' terms cancel only when everything has arrived, so a tally ignored them while any collective was unfinished.
 
 **Fix.** A send is complete at its launch. And the tally waits for a collective in any group that has had a sum of real numbers, since its ranks are about to meet for a known sum anyway.
 
-**Open.** To wait for a receive, or in another group, would hang a job whose peers begin their half only after the tally. And a result that the job has written in is gone. There the terms are still ignored, and if that is in the gradient, the report and the certificate say so.
+To wait for any other would hang a job whose peers begin their half only after the tally. So each collective has a name, and if a tally shows that one is unfinished, the ranks agree on the names to leave out and tally the rest again.
+A result that arrives on another thread meanwhile stays out as a whole. That was the flaw of an earlier attempt, in which each rank decided alone.
+What a gradient's tally left out is tallied once more with the update, which has usually waited for it. If it is wrong, that update is not committed. If anything is unchecked even then, all later certificates say so.
 
-**What was tried.** Each rank left out the terms of its unfinished collectives, and added a mark that cancels only if the whole group does so. That caught the expected failure's damage.
-It was not kept. A result that arrives on another thread just afterwards would enter half of its terms, and stop a healthy job. It also does nothing for a receive, or for a collective that only some ranks have finished.
-Those need the ranks to agree on what to leave out, in a further round at each such tally, which has not been tried.
+**Open.** A message that the job waits for only in a later step, or never, is not checked. By then its step is committed and may be saved, and to wait sooner can hang the job. A result that the job has written in is gone.
+Single messages with one sender, receiver and tag are left out together. They cannot be numbered, since a receive may be begun a step ahead, and a wrong match would stop a healthy job. An unfinished sum takes its group's bound with it, but not the twins.
+To refuse such jobs would stop healthy ones that overlap a transfer with the next step. What is left to try is to check such a message at later tallies too, and withdraw the checkpoints since its step. That needs a new kind of case in the judge.
 
-**Test.** `test_a_collective_that_outlasts_the_gradient_hides_no_error` and `test_such_a_job_is_told_what_is_not_checked` in `tests/torch/test_differences.py`. `test_nor_does_one_in_a_group_without_sums_of_real_numbers` is a strict expected failure.
+**Test.** In `tests/torch/test_differences.py`: `test_a_collective_that_outlasts_the_gradient_hides_no_error`, `test_nor_does_one_in_a_group_without_sums_of_real_numbers`, `test_an_unfinished_message_hides_no_other`, `test_it_is_itself_checked_with_the_update_that_waits_for_it` and `test_a_certificate_tells_of_a_message_that_any_step_left_unchecked`.
+`test_nor_is_one_that_is_awaited_only_in_the_next_step` is a strict expected failure.
 
-**Cost.** Such a sum no longer overlaps with what follows the tally. A script that never waits for it, and writes its result through `.data`, is now [stopped](bug-sums-that-look-wrong-stop-a-healthy-job.md).
+**Cost.** A sum that the tally waits for no longer overlaps with what follows. A step that leaves something else unfinished in its gradient has three more rounds there, and two to five at its update. Other steps have none.
+A script that never waits for a sum, and writes its result through `.data`, is now [stopped](bug-sums-that-look-wrong-stop-a-healthy-job.md). So is one that writes a message of the gradient before it waits for it in the update.

@@ -138,7 +138,7 @@ A fault still [hides in a first run that never repeats](bug-fault-hides-in-a-fir
 - [Sums after the optimizer's step kept their buffers](bug-sums-after-the-step-keep-their-buffers.md), up to 4,096 of them.
 - [A collective that was never awaited](bug-a-collective-that-is-never-awaited-stops-a-healthy-job.md) stopped a healthy job that wrote in its result.
 
-**Still open.** A script that neither waits nor polls, and writes in a gather's or a scatter's result, is stopped. Leaving out only [an unfinished collective's terms](bug-an-unfinished-collective-hides-wrong-messages.md) was tried. It catches the known case, but could stop a healthy job, and does nothing for receives.
+**Still open.** A script that neither waits nor polls, and writes in a gather's or a scatter's result, is stopped. Leaving out only [an unfinished collective's terms](bug-an-unfinished-collective-hides-wrong-messages.md) was tried. It catches the known case, but could stop a healthy job, and does nothing for receives. Later fixes mended the first, and most of the second.
 
 **Only read.** The buckets for each stream, a compiled suspect's second run, and the refusal of a wrapper's slice. Nothing was found.
 

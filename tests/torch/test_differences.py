@@ -382,6 +382,48 @@ def a_gather_that_is_polled(_):
     whole += 1
 
 
+def gathers_behind_a_barrier(rank):
+    """The script writes in every result, and learns only from the barrier that it is there."""
+
+    def parts():
+        return [torch.ones(2) for _ in range(3)]
+
+    whole, listed, chunked, dealt, part = torch.ones(6), parts(), torch.ones(6), parts(), parts()[0]
+    dist.all_gather_into_tensor(whole, torch.ones(2), async_op=True)
+    dist.all_gather(listed, torch.ones(2), async_op=True)
+    dist.all_gather(list(chunked.chunk(3)), torch.ones(2), async_op=True)
+    dist.gather(torch.ones(2), dealt if rank == 1 else None, 1, async_op=True)
+    dist.scatter(part, parts() if rank == 1 else None, 1, async_op=True)
+    dist.barrier()
+    for each in whole, listed[0], chunked, dealt[0], part:
+        each += 1
+
+
+def test_nor_does_a_gather_or_a_scatter_that_is_written_and_never_awaited(tmp_path):
+    got = run(tmp_path, with_a_further_sum, gathers_behind_a_barrier, ["gradient"])
+    assert (got.error, got.recommended, got.listed_suspects) == ("", 4, set())
+
+
+def two_gathers_into_one_buffer(rank):
+    """Rank 1 damages its part of the second in step 3. The script only reads the buffer."""
+
+    def spoil(_, part, *__):
+        if rank == 1 and part.shape == (5,) and once_in(3):
+            flip(part)
+
+    if not NOW.get("spoils"):
+        NOW["spoils"] = True
+        override("c10d::_allgather_base_", spoil)
+    for half in torch.ones(21).split([6, 15]):
+        dist.all_gather_into_tensor(half, torch.ones(len(half) // 3), async_op=True)
+    dist.barrier()
+
+
+def test_gloos_own_copies_into_a_result_excuse_no_damage(tmp_path):
+    got = run(tmp_path, with_a_further_sum, two_gathers_into_one_buffer, ["gradient"])
+    assert (got.strikes, got.named) == (1, set()) and got.listed_suspects
+
+
 @pytest.mark.parametrize("collective", [a_broadcast_behind_a_barrier, a_gather_that_is_polled])
 def test_nor_does_another_collective_that_is_never_awaited(tmp_path, collective):
     got = run(tmp_path, with_a_further_sum, collective, ["gradient"])
@@ -501,13 +543,139 @@ def test_a_collective_that_outlasts_the_gradient_hides_no_error(tmp_path, late):
     assert (got.strikes, got.named, list(got.states)) == (1, set(), [1, 2]) and got.error
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="to wait for it could hang the job")
 def test_nor_does_one_in_a_group_without_sums_of_real_numbers(tmp_path):
     assert list(run(tmp_path, with_a_count, "one in another group", "broadcast_").states) == [1, 2]
 
 
 def test_such_a_job_is_told_what_is_not_checked(tmp_path):
     assert not run(tmp_path, with_a_count, "one in another group", "").error
+
+
+def with_an_unfinished_message(me, kind, spoilt=None):
+    """The gradient ends before a message of 7 numbers has been awaited, and after one of 5 has.
+
+    In step 3, rank 1 damages the one that has `spoilt` numbers.
+    """
+
+    def spoil(tensors, *_):
+        if me.rank == 1 and tensors[0].shape == (spoilt,) and once_in(3):
+            flip(tensors[0])
+
+    def begin(late):
+        if kind.startswith("receive"):
+            sender = None if kind == "receive from anyone" else (me.rank - 1) % 3
+            handle = dist.irecv(late, sender, group)
+            dist.send(torch.ones(7), (me.rank + 1) % 3, group)
+            return handle
+        handle = dist.broadcast(late, 1, group, async_op=True)
+        if kind == "broadcast that some finish" and me.rank:
+            handle.wait()
+        return handle
+
+    def gradient(rows):
+        dist.broadcast(scale := torch.ones(5), 1, group)
+        (model(rows).square().mean() * scale.sum()).backward()
+        handles.append(begin(torch.ones(7)))  # Gloo needs a replay's too, until it has arrived.
+        return handles[-1]
+
+    if spoilt:
+        override("c10d::broadcast_", spoil)
+        override("c10d::send", spoil)
+    model, group, handles = DDP(mlp()), dist.new_group(), []
+    optimizer = torch.optim.SGD(model.parameters(), 0.01)
+    for rows in me.steps(model, optimizer, 4):
+        me.gradient(gradient, rows).wait()
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+UNFINISHED = "receive", "receive from anyone", "broadcast", "broadcast that some finish"
+
+
+@pytest.mark.parametrize("kind", UNFINISHED)
+def test_an_unfinished_message_hides_no_other(tmp_path, kind):
+    got = run(tmp_path, with_an_unfinished_message, kind, 5)
+    assert (got.strikes, got.named, list(got.states)) == (1, set(), [1, 2]) and got.error
+
+
+@pytest.mark.parametrize("kind", UNFINISHED)
+def test_it_is_itself_checked_with_the_update_that_waits_for_it(tmp_path, kind):
+    got = run(tmp_path, with_an_unfinished_message, kind, 7, checkpoint_every=1)
+    assert (got.strikes, got.named, got.recommended) == (1, set(), 2) and got.error
+
+
+@pytest.mark.parametrize("kind", UNFINISHED)
+def test_and_stops_no_healthy_job(tmp_path, kind):
+    got = run(tmp_path, with_an_unfinished_message, kind, replay_share=1)
+    assert (got.error, got.recommended, got.listed_suspects) == ("", 4, set())
+
+
+def awaited_in_the_next_step(me):
+    """Each update begins a broadcast that scales the next gradient. Rank 1 damages step 3's."""
+
+    def gradient(rows):
+        if handle:
+            handle.wait()
+        (model(rows).square().mean() * scale.sum()).backward()
+
+    def spoil(tensors, *_):
+        if me.rank == 1 and tensors[0].shape == (7,) and once_in(3):
+            flip(tensors[0])
+
+    override("c10d::broadcast_", spoil)
+    model, scale, handle = DDP(mlp()), torch.ones(7), None
+    optimizer = torch.optim.SGD(model.parameters(), 0.01)
+    for rows in me.steps(model, optimizer, 4):
+        me.gradient(gradient, rows)
+        handle = dist.broadcast(scale := torch.ones(7), 1, async_op=True)
+        optimizer.step()
+        optimizer.zero_grad()
+    handle.wait()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its step has been committed")
+def test_nor_is_one_that_is_awaited_only_in_the_next_step(tmp_path):
+    assert run(tmp_path, awaited_in_the_next_step).recommended < 4
+
+
+def receives_a_step_ahead(me):
+    """Each step has two messages of one size and tag. The receive for the first began earlier."""
+
+    def receive():
+        return dist.irecv(torch.empty(2), 1) if me.rank == 0 else None
+
+    def gradient(rows):
+        model(rows).square().mean().backward()
+        if me.rank == 1:
+            dist.send(torch.rand(2), 0)
+            dist.send(torch.rand(2), 0)
+        if me.rank == 0:
+            handles.pop().wait()
+            receive().wait()
+        handles.append(receive())
+
+    model, handles = DDP(mlp()), [receive()]
+    me.train(model, gradient, count=4, reruns=False)
+    if me.rank == 1:
+        dist.send(torch.rand(2), 0)
+    if me.rank == 0:
+        handles.pop().wait()
+
+
+def test_nor_does_a_receive_that_is_begun_a_step_ahead(tmp_path):
+    got = run(tmp_path, receives_a_step_ahead)
+    assert (got.error, got.recommended, got.listed_suspects) == ("", 4, set())
+
+
+def unfinished_in_step_1(_):
+    if NOW["step"] == 1:
+        a_broadcast_behind_a_barrier(_)
+
+
+@pytest.mark.parametrize("place", ["gradient", "update"])
+def test_a_certificate_tells_of_a_message_that_any_step_left_unchecked(tmp_path, place):
+    answer = run(tmp_path, with_a_further_sum, unfinished_in_step_1, [place]).ask("resume")
+    assert "a damaged message" in " ".join(answer["screening"]["unseen"])
 
 
 def after_each_scan_in(function, change):

@@ -25,6 +25,7 @@ from replayaudit.manager import Manager
 from replayaudit.replay.inquest import Finding, reasons_in
 from replayaudit.torch import internals, preflight
 from replayaudit.torch.check.coverage import Coverage, Coverages
+from replayaudit.torch.check.exchange import Exchange
 from replayaudit.torch.check.fingerprint import (
     Fingerprint,
     Rehashing,
@@ -86,6 +87,8 @@ class Update:
     #: Those of the buffers that checkpoints hold. A verifier that starts at one lacks the others.
     saved: list[Fingerprint] = field(default_factory=list)
     ballot: Ballot | None = None
+    #: The gradient's exchange, if its tally left out a collective that was unfinished.
+    late: Exchange | None = None
 
 
 class Stepper:
@@ -221,7 +224,10 @@ class Stepper:
         self._coverages.foreign_code = self._witness.met_foreign_code
         self._coverages.repeatable = gradient.repeatable
         self.coverage, grade = self._coverages.add(run.recorder, runner.recomputation, samples)
-        self._begin_update(entry, Grade.tainted if spoiled else grade)
+        exchange = run.recorder.exchange
+        late = exchange if exchange.left_out and not exchange_failed(run.sums) else None
+        self._coverages.missed_a_message |= bool(run.sums["misfit"])
+        self._begin_update(entry, Grade.tainted if spoiled else grade, late)
 
     def stepping(self, optimizer: torch.optim.Optimizer) -> None:
         """Is called before each optimizer's `step`."""
@@ -356,7 +362,7 @@ class Stepper:
         drawn = step == self._first_step or draw(self._key, "update", step) % period == 0
         return self._gradients.sampled and bool(self.current.repeatable or self._verifier or drawn)
 
-    def _begin_update(self, entry: Entry, grade: Grade) -> None:
+    def _begin_update(self, entry: Entry, grade: Grade, late: Exchange | None) -> None:
         state, sampler, step = self._state, None, self._world.step
         if self._samples_update(step):
             seed = draw(self._key, "calls", step)
@@ -366,7 +372,7 @@ class Stepper:
         spares = sum(each.nbytes for each in gradients.values()) <= self._spare_bytes
         check = UpdateCheck(state.device, self.held, gradients, twice, limit, spares, sampler)
         check.exchange.sums_twice, check.exchange.sums.step = self._runner.sums_twice, step
-        self._update = Update(check, entry, grade, set(map(id, state.optimizers)))
+        self._update = Update(check, entry, grade, set(map(id, state.optimizers)), late=late)
         self._update.buffers = self._update.saved = fingerprints_of(state.buffers())
         if FRAMEWORK in self.step_log.setup:
             self._update.saved = fingerprints_of(state.persistent_buffers())
@@ -401,7 +407,8 @@ class Stepper:
         if sums["wavered"] and not self._verifier:
             CallInquest(self._witness, "").report_wrong_fingerprints(wavered)
             self._told_of_wavering |= wavered
-        reasons = reasons_in(sums | {"exchange": exchange_failed(sums)})
+        failed = self._failed_exchange(update, sums)
+        reasons = reasons_in(sums | {"exchange": bool(failed)})
         inquest = UpdateInquest(self._witness, self._state, replicas, self._response)
         if self._verifier:
             self._verifier.commit(self._reached(update), reasons)
@@ -413,9 +420,9 @@ class Stepper:
                 never_agreed = self._first_step == 1 and not self._has_updated
                 unchanged = check.unchanged() | unchanged_among(found)
                 finding = inquest.hold(
-                    reasons, check, update.ballot, dispute, changed, unchanged, never_agreed
+                    reasons, check, failed, update.ballot, dispute, changed, unchanged, never_agreed
                 )
-                finding = self._repaired(update, inquest, finding, changed)
+                finding = self._repaired(update, inquest, finding, failed)
                 self._response.to(finding, repairable=False)
             update.grade = Grade.tainted if finding.spoiled else update.grade
             state = self._count()[1]  # A repair may have changed it.
@@ -428,13 +435,21 @@ class Stepper:
         world.spool.note(f"{attempt} {world.lineage.step} {world.rank} {reached:016x}\n")
         self._update = None
 
+    def _failed_exchange(self, update: Update, sums: dict[str, int]) -> Exchange | None:
+        """The exchange in which the update got a wrong message, if it got one."""
+        own, runner = update.check.exchange, self._runner
+        tallies = [(update.late, runner.count_late(update.late))] if update.late else []
+        tallies.append((own, runner.without_unfinished(own, sums)))
+        self._coverages.missed_a_message |= any(e.left_out or s["misfit"] for e, s in tallies)
+        return next((exchange for exchange, each in tallies if exchange_failed(each)), None)
+
     def _repaired(
-        self, update: Update, inquest: UpdateInquest, finding: Finding, changed: list[Recheck]
+        self, update: Update, inquest: UpdateInquest, finding: Finding, failed: Exchange | None
     ) -> Finding:
         """What is left of a finding about an update, after repairing that if possible."""
         # The error may have reached other ranks by a collective, or this rank's own buffers.
         buffers = resolved(fingerprints_of(self._state.buffers()))
-        spread = bool(update.check.exchange.count) or buffers != update.buffers
+        spread = bool(update.check.exchange.count or failed) or buffers != update.buffers
         unsafe = spread or not self.current.repeatable
         may_copy = self._settings.on_error == "repair"
 

@@ -16,6 +16,7 @@ from replayaudit.torch.record.recorder import Recorder
 #: A step is only `sampled` if the audit saw the products of a smaller share of the trained
 #: matrices.
 MIN_SEEN_SHARE = 0.9
+UNCHECKED_MESSAGE = "a damaged message between ranks: a step left it unfinished, or sizes differ"
 
 log = logging.getLogger("replayaudit")
 
@@ -56,6 +57,8 @@ class Coverages:
         self._steps: list[Coverage] = []
         #: What was not seen in a step that had no sample, though every step should.
         self._missed: tuple[str, ...] = ()
+        #: Whether any step has ended with a message that could not be checked.
+        self.missed_a_message = False
         #: On how many ranks the newest step `falls_short`.
         self.short = 0
         self.forward_only, self.repeatable, self.foreign_code = False, True, False
@@ -89,12 +92,13 @@ class Coverages:
         """Records the worst coverage of any rank so far. All ranks call it."""
         steps, lineage, self._steps = self._steps, self._world.lineage, []
         if steps and self._level.checksums:
+            messages = [UNCHECKED_MESSAGE] if self.missed_a_message else []
             mine = Screening(
                 coverage=statistics.fmean(each.weights for each in steps),
                 arithmetic=statistics.fmean(each.arithmetic for each in steps),
                 # The median, since a step whose gradients are all but 0 has no typical value.
                 tolerance=statistics.median_low(each.tolerance for each in steps),
-                unseen=dict.fromkeys((*self._missed, *steps[-1].unseen)),
+                unseen=dict.fromkeys((*messages, *self._missed, *steps[-1].unseen)),
             )
             known = [mine, lineage.screening] if lineage.HasField("screening") else [mine]
             worst = self._world.side_channel.all_reduce(
@@ -104,8 +108,8 @@ class Coverages:
 
     def _unseen(self, recomputes: bool, samples: bool, exchange: Exchange) -> Iterable[str]:
         level = self._level
-        if exchange.is_incomplete():
-            yield "a damaged message between ranks: the gradient does not wait for one of them"
+        if exchange.left_out:
+            yield UNCHECKED_MESSAGE
         if self.foreign_code:
             yield "errors in kernels that witnesses lack, and cannot generate for themselves"
         if not self.repeatable:

@@ -3,6 +3,9 @@
 For a collective that only copies, each message must arrive with the fingerprint that it left with.
 Each rank adds up its fingerprints with weights that cancel over the group if all copies are exact,
 and the tally sums those. A sum over ranks is checked in other ways (sums.py).
+
+The terms of a collective that some rank has not finished cannot cancel. So each collective has a
+name, which is the same on all of its ranks, and they agree on which names to leave out.
 """
 
 import contextlib
@@ -31,7 +34,7 @@ class Exchange:
         self._given: list[Fingerprint] = []
         self._sent: list[Fingerprint] = []
         self.fingerprints: list[Fingerprint] = []
-        self._weights: list[tuple[str, int]] = []
+        self._weights: list[tuple[str, str, int]] = []  # with each one's party and name
         #: For each all-gather, where the fingerprints of this rank's part are.
         self.shards: list[slice] = []
         #: How many collectives there were, and those that were not done at the last.
@@ -41,9 +44,13 @@ class Exchange:
         self._lock = threading.Lock()  # DDP's sums arrive on other threads.
         #: Messages sent, less messages received. The terms cancel only if this does too.
         self.unanswered = 0
-        #: The messages' sizes, weighted as their fingerprints are. Gloo allows them to differ.
-        self.misfit = 0
-        self._unread = False
+        #: By name: the messages' sizes, weighted as their fingerprints are.
+        self._sizes = Counter[str]()
+        #: How many collectives each group has had.
+        self._numbers = Counter[str]()
+        #: The names that this rank had not finished at the tally, and those that any rank had not.
+        self.unfinished, self.left_out = set[str](), set[str]()
+        self._unread = set[str]()
 
     def on_call(
         self, func: Any, run: Callable[..., Any], args: Sequence[Any], kwargs: dict[str, Any]
@@ -80,7 +87,8 @@ class Exchange:
                         self._add(call, call.received, 1)
                 then()
             else:
-                self._unread = True
+                with self._lock:
+                    self._unread |= call.names_to_leave_out()
 
         launch_twin, negated, given = None, list[torch.Tensor](), list[Fingerprint]()
         sent, watched = list[Fingerprint](), list[torch.Tensor]()
@@ -88,6 +96,7 @@ class Exchange:
             if self._has_twin(call):
                 given, sent, watched = _summands_of(call)
                 launch_twin, negated = call.negated()
+            call.number = self._numbers[call.party]
             self._leaving(call, 1)
         # Gloo's threads take a pointer to what is sent, which clears a held buffer's copy-on-write
         # flag (see held.py). Two that clear one flag at once crash, so this thread clears it first.
@@ -113,13 +122,26 @@ class Exchange:
 
         It waits for what the job has not, in groups whose ranks meet for a known sum anyway.
         """
+        under_way = [call for call, _ in self._pending]
         for call, handle in self._pending:
             in_step = call.pattern != "pair" and self.sums.has_kinds(call.party)
-            if in_step and not call.result_was_written():
+            if in_step and not call.result_was_written(under_way):
                 with contextlib.suppress(RuntimeError):  # The job gets it from its own `wait`.
                     handle.wait()
-        self._pending = [each for each in self._pending if not each[1].has_arrived]
+        self.note_unfinished()
         return [self.sums.wrong()]
+
+    def note_unfinished(self) -> None:
+        """What arrives after this stays unfinished, so another thread cannot upset the tally."""
+        self._pending = [each for each in self._pending if not each[1].has_arrived]
+        names = (call.names_to_leave_out() for call, _ in self._pending if call.received)
+        with self._lock:
+            self.unfinished = self._unread.union(*names)
+
+    def leave_out(self, names: set[str]) -> list[Fingerprint]:
+        """Leaves out just those. Returns `wrong_sums` for the rest. All ranks call it."""
+        self.left_out = self.sums.left_out = names
+        return [self.sums.unbalanced()]
 
     def waiting(self) -> list[list[Fingerprint]]:
         """What must be resolved before its tally."""
@@ -134,7 +156,12 @@ class Exchange:
 
     def is_incomplete(self) -> bool:
         """Whether something that it was to receive is missing, so that no terms can cancel."""
-        return self._unread or any(call.received for call, _ in self._pending)
+        return not self.unfinished <= self.left_out
+
+    def misfit(self) -> int:
+        """Sums to 0 over the ranks if both ends of each message gave one size, as they need not."""
+        with self._lock:
+            return sum(size for name, size in self._sizes.items() if name not in self.left_out)
 
     def wait(self) -> None:
         """Waits for the collectives that the job has not waited for."""
@@ -144,8 +171,9 @@ class Exchange:
     def imbalance(self) -> Counter[str]:
         """This rank's term for each group. A group's terms sum to 0 if its copies were exact."""
         totals = Counter[str]()
-        for each, (group, weight) in zip(self.fingerprints, self._weights, strict=False):
-            totals[group] += draw(int(each)) * weight
+        for each, (group, name, weight) in zip(self.fingerprints, self._weights, strict=False):
+            if name not in self.left_out:
+                totals[group] += draw(int(each)) * weight
         return totals
 
     def _has_twin(self, call: Collective) -> bool:
@@ -169,6 +197,7 @@ class Exchange:
 
     def _leaving(self, call: Collective, sign: int) -> None:
         """A `sign` of -1 takes it back."""
+        self._numbers[call.party] += sign * (call.pattern != "pair")
         if call.pattern == "gather":
             self.shards.append(slice(at := len(self.fingerprints), at + len(call.sent)))
         if call.pattern in ("broadcast", "pair", "gather", "deal"):
@@ -183,7 +212,7 @@ class Exchange:
             self.sums.sent(call.group.group_name, call.size, call.sent, call.split, sign)
             if call.pattern == "scatter":  # This cancels only if all of its ranks are watching.
                 weight = sign * (1 if call.index else 1 - call.size)
-                self.misfit += weight * sum(each.nbytes for each in call.sent)
+                self._sizes[call.name] += weight * sum(each.nbytes for each in call.sent)
 
     def _arrived(self, call: Collective) -> None:
         if call.pattern in ("broadcast", "pair", "deal"):
@@ -203,8 +232,8 @@ class Exchange:
 
     def _add(self, call: Collective, tensors: Sequence[torch.Tensor], weight: int) -> None:
         self.fingerprints += map(sure_fingerprint, tensors)
-        self.misfit += weight * sum(each.nbytes for each in tensors)
-        self._weights += [(call.party, weight)] * len(tensors)
+        self._sizes[name := call.name] += weight * sum(each.nbytes for each in tensors)
+        self._weights += [(call.party, name, weight)] * len(tensors)
 
 
 def _summands_of(

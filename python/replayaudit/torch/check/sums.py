@@ -42,6 +42,8 @@ class Sums:
         #: this rank's shape for it, which need not be its peers'.
         self._kinds, self._short_kinds = dict[_Kind, Sequence[int]](), dict[_Kind, Sequence[int]]()
         self.step = 0
+        #: A group whose name is in it has an unfinished sum, and so no balance.
+        self.left_out = set[str]()
         #: By group: how many elements were wrong, in each sum that was checked exactly.
         self.differences: dict[str, list[Fingerprint]] = {}
 
@@ -108,6 +110,11 @@ class Sums:
         with unwatched():
             for name, error in self._errors_of_known_sums(self._short_kinds):
                 self._note(name, error)
+        return self.unbalanced()
+
+    def unbalanced(self) -> Fingerprint:
+        """That number alone. All ranks call it."""
+        with unwatched():
             return _unbalanced(sum(map(self._total_of, self._balances), self._blank()), None)
 
     def wrong_in_own_groups(self) -> bool:
@@ -158,7 +165,8 @@ class Sums:
         return parts[stream]
 
     def _total_of(self, group: str) -> Tensor:
-        return sum(self._balances[group].values(), self._blank())
+        parts = () if group in self.left_out else self._balances[group].values()
+        return sum(parts, self._blank())
 
     def _blank(self) -> Tensor:
         return torch.zeros(2, _BUCKETS, dtype=torch.float64, device=self._device)

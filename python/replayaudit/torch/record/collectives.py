@@ -5,7 +5,7 @@ Functional collectives, DTensor, DDP and FSDP2 all end in these operators of `c1
 
 import contextlib
 import threading
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Sequence
 from typing import Any, ClassVar
 
@@ -32,6 +32,14 @@ OPERATORS: dict[Any, tuple[str, int | None, int | None]] = {
     }.items()
     for name in names.split()
 }
+#: Gloo fills a result of these by one copy, or by one for each rank. Its version counts them.
+_COPIED_WHOLE, _COPIED_IN_PARTS = (
+    {getattr(torch.ops.c10d, name).default for name in names.split()}
+    for names in (
+        "allgather_ gather_ alltoall_ reduce_scatter_",
+        "_allgather_base_ allgather_into_tensor_coalesced_",
+    )
+)
 #: Functional sums, which hand their input, or a copy of it, to one of those operators.
 FUNCTIONAL_SUMS = {
     getattr(internals.functional_collectives, name).default
@@ -86,10 +94,15 @@ class Collective:
         self.other: int | None = named.get("dst", named.get("src"))
         if (other := self.other) is not None:
             self.party += f"/{min(self.index, other)}-{max(self.index, other)}"
+        #: How many collectives its group has had before it, in this part of the step.
+        self.number = 0
+        self._tag, self._is_send = named.get("tag"), "dst" in named
         if self.pattern == "broadcast" and self.index != named["root_rank"]:
             source = None
         self.sent = [] if source is None else list(tensors_in(args[source]))
         self.received = [] if target is None else list(tensors_in(args[target]))
+        self._versions = list(map(internals.version_of, self.received))
+        self._copies = self.size if func in _COPIED_IN_PARTS else int(func in _COPIED_WHOLE)
         sends_pieces = func is torch.ops.c10d.reduce_scatter_.default
         #: For a sum: into how many pieces each tensor is cut, one for each rank that gets one.
         self.split = self.size if self.pattern == "scatter" and not sends_pieces else 1
@@ -112,6 +125,24 @@ class Collective:
         """Whether it is of a kind that replicas never use to share gradients or weights."""
         return self.pattern in ("pair", "deal", "split")
 
+    @property
+    def name(self) -> str:
+        """Is the same on all ranks that take part.
+
+        Single messages from one rank to another share one if they have the same tag. To count them
+        would mislead, since a receive may be begun a step ahead of its send.
+        """
+        if self.pattern != "pair":
+            return f"{self.party} #{self.number}"
+        ends = (self.index, self.other) if self._is_send else (self.other, self.index)
+        return self._name_between(*ends)
+
+    def names_to_leave_out(self) -> set[str]:
+        """Those whose terms cannot cancel without its result. A group's stands for its sums."""
+        if self.pattern == "pair" and self.other is None:
+            return {self._name_between(each, self.index) for each in (None, *range(self.size))}
+        return {self.name, self.party} if self.scale else {self.name}
+
     def negated(self) -> tuple[Callable[[], Any], list[Tensor]]:
         """For a sum: what launches it on negated copies, and returns a handle; and its results."""
         func, args, kwargs, source, target = self._call
@@ -124,12 +155,19 @@ class Collective:
     def let_go(self) -> None:
         """Drops what was sent, or the job could not free it."""
         self.sent, self._call = [], None
-        self._versions = list(map(internals.version_of, self.received))
+        if not self._copies:  # A write in its launch was not the job's. Copies may have begun.
+            self._versions = list(map(internals.version_of, self.received))
 
-    def result_was_written(self) -> bool:
-        """Whether the job is known to have written in its result since `let_go`."""
-        can_tell = self.pattern not in ("gather", "deal")  # Gloo's own copies count as writes.
-        return can_tell and self._versions != list(map(internals.version_of, self.received))
+    def result_was_written(self, under_way: Sequence["Collective"]) -> bool:
+        """Whether its result has had more writes than these, itself among them, may have made."""
+        copies = Counter[int]()  # by buffer, since its views share a version
+        for call in under_way:
+            for each in call.received:
+                copies[id(each.untyped_storage())] += call._copies
+        return any(
+            internals.version_of(each) > version + copies[id(each.untyped_storage())]
+            for each, version in zip(self.received, self._versions, strict=True)
+        )
 
     def pieces(self, tensors: list[Tensor], sizes: list[int] | None) -> Sequence[Tensor]:
         """The parts of an all-to-all's buffer, one for each rank."""
@@ -143,6 +181,9 @@ class Collective:
         return [
             each.detach().reshape(-1).tensor_split(self.size)[self.index] for each in self.received
         ]
+
+    def _name_between(self, sender: int | None, receiver: int | None) -> str:
+        return f"{self.group.group_name} {sender}>{receiver} tag {self._tag}"
 
 
 class WatchedWork(dist.Work):

@@ -221,10 +221,23 @@ class Runner:
         recorder, alarm = run.recorder, run.recorder.alarm()
         if alarm:
             self._world.log_alarm(self._world.step, alarm)
-        run.sums = tally(alarms=bool(alarm), short=run.short_of_memory, **fields)
+        sums = tally(alarms=bool(alarm), short=run.short_of_memory, **fields)
+        run.sums = self.without_unfinished(recorder.exchange, sums)
         self.short_runs += bool(run.sums["short"])
         run.about_me = recorder.forward_part() if self.forward_only else recorder.claim
         run.alarmed = bool(alarm)
+
+    def without_unfinished(self, exchange: Exchange, sums: dict[str, int]) -> dict[str, int]:
+        """A tally's sums, taken again without any collective that some rank had not finished."""
+        if not sums["in flight"]:
+            return sums
+        names = self._world.side_channel.all_reduce("\n".join(exchange.unfinished).encode(), _union)
+        return sums | self._tally_exchange(exchange, set(names.decode().splitlines()))
+
+    def count_late(self, exchange: Exchange) -> dict[str, int]:
+        """Tallies an exchange again, with what the job has waited for since."""
+        exchange.note_unfinished()
+        return self.without_unfinished(exchange, self._tally_exchange(exchange, set()))
 
     def again(self, gradient: Gradient, shift: int = 0, trace: Trace | None = None) -> Run | None:
         """Runs the step again, each rank on the batch of the replica `shift` places after its own.
@@ -278,6 +291,10 @@ class Runner:
         self._rounds += 1
         self._world.side_channel.post(f"swap/{self._rounds}", mine)
         return self._world.side_channel.fetch(source, f"swap/{self._rounds}")
+
+    def _tally_exchange(self, exchange: Exchange, left_out: set[str]) -> dict[str, int]:
+        resolve(wrong := exchange.leave_out(left_out), *exchange.waiting())
+        return self._world.tally.take(**exchange_fields(exchange, wrong))
 
     @contextlib.contextmanager
     def _deadline(self) -> Iterator[None]:
@@ -358,7 +375,7 @@ def exchange_fields(exchange: Exchange, wrong_sums: list[Fingerprint]) -> dict[s
         "inexact": exchange.has_inexact_sum(),
         "unanswered": exchange.unanswered,
         "in flight": exchange.is_incomplete(),
-        "misfit": exchange.misfit,
+        "misfit": exchange.misfit(),
     }
 
 
@@ -366,6 +383,10 @@ def exchange_failed(sums: dict[str, int]) -> bool:
     """Nothing can be said while a message is on its way, or if its ends differ on its size."""
     unknown = sums["unanswered"] or sums["in flight"] or sums["misfit"]
     return bool(sums["inexact"] or (sums["exchange"] and not unknown))
+
+
+def _union(lists: list[bytes]) -> bytes:
+    return b"\n".join({line for each in lists for line in each.splitlines()})
 
 
 def _weights_that_autograd_sees(state: State) -> dict[str, tuple[Tensor, Callable[[], Any]]]:

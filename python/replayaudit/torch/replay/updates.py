@@ -14,6 +14,7 @@ from replayaudit.evidence_pb2 import Claim, Work
 from replayaudit.group import rendezvous
 from replayaudit.replay.inquest import Finding
 from replayaudit.torch import internals
+from replayaudit.torch.check.exchange import Exchange
 from replayaudit.torch.check.fingerprint import Fingerprint, combine, local
 from replayaudit.torch.check.held import Held, Recheck
 from replayaudit.torch.check.update import UpdateCheck
@@ -64,6 +65,7 @@ class UpdateInquest:
         self,
         reasons: Sequence[str],
         check: UpdateCheck,
+        failed_exchange: Exchange | None,
         ballot: Ballot | None,
         dispute: Claim | None,
         changed: Sequence[Recheck],
@@ -92,8 +94,8 @@ class UpdateInquest:
                 calls.gather(differs) if calls.explained else calls.suspect(reason, when=differs)
             )
             self._dissenters = {world.roster.rank_of[chip.serial] for chip in chips}
-        if "exchange" in reasons:
-            calls.blame_exchange(check.exchange)
+        if failed_exchange:
+            calls.blame_exchange(failed_exchange)
         return self._response.close(calls)
 
     def reopen(self, claims: Sequence[Claim], ballot: Ballot | None) -> Finding:
