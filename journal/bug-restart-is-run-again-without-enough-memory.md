@@ -10,4 +10,5 @@
 
 **Cost.** That stop.
 
-**Still open.** A report-only job may not stop. It makes a trial first, and keeps its first run if that is short of memory. If only the run after the trial is, the first is gone, and the job trains on by the script's way round: `test_nor_does_a_report_only_one_whose_trial_had_enough`, a strict expected failure. To hold the first run's gradients until then should mend it, and has not been tried.
+**Later.** A report-only job may not stop. It made a trial first, and kept its first run if that was short of memory. An independent review made only the run after the trial short. The first was gone by then, and the job trained on by the script's way round.
+Now there is no trial. The job holds its first run's results until the second has ended well, and otherwise goes back to them. That takes no more memory than the trial did. `test_nor_does_a_report_only_one_whichever_rerun_is_short` shows it.

@@ -385,13 +385,14 @@ def test_a_restart_does_not_go_on_by_the_scripts_way_round_a_lack_of_memory(tmp_
     assert list(advised.states) == [5, 6] and not advised.first_difference(unbroken)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has given up its first run")
-def test_nor_does_a_report_only_one_whose_trial_had_enough(tmp_path):
-    """Its second run is a trial. If that is short of memory, it goes on with the first."""
+def test_nor_does_a_report_only_one_whichever_rerun_is_short(tmp_path):
+    """If the second run is short it goes on with the first. The third is only a sample's."""
     job, saved = restarts_short_of_memory, tmp_path / "run" / "attempt-1-step-4"
-    run(tmp_path, job, None, [], report_only=True)
-    kept_the_first, got = (run(tmp_path, job, saved, [at], report_only=True) for at in (2, 3))
-    assert got.states == kept_the_first.states
+    unbroken = run(tmp_path, job, None, [], report_only=True)
+    one_run = run(tmp_path, job, saved, [], report_only=True, reruns=False)
+    second, third = (run(tmp_path, job, saved, [at], report_only=True) for at in (2, 3))
+    assert list(third.states) == [5, 6] and not third.first_difference(unbroken)
+    assert list(second.states) == [5, 6] and second.states == one_run.states
 
 
 @pytest.mark.parametrize("ranks", [1, 3])

@@ -340,20 +340,15 @@ class Stepper:
     def _run_again_after_restart(self, first: Run) -> Run:
         if first.sums["alarms"] or first.sums["changed"] or exchange_failed(first.sums):
             return first
-        if self._settings.report_only:  # It survives an error only while it has the first run.
-            with self.current.aside():
-                self._retry_with_enough_memory()
-        with self.current.hidden_aside():
-            again = self._retry_with_enough_memory()
-        self.current.leaves.put_back_late()
+        # A report-only job survives an error, and then goes on with the first run.
+        gradient, survives = self.current, self._settings.report_only
+        with gradient.aside(only_on_error=True) if survives else gradient.hidden_aside():
+            again = self._runner.retry(gradient, {})
+            # A script that was short of memory went on by another way, with other bits.
+            refuse(self._world, NO_MEMORY_TO_RESTART, when=again.short_of_memory)
+        gradient.leaves.put_back_late()
         again.sums = first.sums | again.sums
         return again
-
-    def _retry_with_enough_memory(self) -> Run:
-        """A script that was short of memory went on by another way, with other bits."""
-        run = self._runner.retry(self.current, {})
-        refuse(self._world, NO_MEMORY_TO_RESTART, when=run.short_of_memory)
-        return run
 
     def _samples_update(self, step: int) -> bool:
         """A gradient that cannot be run again stays due for a sample, step after step. Sampling

@@ -3,9 +3,8 @@
 A learned temperature is such a leaf of autograd's graph, and so are a second network's weights.
 """
 
-import contextlib
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 import torch
@@ -88,15 +87,15 @@ class Leaves:
         for each in self._before.values():
             each.put_back()
 
-    @contextlib.contextmanager
-    def aside(self) -> Iterator[None]:
-        """Undoes the runs within it."""
+    def way_back(self) -> Callable[[], None]:
+        """Gives what undoes the runs from now on."""
         alive = (each.leaf() for each in self._before.values())
         now = [_Kept.of(leaf) for leaf in alive if leaf is not None]
-        try:
-            yield
-        finally:
-            now = [each.in_newest_bucket() for each in now]
+
+        def go_back() -> None:
+            moved = [each.in_newest_bucket() for each in now]
             self.rewind()  # for those that only another rank's batch has reached
-            for each in now:
+            for each in moved:
                 each.put_back()
+
+        return go_back

@@ -311,16 +311,18 @@ class Gradient:
         return self._hidden.restored() if self._hidden else contextlib.nullcontext()
 
     @contextlib.contextmanager
-    def aside(self) -> Iterator[None]:
+    def aside(self, only_on_error: bool = False) -> Iterator[None]:
         """Undoes the runs within it, so that the job goes on with the earlier run's results."""
         with self.hidden_aside(), contextlib.ExitStack() as stack:
             stack.callback(self._way_back())
-            stack.enter_context(self.leaves.aside())
+            stack.callback(self.leaves.way_back())
             try:
                 yield
             except ReplayError:
                 self.replaying = False
                 raise
+            if only_on_error:
+                stack.pop_all()
 
     def _way_back(self) -> Callable[[], None]:
         state, results = self._state, self.results
