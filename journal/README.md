@@ -86,6 +86,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A brief outage hid the proved checkpoint](bug-brief-outage-hides-the-proved-checkpoint.md)
 - [A caller with no credential could exhaust a node's memory](bug-no-credential-needed-to-exhaust-a-nodes-memory.md)
 - [A checkpoint could make the unpickler follow any pointer](bug-the-unpicklers-allow-list-is-not-memory-safe.md)
+- [A checkpoint of a folder with the same key destroyed earlier training](bug-a-folder-with-the-same-key-destroys-earlier-training.md)
 - [A checkpoint that verifiers had refuted stayed on offer](bug-refuted-checkpoint-stays-on-offer.md)
 - [A chip that always got one total's checksum wrong was never named](bug-repeatable-checksum-error-blocks-the-job.md)
 - [A chip that damaged messages both ways was named late](bug-chip-that-damages-both-ways-is-not-named.md)
@@ -108,6 +109,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A faulty chip was taken for the script](bug-faulty-chip-is-taken-for-the-script.md)
 - [A faulty switch got healthy chips named](bug-faulty-switch-gets-a-healthy-chip-named.md)
 - [A flip after a product's rounding was missed on a CPU](bug-fault-tests-that-the-screen-cannot-pass.md)
+- [A flip in the audit's copy of the state gave a corrupt `clean` checkpoint](bug-a-state-is-adopted-unchecked.md)
 - [A folder that was rolled back in place reused an attempt's number (narrowed, and still open)](bug-folder-rolled-back-in-place-reuses-an-attempt.md)
 - [A framework's proof gave back a checkpoint that it passed without comparing](bug-frameworks-proof-gives-back-what-it-passes.md)
 - [A full ledger said that all was well](bug-full-ledger-says-all-is-well.md)
@@ -164,6 +166,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A revoked node is still believed when another dials it](bug-a-revoked-node-is-still-believed-when-dialled.md)
 - [A run could begin from a rotten checkpoint, and certify it](bug-a-rotten-origin-is-certified.md)
 - [A run that has saved nothing trains over unaudited checkpoints](bug-begun-run-trains-over-unaudited-checkpoints.md)
+- [A run that was refused after one move was accepted after two](bug-a-second-move-loses-the-mark.md)
 - [A sample added its gradient to a sharded second network](bug-sample-adds-to-a-sharded-second-network.md)
 - [A sample added to counts behind hooks and caches](bug-sample-adds-to-counts-behind-hooks-and-caches.md)
 - [A sample advanced counts that the script keeps](bug-sample-advances-the-scripts-own-counts.md)
@@ -187,6 +190,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A suspect in a compiled job ran its products only once](bug-a-compiled-suspects-products-run-once.md)
 - [A suspect whose fault outlasted two runs of a call was never named](bug-a-suspect-whose-fault-outlasts-two-runs-is-never-named.md)
 - [A taint was lost after 64 attempts](bug-taint-is-lost-after-64-attempts.md)
+- [A test raced with its own timer](bug-a-test-raced-with-its-own-timer.md)
 - [A verifier could delete the run's files if the spool's folder held them](bug-verifier-writes-through-a-spool-that-holds-the-run.md)
 - [A verifier ended a healthy run's checkpoints for good](bug-verifier-ends-a-healthy-runs-checkpoints.md)
 - [A verifier on one host got no certificate, and blocked the next try](bug-verifier-on-one-host-gets-no-certificate.md)
@@ -212,6 +216,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Any host could stall a node with the origins of its own runs](bug-origins-can-stall-a-node.md)
 - [Any user of the machine controlled a job's own service](bug-another-user-controls-a-jobs-own-service.md)
 - [FSDP2 over tensor parallelism was refused on PyTorch 2.11](bug-fsdp2-over-tensor-parallelism-is-refused-on-pytorch-2-11.md)
+- [Faults from before its repair got a healthy chip named](bug-old-faults-name-a-repaired-chip.md)
 - [Generating kernels for witnesses could end a healthy job](bug-generating-kernels-ends-a-healthy-job.md)
 - [Healthy jobs deadlocked now and then on PyTorch 2.11](bug-healthy-jobs-deadlock-on-pytorch-2-11.md)
 - [Hidden state that reruns agree on changed a job](bug-hidden-state-that-reruns-agree-on.md)
@@ -241,6 +246,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Retention stopped when a job repaired every step](bug-retention-stops-under-repair.md)
 - [Revoking the credential that the nodes share stops the cluster](bug-revoking-the-charts-node-credential-stops-the-cluster.md)
 - [Saving under one name overwrote the pinned checkpoint](bug-one-name-overwrites-the-pinned-checkpoint.md)
+- [Steps that one host trained alone became `clean`](bug-one-hosts-steps-become-clean.md)
 - [Sums after the optimizer's step kept their buffers](bug-sums-after-the-step-keep-their-buffers.md)
 - [The PyTorch audit costs more than 5% (open)](bug-the-pytorch-audit-costs-more-than-5-percent.md)
 - [The backup of an emptied ledger replaced the good one](bug-backup-of-an-emptied-ledger-replaces-the-good-one.md)
@@ -265,6 +271,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Who was named depended on when a witness's own naming arrived (narrowed, and still open)](bug-a-late-naming-lets-a-barred-witness-count.md)
 - [With `--insecure` beyond loopback, a web page could reach a node](bug-an-insecure-node-accepts-any-host-name.md)
 - [With an empty host name, nothing was certified and nothing said so](bug-an-empty-host-name-silently-certifies-nothing.md)
+- [Workers still barred a repaired chip as a witness](bug-workers-bar-a-repaired-witness.md)
 - [`Audit(verify=...)` got no private view of the files](bug-verify-as-an-option-gets-no-view.md)
 - [`REPLAYAUDIT_REPORT_ONLY=false` turned report-only mode on](bug-report-only-false-turns-report-only-on.md)
 - [`export` gave the vendor the run's paths](bug-export-gives-the-vendor-the-runs-paths.md)

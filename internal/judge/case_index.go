@@ -2,6 +2,7 @@ package judge
 
 import (
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -34,6 +35,8 @@ type caseIndex struct {
 	// alarmed are the open cases that hold an alarm or are contested, and openAlarms has each attempt's first such step.
 	alarmed    map[workKey]bool
 	openAlarms map[uint32]uint32
+	// opened has when each step's first case was recorded.
+	opened *boundedMap[point, time.Time]
 	// justSpoiled has the steps that the entry being applied has spoiled.
 	justSpoiled []point
 	// forgottenAttempt is the newest attempt that was evicted from spoiled.
@@ -51,6 +54,7 @@ func newCaseIndex() caseIndex {
 		alarmed: map[workKey]bool{}, openAlarms: map[uint32]uint32{},
 		finished: newBoundedMap[workKey, string](maxFinishedCases),
 		spoiled:  newBoundedMap[uint32, uint32](maxSpoiledAttempts),
+		opened:   newBoundedMap[point, time.Time](maxFinishedCases),
 		budget:   maxBudget, budgetLimit: maxBudget,
 	}
 }
@@ -65,6 +69,9 @@ func (ix *caseIndex) record(update *pb.Case, at *timestamppb.Timestamp) {
 	c := merge(old, update)
 	c.Outcome, c.Agreed, c.Reason, c.Time = update.Outcome, update.Agreed, update.Reason, at
 	ix.byWork[key] = c
+	if _, ok := ix.opened.get(key.point); !ok {
+		ix.opened.put(key.point, at.AsTime())
+	}
 	if inTraining(key.kind) && (update.Contested || slices.ContainsFunc(update.Unheard, isAlarm)) {
 		ix.alarmed[key] = true
 	}

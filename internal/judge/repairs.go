@@ -2,6 +2,7 @@ package judge
 
 import (
 	"slices"
+	"time"
 
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
@@ -32,11 +33,23 @@ func (j *Judge) Repair(verdict string) {
 // mayName reports whether a convicted claim calls for a new verdict. If the chip has been named before,
 // follows is the id of that verdict.
 func (j *Judge) mayName(c *pb.Claim) (follows string, ok bool) {
-	n := j.named[keyOfChip(c.Chip)]
-	if n == nil {
-		return "", true
+	ok = !j.repairedSince(c)
+	if n := j.named[keyOfChip(c.Chip)]; n != nil {
+		return n.verdict, ok && n.repaired && pointOf(c.Work).compare(j.lastBeforeRepair(n)) > 0
 	}
-	return n.verdict, n.repaired && pointOf(c.Work).compare(j.lastBeforeRepair(n)) > 0
+	return "", ok
+}
+
+// repairedSince reports whether a claim's step had a case before its chip was repaired, whichever run had named
+// it. A replay may be much later than its step.
+func (j *Judge) repairedSince(c *pb.Claim) bool {
+	opened, ok := j.cases.opened.get(pointOf(c.Work))
+	faultyAt := j.launches.faultyAt
+	if !ok || c.Replay || faultyAt == nil {
+		return false
+	}
+	id, endOfTime := IDOf(c.Chip.Host, c.Chip.Serial), time.Unix(1<<40, 0)
+	return faultyAt(id, opened) != "" && faultyAt(id, endOfTime) == ""
 }
 
 // lastBeforeRepair returns the last step that counts as before a chip's repair.

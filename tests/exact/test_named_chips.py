@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from replayaudit import RunFolder
 from replayaudit.replay.sampling import Sampling
 from replayaudit.standin.local import free_address
 from replayaudit.standin.worker import FINISHED, STOPPED
@@ -202,6 +203,65 @@ def test_no_run_starts_on_a_named_chip_until_it_is_repaired(tmp_path, service, r
     assert job.train(hosts=("h0", "h3", "h2"), resume="from-scratch")[0] == {FINISHED}
     service.repair("h1w0")
     assert job.train(resume="from-scratch")[0] == {FINISHED}  # though no agent has brought the news
+
+
+@pytest.mark.parametrize("policy", ["repair", "replace_and_resume"])
+def test_a_repaired_chip_is_a_witness_again(tmp_path, service, policy):
+    """Under "repair" the checkpoint remembers its conviction, and else the hosts' old feedback."""
+    job = Job(tmp_path, service, on_named=policy)
+    job.train(FLIP)
+    job.catch_up()
+    resume = job.ask("resume")["path"]
+    service.repair("h1w0")
+    job.train(FLIP | {"chips": ["h2w0"], "steps": [10]}, resume=resume, steps=12)
+    job.catch_up()
+    assert service.named("r") == [("h1w0", 6), ("h2w0", 10)]
+
+
+@pytest.mark.parametrize("service_answers", [True, False])
+def test_messages_from_before_a_repair_do_not_count_against_a_chip(
+    tmp_path, service, service_answers
+):
+    """Two faults before the repair, and one on a link of that chip after it, are not three."""
+    four, sent = (*HOSTS, "h3"), {"chips": ["h1w0"], "output": "sent", "bits": [30]}
+    job = Job(tmp_path, service, on_named="repair")
+    job.train(sent | {"steps": [3, 6]}, hosts=four)
+    job.catch_up()
+    resume = job.ask("resume")["path"]
+    burn_in = Job(tmp_path, service, "burn-in")
+    assert burn_in.train(FLIP | {"steps": [7]})[0] == {STOPPED}
+    burn_in.catch_up()
+    service.repair("h1w0")
+    job.catch_up()
+    silent = "from replayaudit.group import admission; admission._ask = lambda _: {}"
+    options = {"resume": resume, "steps": 12, "prelude": "" if service_answers else silent}
+    codes, said = job.train(sent | {"steps": [10]}, hosts=four, **options)
+    job.catch_up()
+    assert codes == {FINISHED} and '"injected"' in said
+    assert service.named("r") == []
+    assert not (service_answers and RunFolder(job.folder).convicted())
+
+
+def test_a_case_that_was_open_before_a_repair_does_not_name_the_chip_anew(tmp_path, service):
+    killed = (
+        "from replayaudit import PeerLostError\n"
+        "from replayaudit.exact.disputes import ExactInquest\n"
+        "def die(inquest, *_):\n"
+        "    inquest._world.spool.drain()\n"
+        "    raise PeerLostError('as if the job had been killed')\n"
+        "ExactInquest.examine_gradients = die"
+    )
+    job = Job(tmp_path, service)
+    job.train(FLIP, prelude=killed, on_worker_loss="resume_recommended")
+    job.catch_up()
+    burn_in = Job(tmp_path, service, "burn-in")
+    assert burn_in.train(FLIP | {"steps": [7]})[0] == {STOPPED}
+    burn_in.catch_up()
+    service.repair("h1w0")
+    said = job.train(resume=str(job.folder / "attempt-1-step-4"))[1]
+    job.catch_up()
+    assert "replays went against h1w0" in said
+    assert service.command("check", "h1").returncode == 0
 
 
 @pytest.mark.parametrize("choice", ["continue", "repair"])

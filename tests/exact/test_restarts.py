@@ -8,6 +8,7 @@ import socket
 import struct
 import sys
 import threading
+import traceback
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -152,6 +153,57 @@ def test_a_chip_that_always_gets_one_totals_checksum_wrong_is_convicted(tmp_path
     if not run.record.of("alarm"):
         pytest.fail("the fault did not fire")
     assert run.convicted == {"h2w0"}
+
+
+def flip_before_adopting(monkeypatch, *places):
+    """Flips a bit of a rank's state as a function of the audit has just written it, once each."""
+    adopt, due = Model.adopt, list(places)
+
+    def flipping(model):
+        caller = sys._getframe(1)
+        frames = (frame for frame, _ in traceback.walk_stack(caller))
+        rank = next(f.f_locals["slot"] for f in frames if f.f_code.co_name == "chip")
+        if due and (caller.f_code.co_name, rank) == due[0]:
+            del due[0]
+            next(iter(model.state().values())).flat[0] ^= 1 << 20
+        return adopt(model)
+
+    monkeypatch.setattr(Model, "adopt", flipping)
+    return due
+
+
+def test_a_flip_while_a_case_is_reopened_is_not_trained_on(tmp_path, monkeypatch):
+    job = {"hosts": 3, "workers_per_host": 1, "on_named": "repair"}
+    fault_free = Run(tmp_path / "off", audit="off", **job).sha256
+
+    def die(line):
+        if line["kind"] == "replay_started":
+            raise PeerLostError("as if the job had been killed")
+
+    wrong = fault("weight_grad", ["h0w0"])
+    Run(tmp_path, wrong, on_worker_loss="resume_recommended", watch=die, **job)
+    due = flip_before_adopting(monkeypatch, ("_borrowed", 0))
+    run = Run(tmp_path, resume=tmp_path / "r" / "attempt-1-step-4", **job)
+    assert not due
+    assert (run.sha256, run.grades[8]) == (fault_free, "clean")
+
+
+def test_a_flip_after_the_vote_on_a_state_is_not_handed_to_the_others(tmp_path, monkeypatch):
+    """The second flip stands for a worker that is replaced, and so has no state to offer."""
+    job = {"hosts": 3, "workers_per_host": 1, "on_named": "repair"}
+    fault_free = Run(tmp_path / "off", audit="off", **job).sha256
+    due = flip_before_adopting(monkeypatch, ("_install", 0), ("_form", 1))
+    run = Run(tmp_path, fault("weights", ["h0w0"]), **job)
+    assert not due
+    assert (run.sha256, run.grades[8]) == (fault_free, "clean")
+
+
+def test_a_run_keeps_its_name_through_two_moves_with_no_attempt_between(tmp_path):
+    name, _ = (first := RunFolder(tmp_path / "first")).identify("r")
+    attempt, path = first.new_attempt(), first.path
+    for place in "second", "third":
+        RunFolder(path := path.rename(tmp_path / place)).identify("r")
+        assert RunFolder(path).former_run(attempt) == name
 
 
 def test_retention_goes_on_through_more_attempts_than_a_lineage_lists(tmp_path, monkeypatch):

@@ -84,6 +84,42 @@ def test_a_job_that_was_left_on_one_host_keeps_the_last_certified_checkpoint(job
     assert not (tmp_path / "run" / "attempt-2-step-8").exists()
 
 
+@pytest.mark.parametrize("first", ["on four hosts", "on one host", "and copied elsewhere"])
+def test_steps_that_one_host_trained_never_become_clean(service, job, tmp_path, first):
+    if began_on_four := first == "on four hosts":
+        job("run", 2)
+    start = tmp_path / "run" / "attempt-1-step-2" if began_on_four else None
+    job("run", 4, resume=start, hosts=1, workers_per_host=4)
+    [alone] = (tmp_path / "run").glob("attempt-*-step-4")
+    if first == "and copied elsewhere":
+        alone = Path(shutil.copytree(alone, tmp_path / "elsewhere" / alone.name))
+    job("run", 8, resume=alone)
+    [last] = (tmp_path / "run").glob("attempt-*-step-8")
+    assert service.grades(tmp_path / "run")[last.name] == "tainted"
+
+
+@pytest.mark.parametrize("archived", [False, True])
+def test_a_folder_with_the_same_key_is_still_another_folder(job, tmp_path, archived):
+    job("a", 4)
+    (tmp_path / "b").mkdir()
+    shutil.copy(tmp_path / "a" / "key", tmp_path / "b")
+    job("b", 6, model_seed=1)
+    theirs, own = (tmp_path / folder / "attempt-1-step-4" for folder in "ab")
+    if archived:
+        theirs, own = (each.rename(tmp_path / f"{each.parent.name}-4") for each in (theirs, own))
+    with pytest.raises(ValueError, match="holds other training"):
+        job("b", 16, resume=theirs, checkpoint_keep=1)
+    assert (tmp_path / "b" / "attempt-1-step-6").exists()
+    job("b", 8, resume=own, model_seed=1)
+
+
+def test_a_copy_of_a_folder_may_go_on_from_the_originals_checkpoint(service, job, tmp_path):
+    job("run", 4)
+    shutil.copytree(tmp_path / "run", tmp_path / "copy")
+    job("copy", 6, resume=tmp_path / "run" / "attempt-1-step-4")
+    assert "clean" in service.grades(tmp_path / "copy").values()
+
+
 def test_a_checkpoint_of_another_folder_is_not_taken_for_damaged(job, tmp_path, monkeypatch):
     monkeypatch.setattr(checkpoint, "MAX_HASHED_BYTES", 0)
     job("run", 4)

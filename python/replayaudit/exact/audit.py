@@ -5,6 +5,7 @@ It joins a group, steps until done, and finishes.
 
 import contextlib
 import json
+import logging
 import os
 from pathlib import Path
 
@@ -19,13 +20,16 @@ from replayaudit.group.world import Observer
 from replayaudit.job import Group, Job, PeerLostError
 from replayaudit.manager import StoppedError, admit
 from replayaudit.record import checkpoint, marks, reporting
-from replayaudit.record.folder import RunFolder
+from replayaudit.record.folder import RunFolder, written_on_one_host
 from replayaudit.record.spool import Spool
 from replayaudit.replay.inquest import Finding
+from replayaudit.replay.links import AccusedLinks
 from replayaudit.replay.sampling import Sampling
 from replayaudit.settings import FROM_SCRATCH, Settings
 
 _NEW, _LOADED, _TRAINED = range(3)
+
+log = logging.getLogger("replayaudit")
 
 
 class Audit:
@@ -77,6 +81,7 @@ class Audit:
         self._from_scratch = str(resume or os.environ.get("REPLAYAUDIT_RESUME")) == FROM_SCRATCH
         resume = None if self._from_scratch else resume
         self._origin = _LOADED if resume else _NEW
+        self._from_one_host = False  # whether one host alone vouches for the state held here
         if resume:
             try:
                 self._start = checkpoint.load(resume, job, self._key)
@@ -87,6 +92,7 @@ class Audit:
                 raise ValueError(problem)
             if marks.taints(Path(resume), folder, settings.service or self._spool.agents_service()):
                 self._start.grade = Grade.tainted
+            self._from_one_host = written_on_one_host(Path(resume))
         else:
             self._start = Lineage(state=job.adopt().hex(), grade=Grade.clean)
         if not self._start.state:
@@ -120,6 +126,7 @@ class Audit:
         except StoppedError as stop:
             self._note_end(world, stop)
             raise
+        world.links = AccusedLinks.load(world)  # Admission may have learnt of a repair.
         _refuse_to_start_over(world, self._from_scratch)
         new_data = on_disk and data_has_changed(world)
         open_claims = reopening.reopen_cases(
@@ -245,7 +252,10 @@ class Audit:
         formed, holders = rendezvous.form_world(*parts, held, holds, job.assignment(1, 0))
         self._world = world = ExactWorld.of(formed, job)
         share_state(world, holders)
-        world.named.update(world.lineage.convicted)
+        world.bar_convicted()
+        is_newest = holds is not None and holds[:3] == max(holders)[:3]
+        _taint_what_one_host_trained(world, is_newest and self._from_one_host)
+        self._from_one_host = world.roster.host_count == 1
         world.note_replay_share(self._sampling.share)
         world.data_order = job.data_order
         self._start, self._stepper, self._origin = world.lineage, None, _TRAINED
@@ -261,6 +271,22 @@ class Audit:
         if stepper.manager.checkpoint_is_due(self.lineage.step):
             stepper.manager.save()
         stepper.save_again_if_spoilt()
+
+
+def _taint_what_one_host_trained(world: ExactWorld, holds_such_a_state: bool) -> None:
+    """One host can earn only `screened`. The judge refuses it all else, and so must its heirs."""
+    lineage = world.lineage
+    needs_two = lineage.step and lineage.grade in (Grade.clean, Grade.sampled)
+    if not (needs_two and world.roster.host_count > 1):
+        return
+    if world.side_channel.all_reduce(b"y" * holds_such_a_state):
+        lineage.grade = Grade.tainted
+        if world.rank == 0:
+            log.warning(
+                "NOTHING WILL BE CERTIFIED: one host trained up to step %d, with no other to check "
+                "it. Go on from a checkpoint that `replayaudit resume` gives, or start again",
+                lineage.step,
+            )
 
 
 def _refuse_to_start_over(world: ExactWorld, ordered: bool) -> None:

@@ -14,7 +14,7 @@ from replayaudit.evidence_pb2 import Claim
 from replayaudit.exact.stepping import Stepper
 from replayaudit.exact.world import ExactWorld
 from replayaudit.group import rendezvous
-from replayaudit.job import Job
+from replayaudit.job import Job, PeerLostError
 from replayaudit.record import checkpoint
 from replayaudit.replay.sampling import Sampling
 from replayaudit.settings import Settings
@@ -36,7 +36,7 @@ def reopen_cases(
     found = json.dumps(_starts(world, claims, trains_next)).encode() if world.rank == 0 else b""
     settings = replace(settings, on_error="continue", rescue=False)
     for path, data_order in json.loads(world.side_channel.all_reduce(found)):
-        with _borrowed(world.job, data_order):
+        with _borrowed(world.job, data_order, world.lineage.state):
             _redo_step(
                 replace(world, data_order=data_order), settings, sampling, Path(path), claims
             )
@@ -75,8 +75,11 @@ def _redo_step(
 
 
 @contextlib.contextmanager
-def _borrowed(job: Job, data_order: str) -> Iterator[None]:
-    """Lets the job be used for another step, and afterwards puts its state back."""
+def _borrowed(job: Job, data_order: str, fingerprint: str) -> Iterator[None]:
+    """Lets the job be used for another step, and afterwards puts its state back.
+
+    Raises PeerLostError if that no longer has its `fingerprint`. The rejoin brings a good copy.
+    """
     state = {name: array.copy() for name, array in job.state().items()}
     own_order, job.data_order = job.data_order, data_order
     try:
@@ -86,4 +89,5 @@ def _borrowed(job: Job, data_order: str) -> Iterator[None]:
         job.data_order = own_order
         for name, array in job.state().items():
             array[...] = state[name]
-        job.adopt()
+        if job.adopt().hex() != fingerprint:
+            raise PeerLostError("the state changed while it was set aside")

@@ -118,12 +118,12 @@ def save(world: ExactWorld, writers: Sequence[int], rescue: bool) -> Written:
     stuck = False
     chips, lineage, exported = world.roster.chips, world.lineage, None
     path = world.folder.checkpoint_path(lineage.attempt, lineage.step)
+    # The state's fingerprint may depend on the key.
+    facts = {"key": world.key.hex(), "run_name": world.spool.run, "hosts": world.roster.host_count}
     if world.rank in writers:
         try:
             shard = writers.index(world.rank)
-            exported = checkpoint.write_shard(
-                path, world.job, lineage, shard, len(writers), world.key
-            )
+            exported = checkpoint.write_shard(path, world.job, lineage, shard, len(writers), facts)
         except OSError as error:  # its reader will find it missing, and training goes on
             log.warning("cannot write %s: %s", path, error)
             stuck = world.rank == 0 or error.errno in (errno.ENOSPC, errno.EDQUOT)
@@ -135,9 +135,7 @@ def save(world: ExactWorld, writers: Sequence[int], rescue: bool) -> Written:
         elsewhere = (rank for rank in after if chips[rank].host != chips[writer].host)
         # With one host, the writer reads its own file. The judge never certifies that.
         if world.rank == next(elsewhere, writer):
-            expected = checkpoint.contents(
-                world.job.state(), lineage, shard, len(writers), world.key
-            )
+            expected = checkpoint.contents(world.job.state(), lineage, shard, len(writers), facts)
             for name, pieces in expected.items():
                 file = checkpoint.read_back(path / name, pieces)
                 file.writer_host, file.reader_host = chips[writer].host, world.chip.host

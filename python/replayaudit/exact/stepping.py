@@ -118,11 +118,11 @@ class Stepper:
         total_is_wrong = not inquest or inquest.finding.spoiled
         # Otherwise a chip that was fed a bad total would be blamed for its update.
         given = draft.update.total_checksum if total_is_wrong else draft.claimed
-        spoiled = self._agree(inquest, state, draft, given, reopened)
+        voted = self._agree(inquest, state, draft, given, reopened)
         if inquest and total_is_wrong and self._settings.on_error == "repair":
             self._commit(self._repair(inquest, gradient, draft.total), grade)
         else:
-            self._install(state, draft, grade, spoiled)
+            self._install(inquest, state, voted, draft, grade)
 
     def save_again_if_spoilt(self) -> None:
         """Call it wherever a new attempt may begin, before the committed state is replaced."""
@@ -217,7 +217,8 @@ class Stepper:
             self.world.advance(state.hex(), grade, draft.claimed, state)
         else:
             aside, inquest = self._set_aside(), self._open_inquest("replicas")
-            self._install(aside, draft, grade, self._agree(inquest, aside, draft, draft.claimed))
+            voted = self._agree(inquest, aside, draft, draft.claimed)
+            self._install(inquest, aside, voted, draft, grade)
 
     def _set_aside(self) -> Mapping[str, Array]:
         """Takes the next state out of the job, as replays and a rescue need the old one."""
@@ -232,8 +233,8 @@ class Stepper:
         draft: Draft,
         given: int,
         reopened: Sequence[Claim] = (),
-    ) -> bool:
-        """Makes `state` the majority's and ends the inquest. Returns whether the step is wrong.
+    ) -> bytes:
+        """Makes `state` the majority's and ends the inquest. Returns its digest.
 
         `given` is the checksum of the total that `state` was made from.
         """
@@ -250,13 +251,18 @@ class Stepper:
         world.side_channel.barrier()
         if inquest:
             self.manager.respond(inquest.finding, repairable=not inquest.finding.unresolved)
-        return not inquest or inquest.finding.spoiled
+        return voted
 
     def _install(
-        self, state: Mapping[str, Array], draft: Draft, grade: Grade, spoiled: bool
+        self,
+        inquest: ExactInquest | None,
+        state: Mapping[str, Array],
+        voted: bytes,
+        draft: Draft,
+        grade: Grade,
     ) -> None:
         """Commits a state that was set aside, after an inquest."""
-        world = self.world
+        world, spoiled = self.world, not inquest or inquest.finding.spoiled
         if spoiled:
             self.save_again_if_spoilt()  # the rescue
         if spoiled and self._settings.on_error == "repair":
@@ -266,6 +272,9 @@ class Stepper:
         for name, array in world.job.state().items():
             array[...] = state[name]
         adopted = world.job.adopt()  # the next tally compares it, as part of the lineage
+        # A rank may be lost before that tally, and this state is then handed to the others.
+        if digest(*(world.job.state()[name] for name in state)) != voted:
+            raise PeerLostError("the next state changed after the vote on it")
         world.advance(adopted.hex(), grade, draft.claimed, adopted)
 
     def _repair(self, inquest: ExactInquest, own: Gradient, total: Array) -> Draft:

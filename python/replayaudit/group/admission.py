@@ -28,10 +28,12 @@ log = logging.getLogger("replayaudit")
 def refusal_to_start(world: World, settings: Settings) -> str:
     """Returns why the job must not start, or "". All ranks call it, and get the same answer."""
     world.old_feedback = set(world.spool.feedback().named)
-    mine = _look_up(world, settings) if world.rank == 0 else None
-    serials, remark = json.loads(
+    mine = (*_look_up(world, settings), sorted(world.folder.repaired())) if world.rank == 0 else ()
+    serials, remark, repaired = json.loads(
         world.side_channel.all_reduce(json.dumps(mine).encode() if mine else b"")
     )
+    world.repaired = set(_in_job(world, repaired)).difference(serials)
+    world.bar_convicted()
     refusal = meet_named(world, settings, serials)
     return refusal and refusal + remark
 
@@ -95,7 +97,8 @@ def _look_up(world: World, settings: Settings) -> tuple[list[str], str]:
     if answer.get("stale", True) or cut_short:
         remark = ". The service did not confirm this, so a recent repair would not be known here"
         return _in_job(world, standing.union(known)), remark
-    world.folder.forget_convicted({v["serial"] for v in verdicts} - standing)
+    repaired = {v["id"]: v["serial"] for v in verdicts if v["serial"] not in standing}
+    world.folder.note_repaired(repaired)
     return _in_job(world, standing), ""
 
 

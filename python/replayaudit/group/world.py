@@ -55,6 +55,8 @@ class World:
     trains_on: tuple[Chip, ...] = ()
     #: The serials that this host's feedback listed at the start. Some may have been repaired.
     old_feedback: set[str] = field(default_factory=set)
+    #: The serials of chips that were repaired before the start. The same on every rank.
+    repaired: set[str] = field(default_factory=set)
     #: The serials of this job's chips that this rank has heard to be named since.
     newly_named: list[str] = field(default_factory=list)
     #: The open doubt of the last sample that failed. The same on every rank.
@@ -93,6 +95,13 @@ class World:
         lineage.digest = digest(lineage.digest, *evidence).hex()
         lineage.grade = min(lineage.grade, grade)
         lineage.state, lineage.step = state, self.step
+
+    def bar_convicted(self) -> None:
+        """Counts the chips that the lineage has convicted as named, but none that is repaired."""
+        convicted = self.lineage.convicted
+        convicted[:] = [serial for serial in convicted if serial not in self.repaired]
+        self.named.update(convicted)
+        self.named -= self.repaired
 
     def leave(self) -> None:
         """Waits until the evidence is on disk and no other rank needs this one, and disconnects."""

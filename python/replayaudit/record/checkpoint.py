@@ -42,15 +42,19 @@ class NewerFormatError(ValueError):
 
 
 def contents(
-    state: Mapping[str, Array], lineage: Lineage, shard: int, shards: int, key: bytes = b""
+    state: Mapping[str, Array],
+    lineage: Lineage,
+    shard: int,
+    shards: int,
+    facts: Mapping[str, Any] = {},
 ) -> dict[str, list[Array]]:
     """The files that the writer of `shard` must write, each as a list of pieces.
 
-    `key` is the run's key. The manifest records it, since the state's fingerprint may depend on it.
+    The manifest records `facts` too.
     """
     files = {shard_name(shard): _pieces(state, shard, shards)}
     if shard == 0:
-        text = manifest_text(lineage, arrays=_layout(state), shards=shards, key=key.hex())
+        text = manifest_text(lineage, arrays=_layout(state), shards=shards, **facts)
         files[MANIFEST] = [np.frombuffer(text, np.uint8)]
     return files
 
@@ -70,11 +74,11 @@ def export_shard(job: Job, step: int, shard: int, shards: int) -> list[Array]:
 
 
 def write_shard(
-    path: Path, job: Job, lineage: Lineage, shard: int, shards: int, key: bytes = b""
+    path: Path, job: Job, lineage: Lineage, shard: int, shards: int, facts: Mapping[str, Any] = {}
 ) -> list[Array]:
     """Returns the slices of the state, as the chip copied them out."""
     path.mkdir(exist_ok=True)
-    files = contents(job.state(), lineage, shard, shards, key)
+    files = contents(job.state(), lineage, shard, shards, facts)
     exported = files[shard_name(shard)] = export_shard(job, lineage.step, shard, shards)
     for name, pieces in files.items():
         write_file(path / name, *map(raw_bytes, pieces))

@@ -4,6 +4,7 @@ attempt-A-step-S/   checkpoints
 attempts/           one file for each attempt, so that no number is used twice
 launches/           the chips of each start of the job, and the last sample that they passed
 convicted           the chips that the run's inquests have convicted
+repairs             the verdicts whose chips the service has said are repaired
 ended               why the job ended, if some ranks may not have heard
 failed-saves/       the path of each framework's checkpoint that is incomplete or wrong
 withdrawn/          one empty file for each stretch of steps that a sample or a proof put in doubt
@@ -16,7 +17,7 @@ verifying           the path of the checkpoint that `replayaudit verify` is prov
 moves/              the hosts that have reported a checkpoint's move in mid-step
 origin, origin.report   the checkpoint that a framework's run began from, and its certificate
 inherited           the checkpoint last loaded, if another run's, and its unproved steps' chips
-resumed-from        the key of the other folder whose attempts this run's descend from
+resumed-from        the other folder whose attempts this run's descend from
 former-runs/        the runs that this folder was before it was moved, copied or renamed
 key, secret         random bytes, which are made once for the run
 """
@@ -32,7 +33,7 @@ import shutil
 import statistics
 import threading
 import time
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import quote
@@ -142,7 +143,10 @@ class RunFolder:
                 )
         if isinstance(old, dict) and old.get("run", run) != run and self.has_begun():
             (former := self.path / "former-runs").mkdir(exist_ok=True)
-            write_file(former / str(max(self._taken())), str(old["run"]).encode())
+            # If that attempt has a name already, the run of this label never began.
+            with contextlib.suppress(FileExistsError):
+                last = str(max(self._taken()))
+                write_file(former / last, str(old["run"]).encode(), replace=False)
         if new != old:
             write_file(label, json.dumps(new).encode())
         return new["run"], Membership(folder=folder, token=token)
@@ -188,10 +192,7 @@ class RunFolder:
         A lineage knows its attempts only by their numbers. Those of another folder's checkpoint
         must not be taken for the ones of earlier training here, which retention would then delete.
         """
-        theirs = read_manifest(path).get("key", "").encode()
-        with contextlib.suppress(OSError):  # An earlier release's manifest may lack it.
-            theirs = theirs or (path.parent / "key").read_bytes().hex().encode()
-        if theirs in (b"", self.key().hex().encode()) or same_place(path.parent, self.path):
+        if same_place(path.parent, self.path) or not (theirs := self._other_source(path)):
             return ""
         noted = _read_checked(self.path / "resumed-from")
         clash = noted not in (b"", theirs) or _attempts_of(read_lineage(path)) & set(self._taken())
@@ -240,9 +241,7 @@ class RunFolder:
 
     def full_name(self) -> str:
         """That of the run which `identify` last found here, or ""."""
-        with contextlib.suppress(ValueError, KeyError, TypeError):
-            return str(json.loads((self.path / "run.json").read_bytes())["run"])
-        return ""
+        return _name_in(self.path)
 
     def note_passed_sample(self, first_attempt: int, sample: Point) -> None:
         """Without this record, a failed sample only withdraws more checkpoints."""
@@ -281,8 +280,23 @@ class RunFolder:
     def note_convicted(self, serials: Collection[str]) -> None:
         self._set_convicted(self.convicted().union(serials))
 
-    def forget_convicted(self, serials: Collection[str]) -> None:
-        self._set_convicted(self.convicted().difference(serials))
+    def note_repaired(self, verdicts: Mapping[str, str]) -> None:
+        """Takes the serial of each repaired chip, by verdict. What came before no longer counts."""
+        known = self._repairs()
+        if new := {serial for verdict, serial in verdicts.items() if verdict not in known}:
+            links = self.accused_links()
+            rest = [x for x in links if new.isdisjoint((x.sender.serial, x.receiver.serial))]
+            try:
+                if rest != links:
+                    self._write_links(rest)
+                _write_checked(self.path / "repairs", json.dumps({**known, **verdicts}).encode())
+            except OSError as error:
+                log.warning("cannot note which chips are repaired: %s", error)
+        self._set_convicted(self.convicted().difference(verdicts.values()))
+
+    def repaired(self) -> set[str]:
+        """The serials of the chips that were repaired, and that the run has not convicted since."""
+        return set(self._repairs().values()) - self.convicted()
 
     def note_withdrawn(self, after: Point, last_attempt: int, dissent: Point | None = None) -> str:
         """Records that all checkpoints from a step to an attempt's end are withdrawn.
@@ -402,7 +416,7 @@ class RunFolder:
     def keep_accused_links(self, links: Sequence[Link]) -> None:
         """Saves the links that damaged a message, so that a restart does not forget them."""
         try:
-            _write_checked(self.path / "accused-links", CaseFile(links=links).SerializeToString())
+            self._write_links(links)
         except OSError as error:
             log.warning("a restart will forget which links are accused: %s", error)
 
@@ -496,6 +510,31 @@ class RunFolder:
         others = ((a, step) for a, step in self.checkpoints() if step > 0 and a not in attempts)
         return [point for point in others if unrelated(self.checkpoint_path(*point))]
 
+    def _other_source(self, path: Path) -> bytes:
+        """What tells the folder that wrote a checkpoint from this one, or b"" if nothing does.
+
+        An earlier release's manifest may not say. The folder that it lies in then counts.
+        """
+        manifest = read_manifest(path)
+        key = str(manifest.get("key", ""))
+        with contextlib.suppress(OSError):
+            key = key or (path.parent / "key").read_bytes().hex()
+        if key not in ("", self.key().hex()):
+            return key.encode()
+        # Folders can share a key: one may be a copy of the other, or have been given its key.
+        name, attempt = manifest.get("run_name"), read_lineage(path).attempt
+        with contextlib.suppress(OSError):
+            name = name or _name_in(path.parent)
+        formerly = (p for p in self.path.glob("former-runs/*") if p.name.isdigit())
+        own = {self.full_name(), *(p.read_text() for p in formerly if int(p.name) >= attempt)}
+        return str(name).encode() if name and name not in own else b""
+
+    def _repairs(self) -> dict[str, str]:
+        return dict(json.loads(_read_checked(self.path / "repairs") or b"{}"))
+
+    def _write_links(self, links: Sequence[Link]) -> None:
+        _write_checked(self.path / "accused-links", CaseFile(links=links).SerializeToString())
+
     def _notes(self, kind: str) -> dict[Path, str]:
         """With their names. A dissent's stays in its proof's folder if `verify` is killed."""
         notes = {each: each.name for each in self.path.glob(f"{kind}/*")}
@@ -558,6 +597,18 @@ def _identity(name: str, folder: str, secret: bytes) -> tuple[str, bytes]:
     token = hmac.digest(secret, f"service\0{name}\0{folder}".encode(), "sha256")
     run_id = hashlib.sha256(f"{name}\0{folder}\0".encode() + token).hexdigest()[:_ID_DIGITS]
     return f"{name}@{run_id}", token
+
+
+def _name_in(folder: Path) -> str:
+    with contextlib.suppress(ValueError, KeyError, TypeError):
+        return str(json.loads((folder / "run.json").read_bytes())["run"])
+    return ""
+
+
+def written_on_one_host(path: Path) -> bool:
+    """An earlier release's manifest does not say, but the folder that it lies in does."""
+    noted = path.parent / "attempts" / f"{read_lineage(path).attempt}.one-host"
+    return bool(read_manifest(path).get("hosts", 1 if noted.exists() else 0) == 1)
 
 
 def _joined(serials: Iterable[str]) -> bytes:

@@ -76,7 +76,7 @@ class Spool:
         self, folder: Path, run: str, chip: Chip, service: str, membership: Membership | None = None
     ) -> None:
         self._membership = membership
-        self._folder, self._run, self._chip, self._service = folder, run, chip, service
+        self._folder, self.run, self._chip, self._service = folder, run, chip, service
         self._claim_log = folder / "claims" / f"{run}.{chip.name.replace('/', '_')}.log"
         self._open_log: io.FileIO | None = None
         self._last_progress: Path | None = None
@@ -186,7 +186,7 @@ class Spool:
         A damaged file counts as empty until the agent's next call, when it is written again.
         """
         try:
-            raw = (self._folder / "runs" / f"{self._run}.json").read_bytes()
+            raw = (self._folder / "runs" / f"{self.run}.json").read_bytes()
             first_line, _, rest = raw.partition(b"\n")
             # Older agents write one line, with no checksum.
             if rest and first_line != b'{"crc32": %d,' % zlib.crc32(rest):
@@ -217,7 +217,7 @@ class Spool:
         attempts = [self.feedback().attempt]
         if self._asks_attempt and (service := self._service or self.agents_service()):
             self._asks_attempt, self.was_cut_off = False, True
-            command = [find_command(), "status", self._run, "--json", "--timeout", NODES_TIMEOUT]
+            command = [find_command(), "status", self.run, "--json", "--timeout", NODES_TIMEOUT]
             command += ["--service", service]
             with contextlib.suppress(OSError, ValueError, subprocess.TimeoutExpired):
                 done = subprocess.run(command, capture_output=True, timeout=COMMAND_TIMEOUT_S)
@@ -242,7 +242,7 @@ class Spool:
 
         Raises ValueError if that fails and the evidence could go elsewhere.
         """
-        note = self._folder / "services" / self._run
+        note = self._folder / "services" / self.run
         noted = ""
         try:
             with contextlib.suppress(FileNotFoundError, NotADirectoryError):
@@ -357,7 +357,7 @@ class Spool:
         sync: bool,
         in_reserve: bool = False,
     ) -> Path:
-        evidence.MergeFrom(Evidence(run=self._run, sender=self._chip, membership=self._membership))
+        evidence.MergeFrom(Evidence(run=self.run, sender=self._chip, membership=self._membership))
         evidence.dropped, evidence.format = self._dropped, formats.EVIDENCE
         body = evidence.SerializeToString()
         record = b"RAE%d" % formats.SPOOL + zlib.crc32(body).to_bytes(4, "little") + body

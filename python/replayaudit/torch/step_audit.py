@@ -369,7 +369,7 @@ class StepAudit:
         All ranks call it.
         """
         world, chip = self._world, self._world.chip
-        world.named.update(world.lineage.convicted)
+        world.bar_convicted()
         parts = world, self._state, self._settings, self._level, self._inner_mode
         since = StepLog(checkpoint, world.lineage.state, chip, self._setup)
         self._stepper = Stepper(*parts, since, self._proof)

@@ -271,8 +271,9 @@ def _write(
     other_bytes = int(world.side_channel.all_reduce(b"%020d" % other_bytes, max))
     slots = Slots(world.group.size, sums["first"], other_bytes)
     facts = {"digests": sums["digests"], "size_bytes": sums["size"] + slots.start(slots.ranks)}
+    whose = {"key": world.key.hex(), "run_name": world.spool.run}
     manifest = checkpoint.manifest_text(
-        world.lineage, ranks=slots.ranks, slots=slots[1:], key=world.key.hex(), **facts
+        world.lineage, ranks=slots.ranks, slots=slots[1:], **whose, **facts
     )
     with _warn_if_unwritable(path, errors):
         metadata.write(path, slots, rank, entries)
