@@ -97,6 +97,14 @@ func (q *query) resume(ctx context.Context, run string, accept pb.Grade, doubtfu
 	if exit := (exitError{}); errors.As(err, &exit) && exit.code == exitUnknownRun && client.HasCheckpoints(folder) {
 		err = exitError{exitFinding, fmt.Errorf("%s has checkpoints, but %w", folder, err)}
 	}
+	if err == nil && !answer.Stale {
+		list := func() (*api.CheckpointsResponse, error) {
+			return ask(ctx, q, apiconnect.AuditClient.Checkpoints, &api.CheckpointsRequest{Run: run})
+		}
+		if problem := client.CheckStepZero(folder, answer, list); problem != nil {
+			answer = &api.NewestCleanResponse{Lost: answer.Lost, Problem: problem.Error()}
+		}
+	}
 	return answer, verified, err
 }
 

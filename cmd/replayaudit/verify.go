@@ -18,6 +18,7 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/pb"
 	"github.com/replayaudit/replayaudit/internal/proof"
 	"github.com/replayaudit/replayaudit/internal/view"
@@ -180,15 +181,28 @@ func (v verifier) proveAndPrune(ctx context.Context, target *api.CheckpointStatu
 	return err
 }
 
-// isLast returns an error if the job has written a checkpoint after this one, which is not on offer.
+var errMayBeNewer = exitError{exitStale, errors.New("the service cannot tell which checkpoint is the newest now; 'replayaudit status' says why")}
+
+// isLast returns an error if the job may have written a checkpoint after this one, which is not on offer.
 func (v verifier) isLast(ctx context.Context, offered *api.CheckpointStatus) error {
 	all, err := listCheckpoints(ctx, v.q, v.run, mostListed)
-	for _, c := range all.GetCheckpoints() {
+	if err != nil {
+		return err
+	}
+	if all.Stale {
+		return errMayBeNewer
+	}
+	for _, c := range all.Checkpoints {
 		if c.Attempt >= offered.Attempt && c.Step > offered.Step {
 			return exitError{exitFinding, fmt.Errorf("%s is clean, but the run went on to %s, which cannot be proved: %s", describeStep(offered), describeStep(c), c.Problem)}
 		}
 	}
-	return err
+	for _, p := range client.Ungraded(cmp.Or(v.q.folder, v.folder(ctx)), all.Checkpoints) {
+		if p.Step > offered.Step {
+			return exitError{exitFinding, fmt.Errorf("%s is clean, but the run went on to step %d of attempt %d, which has no certificate yet", describeStep(offered), p.Step, p.Attempt)}
+		}
+	}
+	return nil
 }
 
 // look returns the run's folder and its checkpoints, if the service is up to date.
@@ -226,6 +240,9 @@ func (v *verifier) newest(ctx context.Context) (_ *api.CheckpointStatus, err err
 	offer, err := ask(ctx, v.q, apiconnect.AuditClient.NewestClean, &api.NewestCleanRequest{Run: v.run, Accept: pb.Grade_sampled, AcceptDoubtful: true})
 	if err != nil {
 		return nil, err
+	}
+	if offer.Stale {
+		return nil, errMayBeNewer
 	}
 	c := offer.Doubtful.GetNewest()
 	// A job can go back only to a clean checkpoint, so prove what came before a difference that stands.

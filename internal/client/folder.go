@@ -25,20 +25,6 @@ func HasCheckpoints(folder string) bool {
 	return false
 }
 
-// CheckpointAfter returns a checkpoint that a run's folder shows from after an attempt and step, or nil.
-func CheckpointAfter(folder string, attempt, step uint32) *pb.Point {
-	own, _ := os.ReadDir(folder)
-	trails, _ := os.ReadDir(filepath.Join(folder, "trails"))
-	for _, entry := range append(own, trails...) {
-		p := &pb.Point{}
-		_, err := fmt.Sscanf(entry.Name(), "attempt-%d-step-%d", &p.Attempt, &p.Step)
-		if err == nil && (p.Attempt > attempt || p.Attempt == attempt && p.Step > step) {
-			return p
-		}
-	}
-	return nil
-}
-
 // HeedingFolder wraps the service's NewestClean so that it heeds the doubts that the job has noted in folder.
 // Their cases may still be waiting in the hosts' spools. With acceptDoubtful, a checkpoint in doubt will do.
 func HeedingFolder(folder string, acceptDoubtful bool, ask func(*api.NewestCleanRequest) (*api.NewestCleanResponse, error),

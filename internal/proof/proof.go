@@ -204,7 +204,20 @@ func (f *Folder) End() {
 	}
 }
 
-// Prune deletes the copies that are older than the newest keep usable ones, unless keep is 0, and what failed
+// ledTo reports whether a checkpoint is known to descend from the state that a proof's folder is for.
+func (r Run) ledTo(n name, c *api.CheckpointStatus) bool {
+	attempt, step := c.Attempt, c.Step
+	for int(attempt) > n.attempt {
+		i := slices.IndexFunc(r.Checkpoints, func(c *api.CheckpointStatus) bool { return c.Attempt == attempt && c.ResumedFrom != nil })
+		if i < 0 || r.Checkpoints[i].ResumedFrom.Attempt >= attempt {
+			return false
+		}
+		attempt, step = r.Checkpoints[i].ResumedFrom.Attempt, r.Checkpoints[i].ResumedFrom.Step
+	}
+	return int(attempt) == n.attempt && int(step) >= n.step
+}
+
+// Prune deletes the copies that led to the newest keep usable ones and are older, unless keep is 0, and what failed
 // proofs have left.
 func (r Run) Prune(keep int) (err error) {
 	usable, graded := r.Usable(), r.graded()
@@ -217,7 +230,8 @@ func (r Run) Prune(keep int) (err error) {
 			continue
 		}
 		replaced := keep > 0 && len(kept) == keep &&
-			cmp.Or(cmp.Compare(n.attempt, int(kept[keep-1].Attempt)), cmp.Compare(n.step, int(kept[keep-1].Step))) <= 0
+			cmp.Or(cmp.Compare(n.attempt, int(kept[keep-1].Attempt)), cmp.Compare(n.step, int(kept[keep-1].Step))) <= 0 &&
+			slices.ContainsFunc(kept, func(c *api.CheckpointStatus) bool { return r.ledTo(n, c) })
 		if replaced || r.has(n, order) && !r.has(n, reported) && !slices.Contains(graded, n) {
 			_, failed := r.withdraw(n)
 			if failed == nil {

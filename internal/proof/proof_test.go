@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -66,6 +67,24 @@ func TestADamagedCopyIsNeitherAStartNorOneOfThoseKept(t *testing.T) {
 	expectFolders(t, r, name{1, 4, 1}, name{1, 8, 1})
 	if starts, _ := os.ReadFile(begin(t, r, 9).Lock.Name()); string(starts) != "attempt-1-step-4-verified\n" {
 		t.Errorf("a proof may begin at %q", starts)
+	}
+}
+
+func TestPruningSparesTheCopiesOfOtherTraining(t *testing.T) {
+	for from, want := range map[*pb.Point][]name{
+		nil:                   {{1, 4, 1}, {1, 8, 1}, {2, 6, 1}},
+		{Attempt: 1, Step: 4}: {{1, 8, 1}, {2, 6, 1}},
+	} {
+		r := &Run{Folder: t.TempDir()}
+		prove(t, r, 4)
+		prove(t, r, 8)
+		f, err := r.Begin(2, 6)
+		fixture.Must(t, errors.Join(err, os.WriteFile(filepath.Join(f.Path, reported), nil, 0o666)))
+		f.End()
+		c := &api.CheckpointStatus{Attempt: 2, Step: 6, Grade: pb.Grade_clean, Path: f.Path, Available: true, ResumedFrom: from}
+		r.Checkpoints = slices.Insert(r.Checkpoints, 0, c)
+		fixture.Must(t, r.Prune(1))
+		expectFolders(t, r, want...)
 	}
 }
 

@@ -45,6 +45,11 @@ func (s *server) NewestClean(ctx context.Context, request *api.NewestCleanReques
 		return nil, err
 	}
 	response.Stale, response.Doubtful = response.Stale || stale || s.mayMissEvidence(), r.doubtful(notesIn(request)...)
+	// A supervisor of release 0.3 asks thus, and takes an empty path for a run that has no checkpoint yet.
+	if c := response.Doubtful.GetNewest(); c != nil && response.Path == "" && !request.WithFiles && accept == pb.Grade_sampled {
+		response.Attempt, response.Step, response.Grade, response.Path = c.Attempt, c.Step, c.Grade, c.Path
+		response.Doubt, response.Withdrawn = c.Doubt, c.Withdrawn
+	}
 	return response, nil
 }
 

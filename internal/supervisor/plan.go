@@ -145,6 +145,11 @@ func (c Config) status(ctx context.Context) (*api.RunStatus, error) {
 	return status.Runs[0], nil
 }
 
+// checkpoints lists the run's newest checkpoints.
+func (c Config) checkpoints(ctx context.Context, run *api.RunStatus) (*api.CheckpointsResponse, error) {
+	return ask(ctx, c, apiconnect.AuditClient.Checkpoints, &api.CheckpointsRequest{Run: identity.Exact(run.FullName)})
+}
+
 // plan chooses the hosts and the checkpoint for the next start.
 func (c Config) plan(ctx context.Context) (s start, err error) {
 	good, err := c.goodHosts(ctx)
@@ -256,6 +261,9 @@ func (c Config) resumePoint(ctx context.Context) (*api.NewestCleanResponse, erro
 		if err == nil && answer.Path != "" && c.Folder == "" {
 			// The run was found by its bare name, which the service refuses if any host could have taken it.
 			_, err = ask(ctx, c, apiconnect.AuditClient.NewestClean, &api.NewestCleanRequest{Run: c.Run})
+		}
+		if err == nil {
+			err = client.CheckStepZero(folder, answer, func() (*api.CheckpointsResponse, error) { return c.checkpoints(ctx, status) })
 		}
 		if err != nil || answer.Available {
 			return answer, err

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/pb"
@@ -147,10 +148,8 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 	failure := j.stop(c.Grace)
 	c.Log.Info("the job has ended", "error", failure)
 	sleep(ctx, c.Settle)
-	for began := time.Now(); failure == nil && time.Since(began) < c.Grace; {
-		if now, _ := c.status(ctx); c.unheard(now) == nil || !sleep(ctx, pollPeriod) {
-			break
-		}
+	if failure == nil {
+		c.awaitLastGrade(ctx, before)
 	}
 	if c.Verify != nil && failure == nil {
 		if close(ended); reason != "" {
@@ -186,18 +185,26 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 	if err == nil && !c.hasHeard(before, status) {
 		return false, fmt.Errorf("the job ended, but none of its evidence reached this service; see 'replayaudit status %s'", cmp.Or(c.Folder, c.Run))
 	}
-	if p := c.unheard(status); p != nil {
-		return false, fmt.Errorf("the job ended, but this service has not heard of step %d of attempt %d, so it may be tainted; see 'replayaudit status %s'",
-			p.Step, p.Attempt, cmp.Or(c.Folder, c.Run))
+	if missing := cmp.Or(c.unheard(status), c.ungraded(ctx, before, status)); missing != nil {
+		return false, fmt.Errorf("the job ended, but %w, so it may be tainted; see 'replayaudit status %s'", missing, cmp.Or(c.Folder, c.Run))
 	}
 	<-verified
-	err = cmp.Or(err, unproved, c.doubtAbout(before, status))
+	err = cmp.Or(err, unproved, c.doubtAbout(ctx, before, status))
 	return err == nil, err
 }
 
 // doubtAbout says why the checkpoints of a job that has ended are not recommended, unless that is accepted.
-func (c Config) doubtAbout(before, now *api.RunStatus) error {
-	d := now.GetDoubtful()
+func (c Config) doubtAbout(ctx context.Context, before, now *api.RunStatus) error {
+	if now == nil {
+		return nil
+	}
+	answer, err := client.HeedingFolder(cmp.Or(c.Folder, now.Folder), false, func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
+		return ask(ctx, c, apiconnect.AuditClient.NewestClean, request)
+	})(&api.NewestCleanRequest{Run: identity.Exact(now.FullName), Accept: pb.Grade_sampled})
+	if err != nil {
+		return err
+	}
+	d := answer.Doubtful
 	if d == nil || now.FullName == before.GetFullName() && d.Newest.Attempt <= before.GetAttempt() {
 		return nil
 	}
@@ -219,13 +226,47 @@ func (c Config) hasHeard(before, now *api.RunStatus) bool {
 	return err == nil && identity.Look(folder).Attempt <= now.Attempt
 }
 
-// unheard returns a checkpoint of the run that is further on than all the evidence that its service has, or nil.
-func (c Config) unheard(now *api.RunStatus) *pb.Point {
-	folder := cmp.Or(c.Folder, now.GetFolder())
-	if now == nil || folder == "" {
+// awaitLastGrade gives the evidence of a job that has ended time to arrive. Once one host's has, the others' is
+// likely to follow.
+func (c Config) awaitLastGrade(ctx context.Context, before *api.RunStatus) {
+	const shortestWaitForOthers = 20 * time.Second
+	for began := time.Now(); ; {
+		now, _ := c.status(ctx)
+		limit := c.Grace
+		if c.unheard(now) == nil {
+			if limit = max(limit, shortestWaitForOthers); c.ungraded(ctx, before, now) == nil {
+				return
+			}
+		}
+		if time.Since(began) >= limit || !sleep(ctx, pollPeriod) {
+			return
+		}
+	}
+}
+
+// unheard returns an error if the run has a checkpoint that is further on than all the evidence that its service has.
+func (c Config) unheard(now *api.RunStatus) error {
+	if now == nil {
 		return nil
 	}
-	return client.CheckpointAfter(folder, now.Attempt, now.Step)
+	if later := client.CheckpointsAfter(cmp.Or(c.Folder, now.Folder), client.Point{Attempt: now.Attempt, Step: now.Step}); len(later) > 0 {
+		return fmt.Errorf("this service has not heard of step %d of attempt %d", later[0].Step, later[0].Attempt)
+	}
+	return nil
+}
+
+// ungraded returns an error if the job's last checkpoint has no grade yet. That takes several hosts' evidence.
+func (c Config) ungraded(ctx context.Context, before, now *api.RunStatus) error {
+	if now == nil {
+		return nil
+	}
+	listed, err := c.checkpoints(ctx, now)
+	for _, p := range client.Ungraded(cmp.Or(c.Folder, now.Folder), listed.GetCheckpoints()) {
+		if err == nil && (now.FullName != before.GetFullName() || p.Attempt > before.GetAttempt()) {
+			return fmt.Errorf("this service has too little evidence to grade step %d of attempt %d", p.Step, p.Attempt)
+		}
+	}
+	return err
 }
 
 func sleep(ctx context.Context, d time.Duration) bool {

@@ -1,0 +1,97 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/fixture"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// leave makes an empty folder in the run's, as a checkpoint or a note that the service has not heard of.
+func (c *cluster) leave(name string) {
+	fixture.Must(c.t, os.MkdirAll(filepath.Join(c.job("run").Membership.Folder, name), 0o777))
+}
+
+// superviseJob supervises a job that does only what train does, and checks how the supervisor ends.
+func (c *cluster) superviseJob(train func(), code int, text string) {
+	started, ended := filepath.Join(c.dir, "started"), filepath.Join(c.dir, "ended")
+	cmd := command("supervise", "run", "--hosts=h0", "--need=1", "--settle=0s", "--grace=0s", c.service[1:], "--",
+		"sh", "-c", `touch "$0"; until [ -e "$1" ]; do sleep 0.1; done`, started, ended)
+	var said strings.Builder
+	cmd.Stderr = &said
+	fixture.Must(c.t, cmd.Start())
+	defer kill(cmd)
+	defer os.WriteFile(ended, nil, 0o666)
+	fixture.Eventually(c.t, "the job starts", func() bool { _, err := os.Stat(started); return err == nil })
+	train()
+	fixture.Must(c.t, os.WriteFile(ended, nil, 0o666))
+	if _ = cmd.Wait(); cmd.ProcessState.ExitCode() != code || !strings.Contains(said.String(), text) {
+		c.t.Errorf("want exit %d and %q, got %d and %s", code, text, cmd.ProcessState.ExitCode(), &said)
+	}
+}
+
+func TestOneHostsReportOfTheLastCheckpointIsNoSuccess(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.superviseJob(func() {
+		c.certify("run", 10, pb.Grade_clean)
+		c.leave("attempt-1-step-20")
+		c.write(fixture.Reports("run", 20, pb.Grade_clean, fixture.Checkpoint(t, c.dir, 20))[0])
+		fixture.Eventually(t, "the service has heard of step 20", func() bool {
+			status, _ := client.Node(c.addresses[0]).Status(t.Context(), &api.StatusRequest{Run: "run"})
+			return len(status.GetRuns()) > 0 && status.Runs[0].Step == 20
+		})
+	}, exitFinding, "too little evidence to grade step 20")
+	expect(t, "verify run"+c.service+" -- true", exitFinding, "no certificate yet")
+}
+
+func TestNorIsAResultThatOnlyTheFolderPutsInDoubt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.superviseJob(func() {
+		c.certify("run", 10, pb.Grade_screened)
+		c.leave("doubtful/1-0-1")
+	}, exitFinding, "in doubt")
+}
+
+func TestVerifyCallsNoCheckpointTheNewestOnAStaleAnswer(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.certify("run", 10, pb.Grade_clean)
+	alone := c.leader(0)
+	expect(t, "verify run --service "+c.addresses[alone]+" -- true", 0, "clean already")
+	kill(c.nodes[(alone+1)%3])
+	kill(c.nodes[(alone+2)%3])
+	expect(t, "verify run --timeout 5s"+c.service+" -- true", exitStale)
+}
+
+// That is how a run looks after the ledger was restored from an early backup.
+func TestStepZeroIsNotGivenInPlaceOfCheckpointsThatTheServiceLacks(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	start := c.certify("run", 0, pb.Grade_clean)
+	for attempt := 1; attempt <= 2; attempt++ { // Each was killed at its first checkpoint.
+		c.leave(fmt.Sprintf("attempt-%d-step-4", attempt))
+		expect(t, "resume run"+c.service, 0, start.Path)
+	}
+	c.leave("attempt-2-step-80")
+	expect(t, "resume run"+c.service, exitFinding, "up to step 80")
+	expect(t, "supervise run --hosts h0 --need 1 --settle 0s"+c.service+" -- true", exitFinding, "up to step 80")
+}
+
+func TestASupervisorOfRelease03IsNotToldThatADoubtfulRunIsNew(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	paths := c.screenBetweenSamples()
+	c.failSample()
+	answer, err := client.Node(c.addresses[0]).NewestClean(t.Context(), &api.NewestCleanRequest{Run: "run", Accept: pb.Grade_sampled})
+	if fixture.Must(t, err); answer.Available || answer.Path != paths[50] {
+		t.Errorf("the answer is %v", answer)
+	}
+}

@@ -1,0 +1,70 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// A run's folder may have checkpoints whose evidence is still in the hosts' spools, or was lost with the ledger.
+
+// Point is the attempt and step of a checkpoint.
+type Point struct{ Attempt, Step uint32 }
+
+// Compare orders points by attempt, and then by step.
+func (p Point) Compare(q Point) int {
+	return cmp.Or(cmp.Compare(p.Attempt, q.Attempt), cmp.Compare(p.Step, q.Step))
+}
+
+// CheckpointsAfter returns the checkpoints that a run's folder shows from after a point, oldest first.
+func CheckpointsAfter(folder string, after Point) (points []Point) {
+	if folder == "" {
+		return nil
+	}
+	own, _ := os.ReadDir(folder)
+	trails, _ := os.ReadDir(filepath.Join(folder, "trails"))
+	for _, entry := range append(own, trails...) {
+		var p Point
+		if _, err := fmt.Sscanf(entry.Name(), "attempt-%d-step-%d", &p.Attempt, &p.Step); err == nil && p.Compare(after) > 0 {
+			points = append(points, p)
+		}
+	}
+	slices.SortFunc(points, Point.Compare)
+	return slices.Compact(points)
+}
+
+// Ungraded returns the checkpoints in a run's folder that come after all the listed ones with a final grade.
+func Ungraded(folder string, listed []*api.CheckpointStatus) []Point {
+	var newest Point
+	for _, c := range listed {
+		if p := (Point{c.Attempt, c.Step}); c.Grade != pb.Grade_pending && p.Compare(newest) > 0 {
+			newest = p
+		}
+	}
+	return CheckpointsAfter(folder, newest)
+}
+
+// CheckStepZero returns an error if an answer of step 0 would give up work that the service knows nothing of. One
+// such checkpoint is no sign of that: the job may have been killed as it wrote it.
+func CheckStepZero(folder string, answer *api.NewestCleanResponse, list func() (*api.CheckpointsResponse, error)) error {
+	if !answer.GetAvailable() || answer.Step > 0 {
+		return nil
+	}
+	listed, err := list()
+	if err != nil {
+		return err
+	}
+	later := slices.DeleteFunc(Ungraded(folder, listed.Checkpoints), func(p Point) bool { return p.Step == 0 })
+	// Restarts from step 0 may each have been killed at their first checkpoint.
+	if len(later) == 0 || !slices.ContainsFunc(later, func(p Point) bool { return p.Step != later[0].Step }) {
+		return nil
+	}
+	last := later[len(later)-1]
+	return fmt.Errorf("the service has certified nothing usable after step 0, but %s has checkpoints up to step %d of attempt %d. "+
+		"Let the hosts' agents deliver their evidence. If that is lost, as after a restore, give the job a path yourself", folder, last.Step, last.Attempt)
+}
