@@ -6,7 +6,7 @@
 
 **Cause.** The follower kept the three newest copies by attempt and step, whatever they descended from.
 
-**Fix.** It deletes a copy only if that led to one that it keeps.
+**Fix.** It deletes a copy only if that led to as many newer ones as it keeps.
 
 **Test.** `TestPruningSparesTheCopiesOfOtherTraining` in `internal/proof`.
 

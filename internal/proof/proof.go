@@ -217,21 +217,20 @@ func (r Run) ledTo(n name, c *api.CheckpointStatus) bool {
 	return int(attempt) == n.attempt && int(step) >= n.step
 }
 
-// Prune deletes the copies that led to the newest keep usable ones and are older, unless keep is 0, and what failed
-// proofs have left.
+// Prune deletes the copies that led to keep newer usable ones, unless keep is 0, and what failed proofs have left.
 func (r Run) Prune(keep int) (err error) {
 	usable, graded := r.Usable(), r.graded()
-	kept := usable
-	if keep > 0 {
-		kept = usable[:min(keep, len(usable))]
-	}
 	for _, n := range r.onDisk() {
-		if slices.ContainsFunc(kept, func(c *api.CheckpointStatus) bool { return nameOf(c) == n }) {
-			continue
+		heirs := 0
+		for _, c := range usable {
+			if nameOf(c) == n {
+				break
+			}
+			if r.ledTo(n, c) {
+				heirs++
+			}
 		}
-		replaced := keep > 0 && len(kept) == keep &&
-			cmp.Or(cmp.Compare(n.attempt, int(kept[keep-1].Attempt)), cmp.Compare(n.step, int(kept[keep-1].Step))) <= 0 &&
-			slices.ContainsFunc(kept, func(c *api.CheckpointStatus) bool { return r.ledTo(n, c) })
+		replaced := keep > 0 && heirs >= keep
 		if replaced || r.has(n, order) && !r.has(n, reported) && !slices.Contains(graded, n) {
 			_, failed := r.withdraw(n)
 			if failed == nil {

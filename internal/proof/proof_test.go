@@ -72,18 +72,19 @@ func TestADamagedCopyIsNeitherAStartNorOneOfThoseKept(t *testing.T) {
 
 func TestPruningSparesTheCopiesOfOtherTraining(t *testing.T) {
 	for from, want := range map[*pb.Point][]name{
-		nil:                   {{1, 4, 1}, {1, 8, 1}, {2, 6, 1}},
-		{Attempt: 1, Step: 4}: {{1, 8, 1}, {2, 6, 1}},
+		nil:                   {{1, 4, 1}, {1, 8, 1}, {2, 9, 1}},
+		{Attempt: 1, Step: 2}: {{1, 4, 1}, {1, 8, 1}, {2, 9, 1}},
+		{Attempt: 1, Step: 8}: {{1, 8, 1}, {2, 9, 1}},
 	} {
 		r := &Run{Folder: t.TempDir()}
 		prove(t, r, 4)
 		prove(t, r, 8)
-		f, err := r.Begin(2, 6)
+		f, err := r.Begin(2, 9)
 		fixture.Must(t, errors.Join(err, os.WriteFile(filepath.Join(f.Path, reported), nil, 0o666)))
 		f.End()
-		c := &api.CheckpointStatus{Attempt: 2, Step: 6, Grade: pb.Grade_clean, Path: f.Path, Available: true, ResumedFrom: from}
+		c := &api.CheckpointStatus{Attempt: 2, Step: 9, Grade: pb.Grade_clean, Path: f.Path, Available: true, ResumedFrom: from}
 		r.Checkpoints = slices.Insert(r.Checkpoints, 0, c)
-		fixture.Must(t, r.Prune(1))
+		fixture.Must(t, r.Prune(2))
 		expectFolders(t, r, want...)
 	}
 }
