@@ -13,6 +13,4 @@ An origin in doubt puts that step in doubt in the new run, until either run prov
 
 **Cost.** A new field in a launch, which older nodes ignore. Each answer about such a run, and each refresh of its pins, looks through the other run's checkpoints. A run keeps its first 1,024 origins.
 
-**Still open.** Runs with different services, as one-machine runs have by default. Neither ledger has the other's entries, and a one-machine run's service is up only while something asks it.
-Each answer would have to start or reach the other service, and refuse without it, so a run could not restart once the old one's folder was deleted.
-`test_even_if_each_has_a_service_of_its_own` in `tests/torch/test_named_chips.py` is an expected failure.
+**Since.** That left out runs with different services. [Another fix](bug-a-later-doubt-does-not-reach-another-service.md) covers them.

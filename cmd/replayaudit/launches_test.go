@@ -2,6 +2,8 @@ package main
 
 import (
 	"crypto/sha256"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -202,4 +204,39 @@ func TestEveryNodeSaysTheSameOfARunWithSeveralOrigins(t *testing.T) {
 	offers("first", 10)
 	c.certify("first", 30, pb.Grade_clean)
 	offers("third", 45)
+}
+
+func TestAnOriginOfAnotherServiceIsFollowedByItsFolderOrElseInDoubt(t *testing.T) {
+	t.Parallel()
+	c, folder := startCluster(t, 1), t.TempDir()
+	write := func(name string) {
+		fixture.Must(t, os.MkdirAll(filepath.Dir(filepath.Join(folder, name)), 0o700))
+		fixture.Must(t, os.WriteFile(filepath.Join(folder, name), []byte("k"), 0o600))
+	}
+	for run, grade := range map[string]pb.Grade{"heir": pb.Grade_screened, "of-clean": pb.Grade_clean} {
+		reports := fixture.Reports(run, 30, pb.Grade_screened, fixture.Checkpoint(t, c.job(run).Membership.Folder, 30))
+		at, lineage := &pb.Point{Attempt: 1, Step: 20}, reports[0].GetReport().Lineage
+		lineage.Attempt, lineage.Ancestors = 2, []*pb.Point{at}
+		for _, e := range reports {
+			e.Launch = &pb.Launch{FirstAttempt: 2, Origin: &pb.Origin{Run: "elsewhere", Lineage: lineageAt(20, grade), At: at, Folder: folder, Key: "6b"}}
+		}
+		c.write(reports...)
+	}
+	c.drain()
+	expect(t, "resume of-clean"+c.service, 0)
+	expect(t, "resume heir"+c.service, exitFinding, "no longer seen")
+	write("key")
+	expect(t, "resume heir"+c.service, exitFinding, "cannot follow")
+	write("service/spools/h0")
+	write("withdrawn/1-20-1") // about later steps
+	expect(t, "resume heir"+c.service, 0)
+	write("withdrawn/1-19-1")
+	write("attempt-1-step-10-verified/proved")
+	write("attempt-1-step-20-verified/taken")
+	write("attempt-1-step-25-verified/proved") // a framework's, which only passes step 20
+	expect(t, "resume heir"+c.service, exitFinding, "no longer trusts")
+	write("attempt-1-step-20-verified-2/proved")
+	expect(t, "resume heir"+c.service, 0)
+	fixture.Must(t, os.RemoveAll(filepath.Join(folder, "service")))
+	expect(t, "resume heir"+c.service, 0)
 }

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/notes"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -36,44 +36,19 @@ func HeedingFolder(folder string, acceptDoubtful bool, ask func(*api.NewestClean
 	}
 }
 
-func notesIn(folder, kind string) (notes []*api.NotedDoubt) {
+func notesIn(folder, kind string) (noted []*api.NotedDoubt) {
 	if folder == "" {
 		return nil
 	}
-	var names []string
-	if kind == "withdrawn" { // First, as they move from there to the others.
-		names = dissentsIn(folder)
-	}
-	entries, _ := os.ReadDir(filepath.Join(folder, kind))
-	for _, entry := range entries {
-		names = append(names, entry.Name())
-	}
-	for _, name := range names {
-		n := &api.NotedDoubt{After: &pb.Point{}, Withdrawn: kind == "withdrawn"}
-		if _, err := fmt.Sscanf(name, "%d-%d-%d", &n.After.Attempt, &n.After.Step, &n.LastAttempt); err != nil {
-			continue
-		}
-		if len(notes) < api.MaxUnusable/2 {
-			notes = append(notes, n)
+	doubts, _ := notes.Doubts(folder, kind)
+	for _, d := range doubts {
+		n := &api.NotedDoubt{After: d.After, LastAttempt: d.LastAttempt, Withdrawn: kind == "withdrawn"}
+		if len(noted) < api.MaxUnusable/2 {
+			noted = append(noted, n)
 		} else { // To join them only widens the doubt.
-			all := notes[0]
+			all := noted[0]
 			all.After, all.LastAttempt = &pb.Point{Attempt: min(all.After.Attempt, n.After.Attempt)}, max(all.LastAttempt, n.LastAttempt)
 		}
 	}
-	return notes
-}
-
-// dissentsIn returns the names of the notes that are still in the folders of internal/proof. 'replayaudit verify'
-// may be killed before it has passed one on.
-func dissentsIn(folder string) (names []string) {
-	entries, _ := os.ReadDir(folder)
-	for _, entry := range entries {
-		if !strings.Contains(entry.Name(), "-verified") {
-			continue
-		}
-		if name, err := os.ReadFile(filepath.Join(folder, entry.Name(), "dissent")); err == nil {
-			names = append(names, string(name))
-		}
-	}
-	return names
+	return noted
 }

@@ -17,7 +17,11 @@ import (
 // while it is in doubt there, so are its steps here. The ledger has only the origin: each node works out the rest.
 
 // Mark is what a run holds against one of its states. The zero value means nothing.
-type Mark struct{ Doubted, Disputed bool }
+type Mark struct {
+	Doubted, Disputed bool
+	// Why ends the reason, if that is not that run's own distrust.
+	Why string
+}
 
 type origin struct {
 	*pb.Origin
@@ -25,7 +29,8 @@ type origin struct {
 }
 
 func (o origin) reason() string {
-	return fmt.Sprintf("it descends from %s of run %q, which that run no longer trusts", pointOf(o.Lineage), identity.Name(o.Run))
+	return fmt.Sprintf("it descends from %s of run %q, %s", pointOf(o.Lineage), identity.Name(o.Run),
+		cmp.Or(o.mark.Why, "which that run no longer trusts"))
 }
 
 func validateOrigin(o *pb.Origin) error {
@@ -35,7 +40,10 @@ func validateOrigin(o *pb.Origin) error {
 	if o.At.GetStep() == 0 || o.Lineage == nil || len(o.Lineage.Ancestors) > maxAncestors {
 		return errors.New("an origin must have a step and a lineage")
 	}
-	return checkLength("an origin's run and state", o.Run, o.Lineage.State)
+	if len(o.Folder) > maxTextBytes {
+		return fmt.Errorf("an origin's folder may have at most %d bytes", maxTextBytes)
+	}
+	return checkLength("an origin's run, key and state", o.Run, o.Key, o.Lineage.State)
 }
 
 // essentials leaves out what no mark depends on, since a host could make that large.
@@ -46,7 +54,7 @@ func essentials(o *pb.Origin) *pb.Origin {
 	for _, p := range l.Ancestors {
 		kept.Ancestors = append(kept.Ancestors, plain(p))
 	}
-	return &pb.Origin{Run: o.Run, Lineage: kept, At: plain(o.At)}
+	return &pb.Origin{Run: o.Run, Lineage: kept, At: plain(o.At), Folder: o.Folder, Key: o.Key}
 }
 
 func (ls *launches) isNewOrigin(o *pb.Origin) bool {

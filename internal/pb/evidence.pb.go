@@ -457,7 +457,11 @@ type Origin struct {
 	Run     string   `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
 	Lineage *Lineage `protobuf:"bytes,2,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The same state, as this run's lineages list it.
-	At            *Point `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
+	At *Point `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
+	// That run's folder, and the `key` in it in hexadecimal, for a service that does not know the run.
+	// Both are empty if the folder has become this run's own.
+	Folder        string `protobuf:"bytes,4,opt,name=folder,proto3" json:"folder,omitempty"`
+	Key           string `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -511,6 +515,20 @@ func (x *Origin) GetAt() *Point {
 		return x.At
 	}
 	return nil
+}
+
+func (x *Origin) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
+func (x *Origin) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
 }
 
 // Membership shows that a host takes part in a run. The run's ID is the first 12 bytes, in
@@ -1869,11 +1887,13 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\rfirst_attempt\x18\x01 \x01(\rR\ffirstAttempt\x12\x14\n" +
 	"\x05chips\x18\x02 \x01(\fR\x05chips\x12\x17\n" +
 	"\abegan_s\x18\x03 \x01(\x01R\x06beganS\x12+\n" +
-	"\x06origin\x18\x04 \x01(\v2\x13.replayaudit.OriginR\x06origin\"n\n" +
+	"\x06origin\x18\x04 \x01(\v2\x13.replayaudit.OriginR\x06origin\"\x98\x01\n" +
 	"\x06Origin\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12.\n" +
 	"\alineage\x18\x02 \x01(\v2\x14.replayaudit.LineageR\alineage\x12\"\n" +
-	"\x02at\x18\x03 \x01(\v2\x12.replayaudit.PointR\x02at\":\n" +
+	"\x02at\x18\x03 \x01(\v2\x12.replayaudit.PointR\x02at\x12\x16\n" +
+	"\x06folder\x18\x04 \x01(\tR\x06folder\x12\x10\n" +
+	"\x03key\x18\x05 \x01(\tR\x03key\":\n" +
 	"\n" +
 	"Membership\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x14\n" +

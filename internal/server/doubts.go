@@ -54,52 +54,6 @@ func (r *run) doubtful(noted ...judge.Note) *api.Doubtful {
 	return shown
 }
 
-// inherit tells runs' judges what other runs now hold against the checkpoints that they began from.
-func (s *server) inherit(runs ...*run) {
-	round, seen := s.inheritRounds.Add(1), map[*run]bool{}
-	for _, r := range runs {
-		s.inheritOnce(r, round, seen)
-	}
-}
-
-func (r *run) origins() []*pb.Origin {
-	r.entries.RLock()
-	defer r.entries.RUnlock()
-	return r.judge.Origins()
-}
-
-// inheritOnce begins with the oldest runs, and never holds the locks of two.
-func (s *server) inheritOnce(r *run, round uint64, seen map[*run]bool) {
-	origins := r.origins()
-	if seen[r] || len(origins) == 0 {
-		return
-	}
-	seen[r] = true
-	states, found := map[string][]*pb.Lineage{}, map[string][]judge.Mark{}
-	for _, o := range origins {
-		states[o.Run] = append(states[o.Run], o.Lineage)
-	}
-	marks := make([]judge.Mark, len(origins))
-	for i, o := range origins {
-		if _, asked := found[o.Run]; !asked {
-			found[o.Run] = make([]judge.Mark, len(states[o.Run]))
-			if other := s.findRun(o.Run); other != nil && other != r {
-				s.inheritOnce(other, round, seen)
-				other.entries.RLock()
-				found[o.Run] = other.judge.MarksOn(states[o.Run])
-				other.entries.RUnlock()
-			}
-		}
-		marks[i], found[o.Run] = found[o.Run][0], found[o.Run][1:]
-	}
-	r.entries.Lock()
-	defer r.entries.Unlock()
-	if round > r.inheritRound { // An older look must not replace a newer one.
-		r.inheritRound = round
-		r.judge.Inherit(marks)
-	}
-}
-
 // inDoubt is doubtful, in the judge's terms.
 func (r *run) inDoubt(noted ...judge.Note) judge.Doubtful {
 	r.entries.RLock()

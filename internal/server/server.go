@@ -37,6 +37,8 @@ type Config struct {
 	Listen string
 	// AcceptBareNames accepts evidence for runs that have no ID, as a node without TLS always does.
 	AcceptBareNames bool
+	// OfOneRun says that this is a run's own service, which lies in its folder.
+	OfOneRun bool
 	// Hooks are told of every verdict by the leader.
 	Hooks []hook.Hook
 	// SilentAfter is how long a run may go unheard before it counts as silent. Zero means the default.
@@ -58,6 +60,7 @@ type server struct {
 	repairs     stream[*api.Repair]
 	revocations revocations
 	looks       singleflight.Group // shares concurrent looks at a run's folder
+	noteLooks   singleflight.Group // likewise at its notes
 	forwards    forwardLimiter
 	decoder     decoder
 

@@ -6,6 +6,7 @@ These jobs run on one machine, so they have a service of their own, except under
 import json
 import os
 import shlex
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -257,7 +258,6 @@ def test_a_lone_suspect_of_later_steps_puts_the_heir_in_doubt_too(start, offer):
     assert "no longer trusts" in offer("heir", "--accept-doubtful")["doubt"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="services do not ask each other")
 def test_even_if_each_has_a_service_of_its_own(tmp_path):
     (first := tmp_path / "first").mkdir()
     train(first, hosts="one", steps=4)
@@ -265,3 +265,43 @@ def test_even_if_each_has_a_service_of_its_own(tmp_path):
     if heir != ("", [5, 6]) or not train(first, fault(5, "one1"), hosts="one")[0]:
         raise RuntimeError("the runs did not train as planned")
     assert not ask("resume", tmp_path)["available"]
+
+
+def test_it_reaches_their_heirs_too_until_the_first_run_is_proved(tmp_path):
+    first, second, third = (tmp_path / name for name in ("first", "second", "third"))
+    for each in first, second, third:
+        each.mkdir()
+    train(first, steps=2)
+    origin = ask("resume", first)["path"]
+    assert train(second, hosts="a", steps=4, resume=origin) == ("", [3, 4])
+    assert train(second, hosts="a") == ("", [5, 6])
+    assert train(third, hosts="b", steps=8, resume=ask("resume", second)["path"]) == ("", [7, 8])
+    assert ask("resume", third)["step"] == 8
+
+    assert "h1" in train(first, fault(3))[0]
+    assert "DOUBTFUL" in command("status", third / "run").stdout
+    refusal, done = train(third, hosts="b", steps=10)
+    assert "no longer trusts" in refusal and not done
+    assert not train(first, hosts="v", verify=origin)[0]
+    assert ask("resume", third)["step"] == 8
+
+
+def test_an_unproved_origin_is_in_doubt_while_its_folder_is_gone(tmp_path):
+    (first := tmp_path / "first").mkdir()
+    train(first, steps=2)
+    assert train(tmp_path, hosts="a", steps=4, resume=ask("resume", first)["path"]) == ("", [3, 4])
+    first.rename(tmp_path / "moved")
+    assert str(first / "run") in ask("resume", tmp_path, "--accept-doubtful")["doubt"]
+    first.symlink_to(tmp_path / "moved")
+    assert ask("resume", tmp_path)["step"] == 4
+
+
+def test_a_copy_of_a_run_learns_what_is_found_in_the_original(tmp_path):
+    first, copy = tmp_path / "first", tmp_path / "copy"
+    first.mkdir()
+    train(first, steps=2)
+    shutil.copytree(first, copy, symlinks=True)
+    assert train(copy, hosts="a", steps=4, resume=copy / "run/attempt-1-step-2") == ("", [3, 4])
+    assert ask("resume", copy)["step"] == 4
+    assert "h1" in train(first, fault(3))[0]
+    assert not ask("resume", copy)["available"]

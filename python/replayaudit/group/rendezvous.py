@@ -192,6 +192,8 @@ def _launch_of(world: World) -> Launch:
     if world.lineage.step and (origin := world.folder.inherited().origin).run:
         origin.at.attempt, origin.at.step = points_of(world.lineage)[0]
         launch.origin.CopyFrom(origin)
+        if world.rank == 0:
+            world.folder.note_heir_of(origin)
     return launch
 
 

@@ -17,6 +17,7 @@ verifying           the path of the checkpoint that `replayaudit verify` is prov
 moves/              the hosts that have reported a checkpoint's move in mid-step
 origin, origin.report   the checkpoint that a framework's run began from, and its certificate
 inherited           the checkpoint last loaded, if another run's, and its unproved steps' chips
+origins/            each such checkpoint, for the services of the runs that begin from this one
 resumed-from        the other folder whose attempts this run's descend from
 former-runs/        the runs that this folder was before it was moved, copied or renamed
 key, secret         random bytes, which are made once for the run
@@ -49,6 +50,7 @@ from replayaudit.evidence_pb2 import (
     Lineage,
     Link,
     Membership,
+    Origin,
     Point,
     Report,
     Work,
@@ -147,19 +149,30 @@ class RunFolder:
             with contextlib.suppress(FileExistsError):
                 last = str(max(self._taken()))
                 write_file(former / last, str(old["run"]).encode(), replace=False)
+                write_file(former / f"{last}.folder", os.fsencode(old.get("folder", "")))
         if new != old:
             write_file(label, json.dumps(new).encode())
         return new["run"], Membership(folder=folder, token=token)
 
     def former_run(self, attempt: int) -> str:
         """The full name that the run had in an attempt, or "" if this folder still leads to it."""
-        lasts = (int(p.name) for p in self.path.glob("former-runs/*") if p.name.isdigit())
-        if last := min((each for each in lasts if each >= attempt), default=0):
+        if last := self._former_end(attempt):
             return (self.path / "former-runs" / str(last)).read_text()
         with contextlib.suppress(ValueError, KeyError, TypeError):
             label = json.loads((self.path / "run.json").read_bytes())
             return "" if same_place(label["folder"], self.path) else str(label["run"])
         return ""
+
+    def original(self, attempt: int) -> Path | None:
+        """The folder that had an attempt, if this one is a copy of it and it is still there."""
+        with contextlib.suppress(OSError, ValueError, KeyError, TypeError):
+            if last := self._former_end(attempt):
+                place = os.fsdecode((self.path / "former-runs" / f"{last}.folder").read_bytes())
+            else:
+                place = json.loads((self.path / "run.json").read_bytes())["folder"]
+            if Path(place, "key").read_bytes() == self.key() and not same_place(place, self.path):
+                return Path(place)
+        return None
 
     def new_attempt(self, data_order: str = "", after: int = 0, confirmed: bool = False) -> int:
         """Reserves and returns a number that no attempt of this run has had.
@@ -238,6 +251,12 @@ class RunFolder:
 
     def inherited(self) -> Inherited:
         return Inherited.FromString(_read_checked(self.path / "inherited"))
+
+    def note_heir_of(self, origin: Origin) -> None:
+        """Keeps what `inherited` forgets at the next start. internal/notes reads it."""
+        body = origin.SerializeToString(deterministic=True)
+        (folder := self.path / "origins").mkdir(exist_ok=True)
+        write_file(folder / f"{digest(body).hex()}.origin", body)
 
     def full_name(self) -> str:
         """That of the run which `identify` last found here, or ""."""
@@ -534,6 +553,13 @@ class RunFolder:
 
     def _write_links(self, links: Sequence[Link]) -> None:
         _write_checked(self.path / "accused-links", CaseFile(links=links).SerializeToString())
+
+    def _former_ends(self) -> list[int]:
+        """The last attempt of each run that this folder was before."""
+        return [int(p.name) for p in self.path.glob("former-runs/*") if p.name.isdigit()]
+
+    def _former_end(self, attempt: int) -> int:
+        return min((each for each in self._former_ends() if each >= attempt), default=0)
 
     def _notes(self, kind: str) -> dict[Path, str]:
         """With their names. A dissent's stays in its proof's folder if `verify` is killed."""

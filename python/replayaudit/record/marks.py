@@ -1,7 +1,7 @@
 """Finds what another run holds against one of its checkpoints, before a new run begins from it.
 
 A manifest cannot say what was found out after it was written. That is in the other run's folder and
-in its part of the ledger. Only a new run with the same service learns of what is found out later.
+in its part of the ledger. The new run's service is told where to look for what is found out later.
 """
 
 import contextlib
@@ -63,8 +63,8 @@ def _look_up(notes: Path, own: RunFolder, service: str) -> tuple[str, Launch]:
         return "", Launch()  # Its manifest says all.
     if not (folder := _folder_of(notes, manifest, own)):
         return "", Launch()
-    run = folder.former_run(lineage.attempt)
-    if not run and same_place(folder.path, own.path):
+    run, is_own = folder.former_run(lineage.attempt), same_place(folder.path, own.path)
+    if is_own and not run:
         return "", Launch()  # The service knows what descends from it.
     if lineage.grade != Grade.clean and any(map(folder.is_withdrawn, points_of(lineage))):
         return "it is withdrawn, since a sample or a proof failed", Launch()
@@ -73,8 +73,10 @@ def _look_up(notes: Path, own: RunFolder, service: str) -> tuple[str, Launch]:
     listed = _listed(run or str(folder.path), service)
     mark = _listed_mark(listed, notes, lineage) or noted_doubt(folder, lineage, listed)
     chips = folder.chip_ids(attempt for attempt, _ in _unproved(lineage, listed))
-    name = run or folder.full_name()
-    return mark, Launch(chips=chips, origin=Origin(run=name, lineage=lineage) if name else None)
+    origin = Origin(run=run or folder.full_name(), lineage=lineage)
+    if place := folder.original(lineage.attempt) or (None if is_own else folder.path):
+        origin.folder, origin.key = str(place), folder.key().hex()
+    return mark, Launch(chips=chips, origin=origin if origin.run else None)
 
 
 def points_of(lineage: Lineage) -> list[tuple[int, int]]:

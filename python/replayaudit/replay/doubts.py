@@ -37,7 +37,8 @@ def doubt_faulty(world: World, case: CaseFile, convicted: Sequence[Chip]) -> Non
     case.doubts.extend(doubts_about(world, case.work, others, by_sample=False))
     if lone and world.rank == 0:
         world.folder.note_suspect(case.suspects[0].host)
-    if faulty and world.rank == 0 and _has_unproved_steps(world):
+    # Earlier training may have unproved steps even if this has none. A verifier trains nothing.
+    if faulty and world.rank == 0 and (world.folder.keeps_claims or _has_unproved_steps(world)):
         doubts = _look_up(world, case.work, faulty, by_sample=False)
         world.folder.note_doubtful(min(doubt.first_attempt for doubt in doubts), case.work.attempt)
 

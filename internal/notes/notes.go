@@ -1,0 +1,198 @@
+// Package notes reads what jobs and verifiers note in a run's folder, for those who cannot rely on its ledger:
+// the ledger may not have heard yet, or be another service's. python/replayaudit/record/folder.py writes them.
+package notes
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+const maxFileBytes = 1 << 16
+
+// Doubt is about the steps that follow After, up to the end of an attempt.
+type Doubt struct {
+	After       *pb.Point
+	LastAttempt uint32
+	// Dissent says that a verifier noted it. A proof deletes such a note, and no other.
+	Dissent bool
+}
+
+// Doubts returns the notes of a kind, "doubtful" or "withdrawn". With an error there may be more.
+func Doubts(folder, kind string) (doubts []Doubt, err error) {
+	var dissents []string
+	if kind == "withdrawn" { // First, as they move from there to the others.
+		dissents = dissentsIn(folder)
+	}
+	names, err := list(folder, kind)
+	for _, name := range append(dissents, names...) {
+		d := Doubt{After: &pb.Point{}, Dissent: strings.Contains(name, "-at-")}
+		if _, err := fmt.Sscanf(name, "%d-%d-%d", &d.After.Attempt, &d.After.Step, &d.LastAttempt); err == nil {
+			doubts = append(doubts, d)
+		}
+	}
+	return doubts, err
+}
+
+// dissentsIn returns the names of the notes that are still in the folders of internal/proof. 'replayaudit verify'
+// may be killed before it has passed one on.
+func dissentsIn(folder string) (names []string) {
+	all, _ := list(folder)
+	for _, each := range all {
+		if !strings.Contains(each, "-verified") {
+			continue
+		}
+		if name, err := read(folder, each, "dissent"); err == nil {
+			names = append(names, string(name))
+		}
+	}
+	return names
+}
+
+// Folder is what a run's folder says of that run's states.
+type Folder struct {
+	// OwnService says that the run has one. No other run's naming reaches that, so the notes have all its doubts.
+	OwnService bool
+	doubts     []Doubt
+	proofs     []proof
+	origins    []*pb.Origin
+}
+
+type proof struct {
+	attempt, step uint32
+	// A framework's proof does not speak for the checkpoints that it only passes.
+	ofFramework bool
+}
+
+// Read returns nil unless the folder has this key, and all of it can be read.
+func Read(folder, key string) *Folder {
+	if found, err := read(folder, "key"); err != nil || hex.EncodeToString(found) != key {
+		return nil
+	}
+	doubtful, err1 := Doubts(folder, "doubtful")
+	withdrawn, err2 := Doubts(folder, "withdrawn")
+	origins, err3 := originsIn(folder)
+	if errors.Join(err1, err2, err3) != nil {
+		return nil
+	}
+	return &Folder{exists(folder, "service", "spools"), append(doubtful, withdrawn...), proofsIn(folder), origins}
+}
+
+func proofsIn(folder string) (proofs []proof) {
+	all, _ := list(folder)
+	for _, name := range all {
+		var p proof
+		if _, err := fmt.Sscanf(name, "attempt-%d-step-%d-verified", &p.attempt, &p.step); err == nil && exists(folder, name, "proved") {
+			p.ofFramework = !exists(folder, name, "manifest.json")
+			proofs = append(proofs, p)
+		}
+	}
+	return proofs
+}
+
+func originsIn(folder string) (origins []*pb.Origin, err error) {
+	names, err := list(folder, "origins")
+	for _, name := range names {
+		if filepath.Ext(name) != ".origin" {
+			continue
+		}
+		o := &pb.Origin{}
+		data, err := read(folder, "origins", name)
+		if err := errors.Join(err, proto.Unmarshal(data, o)); err != nil || o.Lineage == nil {
+			return nil, fmt.Errorf("%s is damaged", name)
+		}
+		origins = append(origins, o)
+	}
+	return origins, err
+}
+
+// Against tells whether a state has unproved steps, whether a note is about those, and which other runs'
+// checkpoints led to them.
+func (f *Folder) Against(l *pb.Lineage) (unproved, doubted bool, origins []*pb.Origin) {
+	steps := f.unproved(l)
+	for _, last := range steps {
+		doubted = doubted || slices.ContainsFunc(f.doubts, func(d Doubt) bool { return d.reaches(last) })
+	}
+	for _, o := range f.origins {
+		if slices.ContainsFunc(steps, func(last stretch) bool { return last.holds(o.At) }) {
+			origins = append(origins, o)
+		}
+	}
+	return len(steps) > 0, doubted, origins
+}
+
+// stretch is the steps of some attempts, up to a last one.
+type stretch struct{ firstAttempt, attempt, step uint32 }
+
+func (s stretch) holds(p *pb.Point) bool {
+	return s.firstAttempt <= p.GetAttempt() && (p.GetAttempt() < s.attempt || p.GetAttempt() == s.attempt && p.GetStep() <= s.step)
+}
+
+// reaches lets a dissent reach back to the first step. A second verifier may have confirmed it, which makes a
+// lone suspect, and only the ledger has that.
+func (d Doubt) reaches(s stretch) bool {
+	return s.firstAttempt <= d.LastAttempt && (d.Dissent || d.After.Attempt < s.attempt || d.After.Attempt == s.attempt && d.After.Step < s.step)
+}
+
+// unproved returns the steps that led to a state since the last proof.
+func (f *Folder) unproved(l *pb.Lineage) (steps []stretch) {
+	resumedAt := uint32(0)
+	for i, last := range append(slices.Clone(l.Ancestors), &pb.Point{Attempt: l.Attempt, Step: l.Step}) {
+		s := stretch{last.Attempt, last.Attempt, last.Step}
+		if i == 0 && l.FirstAttempt > 0 { // It stands for the attempts that the lineage no longer lists.
+			s.firstAttempt = l.FirstAttempt
+		}
+		for _, p := range f.proofs {
+			if p.attempt == last.Attempt && (p.step <= last.Step || !p.ofFramework) {
+				steps, resumedAt = nil, max(resumedAt, p.step)
+			}
+		}
+		if last.Step > resumedAt {
+			steps = append(steps, s)
+		}
+		resumedAt = last.Step
+	}
+	return steps
+}
+
+// list returns the names in a folder, which need not exist.
+func list(path ...string) (names []string, err error) {
+	entries, err := os.ReadDir(filepath.Join(path...))
+	for _, entry := range entries {
+		names = append(names, entry.Name())
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return names, err
+}
+
+// read is safe with a path that a host chose, which may lead to a pipe or a device.
+func read(path ...string) ([]byte, error) {
+	name := filepath.Join(path...)
+	if info, err := os.Stat(name); err != nil || !info.Mode().IsRegular() {
+		return nil, errors.Join(err, errors.New(name+" is no file"))
+	}
+	file, err := os.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.LimitReader(file, maxFileBytes))
+}
+
+func exists(path ...string) bool {
+	_, err := os.Stat(filepath.Join(path...))
+	return err == nil
+}

@@ -1,0 +1,132 @@
+package server
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/replayaudit/replayaudit/internal/judge"
+	"github.com/replayaudit/replayaudit/internal/notes"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// A run that began from another's checkpoint inherits what is found out about that. If this service knows the other
+// run, its judge says so. Otherwise its folder must, and an unproved checkpoint that cannot be followed is in doubt.
+
+const (
+	// notesTimeout bounds the reading of other runs' folders for one answer, since the storage may hang.
+	notesTimeout = 3 * time.Second
+	// maxFollowed bounds the origins of origins that are followed through folders, for each of a run's own.
+	maxFollowed = 256
+)
+
+// inheritance is one call of inherit.
+type inheritance struct {
+	*server
+	round    uint64
+	deadline time.Time
+	seen     map[*run]bool
+	folders  map[string]*notes.Folder
+}
+
+// inherit tells runs' judges what other runs now hold against the checkpoints that they began from.
+func (s *server) inherit(runs ...*run) {
+	in := inheritance{s, s.inheritRounds.Add(1), time.Now().Add(notesTimeout), map[*run]bool{}, map[string]*notes.Folder{}}
+	for _, r := range runs {
+		in.passOnTo(r)
+	}
+}
+
+func (r *run) origins() []*pb.Origin {
+	r.entries.RLock()
+	defer r.entries.RUnlock()
+	return r.judge.Origins()
+}
+
+// passOnTo begins with the oldest runs, and never holds the locks of two.
+func (in inheritance) passOnTo(r *run) {
+	origins := r.origins()
+	if in.seen[r] || len(origins) == 0 {
+		return
+	}
+	in.seen[r] = true
+	states, found := map[string][]*pb.Lineage{}, map[string][]judge.Mark{}
+	for _, o := range origins {
+		states[o.Run] = append(states[o.Run], o.Lineage)
+	}
+	marks := make([]judge.Mark, len(origins))
+	for i, o := range origins {
+		if _, asked := found[o.Run]; !asked {
+			found[o.Run] = make([]judge.Mark, len(states[o.Run]))
+			if o.Run != r.name {
+				found[o.Run] = in.judged(o.Run, states[o.Run]...)
+			}
+		}
+		if marks[i], found[o.Run] = found[o.Run][0], found[o.Run][1:]; marks[i] == (judge.Mark{}) {
+			marks[i] = in.noted(o)
+		}
+	}
+	r.entries.Lock()
+	defer r.entries.Unlock()
+	if in.round > r.inheritRound { // An older look must not replace a newer one.
+		r.inheritRound = in.round
+		r.judge.Inherit(marks)
+	}
+}
+
+// judged returns what this service's ledger holds against some states of a run.
+func (in inheritance) judged(name string, states ...*pb.Lineage) []judge.Mark {
+	other := in.findRun(name)
+	if other == nil {
+		return make([]judge.Mark, len(states))
+	}
+	in.passOnTo(other)
+	other.entries.RLock()
+	defer other.entries.RUnlock()
+	return other.judge.MarksOn(states)
+}
+
+// noted returns what the folders of other services' runs hold against an origin.
+func (in inheritance) noted(origin *pb.Origin) judge.Mark {
+	queue := []*pb.Origin{origin}
+	for i := 0; i < len(queue); i++ {
+		o, other := queue[i], in.findRun(queue[i].Run)
+		// A run's own service may be a copy, made with the folder, of one that goes on elsewhere.
+		known := other != nil && other.entries.end().Seq > 0
+		if o.Folder == "" || o.Lineage.Grade == pb.Grade_clean || known && !in.OfOneRun {
+			continue
+		}
+		folder := in.read(o)
+		if folder == nil && known {
+			continue
+		} else if folder == nil {
+			return judge.Mark{Doubted: true, Why: "which is not proved, and whose run's folder is no longer seen at " + o.Folder}
+		}
+		unproved, doubted, earlier := folder.Against(o.Lineage)
+		earlier = slices.DeleteFunc(earlier, func(e *pb.Origin) bool { return slices.Contains(queue, e) })
+		if queue = append(queue, earlier...); doubted {
+			return judge.Mark{Doubted: true}
+		}
+		if unproved && !known && !folder.OwnService || len(queue) > maxFollowed {
+			return judge.Mark{Doubted: true, Why: "which is not proved, and whose run this service cannot follow; verify it in " + o.Folder}
+		}
+	}
+	mark := judge.Mark{}
+	for _, o := range queue[1:] {
+		mark = cmp.Or(mark, in.judged(o.Run, o.Lineage)[0])
+	}
+	return mark
+}
+
+// read returns the notes in an origin's folder, or nil if they cannot be had in time.
+func (in inheritance) read(o *pb.Origin) *notes.Folder {
+	id := o.Folder + "\x00" + o.Key
+	if _, asked := in.folders[id]; !asked && !in.NoFileChecks && time.Now().Before(in.deadline) {
+		select {
+		case seen := <-in.noteLooks.DoChan(id, func() (any, error) { return notes.Read(o.Folder, o.Key), nil }):
+			in.folders[id] = seen.Val.(*notes.Folder)
+		case <-time.After(time.Until(in.deadline)):
+		}
+	}
+	return in.folders[id]
+}
