@@ -15,7 +15,7 @@ We changed `bench/links.py` for once, so that one or two cables of a host err a 
 
 Before there were probes, it was over three jobs in four. On eight hosts it is none of 100. Two bad cables alone, two faulty chips, or a faulty chip or network card beside one bad cable, got no healthy chip named.
 
-**What is still open.** The last column, where the first faults all strike one chip's links, and three bad cables of one host, or its switch port. [A faulty chip leaves the same records](bug-faulty-switch-gets-a-healthy-chip-named.md).
+**What is still open.** The last column, where the first faults all strike one chip's links, and [three bad cables of one host, or its switch port](bug-a-bad-switch-port-gets-its-hosts-chip-named.md). [A faulty chip leaves the same records](bug-faulty-switch-gets-a-healthy-chip-named.md).
 
 **Test.** `test_a_bad_cable_to_a_relay_does_not_bring_those_ten` and `test_nor_do_two_bad_cables_and_one_stray_fault` in `tests/exact/test_links.py`.
 

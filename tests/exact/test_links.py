@@ -214,6 +214,16 @@ def test_a_faulty_switch_whose_first_faults_strike_one_chip_gets_nobody_named(
     assert not judged(tmp_path, service, hosts=6, workers_per_host=1, on_named="repair")[1]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a faulty chip leaves these records")
+def test_nor_do_three_bad_cables_of_one_host_or_its_switch_port(tmp_path, service, monkeypatch):
+    """Only one host's messages are damaged. The first three faults are on three cables."""
+    switch_that_strikes(monkeypatch, dict.fromkeys(range(1, 12, 2), 0))
+    run, named = judged(tmp_path, service, hosts=6, workers_per_host=1, on_named="repair")
+    if not accused(run):
+        pytest.fail("the faults did not fire")
+    assert not named
+
+
 def test_a_chip_that_damages_both_ways_is_named_by_its_fourth_fault(tmp_path, service):
     both = fault("sent", steps=[3, 7]), fault("received", steps=[5, 9])
     _, named = judged(tmp_path, service, *both, hosts=6, on_named="repair")
