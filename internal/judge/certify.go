@@ -115,7 +115,7 @@ func (j *Judge) draft(r *pb.Report, d digest, senders []string) *pb.Certificate 
 	c := &pb.Certificate{
 		Id: id(j.run, l.Attempt, l.Step, r.Checkpoint.Path, l.State), Run: j.run,
 		Attempt: l.Attempt, Step: l.Step, State: l.State, Ancestors: l.Ancestors, FirstAttempt: l.FirstAttempt,
-		Path: r.Checkpoint.Path, Files: r.Checkpoint.Files, Rescue: r.Checkpoint.Rescue,
+		Path: r.Checkpoint.Path, Files: r.Checkpoint.Files, Rescue: r.Checkpoint.Rescue, EarlierSaves: r.Checkpoint.EarlierSaves,
 		Grade: l.Grade, Earned: l.Grade, LineageDigest: l.Digest,
 		ReportDigest: hex.EncodeToString(d[:]), ReportedBy: slices.Clone(senders),
 		Hosts: r.Hosts, Chips: r.Chips, Named: r.Named,

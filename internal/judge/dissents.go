@@ -79,15 +79,16 @@ func (ds *doubts) recordDissent(d *pb.Doubt, time *timestamppb.Timestamp) {
 }
 
 // original identifies a checkpoint together with its copies, which keep its name. A framework may save one step
-// under several names, with other contents. No name stands for any of them.
+// several times, with other contents, and under one name in different folders. No name stands for any of them.
 type original struct {
 	point
-	name string
+	name         string
+	earlierSaves uint32
 }
 
 func originalOf(c *pb.Certificate) original {
 	name, _, _ := strings.Cut(path.Base(c.Path), "-verified")
-	return original{pointOf(c), name}
+	return original{pointOf(c), name, c.EarlierSaves}
 }
 
 // recordCopy takes note of a clean checkpoint. A framework's lies inside its proof's folder.

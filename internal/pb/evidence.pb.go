@@ -1644,7 +1644,9 @@ type Checkpoint struct {
 	Path  string  `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	Files []*File `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
 	// Written because of an alarm.
-	Rescue        bool `protobuf:"varint,3,opt,name=rescue,proto3" json:"rescue,omitempty"`
+	Rescue bool `protobuf:"varint,3,opt,name=rescue,proto3" json:"rescue,omitempty"`
+	// How often the job had saved this step before. A proof's copy has the number of its original.
+	EarlierSaves  uint32 `protobuf:"varint,4,opt,name=earlier_saves,json=earlierSaves,proto3" json:"earlier_saves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1698,6 +1700,13 @@ func (x *Checkpoint) GetRescue() bool {
 		return x.Rescue
 	}
 	return false
+}
+
+func (x *Checkpoint) GetEarlierSaves() uint32 {
+	if x != nil {
+		return x.EarlierSaves
+	}
+	return 0
 }
 
 // File is one file of a checkpoint, as another host than its writer's read it back.
@@ -2003,12 +2012,13 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\x06unseen\x18\x04 \x03(\tR\x06unseen\"5\n" +
 	"\x05Point\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
-	"\x04step\x18\x02 \x01(\rR\x04step\"a\n" +
+	"\x04step\x18\x02 \x01(\rR\x04step\"\x86\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12'\n" +
 	"\x05files\x18\x02 \x03(\v2\x11.replayaudit.FileR\x05files\x12\x16\n" +
-	"\x06rescue\x18\x03 \x01(\bR\x06rescue\"\xad\x01\n" +
+	"\x06rescue\x18\x03 \x01(\bR\x06rescue\x12#\n" +
+	"\rearlier_saves\x18\x04 \x01(\rR\fearlierSaves\"\xad\x01\n" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

@@ -914,8 +914,10 @@ type Certificate struct {
 	LastPassedSample *Point  `protobuf:"bytes,60,opt,name=last_passed_sample,json=lastPassedSample,proto3" json:"last_passed_sample,omitempty"`
 	Named            []*Chip `protobuf:"bytes,61,rep,name=named,proto3" json:"named,omitempty"`
 	FirstAttempt     uint32  `protobuf:"varint,70,opt,name=first_attempt,json=firstAttempt,proto3" json:"first_attempt,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in Checkpoint.
+	EarlierSaves  uint32 `protobuf:"varint,71,opt,name=earlier_saves,json=earlierSaves,proto3" json:"earlier_saves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Certificate) Reset() {
@@ -1105,6 +1107,13 @@ func (x *Certificate) GetNamed() []*Chip {
 func (x *Certificate) GetFirstAttempt() uint32 {
 	if x != nil {
 		return x.FirstAttempt
+	}
+	return 0
+}
+
+func (x *Certificate) GetEarlierSaves() uint32 {
+	if x != nil {
+		return x.EarlierSaves
 	}
 	return 0
 }
@@ -1676,7 +1685,7 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\n" +
 	"unresolved\x10\x03\"2\n" +
 	"\aSummary\x12'\n" +
-	"\x05cases\x18\x01 \x03(\v2\x11.replayaudit.CaseR\x05cases\"\x9e\x06\n" +
+	"\x05cases\x18\x01 \x03(\v2\x11.replayaudit.CaseR\x05cases\"\xc3\x06\n" +
 	"\vCertificate\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x18\n" +
@@ -1703,7 +1712,8 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\tscreening\x18\x14 \x01(\v2\x16.replayaudit.ScreeningR\tscreening\x12@\n" +
 	"\x12last_passed_sample\x18< \x01(\v2\x12.replayaudit.PointR\x10lastPassedSample\x12'\n" +
 	"\x05named\x18= \x03(\v2\x11.replayaudit.ChipR\x05named\x12#\n" +
-	"\rfirst_attempt\x18F \x01(\rR\ffirstAttemptJ\x04\b\x1e\x10\x1f\"L\n" +
+	"\rfirst_attempt\x18F \x01(\rR\ffirstAttempt\x12#\n" +
+	"\rearlier_saves\x18G \x01(\rR\fearlierSavesJ\x04\b\x1e\x10\x1f\"L\n" +
 	"\x05Taint\x12/\n" +
 	"\tfirst_bad\x18\x01 \x01(\v2\x12.replayaudit.PointR\bfirstBad\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\"\xa3\x01\n" +

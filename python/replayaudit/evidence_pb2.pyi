@@ -297,14 +297,16 @@ class Point(_message.Message):
     def __init__(self, attempt: _Optional[int] = ..., step: _Optional[int] = ...) -> None: ...
 
 class Checkpoint(_message.Message):
-    __slots__ = ("path", "files", "rescue")
+    __slots__ = ("path", "files", "rescue", "earlier_saves")
     PATH_FIELD_NUMBER: _ClassVar[int]
     FILES_FIELD_NUMBER: _ClassVar[int]
     RESCUE_FIELD_NUMBER: _ClassVar[int]
+    EARLIER_SAVES_FIELD_NUMBER: _ClassVar[int]
     path: str
     files: _containers.RepeatedCompositeFieldContainer[File]
     rescue: bool
-    def __init__(self, path: _Optional[str] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., rescue: _Optional[bool] = ...) -> None: ...
+    earlier_saves: int
+    def __init__(self, path: _Optional[str] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., rescue: _Optional[bool] = ..., earlier_saves: _Optional[int] = ...) -> None: ...
 
 class File(_message.Message):
     __slots__ = ("name", "size_bytes", "digest", "writer_host", "reader_host", "matches")

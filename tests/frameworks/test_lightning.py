@@ -202,6 +202,19 @@ def test_the_second_checkpoint_of_a_step_is_compared_with_the_second_save(tmp_pa
     assert ({each.error for each in endings}, job.grades[target.name]) == ({""}, "clean")
 
 
+def test_its_proof_does_not_clear_the_first_though_they_have_one_name(tmp_path, service):
+    saves = """max_epochs=2, callbacks=[
+        lightning.pytorch.callbacks.ModelCheckpoint(sys.argv[1] + "/a", "x", every_n_train_steps=3),
+        lightning.pytorch.callbacks.ModelCheckpoint(sys.argv[1] + "/b", "x"),
+    ],"""
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, SAVES_TWICE | {"max_epochs=4,": saves}))
+    job.train(output := tmp_path / "out", faults=[fault(5)])
+    verifier = {"REPLAYAUDIT_VERIFY": str(output / "b/x.ckpt"), "REPLAYAUDIT_HOST": "v{rank}"}
+    assert job.train(output, **verifier)[0].error == ""
+    listed = json.loads(service.command("checkpoints", job.run, "--json").stdout)["checkpoints"]
+    assert [each["path"] for each in listed if each.get("doubt")] == [str(output / "a/x.ckpt")]
+
+
 def test_a_proof_that_cannot_go_on_within_an_epoch_withdraws_nothing(tmp_path, service):
     saves = """max_epochs=2, callbacks=lightning.pytorch.callbacks.ModelCheckpoint(
         sys.argv[1], "{step}", save_top_k=-1, every_n_train_steps=2

@@ -289,6 +289,7 @@ def certify(world: World, pending: Pending, read: Reader, device: torch.device) 
     if world.rank == 0 and not manifest.matches:
         log.warning("%s will be tainted: %s", path, problem or "its manifest was not written")
     saved = Checkpoint(path=str(path), files=[*watched(files), manifest], rescue=pending.rescue)
+    saved.earlier_saves = pending.nth - 1
     reporting.report_checkpoint(world, saved)
     return manifest.matches
 

@@ -229,6 +229,7 @@ class Keeper:
                     files = [File(name=n, size_bytes=size, digest=d) for n, (size, d) in listed]
                     own = File(name=checkpoint.MANIFEST, size_bytes=len(text), digest=digest)
                     saved = Checkpoint(files=[*foreign.watched(files), own])
+                    saved.earlier_saves = manifest.get("nth", 1) - 1
                     aside = Report(lineage=lineage, checkpoint=saved)
             if not (notes / checkpoint.MANIFEST).exists():  # Another rank has just moved it.
                 return Report()

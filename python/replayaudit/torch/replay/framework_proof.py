@@ -84,7 +84,7 @@ class CopyToProve:
         world, lineage = self._world, copy.deepcopy(self._proof.lineage)
         lineage.grade, read = Grade.clean, framework.read
         lineage.ClearField("screening")
-        pending = replace(now, path=self._path, lineage=lineage, rescue=False)
+        pending = replace(now, path=self._path, lineage=lineage, rescue=False, nth=self._nth)
         problem = now.problem if world.lineage.state == lineage.state else "its state differs"
         problem = problem or foreign.mismatch(self._path, world.rank, now.expected, read, device)
         result, early = draw(repr(now.expected)), now.nth < self._nth
