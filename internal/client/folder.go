@@ -31,17 +31,21 @@ func HeedingFolder(folder string, acceptDoubtful bool, ask func(*api.NewestClean
 ) func(*api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
 	return func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
 		request.AcceptDoubtful, request.AcceptWithdrawn = acceptDoubtful, acceptDoubtful
-		request.Noted = append(notesIn(folder, "doubtful"), notesIn(folder, "withdrawn")...)
+		request.Noted = append(notesIn(folder, request.Run, "doubtful"), notesIn(folder, request.Run, "withdrawn")...)
 		return ask(request)
 	}
 }
 
-func notesIn(folder, kind string) (noted []*api.NotedDoubt) {
+func notesIn(folder, run, kind string) (noted []*api.NotedDoubt) {
 	if folder == "" {
 		return nil
 	}
 	doubts, _ := notes.Doubts(folder, kind)
+	vetted := notes.Vetted(folder, run)
 	for _, d := range doubts {
+		if d.LastAttempt <= vetted && !d.Dissent {
+			continue
+		}
 		n := &api.NotedDoubt{After: d.After, LastAttempt: d.LastAttempt, Withdrawn: kind == "withdrawn"}
 		if len(noted) < api.MaxUnusable/2 {
 			noted = append(noted, n)

@@ -11,11 +11,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -43,6 +45,25 @@ func Doubts(folder, kind string) (doubts []Doubt, err error) {
 		}
 	}
 	return doubts, err
+}
+
+// Vetted returns the last attempt before a folder was moved, copied or renamed to become a run, or 0. That run's
+// jobs held what they loaded against the notes up to there, and against the former run's proofs, which its own
+// part of the ledger lacks. So of those notes only a dissent, which may be newer, still counts for it.
+func Vetted(folder, run string) (attempt uint32) {
+	if label, err := identity.ReadLabel(folder); err != nil || label.Run != run {
+		return 0
+	}
+	names, _ := list(folder, "former-runs")
+	for _, name := range names {
+		if last, err := strconv.ParseUint(name, 10, 32); err == nil {
+			if former, err := read(folder, "former-runs", name); err != nil || string(former) == run {
+				return 0 // It was moved back, and has its old checkpoints again.
+			}
+			attempt = max(attempt, uint32(last))
+		}
+	}
+	return attempt
 }
 
 // dissentsIn returns the names of the notes that are still in the folders of internal/proof. 'replayaudit verify'

@@ -235,7 +235,6 @@ def test_but_not_those_that_were_proved_before(start, offer):
     assert (offer("heir")["available"], offer("heir")["step"]) == (True, 8)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="proofs stay with the former run")
 def test_nor_if_the_run_was_moved_after_the_proof(tmp_path, start, offer):
     stop = start("first", fault(5))[0]
     start("first", hosts="v", verify=offer("first", "--accept-doubtful")["path"])
@@ -247,6 +246,36 @@ def test_nor_if_the_run_was_moved_after_the_proof(tmp_path, start, offer):
     if start("moved", hosts="b", steps=8, resume=last) != ("", [7, 8]):
         raise RuntimeError("the moved run did not train")
     assert offer("moved")["step"] == 8
+
+
+def test_nor_for_its_heirs_though_a_new_doubt_counts(tmp_path):
+    (first := tmp_path / "first").mkdir()
+    assert "h1" in train(first, fault(3))[0]
+    assert not train(first, hosts="v", verify=first / "run/attempt-1-step-2")[0]
+    assert train(first, hosts="a", steps=4) == ("", [3, 4])
+    moved = first.rename(tmp_path / "moved")
+    last = next(moved.glob("run/attempt-*-step-4"))
+    assert train(moved, hosts="b", resume=last) == ("", [5, 6])
+    assert (offer := ask("resume", moved))["available"]
+    assert train(tmp_path, hosts="c", steps=8, resume=offer["path"]) == ("", [7, 8])
+    assert ask("resume", tmp_path)["available"]
+
+    assert "b1" in train(moved, fault(7, "b1"), hosts="b", steps=8)[0]
+    assert not ask("resume", moved)["available"] and not ask("resume", tmp_path)["available"]
+
+
+def test_but_a_move_sheds_no_doubt_that_is_not_proved(tmp_path):
+    (first := tmp_path / "first").mkdir()
+    train(first, steps=2)
+    backup = shutil.copytree(first / "run", tmp_path / "backup", symlinks=True)
+    assert "h1" in train(first, fault(3))[0]
+    moved = first.rename(tmp_path / "moved")
+    options = {"hosts": "a", "steps": 4, "resume": moved / "run/attempt-1-step-2"}
+    alone = shutil.copytree(options["resume"], tmp_path / "alone")
+    for each in options["resume"], alone, backup / "attempt-1-step-2":
+        assert "does not trust it" in train(moved, **options | {"resume": each})[0]
+    assert train(moved, accept_doubtful=True, **options) == ("", [3, 4])
+    assert not ask("resume", moved).get("available")
 
 
 def test_a_lone_suspect_of_later_steps_puts_the_heir_in_doubt_too(start, offer):

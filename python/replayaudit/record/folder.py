@@ -341,9 +341,17 @@ class RunFolder:
             if at and int(at[2]) <= reached.get(int(at[1]), 0):
                 note.unlink(missing_ok=True)
 
-    def is_withdrawn(self, point: tuple[int, int]) -> bool:
+    def vetted(self, attempt: int) -> int:
+        """The last attempt before the folder became the run that had `attempt`, or 0.
+
+        That run's jobs held what they loaded against the notes up to there, and against the former
+        run's proofs. So of those notes only a dissent, which may be newer, still counts for it.
+        """
+        return max((each for each in self._former_ends() if each < attempt), default=0)
+
+    def is_withdrawn(self, point: tuple[int, int], vetted: int = 0) -> bool:
         """Whether `note_withdrawn` covers the checkpoint of this attempt and step."""
-        return self._is_noted("withdrawn", point)
+        return self._is_noted("withdrawn", point, vetted)
 
     def note_doubtful(self, first_attempt: int, last_attempt: int) -> None:
         """Like `note_withdrawn`, for the attempts of a convicted chip or a lone suspect."""
@@ -361,8 +369,8 @@ class RunFolder:
         with contextlib.suppress(OSError):
             _write_checked(self.path / "suspect-hosts", _joined(self.suspects() | {host}))
 
-    def is_doubtful(self, point: tuple[int, int]) -> bool:
-        return self._is_noted("doubtful", point)
+    def is_doubtful(self, point: tuple[int, int], vetted: int = 0) -> bool:
+        return self._is_noted("doubtful", point, vetted)
 
     def note_training(self, attempt: int) -> None:
         """Lets the service see that a run goes on, even if none of its evidence gets through."""
@@ -569,10 +577,11 @@ class RunFolder:
                 notes[each] = each.read_text()
         return notes
 
-    def _is_noted(self, kind: str, point: tuple[int, int]) -> bool:
+    def _is_noted(self, kind: str, point: tuple[int, int], vetted: int) -> bool:
         names = self._notes(kind).values()
         spans = filter(None, (re.match(r"(\d+)-(\d+)-(\d+)(-at-|$)", name) for name in names))
-        return any((int(s[1]), int(s[2])) < point and point[0] <= int(s[3]) for s in spans)
+        counted = (s for s in spans if s[4] or int(s[3]) > vetted)
+        return any((int(s[1]), int(s[2])) < point and point[0] <= int(s[3]) for s in counted)
 
     def _set_convicted(self, serials: set[str]) -> None:
         try:

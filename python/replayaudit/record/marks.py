@@ -72,6 +72,8 @@ def _look_up(notes: Path, own: RunFolder, service: str) -> tuple[str, Launch]:
         service = str(folder.path)
     listed = _listed(run or str(folder.path), service)
     mark = _listed_mark(listed, notes, lineage) or noted_doubt(folder, lineage, listed)
+    if not is_own and folder.key() == own.key():  # The other may be a backup, with fewer notes.
+        mark = mark or noted_doubt(own, lineage, listed)
     chips = folder.chip_ids(attempt for attempt, _ in _unproved(lineage, listed))
     origin = Origin(run=run or folder.full_name(), lineage=lineage)
     if place := folder.original(lineage.attempt) or (None if is_own else folder.path):
@@ -87,10 +89,10 @@ def points_of(lineage: Lineage) -> list[tuple[int, int]]:
 
 def noted_doubt(folder: RunFolder, lineage: Lineage, listed: list[dict[str, Any]]) -> str:
     """Says that a run's folder notes a doubt about steps that no `listed` checkpoint proves."""
-    points = _unproved(lineage, listed)
-    if any(map(folder.is_withdrawn, points)):
+    points, vetted = _unproved(lineage, listed), folder.vetted(lineage.attempt)
+    if any(folder.is_withdrawn(point, vetted) for point in points):
         return "a sample or a proof failed in the steps that led to it"
-    doubted = any(map(folder.is_doubtful, points))
+    doubted = any(folder.is_doubtful(point, vetted) for point in points)
     return "a faulty or suspected chip worked on it" if doubted else ""
 
 
@@ -119,7 +121,7 @@ def _folder_of(notes: Path, manifest: dict[str, Any], own: RunFolder) -> RunFold
         with contextlib.suppress(OSError):
             if (place / "run.json").exists() and key in (None, (place / "key").read_bytes().hex()):
                 return RunFolder(place)
-    return None
+    return own if manifest.get("key") == own.key().hex() else None
 
 
 def _listed(run: str, service: str) -> list[dict[str, Any]]:
