@@ -402,3 +402,18 @@ def test_a_score_that_ranks_share_by_chance_need_not_be_kept(tmp_path, service):
     job.train(output)
     order = {"REPLAYAUDIT_VERIFY": str(output / "anystep=9.ckpt"), "REPLAYAUDIT_HOST": "v{rank}"}
     assert job.train(output, **order)[0].error == ""
+
+
+def test_a_part_of_a_loaded_model_brings_its_checkpoints_taint(tmp_path, service):
+    takes = """model = LanguageModel()
+if base := os.environ.get("BASE"):
+    model.llama = LanguageModel.load_from_checkpoint(base).llama
+"""
+    edits = {"model = LanguageModel()\n": takes, "max_epochs=4": "max_epochs=1"}
+    first = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits))
+    faults = [fault(2, output="weight_grad")]
+    first.train(tmp_path / "first", faults=faults, REPLAYAUDIT_REPORT_ONLY="1")
+    [base], second = tmp_path.glob("first/**/*.ckpt"), Job(tmp_path, service, first.script)
+    second.env["REPLAYAUDIT_HOST"] = "new{rank}"
+    assert {each.error for each in second.train(tmp_path / "second", BASE=str(base))} == {""}
+    assert first.grades == second.grades == {base.name: "tainted"}

@@ -159,3 +159,24 @@ def test_experiments_in_one_working_directory_are_not_taken_for_one_run(tmp_path
     job.output = shutil.copytree(job.output, tmp_path / "other")
     [error] = job.errors()
     assert "Set REPLAYAUDIT_FOLDER" in error
+
+
+def load_before_the_optimizer(path):
+    from replayaudit.torch.adapters.megatron import AuditedLoop
+
+    make = AuditedLoop.get_megatron_optimizer
+
+    def after_a_load(adapter, *args, **call):
+        adapter.load(lambda **_: None, checkpoint_dir=path)
+        return make(adapter, *args, **call)
+
+    AuditedLoop.get_megatron_optimizer = after_a_load
+
+
+def test_weights_that_are_loaded_before_the_optimizer_are_looked_at(tmp_path, service):
+    first, second = (Megatron(tmp_path / name, service, ranks=1) for name in "ab")
+    assert first.errors() == {""}
+    (first.output / "iter_8/metadata.json").write_text("{}")
+    second.prepare = partial(load_before_the_optimizer, first.output / "iter_8")
+    [error] = second.errors()
+    assert "has changed since it was audited" in error

@@ -166,3 +166,32 @@ def test_what_titan_takes_for_abandoned_is_deleted_only_if_it_is(job):
     assert job.errors({"training.steps": 6, "checkpointer.last_save_model_only": False}) == {""}
     kept = sorted(each.parent.name for each in job.output.glob("checkpoint/*/.metadata"))
     assert kept == ["step-3", "step-6"]
+
+
+def test_an_initial_load_inherits_a_taint(job):
+    recipe = {"training.steps": 1, "checkpointer.last_save_model_only": False}
+    faults = [fault(1, output="weight_grad", bits=[24])]
+    assert job.errors(recipe, faults=faults, REPLAYAUDIT_REPORT_ONLY="1") == {""}
+    assert job.grades == {"step-1": "tainted"}
+    recipe["training.steps"] = 2
+    recipe["checkpointer.initial_load_path"] = str(job.output / "checkpoint/step-1")
+    for model_only in False, True:
+        (new := job.root / str(model_only)).mkdir()
+        other, how = Titan(new, job.service), {"checkpointer.initial_load_model_only": model_only}
+        assert other.errors(recipe | how, REPLAYAUDIT_HOST="new{rank}") == {""}
+        assert other.grades == {"step-2": "tainted"}
+
+
+def test_a_run_with_an_initial_load_restarts_from_its_own_checkpoints(job, unaudited):
+    assert job.errors({"checkpointer.keep_latest_k": 0}, audited=False) == {""}
+    (new := job.root / "new").mkdir()
+    base = (job.output / "checkpoint/step-3").rename(new / "base")
+    recipe = {"checkpointer.initial_load_path": str(base)}
+    recipe["checkpointer.initial_load_model_only"] = False
+    other = Titan(new, job.service)
+    [error] = other.errors(recipe, REPLAYAUDIT_RESUME="from-scratch")
+    assert "has resumed after step 3 without the audit" in error
+    for _ in range(2):
+        assert other.errors(recipe) == {""}
+    assert other.grades == {"base": "screened", "step-6": "screened"}
+    assert other.outcome()[0] == unaudited[0]

@@ -146,7 +146,8 @@ def begin_attempt(world: World, reserved: int = 0) -> None:
     if world.rank == 0:
         number = str(reserved or reserve_attempt(world, on_hosts)).encode()
         hosts = [world.roster.chips[rank].host for rank in world.roster.reporters]
-        if not lineage.step:  # An exact job's next launch begins in memory, and loads nothing.
+        # An exact job's next launch begins in memory, and loads nothing.
+        if not (lineage.step or world.took_weights):
             world.folder.note_inherited(Launch())
         if not world.first_attempt:
             world.folder.note_launch(int(number), world.roster.rank_of, b"".join(_chip_ids(world)))
@@ -156,7 +157,7 @@ def begin_attempt(world: World, reserved: int = 0) -> None:
     world.first_attempt = world.first_attempt or attempt
     if world.rank in world.roster.reporters:
         world.spool.note_attempt(attempt)
-        world.launch = world.launch or _launch_of(world)
+        world.launch = world.launch or _launch_of(world, attempt)
     before = lineage.attempt or None
     if before:
         lineage.ancestors.append(Point(attempt=before, step=lineage.step))
@@ -183,14 +184,17 @@ def begin_attempt(world: World, reserved: int = 0) -> None:
     world.notify("attempt", from_attempt=before, from_step=lineage.step)
 
 
-def _launch_of(world: World) -> Launch:
+def _launch_of(world: World, attempt: int) -> Launch:
     """This host's part of the list of the job's chips. Up to `CHIPS_PER_PART`, that is all."""
     ids = _chip_ids(world)
     parts = min(math.ceil(len(ids) / CHIPS_PER_PART), world.roster.host_count)
     mine = ids[world.roster.reporters[world.rank] % parts :: parts][:MAX_CHIPS_PER_PART]
     launch = Launch(first_attempt=world.first_attempt, chips=b"".join(mine), began_s=time.time())
-    if world.lineage.step and (origin := world.folder.inherited().origin).run:
-        origin.at.attempt, origin.at.step = points_of(world.lineage)[0]
+    if (world.lineage.step or world.took_weights) and (
+        origin := world.folder.inherited().origin
+    ).run:
+        first = points_of(world.lineage)[0] if world.lineage.step else (attempt, 1)
+        origin.at.attempt, origin.at.step = first
         launch.origin.CopyFrom(origin)
         if world.rank == 0:
             world.folder.note_heir_of(origin)
@@ -204,7 +208,7 @@ def _chip_ids(world: World) -> list[bytes]:
     """
     names = ((chip.serial, chip.host) for chip in world.roster.chips)
     own = [b"".join(hashlib.sha256(name.encode()).digest()[:8] for name in each) for each in names]
-    inherited = world.folder.inherited().chips if world.lineage.step else b""
+    inherited = world.folder.inherited().chips if world.lineage.step or world.took_weights else b""
     return own + sorted(split_ids(inherited).difference(own))
 
 

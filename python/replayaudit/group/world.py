@@ -51,6 +51,8 @@ class World:
     first_attempt: int = 0
     #: What this rank tells the service of that launch, if it reports for its host.
     launch: Launch | None = None
+    #: Whether the weights at step 0 are those of another run's checkpoint. The same on every rank.
+    took_weights: bool = False
     #: The named chips that the job has trained on. The same on every rank.
     trains_on: tuple[Chip, ...] = ()
     #: The serials that this host's feedback listed at the start. Some may have been repaired.

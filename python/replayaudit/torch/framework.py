@@ -7,7 +7,7 @@ that they can be certified. adapters/ has the ready-made users. See docs/framewo
 import contextlib
 import copy
 import logging
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, ClassVar
 
@@ -145,7 +145,12 @@ class FrameworkAudit(StepAudit):
         return self._resumed
 
     def start(
-        self, model: Models, optimizer: Any, step: int, extra: Mapping[str, Any] | None = None
+        self,
+        model: Models,
+        optimizer: Any,
+        step: int,
+        extra: Mapping[str, Any] | None = None,
+        weights_from: Sequence[Path | str] = (),
     ) -> None:
         """Begins the audit. Call it on every rank once the framework has loaded the `resume_point`.
 
@@ -155,6 +160,8 @@ class FrameworkAudit(StepAudit):
             step: How many steps the framework says are done.
             extra: Other objects, by name, whose `state_dict` has tensors that last between steps,
                 or values that the ranks share and should vote on.
+            weights_from: Checkpoints whose weights alone the job has loaded. If it is at step 0, it
+                inherits what their own runs' audits say of them.
 
         Raises:
             SetupError: If the job cannot be audited, or its state is not that of the checkpoint.
@@ -168,6 +175,8 @@ class FrameworkAudit(StepAudit):
             if self.verifying:
                 self._proof = self._copy.begin(path, step, self._setup)
                 self._proof.lost_position = self._framework.lost_position
+            unseen = f"the framework has resumed after step {step} without the audit. {restart.HOW}"
+            refuse(world, unseen, when=bool(step and not path and not self.report_only))
             tainted = path and not self._proof and restart.taints(world, self._settings, path)
             if path and foreign.has_manifest(world, path):
                 world.lineage = self._lineage_of(path, step)
@@ -178,7 +187,8 @@ class FrameworkAudit(StepAudit):
             if tainted:
                 world.lineage.grade = Grade.tainted
             self._first_step = step
-            self._start(name)
+            # A script may resume from a checkpoint, and take only its weights.
+            self._start(name, [*weights_from, path] if path and not name else weights_from)
             self._stepper.rescue = self._rescue
             if path and not name and world.lineage.grade != Grade.tainted and not self._proof:
                 self._keeper.certify_origin(path)

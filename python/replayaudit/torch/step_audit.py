@@ -32,7 +32,7 @@ from replayaudit.record.spool import Spool
 from replayaudit.torch import internals, preflight, stopping
 from replayaudit.torch.check.coverage import Coverage
 from replayaudit.torch.check.levels import level_of
-from replayaudit.torch.checkpoint import buckets, restart
+from replayaudit.torch.checkpoint import buckets, restart, weights
 from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.group import GlooGroup
 from replayaudit.torch.replay import private_files
@@ -363,13 +363,16 @@ class StepAudit:
         preflight.refuse(world, preflight.difference(setup, first, world.roster.chips[0].name))
         self._setup = setup | preflight.program(models)
 
-    def _start(self, checkpoint: str) -> None:
+    def _start(self, checkpoint: str, weights_from: Sequence[Path | str] = ()) -> None:
         """Takes the first tally, once `checkpoint` has been loaded ("" for none).
 
-        All ranks call it.
+        All ranks call it. `weights_from` is as in `FrameworkAudit.start`.
         """
         world, chip = self._world, self._world.chip
         world.bar_convicted()
+        if not world.lineage.step:
+            sources = *weights_from, *weights.sources_of(self._state.modules)
+            weights.inherit(world, self._settings, sources)
         parts = world, self._state, self._settings, self._level, self._inner_mode
         since = StepLog(checkpoint, world.lineage.state, chip, self._setup)
         self._stepper = Stepper(*parts, since, self._proof)

@@ -20,6 +20,7 @@ from replayaudit.torch.adapters.lightning_scores import AGREE, Scores
 from replayaudit.torch.checkpoint import foreign
 from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.checkpoint.formats import read_torch
+from replayaudit.torch.checkpoint.weights import LOADED_FROM
 from replayaudit.torch.framework import FrameworkAudit
 from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.settings import is_report_only
@@ -39,7 +40,8 @@ _STRATEGIES = ("SingleDeviceStrategy", "DDPStrategy")
 def install(**options: Any) -> None:
     """Audits every later call of `Trainer.fit`. `options` go to `FrameworkAudit`."""
     base = importlib.import_module("lightning.pytorch.trainer.trainer").Trainer
-    fit, save = base.fit, base.save_checkpoint
+    modules: Any = importlib.import_module("lightning.pytorch.core.module")
+    fit, save, load = base.fit, base.save_checkpoint, modules._load_from_checkpoint
 
     @functools.wraps(fit)
     def audited(trainer: Any, *args: Any, **kwargs: Any) -> Any:
@@ -64,7 +66,17 @@ def install(**options: Any) -> None:
             ended.audit.make_room(filepath)
         return save(trainer, filepath, *args, **kwargs)
 
+    @functools.wraps(load)
+    def load_weights(kind: Any, path: Any, *args: Any, **kwargs: Any) -> Any:
+        """Each part gets the note, since a script may keep only one of them."""
+        loaded = load(kind, path, *args, **kwargs)
+        for each in loaded.modules() if isinstance(path, Path | str) else ():
+            if not isinstance(each, torch.jit.ScriptModule):
+                vars(each)[LOADED_FROM] = str(Path(path).absolute())
+        return loaded
+
     base.fit, base.save_checkpoint = audited, save_after_fit
+    modules._load_from_checkpoint = load_weights
 
 
 @dataclass(slots=True)

@@ -76,6 +76,7 @@ class AuditedLoop(Framework):
         self._to_save: dict[str, Any] = {}
         #: The step of the checkpoint that the script has loaded, if it has asked for one.
         self._loaded_step: int | None = None
+        self._weights_from: list[Any] = []
         self._started = self._in_step = False
         self._zeroed = True
 
@@ -174,7 +175,8 @@ class AuditedLoop(Framework):
         return result
 
     def load(self, load: Callable[..., Any], **call: Any) -> Any:
-        if not self._optimizer:  # such as pretrained weights, which are taken as given
+        if not self._optimizer:  # such as pretrained weights
+            self._weights_from.append(call["checkpoint_dir"])
             return load(**call)
         again = self._started or self._loaded_step is not None
         self.audit.refuse("load a checkpoint only once, before the first step" * again)
@@ -249,7 +251,9 @@ class AuditedLoop(Framework):
             # Each stage of a pipeline numbers its layers from 0.
             stage = f"stage{_core('parallel_state').get_pipeline_model_parallel_rank()}"
             model = nn.ModuleDict({stage: nn.ModuleList(self._models)})
-            self.audit.start(model, self._optimizer, self._loaded_step or 0)
+            self.audit.start(
+                model, self._optimizer, self._loaded_step or 0, None, self._weights_from
+            )
 
     def _unsupported(self) -> str:
         model, settings = self._models[0], self._optimizer.config

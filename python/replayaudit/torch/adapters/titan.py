@@ -63,6 +63,7 @@ class AuditedTitan(Framework):
             options = {"check_data": False} | options  # The user has asked for other data.
         self.audit = FrameworkAudit(self, self._engine.device, **options)
         self._position: dict[str, Any] = {}
+        self._weights_from: list[str] = []
         self._finished = False
 
     @contextlib.contextmanager
@@ -142,17 +143,30 @@ class AuditedTitan(Framework):
         loaded = self._resume() if checkpointer else load()
         if checkpointer:  # Or saving would add state, unchecked, for weights without a gradient.
             engine.optim.optimizers.state_dict()
-        self.audit.start(engine.model_parts, engine.optim.optimizers, engine.num_completed_steps)
+        state = engine.model_parts, engine.optim.optimizers, engine.num_completed_steps
+        self.audit.start(*state, weights_from=self._weights_from)
         self._note_position()
         return loaded
 
     def _resume(self) -> bool:
-        """TorchTitan names a checkpoint by its step, and takes -1 for the newest."""
+        """TorchTitan names a checkpoint by its step, and takes -1 for the newest.
+
+        If it finds none, it loads `initial_load_path`: all of it, or only the weights.
+        """
         checkpointer, asked = self._checkpointer, self._config.checkpointer.load_step
         newest = checkpointer._find_load_step()
         asked = newest if asked == -1 else asked
-        path = self.audit.resume_point(self._path(asked) if asked >= 0 else None, asked == newest)
-        step = checkpointer._parse_step(path.name) if path else -1
+        initial = checkpointer.initial_load_path
+        whole = (
+            Path(initial).resolve()
+            if initial and not checkpointer.initial_load_model_only
+            else None
+        )
+        path = self.audit.resume_point(self._path(asked) if asked >= 0 else whole, asked == newest)
+        if not (path or whole):
+            assets = checkpointer.initial_load_in_hf and self._config.hf_assets_path
+            self._weights_from = [initial or assets] if initial or assets else []
+        step = checkpointer._parse_step(path.name) if path and path != whole else -1
         self.audit.refuse(f"{path} is not named as TorchTitan's checkpoints are" * (step is None))
         folder = str(path.parent) if path else checkpointer.folder
         with mock.patch.multiple(checkpointer, folder=folder, _find_load_step=lambda: -1):

@@ -11,6 +11,7 @@ import copy
 import errno
 import shutil
 import time
+from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -80,10 +81,7 @@ class Keeper:
         world, folder, lineage = self._world, self._world.folder, self._world.lineage
         known = folder.origin_report().SerializeToString() if world.rank == 0 else b""
         report = Report.FromString(world.side_channel.all_reduce(known))
-        files = foreign.hash_all(world, path)
-        differ = next((each.name for each in files if not each.matches), "")
-        refuse(world, differ and f"hosts read {differ} of {path} differently; start again")
-        refuse(world, _change_in(path, files, report) if world.rank == 0 else "")
+        files = hash_origin(world, path, report.checkpoint.files)
         if not report.lineage.attempt:
             report = Report(lineage=lineage, checkpoint=Checkpoint(files=files))
             if world.rank == 0:
@@ -263,10 +261,22 @@ class Keeper:
             (reporting.report_checkpoint if together else reporting.report_alone)(world, saved)
 
 
-def _change_in(origin: Path, files: list[File], earlier: Report) -> str:
+def hash_origin(world: World, path: Path, earlier: Iterable[File] = ()) -> list[File]:
+    """Hashes a checkpoint that a run begins from. All ranks call it.
+
+    Raises SetupError if it differs from its manifest, or from this run's `earlier` hashes.
+    """
+    files = foreign.hash_all(world, path)
+    differ = next((each.name for each in files if not each.matches), "")
+    refuse(world, differ and f"hosts read {differ} of {path} differently; start again")
+    refuse(world, _change_in(path, files, earlier) if world.rank == 0 else "")
+    return files
+
+
+def _change_in(origin: Path, files: list[File], earlier: Iterable[File]) -> str:
     """Says how a run's origin differs from what this run, or the one that wrote it, has hashed."""
     now, notes = {each.name: each.digest for each in files}, foreign.sidecar_folder(origin)
-    for each in earlier.checkpoint.files:
+    for each in earlier:
         if now.get(each.name) != each.digest:
             advice = "Restore it, or use a new output folder"
             return f"{each.name} of {origin} has changed since the run began from it. {advice}"

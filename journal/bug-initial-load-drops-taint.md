@@ -1,0 +1,11 @@
+# A run that began from a tainted checkpoint's weights was recommended
+
+**How it showed.** An independent tester of the frameworks set TorchTitan's `initial_load_path` to another run's `tainted` checkpoint. The new run was `screened`, with the whole state and with weights alone.
+
+**Cause.** Only what went through `resume_point` was looked at. `from_pretrained`, Lightning's `load_from_checkpoint` and a Megatron `load` before the optimizer passed it by as well.
+
+**Fix.** A whole `initial_load_path` is what the script asks for, and a framework that resumes without the audit is refused. Every PyTorch job at step 0 goes through `checkpoint/weights.py`: it takes the grade of each audited checkpoint that its weights came from, is refused one that is marked or changed, and hears of later doubts.
+
+**Test.** `tests/torch/test_weights.py`, `test_an_initial_load_inherits_a_taint` in `tests/frameworks/test_titan.py`, and one each for Lightning and Megatron.
+
+**Cost.** Such a checkpoint is hashed at the start. `verify` refuses the run unless its script loads a `clean` copy. A model that only has its config from a checkpoint counts as loaded from it. Of several such checkpoints, the service follows all the chips but only the last one's later marks. The audit cannot see a script's own `torch.load`.

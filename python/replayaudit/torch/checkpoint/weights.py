@@ -1,0 +1,72 @@
+"""A job that begins at step 0 with the weights of another run's checkpoint.
+
+It inherits that checkpoint's grade and marks, as if it had resumed from there. Weights that no
+audit has seen are taken as given.
+"""
+
+import json
+import logging
+from collections.abc import Iterable
+from pathlib import Path
+
+from torch import nn
+
+from replayaudit.evidence_pb2 import Grade, Launch
+from replayaudit.group.world import World
+from replayaudit.record import checkpoint
+from replayaudit.record.folder import split_ids
+from replayaudit.torch.checkpoint import foreign, keeping, restart
+from replayaudit.torch.preflight import refuse
+from replayaudit.torch.settings import TorchSettings
+
+#: The attribute in which an adapter notes the checkpoint that a module was loaded from.
+LOADED_FROM = "_replayaudit_loaded_from"
+
+log = logging.getLogger("replayaudit")
+
+
+def sources_of(modules: Iterable[nn.Module]) -> list[Path | str]:
+    """Where modules say that they were loaded from. Hugging Face's have `name_or_path`."""
+    said = (vars(each).get(name) for each in modules for name in (LOADED_FROM, "name_or_path"))
+    return [each for each in said if each and isinstance(each, Path | str)]
+
+
+def inherit(world: World, settings: TorchSettings, sources: Iterable[Path | str]) -> None:
+    """Lowers the job's grade to that of its sources. All ranks call it, each with its own.
+
+    Raises SetupError if one has changed, if its run no longer trusts it, or if a verifier would
+    prove steps that follow unproved ones.
+    """
+    mine = [str(Path(each).resolve()) for each in set(sources) if _is_audited(Path(each))]
+    paths = json.loads(world.side_channel.all_reduce(json.dumps(mine).encode(), _union))
+    inherited = Launch()
+    for path in map(Path, paths):
+        grade = foreign.earlier_grade(world, path)
+        if settings.verify:
+            reason = f"the run began with the weights of {path}, which are not proved. Verify that"
+            reason += " checkpoint in its own run, and have the script load its clean copy"
+            refuse(world, reason, when=grade != Grade.clean)
+            continue
+        if restart.taints(world, settings, path):
+            grade = Grade.tainted
+        elif grade != Grade.tainted:
+            keeping.hash_origin(world, path)
+        world.lineage.grade, world.took_weights = min(world.lineage.grade, grade), True
+        if world.rank == 0:
+            log.warning("replayaudit: the job has weights of %s: %s", path, Grade.Name(grade))
+            noted = world.folder.inherited()
+            inherited.chips = b"".join(sorted(split_ids(inherited.chips + noted.chips)))
+            if noted.HasField("origin"):  # A launch has room for one.
+                inherited.origin.CopyFrom(noted.origin)
+            world.folder.note_inherited(inherited)
+
+
+def _is_audited(path: Path) -> bool:
+    try:
+        return (foreign.sidecar_folder(path) / checkpoint.MANIFEST).exists()
+    except OSError:  # It may be any name, and not a path.
+        return False
+
+
+def _union(lists: list[bytes]) -> bytes:
+    return json.dumps(sorted({path for each in lists for path in json.loads(each)})).encode()

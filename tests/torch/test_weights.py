@@ -1,0 +1,71 @@
+"""A job that begins at step 0 with weights from another run's checkpoint."""
+
+import json
+
+import pytest
+
+from replayaudit.evidence_pb2 import Grade
+from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
+
+FINE_TUNES = {
+    "max_steps=STEPS": "max_steps=3",
+    "import sys": "import os\nimport sys",
+    "Trainer(LlamaForCausalLM(config),": "Trainer(model,",
+    "trainer = ": """base = os.environ.get("BASE")
+model = LlamaForCausalLM.from_pretrained(base) if base else LlamaForCausalLM(config)
+trainer = """,
+}
+OWN_LOOP = """
+import os, sys, torch, transformers
+from replayaudit.torch import Audit
+
+torch.use_deterministic_algorithms(True)
+torch.distributed.init_process_group("gloo")
+model = transformers.LlamaForCausalLM.from_pretrained(os.environ["BASE"])
+optimizer = torch.optim.SGD(model.parameters())
+audit = Audit(model, optimizer, run=os.environ["REPLAYAUDIT_RUN"], folder=sys.argv[1])
+for _ in audit.steps(0):
+    pass
+open(sys.argv[1] + "/grade", "w").write(str(audit.lineage.grade))
+"""
+
+
+@pytest.fixture
+def runs(tmp_path, service):
+    """Two jobs for `Trainer`. The second takes the weights of the first one's third step."""
+    script = edited(EXAMPLES / "trainer.py", tmp_path, FINE_TUNES)
+    first, second = (Job(tmp_path, service, script) for _ in range(2))
+    second.env |= {"BASE": str(tmp_path / "a/checkpoint-3"), "REPLAYAUDIT_HOST": "b{rank}"}
+    return first, second
+
+
+def error(job, name, **how):
+    return job.train(job.root / name, **how)[0].error
+
+
+def test_from_pretrained_brings_a_taint_to_trainer_and_to_a_loop_of_ones_own(runs, tmp_path):
+    first, second = runs
+    faults = [fault(2, output="weight_grad")]
+    assert error(first, "a", faults=faults, REPLAYAUDIT_REPORT_ONLY="1") == ""
+    assert error(second, "b") == ""
+    assert first.grades["checkpoint-3"] == second.grades["checkpoint-3"] == "tainted"
+
+    loop = Job(tmp_path, first.service, tmp_path / "loop.py", ranks=1)
+    loop.script.write_text(OWN_LOOP)
+    assert error(loop, "c", BASE=second.env["BASE"]) == ""
+    assert (tmp_path / "c/grade").read_text() == str(Grade.tainted)
+
+
+def test_unproved_weights_are_not_proved_and_a_later_doubt_follows_them(runs, tmp_path):
+    first, second = runs
+    assert error(first, "a") == error(second, "b") == ""
+    assert second.service.offer(second.run) == str(tmp_path / "b/checkpoint-3")
+    order = {"REPLAYAUDIT_VERIFY": str(tmp_path / "b/checkpoint-3"), "REPLAYAUDIT_HOST": "v{rank}"}
+    assert "which are not proved" in error(second, "b", **order)
+
+    order["REPLAYAUDIT_VERIFY"] = second.env["BASE"]
+    assert "are withdrawn" in error(first, "a", faults=[fault(2)], **order)
+    listed = json.loads(second.service.command("checkpoints", second.run, "--json").stdout)
+    assert "which that run no longer trusts" in listed["checkpoints"][0]["doubt"]
+    third = Job(tmp_path, first.service, first.script)
+    assert "does not trust it" in error(third, "c", BASE=second.env["BASE"])
