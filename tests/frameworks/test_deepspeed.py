@@ -1,5 +1,7 @@
 """A stock script for DeepSpeed, under the launcher. It saves after every third of 12 steps."""
 
+import os
+
 import pytest
 import torch
 
@@ -47,3 +49,17 @@ def test_experiments_from_one_base_checkpoint_are_not_taken_for_one_run(tmp_path
     job = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=1)
     assert job.train(tmp_path / "first", 1)[0].error == ""
     assert "saved in another folder" in job.train(tmp_path / "second", 1)[0].error
+
+
+def test_a_script_that_loads_nothing_neither_starts_over_nor_overwrites(tmp_path, service):
+    edits = {"engine.load_checkpoint(output)[1]": "None", "2 * STEPS": "6"}
+    job, output = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=1), tmp_path / "out"
+    job.env["REPLAYAUDIT_FOLDER"] = str(tmp_path / "audit")
+    (earlier := output / "global_step3/mp_rank_00_model_states.pt").parent.mkdir(parents=True)
+    earlier.write_text("earlier training")
+    os.utime(earlier, (1e9, 1e9))
+    assert job.train(output, 1)[0].error == ""
+    assert job.grades == {"global_step3": "screened"}
+    [kept] = output.glob("replayaudit-previous/before-*/global_step3/*")
+    assert kept.read_text() == "earlier training"
+    assert "the script must resume" in job.train(output, 1)[0].error

@@ -225,6 +225,14 @@ class RunFolder:
     def has_begun(self) -> bool:
         return bool(self._taken())
 
+    def predates(self, path: Path) -> bool:
+        """Whether this is, or holds, a file that was written before the run's first attempt."""
+        with contextlib.suppress(FileNotFoundError):
+            firsts = [(self._attempts / str(min(taken))).stat()] if (taken := self._taken()) else []
+            files = (each.stat() for each in (path, *path.glob("*")) if each.is_file())
+            return any(file.st_mtime_ns < first.st_mtime_ns for file in files for first in firsts)
+        return False
+
     def note_one_host(self, attempt: int) -> None:
         """Records that an attempt runs on one host, which can earn no more than `screened`."""
         (self._attempts / f"{attempt}.one-host").touch()

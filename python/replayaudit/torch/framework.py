@@ -67,6 +67,7 @@ class FrameworkAudit(StepAudit):
     ) -> None:
         self._framework, self._rescuing = framework, False
         self._taken_before = FrameworkAudit._taken
+        self._has_chosen = False
         self._resumed: Path | None = None
         #: Whether this is a verifier that has found its target to be right. `finish` certifies it.
         self.has_matched = False
@@ -126,6 +127,7 @@ class FrameworkAudit(StepAudit):
         Raises:
             SetupError: If the run has begun before, but has no checkpoint that can be trusted.
         """
+        self._has_chosen = True
         self._resumed = asked = Path(asked).resolve() if asked else None
         if not self._may_go_on("resume_point", "not started"):
             return asked
@@ -165,7 +167,11 @@ class FrameworkAudit(StepAudit):
 
         Raises:
             SetupError: If the job cannot be audited, or its state is not that of the checkpoint.
+                Also if nobody asked for the `resume_point`, and there is one.
         """
+        if not self._has_chosen:
+            missed = self.resume_point()
+            self.refuse(f"the script must resume, from {missed}. {restart.HOW}" if missed else "")
         if not self._may_go_on("start", "not started"):
             return
         with self._auditing():

@@ -245,9 +245,6 @@ class AuditedLoop(Framework):
     def _start(self) -> None:
         if not self._started:
             self._started = True
-            if self._loaded_step is None:
-                path = self.audit.resume_point()
-                self.audit.refuse(f"the script must resume, from {path}" if path else "")
             # Each stage of a pipeline numbers its layers from 0.
             stage = f"stage{_core('parallel_state').get_pipeline_model_parallel_rank()}"
             model = nn.ModuleDict({stage: nn.ModuleList(self._models)})

@@ -3,7 +3,7 @@
 `RunFolder.needs` says which those are. One that is about to be overwritten is moved to
 replayaudit-previous/step-S-DIGEST/NAME beside it, and stays there until it is no longer needed.
 The new place is reported before the move. So whenever the job is killed, one of the two
-certificates fits the files.
+certificates fits the files. Unaudited training from before the run is moved too, and never deleted.
 """
 
 import contextlib
@@ -215,7 +215,9 @@ class Keeper:
             try:
                 text = (notes / checkpoint.MANIFEST).read_bytes()
             except (FileNotFoundError, NotADirectoryError):
-                return Report()
+                kept = path.parent / PREVIOUS / f"before-{foreign.run_of(world)[:12]}" / path.name
+                earlier = not kept.exists() and world.folder.predates(path)
+                return Report(checkpoint=Checkpoint(path=str(kept))) if earlier else Report()
             aside, step, digest = Report(), 0, xxhash.xxh3_128_hexdigest(text)
             with contextlib.suppress(ValueError):  # If nobody knows what it holds, it is kept.
                 if not foreign.is_sound(path):
