@@ -417,3 +417,13 @@ if base := os.environ.get("BASE"):
     second.env["REPLAYAUDIT_HOST"] = "new{rank}"
     assert {each.error for each in second.train(tmp_path / "second", BASE=str(base))} == {""}
     assert first.grades == second.grades == {base.name: "tainted"}
+
+
+def test_experiments_with_one_root_are_not_taken_for_one_run(tmp_path, service):
+    edits = {"CSVLogger(sys.argv[1])": "CSVLogger(*sys.argv[1:])", "max_epochs=4": "max_steps=1"}
+    job, root = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=1), tmp_path / "out"
+    assert job.train(root, "a")[0].error == ""
+    assert "set REPLAYAUDIT_FOLDER" in job.train(root, "b")[0].error
+    (root / "replayaudit/saves-in").unlink()  # as an older version left it
+    assert "set REPLAYAUDIT_FOLDER" in job.train(root, "b")[0].error
+    assert job.train(root, "b", REPLAYAUDIT_FOLDER=str(root / "replayaudit"))[0].error == ""

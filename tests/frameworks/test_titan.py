@@ -195,3 +195,10 @@ def test_a_run_with_an_initial_load_restarts_from_its_own_checkpoints(job, unaud
         assert other.errors(recipe) == {""}
     assert other.grades == {"base": "screened", "step-6": "screened"}
     assert other.outcome()[0] == unaudited[0]
+
+
+def test_experiments_with_one_root_are_not_taken_for_one_run(job):
+    job.ranks = 1
+    assert job.errors({"training.steps": 4}) == {""}
+    [error] = job.errors({"checkpointer.folder": "other"})
+    assert "set REPLAYAUDIT_FOLDER" in error

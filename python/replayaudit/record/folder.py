@@ -15,6 +15,7 @@ evidence/           the calls that chips were convicted for
 spools/             evidence that did not fit in a host's own spool
 verifying           the path of the checkpoint that `replayaudit verify` is proving
 moves/              the hosts that have reported a checkpoint's move in mid-step
+saves-in            the folders for a framework's checkpoints, which tell experiments apart
 origin, origin.report   the checkpoint that a framework's run began from, and its certificate
 inherited           the checkpoint last loaded, if another run's, and its unproved steps' chips
 origins/            each such checkpoint, for the services of the runs that begin from this one
@@ -399,6 +400,14 @@ class RunFolder:
 
     def note_origin(self, step: int, path: Path | None) -> None:
         write_file(self.path / "origin", f"{step} {path}".encode())
+
+    def saves_in(self) -> set[str] | None:
+        """What `note_saves_in` last noted, if anything."""
+        noted = _read_checked(self.path / "saves-in")
+        return set(json.loads(noted)) if noted else None
+
+    def note_saves_in(self, places: set[str]) -> None:
+        _write_checked(self.path / "saves-in", json.dumps(sorted(places)).encode())
 
     def origin_report(self) -> Report:
         """What the service was told of the `origin`. It is empty if nothing was."""

@@ -414,6 +414,12 @@ class FrameworkAudit(StepAudit):
         origin = self._keeper.origin() if world.rank == 0 and world.folder.has_begun() else None
         began_from = origin[1] if origin and origin[1].is_absolute() else None
         path = restart.choose(world, settings, asked, newest, began_from)
+        homes, other = self._framework.saves_in() if world.rank == 0 else None, ""
+        if homes is not None:
+            unasked = None if path in (asked, began_from) else path
+            guessed = guarded and self._framework.guessed_folder
+            other = restart.other_experiment(world, homes, unasked, guessed)
+        refuse(world, other)
         if path and ordered:
             refuse(world, _SECOND_FIT if path != asked and path in self._taken_before else "")
         elif guarded and not path:

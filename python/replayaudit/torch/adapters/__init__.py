@@ -124,9 +124,10 @@ def with_defaults(options: dict[str, Any], output: Path | str) -> dict[str, Any]
     return {"run": run, "folder": folder} | dict(ChainMap(*reversed(_given))) | options
 
 
-def chosen_folder() -> Any:
+def chosen_folder(options: dict[str, Any]) -> Any:
     """The audit's folder, if the user has chosen one by `install` or in the environment."""
-    return ChainMap(*reversed(_given)).get("folder") or os.environ.get("REPLAYAUDIT_FOLDER")
+    given = ChainMap(options, *reversed(_given))
+    return given.get("folder") or os.environ.get("REPLAYAUDIT_FOLDER")
 
 
 def _make_repeatable() -> None:

@@ -172,7 +172,7 @@ class AuditedEngine(Framework):
         if self._started:
             raise SetupError("load the checkpoint once, before the first step")
         self._make_audit(load_dir)
-        if not self._chosen_folder():
+        if not adapters.chosen_folder(self._options):
             self._home = Path(load_dir).resolve()
             mixed = (self._folder / _SAVED_ELSEWHERE).exists() and not self.audit.verifying
             self.audit.refuse(_WHICH_RUN.format(load_dir, self._folder) if mixed else "")
@@ -215,11 +215,8 @@ class AuditedEngine(Framework):
                 model = nn.ModuleDict({f"rank{engine.global_rank}": nn.ParameterList(shards)})
             self.audit.start(model, self._masters, engine.global_steps, {"engine": self})
 
-    def _chosen_folder(self) -> Any:
-        return self._options.get("folder") or adapters.chosen_folder()
-
     def _given_folder(self) -> Any:
-        folder = self._chosen_folder()
+        folder = adapters.chosen_folder(self._options)
         if not folder:
             raise SetupError(
                 "the audit needs a folder: call engine.load_checkpoint(FOLDER) before the first "

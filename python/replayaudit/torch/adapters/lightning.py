@@ -99,6 +99,7 @@ class AuditedFit(Framework):
     def __init__(self, trainer: Any, options: dict[str, Any]) -> None:
         self._trainer = trainer
         self._options = adapters.with_defaults(options, trainer.default_root_dir)
+        self.guessed_folder = not adapters.chosen_folder(options)
         self._asked_for_newest = True
         self._in_step = self._updating = False
         self._random_states: Any = None
@@ -166,6 +167,21 @@ class AuditedFit(Framework):
         ]
         found = (p for each in savers for p in Path(each.dirpath).glob(f"*{each.FILE_EXTENSION}"))
         return max(found, key=lambda path: path.lstat().st_mtime, default=None)
+
+    def saves_in(self) -> list[Path]:
+        """Leaves out a logger's version, which is new at each start unless the script names it.
+
+        An online logger's is random. That is left out only if the script has a folder of its own.
+        """
+        trainer, versions = self._trainer, r"version_\d+"
+        loggers = importlib.import_module("lightning.pytorch.loggers")
+        online = not isinstance(trainer.logger, loggers.CSVLogger | loggers.TensorBoardLogger)
+        if trainer.logger and online and Path(trainer.default_root_dir).resolve() != Path.cwd():
+            versions += f"|{re.escape(str(trainer.logger.version))}"
+        folders = (getattr(each, "dirpath", "") for each in trainer.checkpoint_callbacks)
+        return [
+            Path(re.sub(f"/({versions})/checkpoints$", "", str(each))) for each in folders if each
+        ]
 
     def _unsupported(self) -> str:
         trainer, strategy = self._trainer, self._trainer.strategy

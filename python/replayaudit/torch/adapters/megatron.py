@@ -22,7 +22,7 @@ from torch import nn
 
 from replayaudit.record import checkpoint
 from replayaudit.torch import adapters
-from replayaudit.torch.checkpoint import formats
+from replayaudit.torch.checkpoint import formats, keeping
 from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.framework import FrameworkAudit
 
@@ -183,9 +183,10 @@ class AuditedLoop(Framework):
         path = self.audit.resume_point(call["checkpoint_dir"])
         self.audit.refuse("" if path else "to start again, the script must not load a checkpoint")
         # By default all jobs in one working directory are one run, which may be a mistake.
-        guessed = not (self._options.get("folder") or adapters.chosen_folder())
+        guessed = not adapters.chosen_folder(self._options)
         if guessed and path and not self.audit.verifying:
-            beside = Path(call["checkpoint_dir"]).resolve().parent in path.resolve().parents
+            home = Path(call["checkpoint_dir"]).resolve().parent
+            beside = path.resolve().parent == home or path.is_relative_to(home / keeping.PREVIOUS)
             advice = "Set REPLAYAUDIT_FOLDER: to ./replayaudit for that run, or to a new folder"
             self.audit.refuse("" if beside else f"this run's checkpoint is {path}. {advice}")
         loaded = load(**call | {"checkpoint_dir": str(path or call["checkpoint_dir"])})

@@ -58,6 +58,7 @@ class AuditedTitan(Framework):
     def __init__(self, trainer: Any, options: dict[str, Any]) -> None:
         self._trainer, self._engine, self._config = trainer, trainer.engine, trainer.config
         self._checkpointer: Any = getattr(self._engine, "checkpointer", None)
+        self.guessed_folder = not adapters.chosen_folder(options)
         options = adapters.with_defaults(options, self._config.dump_folder)
         if self._checkpointer and "dataloader" in self._checkpointer.exclude_from_loading:
             options = {"check_data": False} | options  # The user has asked for other data.
@@ -98,6 +99,9 @@ class AuditedTitan(Framework):
 
     def read(self, path: Path, rank: int) -> Mapping[str, Any]:
         return read_distributed(path)
+
+    def saves_in(self) -> list[Path]:
+        return [Path(self._checkpointer.folder)] if self._checkpointer else []
 
     def rescue(self) -> None:
         checkpointer = self._checkpointer

@@ -55,6 +55,9 @@ class Framework(abc.ABC):
     proves_to_step_end = False
     #: Whether the checkpoint that it has loaded may not lead to the run's next batch.
     lost_position = False
+    #: Whether the audit's folder is only a default. A job is then refused if it `saves_in` other
+    #: places than the run in that folder.
+    guessed_folder = False
     #: Patterns for the files that `read` reads, if a checkpoint is a folder. A clean copy has only
     #: these.
     compared_files: tuple[str, ...] = ()
@@ -111,6 +114,15 @@ class Framework(abc.ABC):
         Returns:
             The newest checkpoint there, if any. The job then begins at step 0 only if it is told
             to. A framework that always resumes from its newest checkpoint need not look.
+        """
+        return None
+
+    def saves_in(self) -> list[Path] | None:
+        """Tells experiments apart that may have one output folder. Only rank 0 calls it.
+
+        Returns:
+            The folders for this job's checkpoints, without any part that changes at each start.
+            None if the output folder is all that there is to know.
         """
         return None
 

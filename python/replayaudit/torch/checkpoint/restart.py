@@ -127,6 +127,35 @@ def settle_saves(world: World, settings: TorchSettings) -> str:
     return ""
 
 
+def other_experiment(world: World, homes: list[Path], path: Path | None, guessed: bool) -> str:
+    """Objects if the run in a `guessed` folder saves elsewhere than this job, in its `homes`.
+
+    Otherwise the run is noted to be this job's. `path` is the checkpoint that the job would get
+    without having asked, which is all that an older version's run is known by. It is for rank 0.
+    """
+    folder, homes = world.folder.path.resolve(), [each.resolve() for each in homes]
+    # The output folder may be moved with all that is in it.
+    mine = {
+        str(h.relative_to(folder.parent) if h.is_relative_to(folder.parent) else h) for h in homes
+    }
+    if (noted := world.folder.saves_in()) is None:
+        differs = path is not None and not any(map(path.is_relative_to, (folder, *homes)))
+    elif noted and mine:  # One of several savers may have been added or taken away.
+        differs = not (mine <= noted or noted <= mine)
+    else:
+        differs = noted != mine and has_checkpoints(world)
+    if differs and guessed:
+        theirs = path or ", ".join(sorted(noted or ())) or "another place"
+        return (
+            f"the run in {folder} has saved in {theirs}, where this job does not. For a new "
+            "experiment, set REPLAYAUDIT_FOLDER to a folder of its own. To go on with that run, "
+            f"set it to {folder}"
+        )
+    if noted is None or differs or not noted:
+        world.folder.note_saves_in(mine)
+    return ""
+
+
 def make_way(world: World, path: Path) -> bool:
     """Moves a worthless checkpoint away, so that a job may begin at step 0. Returns whether it did.
 
