@@ -427,3 +427,55 @@ def test_experiments_with_one_root_are_not_taken_for_one_run(tmp_path, service):
     (root / "replayaudit/saves-in").unlink()  # as an older version left it
     assert "set REPLAYAUDIT_FOLDER" in job.train(root, "b")[0].error
     assert job.train(root, "b", REPLAYAUDIT_FOLDER=str(root / "replayaudit"))[0].error == ""
+
+
+#: It draws from each generator in its steps, and in what Lightning calls once at every start.
+DRAWS = {
+    "import os\n": "import os\nimport random\nimport numpy\n",
+    "max_epochs=4": "max_epochs=int(sys.argv[2])",
+    "        return loss\n": """        return loss * numpy.random.beta(2, 2) * random.gauss(1, 0.1)
+
+    def on_train_start(self):
+        torch.rand(1), numpy.random.rand(), random.random()
+
+    def train_dataloader(self):
+        texts = TEXT.unfold(0, 16, 3)[torch.randperm(36)[:12]]
+        return DataLoader(texts, batch_size=2, shuffle=True)
+""",
+    ", DataLoader(TEXT.unfold(0, 16, 3)[:36], batch_size=2, shuffle=True))": ")",
+}
+
+
+def prove_last(job, output, *args):
+    target = max(output.glob("lightning_logs/**/epoch=*.ckpt"))
+    endings = job.train(output, *args, REPLAYAUDIT_VERIFY=str(target), REPLAYAUDIT_HOST="v{rank}")
+    assert ({each.error for each in endings}, job.grades[target.name]) == ({""}, "clean")
+
+
+def test_a_restart_has_every_generator_as_an_unbroken_job_has_it(tmp_path, service):
+    """The proof runs unbroken from step 0."""
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, DRAWS), ranks=2)
+    for epochs in 1, 2:
+        assert {each.error for each in job.train(tmp_path / "out", epochs)} == {""}
+    prove_last(job, tmp_path / "out", 2)
+
+
+def save_only_pytorchs_generator():
+    from replayaudit.torch.adapters import lightning_random
+
+    lightning_random.current = lambda _: {"cpu": torch.get_rng_state()}
+
+
+def test_a_checkpoint_with_only_pytorchs_generator_is_resumed_and_proved(tmp_path, service):
+    """The script seeds no other, so no proof may compare them."""
+    edits = {
+        "lightning.seed_everything": "torch.manual_seed",
+        "max_epochs=4": DRAWS["max_epochs=4"],
+    }
+    script, output = edited(SCRIPT, tmp_path, edits), tmp_path / "out"
+    job = Job(tmp_path, service, script, save_only_pytorchs_generator, ranks=2)
+    job.train(output, 1)
+    job.prepare = None
+    prove_last(job, output, 1)
+    assert {each.error for each in job.train(output, 2)} == {""}
+    prove_last(job, output, 2)

@@ -4,6 +4,7 @@ import contextlib
 import copy
 import functools
 import importlib
+import os
 import re
 import shutil
 from collections import OrderedDict
@@ -16,6 +17,7 @@ from unittest import mock
 import torch
 
 from replayaudit.torch import adapters
+from replayaudit.torch.adapters import lightning_random
 from replayaudit.torch.adapters.lightning_scores import AGREE, Scores
 from replayaudit.torch.checkpoint import foreign
 from replayaudit.torch.checkpoint.foreign import Framework
@@ -24,9 +26,6 @@ from replayaudit.torch.checkpoint.weights import LOADED_FROM
 from replayaudit.torch.framework import FrameworkAudit
 from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.settings import is_report_only
-
-#: Lightning saves no random state, so a restart would shuffle its data anew. We add each rank's.
-RANDOM_STATES = "replayaudit_random_states"
 
 #: A metric's count of updates, and the value that is logged for the step.
 _BESIDE_TOTALS = "_update_count", "_forward_cache"
@@ -102,7 +101,10 @@ class AuditedFit(Framework):
         self.guessed_folder = not adapters.chosen_folder(options)
         self._asked_for_newest = True
         self._in_step = self._updating = False
-        self._random_states: Any = None
+        #: What a restart's generators must hold when its loop begins.
+        self._random_states: dict[str, torch.Tensor] = {}
+        #: The generators that a verifier can be sure to have as the run had them.
+        self._provable = {"cpu", "cuda"}
         #: Each metric and its totals, as they were before this step.
         self._metrics_before: dict[int, dict[str, Any]] = {}
         #: Checkpoints that Lightning has asked to delete, and that are still needed.
@@ -118,6 +120,8 @@ class AuditedFit(Framework):
             (checkpoints, "_restore_modules_and_callbacks", self._restore),
             (checkpoints, "dump_checkpoint", self._dump),
             (trainer.fit_loop, "run", self._fit),
+            (trainer.fit_loop, "setup_data", self._set_up_data),
+            (trainer.fit_loop, "on_run_start", self._begin_fit),
             (trainer.fit_loop, "on_run_end", self._end_fit),
             (epoch, "advance", self._advance),
             (epoch.automatic_optimization, "_make_closure", self._make_closure),
@@ -138,24 +142,29 @@ class AuditedFit(Framework):
         if not trainer.is_global_zero:  # Only rank 0's buffers are saved, and others' may differ.
             buffers = dict(module.named_buffers(remove_duplicate=False))
             weights = {name: each for name, each in weights.items() if name not in buffers}
+        states = lightning_random.current(trainer.strategy.root_device)
         return {
             "global_step": trainer.global_step,
             "state_dict": weights,
             "optimizer_states": [each.state_dict() for each in trainer.optimizers],
             "lr_schedulers": [each.scheduler.state_dict() for each in trainer.lr_scheduler_configs],
-            "rng": torch.get_rng_state(),
+            # A verifier's target may be older and lack the others, so they are in `remainder`.
+            "rng": {"cpu": states["cpu"]} if self.audit.verifying else states,
         }
 
     def read(self, path: Path, rank: int) -> Mapping[str, Any]:
         found = _training_state(saved := read_torch(path))
-        states = found.pop(RANDOM_STATES)
+        for key in lightning_random.KEYS.values():
+            found.pop(key, None)
         if self._scores and self._trainer.is_global_zero:
             found |= self._scores.compare(path, saved)
-        return found | {"rng": states[rank % len(states)]}
+        return found | {"rng": lightning_random.saved_for(saved, rank)}
 
     def remainder(self) -> Mapping[str, Any]:
         whole = _training_state(self._trainer._checkpoint_connector.dump_checkpoint(False))
-        return whole | {AGREE: True} if self._trainer.is_global_zero else {}
+        states = lightning_random.current(self._trainer.strategy.root_device)
+        mine = {f"rng.{name}": each for name, each in states.items() if name in self._provable}
+        return whole | mine | {AGREE: True} if self._trainer.is_global_zero else mine
 
     def leave_notes(self, copy: Path) -> None:
         if self._scores:
@@ -209,22 +218,52 @@ class AuditedFit(Framework):
         path = self.audit.resume_point(asked, self._asked_for_newest)
         restore(path and str(path), *args)
         loaded = trainer._checkpoint_connector._loaded_checkpoint
-        self._random_states = loaded.get(RANDOM_STATES)
+        if len(loaded.get(lightning_random.KEYS["cpu"], ())) == trainer.world_size:
+            self._random_states = lightning_random.saved_for(loaded, trainer.global_rank)
         if self.audit.verifying:
+            if loaded:
+                self._provable = set(self._random_states)
+            elif "PL_GLOBAL_SEED" in os.environ:  # The script has called `seed_everything`.
+                self._provable.add("host")
             self.lost_position = bool(loaded) and _is_within_epoch(loaded["loops"]["fit_loop"])
             self._scores = Scores(trainer, path, loaded)
             self._stack.enter_context(self._scores.watching())
 
     def _fit(self, run: Callable[[], None]) -> None:
         trainer = self._trainer
-        if self._random_states is not None and len(self._random_states) == trainer.world_size:
-            torch.set_rng_state(self._random_states[trainer.global_rank].clone())
         _leave_finished_epoch(trainer.fit_loop)
         scaler = getattr(trainer.precision_plugin, "scaler", None)
         extra = {"scaler": scaler} if scaler else {}
         self.audit.start(trainer.strategy.model, trainer.optimizers, trainer.global_step, extra)
         run()
         self.audit.finish()
+
+    def _set_up_data(self, set_up: Callable[[], None]) -> None:
+        """After its checkpoint, an unbroken job makes its loader's iterator, and that may draw.
+
+        It asks the script for the loader itself only if it reloads that between epochs.
+        """
+        loop, device = self._trainer.fit_loop, self._trainer.strategy.root_device
+        if not self._random_states or loop._combined_loader is not None:
+            return set_up()
+        before_iterator = loop._load_combined_loader_states
+
+        def restore_first() -> None:
+            lightning_random.restore(self._random_states, device)
+            before_iterator()
+
+        if self._trainer.reload_dataloaders_every_n_epochs:
+            lightning_random.restore(self._random_states, device)
+            set_up()
+        else:
+            with mock.patch.object(loop, "_load_combined_loader_states", restore_first):
+                set_up()
+        self._random_states = lightning_random.current(device)
+
+    def _begin_fit(self, call_first_hooks: Callable[[], None]) -> None:
+        call_first_hooks()  # What they draw, the run had drawn before its checkpoint.
+        lightning_random.restore(self._random_states, self._trainer.strategy.root_device)
+        self._random_states = {}
 
     def _end_fit(self, call_last_hooks: Callable[[], None]) -> None:
         if self.audit.has_matched:  # Those hooks may publish a model.
@@ -322,9 +361,8 @@ class AuditedFit(Framework):
                 save(path, weights_only, **kw)
 
     def _dump(self, dump: Callable[..., dict[str, Any]], weights_only: Any = None) -> Any:
-        strategy, mine = self._trainer.strategy, torch.get_rng_state()
-        states = strategy.all_gather(mine.to(strategy.root_device)).cpu().view(-1, len(mine))
-        return dump(weights_only) | ({} if weights_only else {RANDOM_STATES: states})
+        states = lightning_random.gathered(self._trainer.strategy)
+        return dump(weights_only) | ({} if weights_only else states)
 
     def _remove(self, remove: Callable[[str], None], path: str) -> None:
         """Deletes an old checkpoint only once the audit no longer needs it."""
