@@ -425,3 +425,27 @@ def restarts_that_differ(rank, coordinator, root):
 
 def test_a_restart_has_the_same_bits_if_gradients_are_zeroed_in_place(tmp_path):
     assert on_ranks(3, restarts_that_differ, tmp_path) == [[]] * 3
+
+
+def restart_after_a_draw(rank, coordinator, root):
+    start_rank(rank, coordinator, root, ranks=1)
+
+    def train(folder, resume):
+        torch.manual_seed(0)
+        model = nn.Sequential(nn.Linear(8, 8), nn.Dropout())
+        optimizer = torch.optim.SGD(model.parameters())
+        how = {"run": "r", "folder": root / folder, "checkpoint_every": 2, "resume": resume}
+        audit = Audit(model, optimizer, **how)
+        batches = iter(torch.utils.data.DataLoader(torch.ones(4, 8)))  # This draws a seed.
+        for _ in audit.steps(4):
+            audit.gradient(lambda batch: model(batch).sum().backward())(next(batches))
+            optimizer.step()
+            optimizer.zero_grad()
+        return model[0].weight.tolist()
+
+    return train("run", None), train("run", root / "run" / "attempt-1-step-2")
+
+
+def test_what_a_script_draws_before_its_loop_changes_no_restart(tmp_path):
+    [(unbroken, restarted)] = on_ranks(1, restart_after_a_draw, tmp_path)
+    assert restarted == unbroken

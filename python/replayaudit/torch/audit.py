@@ -77,10 +77,14 @@ class Audit(StepAudit):
         self._first_step = 0
         #: For a proof that begins at step 0: the original run's `State.small_state()` there.
         self._first_small_state: dict[str, Any] = {}
+        #: The random state of the checkpoint that was loaded, if any.
+        self._loaded_rng_state: dict[str, Any] = {}
         if not self.failure:
             with self._auditing():
                 self._inspect(model, optimizer, extra)
                 start = self._load()
+                if start and not self._first_small_state:
+                    self._loaded_rng_state = self._state.rng_state()
                 self._start(start.name if start else "")
                 self._first_step = self.lineage.step
         if self.failure and any(Path(folder).glob("attempt-*-step-[1-9]*")):
@@ -104,6 +108,9 @@ class Audit(StepAudit):
             SystemExit: Under `replayaudit verify`, once the checkpoint is proved.
         """
         proof = self._proof
+        if self._loaded_rng_state:  # What the script has drawn since, the run drew before step 0.
+            self._state.set_rng_state(self._loaded_rng_state)
+            self._loaded_rng_state = {}
         try:
             if proof and self._first_small_state:
                 with self._auditing():
