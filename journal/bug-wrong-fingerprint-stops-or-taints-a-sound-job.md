@@ -12,11 +12,14 @@ A GPU's fingerprints are known only at the tally, when a message is gone, so the
 Now a held tensor's first fingerprint is given up only if a copy that is older contradicts it too, or if replicas will vote on the result. `test_a_flip_between_two_fingerprints_is_not_taken_for_a_wrong_one` shows it.
 A message has no such copy, so a flip in that moment is missed, like one just before it, though its chip is listed as a suspect.
 
-**Open.** Each case costs a stop or a taint, on a chip that is faulty, and has a strict expected failure in `tests/torch/test_differences.py`.
+An independent review also had a chip make the same wrong claim in every run of a sample. That looked like a wrong gradient, and reading it again in the same way could not help.
+Now such an inquest ends with one more run on each chip and on its witness, in which claims also get a second hash, which shares no code with the first. The step stands if the claims still differ by the first hash,
+all agree with another host's by the second, and the run leaves the first run's gradients. The chip is still suspected or named. This costs two runs, and needs a replica on another host.
+`test_a_wrong_fingerprint_that_repeats_in_a_sample_taints_nothing` shows it, and `test_a_wrong_fingerprint_excuses_no_wrong_value_beside_it` its limit. With Python 3.11.2's training text, so do two cases of `test_wrong_prints_in_every_step_spoil_nothing`.
 
-- Without a spare copy, nothing tells a wrong fingerprint from a flip just after it. Trusting the later readings was tried, and applied the flip above. A GPU's readings come too late to be taken again, and its test stands on a CPU without spare copies: `test_a_wrong_fingerprint_that_nothing_can_correct_stops_no_job`.
-- A chip that makes the same wrong claim in every run looks like one that computes wrongly, since the tensors are gone by then. Taking claims twice would double the hashing of every step, and still miss a fault in both readings: `test_a_wrong_fingerprint_that_repeats_in_a_sample_taints_nothing`.
-  Two cases of `test_wrong_prints_in_every_step_spoil_nothing` meet this on Python 3.11.2. They train on Python's manual, and that version's text gets a step sampled.
+**Open.** This costs a stop or a taint, on a chip that is faulty, and has a strict expected failure in `tests/torch/test_differences.py`.
+
+Without a spare copy, nothing tells a wrong fingerprint from a flip just after it. Trusting the later readings was tried, and applied the flip above. A GPU's readings come too late to be taken again, and its test stands on a CPU without spare copies: `test_a_wrong_fingerprint_that_nothing_can_correct_stops_no_job`.
 
 **Test.** `test_a_wrong_fingerprint_of_a_right_gradient_stops_and_taints_nothing` in `tests/torch/test_differences.py`, `test_wrong_prints_of_a_right_state_do_not_stop_the_job` in `tests/torch/test_setups.py`,
 and `test_such_wrong_prints_make_no_other_chip_a_suspect` and `test_wrong_prints_in_every_step_spoil_nothing` in `tests/torch/test_llama.py`.

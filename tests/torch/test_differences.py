@@ -724,15 +724,31 @@ def test_a_wrong_fingerprint_that_nothing_can_correct_stops_no_job(tmp_path):
     assert not run(tmp_path, misprint, max_spare_bytes=0).error
 
 
-def misprinted_claims(me):
-    """From step 4, rank 1 gets the fingerprints in its claims wrong, alike in every run."""
+def misprinted_claims(me, errs=False, policy="continue"):
+    """From step 4, rank 1 gets the fingerprints in its claims wrong, alike in every run.
+
+    If it `errs`, so is one of its values.
+    """
+    if errs:
+        override(
+            "aten::gelu_backward", after=lambda r: me.rank == 1 and NOW["step"] > 3 and flip(r)
+        )
     after_each_scan_in("on_gradient", lambda result, _: result ^ (me.rank == 1 and NOW["step"] > 3))
-    me.train(DDP(mlp()), replay_share=1, on_error="continue")
+    me.train(DDP(mlp()), replay_share=1, on_error=policy)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a wrong gradient")
 def test_a_wrong_fingerprint_that_repeats_in_a_sample_taints_nothing(tmp_path):
     assert run(tmp_path, misprinted_claims).recommended == 6
+
+
+@pytest.mark.parametrize("policy", ["stop", "repair"])
+def test_nor_does_it_stop_a_job_though_its_chip_is_a_suspect(tmp_path, policy):
+    got = run(tmp_path, misprinted_claims, False, policy)
+    assert (got.error, got.recommended, got.named, got.listed_suspects) == ("", 6, set(), {"h1"})
+
+
+def test_a_wrong_fingerprint_excuses_no_wrong_value_beside_it(tmp_path):
+    assert run(tmp_path, misprinted_claims, True).recommended < 4
 
 
 def passes_its_first_sample(me, step):

@@ -1,7 +1,6 @@
 """A Llama under each kind of parallelism, on real processes, judged by a real service."""
 
 import json
-import sys
 from unittest.mock import Mock
 from zipfile import ZipFile
 
@@ -352,22 +351,13 @@ def test_wrong_prints_that_never_repeat_in_a_second_run_show_their_chip(
     assert "tainted" not in job.grades.values()
 
 
-#: The job trains on Python's manual, and this version's text has an outlier sampled in step 4.
-SAMPLED = pytest.mark.xfail(
-    sys.version_info[:3] == (3, 11, 2),
-    strict=True,
-    raises=AssertionError,
-    reason="a wrong fingerprint that repeats in a sample taints the job",
-)
-
-
 @pytest.mark.parametrize(
     ("parallel", "on_named", "again"),
     [
         ("tp", "repair", "identical"),
         ("tp", "continue", "correct"),
-        pytest.param("ddp", "continue", "identical", marks=SAMPLED),
-        pytest.param("fsdp", "continue", "identical", marks=SAMPLED),
+        ("ddp", "continue", "identical"),
+        ("fsdp", "continue", "identical"),
     ],
 )
 def test_wrong_prints_in_every_step_spoil_nothing(tmp_path, service, parallel, on_named, again):

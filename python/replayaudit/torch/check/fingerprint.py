@@ -107,6 +107,14 @@ def sure_fingerprint(tensor: Tensor) -> Fingerprint:
     return fingerprint(tensor, sure=True)
 
 
+def double_fingerprint(tensor: Tensor) -> int:
+    """The usual one in its low 64 bits. Above is a slow hash that shares no code with that."""
+    with unwatched():
+        tensor = local(tensor).detach()
+        dense = tensor if tensor.layout == torch.strided else tensor.to_dense()
+    return draw(packed([dense])) << 64 | int(fingerprint(tensor)) % 2**64
+
+
 def confirmed(first: Fingerprint, tensor: Tensor, older_copy: Tensor) -> Fingerprint:
     """`first`, unless a CPU took it wrongly. Only the copy tells that from a change at rest."""
     if not tensor.is_cpu:

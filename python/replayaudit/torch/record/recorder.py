@@ -56,6 +56,8 @@ class Recorder:
         #: Whether this rank's own part of an all-reduce would be the same in any replica.
         self.all_reduces_compare = False
         self.claims_summands = False
+        #: What takes the fingerprints of its claim.
+        self.hash: Callable[[Tensor], Fingerprint] = fingerprint
         #: Whether products that are recomputed have checksums all the same.
         self.checks_all = level.everything
         #: Whether all of PyTorch's own calls are run twice, as on a chip that is a suspect.
@@ -343,7 +345,7 @@ class Recorder:
         def note_receipt() -> None:
             mixed.extend(map(fingerprint, call.received if mixes else ()))
             for place, each in zip(places, call.received, strict=False):
-                claim.values[place] = fingerprint(each)
+                claim.values[place] = self.hash(each)
 
         # A summand is claimed as late as it can be: after the launch, unless the sum overwrites it.
         filled = {id(each.untyped_storage()) for each in call.received}
@@ -391,7 +393,7 @@ class Recorder:
         thread, count = threading.get_ident(), internals.node_count()
         claim.nodes.append(count - self._node_counts.get(thread, count))
         self._node_counts[thread] = count
-        claim.values.append(0 if tensor is None else fingerprint(_in_memory_order(tensor)))
+        claim.values.append(0 if tensor is None else self.hash(_in_memory_order(tensor)))
 
 
 def _has_steady_inputs(call: Call) -> bool:

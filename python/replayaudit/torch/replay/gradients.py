@@ -36,6 +36,7 @@ MAX_REPAIR_RUNS = 5
 #: After this many samples in a row that the script spoilt, replicas stop replaying each other.
 MAX_UNREPEATABLE = 2
 WRONG_SUM = "a collective gave a wrong result for a sum that is known, and hides whose it is"
+MISPRINTED = "a chip keeps getting wrong fingerprints of right values, as a second hash has shown"
 LEFT_A_TRACE = (
     "a replay of the gradient has advanced an iterator, or written an array or a large tensor, and "
     f"the audit cannot put that back. Skip that while `audit.replaying`, or {NO_RERUNS}"
@@ -201,25 +202,32 @@ class GradientAudit:
             calls = CallInquest(self._witness, reasons[0])
             inquest = StepInquest(calls, self._runner, gradient, repairs)
             calls.examine_samples(sample.calls, sample.dispute)
+            policy, tainted = self._settings.on_error, world.lineage.grade == Grade.tainted
+            misprinted = False
             if sums.get("changed"):  # All else may follow from that, but no failed checksum.
                 calls.examine_calls(() if changed else run.recorder.evidence)
                 calls.examine_memory(changed, self.unchanged, self._replicas)
             else:
                 try:
                     inquest.examine(run, sample.runs, saved)
+                    if calls.by_sample and not (tainted or (policy == "stop" and calls.convicted)):
+                        misprinted = inquest.only_fingerprints_differ(run)
                 except ReplayError as error:  # What has been seen so far must still be recorded.
                     calls.note = calls.note or f"an inquest could not be finished: {error}"
                     calls.close()
                     raise
             wrong_sum = calls.suspect(WRONG_SUM, when=sample.wrong_sum and not calls.convicted)
             self.saved = [each for each in self.saved if each not in saved]
-            policy, tainted = self._settings.on_error, world.lineage.grade == Grade.tainted
+            can_tell = not (tainted or sums.get("changed") or sample.calls or wrong_sum)
+            if misprinted := misprinted and can_tell:
+                calls.by_sample = False  # The checks have missed no wrong value.
+                calls.note = calls.note and MISPRINTED
             if gradient.step == 1 and policy == "stop":
                 calls.set_up_in_doubt |= inquest.untraceable and not calls.convicted
             finding = self._response.close(calls, inquest.refusal)
             matters = policy == "continue" or (policy == "stop" and not finding.convicted)
-            can_tell = not (tainted or sums.get("changed") or sample.calls or wrong_sum)
-            if finding.spoiled and matters and can_tell and inquest.showed_no_harm(run):
+            worth_a_try = matters and can_tell
+            if finding.spoiled and (misprinted or (worth_a_try and inquest.showed_no_harm(run))):
                 rendezvous.begin_attempt(world)  # The recorded case is about the first run.
                 finding = Finding(convicted=finding.convicted)
             elif calls.concerns_a_replay and not finding.spoiled and policy != "stop":

@@ -71,7 +71,7 @@ class StepInquest:
         self._world = calls.witness.world
         self._statements: list[Statement] = []
         self._second_try: Run | None = None
-        self._traced = False
+        self._traced = self._drifts = False
         #: Whether a rerun may be wrong too, or be another step than the first run was.
         self._reruns_in_doubt = False
         #: Whether runs keep differing, as a script can make them, and no call shows why.
@@ -142,6 +142,28 @@ class StepInquest:
             # The script may have kept the collective's wrong result, so the step is run again.
             harmless, self.merely_odd = False, True
         return harmless
+
+    def only_fingerprints_differ(self, first: Run) -> bool:
+        """Whether chips that keep to different claims are shown to have the same values.
+
+        In one more run, they must still differ by the usual hash, and all agree with another host
+        by a second one. That run must leave what the first did.
+        """
+        world, runner, calls = self._world, self._runner, self._calls
+        unfit = self._drifts or self.refusal or self.unrepeatable or runner.forward_only
+        shifts = runner.pairing.shifts(draw(world.folder.key(), "pairing", world.step))
+        if unfit or first.sums["alarms"] or not (self._traced and shifts):
+            return False
+        with runner.hashing_twice():
+            theirs = runner.again(self._gradient, shifts[0])
+            own = runner.retry(self._gradient, {})
+        if not theirs or _has_failed(own) or _has_failed(theirs):
+            return False
+        mine, witnessed = own.about_me, theirs.about_me
+        right = _second_hashes(mine).compare(_second_hashes(witnessed)) is Difference.NONE
+        right &= self._statement(theirs).chip.host != world.chip.host
+        right &= own.outputs == first.outputs
+        return not calls.anyone(not right) and calls.anyone(mine.compare(witnessed) in ANSWERABLE)
 
     def hear_witnesses(self) -> list[Statement]:
         """Runs the second try and the witnesses. Returns their statements about this batch."""
@@ -257,7 +279,7 @@ class StepInquest:
         causes = matters and difference in ANSWERABLE
         if not calls.anyone(causes or (matters and difference is Difference.FED)):
             return
-        self._reruns_in_doubt = self.untraceable = True
+        self._reruns_in_doubt = self.untraceable = self._drifts = True
         reason = DRIFTS.format(self._where and f", first in {self._where}")
         one_of_many = calls.on_one_host(causes) and self._world.roster.host_count > 1
         if (self._on_most_replicas(causes) and not one_of_many) or self._world.group.size == 1:
@@ -524,6 +546,14 @@ def _follows_a_sum(run: Run, other: Run) -> bool:
     """Whether a sum over replicas gave two runs other results, before their claims first differ."""
     at = run.about_me.first_difference(other.about_me)
     return run.recorder.sums_before(at) != other.recorder.sums_before(at)
+
+
+def _has_failed(run: Run) -> bool:
+    return bool(run.sums["alarms"] or run.sums["short"] or exchange_failed(run.sums))
+
+
+def _second_hashes(claim: StepClaim) -> StepClaim:
+    return replace(claim, values=[int(each) >> 64 for each in claim.values])
 
 
 def _wavered(statement: Statement, right: Sequence[Statement]) -> bool:

@@ -18,7 +18,13 @@ from replayaudit.group.world import World
 from replayaudit.record.files import write_file
 from replayaudit.torch import internals
 from replayaudit.torch.check.exchange import Exchange
-from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, packed, resolve
+from replayaudit.torch.check.fingerprint import (
+    Fingerprint,
+    double_fingerprint,
+    fingerprint,
+    packed,
+    resolve,
+)
 from replayaudit.torch.check.levels import Level
 from replayaudit.torch.check.recomputation import Recomputation
 from replayaudit.torch.checkpoint.state import State, ddp_wrappers
@@ -98,6 +104,7 @@ class Runner:
         self._attributes = Attributes(state.modules, buffers_travel=not shared)
         self._recorder: Recorder | None = None
         self._rounds = 0
+        self._hash: Callable[[Tensor], Fingerprint] = fingerprint
         #: Whether a run added to gradients that the last update had used. Is on the device.
         self.added_to: list[Fingerprint] = []
         self._stale: Callable[[], list[Tensor]] | None = None
@@ -173,7 +180,7 @@ class Runner:
         learned = recomputation or self.recomputation
         recorder = Recorder(self._level, self._state.device, learned, self.pairing.peers, trace)
         recorder.claims_summands, recorder.exchange.sums_twice = gradient.sampled, self.sums_twice
-        recorder.exchange.sums.step = gradient.step
+        recorder.exchange.sums.step, recorder.hash = gradient.step, self._hash
         # Without two other replicas, only a failed checksum can have witnesses.
         recorder.checks_all |= self.pairing.count < 3 <= self._world.roster.host_count
         # DDP has other buckets in its first step than in a replay of it.
@@ -200,6 +207,15 @@ class Runner:
         finally:
             self._recorder = self._stale = None
         run.compiled, run.kernels = KERNELS.wrap_new_graphs(), frozenset(KERNELS.seen)
+
+    @contextlib.contextmanager
+    def hashing_twice(self) -> Iterator[None]:
+        """Claims that are made within it have double fingerprints."""
+        self._hash = double_fingerprint
+        try:
+            yield
+        finally:
+            self._hash = fingerprint
 
     def in_micro_batch(self, inside: bool) -> None:
         """What the job does between micro-batches is not replayed, and so not claimed."""
