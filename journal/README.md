@@ -70,9 +70,11 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 
 - [A DDP job whose steps cannot be run again restarted with other bits](bug-job-without-reruns-restarts-with-other-bits.md)
 - [A DeepSpeed job got an earlier experiment's weights](bug-deepspeed-resumes-another-experiment.md)
+- [A DeepSpeed script that loaded nothing started over, and overwrote earlier training](bug-deepspeed-starts-over.md)
 - [A GPU's checks could not be launched for some healthy jobs](bug-a-gpus-checks-cannot-be-launched.md)
 - [A Lightning job with `max_steps` could not restart](bug-lightning-with-max-steps-cannot-restart.md)
 - [A Lightning proof that began within an epoch withdrew a healthy run (partly open)](bug-proof-within-an-epoch-withdraws-a-healthy-run.md)
+- [A Lightning restart lost all random state but PyTorch's on the CPU](bug-lightning-restart-loses-numpy-state.md)
 - [A `clean` copy held a best metric that nothing had proved](bug-clean-copy-has-an-unproved-best-metric.md)
 - [A `clean` copy held a file that nothing had proved](bug-clean-copy-has-an-unproved-file.md)
 - [A `clean` copy held a wrong, infinite best score](bug-infinite-best-score-is-clean.md)
@@ -131,13 +133,14 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A kill while a checkpoint was moved aside blocked restarts](bug-kill-while-moving-aside-blocks-restarts.md)
 - [A large checkpoint that had lost its files was recommended](bug-large-rotten-checkpoint-is-recommended.md)
 - [A later dissent, dispute or lone suspect did not reach the run that had gone on from the checkpoint](bug-a-later-dissent-does-not-reach-a-new-run.md)
+- [A later doubt did not reach a run with another service](bug-a-later-doubt-does-not-reach-another-service.md)
 - [A later proof gave back a checkpoint that a verifier had refuted](bug-later-proof-gives-back-a-refuted-checkpoint.md)
 - [A library that set itself up in a replay was half put back](bug-library-sets-itself-up-in-a-replay.md)
 - [A lone DDP replica failed its first sample](bug-a-lone-ddp-replica-fails-its-first-sample.md)
 - [A lone suspect's later steps were recommended](bug-kept-suspects-steps-are-recommended.md)
 - [A mark that came later did not reach the run that had gone on from the checkpoint](bug-a-later-mark-does-not-reach-a-new-run.md)
 - [A moved checkpoint was taken for a second job](bug-a-moved-checkpoint-is-taken-for-a-second-job.md)
-- [A moved run is in doubt again, though its doubt was proved (open)](bug-a-moved-run-is-in-doubt-again.md)
+- [A moved run was in doubt again, though its doubt was proved](bug-a-moved-run-is-in-doubt-again.md)
 - [A named chip's earlier error was recommended](bug-named-chips-earlier-error-is-recommended.md)
 - [A named witness hid another chip's error](bug-named-witness-hides-another-chips-error.md)
 - [A new run lost the mark on another run's checkpoint](bug-new-run-loses-another-runs-mark.md)
@@ -145,6 +148,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A note in the spool gave the agent's key away](bug-a-spools-note-gives-the-agents-key-away.md)
 - [A one-off error outside products goes unseen](bug-one-off-outside-products-goes-unseen.md)
 - [A product that only one rank computes stopped a healthy job](bug-one-ranks-extra-product-stops-a-healthy-job.md)
+- [A proof cleared another save of the same step and name](bug-a-proof-clears-another-save-of-the-same-name.md)
 - [A proof of an earlier checkpoint gave back a refuted one](bug-earlier-proof-gives-back-a-refuted-checkpoint.md)
 - [A query by root locked the owner out of a run](bug-a-query-by-root-locks-the-owner-out-of-a-run.md)
 - [A rare augmentation got a healthy chip named](bug-rare-augmentation-gets-a-healthy-chip-named.md)
@@ -157,6 +161,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A restart asked before the service had heard of a failed sample](bug-restart-outruns-the-evidence.md)
 - [A restart changed the bits of a job that zeroes its gradients in place](bug-restart-changes-bits-with-bucket-views.md)
 - [A restart doubled a gradient that is added by hand](bug-restart-doubles-a-gradient-that-is-added-by-hand.md)
+- [A restart drew the random numbers of the script's set-up twice](bug-loop-restart-draws-twice.md)
 - [A restart from a tainted checkpoint overwrote the good one](bug-report-only-restart-overwrites-the-kept-checkpoint.md)
 - [A restart took a checkpoint that a verifier had just refuted](bug-restart-outruns-a-verifiers-dissent.md)
 - [A restart took a stale answer](bug-restart-takes-a-stale-resume-point.md)
@@ -165,6 +170,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A retry after running out of memory stopped a healthy job](bug-retry-after-out-of-memory-stops-a-healthy-job.md)
 - [A revoked node is still believed when another dials it](bug-a-revoked-node-is-still-believed-when-dialled.md)
 - [A run could begin from a rotten checkpoint, and certify it](bug-a-rotten-origin-is-certified.md)
+- [A run that began from a tainted checkpoint's weights was recommended](bug-initial-load-drops-taint.md)
 - [A run that has saved nothing trains over unaudited checkpoints](bug-begun-run-trains-over-unaudited-checkpoints.md)
 - [A run that was refused after one move was accepted after two](bug-a-second-move-loses-the-mark.md)
 - [A sample added its gradient to a sharded second network](bug-sample-adds-to-a-sharded-second-network.md)
@@ -175,6 +181,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A save on an exception left no resume point](bug-save-on-exception-leaves-no-resume-point.md)
 - [A score that ranks shared by chance withdrew a healthy run](bug-score-shared-by-chance-withdraws-a-healthy-run.md)
 - [A script's second model was replaced by its first](bug-second-fit-takes-the-first-ones-weights.md)
+- [A second Lightning experiment went on from the first one's weights](bug-lightning-resumes-another-experiment.md)
 - [A second proof said `clean`, but its copy was unusable](bug-second-proof-says-clean-but-is-unusable.md)
 - [A slower verifier destroyed the clean copy](bug-slower-verifier-destroys-the-clean-copy.md)
 - [A small error in a sum was never seen](bug-small-error-in-a-sum-is-never-seen.md)
@@ -187,6 +194,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A stopped job's corrupt rescue checkpoint was recommended](bug-job-is-stopped-and-its-corrupt-rescue-is-recommended.md)
 - [A sum that only some ranks watch crashes a healthy job](bug-a-sum-that-only-some-ranks-watch.md)
 - [A supervised verifier trained a second job](bug-supervised-verifier-trains-a-second-job.md)
+- [A supervisor of release 0.3 started over once the service was upgraded](bug-an-old-supervisor-starts-over.md)
 - [A suspect in a compiled job ran its products only once](bug-a-compiled-suspects-products-run-once.md)
 - [A suspect whose fault outlasted two runs of a call was never named](bug-a-suspect-whose-fault-outlasts-two-runs-is-never-named.md)
 - [A taint was lost after 64 attempts](bug-taint-is-lost-after-64-attempts.md)
@@ -204,6 +212,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A wrong product in a compiled graph only made a suspect](bug-compiled-products-buffer-hides-the-faulty-chip.md)
 - [A wrong sum that the gradient only returned was seen, and applied](bug-a-wrong-sum-that-is-only-returned-is-applied.md)
 - [A wrong sum was seen and applied](bug-wrong-sum-is-seen-and-applied.md)
+- [After `ledger restore`, a run went back to step 0](bug-a-restore-goes-back-to-step-0.md)
 - [After a restart of the service, a tainted run was shown as clean](bug-status-forgets-taint-after-restart.md)
 - [After a stall, some ranks stopped and the rest waited an hour to rejoin them](bug-ranks-wait-to-rejoin-a-job-that-has-ended.md)
 - [An agent that a verifier had started reported sound checkpoints as lost](bug-verifiers-agent-reports-sound-checkpoints-lost.md)
@@ -235,6 +244,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [One host's credential could stall every node](bug-one-outsider-stalls-every-node-and-cannot-be-revoked.md)
 - [One old disk erased the other two](bug-one-old-disk-erases-the-other-two.md)
 - [One outsider can have its path given for another job's name](bug-one-outsider-has-its-path-given-for-anothers-run-name.md)
+- [Open: a bad switch port gets its host's chip named](bug-a-bad-switch-port-gets-its-hosts-chip-named.md)
 - [Open: a crafted call reaches a witness's other memory](bug-a-crafted-call-reaches-other-memory.md)
 - [Open: a fault in a kernel that witnesses cannot generate names nobody](bug-a-fault-in-a-kernel-that-witnesses-cannot-generate-names-nobody.md)
 - [Outsiders can fail `check` for a host that has not trained](bug-outsiders-fail-check-for-a-host-that-has-not-trained.md)
@@ -285,11 +295,14 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`supervise` can exit with 0 for a bad result](bug-supervise-succeeds-though-the-result-is-bad.md)
 - [`supervise` gives up on a job that saves under one name](bug-supervise-gives-up-on-a-job-that-advances.md)
 - [`supervise` started over among checkpoints](bug-supervise-starts-over-and-destroys-checkpoints.md)
+- [`supervise` succeeded for a last checkpoint that had no grade, or was in doubt](bug-supervise-succeeds-on-one-hosts-report.md)
 - [`supervise` trained over a run whose checkpoints were all withdrawn](bug-supervise-restarts-a-withdrawn-run-from-step-0.md)
 - [`torch.compile` crashed the job](bug-torch-compile-crashes-the-job.md)
+- [`verify --follow` deleted the clean copies of earlier training](bug-follow-deletes-earlier-training.md)
 - [`verify --follow` deleted the only usable clean copy](bug-follow-deletes-the-only-usable-clean-copy.md)
 - [`verify --follow` hung once the job's own service ended](bug-follow-hangs-once-the-jobs-own-service-ends.md)
 - [`verify --follow` never got past a restart](bug-follow-never-gets-past-a-restart.md)
+- [`verify` called a checkpoint the newest on a stale answer](bug-verify-takes-a-stale-answer.md)
 - [`verify` failed if the output path had two dots](bug-verify-fails-if-the-output-path-has-two-dots.md)
 - [`verify` named a healthy chip after a file was edited](bug-verify-names-a-healthy-chip.md)
 
