@@ -44,7 +44,7 @@ func (l *Ledger) awaitAdmission(ctx context.Context, id raftID) (roster, error) 
 	for began := time.Now(); ctx.Err() == nil; sleep(ctx, waitingPoll) {
 		rs := l.pollPeers(ctx, known)
 		asked := slices.Concat(known, l.cfg.Cluster)
-		known = nil
+		known = rs.latestRoster().peers() // first, so that a member is heard before a machine that it has replaced
 		var donors, live []report
 		for _, r := range rs {
 			known = append(known, r.Status.Members...)

@@ -30,7 +30,9 @@ type diskState struct {
 	End    position `json:"end,omitzero"`
 	// Removed names the nodes that were in an earlier roster, and are not in this one.
 	Removed []string `json:"removed,omitempty"`
-	Damage  string   `json:"damage,omitempty"` // if set, the rest is zero
+	// Former has the addresses that nodes had in an earlier roster, and do not have in this one.
+	Former []Peer `json:"former,omitempty"`
+	Damage string `json:"damage,omitempty"` // if set, the rest is zero
 }
 
 // bootstrapPlan is the decision to start a new generation of the cluster from the disk of the node named
@@ -69,7 +71,7 @@ func planBootstrap(rs reports, configured []Peer) (bootstrapPlan, error) {
 	}
 
 	next := roster{History: cmp.Or(history, rand.Text()[:8]), ClusterID: uint64(newRaftID())}
-	if doubt := cmp.Or(checkNothingLost(rs, peers, best), checkNoLaterNodes(rs, configured, best)); doubt != nil {
+	if doubt := cmp.Or(checkNothingLost(rs, peers, best), checkAddresses(rs, best), checkNoLaterNodes(rs, configured, best)); doubt != nil {
 		if !rs.overridden() {
 			return bootstrapPlan{}, fmt.Errorf("%w; %s", doubt, overrideHint)
 		}
@@ -167,6 +169,24 @@ func checkNothingLost(rs reports, peers []Peer, best report) error {
 	}
 	if len(lost) >= majority(len(peers)) && !unused {
 		return errors.New("a majority of the disks is lost (" + strings.Join(lost, "; ") + "): bring one back, or restore a backup")
+	}
+	return nil
+}
+
+// checkAddresses returns an error if another machine may be answering to a voter's name: one that the voter has
+// replaced, or one that was never added. The voter itself could then be silent, and hold the only copy of an entry.
+//
+// A node may answer from a new address if it has brought its disk there, and from any if it is the only voter.
+func checkAddresses(rs reports, best report) error {
+	voters := best.DiskState.Roster.Voters
+	for _, s := range voters {
+		r, answers := rs[s.Name]
+		if !answers || r.Peer == s.Peer || len(voters) == 1 && s.Name == best.Name {
+			continue
+		}
+		if r.DiskState.Roster.History != best.DiskState.Roster.History || slices.Contains(best.DiskState.Former, r.Peer) {
+			return fmt.Errorf("no quorum, and no answer from %s at %s: the machine at %s has its name, but is not the member", s.Name, s.Addr, r.Addr)
+		}
 	}
 	return nil
 }

@@ -104,10 +104,11 @@ func (l *Ledger) rest(m *member, steady bool) {
 
 // admitWaiting replaces each waiting node's old raft ID in the roster by its new one. The roster was read
 // before the poll, so the fenced append makes a stale report lose to any newer admission.
+// Only `ledger add` changes an address, or a replaced machine could take its successor's place.
 func (l *Ledger) admitWaiting(m *member, r roster, head Head) error {
 	rs := l.pollPeers(m.ctx, r.peers())
 	for _, s := range r.Voters {
-		if asking := rs[s.Name]; asking.Phase == waiting && asking.RaftID != s.RaftID {
+		if asking := rs[s.Name]; asking.Peer == s.Peer && asking.Phase == waiting && asking.RaftID != s.RaftID {
 			l.cfg.Log.Info("ledger: admitting a node", "node", s.Name)
 			r = r.noting(asking)
 			if err := m.changeVoter(m.ctx, r, head, s.Name, asking.voter); err != nil {

@@ -53,6 +53,17 @@ func (rs reports) any(is func(report) bool) bool {
 
 func (rs reports) overridden() bool { return rs.any(func(r report) bool { return r.Override }) }
 
+// latestRoster returns the roster on the disk whose log ends last, of those that have been read.
+func (rs reports) latestRoster() roster {
+	var latest diskState
+	for _, r := range rs {
+		if r.DiskState != nil && r.DiskState.End.compare(latest.End) > 0 {
+			latest = *r.DiskState
+		}
+	}
+	return latest.Roster
+}
+
 // silent names the peers that did not answer.
 func (rs reports) silent(peers []Peer) (names []string) {
 	for _, p := range peers {

@@ -99,12 +99,12 @@ func (c *chainVerifier) replay(e etcd.LogEntry, applied bool) error {
 // scan verifies and visits all that a stopped node holds: its database, and then the rest of its log.
 func (d *disk) scan(visit visitor) (h diskState, err error) {
 	dir := d.path(currentDir)
-	members := map[string]bool{} // of any roster
+	members, addresses := map[string]bool{}, map[Peer]bool{} // of any roster
 	c := newChainVerifier(func(stream string, e Entry) error {
 		if stream == rosterStream {
 			r, _ := decodeRoster(e.Data) // its hash has been checked
 			for _, s := range r.Voters {
-				members[s.Name] = true
+				members[s.Name], addresses[s.Peer] = true, true
 			}
 		}
 		return visit(stream, e)
@@ -131,6 +131,7 @@ func (d *disk) scan(visit visitor) (h diskState, err error) {
 	}
 	h.Roster, err = decodeRoster(c.roster)
 	h.Removed = slices.DeleteFunc(slices.Sorted(maps.Keys(members)), func(name string) bool { return h.Roster.voter(name) != voter{} })
+	h.Former = slices.DeleteFunc(slices.Collect(maps.Keys(addresses)), func(p Peer) bool { return h.Roster.voter(p.Name).Peer == p })
 	return h, err
 }
 

@@ -1,0 +1,85 @@
+package ledger
+
+import (
+	"strings"
+	"testing"
+)
+
+// replaced returns three nodes, of which n2 has moved to a new machine, and the old machine, which is off.
+// Only "first" was written before the move. The command lines of n0 and n1 still give the old address.
+func replaced(t *testing.T) (c *cluster, members []*node, old *node) {
+	c = startCluster(t, 3)
+	c.nodes[0].write("first")
+	c.expect("first", c.nodes...)
+	old = c.nodes[2]
+	c.kill(old)
+	c.awaitReady(c.nodes[:2]...)
+	successor := c.grow()
+	successor.Peer.Name, successor.Config.Name = "n2", "n2"
+	members = []*node{c.nodes[0], c.nodes[1], successor}
+	successor.Cluster = []Peer{members[0].Peer, members[1].Peer, successor.Peer}
+	c.start(successor)
+	successor.awaitReason("ledger add")
+	must(members[0].remote().Add(t.Context(), successor.Peer))
+	c.expect("first", members...)
+	return c, members, old
+}
+
+func TestAReplacedMachineDoesNotAnswerForItsSuccessorInAColdStart(t *testing.T) {
+	t.Parallel()
+	c, members, old := replaced(t)
+	c.kill(members[1])
+	members[0].write("guilty")
+	c.kill(members...)
+	members[0].wipe()
+	c.start(members[0], members[1], old)
+	c.refuse(afterFirst, members[0], members[1], old)
+	members[1].awaitReason("no answer from n2 at " + members[2].Addr)
+	c.start(members[2])
+	c.expect("first guilty", members...)
+	old.awaitReason("not a member")
+}
+
+func TestTheLeaderDoesNotMoveANodeBackToItsReplacedMachine(t *testing.T) {
+	t.Parallel()
+	c, members, old := replaced(t)
+	c.kill(members[2])
+	c.awaitReady(members[:2]...)
+	c.start(old)
+	c.refuse(afterFirst, old)
+	old.awaitReason("not a member")
+	c.start(members[2])
+	c.expect("first", members...)
+}
+
+// The last node answers from another address than the roster has for it.
+func TestPlanBootstrapWithANodeAtAnotherAddress(t *testing.T) {
+	for _, each := range []struct {
+		disks          string
+		former, starts bool
+	}{
+		{"h:5:9 h:5:9 h:5:9", false, true}, // it has moved with its disk
+		{"h:5:9 h:5:9 h:5:8", true, false},
+		{"h:5:8 h:5:8 h:5:9", true, false},
+		{"h:5:9 h:5:9 empty", false, false}, // it was never added, and the member may only be slow
+		{"h:5:9 h:5:9 damaged", false, false},
+		{"h:5:9! h:5:9 empty", false, true},
+		{"h:5:9! h:5:9 h:5:9", true, true},
+		{"h:5:9", true, true},
+		{"empty empty empty", false, true},
+	} {
+		rs, peers := stopped(each.disks)
+		last := rs[peers[len(peers)-1].Name]
+		last.Addr = "elsewhere:1"
+		rs[last.Name] = last
+		for _, r := range rs {
+			if each.former {
+				r.DiskState.Former = []Peer{last.Peer}
+			}
+		}
+		plan, err := planBootstrap(rs, peers)
+		if each.starts && plan.roster.voter(last.Name) != last.voter || !each.starts && (err == nil || !strings.Contains(err.Error(), last.Addr)) {
+			t.Errorf("%v: got %v, %v", each, plan.roster.Voters, err)
+		}
+	}
+}

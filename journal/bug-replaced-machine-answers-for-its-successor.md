@@ -1,0 +1,18 @@
+# A replaced machine answered for its successor, and a verdict was lost
+
+**How it showed.** An independent tester of the operator's tools found it. n2 was replaced at a new address, as the guide says. While n1 was down, n0 and the new n2 acknowledged a verdict.
+After a power cut n0 came back empty, n1 intact, and the old n2 booted before the new one. The three started from n1's disk, and `check` cleared the named host.
+
+**Cause.** Reports were kept by name, and taken from any address known for that name, here from a `--cluster` that had not been corrected. So the old machine's disk was compared in the member's place.
+The leader likewise moved n2 back to the old machine whenever the new one missed a poll.
+
+**Fix.** A cold start takes a voter's answer from the address in the best disk's roster, and prefers that answer to any other. From another address it takes one only with a disk of this ledger, and only if no earlier roster had the node there.
+So a cluster can still be renumbered with its disks, and a lone node can still get a peer port. The leader admits a node only at the roster's address.
+
+**Tests.** The three in `internal/ledger/replaced_test.go`. Each failed before.
+
+**Cost.** While there is a quorum, a node at a new address always needs `ledger add`, as the guide said; it used to be let in once the leader's `--cluster` had that address.
+Without a quorum, a node on an empty disk at a new address needs an override, and so does one that goes back to an address that it had left. The Helm chart's addresses never change.
+A waiting node's report has a new field, `former`. The node with the best disk decides, so the fix holds once every node is upgraded.
+
+**What it assumes.** Some disk that answers must know of the replacement. One of the nodes that recorded it does, while bad disks are a minority. A replaced machine that is switched on counts among those disks.
