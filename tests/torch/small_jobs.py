@@ -6,6 +6,7 @@ A job is a function of a `Rank`. Each rank poses as a host, and the run has a se
 import hashlib
 import json
 import os
+import re
 import subprocess
 import warnings
 from dataclasses import dataclass
@@ -99,6 +100,12 @@ class Ending:
 
     @property
     def recommended(self):
+        """The step of the checkpoint that a plain `resume` gives, or 0."""
+        found = re.search(r"step-(\d+)", self._command("resume"))
+        return int(found[1]) if found else 0
+
+    @property
+    def recommended_if_doubtful(self):
         """The step of the checkpoint on offer, which may be doubtful but not withdrawn, or 0."""
         offer = json.loads(self._command("resume", "--accept-doubtful", "--json"))
         return offer["step"] if offer["available"] and not offer["withdrawn"] else 0

@@ -164,7 +164,7 @@ def test_a_wrong_sum_that_a_sample_sees_stops_the_job_and_withdraws_what_it_spoi
 ):
     how = where, onset, erratic, replicas
     got = run(tmp_path, wrong_sums, *how, ranks=2 * replicas, replay_share=share)
-    assert got.strikes and got.error and got.recommended < onset
+    assert got.strikes and got.error and got.recommended_if_doubtful < onset
 
 
 def faulty_from_step_4(me, fault):
@@ -635,7 +635,7 @@ def awaited_in_the_next_step(me):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its step has been committed")
 def test_nor_is_one_that_is_awaited_only_in_the_next_step(tmp_path):
-    assert run(tmp_path, awaited_in_the_next_step).recommended < 4
+    assert run(tmp_path, awaited_in_the_next_step).recommended_if_doubtful < 4
 
 
 def receives_a_step_ahead(me):
@@ -716,7 +716,7 @@ def test_a_wrong_fingerprint_of_a_right_gradient_stops_and_taints_nothing(tmp_pa
 @pytest.mark.parametrize("room", [{}, {"max_spare_bytes": 0}])
 def test_a_flip_between_two_fingerprints_is_not_taken_for_a_wrong_one(tmp_path, room):
     got = run(tmp_path, misprint, "flip", **room)
-    assert got.strikes == 1 and got.error and got.recommended < 4
+    assert got.strikes == 1 and got.error and got.recommended_if_doubtful < 4
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a flip in memory")
@@ -748,7 +748,7 @@ def test_nor_does_it_stop_a_job_though_its_chip_is_a_suspect(tmp_path, policy):
 
 
 def test_a_wrong_fingerprint_excuses_no_wrong_value_beside_it(tmp_path):
-    assert run(tmp_path, misprinted_claims, True).recommended < 4
+    assert run(tmp_path, misprinted_claims, True).recommended_if_doubtful < 4
 
 
 def passes_its_first_sample(me, step):

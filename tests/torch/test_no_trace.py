@@ -1013,7 +1013,10 @@ def one_rank_fails_in_a_replay(me, where, step, sharded=False):
 
 
 OLD_FSDP = pytest.mark.xfail(
-    torch.__version__ < "2.12", strict=True, reason="this FSDP2 cannot abandon a run"
+    torch.__version__ < "2.12",
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match=r"raise IndexError\s+IndexError"),
+    reason="this FSDP2 cannot abandon a run, so the script's error ends the job",
 )
 
 
@@ -1095,7 +1098,8 @@ def test_an_inquest_that_runs_out_of_memory_excuses_no_fault(tmp_path):
 def test_a_step_is_not_redone_by_the_scripts_way_round_a_lack_of_memory(tmp_path, policy, first):
     """The inquest ends with the eighth run."""
     got = run(tmp_path, fault_and_no_memory, 1, range(first, 99), on_error=policy)
-    assert "h1" in got.listed_suspects and got.recommended == 2
+    assert "h1" in got.listed_suspects and got.recommended_if_doubtful == 2
+    assert got.recommended == (2 if first == 4 else 0), "a lone suspect puts step 2 in doubt"
     assert list(got.states) == ([1, 2, 3, 4] if policy == "continue" else [1, 2])
 
 
