@@ -398,18 +398,7 @@ func (j *Judge) heeding(notes []Note, checkpoints iter.Seq[Checkpoint]) iter.Seq
 	if len(notes) == 0 {
 		return checkpoints
 	}
-	var withdrawn, doubtful spans
-	for _, n := range notes {
-		s := span{after: pointOf(n.After), last: point{n.LastAttempt, math.MaxUint32}}
-		if n.Withdrawn {
-			s.reason = "the job has withdrawn it, since a sample or a proof failed"
-			withdrawn = withdrawn.with(s)
-		} else {
-			s.reason = "the run's folder shows that a faulty or suspected chip worked on it"
-			doubtful = doubtful.with(s)
-		}
-	}
-	in := inDoubt{missed: overlapsOf(withdrawn), open: overlapsOf(nil), dissents: overlapsOf(nil), named: overlapsOf(doubtful)}
+	in := stepsNoted(notes)
 	return func(yield func(Checkpoint) bool) {
 		for c := range checkpoints {
 			if c.Grade != pb.Grade_clean && !c.Doubt.Withdrawn {
@@ -423,6 +412,21 @@ func (j *Judge) heeding(notes []Note, checkpoints iter.Seq[Checkpoint]) iter.Seq
 			}
 		}
 	}
+}
+
+func stepsNoted(notes []Note) inDoubt {
+	var withdrawn, doubtful spans
+	for _, n := range notes {
+		s := span{after: pointOf(n.After), last: point{n.LastAttempt, math.MaxUint32}}
+		if n.Withdrawn {
+			s.reason = "the job has withdrawn it, since a sample or a proof failed"
+			withdrawn = withdrawn.with(s)
+		} else {
+			s.reason = "the run's folder shows that a faulty or suspected chip worked on it"
+			doubtful = doubtful.with(s)
+		}
+	}
+	return inDoubt{missed: overlapsOf(withdrawn), open: overlapsOf(nil), dissents: overlapsOf(nil), named: overlapsOf(doubtful)}
 }
 
 // about returns the doubt about a state, given the last step of each attempt that led to it.

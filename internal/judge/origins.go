@@ -112,6 +112,17 @@ func (j *Judge) markOn(l *pb.Lineage, in func() inDoubt) (mark Mark) {
 	return mark
 }
 
+// NotesReach reports whether a state would be in doubt if the ledger had the notes.
+func (j *Judge) NotesReach(notes []Note, l *pb.Lineage) bool {
+	saved, in := &pb.Certificate{Attempt: l.Attempt, Step: l.Step, Ancestors: l.Ancestors}, stepsNoted(notes)
+	for _, c := range j.checkpoints.all {
+		if pointOf(c.Certificate) == pointOf(l) && c.State == l.State && c.Grade != pb.Grade_clean {
+			saved = c.Certificate
+		}
+	}
+	return j.doubts.orUncompared(j.doubts.about(ancestry(saved), in), saved, in).Reason != ""
+}
+
 // Inherit takes the present marks on Origins, in their order.
 func (j *Judge) Inherit(marks []Mark) {
 	ls, changed := &j.launches, false

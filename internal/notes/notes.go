@@ -85,7 +85,7 @@ func dissentsIn(folder string) (names []string) {
 type Folder struct {
 	// OwnService says that the run has one. No other run's naming reaches that, so the notes have all its doubts.
 	OwnService bool
-	doubts     []Doubt
+	Doubts     []Doubt
 	proofs     []proof
 	origins    []*pb.Origin
 }
@@ -143,7 +143,7 @@ func originsIn(folder string) (origins []*pb.Origin, err error) {
 func (f *Folder) Against(l *pb.Lineage) (unproved, doubted bool, origins []*pb.Origin) {
 	steps := f.unproved(l)
 	for _, last := range steps {
-		doubted = doubted || slices.ContainsFunc(f.doubts, func(d Doubt) bool { return d.reaches(last) })
+		doubted = doubted || slices.ContainsFunc(f.Doubts, func(d Doubt) bool { return d.reaches(last) })
 	}
 	for _, o := range f.origins {
 		if slices.ContainsFunc(steps, func(last stretch) bool { return last.holds(o.At) }) {

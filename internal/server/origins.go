@@ -11,7 +11,8 @@ import (
 )
 
 // A run that began from another's checkpoint inherits what is found out about that. If this service knows the other
-// run, its judge says so. Otherwise its folder must, and an unproved checkpoint that cannot be followed is in doubt.
+// run, its judge says so, and its folder adds what the ledger has not heard. Otherwise the folder must say all, and an
+// unproved checkpoint that cannot be followed is in doubt.
 
 const (
 	// notesTimeout bounds the reading of other runs' folders for one answer, since the storage may hang.
@@ -86,14 +87,13 @@ func (in inheritance) judged(name string, states ...*pb.Lineage) []judge.Mark {
 	return other.judge.MarksOn(states)
 }
 
-// noted returns what the folders of other services' runs hold against an origin.
+// noted returns what other runs' folders hold against an origin.
 func (in inheritance) noted(origin *pb.Origin) judge.Mark {
 	queue := []*pb.Origin{origin}
 	for i := 0; i < len(queue); i++ {
 		o, other := queue[i], in.findRun(queue[i].Run)
-		// A run's own service may be a copy, made with the folder, of one that goes on elsewhere.
 		known := other != nil && other.entries.end().Seq > 0
-		if o.Folder == "" || o.Lineage.Grade == pb.Grade_clean || known && !in.OfOneRun {
+		if o.Folder == "" || o.Lineage.Grade == pb.Grade_clean {
 			continue
 		}
 		folder := in.read(o)
@@ -103,6 +103,10 @@ func (in inheritance) noted(origin *pb.Origin) judge.Mark {
 			return judge.Mark{Doubted: true, Why: "which is not proved, and whose run's folder is no longer seen at " + o.Folder}
 		}
 		unproved, doubted, earlier := folder.Against(o.Lineage)
+		// A run's own service may be only a copy, made with the folder, of one that goes on elsewhere.
+		if known && !in.OfOneRun {
+			doubted, earlier = doubted && other.notesReach(folder.Doubts, o.Lineage), nil
+		}
 		earlier = slices.DeleteFunc(earlier, func(e *pb.Origin) bool { return slices.Contains(queue, e) })
 		if queue = append(queue, earlier...); doubted {
 			return judge.Mark{Doubted: true}
@@ -116,6 +120,17 @@ func (in inheritance) noted(origin *pb.Origin) judge.Mark {
 		mark = cmp.Or(mark, in.judged(o.Run, o.Lineage)[0])
 	}
 	return mark
+}
+
+// notesReach lets the run's judge decide, as it knows of proofs whose copies are gone.
+func (r *run) notesReach(doubts []notes.Doubt, l *pb.Lineage) bool {
+	var noted []judge.Note
+	for _, d := range doubts {
+		noted = append(noted, judge.Note{After: d.After, LastAttempt: d.LastAttempt})
+	}
+	r.entries.RLock()
+	defer r.entries.RUnlock()
+	return r.judge.NotesReach(noted, l)
 }
 
 // read returns the notes in an origin's folder, or nil if they cannot be had in time.

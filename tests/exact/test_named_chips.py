@@ -145,6 +145,15 @@ def test_a_failed_sample_withdraws_though_its_inquest_is_cut_short(sampled, resc
     assert sampled.ask("resume")["step"] == 4
 
 
+def test_even_before_the_service_has_heard_of_it(sampled):
+    assert sampled.train(lasting(8), steps=8)[0] == {FINISHED}
+    sampled.catch_up()
+    resume = sampled.ask("resume")["path"]
+    assert resume.endswith("step-8")
+    assert sampled.train(lasting(8), resume=resume, prelude=DIES_BEFORE_THE_REPLAYS)[0] == {9}
+    assert sampled.ask("resume")["step"] == 4
+
+
 def test_a_repair_does_not_mend_what_came_before_the_sample(sampled):
     fault = lasting(8) | {"until": 11}
     assert sampled.train(fault, on_named="repair")[0] == {FINISHED}

@@ -15,6 +15,7 @@ import torch
 from torch import nn
 from torch.nn.parallel import DistributedDataParallel
 
+from replayaudit.evidence_pb2 import Point
 from replayaudit.record.folder import RunFolder
 from replayaudit.standin import gloo
 from replayaudit.standin.torch_injector import TorchInjector
@@ -285,6 +286,28 @@ def test_a_lone_suspect_of_later_steps_puts_the_heir_in_doubt_too(start, offer):
     assert start("first", fault(5, "one1"), hosts="one")[0]
     assert not offer("heir")["available"]
     assert "no longer trusts" in offer("heir", "--accept-doubtful")["doubt"]
+
+
+def test_or_if_only_the_first_runs_folder_has_the_doubt(tmp_path, start, offer):
+    start("first", steps=4)
+    assert start("heir", hosts="a", resume=offer("first")["path"]) == ("", [5, 6])
+    start("early", hosts="b", steps=4, resume=tmp_path / "first/run/attempt-1-step-2")
+    RunFolder(tmp_path / "first/run").note_withdrawn(
+        Point(attempt=1, step=2), 1, dissent=Point(attempt=1, step=3)
+    )
+    assert "no longer trusts" in offer("heir", "--accept-doubtful")["doubt"]
+    assert (offer("early")["available"], offer("early")["step"]) == (True, 4)
+
+
+def test_or_if_the_evidence_of_the_heirs_first_start_was_lost(tmp_path, start, offer):
+    start("first", hosts="one", steps=2)
+    (heir := tmp_path / "heir").mkdir()
+    lost = {"embedded": False, "spool": tmp_path / "lost", "resume": offer("first")["path"]}
+    assert train(heir, hosts="a", steps=4, **lost) == ("", [3, 4])
+    assert start("heir", hosts="b", resume=next(heir.glob("run/attempt-*-step-4"))) == ("", [5, 6])
+    assert offer("heir")["available"]
+    assert start("first", fault(3, "one1"), hosts="one")[0]
+    assert not offer("heir")["available"]
 
 
 def test_even_if_each_has_a_service_of_its_own(tmp_path):

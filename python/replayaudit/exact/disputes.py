@@ -199,6 +199,7 @@ class ExactInquest(Inquest):
                     if original.found_by_sample and not doubts:
                         doubts.append(open_doubt(world, replay.work, original.chip))
                         reporting.report_failed_sample(world, doubts[0])
+                        world.folder.note_open_sample(doubts[0].last_passed_sample, replay.work)
                     world.folder.keep_open(original)
                     announce_replay(world, replay.work, [original.chip])
                     raise_alarm(world, replay)

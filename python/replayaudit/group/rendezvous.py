@@ -198,6 +198,8 @@ def _launch_of(world: World, attempt: int) -> Launch:
         launch.origin.CopyFrom(origin)
         if world.rank == 0:
             world.folder.note_heir_of(origin)
+    elif world.lineage.step and (origin := world.folder.origin_of(world.lineage)).run:
+        launch.origin.CopyFrom(origin)  # The evidence of the start that told it may be lost.
     return launch
 
 

@@ -18,7 +18,7 @@ moves/              the hosts that have reported a checkpoint's move in mid-step
 saves-in            the folders for a framework's checkpoints, which tell experiments apart
 origin, origin.report   the checkpoint that a framework's run began from, and its certificate
 inherited           the checkpoint last loaded, if another run's, and its unproved steps' chips
-origins/            each such checkpoint, for the services of the runs that begin from this one
+origins/            each such checkpoint, for later starts and for the runs that begin from this one
 resumed-from        the other folder whose attempts this run's descend from
 former-runs/        the runs that this folder was before it was moved, copied or renamed
 key, secret         random bytes, which are made once for the run
@@ -267,6 +267,15 @@ class RunFolder:
         (folder := self.path / "origins").mkdir(exist_ok=True)
         write_file(folder / f"{digest(body).hex()}.origin", body)
 
+    def origin_of(self, lineage: Lineage) -> Origin:
+        """The last of the other runs' checkpoints that led to a state. It is empty if none did."""
+        origins = []
+        for path in self.path.glob("origins/*.origin"):
+            with contextlib.suppress(OSError, DecodeError):
+                origins.append(Origin.FromString(path.read_bytes()))
+        led = (each for each in origins if led_to(each.at, lineage))
+        return max(led, key=lambda each: (each.at.attempt, each.at.step), default=Origin())
+
     def full_name(self) -> str:
         """That of the run which `identify` last found here, or ""."""
         return _name_in(self.path)
@@ -334,12 +343,17 @@ class RunFolder:
         """
         name = f"{after.attempt}-{after.step}-{last_attempt}"
         name += f"-at-{dissent.attempt}-{dissent.step}" if dissent else ""
-        try:
-            (folder := self.path / "withdrawn").mkdir(exist_ok=True)
-            write_file(folder / name, b"")
-        except OSError as error:
-            log.warning("only the service will know which checkpoints are withdrawn: %s", error)
+        self._withdraw(name)
         return name
+
+    def note_open_sample(self, after: Point, sample: Work) -> None:
+        """Like `note_withdrawn`, for a sample that differs, until its case has noted its own."""
+        self._withdraw(f"{after.attempt}-{after.step}-{sample.attempt}-open-{sample.step}")
+
+    def forget_open_sample(self, sample: Work) -> None:
+        with contextlib.suppress(OSError):
+            for note in self.path.glob(f"withdrawn/*-{sample.attempt}-open-{sample.step}"):
+                note.unlink()
 
     def forget_dissents(self, proved: Lineage) -> None:
         """Deletes the notes of dissents about the steps that led to a proved checkpoint."""
@@ -586,6 +600,13 @@ class RunFolder:
     def _former_end(self, attempt: int) -> int:
         return min((each for each in self._former_ends() if each >= attempt), default=0)
 
+    def _withdraw(self, name: str) -> None:
+        try:
+            (folder := self.path / "withdrawn").mkdir(exist_ok=True)
+            write_file(folder / name, b"")
+        except OSError as error:
+            log.warning("only the service will know which checkpoints are withdrawn: %s", error)
+
     def _notes(self, kind: str) -> dict[Path, str]:
         """With their names. A dissent's stays in its proof's folder if `verify` is killed."""
         notes = {each: each.name for each in self.path.glob(f"{kind}/*")}
@@ -595,9 +616,9 @@ class RunFolder:
         return notes
 
     def _is_noted(self, kind: str, point: tuple[int, int], vetted: int) -> bool:
-        names = self._notes(kind).values()
-        spans = filter(None, (re.match(r"(\d+)-(\d+)-(\d+)(-at-|$)", name) for name in names))
-        counted = (s for s in spans if s[4] or int(s[3]) > vetted)
+        names, form = self._notes(kind).values(), r"(\d+)-(\d+)-(\d+)(-at-|-open-|$)"
+        spans = filter(None, (re.match(form, name) for name in names))
+        counted = (s for s in spans if s[4] == "-at-" or int(s[3]) > vetted)
         return any((int(s[1]), int(s[2])) < point and point[0] <= int(s[3]) for s in counted)
 
     def _set_convicted(self, serials: set[str]) -> None:

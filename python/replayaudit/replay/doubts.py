@@ -23,6 +23,8 @@ def doubts_about(world: World, work: Work, chips: Sequence[Chip], by_sample: boo
     mine = _look_up(world, work, chips, by_sample) if world.rank == 0 else []
     for doubt in mine if by_sample else ():
         world.folder.note_withdrawn(doubt.last_passed_sample, work.attempt)
+    if mine and by_sample:
+        world.folder.forget_open_sample(work)
     shared = world.side_channel.all_reduce(CaseFile(doubts=mine).SerializeToString())
     return list(CaseFile.FromString(shared).doubts)
 
