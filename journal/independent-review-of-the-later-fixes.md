@@ -230,7 +230,7 @@ Both checks were repeated once at 3d57d6b, with seeds 8531 (3 nodes) and 4720 (5
 
 An independent tester who wrote none of them checked that each is as strict as before. Two were not.
 
-- **`Ending.recommended`** had begun to accept doubtful checkpoints, so a healthy job passed even if a plain `resume` refused. It is a plain `resume` again. `recommended_if_doubtful` serves where a spoilt step must not be on offer at all, and in the test of a redone step, which now says which of its cases end in doubt.
+- **`Ending.recommended`** had begun to accept doubtful checkpoints, so a healthy job passed even if a plain `resume` refused. It is a plain `resume` again. `recommended_if_doubtful` serves where a spoilt step must not be on offer at all, and in the tests of a redone step and of a repeated wrong fingerprint. Those have a lone suspect, and now say which of their cases end in doubt.
 - **The mark for Python 3.11.2** on `test_wrong_prints_in_every_step_spoil_nothing` excused any failure, even wrong bits or a healthy chip named. The bug behind it has since been mended, so the mark is gone, and the whole test is strict on every version.
 - **The mark for PyTorch 2.11's FSDP2** changes nothing on the locked version, but on 2.11 excused wrong bits and a hang too. It now demands the script's own error. That was tried by making the locked version's FSDP2 look old, and not on 2.11.
 - **Kept as they were:** one thread in the tests of the stand-in's gradients, the skip of a compiler pass on 2.11, and the skip of a test that a kernel refuses to all but root. That last test has no cover in a CI that is not root.

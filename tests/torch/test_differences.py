@@ -738,13 +738,16 @@ def misprinted_claims(me, errs=False, policy="continue"):
 
 
 def test_a_wrong_fingerprint_that_repeats_in_a_sample_taints_nothing(tmp_path):
-    assert run(tmp_path, misprinted_claims).recommended == 6
+    got = run(tmp_path, misprinted_claims)
+    assert (got.error, got.recommended_if_doubtful, got.listed_suspects) == ("", 6, {"h1"})
+    assert got.recommended == 0, "a lone suspect puts its steps in doubt"
 
 
 @pytest.mark.parametrize("policy", ["stop", "repair"])
 def test_nor_does_it_stop_a_job_though_its_chip_is_a_suspect(tmp_path, policy):
     got = run(tmp_path, misprinted_claims, False, policy)
-    assert (got.error, got.recommended, got.named, got.listed_suspects) == ("", 6, set(), {"h1"})
+    assert (got.error, got.named, got.listed_suspects) == ("", set(), {"h1"})
+    assert (got.recommended_if_doubtful, got.recommended) == (6, 0)
 
 
 def test_a_wrong_fingerprint_excuses_no_wrong_value_beside_it(tmp_path):
