@@ -1,12 +1,14 @@
 package main
 
 import (
+	"bufio"
 	"crypto/tls"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -91,4 +93,83 @@ func TestARevokedCredentialIsRefusedEverywhereAtOnce(t *testing.T) {
 	expect(t, "revoke host-h3 --note reissued --keep "+filepath.Join(c.secrets, "host-h3")+c.as("operator-ana"), 0)
 	expect(t, "revoke"+c.as("host-h3"), 0, "host-h3, by ana: stolen", "by ana: reissued")
 	expect(t, "revoke"+c.as("stolen"), exitUsage, "revoked")
+}
+
+// withAForgetfulNode revokes operator-eve, and stops every node. Then n0 returns on an empty disk.
+func withAForgetfulNode(t *testing.T) (c *cluster, override func(holder string) string) {
+	c = startSecureCluster(t, 3)
+	expect(t, "credentials --operator eve "+c.secrets, 0)
+	c.leader(0)
+	expect(t, "revoke operator-eve --note stolen --service="+c.addresses[1]+" --credential="+filepath.Join(c.secrets, "operator-ana"), 0)
+	for node := range c.nodes {
+		c.leader(node)
+	}
+	for _, node := range c.nodes {
+		kill(node)
+	}
+	fixture.Must(t, os.RemoveAll(c.data(0)))
+	c.start(0)
+	c.awaitProblem(0, "no answer from n1, n2")
+	return c, func(holder string) string {
+		return "ledger override --accept-loss --peer " + c.peerAddresses[0] + " --credential=" + filepath.Join(c.secrets, holder)
+	}
+}
+
+func (c *cluster) awaitProblem(node int, part string) {
+	ask := client.NodeAs(c.load(c.t, "reader-bo"), c.addresses[node])
+	fixture.Eventually(c.t, fmt.Sprintf("n%d says %s", node, part), func() bool {
+		status, _ := ask.Status(c.t.Context(), &api.StatusRequest{})
+		return strings.Contains(status.GetProblem(), part)
+	})
+}
+
+func TestANodeThatLostItsDiskRefusesWhomAnotherKnowsAsRevoked(t *testing.T) {
+	t.Parallel()
+	c, override := withAForgetfulNode(t)
+	c.start(1)
+	c.awaitProblem(0, "no answer from n2:")
+	expect(t, override("operator-eve"), exitUsage, "revoked")
+	if _, err := client.NodeAs(c.load(t, "operator-eve"), c.addresses[0]).Status(t.Context(), &api.StatusRequest{}); connect.CodeOf(err) != connect.CodePermissionDenied {
+		t.Errorf("her status: %v", err)
+	}
+	expect(t, override("operator-ana"), 0)
+	c.leader(0)
+}
+
+func TestAnOverrideIsVoidOnceANodeKnowsItsGiverAsRevoked(t *testing.T) {
+	t.Parallel()
+	c, override := withAForgetfulNode(t)
+	expect(t, override("operator-eve"), 0) // n0 cannot know yet
+	c.start(1)
+	c.awaitProblem(1, "no answer from n2:")
+	c.awaitProblem(0, "no answer from n2:")
+}
+
+func TestACallIsRefusedIfItsTokenIsRevokedBeforeItsRead(t *testing.T) {
+	t.Parallel()
+	c := startSecureCluster(t, 1)
+	expect(t, "credentials --reader eve "+c.secrets, 0)
+	c.leader(0)
+	eve := c.load(t, "reader-eve")
+	token, err := eve.Token(time.Now().Add(time.Hour))
+	fixture.Must(t, err)
+	anonymous := eve.Client().Clone()
+	anonymous.Certificates, anonymous.GetClientCertificate, anonymous.NextProtos = nil, nil, nil
+	conn, err := tls.Dial("tcp", c.addresses[0], anonymous)
+	fixture.Must(t, err)
+	defer conn.Close()
+
+	// The node asks for the body only once it has let the token in. A node that lags lets a revoked one in just so.
+	fmt.Fprintf(conn, "POST /replayaudit.api.Audit/Revocations HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\n"+
+		"Content-Type: application/json\r\nContent-Length: 2\r\nExpect: 100-continue\r\n\r\n", c.addresses[0], token)
+	answers := bufio.NewReader(conn)
+	if response, err := http.ReadResponse(answers, nil); err != nil || response.StatusCode != http.StatusContinue {
+		t.Fatal(response, err)
+	}
+	expect(t, "revoke reader-eve --note stolen"+c.as("operator-ana"), 0)
+	c.leader(0)
+	fmt.Fprint(conn, "{}")
+	if response, err := http.ReadResponse(answers, nil); err == nil && response.StatusCode == http.StatusOK {
+		t.Error("the revoked token got an answer")
+	}
 }

@@ -186,15 +186,16 @@ func (c *Credential) Require(allowed func(path string) []Role, next http.Handler
 			return
 		}
 		caller := identityOf(certificate)
-		if c.isRevoked(certificate) {
-			refuse(w, http.StatusForbidden, "permission_denied", fmt.Sprintf("this credential of %s has been revoked; 'replayaudit revoke' says why", caller))
+		ctx = context.WithValue(ctx, callerKey{}, certificate)
+		if err := c.CheckCaller(ctx); err != nil {
+			refuse(w, http.StatusForbidden, "permission_denied", err.Error())
 			return
 		}
 		if !slices.Contains(roles, caller.Role) {
 			refuse(w, http.StatusForbidden, "permission_denied", fmt.Sprintf("this takes a credential of role %s, not %s", roles[0], caller.Role))
 			return
 		}
-		next.ServeHTTP(w, r.WithContext(context.WithValue(ctx, callerKey{}, caller)))
+		next.ServeHTTP(w, r.WithContext(ctx))
 	})
 }
 
@@ -207,6 +208,24 @@ func refuse(w http.ResponseWriter, status int, code, message string) {
 
 // Caller returns who sent a request that passed Require. The result is false without TLS.
 func Caller(ctx context.Context) (Identity, bool) {
-	caller, known := ctx.Value(callerKey{}).(Identity)
-	return caller, known
+	if certificate, known := ctx.Value(callerKey{}).(*x509.Certificate); known {
+		return identityOf(certificate), true
+	}
+	return Identity{}, false
+}
+
+// CallersKey returns the credential of a request that passed Require. It is zero without TLS.
+func CallersKey(ctx context.Context) Key {
+	if certificate, known := ctx.Value(callerKey{}).(*x509.Certificate); known {
+		return keyOf(certificate)
+	}
+	return Key{}
+}
+
+// CheckCaller returns an error if this node now knows the sender of a request as revoked.
+func (c *Credential) CheckCaller(ctx context.Context) error {
+	if certificate, known := ctx.Value(callerKey{}).(*x509.Certificate); known && c.isRevoked(certificate) {
+		return fmt.Errorf("this credential of %s has been revoked; 'replayaudit revoke' says why", identityOf(certificate))
+	}
+	return nil
 }

@@ -38,22 +38,77 @@ func fingerprint(certificate *x509.Certificate) string {
 	return hex.EncodeToString(sum[:])
 }
 
+// A Key tells one credential from all others.
+type Key struct {
+	Holder      string `json:"holder"` // ROLE-NAME
+	Fingerprint string `json:"fingerprint"`
+}
+
+func keyOf(certificate *x509.Certificate) Key {
+	return Key{identityOf(certificate).String(), fingerprint(certificate)}
+}
+
+// Revoked has each revoked holder, with the fingerprint of the one credential that is still good, or "".
+type Revoked map[string]string
+
+// Has reports whether the list refuses a credential.
+func (r Revoked) Has(key Key) bool {
+	kept, revoked := r[key.Holder]
+	return revoked && kept != key.Fingerprint
+}
+
 // revocations holds the revoked holders, and the open connections that a revocation may have to close.
 type revocations struct {
-	mu sync.RWMutex
-	// kept has each revoked holder, with the fingerprint of the one credential that is still good, or "".
-	kept map[string]string
-	file string
+	mu   sync.RWMutex
+	kept Revoked
+	// heard has the other nodes' lists, by their names, until kept is fromLedger.
+	heard      map[string]Revoked
+	fromLedger bool
+	file       string
 	// callers has the certificate, if any, of each connection that has made a request.
 	callers map[net.Conn]*x509.Certificate
 }
 
 func (r *revocations) refuses(certificate *x509.Certificate) bool {
-	if certificate == nil || len(r.kept) == 0 {
+	if certificate == nil || len(r.kept)+len(r.heard) == 0 {
 		return false
 	}
-	kept, revoked := r.kept[identityOf(certificate).String()]
-	return revoked && kept != fingerprint(certificate)
+	key := keyOf(certificate)
+	for _, list := range r.heard {
+		// An old list could name a node that is back, and must not keep the others from starting with it.
+		if list.Has(key) && identityOf(certificate).Role != Node {
+			return true
+		}
+	}
+	return r.kept.Has(key)
+}
+
+// Revoked returns this node's own list. Do not modify it.
+func (c *Credential) Revoked() Revoked {
+	if c == nil {
+		return nil
+	}
+	c.revoked.mu.RLock()
+	defer c.revoked.mu.RUnlock()
+	return c.revoked.kept
+}
+
+// HearRevoked has this node refuse those on another node's list too, until it has read the ledger's. Its own
+// copy may have been lost or rolled back with its disk.
+func (c *Credential) HearRevoked(node string, list Revoked) {
+	if c == nil || len(list) == 0 {
+		return
+	}
+	r := &c.revoked
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.fromLedger {
+		return
+	}
+	if r.heard == nil {
+		r.heard = map[string]Revoked{}
+	}
+	r.heard[node] = list
 }
 
 func (c *Credential) isRevoked(certificate *x509.Certificate) bool {
@@ -102,7 +157,7 @@ func (c *Credential) SetRevoked(kept map[string]string) error {
 	r := &c.revoked
 	r.mu.Lock()
 	unchanged := maps.Equal(r.kept, kept)
-	r.kept = kept
+	r.kept, r.heard, r.fromLedger = kept, nil, true
 	for conn, certificate := range r.callers {
 		if r.refuses(certificate) {
 			conn.(*tls.Conn).NetConn().Close() // Closing the TLS connection would wait for the caller.

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/replayaudit/replayaudit/internal/credential"
 )
 
 const (
@@ -268,10 +270,14 @@ func regrowsByTwo(past []roster, nodes []Peer) bool {
 }
 
 func (l *Ledger) serveOverride(_ http.ResponseWriter, r *http.Request) error {
-	if l.pollPeers(r.Context(), l.Status().Members).any(func(r report) bool { return r.Status.Ready }) {
+	rs, giver := l.pollPeers(r.Context(), l.Status().Members), credential.CallersKey(r.Context())
+	if rs.revoked(giver) {
+		return fmt.Errorf("%w: another node knows this credential of %s as revoked", ErrInvalid, giver.Holder)
+	}
+	if rs.any(func(r report) bool { return r.Status.Ready }) {
 		return fmt.Errorf("%w: the cluster has a quorum, and needs no override", ErrInvalid)
 	}
 	l.cfg.Log.Warn("ledger: an operator allows a start that may lose acknowledged entries", "from", r.RemoteAddr)
-	l.update(func() { l.overrideUntil = time.Now().Add(overrideFor) })
+	l.update(func() { l.overrideUntil, l.overrideBy = time.Now().Add(overrideFor), giver })
 	return nil
 }

@@ -37,6 +37,7 @@ type Ledger struct {
 	diskState     *diskState
 	member        *member
 	overrideUntil time.Time
+	overrideBy    credential.Key
 	callers       map[Peer]time.Time // when each last fetched our report
 }
 

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/replayaudit/replayaudit/internal/credential"
 )
 
 // Outside raft, nodes never send each other commands. Each publishes a report, polls the others' reports, and
@@ -32,6 +34,9 @@ type report struct {
 	DiskState *diskState `json:"holding,omitempty"`    // while waiting, once the disk has been read
 	ClusterID uint64     `json:"cluster_id,omitempty"` // while running
 	Voters    []voter    `json:"voters,omitempty"`     // while running
+
+	OverrideBy credential.Key     `json:"override_by,omitzero"`
+	Revoked    credential.Revoked `json:"revoked,omitempty"` // while not ready, as the others may then know no better
 }
 
 // hasVoter reports whether the node's running member counts id as a voter.
@@ -52,6 +57,11 @@ func (rs reports) any(is func(report) bool) bool {
 }
 
 func (rs reports) overridden() bool { return rs.any(func(r report) bool { return r.Override }) }
+
+// revoked reports whether any of the nodes knows a credential as revoked.
+func (rs reports) revoked(key credential.Key) bool {
+	return rs.any(func(r report) bool { return r.Revoked.Has(key) })
+}
 
 // latestRoster returns the roster on the disk whose log ends last, of those that have been read.
 func (rs reports) latestRoster() roster {
@@ -95,7 +105,12 @@ func (l *Ledger) pollPeers(ctx context.Context, peers []Peer) reports {
 	for _, r := range answers {
 		if _, seen := rs[r.Name]; !seen && r.Name != "" {
 			rs[r.Name] = r
+			l.cfg.Credential.HearRevoked(r.Name, r.Revoked)
 		}
+	}
+	for name, r := range rs {
+		r.Override = r.Override && !rs.revoked(r.OverrideBy) // the node that took it may have forgotten
+		rs[name] = r
 	}
 	return rs
 }
@@ -145,7 +160,10 @@ func (l *Ledger) report() report {
 	defer l.mu.Unlock()
 	r := report{
 		voter: voter{l.cfg.self(), l.raftID}, Phase: l.phase, Status: l.status, DiskState: l.diskState,
-		Override: time.Now().Before(l.overrideUntil),
+		Override: time.Now().Before(l.overrideUntil), OverrideBy: l.overrideBy,
+	}
+	if !l.status.Ready {
+		r.Revoked = l.cfg.Credential.Revoked()
 	}
 	if l.member != nil {
 		r.ClusterID, r.Voters = l.member.etcd.ClusterID(), l.member.voters()

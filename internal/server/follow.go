@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/replayaudit/replayaudit/internal/ledger"
@@ -98,7 +99,7 @@ func (s *server) catchUp(ctx context.Context) error {
 
 // barrier waits until memory holds everything that was acknowledged before the call, which makes the read
 // that follows linearizable. If it cannot confirm that in time, it returns stale. It fails only if the node
-// has never caught up.
+// has never caught up, or has learned by now that the caller is revoked.
 func (s *server) barrier(ctx context.Context) (stale bool, err error) {
 	if err := s.mustBeCaughtUp(); err != nil {
 		return true, err
@@ -119,6 +120,9 @@ func (s *server) barrier(ctx context.Context) (stale bool, err error) {
 		case <-ctx.Done():
 			return true, nil
 		}
+	}
+	if err := s.Credential.CheckCaller(ctx); err != nil {
+		return true, connect.NewError(connect.CodePermissionDenied, err)
 	}
 	return false, nil
 }

@@ -64,7 +64,10 @@ func (s *server) Watch(ctx context.Context, request *api.WatchRequest, out *conn
 		select {
 		case <-followed.replaced:
 		case <-beat.C:
-			stale, _ := s.barrier(ctx)
+			stale, err := s.barrier(ctx)
+			if err != nil {
+				return err
+			}
 			if err := out.Send(&api.WatchResponse{Cursor: cursor, Stale: stale}); err != nil {
 				return err
 			}
