@@ -93,6 +93,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A chip that always got one total's checksum wrong was never named](bug-repeatable-checksum-error-blocks-the-job.md)
 - [A chip that damaged messages both ways was named late](bug-chip-that-damages-both-ways-is-not-named.md)
 - [A chip that damages messages at random was named too late (narrowed, and still open)](bug-random-message-faults-miss-the-deadline.md)
+- [A chip that had trained on one host cast no doubt when it was named](bug-a-one-host-chip-casts-no-doubt.md)
 - [A chip that spoilt a PyTorch job's checkpoints was never suspected](bug-pytorch-chip-that-corrupts-checkpoints-is-never-named.md)
 - [A chip that spoilt every checkpoint was never named](bug-chip-that-corrupts-checkpoints-is-never-named.md)
 - [A chip that was named in another run left no doubt](bug-chip-named-in-another-run-leaves-no-doubt.md)
@@ -104,6 +105,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A dissent's note was removed before the service had heard of it](bug-a-dissents-note-is-removed-unheard.md)
 - [A failed first save blocks every restart](bug-failed-first-checkpoint-blocks-restarts.md)
 - [A failed sample left the corrupt rescue checkpoint on offer](bug-failed-sample-leaves-corrupt-rescue-on-offer.md)
+- [A failed sample whose case was still open left no note in the folder](bug-an-open-failed-sample-leaves-no-note.md)
 - [A fault hides in a first run that never repeats](bug-fault-hides-in-a-first-run-that-never-repeats.md)
 - [A fault in a compiled kernel that only one stage has named nobody](bug-a-fault-in-one-stages-compiled-kernel-names-nobody.md)
 - [A fault in a pipeline's first step was seen, and applied](bug-fault-in-a-pipelines-first-step-is-applied.md)
@@ -155,6 +157,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A repair counted a step twice in a library's object](bug-repair-counts-twice-in-a-library.md)
 - [A repaired chip could not be a witness](bug-repaired-chip-cannot-witness.md)
 - [A repeated `ledger add` said that the node was not running](bug-adding-a-node-twice-fails.md)
+- [A replaced machine answered for its successor, and a verdict was lost](bug-replaced-machine-answers-for-its-successor.md)
 - [A report-only job died in a replay](bug-report-only-job-dies-in-a-replay.md)
 - [A report-only job sometimes waited for a group that was closed](bug-report-only-job-waits-for-a-closed-group.md)
 - [A rescue deleted the checkpoint that the run began from](bug-rescue-deletes-the-checkpoint-that-the-run-began-from.md)
@@ -215,6 +218,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [After `ledger restore`, a run went back to step 0](bug-a-restore-goes-back-to-step-0.md)
 - [After a restart of the service, a tainted run was shown as clean](bug-status-forgets-taint-after-restart.md)
 - [After a stall, some ranks stopped and the rest waited an hour to rejoin them](bug-ranks-wait-to-rejoin-a-job-that-has-ended.md)
+- [After an outage, a run recommended what descended from another run's refuted checkpoint](bug-an-outage-cuts-a-run-off-from-its-origin.md)
 - [An agent that a verifier had started reported sound checkpoints as lost](bug-verifiers-agent-reports-sound-checkpoints-lost.md)
 - [An exact trainer that is given no path begins at step 0 beside its checkpoints](bug-exact-trainer-starts-over-without-a-path.md)
 - [An inquest that ran out of memory excused a fault](bug-inquest-without-memory-excuses-a-fault.md)

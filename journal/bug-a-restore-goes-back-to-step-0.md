@@ -10,4 +10,7 @@
 
 **Test.** `TestStepZeroIsNotGivenInPlaceOfCheckpointsThatTheServiceLacks` in `cmd/replayaudit/unheard_test.go`.
 
+**Still open.** A second tester showed that a lone finished checkpoint is still passed over (`TestKnownBugStepZeroIsGivenInPlaceOfALoneCheckpointThatTheServiceLacks`). That costs at most one interval's training, and no file is deleted at the start.
+The folder cannot show that a checkpoint was ever certified: a job that is killed between writing it and its hosts' reports leaves the same files. To refuse there too would make every such kill wait for a person.
+
 **Cost.** A young job that ends before any of its checkpoints is graded restarts only once that evidence has arrived, or from a path.

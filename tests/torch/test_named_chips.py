@@ -16,7 +16,7 @@ from torch import nn
 from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit.evidence_pb2 import Point
-from replayaudit.record.folder import RunFolder
+from replayaudit.record.folder import RunFolder, split_ids
 from replayaudit.standin import gloo
 from replayaudit.standin.torch_injector import TorchInjector
 from replayaudit.torch import Audit, SetupError, StoppedError
@@ -357,3 +357,14 @@ def test_a_copy_of_a_run_learns_what_is_found_in_the_original(tmp_path):
     assert ask("resume", copy)["step"] == 4
     assert "h1" in train(first, fault(3))[0]
     assert not ask("resume", copy)["available"]
+
+
+def test_a_larger_job_answers_for_the_chips_that_trained_on_one_host(tmp_path):
+    """The service ignores a job on one host, in a run that has had several."""
+    assert train(tmp_path, steps=2) == ("", [1, 2])
+    assert train(tmp_path, hosts="one", steps=4) == ("", [3, 4])
+    [alone] = (tmp_path / "run").glob("attempt-*-step-4")
+    assert train(tmp_path, hosts="new", resume=alone) == ("", [5, 6])
+    folder = RunFolder(tmp_path / "run")
+    *_, (second, _), (third, _) = folder.checkpoints()
+    assert split_ids(folder.chip_ids([second])) < split_ids(folder.chip_ids([third]))

@@ -27,6 +27,7 @@ key, secret         random bytes, which are made once for the run
 import contextlib
 import hashlib
 import hmac
+import itertools
 import json
 import logging
 import os
@@ -253,6 +254,16 @@ class RunFolder:
         firsts = {max((n for n in known if n <= attempt), default=0) for attempt in attempts}
         ids = (split_ids(_read_checked(self._launches / f"{first}.ids")) for first in firsts)
         return b"".join(sorted(set().union(*ids)))
+
+    def last_on_one_host(self, lineage: Lineage) -> list[int]:
+        """The newest attempts that led to an unproved state, as far back as each had one host."""
+        attempts = [lineage.attempt, *(each.attempt for each in reversed(lineage.ancestors))]
+        unproved = lineage.step and lineage.grade != Grade.clean
+        return list(itertools.takewhile(self._had_one_host, attempts)) if unproved else []
+
+    def began_s(self, attempt: int) -> float:
+        """When an attempt on one host began, in seconds since 1970."""
+        return (self._attempts / f"{attempt}.one-host").stat().st_mtime
 
     def note_inherited(self, inherited: Inherited) -> None:
         if inherited != self.inherited():
