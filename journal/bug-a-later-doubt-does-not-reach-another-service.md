@@ -17,4 +17,6 @@ To start the other service for each answer would need write access there, and wo
 Any unanswered dissent there puts all earlier steps in doubt for the new run, as the folder does not say whether a second verifier made a lone suspect of it.
 Each answer about such a run lists a few folders. Nodes that differ in what they can see may differ in this doubt. An origin has two new fields, which older nodes ignore.
 
-**Limit.** A folder has no note of a dispute, so that of a proved origin still reaches only runs with the same service.
+**Still open.** A folder has no note of a dispute, so that of a proved origin still reaches only runs with the same service (`TestKnownBugADisputeDoesNotReachAnotherService`).
+Only the other service knows of it, and this one has neither its address nor a credential for it.
+And a node that cannot see the origin's folder misses a doubt that is noted only there (`TestKnownBugANodeThatSeesNoFoldersMissesAnOriginsNote`). Left to try: have `resume` read the origin's notes, as it does the run's own.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -239,4 +240,48 @@ func TestAnOriginOfAnotherServiceIsFollowedByItsFolderOrElseInDoubt(t *testing.T
 	expect(t, "resume heir"+c.service, 0)
 	fixture.Must(t, os.RemoveAll(filepath.Join(folder, "service")))
 	expect(t, "resume heir"+c.service, 0)
+}
+
+// isStillOffered has a run begin from step 20 of another, and asks for its resume point once harm has come to that.
+func (c *cluster) isStillOffered(of fixture.Job, grade pb.Grade, harm func()) bool {
+	fixture.Must(c.t, os.WriteFile(filepath.Join(of.Membership.Folder, "key"), []byte("k"), 0o600))
+	reports := fixture.Reports("heir", 30, grade, fixture.Checkpoint(c.t, c.job("heir").Membership.Folder, 30))
+	at, lineage := &pb.Point{Attempt: 1, Step: 20}, reports[0].GetReport().Lineage
+	lineage.Attempt, lineage.Ancestors = 2, []*pb.Point{at}
+	origin := &pb.Origin{Run: of.Run, Lineage: lineageAt(20, grade), At: at, Folder: of.Membership.Folder, Key: "6b"}
+	for _, e := range reports {
+		e.Launch = &pb.Launch{FirstAttempt: 2, Origin: origin}
+	}
+	c.write(reports...)
+	c.drain()
+	harm()
+	return command("resume", "heir", c.service[1:]).Run() == nil
+}
+
+func TestKnownBugADisputeDoesNotReachAnotherService(t *testing.T) {
+	t.Parallel()
+	first, other := startCluster(t, 1), startCluster(t, 1)
+	first.certify("first", 20, pb.Grade_clean)
+	if !other.isStillOffered(first.job("first"), pb.Grade_clean, func() {
+		first.write(fixture.Inquest("first", 15, 2)...)
+		first.awaitVerdict(0, "first")
+		first.drain()
+		expect(t, "resume first"+first.service, exitFinding)
+	}) {
+		t.Error("the bug is gone: delete this test, and its line in the README's known issues")
+	}
+}
+
+func TestKnownBugANodeThatSeesNoFoldersMissesAnOriginsNote(t *testing.T) {
+	t.Parallel()
+	for _, blind := range []bool{false, true} {
+		c := startCluster(t, 1, fmt.Sprint("--no-file-checks=", blind))
+		c.certify("first", 20, pb.Grade_screened)
+		offered := c.isStillOffered(c.job("first"), pb.Grade_screened, func() {
+			fixture.Must(t, os.MkdirAll(filepath.Join(c.job("first").Membership.Folder, "withdrawn", "1-15-1"), 0o700))
+		})
+		if offered != blind {
+			t.Errorf("with --no-file-checks=%v the heir is offered: %v. If the bug is gone, delete its line in the README", blind, offered)
+		}
+	}
 }
