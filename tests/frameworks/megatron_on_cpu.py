@@ -91,6 +91,12 @@ def save_later(checkpoints):
     checkpoints.save = later
 
 
+def count_from_0(checkpoints):
+    """Forgets the loaded checkpoint's iteration, as Megatron-LM's `--finetune` does."""
+    load = checkpoints.load
+    checkpoints.load = lambda *args: load(*args) | {"iteration": 0}
+
+
 if __name__ == "__main__":
     patch()
     main = runpy.run_path(str(Path(__file__).parents[2] / "examples/megatron_gpt.py"))["main"]
@@ -99,6 +105,8 @@ if __name__ == "__main__":
         sum_in_the_script(main.__globals__)
     if "SAVES_LATER" in os.environ:
         save_later(main.__globals__["dist_checkpointing"])
+    if "FINETUNES" in os.environ:
+        count_from_0(main.__globals__["dist_checkpointing"])
     try:
         main(Path(sys.argv[1]), *map(int, sys.argv[2:]))
     finally:  # Megatron's checkpoint writer has a process, which would outlive a killed rank.

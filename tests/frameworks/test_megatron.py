@@ -77,6 +77,21 @@ def test_an_asynchronous_save_is_written_at_once_and_certified(tmp_path, service
     assert job.grades == {f"iter_{step}": "screened" for step in (2, 4, 6, 8)}
 
 
+def test_a_run_that_counts_from_0_after_loading_a_base_can_resume(tmp_path, service):
+    base, job = (Megatron(tmp_path / name, service, ranks=1) for name in ("base", "tuned"))
+    assert base.errors(audited=False) == {""}
+    job.output.mkdir()
+    (job.output / "latest").write_text(str(base.output / "iter_2"))
+    assert job.errors(FINETUNES="1") == {""}
+    unbroken = job.outcome()
+
+    (job.output / "log.jsonl").unlink()
+    assert job.errors(REPLAYAUDIT_RESUME=str(job.output / "iter_4")) == {""}
+    assert (job.output / "log.jsonl").read_text().startswith('{"iteration": 5,')
+    assert job.outcome()[0] == unbroken[0]
+    assert job.grades["iter_8"] == "screened"
+
+
 def test_report_only_taints_just_what_a_fault_has_changed(tmp_path, service, unaudited):
     """One fault may strike only the audit's own arithmetic, and then training is unharmed."""
     job = Megatron(tmp_path, service)

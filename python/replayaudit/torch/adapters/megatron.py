@@ -190,12 +190,12 @@ class AuditedLoop(Framework):
             advice = "Set REPLAYAUDIT_FOLDER: to ./replayaudit for that run, or to a new folder"
             self.audit.refuse("" if beside else f"this run's checkpoint is {path}. {advice}")
         loaded = load(**call | {"checkpoint_dir": str(path or call["checkpoint_dir"])})
-        self._loaded_step = 0
+        # Megatron-LM saves its step count under this name. The audit's own count goes first, since
+        # a script that fine-tunes begins again at 0.
+        state = loaded[0] if isinstance(loaded, tuple) else loaded
+        self._loaded_step = state.get("iteration", 0)
         with contextlib.suppress(ValueError):
             self._loaded_step = checkpoint.read_lineage(Path(path or "")).step
-        # Megatron-LM saves its step count under this name. The audit checks it against its own.
-        state = loaded[0] if isinstance(loaded, tuple) else loaded
-        self._loaded_step = state.get("iteration", self._loaded_step)
         return loaded
 
     def save(self, save: Callable[..., Any], **call: Any) -> Any:
