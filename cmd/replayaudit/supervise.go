@@ -46,7 +46,8 @@ With --verify, COMMAND also runs on N of the spare hosts, as 'replayaudit verify
 The job has then ended well only once its last checkpoint is clean.
 
 Exit codes:
-  0  the job ended well, its evidence reached the service, it is neither tainted nor in doubt, and none of its hosts is named
+  0  the job ended well, its evidence reached the service, its last checkpoint is neither tainted nor in doubt,
+     the run is not halted, and none of its hosts is named
   1  a person is needed; the last line says why
   2  bad usage`,
 		Example: `  replayaudit supervise my-run --hosts h0,h1,h2,h3,h4,h5 --need 4 -- \

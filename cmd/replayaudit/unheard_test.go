@@ -105,3 +105,38 @@ func TestASupervisorOfRelease03IsNotToldThatADoubtfulRunIsNew(t *testing.T) {
 		t.Errorf("the answer is %v", answer)
 	}
 }
+
+func TestAJobOfAHaltedRunIsNoSuccess(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.certify("run", 10, pb.Grade_clean)
+	c.write(missedError("run", 50, 2)...)
+	c.drain()
+	c.superviseJob(func() { c.certifyAt(2, 20, pb.Grade_clean, &pb.Point{Attempt: 1, Step: 10}) }, exitFinding, "lift-halt")
+}
+
+func TestNorIsOneWhoseLastSaveIsTainted(t *testing.T) {
+	t.Parallel()
+	for spoilt, code := range map[uint32]int{10: 0, 20: exitFinding} {
+		c := startCluster(t, 1)
+		c.superviseJob(func() {
+			for _, step := range []uint32{10, 20} {
+				saved := fixture.Checkpoint(t, c.job("run").Membership.Folder, step)
+				saved.Files[0].Matches = step != spoilt
+				c.write(fixture.Reports("run", step, pb.Grade_clean, saved)...)
+				c.drain()
+			}
+		}, code, "")
+	}
+}
+
+// certifyAt certifies a checkpoint of any attempt, and returns its path.
+func (c *cluster) certifyAt(attempt, step uint32, grade pb.Grade, ancestors ...*pb.Point) string {
+	saved := fixture.Checkpoint(c.t, c.dir, step)
+	reports := fixture.Reports("run", step, grade, saved)
+	lineage := reports[0].GetReport().Lineage
+	lineage.Attempt, lineage.Ancestors = attempt, ancestors
+	c.write(reports...)
+	c.drain()
+	return saved.Path
+}

@@ -182,6 +182,9 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 		c.Log.Warn("the job ended, but its result does not stand", "reason", reason)
 		return false, nil
 	}
+	if halt := status.GetHalted(); halt != "" {
+		return false, fmt.Errorf("the job ended, but the run is halted and gets no certificates: %s; see 'replayaudit lift-halt --help'", halt)
+	}
 	if err == nil && !c.hasHeard(before, status) {
 		return false, fmt.Errorf("the job ended, but none of its evidence reached this service; see 'replayaudit status %s'", cmp.Or(c.Folder, c.Run))
 	}
@@ -189,8 +192,34 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 		return false, fmt.Errorf("the job ended, but %w, so it may be tainted; see 'replayaudit status %s'", missing, cmp.Or(c.Folder, c.Run))
 	}
 	<-verified
-	err = cmp.Or(err, unproved, c.doubtAbout(ctx, before, status))
+	err = cmp.Or(err, unproved, c.spoiltSave(ctx, before, status), c.doubtAbout(ctx, before, status))
 	return err == nil, err
+}
+
+// spoiltSave returns an error if the job's last checkpoint is tainted or disputed, and has no usable twin. A save can
+// go wrong though every step was right.
+func (c Config) spoiltSave(ctx context.Context, before, now *api.RunStatus) error {
+	if now == nil {
+		return nil
+	}
+	listed, err := c.checkpoints(ctx, now)
+	if err != nil || len(listed.Checkpoints) == 0 {
+		return err
+	}
+	last := listed.Checkpoints[0]
+	if now.FullName == before.GetFullName() && last.Attempt <= before.GetAttempt() {
+		return nil
+	}
+	for _, each := range listed.Checkpoints {
+		switch {
+		case each.Attempt != last.Attempt || each.Step != last.Step:
+		case each.Available:
+			return nil
+		case each.Grade == pb.Grade_tainted || each.Disputed:
+			err = fmt.Errorf("the job ended, but its last checkpoint, %s, cannot be trusted: %s; start it again to redo those steps", each.Path, each.Problem)
+		}
+	}
+	return err
 }
 
 // doubtAbout says why the checkpoints of a job that has ended are not recommended, unless that is accepted.
