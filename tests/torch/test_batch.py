@@ -71,6 +71,12 @@ def test_anything_else_is_refused(odd):
         keep([Frozen(odd)])
 
 
+def test_so_is_a_tensor_without_memory():
+    for odd in torch.empty(3, device="meta"), torch._efficientzerotensor(3):
+        with pytest.raises(TypeError, match="no memory"):
+            keep([odd])
+
+
 def test_the_audited_model_may_be_an_argument():
     model = torch.nn.Linear(1, 1)
     assert keep([model], model).again()[0] is model

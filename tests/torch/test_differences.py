@@ -77,6 +77,28 @@ def hidden_write(me, what):
         optimizer.zero_grad()
 
 
+def product_into(me, shape):
+    """A chip always gets a product wrong, whose `out` has to be resized."""
+
+    def strike(result):
+        if (me.rank, NOW["step"], result.shape) == (1, 3, (32, 48)):
+            flip(result, 22)
+
+    def gradient(rows):
+        mixed = torch.mm(rows.repeat(4, 1), mixer, out=torch.empty(shape))
+        model(mixed[:, :32] + mixed[:, 16:]).square().mean().backward()
+
+    override("aten::mm.out", after=strike)
+    model, mixer = DDP(mlp()), torch.randn(32, 48)
+    me.train(model, gradient)
+
+
+@pytest.mark.parametrize("shape", [(0,), (48, 32)])
+def test_a_product_that_resizes_its_out_is_checked_like_any_other(tmp_path, shape):
+    got = run(tmp_path, product_into, shape)
+    assert (got.named, list(got.states)) == ({"h1"}, [1, 2])
+
+
 def test_a_second_odd_sample_names_nobody(tmp_path):
     got = run(tmp_path, rare_augmentation)
     assert (got.strikes, got.named) == (2, set())

@@ -269,6 +269,10 @@ def precisions(on_cpu: bool) -> tuple[object, ...]:
     )
 
 
+def lacks_memory(tensor: Tensor) -> bool:
+    return tensor.is_meta or tensor._is_zerotensor()
+
+
 def is_plain(tensor: Tensor) -> bool:
     """Whether its values are just the bytes in its storage."""
     unusual = tensor.is_meta or tensor.is_nested or tensor.is_quantized or tensor._is_zerotensor()

@@ -103,6 +103,7 @@ class Recorder:
             call = collectives.Collective(func, args, kwargs)
             return self._collective(call, partial(run, *args, **kwargs))
         if func in products.OPERATORS:
+            products.fit_out(func, args, kwargs)
             return self._product(Call(operator_of(func), args, kwargs))
         return self._attention(Call(operator_of(func), args, kwargs))
 

@@ -26,7 +26,7 @@ from replayaudit.torch.check.fingerprint import (
     is_wrapper,
     local,
 )
-from replayaudit.torch.internals import is_plain, unwatched
+from replayaudit.torch.internals import is_plain, lacks_memory, unwatched
 
 _PLAIN = (
     *(NoneType, EllipsisType, int, float, complex, str, bytes, range, slice, Enum, PurePath),
@@ -101,6 +101,11 @@ class Batch:
                 raise TypeError(
                     "the audit cannot copy an argument that is nested, quantized or a wrapper of "
                     "other tensors. Pass its parts, and put them together in the function"
+                )
+            if lacks_memory(local(leaf)):
+                raise TypeError(
+                    "the audit cannot copy a meta or zero tensor, which has no memory. "
+                    "Pass its shape, and make it in the function"
                 )
             with unwatched():
                 values = local(leaf).detach().clone()

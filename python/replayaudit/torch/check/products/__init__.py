@@ -31,7 +31,7 @@ from replayaudit.torch.check.products.terms import (
     terms_of,
 )
 
-__all__ = ["OPERATORS", "Product", "arithmetic", "multiply"]
+__all__ = ["OPERATORS", "Product", "arithmetic", "fit_out", "multiply"]
 
 #: Up to this inner size, no sum of an int8 product overflows 32 bits.
 _LONGEST_EXACT = 1 << 16
@@ -97,6 +97,22 @@ def multiply(
         return None
     on_device = _on_cpu if terms.a.is_cpu else _on_device
     return on_device(func, args, kwargs, terms, method == "sums")
+
+
+def fit_out(func: Any, args: Sequence[Any], kwargs: dict[str, Any]) -> None:
+    """Resizes a product's `out` as its kernel would, so that the call is like any other.
+
+    Otherwise it would have no checksum, and its arguments would be others after it than before.
+    """
+    if (out := kwargs.get("out")) is None:
+        return
+    tensors = [out, *(each for each in args if isinstance(each, Tensor))]
+    if not all(type(each) in _PLAIN_TYPES and internals.is_plain(each) for each in tensors):
+        return
+    apart = all(each.untyped_storage() is not out.untyped_storage() for each in tensors[1:])
+    if apart and (terms := terms_of(func, args, kwargs)) and out.shape != terms.shape:
+        with internals.unwatched():
+            out.resize_(terms.shape)
 
 
 def _settings() -> tuple[object, ...]:
