@@ -78,6 +78,10 @@ Two chips cannot supply that. A job of three hosts cannot either, so its cases s
 
 We expected more relays to waste fewer faults. They did not, so only a link's more often accused end gets one, as before.
 
+**With two faulty chips, a verdict's step may be the other's.** An independent tester's drill once reported that a faulty chip had computed nothing wrong in the step that it was named for.
+That happens if a chip has two faults of its own, and its relay then damages their link. The records are the same as after a third fault of its own, so no rule can tell. The chip is faulty all the same:
+the three far ends differ, so with one other faulty chip at least two of the faults are its own. `test_a_faulty_relay_can_supply_the_third_link_only_of_a_faulty_chip` shows it. A drill still counts it against promise 1.
+
 **Three faulty chips can still frame a fourth,** on three hosts, if the other two are drawn as its relays and strike its messages before any other's. No job of ours showed it.
 The judge's simulation, whose workers pick relays carelessly, did in 1 of 10,000 schedules. The draw alone has odds of about 2/n² among n chips: 1 in 15 with 8, and 1 in 8 million with 4,096. Any fixed number of links has such a case.
 

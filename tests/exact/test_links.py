@@ -442,6 +442,31 @@ def test_two_bad_senders_never_frame_a_receiver(tmp_path, service, monkeypatch):
     assert {chip for chip, _ in named} == {f"h{rank}w0" for rank in senders}
 
 
+def test_a_faulty_relay_can_supply_the_third_link_only_of_a_faulty_chip(
+    tmp_path, service, monkeypatch
+):
+    """Rank 3 damages two messages. Then its relay damages one, which looks like a third."""
+    relay_of_3, reroute, struck = {}, Butterfly.reroute, set()
+
+    def watch(group, relays):
+        relay_of_3[group.rank] = relays.outgoing.get(3)
+        reroute(group, relays)
+
+    def strike(group, outgoing, incoming):
+        rank, step = group.rank, group._step
+        to = [min(outgoing)] if rank == 3 and step in (3, 6) and outgoing else []
+        of = [3] if rank == relay_of_3.get(rank) and step == 9 and 3 in incoming else []
+        if not (to or of) or step in struck:
+            return (), ()
+        struck.add(step)
+        return to, of
+
+    monkeypatch.setattr(Butterfly, "reroute", watch)
+    damage_in_transit(monkeypatch, strike)
+    _, named = judged(tmp_path, service, hosts=8, workers_per_host=1, on_named="repair")
+    assert (struck, named) == ({3, 6, 9}, [("h3w0", 9)])
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither has three healthy peers")
 def test_two_bad_senders_among_four_hosts_are_named(tmp_path, service):
     first = fault("sent", ["h0w0"], steps=[1, 3, 5, 7, 9, 11], id="a")
