@@ -207,6 +207,24 @@ func TestEveryNodeSaysTheSameOfARunWithSeveralOrigins(t *testing.T) {
 	offers("third", 45)
 }
 
+func TestAFormerOwnServiceDoesNotSpeakForARunThatHasHadASharedOne(t *testing.T) {
+	t.Parallel()
+	c, folder := startCluster(t, 1), t.TempDir()
+	fixture.Must(t, os.WriteFile(filepath.Join(folder, "key"), []byte("k"), 0o600))
+	fixture.Must(t, os.MkdirAll(filepath.Join(folder, "service", "spools"), 0o700))
+	reports := fixture.Reports("heir", 30, pb.Grade_screened, fixture.Checkpoint(t, c.job("heir").Membership.Folder, 30))
+	at, lineage := &pb.Point{Attempt: 1, Step: 20}, reports[0].GetReport().Lineage
+	lineage.Attempt, lineage.Ancestors = 2, []*pb.Point{at}
+	for _, e := range reports {
+		e.Launch = &pb.Launch{FirstAttempt: 2, Origin: &pb.Origin{Run: "elsewhere", Lineage: lineageAt(20, pb.Grade_screened), At: at, Folder: folder, Key: "6b"}}
+	}
+	c.write(reports...)
+	c.drain()
+	expect(t, "resume heir"+c.service, 0)
+	fixture.Must(t, os.MkdirAll(filepath.Join(folder, "launches", "shared-service"), 0o700))
+	expect(t, "resume heir"+c.service, exitFinding, "cannot follow")
+}
+
 func TestAnOriginOfAnotherServiceIsFollowedByItsFolderOrElseInDoubt(t *testing.T) {
 	t.Parallel()
 	c, folder := startCluster(t, 1), t.TempDir()

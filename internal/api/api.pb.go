@@ -582,7 +582,11 @@ type NewestCleanRequest struct {
 	// both. A tainted or disputed checkpoint is never given.
 	AcceptWithdrawn bool `protobuf:"varint,64,opt,name=accept_withdrawn,json=acceptWithdrawn,proto3" json:"accept_withdrawn,omitempty"`
 	// What the job has noted in the run's folder, at most 4,096. They count in this answer only.
-	Noted         []*NotedDoubt `protobuf:"bytes,63,rep,name=noted,proto3" json:"noted,omitempty"`
+	Noted []*NotedDoubt `protobuf:"bytes,63,rep,name=noted,proto3" json:"noted,omitempty"`
+	// From the same folder: the attempt of the job's newest start, and the first attempt of the training
+	// that it went on with. They choose among a run's trainings until that start has a checkpoint.
+	NotedAttempt  uint32 `protobuf:"varint,65,opt,name=noted_attempt,json=notedAttempt,proto3" json:"noted_attempt,omitempty"`
+	NotedTraining uint32 `protobuf:"varint,66,opt,name=noted_training,json=notedTraining,proto3" json:"noted_training,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -671,6 +675,20 @@ func (x *NewestCleanRequest) GetNoted() []*NotedDoubt {
 		return x.Noted
 	}
 	return nil
+}
+
+func (x *NewestCleanRequest) GetNotedAttempt() uint32 {
+	if x != nil {
+		return x.NotedAttempt
+	}
+	return 0
+}
+
+func (x *NewestCleanRequest) GetNotedTraining() uint32 {
+	if x != nil {
+		return x.NotedTraining
+	}
+	return 0
 }
 
 // NotedDoubt puts the steps that follow `after` in doubt, up to the end of an attempt. Its case may
@@ -4117,7 +4135,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\brejected\x10\x02\"5\n" +
 	"\tFileCheck\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
-	"\aproblem\x18\x02 \x01(\tR\aproblem\"\xca\x02\n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblem\"\x96\x03\n" +
 	"\x12NewestCleanRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12*\n" +
 	"\x06accept\x18\x02 \x01(\x0e2\x12.replayaudit.GradeR\x06accept\x12\x1d\n" +
@@ -4127,7 +4145,9 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\arecheck\x18! \x01(\bR\arecheck\x12'\n" +
 	"\x0faccept_doubtful\x18> \x01(\bR\x0eacceptDoubtful\x12)\n" +
 	"\x10accept_withdrawn\x18@ \x01(\bR\x0facceptWithdrawn\x121\n" +
-	"\x05noted\x18? \x03(\v2\x1b.replayaudit.api.NotedDoubtR\x05noted\"w\n" +
+	"\x05noted\x18? \x03(\v2\x1b.replayaudit.api.NotedDoubtR\x05noted\x12#\n" +
+	"\rnoted_attempt\x18A \x01(\rR\fnotedAttempt\x12%\n" +
+	"\x0enoted_training\x18B \x01(\rR\rnotedTraining\"w\n" +
 	"\n" +
 	"NotedDoubt\x12(\n" +
 	"\x05after\x18\x01 \x01(\v2\x12.replayaudit.PointR\x05after\x12!\n" +

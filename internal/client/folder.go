@@ -31,6 +31,7 @@ func HeedingFolder(folder string, acceptDoubtful bool, ask func(*api.NewestClean
 	return func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
 		request.AcceptDoubtful, request.AcceptWithdrawn = acceptDoubtful, acceptDoubtful
 		request.Noted = append(notesIn(folder, request.Run, "doubtful"), notesIn(folder, request.Run, "withdrawn")...)
+		request.NotedAttempt, request.NotedTraining = notes.NewestLaunch(folder)
 		return ask(request)
 	}
 }

@@ -66,6 +66,16 @@ func Vetted(folder, run string) (attempt uint32) {
 	return attempt
 }
 
+// NewestLaunch returns the attempt of the job's newest start, and the first one of the training that it went on
+// with. Both are 0 if the folder does not say.
+func NewestLaunch(folder string) (attempt, trainingBegan uint32) {
+	text, _ := read(folder, "launches", "newest")
+	if _, err := fmt.Sscanf(string(text), "%d %d", &attempt, &trainingBegan); err != nil || folder == "" {
+		return 0, 0
+	}
+	return attempt, trainingBegan
+}
+
 // dissentsIn returns the names of the notes that are still in the folders of internal/proof. 'replayaudit verify'
 // may be killed before it has passed one on.
 func dissentsIn(folder string) (names []string) {
@@ -83,7 +93,7 @@ func dissentsIn(folder string) (names []string) {
 
 // Folder is what a run's folder says of that run's states.
 type Folder struct {
-	// OwnService says that the run has one. No other run's naming reaches that, so the notes have all its doubts.
+	// OwnService says that the run has had only its own. No other run's naming reaches that, so the notes have all its doubts.
 	OwnService bool
 	Doubts     []Doubt
 	proofs     []proof
@@ -107,7 +117,8 @@ func Read(folder, key string) *Folder {
 	if errors.Join(err1, err2, err3) != nil {
 		return nil
 	}
-	return &Folder{exists(folder, "service", "spools"), append(doubtful, withdrawn...), proofsIn(folder), origins}
+	own := exists(folder, "service", "spools") && !exists(folder, "launches", "shared-service")
+	return &Folder{own, append(doubtful, withdrawn...), proofsIn(folder), origins}
 }
 
 func proofsIn(folder string) (proofs []proof) {

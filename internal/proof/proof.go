@@ -230,7 +230,7 @@ func (r Run) Prune(keep int) (err error) {
 				heirs++
 			}
 		}
-		replaced := keep > 0 && heirs >= keep
+		replaced := keep > 0 && heirs >= keep && !r.isPinned(n)
 		if replaced || r.has(n, order) && !r.has(n, reported) && !slices.Contains(graded, n) {
 			_, failed := r.withdraw(n)
 			if failed == nil {
@@ -240,6 +240,12 @@ func (r Run) Prune(keep int) (err error) {
 		}
 	}
 	return err
+}
+
+// isPinned reports whether another run may have begun from a copy. It needs that for its first proof, or a restart.
+func (r Run) isPinned(n name) bool {
+	_, err := os.Stat(filepath.Join(r.Folder, "begun-from", n.String()))
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // discard deletes a folder, unless a verifier may still be at work on it.

@@ -89,6 +89,16 @@ func TestPruningSparesTheCopiesOfOtherTraining(t *testing.T) {
 	}
 }
 
+func TestPruningSparesTheCopyThatAnotherRunBeganFrom(t *testing.T) {
+	r := &Run{Folder: t.TempDir()}
+	given := prove(t, r, 2)
+	prove(t, r, 4)
+	prove(t, r, 8)
+	fixture.Must(t, os.MkdirAll(filepath.Join(r.Folder, "begun-from", filepath.Base(given.Path)), 0o777))
+	fixture.Must(t, r.Prune(1))
+	expectFolders(t, r, name{1, 2, 1}, name{1, 8, 1})
+}
+
 func TestAKilledCommandsDissentLastsUntilItIsAnswered(t *testing.T) {
 	r := &Run{Folder: t.TempDir()}
 	killed := func() {

@@ -62,7 +62,7 @@ func (s *server) mayMissEvidence() bool { return s.ledger.Status().MayRefuse() }
 // A checkpoint in doubt is given only if the request accepts that, and a withdrawn one only as the last resort.
 // Otherwise step 0 is not given in their place, because discarding a run's work is for a person to decide.
 func (r *run) newest(ctx context.Context, accept pb.Grade, request *api.NewestCleanRequest) *api.NewestCleanResponse {
-	t := judge.Tolerance{Doubtful: request.GetAcceptDoubtful(), Noted: notesIn(request), FirstAttempt: r.presentTraining(ctx)}
+	t := judge.Tolerance{Doubtful: request.GetAcceptDoubtful(), Noted: notesIn(request), FirstAttempt: r.presentTraining(ctx, request)}
 	response := r.newestOf(ctx, t, accept, request)
 	if response.Available && response.Step > 0 || t.Doubtful && !request.AcceptWithdrawn {
 		return response
@@ -87,19 +87,27 @@ func (r *run) newest(ctx context.Context, accept pb.Grade, request *api.NewestCl
 
 // presentTraining returns the first attempt of the training whose files are the newest, if the run was ever started
 // again from step 0. Earlier training is no substitute for it, whatever its grade: it may be of another experiment.
-func (r *run) presentTraining(ctx context.Context) uint32 {
+// But a start that is newer than those files may have gone back to it.
+func (r *run) presentTraining(ctx context.Context, request *api.NewestCleanRequest) (first uint32) {
 	r.entries.RLock()
 	beganAgain := r.judge.BeganAgain()
 	r.entries.RUnlock()
 	if !beganAgain {
 		return 0
 	}
+	found := false
 	for c := range r.resumable(anyDoubt, pb.Grade_sampled, nil) {
+		noted := c.FirstAttempt() == request.GetNotedTraining()
+		if found && !noted {
+			continue
+		}
 		if err := r.files.check(ctx, c); err == nil || errors.Is(err, checkpoint.ErrUnfinished) {
-			return c.FirstAttempt()
+			if first, found = c.FirstAttempt(), true; noted || c.Attempt >= request.GetNotedAttempt() {
+				break
+			}
 		}
 	}
-	return 0
+	return first
 }
 
 // newestOf finds the newest usable checkpoint of grade accept or better, skipping those that the caller found

@@ -17,6 +17,7 @@ from replayaudit import PeerLostError
 from replayaudit.evidence_pb2 import Grade, Point
 from replayaudit.group import rendezvous
 from replayaudit.group.side_channel import SideChannel
+from replayaudit.record import marks
 from replayaudit.record.folder import RunFolder
 from replayaudit.standin import links
 from replayaudit.standin.exchange import Butterfly
@@ -114,6 +115,52 @@ def test_a_new_run_does_not_begin_from_a_checkpoint_that_another_has_withdrawn(t
     shutil.copy(old / "r" / "key", tmp_path / "r")
     with pytest.raises(ValueError, match="does not trust it"):
         Run(tmp_path, resume=old / "r" / "attempt-1-step-4", workers_per_host=1, audit="replay")
+
+
+def test_nor_from_one_that_only_the_shared_service_doubts_beside_a_former_own_one(
+    tmp_path, service
+):
+    old = Run(tmp_path / "old", steps=4, audit="replay", fleet="f")
+    (tmp_path / "old/r/service/spools").mkdir(parents=True)
+    service.catch_up(old.spools)
+    start, own = tmp_path / "old/r/attempt-1-step-4", RunFolder(tmp_path / "new")
+    assert not marks.taints(start, own, service.address)
+    service.catch_up(Run(tmp_path / "other", fault("weight_grad"), id="other", fleet="f").spools)
+    with pytest.raises(ValueError, match="h2w1 worked on it"):
+        marks.taints(start, own, service.address)
+
+
+def test_a_folder_shows_that_its_run_has_had_a_shared_service(tmp_path, service):
+    note = tmp_path / "r" / "launches" / "shared-service"
+    first = Run(tmp_path, steps=4, workers_per_host=1)
+    assert not note.exists()
+    for spool in first.spools.iterdir():
+        (spool / "agent.service").write_text(service.address)
+    Run(tmp_path, resume=tmp_path / "r" / "attempt-1-step-4", workers_per_host=1)
+    assert note.exists()
+
+
+@pytest.mark.parametrize("within", ["", "checkpoint-4"])
+def test_a_new_run_keeps_the_clean_copy_that_it_begins_from(tmp_path, within):
+    Run(tmp_path, steps=4, workers_per_host=1)
+    old, name = RunFolder(tmp_path / "r"), "attempt-1-step-4-verified"
+    copy = shutil.copytree(old.checkpoint_path(1, 4), old.path / name / within)
+    marks.taints(copy, old, "")
+    assert not (old.path / "begun-from").exists()
+    marks.taints(copy, RunFolder(tmp_path / "new"), "")
+    assert (old.path / "begun-from" / name).exists()
+
+
+def test_a_restart_from_earlier_training_counts_before_its_first_checkpoint(tmp_path, service):
+    job, wanted = {"steps": 4, "workers_per_host": 1}, tmp_path / "r" / "attempt-1-step-4"
+
+    def offered_after(resume):
+        service.catch_up(Run(tmp_path, resume=resume, **job).spools)
+        return service.command("resume", tmp_path / "r").stdout.strip()
+
+    assert offered_after(None) == str(wanted)
+    assert offered_after("from-scratch") != str(wanted)
+    assert offered_after(wanted) == str(wanted)
 
 
 def test_but_tells_the_service_which_one_it_began_from(tmp_path):

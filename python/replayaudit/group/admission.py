@@ -16,6 +16,7 @@ from typing import Any
 from replayaudit import embedded
 from replayaudit.evidence_pb2 import Chip
 from replayaudit.group.world import World
+from replayaudit.record.files import same_place
 from replayaudit.record.spool import COMMAND_TIMEOUT_S, NODES_TIMEOUT, find_command
 from replayaudit.settings import Settings
 
@@ -79,6 +80,8 @@ def _look_up(world: World, settings: Settings) -> tuple[list[str], str]:
     """The serials of this job's named chips, and a remark if that may be out of date."""
     own_service = _own_service(settings)
     service = own_service or settings.service or world.spool.agents_service()
+    if service and not (own_service or same_place(service, settings.folder)):
+        world.folder.note_shared_service()
     # `world.named` has what the hosts' agents last heard. Without a service, nothing could name a
     # chip that the job has convicted, or record its repair.
     known = _in_job(world, world.named | (world.folder.convicted() if service else set()))

@@ -151,6 +151,7 @@ def begin_attempt(world: World, reserved: int = 0) -> None:
             world.folder.note_inherited(Launch())
         if not world.first_attempt:
             world.folder.note_launch(int(number), world.roster.rank_of, b"".join(_chip_ids(world)))
+            world.folder.note_newest_launch(int(number), lineage)
         if world.folder.suspects().intersection(hosts):
             world.folder.note_doubtful(int(number), int(number))
     attempt = int(world.side_channel.all_reduce(number))

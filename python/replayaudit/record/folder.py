@@ -3,6 +3,9 @@
 attempt-A-step-S/   checkpoints
 attempts/           one file for each attempt, so that no number is used twice
 launches/           the chips of each start of the job, and the last sample that they passed
+launches/newest     the newest start's attempt, and the first attempt of the training it went on with
+launches/shared-service   is there if any start had a service that was not the run's own
+begun-from/         the name of each clean copy that another run began from, which is never pruned
 convicted           the chips that the run's inquests have convicted
 repairs             the verdicts whose chips the service has said are repaired
 ended               why the job ended, if some ranks may not have heard
@@ -247,6 +250,32 @@ class RunFolder:
         """`ids` are as in the `Launch` that the service is sent."""
         _write_checked(self._launches / f"{first_attempt}.ids", ids)
         _write_checked(self._launches / f"{first_attempt}.chips", _joined(serials))
+
+    def note_newest_launch(self, attempt: int, resumed: Lineage) -> None:
+        """Tells `resume` which training goes on, until a checkpoint of this launch shows that."""
+        first = min(_attempts_of(resumed)) or attempt
+        write_file(self._launches / "newest", b"%d %d" % (attempt, first))
+
+    def note_shared_service(self) -> None:
+        """Such a service may hold doubts that the folder lacks. internal/notes reads this."""
+        if not (note := self._launches / "shared-service").exists():
+            write_file(note, b"")
+
+    def pin_clean_copy(self, path: Path) -> None:
+        """Keeps `verify --follow` from deleting another run's copy, if this one begins at it.
+
+        This run needs it for its first proof, and for a restart until it has its own checkpoints.
+        """
+        for copy in (path := path.resolve()), path.parent:
+            is_copy = re.fullmatch(r"attempt-\d+-step-\d+-verified(-\d+)?", copy.name)
+            if is_copy and (copy.parent / "run.json").exists():
+                pin = copy.parent / "begun-from" / copy.name
+                try:
+                    if not (pin.exists() or same_place(copy.parent, self.path)):
+                        pin.parent.mkdir(exist_ok=True)
+                        write_file(pin, os.fsencode(self.path))
+                except OSError as error:
+                    log.warning("this run needs %s, and cannot pin it there: %s", copy, error)
 
     def chip_ids(self, attempts: Iterable[int]) -> bytes:
         """The chips of the launches that had these attempts."""

@@ -50,6 +50,7 @@ def taints(notes: Path, own: RunFolder, service: str, accepts: bool = False) -> 
     if mark:
         log.warning("replayaudit: all checkpoints after %s are tainted: %s", notes, mark)
     own.note_inherited(inherited)
+    own.pin_clean_copy(notes)
     return bool(mark)
 
 
@@ -68,10 +69,12 @@ def _look_up(notes: Path, own: RunFolder, service: str) -> tuple[str, Launch]:
         return "", Launch()  # The service knows what descends from it.
     if lineage.grade != Grade.clean and any(map(folder.is_withdrawn, points_of(lineage))):
         return "it is withdrawn, since a sample or a proof failed", Launch()
-    if (folder.path / "service" / "spools").exists():
-        service = str(folder.path)
-    listed = _listed(run or str(folder.path), service)
-    mark = _listed_mark(listed, notes, lineage) or noted_doubt(folder, lineage, listed)
+    # A run may have had its own service in some attempts, and a shared one in others.
+    its_own = str(folder.path) if (folder.path / "service" / "spools").exists() else ""
+    answers = [_listed(run or str(folder.path), each) for each in dict.fromkeys((its_own, service))]
+    listed = [each for answer in answers for each in answer]
+    mark = max(_listed_mark(answer, notes, lineage) for answer in answers)
+    mark = mark or noted_doubt(folder, lineage, listed)
     if not is_own and folder.key() == own.key():  # The other may be a backup, with fewer notes.
         mark = mark or noted_doubt(own, lineage, listed)
     chips = folder.chip_ids(attempt for attempt, _ in _unproved(lineage, listed))

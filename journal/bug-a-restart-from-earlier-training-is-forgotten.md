@@ -1,0 +1,13 @@
+# A restart from earlier training was forgotten if it was killed before its first checkpoint
+
+**How it showed.** A job was started at step 0 by mistake, and then resumed by path from the earlier training, as the runbook says. Until its next checkpoint, `resume` still gave the unwanted training, so a restart went back to that.
+
+**Found by** an independent tester.
+
+**Cause.** The service told the present training by the newest certified checkpoint alone.
+
+**Fix.** Each start notes in `launches/newest` which training it goes on with. `resume` and `supervise` pass that on, and it counts while no checkpoint is as new. A heartbeat would not do, as it is one host's word and may still be in a spool.
+
+**Test.** `test_a_restart_from_earlier_training_counts_before_its_first_checkpoint` in `tests/exact/test_restarts.py`.
+
+**Cost.** `NewestCleanRequest` has two new fields. `status`, the dashboard and a caller that cannot see the folder still go by the newest checkpoint.
