@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/replayaudit/replayaudit/internal/credential"
 	"github.com/replayaudit/replayaudit/internal/ledger"
 	"github.com/replayaudit/replayaudit/internal/server"
 )
@@ -119,21 +120,41 @@ func restoreCommand() *cobra.Command {
 
 Stop every node and move its data folder away. Restore on one node, and start all of them as usual:
 the others copy from it. Whatever was acknowledged after the backup is lost. This is for when most
-disks are gone; a single node needs no backup to recover.`,
+disks are gone; a single node needs no backup to recover.
+
+The revocations are those of the backup too. If a node or an operator has had a new credential since,
+give its folder as --keep, or an older 'revoke --keep' would shut it out before the cluster can record another.`,
 		Args: cobra.ExactArgs(1),
 	}
 	data := cmd.Flags().String("data", "", "the --data folder of the node to restore on")
 	cobra.CheckErr(cmd.MarkFlagRequired("data"))
+	// Lets nodes with new keys form the cluster. Off, as most have the keys that they had. Give it for each holder whose
+	// credential is newer than the backup. Gain not measured. See journal/bug-a-restore-shuts-out-newer-keys.md.
+	keep := cmd.Flags().StringArray("keep", nil, "the folder of a credential that is to be the only good one of its holder; may be repeated")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		var more []ledger.Addition
+		said := ""
+		for _, folder := range *keep {
+			kept, err := credential.Load(folder)
+			if kept == nil {
+				return cmp.Or(err, errors.New("--keep takes a credential's folder"))
+			}
+			entry, err := server.Keeping(kept)
+			if err != nil {
+				return err
+			}
+			more = append(more, entry)
+			said += fmt.Sprintf("%s is revoked%s.\n", kept.Identity, except(kept.Fingerprint()))
+		}
 		backup, err := os.Open(args[0])
 		if err != nil {
 			return err
 		}
 		defer backup.Close()
-		if err := ledger.Restore(ledgerDir(*data), backup); err != nil {
+		if err := ledger.Restore(ledgerDir(*data), backup, more...); err != nil {
 			return err
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "Restored to %s. Start this node, and the others on empty folders.\n", *data)
+		fmt.Fprintf(cmd.OutOrStdout(), "%sRestored to %s. Start this node, and the others on empty folders.\n", said, *data)
 		return nil
 	}
 	return cmd

@@ -173,3 +173,29 @@ func TestACallIsRefusedIfItsTokenIsRevokedBeforeItsRead(t *testing.T) {
 		t.Error("the revoked token got an answer")
 	}
 }
+
+func TestARestoreNeedNotShutOutCredentialsThatAreNewerThanItsBackup(t *testing.T) {
+	t.Parallel()
+	c, backup := startSecureCluster(t, 3), filepath.Join(t.TempDir(), "backup")
+	keep := func(holder string) string { return " --keep " + filepath.Join(c.secrets, holder) }
+	holders := []string{"node-n0", "node-n1", "node-n2", "operator-ana"}
+	for _, holder := range holders {
+		expect(t, "revoke "+holder+" --note rotated"+keep(holder)+c.as("operator-ana"), 0)
+	}
+	expect(t, "ledger backup "+backup+c.as("operator-ana"), 0)
+	for i := range c.nodes {
+		kill(c.nodes[i])
+		fixture.Must(t, os.RemoveAll(c.data(i)))
+	}
+	restore := "ledger restore " + backup + " --data " + c.data(0)
+	for _, holder := range holders {
+		fixture.Must(t, os.Rename(filepath.Join(c.secrets, holder), filepath.Join(c.secrets, "old-"+holder)))
+		restore += keep(holder)
+	}
+	expect(t, "credentials --node n0,n1,n2 --operator ana "+c.secrets, 0)
+	expect(t, restore, 0, "node-n2 is revoked, except")
+	c.restartAll()
+	expect(t, "revoke reader-bo --note x"+c.as("operator-ana"), 0)
+	expect(t, "revoke"+c.as("old-operator-ana"), exitUsage, "revoked")
+	expect(t, "ledger verify"+c.as("operator-ana"), 0)
+}

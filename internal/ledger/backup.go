@@ -121,9 +121,15 @@ func BackupStopped(dir string, w io.Writer) error {
 	return damage
 }
 
+// Addition is an entry that Restore appends to those of a backup.
+type Addition struct {
+	Stream string
+	Data   []byte
+}
+
 // Restore makes dir, which must hold no ledger, the first disk of a new cluster with the backup's
 // entries. That cluster's nodes are the ones on the command line when it starts.
-func Restore(dir string, backup io.Reader) error {
+func Restore(dir string, backup io.Reader, more ...Addition) error {
 	d, err := openDisk(dir, peerNet{}, zap.NewNop())
 	if err != nil {
 		return err
@@ -135,7 +141,15 @@ func Restore(dir string, backup io.Reader) error {
 	r := roster{History: rand.Text()[:8]}
 	_, err = d.replace(newRaftID(), func(db string) (roster, error) {
 		return r, d.seed(db, r, func(add visitor) (position, error) {
-			return position{Term: seedTerm, Index: 1}, ReadBackup(backup, add)
+			heads := map[string]Head{}
+			follow := func(stream string, e Entry) error { heads[stream] = e.Head; return add(stream, e) }
+			err := ReadBackup(backup, follow)
+			for _, a := range more {
+				if err == nil {
+					err = follow(a.Stream, Entry{heads[a.Stream].Next(a.Stream, a.Data), a.Data})
+				}
+			}
+			return position{Term: seedTerm, Index: 1}, err
 		})
 	})
 	return err

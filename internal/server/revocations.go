@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/replayaudit/replayaudit/internal/api"
@@ -90,6 +91,14 @@ func (s *server) Revoke(ctx context.Context, request *api.RevokeRequest) (*api.R
 		s.Log.Warn("credential revoked", "holder", entry.Holder, "operator", entry.Operator, "note", entry.Note)
 	}
 	return &api.RevokeResponse{Unconfirmed: s.nodesBehind(ctx, nodes)}, nil
+}
+
+// Keeping returns the entry that makes c the only good credential of its holder, for a restore.
+func Keeping(c *credential.Credential) (ledger.Addition, error) {
+	data, err := proto.Marshal(&api.Revocation{
+		Holder: c.Identity.String(), Keep: c.Fingerprint(), Note: "kept at a restore", Operator: "ledger restore", Time: timestamppb.Now(),
+	})
+	return ledger.Addition{Stream: revocationsStream, Data: data}, err
 }
 
 // shutsNodesOut reports whether a revocation would refuse the credential of this node, or of others that answer.

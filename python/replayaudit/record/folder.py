@@ -3,7 +3,7 @@
 attempt-A-step-S/   checkpoints
 attempts/           one file for each attempt, so that no number is used twice
 launches/           the chips of each start of the job, and the last sample that they passed
-launches/newest     the newest start's attempt, and the first attempt of the training it went on with
+launches/newest     the newest start's attempt, and the first one of the training it went on with
 launches/shared-service   is there if any start had a service that was not the run's own
 begun-from/         the name of each clean copy that another run began from, which is never pruned
 convicted           the chips that the run's inquests have convicted
