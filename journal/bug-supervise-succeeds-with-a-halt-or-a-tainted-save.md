@@ -1,6 +1,6 @@
 # `supervise` exited with 0 though the run was halted, or its last save was tainted
 
-**How it showed.** A job ended in a run that got no more certificates, or its last checkpoint had a file that did not match. Either way `supervise` called it a success.
+**How it showed.** A job ended in a run that got no more certificates, or its last checkpoint was tainted, as a file did not match or one host alone had trained it. Either way `supervise` called it a success.
 
 **Found by** an independent tester.
 
@@ -10,4 +10,4 @@
 
 **Test.** `TestAJobOfAHaltedRunIsNoSuccess` and `TestNorIsOneWhoseLastSaveIsTainted` in `cmd/replayaudit`.
 
-**Cost.** One more call when a job ends.
+**Cost.** One more call when a job ends. An exact job on one host earns no certificate, and so never ends with 0.

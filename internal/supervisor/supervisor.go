@@ -216,7 +216,7 @@ func (c Config) spoiltSave(ctx context.Context, before, now *api.RunStatus) erro
 		case each.Available:
 			return nil
 		case each.Grade == pb.Grade_tainted || each.Disputed:
-			err = fmt.Errorf("the job ended, but its last checkpoint, %s, cannot be trusted: %s; start it again to redo those steps", each.Path, each.Problem)
+			err = fmt.Errorf("the job ended, but its last checkpoint, %s, cannot be trusted: %s", each.Path, each.Problem)
 		}
 	}
 	return err
