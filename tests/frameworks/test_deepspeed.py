@@ -63,3 +63,31 @@ def test_a_script_that_loads_nothing_neither_starts_over_nor_overwrites(tmp_path
     [kept] = output.glob("replayaudit-previous/before-*/global_step3/*")
     assert kept.read_text() == "earlier training"
     assert "the script must resume" in job.train(output, 1)[0].error
+
+
+#: It has a buffer and frozen weights, and saves after each step. The first three saves go wrong.
+WRITES_WRONGLY = {
+    "config = {": """model.register_buffer("scale", torch.ones(4))
+model.model.norm.weight.requires_grad = False
+save = torch.save
+
+def spoil(state, *args, **kwargs):
+    if "module" in state:
+        parts = state["module"], state["frozen_param_fragments"], state, {"none": 0}
+        part, name = parts[state["global_steps"] - 1], NAMES[state["global_steps"] - 1]
+        part[name] = part[name] * 2
+    save(state, *args, **kwargs)
+
+torch.save, NAMES = spoil, ("scale", "model.norm.weight", "losses", "none")
+config = {""",
+    "% 6": "% 2",
+    "2 * STEPS": "8",
+}
+
+
+@pytest.mark.parametrize("stage", [2, 3])
+def test_all_that_a_restart_loads_is_read_back(tmp_path, service, stage):
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, WRITES_WRONGLY), ranks=1)
+    assert job.train(tmp_path / "out", stage, REPLAYAUDIT_ON_ERROR="continue")[0].error == ""
+    grades = [job.grades[f"global_step{step}"] for step in (1, 2, 3, 4)]
+    assert grades == ["tainted", "tainted", "tainted", "screened"]

@@ -479,3 +479,19 @@ def test_a_checkpoint_with_only_pytorchs_generator_is_resumed_and_proved(tmp_pat
     prove_last(job, output, 1)
     assert {each.error for each in job.train(output, 2)} == {""}
     prove_last(job, output, 2)
+
+
+def test_an_average_that_is_written_wrongly_taints(tmp_path, service):
+    spoils = """save = torch.save
+
+def spoil(state, *args, **kwargs):
+    if state.get("global_step") == 9:
+        state = state | {"state_dict": {k: v * 2 for k, v in state["state_dict"].items()}}
+    save(state, *args, **kwargs)
+
+torch.save = spoil
+"""
+    edits = {"trainer = lightning.Trainer(": spoils + AVERAGED, "max_epochs=4": "max_epochs=1"}
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=1)
+    job.train(tmp_path / "out")
+    assert job.grades == {"epoch=0-step=9.ckpt": "tainted"}

@@ -8,6 +8,7 @@ import atexit
 import contextlib
 import functools
 import importlib
+import inspect
 from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
@@ -194,8 +195,23 @@ class AuditedEngine(Framework):
         if elsewhere and self._engine.global_rank == 0 and not self.audit.verifying:
             with contextlib.suppress(OSError) if self.audit.failure else contextlib.nullcontext():
                 write_file(self._folder / _SAVED_ELSEWHERE, b"")
-        with self.audit.saving(Path(save_dir) / name):
+        with self.audit.saving(Path(save_dir) / name) as pending:
+            if pending.expected and self._engine.save_non_zero_checkpoint:
+                call = inspect.signature(save).bind(save_dir, tag, *args, **kwargs).arguments
+                more = self._also_written(not call.get("exclude_frozen_parameters"))
+                pending.expect_too(more, self._engine.global_rank)
             return self.audit.verifying or save(save_dir, tag, *args, **kwargs)
+
+    def _also_written(self, with_frozen: bool) -> dict[str, Any]:
+        """What a rank puts in the model's file besides `contents`. Its buffers may be its own."""
+        engine, module = self._engine, self._engine.module
+        buffers = dict(module.named_buffers(remove_duplicate=False))
+        more: dict[str, Any] = {n: getattr(engine, n) for n in ("global_samples", "skipped_steps")}
+        more["module"] = {n: each for n, each in module.state_dict().items() if n in buffers}
+        if with_frozen and engine.zero_optimization_partition_gradients():
+            fragments = engine._get_zero_frozen_param_attributes(engine._get_param_fragment_func)
+            more["frozen_param_fragments"] = fragments
+        return more | self._client_state
 
     def _make_audit(self, checkpoints: Any) -> None:
         options = adapters.with_defaults(self._options, checkpoints)

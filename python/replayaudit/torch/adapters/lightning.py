@@ -29,6 +29,8 @@ from replayaudit.torch.settings import is_report_only
 
 #: A metric's count of updates, and the value that is logged for the step.
 _BESIDE_TOTALS = "_update_count", "_forward_cache"
+#: The parts of `_training_state` that are read back as rank 0 has written them.
+_FROM_RANK_0 = "average", "callbacks"
 #: The names that `ModelCheckpoint` gives the newest checkpoint.
 _LAST = re.compile(r"(^|/)last(-v\d+)?\.ckpt$")
 #: The attribute in which a trainer keeps the audit of its last `fit`, once that is over.
@@ -109,6 +111,7 @@ class AuditedFit(Framework):
         self._metrics_before: dict[int, dict[str, Any]] = {}
         #: Checkpoints that Lightning has asked to delete, and that are still needed.
         self._spared: list[str] = []
+        self._pending: foreign.Pending | None = None
         self._scores: Scores | None = None  # only for a verifier
 
     @contextlib.contextmanager
@@ -356,13 +359,20 @@ class AuditedFit(Framework):
         self._spared = [each for each in self._spared if each != str(path)]
         if weights_only:  # No job can resume from those, so they get no grade.
             self.audit.make_room(path)
-        with contextlib.nullcontext() if weights_only else self.audit.saving(path):
+        with contextlib.nullcontext() if weights_only else self.audit.saving(path) as pending:
             if not self.audit.verifying:
-                save(path, weights_only, **kw)
+                with mock.patch.object(self, "_pending", pending):
+                    save(path, weights_only, **kw)
 
     def _dump(self, dump: Callable[..., dict[str, Any]], weights_only: Any = None) -> Any:
         states = lightning_random.gathered(self._trainer.strategy)
-        return dump(weights_only) | ({} if weights_only else states)
+        saved = dump(weights_only)
+        if self._pending and self._pending.expected and self._trainer.is_global_zero:
+            state = _training_state(saved)
+            self._pending.expect_too(
+                {name: state[name] for name in _FROM_RANK_0 if name in state}, 0
+            )
+        return saved | ({} if weights_only else states)
 
     def _remove(self, remove: Callable[[str], None], path: str) -> None:
         """Deletes an old checkpoint only once the audit no longer needs it."""

@@ -177,6 +177,12 @@ class Pending:
     #: Whether this rank has read its part back, and found other values.
     has_other_values: bool = False
 
+    def expect_too(self, values: Mapping[str, Any], rank: int) -> None:
+        """Adds to `contents` what only this rank writes, or what is known only during the save."""
+        listed = {each.key for each in self.expected}
+        more = {k: v for k, v in leaves_of("", values) if k not in listed and _is_plain(v)}
+        self.expected += expect(more, rank)
+
 
 def sidecar_folder(path: Path) -> Path:
     """The folder for the audit's own files. A checkpoint may be a folder, or a single file."""
@@ -358,6 +364,12 @@ def unproved_part(
     covered = tuple(f"{name}." for name in remainder)
     unknown = [k for k in found.keys() - known if k.startswith(covered) or _floats(found[k])]
     return problem, world.side_channel.all_reduce(min(unknown, default="").encode(), max).decode()
+
+
+def _is_plain(value: Any) -> bool:
+    if isinstance(value, Tensor):
+        return value.layout == torch.strided and not (value.is_meta or value.is_quantized)
+    return isinstance(value, int | float | str | list | tuple)
 
 
 def _floats(value: Any) -> bool:
