@@ -495,3 +495,15 @@ torch.save = spoil
     job = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=1)
     job.train(tmp_path / "out")
     assert job.grades == {"epoch=0-step=9.ckpt": "tainted"}
+
+
+def test_a_link_does_not_take_the_place_of_a_certified_checkpoint(tmp_path, service):
+    saves = """max_epochs=int(sys.argv[2]), callbacks=lightning.pytorch.callbacks.ModelCheckpoint(
+        sys.argv[1], enable_version_counter=False,
+        **{"1": {"filename": "last"}, "2": {"save_last": "link"}}[sys.argv[2]],
+    ),"""
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, {"max_epochs=4,": saves}), ranks=2)
+    for epochs in 1, 2:
+        assert {each.error for each in job.train(tmp_path / "out", epochs)} == {""}
+    assert (tmp_path / "out/last.ckpt").is_symlink()
+    assert list(tmp_path.glob("out/replayaudit-previous/step-5-*/last.ckpt"))

@@ -235,7 +235,9 @@ class RunFolder:
         with contextlib.suppress(FileNotFoundError):
             firsts = [(self._attempts / str(min(taken))).stat()] if (taken := self._taken()) else []
             files = (each.stat() for each in (path, *path.glob("*")) if each.is_file())
-            return any(file.st_mtime_ns < first.st_mtime_ns for file in files for first in firsts)
+            return not path.is_symlink() and any(
+                file.st_mtime_ns < first.st_mtime_ns for file in files for first in firsts
+            )
         return False
 
     def note_one_host(self, attempt: int) -> None:

@@ -218,6 +218,10 @@ class AuditedFit(Framework):
         self.audit = FrameworkAudit(self, trainer.strategy.root_device, **self._options)
         self._stack.callback(self.audit.close)
         self.audit.refuse(self._unsupported())
+        for saver in trainer.checkpoint_callbacks:
+            if link := getattr(saver, "_link_checkpoint", None):
+                wrapped = functools.partial(self._link, link)
+                self._stack.enter_context(mock.patch.object(saver, "_link_checkpoint", wrapped))
         path = self.audit.resume_point(asked, self._asked_for_newest)
         restore(path and str(path), *args)
         loaded = trainer._checkpoint_connector._loaded_checkpoint
@@ -363,6 +367,15 @@ class AuditedFit(Framework):
             if not self.audit.verifying:
                 with mock.patch.object(self, "_pending", pending):
                     save(path, weights_only, **kw)
+
+    def _link(self, link: Callable[..., None], trainer: Any, target: str, path: str) -> None:
+        """With `save_last="link"`, Lightning deletes whatever has the link's name."""
+        if Path(target).absolute() != Path(path).absolute():
+            trainer.strategy.barrier()
+            self._spared = [each for each in self._spared if each != str(path)]
+            self.audit.make_room(path)
+            trainer.strategy.barrier()
+        link(trainer, target, path)
 
     def _dump(self, dump: Callable[..., dict[str, Any]], weights_only: Any = None) -> Any:
         states = lightning_random.gathered(self._trainer.strategy)
