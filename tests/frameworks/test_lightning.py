@@ -266,8 +266,8 @@ WITHIN_AN_EPOCH = {
             '        self.log("loss"'
         },
     ),
-    "a save as the validation ends": (
-        "save_on_train_epoch_end=False",
+    "a save before the validation": (
+        "every_n_train_steps=3",
         3,
         {old: new for old, new in SAVES_TWICE.items() if old != "max_epochs=4,"},
     ),
@@ -507,3 +507,34 @@ def test_a_link_does_not_take_the_place_of_a_certified_checkpoint(tmp_path, serv
         assert {each.error for each in job.train(tmp_path / "out", epochs)} == {""}
     assert (tmp_path / "out/last.ckpt").is_symlink()
     assert list(tmp_path.glob("out/replayaudit-previous/step-5-*/last.ckpt"))
+
+
+VALIDATES = {old: new for old, new in SAVES_TWICE.items() if old != "max_epochs=4,"}
+DRAWS_NOTHING = {"attention_dropout=0.1": "attention_dropout=0.0"}
+
+
+def after_a_first_proof(root, service, when, edits):
+    """Returns a function that verifies step 6, from the clean copy of step 3."""
+    saves = f"""max_epochs=2, callbacks=lightning.pytorch.callbacks.ModelCheckpoint(
+        sys.argv[1], "{{step}}", save_top_k=-1, {when}
+    ),"""
+    job = Job(root, service, edited(SCRIPT, root, VALIDATES | edits | {"max_epochs=4,": saves}))
+    job.train(root / "out")
+
+    def verify(step=6, **how):
+        order = {"REPLAYAUDIT_VERIFY": str(root / f"out/step={step}.ckpt")}
+        return job.train(root / "out", REPLAYAUDIT_HOST="v{rank}", **order, **how)[0].error
+
+    assert verify(3) == ""
+    return verify
+
+
+def test_a_proof_goes_on_from_a_save_as_the_validation_ends(tmp_path, service):
+    assert after_a_first_proof(tmp_path, service, "save_on_train_epoch_end=False", {})() == ""
+
+
+def test_a_shifted_generator_that_no_step_uses_excuses_no_fault_and_is_none(tmp_path, service):
+    """A restart skips the validation, which draws its loader's seed."""
+    verify = after_a_first_proof(tmp_path, service, "every_n_train_steps=3", DRAWS_NOTHING)
+    assert "was saved within an epoch" in verify()
+    assert "from step 4 are withdrawn" in verify(faults=[fault(4, "h1", bits=[22])])

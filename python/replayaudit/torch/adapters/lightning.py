@@ -105,6 +105,8 @@ class AuditedFit(Framework):
         self._in_step = self._updating = False
         #: What a restart's generators must hold when its loop begins.
         self._random_states: dict[str, torch.Tensor] = {}
+        #: Whether the run, at the loaded checkpoint, had made the iterator that a restart makes.
+        self._has_iterator = False
         #: The generators that a verifier can be sure to have as the run had them.
         self._provable = {"cpu", "cuda"}
         #: Each metric and its totals, as they were before this step.
@@ -227,6 +229,7 @@ class AuditedFit(Framework):
         loaded = trainer._checkpoint_connector._loaded_checkpoint
         if len(loaded.get(lightning_random.KEYS["cpu"], ())) == trainer.world_size:
             self._random_states = lightning_random.saved_for(loaded, trainer.global_rank)
+        self._has_iterator = bool(loaded) and _goes_on_in_its_epoch(loaded["loops"]["fit_loop"])
         if self.audit.verifying:
             if loaded:
                 self._provable = set(self._random_states)
@@ -265,7 +268,8 @@ class AuditedFit(Framework):
         else:
             with mock.patch.object(loop, "_load_combined_loader_states", restore_first):
                 set_up()
-        self._random_states = lightning_random.current(device)
+        if not self._has_iterator:
+            self._random_states = lightning_random.current(device)
 
     def _begin_fit(self, call_first_hooks: Callable[[], None]) -> None:
         call_first_hooks()  # What they draw, the run had drawn before its checkpoint.
@@ -419,13 +423,20 @@ def _leave_finished_epoch(loop: Any) -> None:
 
 
 def _is_within_epoch(loop: dict[str, Any]) -> bool:
-    """Whether a loop was saved before its epoch's end.
-
-    Even a loader that saves its state is then started once more, which draws a random number.
-    """
+    """Whether a loop was saved before its epoch's end, so that a restart may differ from it."""
     batches, epochs = loop["epoch_loop.batch_progress"], loop["epoch_progress"]["current"]
     cut_short = batches["current"]["ready"] and not batches["is_last_batch"]
     return bool(cut_short or epochs["ready"] != epochs["processed"])
+
+
+def _goes_on_in_its_epoch(loop: dict[str, Any]) -> bool:
+    """Whether a restart's first iterator is for the saved epoch, and not for the next one.
+
+    Lightning skips what is left of an epoch that was saved by its last batch's own hook.
+    """
+    batches = loop["epoch_loop.batch_progress"]
+    in_hook = batches["total"]["completed"] != batches["total"]["processed"]
+    return _is_within_epoch(loop) and not (batches["is_last_batch"] and in_hook)
 
 
 def _training_state(saved: dict[str, Any]) -> dict[str, Any]:

@@ -52,6 +52,8 @@ class Proof:
         self.refuted: list[Point] = []
         #: Whether `start` may lack the position in the data, or the random state that follows it.
         self.lost_position = False
+        #: Whether, after such a start, every rank had another batch or random state than the run.
+        self.has_other_data = False
 
     def dissent(
         self,
@@ -98,6 +100,10 @@ class Proof:
         Any of the proof's steps may be behind that. Otherwise they are about to be proved, which
         must not give back the checkpoints that were refuted on the way.
         """
+        if self.has_other_data:
+            is_rng = differs.startswith("its rng")
+            if not world.side_channel.all_reduce(b"y" * bool(differs and not is_rng)):
+                self.refuse_other_data(world, when=is_rng)
         if what := world.side_channel.all_reduce(differs.encode(), max).decode():
             reason = f"all steps match, but not the checkpoint: {what}"
             steps = self.first_step + 1, self.lineage.step
@@ -105,6 +111,14 @@ class Proof:
         for each in self.refuted:
             details = Dissent(of_checkpoint=True)
             reporting.report_dissent(replace(world, lineage=self.lineage), each, details)
+
+    def refuse_other_data(self, world: World, when: bool) -> None:
+        """Ends a proof that is not of the run's job, and withdraws nothing. All ranks call it."""
+        reason = (
+            f"{self.start} was saved within an epoch, and does not go on with the run's "
+            "data and random state. Remove that copy, so that the proof begins earlier"
+        )
+        preflight.refuse(world, reason, when=when)
 
     def at(self, step: int) -> tuple[StepLog, Entry]:
         """The original run's record of a step."""
@@ -160,7 +174,7 @@ class Verifier:
         self._signs: dict[str, bool] = {}
         #: The first step of the first checkpoint on the way whose small state was not reproduced.
         self._suspect_since = 0
-        self._other_batch = False
+        self._other_batch = self._other_length = False
         self._named = world.named.union(proof.lineage.convicted)
 
     def recomputation(self) -> Recomputation:
@@ -186,6 +200,7 @@ class Verifier:
         differs = len(own.values) == len(logged.values) and own.values != logged.values
         kind = own.kinds[own.first_difference(logged)] if differs else None
         self._other_batch = gradient.digest() != entry.batch
+        self._other_length = len(own.values) != len(logged.values)
         self._signs = {
             "batch": differs and self._other_batch,
             "claim": differs and kind != Kind.RECEIVED,
@@ -206,9 +221,9 @@ class Verifier:
         entry = proof.at(step)[1]
         signs = self._signs | {"state": reached != entry.reached}
         sums = world.tally.take(**signs, value=self._other_value)
+        if proof.lost_position and step == proof.first_step + 1:
+            self._refuse_other_data(signs["state"], differs=bool(sums["state"] or sums["value"]))
         if sums["state"] or sums["value"]:
-            if proof.lost_position and step == proof.first_step + 1:
-                self._refuse_other_data()
             why = "a chip erred, or the job's data, random state or code is not what it was"
             if step > proof.first_step + 1 and entry.attempt != proof.at(step - 1)[1].attempt:
                 why += ". The job restarted here; first verify the checkpoint that it resumed from"
@@ -220,14 +235,13 @@ class Verifier:
             what = "all steps match, but these chips fail a sample, and may share a defect with"
             proof.dissent(world, f"{what} the original's", proof.first_step + 1, step, False)
 
-    def _refuse_other_data(self) -> None:
-        """If every rank begins with another batch or random state, this is not the run's job."""
-        alike = self._world.tally.take(alike=not self._other_batch)["alike"]
-        reason = (
-            f"{self._proof.start} was saved within an epoch, and does not go on with the run's "
-            "data and random state. Remove that copy, so that the proof begins earlier"
-        )
-        preflight.refuse(self._world, reason, when=not alike)
+    def _refuse_other_data(self, other_state: bool, differs: bool) -> None:
+        """Other data shows in every rank's own work, and a faulty chip only in its own."""
+        world, own = self._world, self._signs["claim"] or self._other_length
+        sums = world.tally.take(alike=not self._other_batch, own=own, state=other_state)
+        self._proof.has_other_data = not sums["alike"]
+        everywhere = (sums["own"] or sums["state"]) == world.group.size
+        self._proof.refuse_other_data(world, when=differs and everywhere and not sums["alike"])
 
 
 def _first_suspects(messages: list[bytes]) -> bytes:
