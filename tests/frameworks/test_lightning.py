@@ -538,3 +538,20 @@ def test_a_shifted_generator_that_no_step_uses_excuses_no_fault_and_is_none(tmp_
     verify = after_a_first_proof(tmp_path, service, "every_n_train_steps=3", DRAWS_NOTHING)
     assert "was saved within an epoch" in verify()
     assert "from step 4 are withdrawn" in verify(faults=[fault(4, "h1", bits=[22])])
+
+
+@pytest.mark.parametrize("at_epoch_end", [True, False])
+def test_a_restart_makes_up_the_step_of_a_plateau_scheduler(tmp_path, service, at_epoch_end):
+    saves = f"""max_epochs=int(sys.argv[2]), limit_train_batches=2,
+    callbacks=lightning.pytorch.callbacks.ModelCheckpoint(save_on_train_epoch_end={at_epoch_end}),"""
+    edits = VALIDATES | {
+        "max_epochs=4,": saves,
+        "        pass": '        self.log("v", 1.0)',
+        "LinearLR(optimizer, total_iters=8)": "ReduceLROnPlateau(optimizer, patience=0)",
+        '"interval": "step"': '"monitor": "v"',
+    }
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=1)
+    plain, output = tmp_path / "plain", tmp_path / "out"
+    expected, _ = outcome(plain, job.train(plain, 4, audited=False))
+    job.train(output, 2)
+    assert outcome(output, job.train(output, 4), version=1)[0] == expected

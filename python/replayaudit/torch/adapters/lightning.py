@@ -29,8 +29,11 @@ from replayaudit.torch.settings import is_report_only
 
 #: A metric's count of updates, and the value that is logged for the step.
 _BESIDE_TOTALS = "_update_count", "_forward_cache"
+#: Lightning steps `ReduceLROnPlateau` after an epoch's checkpoint, and a restart would skip that.
+#: Under this key we save the scores that are still due, by the scheduler's index.
+_PLATEAUS = "replayaudit_plateau_scores"
 #: The parts of `_training_state` that are read back as rank 0 has written them.
-_FROM_RANK_0 = "average", "callbacks"
+_FROM_RANK_0 = "average", "callbacks", _PLATEAUS
 #: The names that `ModelCheckpoint` gives the newest checkpoint.
 _LAST = re.compile(r"(^|/)last(-v\d+)?\.ckpt$")
 #: The attribute in which a trainer keeps the audit of its last `fit`, once that is over.
@@ -107,6 +110,7 @@ class AuditedFit(Framework):
         self._random_states: dict[str, torch.Tensor] = {}
         #: Whether the run, at the loaded checkpoint, had made the iterator that a restart makes.
         self._has_iterator = False
+        self._plateaus: dict[int, float] = {}
         #: The generators that a verifier can be sure to have as the run had them.
         self._provable = {"cpu", "cuda"}
         #: Each metric and its totals, as they were before this step.
@@ -229,6 +233,7 @@ class AuditedFit(Framework):
         loaded = trainer._checkpoint_connector._loaded_checkpoint
         if len(loaded.get(lightning_random.KEYS["cpu"], ())) == trainer.world_size:
             self._random_states = lightning_random.saved_for(loaded, trainer.global_rank)
+        self._plateaus = loaded.get(_PLATEAUS, {})
         self._has_iterator = bool(loaded) and _goes_on_in_its_epoch(loaded["loops"]["fit_loop"])
         if self.audit.verifying:
             if loaded:
@@ -272,6 +277,11 @@ class AuditedFit(Framework):
             self._random_states = lightning_random.current(device)
 
     def _begin_fit(self, call_first_hooks: Callable[[], None]) -> None:
+        module, configs = self._trainer.lightning_module, self._trainer.lr_scheduler_configs
+        for index, score in self._plateaus.items():
+            module.lr_scheduler_step(
+                configs[index].scheduler, torch.tensor(score, dtype=torch.float64)
+            )
         call_first_hooks()  # What they draw, the run had drawn before its checkpoint.
         lightning_random.restore(self._random_states, self._trainer.strategy.root_device)
         self._random_states = {}
@@ -384,12 +394,28 @@ class AuditedFit(Framework):
     def _dump(self, dump: Callable[..., dict[str, Any]], weights_only: Any = None) -> Any:
         states = lightning_random.gathered(self._trainer.strategy)
         saved = dump(weights_only)
+        if not weights_only and (due := self._scores_due()):
+            saved[_PLATEAUS] = due
         if self._pending and self._pending.expected and self._trainer.is_global_zero:
             state = _training_state(saved)
             self._pending.expect_too(
                 {name: state[name] for name in _FROM_RANK_0 if name in state}, 0
             )
         return saved | ({} if weights_only else states)
+
+    def _scores_due(self) -> dict[int, float]:
+        trainer, loop = self._trainer, self._trainer.fit_loop
+        batches, epochs = loop.epoch_loop.batch_progress, loop.epoch_progress.total
+        trained = batches.is_last_batch and batches.total.completed == batches.total.ready
+        if not trained or epochs.completed == epochs.ready or loop.restarting:
+            return {}
+        return {
+            index: float(trainer.callback_metrics[each.monitor])
+            for index, each in enumerate(trainer.lr_scheduler_configs)
+            if each.reduce_on_plateau and each.interval == "epoch"
+            if (trainer.current_epoch + 1) % each.frequency == 0
+            if each.monitor in trainer.callback_metrics
+        }
 
     def _remove(self, remove: Callable[[str], None], path: str) -> None:
         """Deletes an old checkpoint only once the audit no longer needs it."""

@@ -1,0 +1,11 @@
+# A Lightning restart lost a step of `ReduceLROnPlateau`
+
+**How it showed.** An independent tester of the frameworks restarted such a job at an epoch's end. It went on with twice the learning rate of an unbroken one.
+
+**Cause.** Lightning steps that scheduler after the epoch's checkpoint, and does not save its score.
+
+**Fix.** The checkpoint has the score that is still due, and a restart takes that step first.
+
+**Test.** `test_a_restart_makes_up_the_step_of_a_plateau_scheduler` in `tests/frameworks/test_lightning.py`.
+
+**Cost.** A new key, which older checkpoints lack: they go on as before. So does one that is saved before its epoch's score is known.
