@@ -449,3 +449,37 @@ def restart_after_a_draw(rank, coordinator, root):
 def test_what_a_script_draws_before_its_loop_changes_no_restart(tmp_path):
     [(unbroken, restarted)] = on_ranks(1, restart_after_a_draw, tmp_path)
     assert restarted == unbroken
+
+
+def change_the_optimizer(rank, coordinator, root, adds_a_group):
+    start_rank(rank, coordinator, root, ranks=1)
+
+    def train(resume):
+        torch.manual_seed(0)
+        model = nn.Sequential(nn.Linear(8, 8).requires_grad_(False), nn.Linear(8, 8))
+        optimizer = torch.optim.AdamW(model[1].parameters())
+        how = {"run": "r", "folder": root / "run", "checkpoint_every": 2, "resume": resume}
+        audit = Audit(model, optimizer, **how)
+        for step in audit.steps(4):
+            if step == 1 and adds_a_group:
+                optimizer.add_param_group({"params": model[0].requires_grad_().parameters()})
+            elif step == 1:
+                optimizer = torch.optim.AdamW(model.parameters())
+            audit.gradient(lambda batch: model(batch).sum().backward())(torch.ones(2, 8))
+            optimizer.step()
+            optimizer.zero_grad()
+        return [each.tolist() for each in model.parameters()]
+
+    try:
+        return train(None) == train(root / "run" / "attempt-1-step-2")
+    except SetupError as error:
+        return str(error)
+
+
+def test_a_group_that_was_added_is_there_after_a_restart(tmp_path):
+    assert on_ranks(1, change_the_optimizer, tmp_path, True) == [True]
+
+
+def test_an_optimizer_that_takes_the_audited_ones_place_is_refused(tmp_path):
+    [error] = on_ranks(1, change_the_optimizer, tmp_path, False)
+    assert "the audit was not given" in str(error)

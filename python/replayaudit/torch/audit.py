@@ -11,6 +11,7 @@ from typing import Any, ParamSpec, TypeVar
 
 import torch
 from torch.optim import Optimizer
+from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Grade
@@ -21,6 +22,7 @@ from replayaudit.torch.check.fingerprint import local
 from replayaudit.torch.checkpoint import restart, saving
 from replayaudit.torch.checkpoint.objects import whole_fingerprint
 from replayaudit.torch.checkpoint.state import first_difference
+from replayaudit.torch.internals import StepWatcher
 from replayaudit.torch.replay.proof_folder import ProofFolder
 from replayaudit.torch.replay.verify import Proof
 from replayaudit.torch.step_audit import Models, StepAudit, as_list
@@ -77,6 +79,7 @@ class Audit(StepAudit):
         self._first_step = 0
         #: For a proof that begins at step 0: the original run's `State.small_state()` there.
         self._first_small_state: dict[str, Any] = {}
+        self._stepped_in_update: list[Optimizer] = []
         #: The random state of the checkpoint that was loaded, if any.
         self._loaded_rng_state: dict[str, Any] = {}
         if not self.failure:
@@ -111,6 +114,7 @@ class Audit(StepAudit):
         if self._loaded_rng_state:  # What the script has drawn since, the run drew before step 0.
             self._state.set_rng_state(self._loaded_rng_state)
             self._loaded_rng_state = {}
+        hook = register_optimizer_step_pre_hook(StepWatcher(self._note_optimizer))
         try:
             if proof and self._first_small_state:
                 with self._auditing():
@@ -122,9 +126,11 @@ class Audit(StepAudit):
                 if self._stage == "begun" and not self.failure:
                     raise RuntimeError("call the function marked with audit.gradient in every step")
                 self.end_step()
+                self._refuse_another_optimizer()
                 self._checkpoint_if_due(done + 1)
             self.finish()
         finally:  # The script may have left its loop, or have raised an error.
+            hook.remove()
             self.close()
         if proof:
             raise SystemExit(0)  # Skip the rest of the script, which may publish a model.
@@ -160,6 +166,24 @@ class Audit(StepAudit):
             return result
 
         return audited
+
+    def _note_optimizer(self, optimizer: Optimizer) -> None:
+        if self._watching and self._stage == "update" and not self._depth:
+            self._stepped_in_update.append(optimizer)
+
+    def _refuse_another_optimizer(self) -> None:
+        """Its steps would pass for skipped updates, and no checkpoint would have its state."""
+        stepped, self._stepped_in_update = self._stepped_in_update, []
+        if self.failure or not self._state.pending:
+            return
+        known, weights = set(map(id, self._state.holders())), self._state.parameters.values()
+        groups = (g for each in stepped if id(each) not in known for g in each.param_groups)
+        with self._auditing():
+            if {id(each) for group in groups for each in group["params"]} & set(map(id, weights)):
+                raise preflight.SetupError(
+                    "an optimizer that the audit was not given has stepped the model's weights. "
+                    "Make all optimizers first, and give `Audit` a list of them"
+                )
 
     def _load(self) -> Path | None:
         """Loads the checkpoint to resume from, or to begin a proof from, and returns its path."""

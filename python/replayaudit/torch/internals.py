@@ -456,10 +456,22 @@ def takes_step_hooks(optimizer: Any) -> bool:
     return "_optimizer_step_post_hooks" in getattr(optimizer, "__dict__", {})
 
 
+class StepWatcher:
+    """A hook for every optimizer's `step` that changes nothing, so an update can be redone."""
+
+    def __init__(self, note: Callable[[torch.optim.Optimizer], None]) -> None:
+        self._note = note
+
+    @hidden_from_dynamo
+    def __call__(self, optimizer: torch.optim.Optimizer, *_: Any) -> None:
+        self._note(optimizer)
+
+
 def has_other_step_hooks(optimizer: torch.optim.Optimizer) -> bool:
-    """Whether anything but the audit's two hooks runs around the optimizer's `step`."""
+    """Whether anything but the audit's own hooks runs around the optimizer's `step`."""
     own = len(optimizer._optimizer_step_pre_hooks) + len(optimizer._optimizer_step_post_hooks)
-    return own > 2 or bool(_global_optimizer_pre_hooks or _global_optimizer_post_hooks)
+    before = (h for h in _global_optimizer_pre_hooks.values() if not isinstance(h, StepWatcher))
+    return own > 2 or any(map(callable, before)) or bool(_global_optimizer_post_hooks)
 
 
 def onednn_has_bfloat16() -> bool:

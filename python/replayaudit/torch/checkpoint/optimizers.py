@@ -131,13 +131,20 @@ class Optimizers:
     def layout(self) -> dict[str, Any]:
         """The attributes and the states, with each tensor replaced by its description."""
         names = {id(tensor): name for name, tensor in (self._weights | self.masters()).items()}
+        groups = [[[names[id(t)] for t in g["params"]] for g in _groups(each)] for each in self.all]
         attributes = [_describe(_collections(each, names), names) for each in self._attributes()]
         names = {id(t): name for name, t in self._attribute_tensors(names).items()} | names
         states = {index: _describe(state, names) for index, state in self._states().items()}
-        return {"attributes": attributes, "states": states}
+        return {"attributes": attributes, "states": states, "groups": groups}
 
     def set_layout(self, layout: dict[str, Any]) -> None:
         """Makes the tensors that `layout` described, so that their values can be loaded."""
+        # The job may have added groups as it trained. An older checkpoint does not list them.
+        for optimizer, groups in zip(self.all, layout.get("groups", ()), strict=False):
+            for names in groups[len(_groups(optimizer)) :]:
+                if not self._weights.keys() >= set(names):
+                    raise ValueError("its optimizer has a group whose tensors this job lacks")
+                optimizer.add_param_group({"params": [self._weights[name] for name in names]})
         known, first = self._weights | self.masters(), next(iter(self._weights.values()))
         for optimizer, described in zip(self.all, layout["attributes"], strict=True):
             _make(described, vars(optimizer), first, known)

@@ -79,6 +79,7 @@ class State:
             raise ValueError("run a lazy module once, so that it has its weights, before the audit")
         if any(each.layout != torch.strided for each in self.parameters.values()):
             raise ValueError("sparse weights are not supported; keep them dense, with a mask")
+        self._frozen_at_first = [n for n, each in self.parameters.items() if not each.requires_grad]
         self._optimizers = Optimizers(optimizers, self.parameters)
         #: Those whose `step` ends an update. Wrappers that cannot take a hook are looked through.
         self.optimizers = self._optimizers.hookable
@@ -288,6 +289,7 @@ class State:
         return {
             "weights": {name: layouts.describe(weight) for name, weight in subclasses.items()},
             "optimizers": self._optimizers.layout(),
+            "unfrozen": [n for n in self._frozen_at_first if self.parameters[n].requires_grad],
         }
 
     def set_layout(self, layout: dict[str, Any]) -> None:
@@ -295,6 +297,8 @@ class State:
             weight = self.parameters[name]
             if layouts.make(description, weight, weight) is not weight:
                 raise ValueError(f"its {name} is another kind of tensor")
+        for name in layout.get("unfrozen", ()):
+            self.parameters[name].requires_grad_(True)
         self._optimizers.set_layout(layout["optimizers"])
 
     def _named(self, held_by: Callable[[nn.Module], dict[str, Any]]) -> dict[str, Tensor]:

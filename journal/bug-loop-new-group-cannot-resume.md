@@ -1,0 +1,11 @@
+# A loop that changed its optimizer could not be resumed
+
+**How it showed.** An independent tester of the clients called `add_param_group` in step 3. The next checkpoint was recommended, and could not be loaded. With a new optimizer in place of the old, a restart silently trained with the old one.
+
+**Cause.** A checkpoint did not say which weights a group has. And the audit heard only the optimizers that it was given, so it took another's steps for skipped updates.
+
+**Fix.** A checkpoint lists each group's weights, and those that were unfrozen. A restart adds what is missing. `Audit` refuses a step in which an unknown optimizer changes the model's weights while a known one rests.
+
+**Test.** `test_a_group_that_was_added_is_there_after_a_restart` and `test_an_optimizer_that_takes_the_audited_ones_place_is_refused` in `tests/torch/test_restarts.py`.
+
+**Cost.** Two new entries in a checkpoint's layout. An older checkpoint with an added group still needs the script to add it first.
