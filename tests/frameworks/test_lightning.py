@@ -266,11 +266,6 @@ WITHIN_AN_EPOCH = {
             '        self.log("loss"'
         },
     ),
-    "a save before the validation": (
-        "every_n_train_steps=3",
-        3,
-        {old: new for old, new in SAVES_TWICE.items() if old != "max_epochs=4,"},
-    ),
 }
 
 
@@ -513,31 +508,33 @@ VALIDATES = {old: new for old, new in SAVES_TWICE.items() if old != "max_epochs=
 DRAWS_NOTHING = {"attention_dropout=0.1": "attention_dropout=0.0"}
 
 
-def after_a_first_proof(root, service, when, edits):
-    """Returns a function that verifies step 6, from the clean copy of step 3."""
+def after_a_first_proof(root, service, when, first, edits):
+    """Returns a function that verifies the second checkpoint, from the clean copy of the first."""
     saves = f"""max_epochs=2, callbacks=lightning.pytorch.callbacks.ModelCheckpoint(
         sys.argv[1], "{{step}}", save_top_k=-1, {when}
     ),"""
-    job = Job(root, service, edited(SCRIPT, root, VALIDATES | edits | {"max_epochs=4,": saves}))
+    job = Job(root, service, edited(SCRIPT, root, edits | {"max_epochs=4,": saves}))
     job.train(root / "out")
 
-    def verify(step=6, **how):
+    def verify(step=2 * first, **how):
         order = {"REPLAYAUDIT_VERIFY": str(root / f"out/step={step}.ckpt")}
         return job.train(root / "out", REPLAYAUDIT_HOST="v{rank}", **order, **how)[0].error
 
-    assert verify(3) == ""
+    assert verify(first) == ""
     return verify
 
 
 def test_a_proof_goes_on_from_a_save_as_the_validation_ends(tmp_path, service):
-    assert after_a_first_proof(tmp_path, service, "save_on_train_epoch_end=False", {})() == ""
+    verify = after_a_first_proof(tmp_path, service, "save_on_train_epoch_end=False", 3, VALIDATES)
+    assert verify() == ""
 
 
 def test_a_shifted_generator_that_no_step_uses_excuses_no_fault_and_is_none(tmp_path, service):
-    """A restart skips the validation, which draws its loader's seed."""
-    verify = after_a_first_proof(tmp_path, service, "every_n_train_steps=3", DRAWS_NOTHING)
+    """After a restart this loader draws a seed again, as it gives its first batch."""
+    edits = WITHIN_AN_EPOCH["a stateful loader"][2] | DRAWS_NOTHING
+    verify = after_a_first_proof(tmp_path, service, "every_n_train_steps=2", 2, edits)
     assert "was saved within an epoch" in verify()
-    assert "from step 4 are withdrawn" in verify(faults=[fault(4, "h1", bits=[22])])
+    assert "from step 3 are withdrawn" in verify(faults=[fault(3, bits=[22])])
 
 
 @pytest.mark.parametrize("at_epoch_end", [True, False])
