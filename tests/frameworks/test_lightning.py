@@ -552,3 +552,24 @@ def test_a_restart_makes_up_the_step_of_a_plateau_scheduler(tmp_path, service, a
     expected, _ = outcome(plain, job.train(plain, 4, audited=False))
     job.train(output, 2)
     assert outcome(output, job.train(output, 4), version=1)[0] == expected
+
+
+def test_a_hook_may_leave_frozen_weights_out(tmp_path, service):
+    edits = {
+        "max_epochs=4": "max_steps=1",
+        "    def training_step": """        self.llama.lm_head.requires_grad_(False)
+
+    def on_save_checkpoint(self, saved):
+        del saved["state_dict"]["llama.lm_head.weight"]
+
+    def training_step""",
+    }
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=2)
+    job.train(tmp_path / "out")
+    prove_last(job, tmp_path / "out")
+
+
+def test_pruning_is_refused(tmp_path, service):
+    pruning = 'callbacks=lightning.pytorch.callbacks.ModelPruning("l1_unstructured", amount=0.1)'
+    script = edited(SCRIPT, tmp_path, {"max_epochs=4": f"max_steps=1, {pruning}"})
+    assert "ModelPruning" in Job(tmp_path, service, script, ranks=1).train(tmp_path)[0].error

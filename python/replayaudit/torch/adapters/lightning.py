@@ -151,6 +151,9 @@ class AuditedFit(Framework):
         if not trainer.is_global_zero:  # Only rank 0's buffers are saved, and others' may differ.
             buffers = dict(module.named_buffers(remove_duplicate=False))
             weights = {name: each for name, each in weights.items() if name not in buffers}
+        if self.audit.verifying:  # A hook may leave them out, so they are in `remainder`.
+            frozen = self._frozen()
+            weights = {name: each for name, each in weights.items() if name not in frozen}
         states = lightning_random.current(trainer.strategy.root_device)
         return {
             "global_step": trainer.global_step,
@@ -174,6 +177,10 @@ class AuditedFit(Framework):
         states = lightning_random.current(self._trainer.strategy.root_device)
         mine = {f"rng.{name}": each for name, each in states.items() if name in self._provable}
         return whole | mine | {AGREE: True} if self._trainer.is_global_zero else mine
+
+    def derived(self, name: str) -> bool:
+        """A verifier lists no frozen weight, even if an optimizer has it."""
+        return self.audit.verifying and name.removeprefix("model.") in self._frozen()
 
     def leave_notes(self, copy: Path) -> None:
         if self._scores:
@@ -201,12 +208,19 @@ class AuditedFit(Framework):
             Path(re.sub(f"/({versions})/checkpoints$", "", str(each))) for each in folders if each
         ]
 
+    def _frozen(self) -> set[str]:
+        weights = self._trainer.lightning_module.named_parameters(remove_duplicate=False)
+        return {name for name, each in weights if not each.requires_grad}
+
     def _unsupported(self) -> str:
         trainer, strategy = self._trainer, self._trainer.strategy
         if type(strategy).__name__ not in _STRATEGIES:
             return "Lightning can be audited only on one device or under DDP"
         if not trainer.lightning_module.automatic_optimization:
             return "with manual optimization, audit the loop with replayaudit.torch.FrameworkAudit"
+        pruning = importlib.import_module("lightning.pytorch.callbacks").ModelPruning
+        if any(isinstance(each, pruning) for each in trainer.callbacks):
+            return "no job can resume from a checkpoint with ModelPruning as it was; take it out"
         if type(strategy.checkpoint_io).__name__ != "TorchCheckpointIO":
             return "only checkpoints that Lightning's TorchCheckpointIO writes can be certified"
         return ""
@@ -396,11 +410,12 @@ class AuditedFit(Framework):
         saved = dump(weights_only)
         if not weights_only and (due := self._scores_due()):
             saved[_PLATEAUS] = due
-        if self._pending and self._pending.expected and self._trainer.is_global_zero:
+        if self._pending and self._pending.expected:
             state = _training_state(saved)
-            self._pending.expect_too(
-                {name: state[name] for name in _FROM_RANK_0 if name in state}, 0
-            )
+            left_out = {f"state_dict.{n}" for n in self._frozen() if n not in state["state_dict"]}
+            self._pending.expected = [e for e in self._pending.expected if e.key not in left_out]
+            if self._trainer.is_global_zero:
+                self._pending.expect_too({n: state[n] for n in _FROM_RANK_0 if n in state}, 0)
         return saved | ({} if weights_only else states)
 
     def _scores_due(self) -> dict[int, float]:
