@@ -4,7 +4,7 @@
 
 **Cause.** The adapter saved only `torch.get_rng_state()`. It also put that back before Lightning's set-up, so what `train_dataloader` or `on_train_start` drew was drawn twice.
 
-**Fix.** A checkpoint has each rank's Python, NumPy and CUDA state too, and they are read back. They are put back where an unbroken job goes on: at the loader's iterator, and past the first hooks. A proof compares each generator that it can be sure to share with the run, which an unseeded one is not.
+**Fix.** A checkpoint has each rank's Python, NumPy and CUDA state too, and they are read back. They are put back where an unbroken job goes on: at the loader's iterator, and past the first hooks. A proof compares PyTorch's.
 
 **Test.** `test_a_restart_has_every_generator_as_an_unbroken_job_has_it` and `test_a_checkpoint_with_only_pytorchs_generator_is_resumed_and_proved` in `tests/frameworks/test_lightning.py`. The CUDA part has not run on a GPU.
 

@@ -573,3 +573,17 @@ def test_pruning_is_refused(tmp_path, service):
     pruning = 'callbacks=lightning.pytorch.callbacks.ModelPruning("l1_unstructured", amount=0.1)'
     script = edited(SCRIPT, tmp_path, {"max_epochs=4": f"max_steps=1, {pruning}"})
     assert "ModelPruning" in Job(tmp_path, service, script, ranks=1).train(tmp_path)[0].error
+
+
+def test_draws_that_training_does_not_use_spoil_nothing(tmp_path, service):
+    """As another thread might, it changes Python's generator within each save."""
+    draws = """    def on_train_epoch_end(self):
+        save = self.trainer._checkpoint_connector.dump_checkpoint
+        self.trainer._checkpoint_connector.dump_checkpoint = lambda *a: random.seed() or save(*a)
+
+    def training_step"""
+    edits = {"import os": "import os, random", "max_epochs=4": "max_steps=1"}
+    script = edited(SCRIPT, tmp_path, edits | {"    def training_step": draws})
+    job = Job(tmp_path, service, script, ranks=2)
+    job.train(tmp_path / "out")
+    prove_last(job, tmp_path / "out")

@@ -4,7 +4,6 @@ import contextlib
 import copy
 import functools
 import importlib
-import os
 import re
 import shutil
 from collections import OrderedDict
@@ -111,7 +110,8 @@ class AuditedFit(Framework):
         #: Whether the run, at the loaded checkpoint, had made the iterator that a restart makes.
         self._has_iterator = False
         self._plateaus: dict[int, float] = {}
-        #: The generators that a verifier can be sure to have as the run had them.
+        #: The generators that a verifier can be sure to have as the run had them. Python's and
+        #: NumPy's are not among them: they may be unseeded, or any thread may draw from them.
         self._provable = {"cpu", "cuda"}
         #: Each metric and its totals, as they were before this step.
         self._metrics_before: dict[int, dict[str, Any]] = {}
@@ -154,14 +154,12 @@ class AuditedFit(Framework):
         if self.audit.verifying:  # A hook may leave them out, so they are in `remainder`.
             frozen = self._frozen()
             weights = {name: each for name, each in weights.items() if name not in frozen}
-        states = lightning_random.current(trainer.strategy.root_device)
         return {
             "global_step": trainer.global_step,
             "state_dict": weights,
             "optimizer_states": [each.state_dict() for each in trainer.optimizers],
             "lr_schedulers": [each.scheduler.state_dict() for each in trainer.lr_scheduler_configs],
-            # A verifier's target may be older and lack the others, so they are in `remainder`.
-            "rng": {"cpu": states["cpu"]} if self.audit.verifying else states,
+            "rng": {"cpu": torch.get_rng_state()},  # See `_dump` for the others.
         }
 
     def read(self, path: Path, rank: int) -> Mapping[str, Any]:
@@ -251,9 +249,7 @@ class AuditedFit(Framework):
         self._has_iterator = bool(loaded) and _goes_on_in_its_epoch(loaded["loops"]["fit_loop"])
         if self.audit.verifying:
             if loaded:
-                self._provable = set(self._random_states)
-            elif "PL_GLOBAL_SEED" in os.environ:  # The script has called `seed_everything`.
-                self._provable.add("host")
+                self._provable &= self._random_states.keys()
             self.lost_position = bool(loaded) and _is_within_epoch(loaded["loops"]["fit_loop"])
             self._scores = Scores(trainer, path, loaded)
             self._stack.enter_context(self._scores.watching())
@@ -406,7 +402,8 @@ class AuditedFit(Framework):
         link(trainer, target, path)
 
     def _dump(self, dump: Callable[..., dict[str, Any]], weights_only: Any = None) -> Any:
-        states = lightning_random.gathered(self._trainer.strategy)
+        mine = lightning_random.current(self._trainer.strategy.root_device)
+        states = lightning_random.gathered(self._trainer.strategy, mine)
         saved = dump(weights_only)
         if not weights_only and (due := self._scores_due()):
             saved[_PLATEAUS] = due
@@ -414,6 +411,7 @@ class AuditedFit(Framework):
             state = _training_state(saved)
             left_out = {f"state_dict.{n}" for n in self._frozen() if n not in state["state_dict"]}
             self._pending.expected = [e for e in self._pending.expected if e.key not in left_out]
+            self._pending.expect_too({"rng": mine}, self._trainer.global_rank)
             if self._trainer.is_global_zero:
                 self._pending.expect_too({n: state[n] for n in _FROM_RANK_0 if n in state}, 0)
         return saved | ({} if weights_only else states)

@@ -41,12 +41,12 @@ def restore(states: Mapping[str, Tensor], device: torch.device) -> None:
         np.random.set_state(tuple(numpy))
 
 
-def gathered(strategy: Any) -> dict[str, Tensor]:
-    """What to add to a checkpoint. All ranks call it."""
+def gathered(strategy: Any, states: Mapping[str, Tensor]) -> dict[str, Tensor]:
+    """What to add to a checkpoint, from each rank's `current`. All ranks call it."""
     device = strategy.root_device
     return {
         KEYS[name]: strategy.all_gather(mine.to(device)).cpu().view(-1, len(mine))
-        for name, mine in current(device).items()
+        for name, mine in states.items()
     }
 
 
