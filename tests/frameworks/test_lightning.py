@@ -587,3 +587,10 @@ def test_draws_that_training_does_not_use_spoil_nothing(tmp_path, service):
     job = Job(tmp_path, service, script, ranks=2)
     job.train(tmp_path / "out")
     prove_last(job, tmp_path / "out")
+
+
+def test_a_job_that_saves_under_its_loggers_version_restarts(tmp_path, service):
+    saver = 'lightning.pytorch.callbacks.ModelCheckpoint(CSVLogger(sys.argv[1]).log_dir + "/ckpt")'
+    script = edited(SCRIPT, tmp_path, {"max_epochs=4": f"max_epochs=1, callbacks={saver}"})
+    job = Job(tmp_path, service, script, ranks=1)
+    assert [job.train(tmp_path / "out")[0].error for _ in range(2)] == ["", ""]

@@ -202,9 +202,8 @@ class AuditedFit(Framework):
         if trainer.logger and online and Path(trainer.default_root_dir).resolve() != Path.cwd():
             versions += f"|{re.escape(str(trainer.logger.version))}"
         folders = (getattr(each, "dirpath", "") for each in trainer.checkpoint_callbacks)
-        return [
-            Path(re.sub(f"/({versions})/checkpoints$", "", str(each))) for each in folders if each
-        ]
+        parts = [re.split(f"/(?:{versions})(?=/|$)", str(each)) for each in folders if each]
+        return [Path(place) for each in parts for place in (each[0], "".join(each))]
 
     def _frozen(self) -> set[str]:
         weights = self._trainer.lightning_module.named_parameters(remove_duplicate=False)
