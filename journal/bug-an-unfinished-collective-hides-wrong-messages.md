@@ -3,7 +3,7 @@
 **This bug is open in part.**
 
 **How it showed.** A job began a sum in the marked function, and waited for it afterwards. A chip spoilt that sum, or a broadcast in the same step. Nothing noticed, and the checkpoints were `screened`. A send that nobody waited for had the same effect.
-After the first fix, an independent review still showed it with an unfinished receive, and with a collective in a group without sums of real numbers. A certificate told of that only if it was in the gradient of its last step.
+After the first fix, an independent review still showed it with an unfinished receive, and with a collective in a group without sums of real numbers. An independent tester did so by a write beside an unawaited broadcast, in the same buffer. A certificate told of that only if it was in the gradient of its last step.
 
 **Cause.** The ranks' terms cancel only when everything has arrived, so a tally ignored them while any collective was unfinished.
 

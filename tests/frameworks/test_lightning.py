@@ -95,6 +95,28 @@ def test_a_step_that_a_rerun_would_get_wrong_is_not_repaired(tmp_path, service, 
     assert job.named == [("h1/cpu1", 5)]
 
 
+MASKED = """
+class Mask(lightning.Callback):
+    def on_after_backward(self, trainer, module):
+        module.llama.lm_head.weight.grad[:64].zero_()
+
+
+lightning.seed_everything(0)"""
+
+
+def test_a_repair_and_a_restart_have_what_a_callback_does_to_the_gradient(tmp_path, service):
+    edits = {
+        "\nlightning.seed_everything(0)": MASKED,
+        "max_epochs=4": "callbacks=[Mask()],\nmax_epochs=2",
+    }
+    job, plain = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits)), tmp_path / "plain"
+    expected = outcome(plain, job.train(plain, audited=False))[0]
+    job.train(output := tmp_path / "out", faults=[fault(5)])
+    how = {"REPLAYAUDIT_HOST": "new{rank}", "REPLAYAUDIT_ON_ERROR": "repair", **DOUBTFUL}
+    endings = job.train(output, faults=[fault(6)], **how)
+    assert outcome(output, endings, version=1)[0] == expected
+
+
 #: Lightning's own average of the weights. The original run may get it wrong on rank 0.
 AVERAGED = """
 class Average(lightning.pytorch.callbacks.EMAWeightAveraging):

@@ -15,7 +15,7 @@ import sys
 import threading
 import time
 import weakref
-from collections import UserList
+from collections import UserDict, UserList
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import cache, lru_cache, partial
@@ -354,6 +354,107 @@ def test_so_does_one_that_adds_to_gradients_by_hand(tmp_path):
     unbroken = run(tmp_path, job, None)
     restarted = run(tmp_path, job, tmp_path / "run" / "attempt-1-step-4")
     assert list(restarted.states) == [5, 6] and not restarted.first_difference(unbroken)
+
+
+def weighted_by_a_hidden_count(me, resume):
+    """The loop counts micro-batches where no rerun can put that back, from step 5 on."""
+    model, hidden = DDP(mlp()), Outside(count=0)
+    optimizer = torch.optim.SGD(model.parameters(), 0.5)
+
+    def gradient(rows):
+        (model(rows).square().mean() * (1 + hidden["count"])).backward()
+
+    for rows in me.steps(model, optimizer, 6, resume=resume):
+        for count in range(2):
+            hidden["count"] = count * (NOW["step"] == 5)
+            me.audit.micro_batch(gradient, rows)
+        me.audit.end_gradient()
+        if NOW["step"] == 5:
+            me.states["size"] = sum(each.grad.norm().item() for each in model.parameters())
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+def test_a_restart_does_not_train_on_a_rerun_that_is_another_step(tmp_path):
+    unbroken = run(tmp_path, weighted_by_a_hidden_count, None)
+    restarted = run(tmp_path, weighted_by_a_hidden_count, tmp_path / "run" / "attempt-1-step-4")
+    assert restarted.states["size"] == pytest.approx(unbroken.states["size"], rel=1e-4)
+
+
+def with_a_faulty_critic(me, operator, sharded=False):
+    """Only the second network has a SiLU. Rank 1 errs once there, in step 3."""
+
+    def spoil(result):
+        if operator and (me.rank, NOW["step"], NOW["strikes"]) == (1, 3, 0):
+            flip(result, 22)
+
+    def own(rows):
+        model(rows).square().mean().backward()
+
+    def critics(rows):
+        hidden["critic"](rows).square().mean().backward()
+
+    override(f"aten::{operator or 'silu'}", after=spoil)
+    layers = nn.Sequential(nn.Linear(32, 32), nn.SiLU(), nn.Linear(32, 32))
+    model, hidden = DDP(mlp()), Outside(critic=(fully_shard if sharded else DDP)(layers))
+    others = list(layers.parameters())
+    optimizers = [torch.optim.SGD(each, 0.1) for each in (model.parameters(), others)]
+    extra = {"critic": Shards(others) if sharded else layers}
+    for rows in me.steps(model, optimizers[0], 4, others, extra=extra, replay_share=1):
+        for function in own, critics:
+            me.audit.micro_batch(function, rows)
+        me.audit.end_gradient()
+        for each in optimizers:
+            each.step()
+            each.zero_grad()
+
+
+@pytest.mark.parametrize(
+    ("operator", "sharded"), [("silu", False), ("silu_backward", False), ("silu", True)]
+)
+def test_an_error_in_a_second_network_is_not_applied(tmp_path, operator, sharded):
+    healthy = run(tmp_path / "healthy", with_a_faulty_critic, "", sharded)
+    assert (healthy.error, healthy.listed_suspects) == ("", set())
+    got = run(tmp_path, with_a_faulty_critic, operator, sharded)
+    assert got.strikes == 1 and got.listed_suspects and not got.first_difference(healthy)
+
+
+def distils(me, faulty, kept):
+    """A library's object keeps the teacher's product, which rank 1 gets wrong in step 3."""
+    model, teacher, library = DDP(mlp()), torch.randn(1, 32, 32), UserDict(largest=0.0)
+
+    def spoil(result):
+        if faulty and (me.rank, NOW["step"], NOW["strikes"]) == (1, 3, 0):
+            flip(result, 24)  # which makes it larger
+
+    def gradient(rows, step):
+        if kept == "a maximum" or step not in library:
+            inputs = rows if kept == "a cache" else torch.ones(8, 32) / step
+            target = torch.bmm(inputs[None], teacher)[0]
+        if kept == "a maximum":
+            library["largest"] = max(library["largest"], target.abs().max().item())
+            target = target / library["largest"]
+        else:
+            target = library[step] if step in library else library.setdefault(step, target)
+        (model(rows) - target).square().mean().backward()
+
+    override("aten::bmm", after=spoil)
+    optimizer = torch.optim.SGD(model.parameters(), 0.5)
+    for rows in me.steps(model, optimizer, 4):
+        me.gradient(gradient, rows, NOW["step"])
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+def test_a_repair_does_not_train_on_the_wrong_product_that_a_cache_kept(tmp_path):
+    got = run(tmp_path, distils, True, "a cache", on_error="repair")
+    assert got.named == {"h1"} and got.error and list(got.states) == [1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the wrong run wrote it")
+def test_nor_on_one_that_a_running_maximum_kept(tmp_path):
+    got = run(tmp_path, distils, True, "a maximum", on_error="repair")
+    assert not got.first_difference(run(tmp_path, distils, False, "a maximum", audited=False))
 
 
 def restarts_short_of_memory(me, resume, runs):

@@ -287,6 +287,10 @@ class Stepper:
         self._runner.close()
         self.held.release()
 
+    def reruns_repeat(self) -> bool:
+        """Whether a rerun of the newest step could stand for its first run, as far as is known."""
+        return self.current.repeatable and not self._gradients.strays
+
     def advice(self, convicted: dict[str, Chip]) -> str:
         return advice(self._world, self._settings.run, self.step_log.previous, convicted)
 
@@ -341,11 +345,15 @@ class Stepper:
         if first.sums["alarms"] or first.sums["changed"] or exchange_failed(first.sums):
             return first
         # A report-only job survives an error, and then goes on with the first run.
-        gradient, survives = self.current, self._settings.report_only
-        with gradient.aside(only_on_error=True) if survives else gradient.hidden_aside():
+        gradient = self.current
+        with gradient.aside() as keep:
             again = self._runner.retry(gradient, {})
             # A script that was short of memory went on by another way, with other bits.
             refuse(self._world, NO_MEMORY_TO_RESTART, when=again.short_of_memory)
+            # Only the first run is surely what the script computes. If it erred, a sample follows.
+            if self._world.tally.take(other=first.about_me.is_other_step(again.about_me))["other"]:
+                return first
+            keep()
         gradient.leaves.put_back_late()
         again.sums = first.sums | again.sums
         return again

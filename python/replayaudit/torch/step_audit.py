@@ -276,7 +276,7 @@ class StepAudit:
             # Record the batch even if the job stops, since it follows the rescue checkpoint.
             finally:
                 self._position.record(stepper.current, stepper.step_log.previous)
-            self._steps_repeat &= stepper.current.repeatable
+            self._steps_repeat &= stepper.reruns_repeat()
             if self._steps_run <= 2:  # so as to learn early which values the ranks share
                 self._vote_on_shared_values(stepper.small_state)
             if not self._proof:

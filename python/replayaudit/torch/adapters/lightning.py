@@ -344,10 +344,14 @@ class AuditedFit(Framework):
 
     @contextlib.contextmanager
     def _without_side_effects(self) -> Iterator[None]:
-        """Keeps a rerun from calling callbacks, or advancing Lightning's progress counters."""
+        """Keeps a rerun from calling callbacks, or advancing Lightning's progress counters.
+
+        Their hooks around the backward pass still run, since those may change the gradient.
+        """
         progress = self._trainer.fit_loop.epoch_loop.automatic_optimization.optim_progress
         counts = progress.state_dict()
-        with mock.patch.object(self._trainer, "callbacks", []):
+        muted = list(map(_only_around_backward, self._trainer.callbacks))
+        with mock.patch.object(self._trainer, "callbacks", muted):
             yield
         progress.load_state_dict(counts)
 
@@ -486,6 +490,13 @@ def _training_state(saved: dict[str, Any]) -> dict[str, Any]:
     if "current_model_state" in saved:  # `WeightAveraging` puts its average in their place.
         saved |= {"average": saved["state_dict"], "state_dict": saved.pop("current_model_state")}
     return saved
+
+
+def _only_around_backward(callback: Any) -> Any:
+    stand_in = next(kind for kind in type(callback).__mro__[::-1] if hasattr(kind, "state_key"))()
+    stand_in.on_before_backward = callback.on_before_backward
+    stand_in.on_after_backward = callback.on_after_backward
+    return stand_in
 
 
 def _copy(value: Any) -> Any:

@@ -101,6 +101,12 @@ class StepClaim:
         alike = all(mine[: at + 1] == theirs[: at + 1] for mine, theirs in labels)
         return Difference.VALUE if alike else Difference.PATH
 
+    def is_other_step(self, other: "StepClaim") -> bool:
+        """Whether two runs computed other values. A first run may just have done more."""
+        gradients = (sorted(each._only((Entry.GRADIENT,))) for each in (self, other))
+        values_differ = self.portable().compare(other.portable()) is Difference.VALUE
+        return values_differ or next(gradients) != next(gradients)
+
     def is_refuted_by(self, other: "StepClaim") -> bool:
         """Whether the two first differ in the result of a call that had the very same inputs."""
         at = self.first_difference(other)

@@ -82,6 +82,8 @@ class Trace:
     #: Is shown each call before it runs.
     inspect: Callable[[Call], None] | None = None
     results: dict[int, list[int]] = field(default_factory=dict)
+    #: The `repairs` that it has used.
+    repaired: set[int] = field(default_factory=set)
     #: The first call that had the expected inputs and gave another result.
     differing: Evidence | None = None
     differs_backward: bool = False
@@ -103,7 +105,8 @@ class Trace:
             with internals.unwatched():
                 call.random_state = generator_for(call).get_state().repeat(2, 1)
         work, before = call.work(), call.copy(only_written=True)
-        repair = self.repairs.get(work)
+        if repair := self.repairs.get(work):
+            self.repaired.add(work)
         result, made = (call.stand_in(parcel.unpack(repair)[1]), None) if repair else call.run()
         if call.random_state is not None:
             with internals.unwatched():

@@ -17,7 +17,7 @@ from replayaudit.replay.inquest import Finding, reasons_in
 from replayaudit.torch.check.held import Recheck
 from replayaudit.torch.check.outliers import Outliers
 from replayaudit.torch.preflight import refuse
-from replayaudit.torch.record.claim import Difference
+from replayaudit.torch.record.claim import Difference, Entry
 from replayaudit.torch.record.evidence import Evidence, Sampler, Trace
 from replayaudit.torch.replay.disputes import CallInquest
 from replayaudit.torch.replay.inquest import FIRST_RUN, NO_RERUNS, StepInquest
@@ -82,7 +82,7 @@ class GradientAudit:
         #: Whether an outlier has had the sample that would be drawn next.
         self._prepaid = False
         #: Whether the script has ever made a rank's own rerun leave other gradients.
-        self._strays = False
+        self.strays = False
         #: Claims about gradients that a crash left undecided.
         self.saved: list[Claim] = []
         #: If any rank's state has changed at rest: the fingerprints of what has not, on this one.
@@ -130,7 +130,7 @@ class GradientAudit:
                 return run, False
             # A run of DDP's first step would now round differently from an unaudited job's.
             same_sums = step > 1 or self._runner.sums_repeat
-            same_step = gradient.repeatable and not (self._strays or gradient.used_its_results)
+            same_step = gradient.repeatable and not (self.strays or gradient.used_its_results)
             # State that `rewind` does not put back would keep what the wrong run wrote there.
             same_step &= not world.tally.take(hidden=gradient.wrote_hidden)["hidden"]
             repairable = same_step and same_sums and intact()
@@ -142,10 +142,11 @@ class GradientAudit:
                 break
             rendezvous.begin_attempt(world)  # The recorded cases are about the wrong run.
             with gradient.redoing():
-                run, changed = self._runner.retry(gradient, repairs), ()
+                wrong, run, changed = run, self._runner.retry(gradient, repairs), ()
             self._owed = True
             # A script that was short of memory went on by another way, with other bits.
-            if run.sums["short"] or world.tally.take(hidden=gradient.wrote_hidden)["hidden"]:
+            hidden = world.tally.take(hidden=gradient.wrote_hidden)["hidden"]
+            if run.sums["short"] or hidden or self._may_have_cached(wrong, run):
                 self._response.to(finding, repairable=False)
                 return run, True
         self._response.manager.rescue(last_chance=True)
@@ -237,10 +238,20 @@ class GradientAudit:
         if inquest.only_backward:
             self._give_up_on_backward(inquest.unrepeatable)
         elif inquest.unrepeatable:
-            self._strays |= inquest.rerun_strays
+            self.strays |= inquest.rerun_strays
             self._note_unrepeatable(inquest.unrepeatable)
         self._owed |= inquest.first_run_stands
         return finding, inquest.merely_odd and not (tainted or wrong_sum)
+
+    def _may_have_cached(self, wrong: Run, redone: Run) -> bool:
+        """Whether a redone step lacks products, and so may have read the wrong run's in a cache.
+
+        Not if it has made all of the calls that were found wrong again.
+        """
+        before, now = (each.recorder.claim.kinds.count(Entry.FORWARD) for each in (wrong, redone))
+        trace = redone.recorder.trace
+        unmade = not trace or trace.repairs.keys() != trace.repaired
+        return all(self._world.tally.take(lacks=now < before, unmade=unmade).values())
 
     def _damage_while_aside(self, gradient: Gradient, run: Run) -> Finding:
         """A sample keeps the gradients waiting in memory for as long as a step takes."""
@@ -278,7 +289,7 @@ class GradientAudit:
             own = runner.retry(gradient, repairs)
             if not (short := bool(own.sums["short"])):
                 sample.runs.append(own)
-                differs |= comparable and own.outputs != first.outputs
+                differs |= comparable and runner.left_other_gradients(first, own)
             sample.incomplete = short
         ignored = {Difference.NONE}
         if runner.forward_only:  # It may have been fed a gradient.

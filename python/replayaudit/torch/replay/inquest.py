@@ -128,7 +128,9 @@ class StepInquest:
             return False
         again = self._second_try or self._own_run()
         sound = not (again.sums["alarms"] or exchange_failed(again.sums))
-        return sound and not self._calls.anyone(again.outputs != first.outputs)
+        odd = first.about_me.is_other_step(again.about_me)
+        unknown = odd and self._gradient.leaves.has_late_writes()
+        return sound and not self._calls.anyone(unknown or not first.left_the_same(again))
 
     def showed_no_harm(self, first: Run) -> bool:
         """Whether the job may go on from a first run that a case is about."""
@@ -162,7 +164,7 @@ class StepInquest:
         mine, witnessed = own.about_me, theirs.about_me
         right = _second_hashes(mine).compare(_second_hashes(witnessed)) is Difference.NONE
         right &= self._statement(theirs).chip.host != world.chip.host
-        right &= own.outputs == first.outputs
+        right &= own.left_the_same(first) and not self._gradient.leaves.has_late_writes()
         return not calls.anyone(not right) and calls.anyone(mine.compare(witnessed) in ANSWERABLE)
 
     def hear_witnesses(self) -> list[Statement]:
@@ -410,7 +412,7 @@ class StepInquest:
             calls.suspect(first.recorder.alarm(), when=stands)
         else:
             reason = "its gradients changed after its claim, in the exchange or later"
-            calls.suspect(reason, when=first.outputs != again.outputs)
+            calls.suspect(reason, when=self._runner.left_other_gradients(first, again))
 
     def _trace(self, lasting: list[Statement], by_sample: bool) -> None:
         """Looks for the call at which chips part that keep to their different claims."""

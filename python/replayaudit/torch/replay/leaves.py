@@ -58,6 +58,7 @@ class Leaves:
         self._before: dict[int, _Kept] = {}
         #: Those that were found only after the first run, and whether a rerun has added to one.
         self._late, self.missed_a_write = list[_Kept](), False
+        self._trained: list[weakref.ref[Tensor]] = []
         groups = (group for each in modules for group in internals.fsdp_groups(each))
         self._sharded = [each for group in groups for each in group.fsdp_params]
 
@@ -71,6 +72,24 @@ class Leaves:
                 empty = _Kept(weakref.ref(leaf), None, None)
                 self._before[id(leaf)] = empty if id(leaf) in gathered else _Kept.of(leaf)
 
+    def note_trained(self, variables: Iterable[Tensor]) -> None:
+        """Call it as the first run ends. Only parameters and `variables` are known to last."""
+        lasting = set(map(id, variables))
+        self._trained = [
+            each.leaf
+            for key, each in self._before.items()
+            if key in lasting or isinstance(each.leaf(), nn.Parameter)
+        ]
+
+    def gradients(self) -> list[Tensor]:
+        """Those that the last run has left in them."""
+        leaves = (each() for each in self._trained)
+        return [leaf.grad for leaf in leaves if leaf is not None and leaf.grad is not None]
+
+    def has_late_writes(self) -> bool:
+        """Whether runs add to a leaf that was found late, so that its gradients do not compare."""
+        return self.missed_a_write or any(each.has_changed() for each in self._late)
+
     def add_late(self, leaves: Iterable[Tensor]) -> None:
         """For those that the first run may have added to by hand, as FSDP2 does to its shards."""
         known = dict(self._before)
@@ -83,7 +102,7 @@ class Leaves:
             each.put_back()
 
     def rewind(self) -> None:
-        self.missed_a_write |= any(each.has_changed() for each in self._late)
+        self.missed_a_write = self.has_late_writes()
         for each in self._before.values():
             each.put_back()
 

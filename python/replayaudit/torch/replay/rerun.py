@@ -159,6 +159,7 @@ class Gradient:
     def close(self) -> None:
         """Call it as the first run ends."""
         self._last_changes = self._changes_since()
+        self.leaves.note_trained(self._before.leaves if self._before else ())
 
     def follow_bucket_views(self, restarted: bool) -> None:
         """Lets reruns use the views that DDP has put in place of the gradients in the first run.
@@ -311,18 +312,19 @@ class Gradient:
         return self._hidden.restored() if self._hidden else contextlib.nullcontext()
 
     @contextlib.contextmanager
-    def aside(self, only_on_error: bool = False) -> Iterator[None]:
-        """Undoes the runs within it, so that the job goes on with the earlier run's results."""
+    def aside(self) -> Iterator[Callable[[], object]]:
+        """Undoes the runs within it, so that the job goes on with the earlier run's results.
+
+        It gives a function that keeps the newest run's instead.
+        """
         with self.hidden_aside(), contextlib.ExitStack() as stack:
             stack.callback(self._way_back())
             stack.callback(self.leaves.way_back())
             try:
-                yield
+                yield stack.pop_all
             except ReplayError:
                 self.replaying = False
                 raise
-            if only_on_error:
-                stack.pop_all()
 
     def _way_back(self) -> Callable[[], None]:
         state, results = self._state, self.results

@@ -76,10 +76,16 @@ class Run:
     #: Fingerprints of its arguments and of its gradients, as it left them. See `Run.note_outputs`.
     inputs: list[Fingerprint] = field(default_factory=list)
     outputs: list[Fingerprint] = field(default_factory=list)
+    #: Those of the gradients of what it trains besides the model, such as a second network.
+    others: list[Fingerprint] = field(default_factory=list)
 
     def note_outputs(self, gradient: Gradient) -> None:
         self.inputs, self.outputs = gradient.inputs(), list(map(fingerprint, gradient.outputs()))
-        resolve(self.inputs, self.outputs)
+        self.others = list(map(fingerprint, gradient.leaves.gradients()))
+        resolve(self.inputs, self.outputs, self.others)
+
+    def left_the_same(self, other: "Run") -> bool:
+        return (self.outputs, self.others) == (other.outputs, other.others)
 
 
 class Runner:
@@ -228,6 +234,12 @@ class Runner:
     def sums_repeat(self) -> bool:
         """False in DDP's first step, after which its buckets add in another order."""
         return not (self.forward_only or (self._is_first_step and ddp_wrappers(self._state.models)))
+
+    def left_other_gradients(self, first: Run, again: Run) -> bool:
+        """In the first step another network's are not compared, since it may have a DDP too."""
+        if self._is_first_step:
+            return first.outputs != again.outputs
+        return not first.left_the_same(again)
 
     def end_step(self) -> None:
         self._is_first_step = False
