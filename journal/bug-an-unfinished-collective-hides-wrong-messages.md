@@ -13,6 +13,9 @@ To wait for any other would hang a job whose peers begin their half only after t
 A result that arrives on another thread meanwhile stays out as a whole. That was the flaw of an earlier attempt, in which each rank decided alone.
 What a gradient's tally left out is tallied once more with the update, which has usually waited for it. If it is wrong, that update is not committed. If anything is unchecked even then, all later certificates say so.
 
+An independent tester found that this late tally stopped a healthy ring which always keeps a receive posted: it set the gradient's send against a later message.
+So a single message counts there only if the update has none with its sender, receiver and tag, and it can fail only once those have passed in an earlier step. Otherwise it is unchecked, and certificates say so. `test_nor_does_one_that_is_begun_for_a_send_later_in_its_step` shows it.
+
 **Open.** A message that the job waits for only in a later step, or never, is not checked. By then its step is committed and may be saved, and to wait sooner can hang the job. A result that the job has written in is gone.
 Single messages with one sender, receiver and tag are left out together. They cannot be numbered, since a receive may be begun a step ahead, and a wrong match would stop a healthy job. An unfinished sum takes its group's bound with it, but not the twins.
 To refuse such jobs would stop healthy ones that overlap a transfer with the next step. What is left to try is to check such a message at later tallies too, and withdraw the checkpoints since its step. That needs a new kind of case in the judge.

@@ -689,6 +689,41 @@ def test_nor_does_a_receive_that_is_begun_a_step_ahead(tmp_path):
     assert (got.error, got.recommended, got.listed_suspects) == ("", 4, set())
 
 
+def ring_with_a_receive_posted(me, place):
+    """It passes a value on in the gradient, and another in `place`."""
+
+    def post():
+        return dist.irecv(torch.empty(1), (me.rank - 1) % 3)
+
+    def pass_on(value):
+        dist.send(torch.full((1,), value), (me.rank + 1) % 3)
+        posted.pop().wait()
+        posted.append(post())
+
+    def gradient(rows):
+        model(rows).square().mean().backward()
+        pass_on(1.0)
+
+    model, posted = DDP(mlp()), [post()]
+    optimizer = torch.optim.SGD(model.parameters(), 0.5)
+    for rows in me.steps(model, optimizer, 4, reruns=False):
+        me.gradient(gradient, rows)
+        if place == "update":
+            pass_on(float(NOW["step"]))
+        optimizer.step()
+        optimizer.zero_grad()
+        if place == "end":
+            pass_on(2.0)
+    dist.send(torch.ones(1), (me.rank + 1) % 3)
+    posted.pop().wait()
+
+
+@pytest.mark.parametrize("place", ["update", "end"])
+def test_nor_does_one_that_is_begun_for_a_send_later_in_its_step(tmp_path, place):
+    got = run(tmp_path, ring_with_a_receive_posted, place)
+    assert (got.error, len(got.states), got.listed_suspects) == ("", 4, set())
+
+
 def unfinished_in_step_1(_):
     if NOW["step"] == 1:
         a_broadcast_behind_a_barrier(_)

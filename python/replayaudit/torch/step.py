@@ -441,7 +441,7 @@ class Stepper:
     def _failed_exchange(self, update: Update, sums: dict[str, int]) -> Exchange | None:
         """The exchange in which the update got a wrong message, if it got one."""
         own, runner = update.check.exchange, self._runner
-        tallies = [(update.late, runner.count_late(update.late))] if update.late else []
+        tallies = [(update.late, runner.count_late(update.late, own))] if update.late else []
         tallies.append((own, runner.without_unfinished(own, sums)))
         self._coverages.missed_a_message |= any(e.left_out or s["misfit"] for e, s in tallies)
         return next((exchange for exchange, each in tallies if exchange_failed(each)), None)

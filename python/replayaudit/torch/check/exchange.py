@@ -158,6 +158,10 @@ class Exchange:
         """Whether something that it was to receive is missing, so that no terms can cancel."""
         return not self.unfinished <= self.left_out
 
+    def names(self) -> set[str]:
+        with self._lock:
+            return set(self._sizes)
+
     def misfit(self) -> int:
         """Sums to 0 over the ranks if both ends of each message gave one size, as they need not."""
         with self._lock:

@@ -270,6 +270,10 @@ class WatchedWork(dist.Work):
             self._on_arrival = self._twin = None
 
 
+def names_single_messages(name: str) -> bool:
+    return " tag " in name
+
+
 def _split_handle(result: Any) -> tuple[list[Any], Any]:
     """What an operator returned besides its handle, and that handle."""
     *values, boxed = result if isinstance(result, tuple) else [result]

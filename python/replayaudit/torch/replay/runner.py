@@ -29,6 +29,7 @@ from replayaudit.torch.check.levels import Level
 from replayaudit.torch.check.recomputation import Recomputation
 from replayaudit.torch.checkpoint.state import State, ddp_wrappers
 from replayaudit.torch.record.claim import StepClaim
+from replayaudit.torch.record.collectives import names_single_messages
 from replayaudit.torch.record.compiled import KERNELS
 from replayaudit.torch.record.evidence import Trace
 from replayaudit.torch.record.operator import number_for
@@ -110,6 +111,8 @@ class Runner:
         self._attributes = Attributes(state.modules, buffers_travel=not shared)
         self._recorder: Recorder | None = None
         self._rounds = 0
+        #: The names of single messages that have passed a late tally.
+        self._paired = set[str]()
         self._hash: Callable[[Tensor], Fingerprint] = fingerprint
         #: Whether a run added to gradients that the last update had used. Is on the device.
         self.added_to: list[Fingerprint] = []
@@ -262,10 +265,21 @@ class Runner:
         names = self._world.side_channel.all_reduce("\n".join(exchange.unfinished).encode(), _union)
         return sums | self._tally_exchange(exchange, set(names.decode().splitlines()))
 
-    def count_late(self, exchange: Exchange) -> dict[str, int]:
-        """Tallies an exchange again, with what the job has waited for since."""
+    def count_late(self, exchange: Exchange, since: Exchange) -> dict[str, int]:
+        """Tallies an exchange again, with what the job has waited for during the one `since`.
+
+        A receive may have been begun for a later send. So single messages count only if `since`
+        has none of their name, and can fail only once that name has passed in an earlier step.
+        """
+        singles = set(filter(names_single_messages, exchange.left_out))
         exchange.note_unfinished()
-        return self.without_unfinished(exchange, self._tally_exchange(exchange, set()))
+        exchange.unfinished |= singles & since.names()
+        sums = self.without_unfinished(exchange, self._tally_exchange(exchange, set()))
+        untried = singles - exchange.left_out - self._paired
+        if untried and (exchange_failed(sums) or sums["misfit"]):
+            return self._tally_exchange(exchange, exchange.left_out | untried)
+        self._paired |= untried
+        return sums
 
     def again(self, gradient: Gradient, shift: int = 0, trace: Trace | None = None) -> Run | None:
         """Runs the step again, each rank on the batch of the replica `shift` places after its own.
