@@ -75,6 +75,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A Lightning job with `max_steps` could not restart](bug-lightning-with-max-steps-cannot-restart.md)
 - [A Lightning proof that began within an epoch withdrew a healthy run (partly open)](bug-proof-within-an-epoch-withdraws-a-healthy-run.md)
 - [A Lightning restart lost all random state but PyTorch's on the CPU](bug-lightning-restart-loses-numpy-state.md)
+- [A Megatron-Core run that fine-tuned could resume from none of its checkpoints](bug-megatron-fine-tuning-cannot-resume.md)
 - [A `clean` copy held a best metric that nothing had proved](bug-clean-copy-has-an-unproved-best-metric.md)
 - [A `clean` copy held a file that nothing had proved](bug-clean-copy-has-an-unproved-file.md)
 - [A `clean` copy held a wrong, infinite best score](bug-infinite-best-score-is-clean.md)
@@ -141,15 +142,18 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A lone DDP replica failed its first sample](bug-a-lone-ddp-replica-fails-its-first-sample.md)
 - [A lone suspect's later steps were recommended](bug-kept-suspects-steps-are-recommended.md)
 - [A mark that came later did not reach the run that had gone on from the checkpoint](bug-a-later-mark-does-not-reach-a-new-run.md)
+- [A meta tensor in a batch crashed the audit](bug-a-batch-without-memory-crashes.md)
 - [A moved checkpoint was taken for a second job](bug-a-moved-checkpoint-is-taken-for-a-second-job.md)
 - [A moved run was in doubt again, though its doubt was proved](bug-a-moved-run-is-in-doubt-again.md)
 - [A named chip's earlier error was recommended](bug-named-chips-earlier-error-is-recommended.md)
 - [A named witness hid another chip's error](bug-named-witness-hides-another-chips-error.md)
 - [A new run lost the mark on another run's checkpoint](bug-new-run-loses-another-runs-mark.md)
 - [A node that may not read a checkpoint called it lost](bug-node-that-may-not-read-calls-checkpoints-lost.md)
+- [A node that was behind served revoked credentials, and took an override from one](bug-revoked-credential-is-served-by-a-node-that-is-behind.md)
 - [A note in the spool gave the agent's key away](bug-a-spools-note-gives-the-agents-key-away.md)
 - [A one-off error outside products goes unseen](bug-one-off-outside-products-goes-unseen.md)
 - [A product that only one rank computes stopped a healthy job](bug-one-ranks-extra-product-stops-a-healthy-job.md)
+- [A product that resized its `out` had no checksum](bug-a-product-that-resizes-its-out-has-no-checksum.md)
 - [A proof cleared another save of the same step and name](bug-a-proof-clears-another-save-of-the-same-name.md)
 - [A proof of an earlier checkpoint gave back a refuted one](bug-earlier-proof-gives-back-a-refuted-checkpoint.md)
 - [A query by root locked the owner out of a run](bug-a-query-by-root-locks-the-owner-out-of-a-run.md)
@@ -166,9 +170,11 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A restart doubled a gradient that is added by hand](bug-restart-doubles-a-gradient-that-is-added-by-hand.md)
 - [A restart drew the random numbers of the script's set-up twice](bug-loop-restart-draws-twice.md)
 - [A restart from a tainted checkpoint overwrote the good one](bug-report-only-restart-overwrites-the-kept-checkpoint.md)
+- [A restart from earlier training was forgotten if it was killed before its first checkpoint](bug-a-restart-from-earlier-training-is-forgotten.md)
 - [A restart took a checkpoint that a verifier had just refuted](bug-restart-outruns-a-verifiers-dissent.md)
 - [A restart took a stale answer](bug-restart-takes-a-stale-resume-point.md)
 - [A restart's second run went on without enough memory](bug-restart-is-run-again-without-enough-memory.md)
+- [A restore shut out the nodes whose keys were newer than the backup](bug-a-restore-shuts-out-newer-keys.md)
 - [A restored folder reused an attempt's number](bug-restored-folder-reuses-an-attempt.md)
 - [A retry after running out of memory stopped a healthy job](bug-retry-after-out-of-memory-stops-a-healthy-job.md)
 - [A revoked node is still believed when another dials it](bug-a-revoked-node-is-still-believed-when-dialled.md)
@@ -176,6 +182,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A run that began from a tainted checkpoint's weights was recommended](bug-initial-load-drops-taint.md)
 - [A run that has saved nothing trains over unaudited checkpoints](bug-begun-run-trains-over-unaudited-checkpoints.md)
 - [A run that was refused after one move was accepted after two](bug-a-second-move-loses-the-mark.md)
+- [A run's former own service hid what its shared one knew](bug-a-former-own-service-hides-a-doubt.md)
 - [A sample added its gradient to a sharded second network](bug-sample-adds-to-a-sharded-second-network.md)
 - [A sample added to counts behind hooks and caches](bug-sample-adds-to-counts-behind-hooks-and-caches.md)
 - [A sample advanced counts that the script keeps](bug-sample-advances-the-scripts-own-counts.md)
@@ -217,6 +224,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A wrong sum was seen and applied](bug-wrong-sum-is-seen-and-applied.md)
 - [After `ledger restore`, a run went back to step 0](bug-a-restore-goes-back-to-step-0.md)
 - [After a restart of the service, a tainted run was shown as clean](bug-status-forgets-taint-after-restart.md)
+- [After a rollback, `verify --follow` proved one checkpoint and deleted its copy, for ever](bug-a-follower-proves-and-deletes-for-ever.md)
 - [After a stall, some ranks stopped and the rest waited an hour to rejoin them](bug-ranks-wait-to-rejoin-a-job-that-has-ended.md)
 - [After an outage, a run recommended what descended from another run's refuted checkpoint](bug-an-outage-cuts-a-run-off-from-its-origin.md)
 - [An agent that a verifier had started reported sound checkpoints as lost](bug-verifiers-agent-reports-sound-checkpoints-lost.md)
@@ -297,12 +305,14 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`supervise` called a doubtful result a success](bug-supervise-calls-a-doubtful-result-a-success.md)
 - [`supervise` called a job that it never heard of a success](bug-supervise-calls-an-unheard-job-a-success.md)
 - [`supervise` can exit with 0 for a bad result](bug-supervise-succeeds-though-the-result-is-bad.md)
+- [`supervise` exited with 0 though the run was halted, or its last save was tainted](bug-supervise-succeeds-with-a-halt-or-a-tainted-save.md)
 - [`supervise` gives up on a job that saves under one name](bug-supervise-gives-up-on-a-job-that-advances.md)
 - [`supervise` started over among checkpoints](bug-supervise-starts-over-and-destroys-checkpoints.md)
 - [`supervise` succeeded for a last checkpoint that had no grade, or was in doubt](bug-supervise-succeeds-on-one-hosts-report.md)
 - [`supervise` trained over a run whose checkpoints were all withdrawn](bug-supervise-restarts-a-withdrawn-run-from-step-0.md)
 - [`torch.compile` crashed the job](bug-torch-compile-crashes-the-job.md)
 - [`verify --follow` deleted the clean copies of earlier training](bug-follow-deletes-earlier-training.md)
+- [`verify --follow` deleted the clean copy that another run began from](bug-follow-deletes-another-runs-origin.md)
 - [`verify --follow` deleted the only usable clean copy](bug-follow-deletes-the-only-usable-clean-copy.md)
 - [`verify --follow` hung once the job's own service ended](bug-follow-hangs-once-the-jobs-own-service-ends.md)
 - [`verify --follow` never got past a restart](bug-follow-never-gets-past-a-restart.md)

@@ -219,7 +219,7 @@ func (r Run) ledTo(n name, c *api.CheckpointStatus) bool {
 
 // Prune deletes the copies that led to keep newer usable ones, unless keep is 0, and what failed proofs have left.
 func (r Run) Prune(keep int) (err error) {
-	usable, graded := r.Usable(), r.graded()
+	usable, graded, next := r.Usable(), r.graded(), r.nextStart()
 	for _, n := range r.onDisk() {
 		heirs := 0
 		for _, c := range usable {
@@ -230,7 +230,7 @@ func (r Run) Prune(keep int) (err error) {
 				heirs++
 			}
 		}
-		replaced := keep > 0 && heirs >= keep && !r.isPinned(n)
+		replaced := keep > 0 && heirs >= keep && n != next && !r.isPinned(n)
 		if replaced || r.has(n, order) && !r.has(n, reported) && !slices.Contains(graded, n) {
 			_, failed := r.withdraw(n)
 			if failed == nil {
@@ -240,6 +240,19 @@ func (r Run) Prune(keep int) (err error) {
 		}
 	}
 	return err
+}
+
+// nextStart returns the copy at which a proof of the run's newest checkpoint begins. After a rollback that may be
+// an old one.
+func (r Run) nextStart() name {
+	if i := slices.IndexFunc(r.Checkpoints, func(c *api.CheckpointStatus) bool { return c.Grade >= pb.Grade_sampled }); i >= 0 {
+		for _, c := range r.Usable() {
+			if r.ledTo(nameOf(c), r.Checkpoints[i]) {
+				return nameOf(c)
+			}
+		}
+	}
+	return name{}
 }
 
 // isPinned reports whether another run may have begun from a copy. It needs that for its first proof, or a restart.

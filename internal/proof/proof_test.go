@@ -99,6 +99,17 @@ func TestPruningSparesTheCopyThatAnotherRunBeganFrom(t *testing.T) {
 	expectFolders(t, r, name{1, 2, 1}, name{1, 8, 1})
 }
 
+func TestPruningSparesTheCopyThatTheNextProofBeginsAt(t *testing.T) {
+	r := &Run{Folder: t.TempDir()}
+	prove(t, r, 2)
+	prove(t, r, 4)
+	prove(t, r, 8)
+	rolledBack := &api.CheckpointStatus{Attempt: 2, Step: 9, Grade: pb.Grade_screened, ResumedFrom: &pb.Point{Attempt: 1, Step: 4}}
+	r.Checkpoints = slices.Insert(r.Checkpoints, 0, rolledBack)
+	fixture.Must(t, r.Prune(1))
+	expectFolders(t, r, name{1, 4, 1}, name{1, 8, 1})
+}
+
 func TestAKilledCommandsDissentLastsUntilItIsAnswered(t *testing.T) {
 	r := &Run{Folder: t.TempDir()}
 	killed := func() {
