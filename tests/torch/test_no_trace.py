@@ -248,6 +248,31 @@ def other_gradients_that_are_kept(me):
             each.zero_grad(set_to_none=False)
 
 
+def bucket_views_and_a_loss_of_its_own(me, second_network=False):
+    """The inquest into its first sample ends by undoing a run, after DDP has made new buckets."""
+    views = DDP(mlp(), gradient_as_bucket_view=True)
+    model = DDP(mlp()) if second_network else views
+    networks = list(dict.fromkeys([model, views]))
+    optimizers = [torch.optim.SGD(each.parameters(), 0.1) for each in networks]
+
+    def gradient(rows):
+        with views.no_sync():
+            views(rows.flip(1)).square().mean().backward()
+        for each in networks:
+            (each(rows).square().mean() * (1 + me.rank)).backward()
+
+    for rows in me.steps(model, optimizers[0], 3, list(views.parameters())):
+        me.gradient(gradient, rows)
+        for each in optimizers:
+            each.step()
+            each.zero_grad(set_to_none=False)
+
+
+@pytest.mark.parametrize("second_network", [False, True])
+def test_an_inquest_leaves_gradients_in_ddps_newest_buckets(tmp_path, second_network):
+    keeps_its_bits(tmp_path, bucket_views_and_a_loss_of_its_own, second_network)
+
+
 def sharded_critic_in_a_library(me, faulty=False):
     """No backward pass reaches its shards: FSDP2 adds to their gradients by hand."""
     model, hidden = DDP(mlp()), Outside(critic=fully_shard(mlp()))

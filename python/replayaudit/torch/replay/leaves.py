@@ -42,11 +42,11 @@ class _Kept(NamedTuple):
         with internals.unwatched():
             return not same_bits(internals.local(leaf.grad).to_dense(), self.values.to_dense())
 
-    def in_newest_bucket(self) -> "_Kept":
+    def in_newest_bucket(self, views: dict[int, Tensor]) -> "_Kept":
         """A DDP may have made new buckets since, and rounds only a gradient in those as ever."""
-        now = None if (leaf := self.leaf()) is None else leaf.grad
-        moved = all(each is not None and internals.is_view(each) for each in (self.gradient, now))
-        return self._replace(gradient=now) if moved else self
+        if self.gradient is None or not internals.is_view(self.gradient):
+            return self
+        return self._replace(gradient=views.get(id(self.leaf()), self.gradient))
 
 
 class Leaves:
@@ -56,6 +56,8 @@ class Leaves:
         """`weights` are the model's, which are left to the caller."""
         self._weights = set(map(id, weights))
         self._before: dict[int, _Kept] = {}
+        #: The newest view that a run has made each one's gradient, as DDP does with its buckets.
+        self._views: dict[int, Tensor] = {}
         #: Those that were found only after the first run, and whether a rerun has added to one.
         self._late, self.missed_a_write = list[_Kept](), False
         self._trained: list[weakref.ref[Tensor]] = []
@@ -71,6 +73,7 @@ class Leaves:
             if id(leaf) not in self._weights and not (known and known.leaf() is leaf):
                 empty = _Kept(weakref.ref(leaf), None, None)
                 self._before[id(leaf)] = empty if id(leaf) in gathered else _Kept.of(leaf)
+                self._views.pop(id(leaf), None)
 
     def note_trained(self, variables: Iterable[Tensor]) -> None:
         """Call it as the first run ends. Only parameters and `variables` are known to last."""
@@ -103,7 +106,10 @@ class Leaves:
 
     def rewind(self) -> None:
         self.missed_a_write = self.has_late_writes()
-        for each in self._before.values():
+        for key, each in self._before.items():
+            now = None if (leaf := each.leaf()) is None else leaf.grad
+            if now is not None and now is not each.gradient and internals.is_view(now):
+                self._views[key] = now
             each.put_back()
 
     def way_back(self) -> Callable[[], None]:
@@ -112,9 +118,8 @@ class Leaves:
         now = [_Kept.of(leaf) for leaf in alive if leaf is not None]
 
         def go_back() -> None:
-            moved = [each.in_newest_bucket() for each in now]
             self.rewind()  # for those that only another rank's batch has reached
-            for each in moved:
-                each.put_back()
+            for each in now:
+                each.in_newest_bucket(self._views).put_back()
 
         return go_back

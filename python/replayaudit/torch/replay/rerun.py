@@ -84,6 +84,8 @@ class Gradient:
         gradients = (parameter.grad for parameter in state.parameters.values())
         self._gradients = [None if each is None else (each, _clone(each)) for each in gradients]
         self._versions = self._weight_versions()
+        #: By the weight's id: the newest view of a bucket that DDP has made its gradient.
+        self._views: dict[int, Tensor] = {}
 
     @property
     def began_empty(self) -> bool:
@@ -161,8 +163,8 @@ class Gradient:
         self._last_changes = self._changes_since()
         self.leaves.note_trained(self._before.leaves if self._before else ())
 
-    def follow_bucket_views(self, restarted: bool) -> None:
-        """Lets reruns use the views that DDP has put in place of the gradients in the first run.
+    def follow_bucket_views(self, restarted: bool = False) -> None:
+        """Lets later runs use the views that DDP has put in place of the gradients in the last.
 
         DDP rounds a gradient in its bucket differently from any other. See checkpoint/buckets.py.
         """
@@ -171,6 +173,8 @@ class Gradient:
         for place, weight in enumerate(self._state.parameters.values() if viewed else ()):
             before = self._gradients[place]
             view = weight.grad if id(weight) in viewed else None
+            if view is not None and internals.is_view(view):
+                self._views[id(weight)] = view
             if before and view is not None and (restarted or internals.is_view(before[0])):
                 self._gradients[place] = view, before[1]
 
@@ -199,6 +203,7 @@ class Gradient:
     def rewind(self) -> None:
         """Undoes the last run."""
         assert self._before
+        self.follow_bucket_views()
         self._before.restore()
         self.imports.write_again()
         self.leaves.rewind()
@@ -344,6 +349,7 @@ class Gradient:
 
         def go_back() -> None:
             self.results = results
+            self.follow_bucket_views()
             after.restore()
             state.set_rng_state(rng_state)
             torch.clear_autocast_cache()
@@ -354,8 +360,9 @@ class Gradient:
             for parameter, (gradient, values) in zip(
                 state.parameters.values(), gradients, strict=True
             ):
-                if values is None or not in_buckets or parameter.grad is None:
-                    parameter.grad = gradient  # or else keep DDP's view, as it may have new buckets
+                # DDP may have made new buckets in a run since.
+                in_bucket = gradient is not None and internals.is_view(gradient)
+                parameter.grad = self._views.get(id(parameter), gradient) if in_bucket else gradient
                 if values is not None:
                     local(parameter.grad).copy_(local(values))  # type: ignore[arg-type]
 
