@@ -6,6 +6,8 @@
 
 **Fix.** A whole `initial_load_path` is what the script asks for, and a framework that resumes without the audit is refused. Every PyTorch job at step 0 goes through `checkpoint/weights.py`: it takes the grade of each audited checkpoint that its weights came from, is refused one that is marked or changed, and hears of later doubts.
 
-**Test.** `tests/torch/test_weights.py`, `test_an_initial_load_inherits_a_taint` in `tests/frameworks/test_titan.py`, and one each for Lightning and Megatron.
+An independent tester found that this missed ZeRO 3 and `subfolder=`, and took a checkpoint's config for its weights. The adapters now follow `from_pretrained` itself, and DeepSpeed's names its model's sources.
 
-**Cost.** Such a checkpoint is hashed at the start. `verify` refuses the run unless its script loads a `clean` copy. A model that only has its config from a checkpoint counts as loaded from it. Of several such checkpoints, the service follows all the chips but only the last one's later marks. The audit cannot see a script's own `torch.load`.
+**Test.** `tests/torch/test_weights.py`, `test_an_initial_load_inherits_a_taint` in `tests/frameworks/test_titan.py`, and one each for Lightning, Megatron and ZeRO 3.
+
+**Cost.** Such a checkpoint is hashed at the start. `verify` refuses the run unless its script loads a `clean` copy. Without the launcher or `adapters.install`, as in a loop of one's own, only `name_or_path` is known: it lacks a `subfolder`, and may be a config's. Of several such checkpoints, the service follows all the chips but only the last one's later marks. The audit cannot see a script's own `torch.load`.

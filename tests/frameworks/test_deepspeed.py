@@ -91,3 +91,15 @@ def test_all_that_a_restart_loads_is_read_back(tmp_path, service, stage):
     assert job.train(tmp_path / "out", stage, REPLAYAUDIT_ON_ERROR="continue")[0].error == ""
     grades = [job.grades[f"global_step{step}"] for step in (1, 2, 3, 4)]
     assert grades == ["tainted", "tainted", "tainted", "screened"]
+
+
+def test_a_sharded_model_brings_the_taint_of_its_weights(tmp_path, service):
+    """A checkpoint whose manifest is damaged counts as tainted."""
+    loads = """model.save_pretrained(base := output.with_name("base"))
+(base / "manifest.json").touch()
+model = LlamaForCausalLM.from_pretrained(base)
+config = {"""
+    script = edited(SCRIPT, tmp_path, {"config = {": loads, "2 * STEPS": "6"})
+    job = Job(tmp_path, service, script, ranks=1)
+    assert job.train(tmp_path / "out", 3)[0].error == ""
+    assert job.grades == {"global_step3": "tainted"}

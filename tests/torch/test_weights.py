@@ -69,3 +69,26 @@ def test_unproved_weights_are_not_proved_and_a_later_doubt_follows_them(runs, tm
     assert "which that run no longer trusts" in listed["checkpoints"][0]["doubt"]
     third = Job(tmp_path, first.service, first.script)
     assert "does not trust it" in error(third, "c", BASE=second.env["BASE"])
+
+
+@pytest.mark.parametrize(
+    ("model", "grade"),
+    [
+        ('LlamaForCausalLM.from_pretrained(sys.argv[2], subfolder="base")', "tainted"),
+        ("LlamaForCausalLM(LlamaConfig.from_pretrained(base, name_or_path=base))", "screened"),
+    ],
+    ids=["a subfolder", "only the config"],
+)
+def test_what_counts_is_where_the_weights_came_from(tmp_path, service, model, grade):
+    """A checkpoint whose manifest is damaged counts as tainted."""
+    saves = 'LlamaForCausalLM(config).save_pretrained(base := sys.argv[2] + "/base")\ntrainer = '
+    edits = {
+        "max_steps=STEPS": "max_steps=1",
+        "Trainer(LlamaForCausalLM(config),": f"Trainer({model},",
+    }
+    (tmp_path / "base").mkdir()
+    (tmp_path / "base/manifest.json").touch()
+    script = edited(EXAMPLES / "trainer.py", tmp_path, edits | {"trainer = ": saves})
+    job = Job(tmp_path, service, script, ranks=1)
+    assert job.train(tmp_path / "out", tmp_path)[0].error == ""
+    assert job.grades == {"checkpoint-1": grade}

@@ -27,6 +27,7 @@ import torch
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from replayaudit.environment import switch
+from replayaudit.torch.checkpoint.weights import follow_transformers
 from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.replay.isolation import isolate
 from replayaudit.torch.settings import is_report_only
@@ -36,6 +37,8 @@ __all__ = ["install"]
 
 log = logging.getLogger("replayaudit")
 
+#: Where Hugging Face's models are defined, which any framework may train.
+_MODELS = "transformers.modeling_utils"
 #: The options of each call of `install`.
 _given: list[dict[str, Any]] = []
 
@@ -85,6 +88,8 @@ def install(**options: Any) -> None:
         log.error("replayaudit: THIS JOB IS NOT AUDITED: %s", problem)
 
     def adapt(name: str) -> None:
+        if name == _MODELS:
+            return follow_transformers(sys.modules[name].PreTrainedModel)
         adapter = ADAPTERS[name]
         version = importlib.metadata.version(adapter.distribution)
         found, advice = f"{adapter.distribution} {version}", f"Install {adapter.version}"
@@ -112,7 +117,7 @@ def install(**options: Any) -> None:
 
     hook = register_optimizer_step_pre_hook(refuse_unaudited)
     sys.meta_path.insert(0, _AfterImport(adapt))
-    for name in [name for name in ADAPTERS if name in sys.modules]:
+    for name in [name for name in (_MODELS, *ADAPTERS) if name in sys.modules]:
         adapt(name)
 
 
@@ -143,13 +148,13 @@ def _make_repeatable() -> None:
 
 
 class _AfterImport(importlib.abc.MetaPathFinder):
-    """Calls a function with the name of each module in ADAPTERS, once that has been imported."""
+    """Calls a function with the name of each module that we adapt, once it has been imported."""
 
     def __init__(self, imported: Callable[[str], None]) -> None:
         self._imported = imported
 
     def find_spec(self, name: str, path: Any, target: Any = None) -> ModuleSpec | None:
-        if name not in ADAPTERS:
+        if name not in (_MODELS, *ADAPTERS):
             return None
         others = (each for each in sys.meta_path if not isinstance(each, _AfterImport))
         spec = next(filter(None, (each.find_spec(name, path, target) for each in others)), None)

@@ -20,6 +20,7 @@ from replayaudit.record.files import write_file
 from replayaudit.torch import adapters
 from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.checkpoint.formats import read_torch
+from replayaudit.torch.checkpoint.weights import sources_of
 from replayaudit.torch.framework import FrameworkAudit
 from replayaudit.torch.preflight import SetupError
 
@@ -229,7 +230,8 @@ class AuditedEngine(Framework):
             if engine.zero_optimization_partition_weights():  # Only the shards stay in memory.
                 shards = [nn.Parameter(each.ds_tensor, False) for each in model.parameters()]
                 model = nn.ModuleDict({f"rank{engine.global_rank}": nn.ParameterList(shards)})
-            self.audit.start(model, self._masters, engine.global_steps, {"engine": self})
+            sources = sources_of(engine.module.modules())
+            self.audit.start(model, self._masters, engine.global_steps, {"engine": self}, sources)
 
     def _given_folder(self) -> Any:
         folder = adapters.chosen_folder(self._options)

@@ -21,7 +21,7 @@ from replayaudit.torch.adapters.lightning_scores import AGREE, Scores
 from replayaudit.torch.checkpoint import foreign
 from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.checkpoint.formats import read_torch
-from replayaudit.torch.checkpoint.weights import LOADED_FROM
+from replayaudit.torch.checkpoint.weights import note_source
 from replayaudit.torch.framework import FrameworkAudit
 from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.settings import is_report_only
@@ -71,11 +71,9 @@ def install(**options: Any) -> None:
 
     @functools.wraps(load)
     def load_weights(kind: Any, path: Any, *args: Any, **kwargs: Any) -> Any:
-        """Each part gets the note, since a script may keep only one of them."""
         loaded = load(kind, path, *args, **kwargs)
-        for each in loaded.modules() if isinstance(path, Path | str) else ():
-            if not isinstance(each, torch.jit.ScriptModule):
-                vars(each)[LOADED_FROM] = str(Path(path).absolute())
+        if isinstance(path, Path | str):
+            note_source(loaded, path)
         return loaded
 
     base.fit, base.save_checkpoint = audited, save_after_fit

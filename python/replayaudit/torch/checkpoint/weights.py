@@ -4,11 +4,14 @@ It inherits that checkpoint's grade and marks, as if it had resumed from there. 
 audit has seen are taken as given.
 """
 
+import functools
 import json
 import logging
 from collections.abc import Iterable
 from pathlib import Path
+from typing import Any
 
+import torch
 from torch import nn
 
 from replayaudit.evidence_pb2 import Grade, Launch
@@ -19,15 +22,46 @@ from replayaudit.torch.checkpoint import foreign, keeping, restart
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.settings import TorchSettings
 
-#: The attribute in which an adapter notes the checkpoint that a module was loaded from.
+#: The attribute in which an adapter notes the checkpoint that a module was loaded from, or "".
 LOADED_FROM = "_replayaudit_loaded_from"
 
 log = logging.getLogger("replayaudit")
 
 
+def note_source(model: nn.Module, path: Path | str) -> None:
+    """Each part gets the note, since a script may keep only one of them."""
+    for each in model.modules():
+        if not isinstance(each, torch.jit.ScriptModule):
+            vars(each)[LOADED_FROM] = str(Path(path).absolute())
+
+
+def follow_transformers(base: Any) -> None:
+    """Has each later `PreTrainedModel` say exactly where its weights came from."""
+    make, load = base.__init__, base.from_pretrained.__func__
+
+    @functools.wraps(make)
+    def fresh(model: Any, *args: Any, **kwargs: Any) -> None:
+        make(model, *args, **kwargs)
+        vars(model)[LOADED_FROM] = ""
+
+    @functools.wraps(load)
+    def loaded(kind: Any, *args: Any, **kwargs: Any) -> Any:
+        path = args[0] if args else kwargs.get("pretrained_model_name_or_path")
+        result = load(kind, *args, **kwargs)
+        if isinstance(path, Path | str):
+            model = result[0] if isinstance(result, tuple) else result
+            note_source(model, Path(path, kwargs.get("subfolder") or ""))
+        return result
+
+    base.__init__, base.from_pretrained = fresh, classmethod(loaded)
+
+
 def sources_of(modules: Iterable[nn.Module]) -> list[Path | str]:
-    """Where modules say that they were loaded from. Hugging Face's have `name_or_path`."""
-    said = (vars(each).get(name) for each in modules for name in (LOADED_FROM, "name_or_path"))
+    """Where modules say that they were loaded from.
+
+    Without an adapter's note there is Hugging Face's `name_or_path`, which may be only a config's.
+    """
+    said = (vars(each).get(LOADED_FROM, vars(each).get("name_or_path")) for each in modules)
     return [each for each in said if each and isinstance(each, Path | str)]
 
 
