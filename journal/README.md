@@ -69,11 +69,14 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 One file for each: how it showed, its cause, the fix, the test and the cost. [The README](../README.md#known-issues) lists those that are open.
 
 - [A DDP job whose steps cannot be run again restarted with other bits](bug-job-without-reruns-restarts-with-other-bits.md)
+- [A DeepSpeed checkpoint with a wrongly written buffer was certified](bug-deepspeed-buffers-not-read-back.md)
 - [A DeepSpeed job got an earlier experiment's weights](bug-deepspeed-resumes-another-experiment.md)
 - [A DeepSpeed script that loaded nothing started over, and overwrote earlier training](bug-deepspeed-starts-over.md)
 - [A GPU's checks could not be launched for some healthy jobs](bug-a-gpus-checks-cannot-be-launched.md)
 - [A Lightning job with `max_steps` could not restart](bug-lightning-with-max-steps-cannot-restart.md)
+- [A Lightning proof from a validation's save withdrew a healthy run, or excused a fault](bug-lightning-proof-after-a-validations-save.md)
 - [A Lightning proof that began within an epoch withdrew a healthy run (partly open)](bug-proof-within-an-epoch-withdraws-a-healthy-run.md)
+- [A Lightning restart lost a step of `ReduceLROnPlateau`](bug-lightning-restart-loses-a-plateau-step.md)
 - [A Lightning restart lost all random state but PyTorch's on the CPU](bug-lightning-restart-loses-numpy-state.md)
 - [A Megatron-Core run that fine-tuned could resume from none of its checkpoints](bug-megatron-fine-tuning-cannot-resume.md)
 - [A `clean` copy held a best metric that nothing had proved](bug-clean-copy-has-an-unproved-best-metric.md)
@@ -141,6 +144,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A library that set itself up in a replay was half put back](bug-library-sets-itself-up-in-a-replay.md)
 - [A lone DDP replica failed its first sample](bug-a-lone-ddp-replica-fails-its-first-sample.md)
 - [A lone suspect's later steps were recommended](bug-kept-suspects-steps-are-recommended.md)
+- [A loop that changed its optimizer could not be resumed](bug-loop-new-group-cannot-resume.md)
 - [A mark that came later did not reach the run that had gone on from the checkpoint](bug-a-later-mark-does-not-reach-a-new-run.md)
 - [A meta tensor in a batch crashed the audit](bug-a-batch-without-memory-crashes.md)
 - [A moved checkpoint was taken for a second job](bug-a-moved-checkpoint-is-taken-for-a-second-job.md)
@@ -151,6 +155,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A node that may not read a checkpoint called it lost](bug-node-that-may-not-read-calls-checkpoints-lost.md)
 - [A node that was behind served revoked credentials, and took an override from one](bug-revoked-credential-is-served-by-a-node-that-is-behind.md)
 - [A note in the spool gave the agent's key away](bug-a-spools-note-gives-the-agents-key-away.md)
+- [A one-machine run could not begin from another's checkpoint](bug-a-one-machine-run-cannot-begin-from-another.md)
 - [A one-off error outside products goes unseen](bug-one-off-outside-products-goes-unseen.md)
 - [A product that only one rank computes stopped a healthy job](bug-one-ranks-extra-product-stops-a-healthy-job.md)
 - [A product that resized its `out` had no checksum](bug-a-product-that-resizes-its-out-has-no-checksum.md)
@@ -159,12 +164,14 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A query by root locked the owner out of a run](bug-a-query-by-root-locks-the-owner-out-of-a-run.md)
 - [A rare augmentation got a healthy chip named](bug-rare-augmentation-gets-a-healthy-chip-named.md)
 - [A repair counted a step twice in a library's object](bug-repair-counts-twice-in-a-library.md)
+- [A repair trained on the wrong product that a cache had kept](bug-a-repair-trains-on-a-cached-wrong-product.md)
 - [A repaired chip could not be a witness](bug-repaired-chip-cannot-witness.md)
 - [A repeated `ledger add` said that the node was not running](bug-adding-a-node-twice-fails.md)
 - [A replaced machine answered for its successor, and a verdict was lost](bug-replaced-machine-answers-for-its-successor.md)
 - [A report-only job died in a replay](bug-report-only-job-dies-in-a-replay.md)
 - [A report-only job sometimes waited for a group that was closed](bug-report-only-job-waits-for-a-closed-group.md)
 - [A rescue deleted the checkpoint that the run began from](bug-rescue-deletes-the-checkpoint-that-the-run-began-from.md)
+- [A restart and a repair applied a gradient that the script never computes](bug-a-rerun-replaces-a-step-that-it-does-not-repeat.md)
 - [A restart asked before the service had heard of a failed sample](bug-restart-outruns-the-evidence.md)
 - [A restart changed the bits of a job that zeroes its gradients in place](bug-restart-changes-bits-with-bucket-views.md)
 - [A restart doubled a gradient that is added by hand](bug-restart-doubles-a-gradient-that-is-added-by-hand.md)
@@ -209,6 +216,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A suspect whose fault outlasted two runs of a call was never named](bug-a-suspect-whose-fault-outlasts-two-runs-is-never-named.md)
 - [A taint was lost after 64 attempts](bug-taint-is-lost-after-64-attempts.md)
 - [A test raced with its own timer](bug-a-test-raced-with-its-own-timer.md)
+- [A thread that drew from `random` tainted a healthy Lightning job](bug-a-threads-draw-taints-a-lightning-job.md)
 - [A verifier could delete the run's files if the spool's folder held them](bug-verifier-writes-through-a-spool-that-holds-the-run.md)
 - [A verifier ended a healthy run's checkpoints for good](bug-verifier-ends-a-healthy-runs-checkpoints.md)
 - [A verifier on one host got no certificate, and blocked the next try](bug-verifier-on-one-host-gets-no-certificate.md)
@@ -228,7 +236,9 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [After a stall, some ranks stopped and the rest waited an hour to rejoin them](bug-ranks-wait-to-rejoin-a-job-that-has-ended.md)
 - [After an outage, a run recommended what descended from another run's refuted checkpoint](bug-an-outage-cuts-a-run-off-from-its-origin.md)
 - [An agent that a verifier had started reported sound checkpoints as lost](bug-verifiers-agent-reports-sound-checkpoints-lost.md)
+- [An error in a second network was taken for harmless](bug-an-error-in-a-second-network-is-excused.md)
 - [An exact trainer that is given no path begins at step 0 beside its checkpoints](bug-exact-trainer-starts-over-without-a-path.md)
+- [An inquest left a healthy job's gradients in buckets that DDP had given up](bug-inquest-leaves-gradients-in-old-buckets.md)
 - [An inquest that ran out of memory excused a fault](bug-inquest-without-memory-excuses-a-fault.md)
 - [An outage could lose the list of a start's chips](bug-an-outage-loses-a-starts-chips.md)
 - [An outage of the storage lost checkpoints for good](bug-storage-outage-loses-checkpoints-for-good.md)
@@ -241,7 +251,9 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Generating kernels for witnesses could end a healthy job](bug-generating-kernels-ends-a-healthy-job.md)
 - [Healthy jobs deadlocked now and then on PyTorch 2.11](bug-healthy-jobs-deadlock-on-pytorch-2-11.md)
 - [Hidden state that reruns agree on changed a job](bug-hidden-state-that-reruns-agree-on.md)
+- [Lightning deleted the newest certified checkpoint to make a link](bug-lightning-link-deletes-last.md)
 - [Lightning resumed from a withdrawn `last.ckpt`](bug-lightning-resumes-from-withdrawn-last-ckpt.md)
+- [Lightning's hooks tainted every checkpoint of a healthy job](bug-lightning-hooks-taint-every-checkpoint.md)
 - [Logging a step's time made every chip a suspect](bug-logging-a-step-time-makes-every-chip-a-suspect.md)
 - [Megatron's asynchronous save lost all training](bug-megatron-async-save-loses-all-training.md)
 - [Moving a node lost the quorum](bug-moving-a-node-loses-the-quorum.md)

@@ -6,8 +6,10 @@
 
 **Cause.** A start's list of chips travels with its reports, and the service ignores a one-host job's reports in a run that has had several hosts.
 
-**Fix.** A job on several hosts that goes on from unproved one-host attempts lists their chips as its own, and dates its start from theirs.
+**Fix.** A job that goes on from unproved one-host attempts, of its own run or another, sends their chips and their time as an earlier launch.
 
-**Test.** `test_a_larger_job_answers_for_the_chips_that_trained_on_one_host` in `tests/torch/test_named_chips.py`.
+The first fix listed those chips as the job's own, under the older date. Another tester showed that this doubted a job for a chip that was repaired in between, and missed a new run and a copied folder.
 
-**Cost.** If such a chip is named, all unproved steps of that start are in doubt.
+**Test.** `test_a_larger_job_tells_of_the_chips_that_trained_on_one_host` in `tests/torch/test_named_chips.py`, and `TestAnEarlierLaunchAnswersForItsOwnChipsAndTime` in `cmd/replayaudit`.
+
+**Cost.** A launch has a new field, `earlier`, which older nodes ignore.

@@ -303,3 +303,27 @@ func TestKnownBugANodeThatSeesNoFoldersMissesAnOriginsNote(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEarlierLaunchAnswersForItsOwnChipsAndTime(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	before, faulty := float64(time.Now().UnixMicro())/1e6, fixture.Chip("other", 2)
+	c.write(fixture.Inquest("other", 5, 2)...)
+	c.awaitVerdict(0, "other")
+	expect(t, "repair "+faulty.Name+" --note mended"+c.service, 0)
+	serial, host := sha256.Sum256([]byte(faulty.Serial)), sha256.Sum256([]byte(faulty.Host))
+	id := slices.Concat(serial[:8], host[:8])
+	for run, chips := range map[string][2][]byte{"had-it-before": {id, nil}, "has-it-now": {nil, id}} {
+		reports := fixture.Reports(run, 30, pb.Grade_screened, fixture.Checkpoint(t, c.job(run).Membership.Folder, 30))
+		lineage := reports[0].GetReport().Lineage
+		lineage.Attempt, lineage.Ancestors = 2, []*pb.Point{{Attempt: 1, Step: 20}}
+		earlier := &pb.Launch{FirstAttempt: 1, Chips: chips[0], BeganS: before}
+		for _, e := range reports {
+			e.Launch = &pb.Launch{FirstAttempt: 2, Chips: chips[1], BeganS: float64(time.Now().UnixMicro()) / 1e6, Earlier: earlier}
+		}
+		c.write(reports...)
+	}
+	c.drain()
+	expect(t, "resume had-it-before"+c.service, exitFinding, "is named")
+	expect(t, "resume has-it-now"+c.service, 0)
+}

@@ -11,6 +11,8 @@ import (
 	"sort"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -90,6 +92,9 @@ func validateLaunch(ev *pb.Evidence) error {
 	if l != nil && (l.FirstAttempt == 0 || l.FirstAttempt > ev.GetReport().GetLineage().GetAttempt() || len(l.Chips)%chipIDBytes != 0) {
 		return errors.New("a launch must list whole chips, and come with a report of one of its attempts")
 	}
+	if e := l.GetEarlier(); e != nil && (e.FirstAttempt == 0 || e.FirstAttempt >= l.FirstAttempt || len(e.Chips)%chipIDBytes != 0 || e.Earlier != nil || e.Origin != nil) {
+		return errors.New("an earlier launch must have an earlier attempt, and list only whole chips")
+	}
 	return validateOrigin(l.GetOrigin())
 }
 
@@ -105,7 +110,7 @@ func (ls *launches) isNew(l *pb.Launch) bool {
 		return false
 	}
 	i, found := ls.find(l.FirstAttempt)
-	return !found || ls.isNewOrigin(l.Origin) ||
+	return !found || ls.isNewOrigin(l.Origin) || ls.isNew(l.Earlier) ||
 		len(ls.all[i].chips) < maxLaunchChips && slices.ContainsFunc(idsIn(l), func(id ChipID) bool { return !ls.all[i].has(id) })
 }
 
@@ -113,6 +118,11 @@ func (ls *launches) isNew(l *pb.Launch) bool {
 func (ls *launches) hold(l *pb.Launch) {
 	same := func(other *pb.Launch) bool {
 		return other.FirstAttempt == l.FirstAttempt && bytes.Equal(other.Chips, l.Chips)
+	}
+	if earlier := l.GetEarlier(); earlier != nil {
+		ls.hold(earlier)
+		l = proto.CloneOf(l)
+		l.Earlier = nil
 	}
 	if ls.isNew(l) && len(ls.held) < maxHeldLaunches && !slices.ContainsFunc(ls.held, same) {
 		ls.held = append(ls.held, l)

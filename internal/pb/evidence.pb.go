@@ -386,8 +386,11 @@ type Launch struct {
 	// For each chip, the first 8 bytes of its serial's SHA-256, and then those of its host's.
 	Chips []byte `protobuf:"bytes,2,opt,name=chips,proto3" json:"chips,omitempty"`
 	// In seconds since 1970, by the host's clock. A repair before that answers for the chip.
-	BeganS        float64 `protobuf:"fixed64,3,opt,name=began_s,json=beganS,proto3" json:"began_s,omitempty"`
-	Origin        *Origin `protobuf:"bytes,4,opt,name=origin,proto3" json:"origin,omitempty"`
+	BeganS float64 `protobuf:"fixed64,3,opt,name=began_s,json=beganS,proto3" json:"began_s,omitempty"`
+	Origin *Origin `protobuf:"bytes,4,opt,name=origin,proto3" json:"origin,omitempty"`
+	// A start on one host that led to this one. The service ignores its own reports if the run has had
+	// several hosts.
+	Earlier       *Launch `protobuf:"bytes,5,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,6 +449,13 @@ func (x *Launch) GetBeganS() float64 {
 func (x *Launch) GetOrigin() *Origin {
 	if x != nil {
 		return x.Origin
+	}
+	return nil
+}
+
+func (x *Launch) GetEarlier() *Launch {
+	if x != nil {
+		return x.Earlier
 	}
 	return nil
 }
@@ -1891,12 +1901,13 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"membership\x12\x16\n" +
 	"\x06format\x18* \x01(\rR\x06format\x12+\n" +
 	"\x06launch\x18+ \x01(\v2\x13.replayaudit.LaunchR\x06launchB\x06\n" +
-	"\x04bodyJ\x04\b)\x10*\"\x89\x01\n" +
+	"\x04bodyJ\x04\b)\x10*\"\xb8\x01\n" +
 	"\x06Launch\x12#\n" +
 	"\rfirst_attempt\x18\x01 \x01(\rR\ffirstAttempt\x12\x14\n" +
 	"\x05chips\x18\x02 \x01(\fR\x05chips\x12\x17\n" +
 	"\abegan_s\x18\x03 \x01(\x01R\x06beganS\x12+\n" +
-	"\x06origin\x18\x04 \x01(\v2\x13.replayaudit.OriginR\x06origin\"\x98\x01\n" +
+	"\x06origin\x18\x04 \x01(\v2\x13.replayaudit.OriginR\x06origin\x12-\n" +
+	"\aearlier\x18\x05 \x01(\v2\x13.replayaudit.LaunchR\aearlier\"\x98\x01\n" +
 	"\x06Origin\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12.\n" +
 	"\alineage\x18\x02 \x01(\v2\x14.replayaudit.LineageR\alineage\x12\"\n" +
@@ -2086,47 +2097,48 @@ var file_replayaudit_evidence_proto_depIdxs = []int32{
 	6,  // 4: replayaudit.Evidence.membership:type_name -> replayaudit.Membership
 	4,  // 5: replayaudit.Evidence.launch:type_name -> replayaudit.Launch
 	5,  // 6: replayaudit.Launch.origin:type_name -> replayaudit.Origin
-	15, // 7: replayaudit.Origin.lineage:type_name -> replayaudit.Lineage
-	17, // 8: replayaudit.Origin.at:type_name -> replayaudit.Point
-	1,  // 9: replayaudit.Work.kind:type_name -> replayaudit.Work.Kind
-	8,  // 10: replayaudit.Claim.work:type_name -> replayaudit.Work
-	7,  // 11: replayaudit.Claim.chip:type_name -> replayaudit.Chip
-	2,  // 12: replayaudit.Claim.checks:type_name -> replayaudit.Claim.Checks
-	8,  // 13: replayaudit.CaseFile.work:type_name -> replayaudit.Work
-	9,  // 14: replayaudit.CaseFile.claims:type_name -> replayaudit.Claim
-	7,  // 15: replayaudit.CaseFile.suspects:type_name -> replayaudit.Chip
-	13, // 16: replayaudit.CaseFile.links:type_name -> replayaudit.Link
-	11, // 17: replayaudit.CaseFile.doubts:type_name -> replayaudit.Doubt
-	7,  // 18: replayaudit.Doubt.chip:type_name -> replayaudit.Chip
-	17, // 19: replayaudit.Doubt.at:type_name -> replayaudit.Point
-	17, // 20: replayaudit.Doubt.last_passed_sample:type_name -> replayaudit.Point
-	12, // 21: replayaudit.Doubt.dissent:type_name -> replayaudit.Dissent
-	17, // 22: replayaudit.Dissent.since:type_name -> replayaudit.Point
-	7,  // 23: replayaudit.Dissent.suspects:type_name -> replayaudit.Chip
-	7,  // 24: replayaudit.Dissent.verifiers:type_name -> replayaudit.Chip
-	17, // 25: replayaudit.Link.at:type_name -> replayaudit.Point
-	7,  // 26: replayaudit.Link.sender:type_name -> replayaudit.Chip
-	7,  // 27: replayaudit.Link.receiver:type_name -> replayaudit.Chip
-	17, // 28: replayaudit.Link.receiver_chosen:type_name -> replayaudit.Point
-	17, // 29: replayaudit.Link.sender_chosen:type_name -> replayaudit.Point
-	15, // 30: replayaudit.Report.lineage:type_name -> replayaudit.Lineage
-	18, // 31: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
-	7,  // 32: replayaudit.Report.named:type_name -> replayaudit.Chip
-	17, // 33: replayaudit.Report.dissent:type_name -> replayaudit.Point
-	12, // 34: replayaudit.Report.dissent_details:type_name -> replayaudit.Dissent
-	11, // 35: replayaudit.Report.failed_sample:type_name -> replayaudit.Doubt
-	0,  // 36: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
-	17, // 37: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
-	17, // 38: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
-	16, // 39: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
-	17, // 40: replayaudit.Lineage.last_passed_sample:type_name -> replayaudit.Point
-	19, // 41: replayaudit.Checkpoint.files:type_name -> replayaudit.File
-	17, // 42: replayaudit.Feedback.certified:type_name -> replayaudit.Point
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	4,  // 7: replayaudit.Launch.earlier:type_name -> replayaudit.Launch
+	15, // 8: replayaudit.Origin.lineage:type_name -> replayaudit.Lineage
+	17, // 9: replayaudit.Origin.at:type_name -> replayaudit.Point
+	1,  // 10: replayaudit.Work.kind:type_name -> replayaudit.Work.Kind
+	8,  // 11: replayaudit.Claim.work:type_name -> replayaudit.Work
+	7,  // 12: replayaudit.Claim.chip:type_name -> replayaudit.Chip
+	2,  // 13: replayaudit.Claim.checks:type_name -> replayaudit.Claim.Checks
+	8,  // 14: replayaudit.CaseFile.work:type_name -> replayaudit.Work
+	9,  // 15: replayaudit.CaseFile.claims:type_name -> replayaudit.Claim
+	7,  // 16: replayaudit.CaseFile.suspects:type_name -> replayaudit.Chip
+	13, // 17: replayaudit.CaseFile.links:type_name -> replayaudit.Link
+	11, // 18: replayaudit.CaseFile.doubts:type_name -> replayaudit.Doubt
+	7,  // 19: replayaudit.Doubt.chip:type_name -> replayaudit.Chip
+	17, // 20: replayaudit.Doubt.at:type_name -> replayaudit.Point
+	17, // 21: replayaudit.Doubt.last_passed_sample:type_name -> replayaudit.Point
+	12, // 22: replayaudit.Doubt.dissent:type_name -> replayaudit.Dissent
+	17, // 23: replayaudit.Dissent.since:type_name -> replayaudit.Point
+	7,  // 24: replayaudit.Dissent.suspects:type_name -> replayaudit.Chip
+	7,  // 25: replayaudit.Dissent.verifiers:type_name -> replayaudit.Chip
+	17, // 26: replayaudit.Link.at:type_name -> replayaudit.Point
+	7,  // 27: replayaudit.Link.sender:type_name -> replayaudit.Chip
+	7,  // 28: replayaudit.Link.receiver:type_name -> replayaudit.Chip
+	17, // 29: replayaudit.Link.receiver_chosen:type_name -> replayaudit.Point
+	17, // 30: replayaudit.Link.sender_chosen:type_name -> replayaudit.Point
+	15, // 31: replayaudit.Report.lineage:type_name -> replayaudit.Lineage
+	18, // 32: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
+	7,  // 33: replayaudit.Report.named:type_name -> replayaudit.Chip
+	17, // 34: replayaudit.Report.dissent:type_name -> replayaudit.Point
+	12, // 35: replayaudit.Report.dissent_details:type_name -> replayaudit.Dissent
+	11, // 36: replayaudit.Report.failed_sample:type_name -> replayaudit.Doubt
+	0,  // 37: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
+	17, // 38: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
+	17, // 39: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
+	16, // 40: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
+	17, // 41: replayaudit.Lineage.last_passed_sample:type_name -> replayaudit.Point
+	19, // 42: replayaudit.Checkpoint.files:type_name -> replayaudit.File
+	17, // 43: replayaudit.Feedback.certified:type_name -> replayaudit.Point
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_evidence_proto_init() }

@@ -8,6 +8,7 @@ import os
 import shlex
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -16,13 +17,14 @@ from torch import nn
 from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit.evidence_pb2 import Point
-from replayaudit.record.folder import RunFolder, split_ids
+from replayaudit.record.checkpoint import read_lineage
+from replayaudit.record.folder import RunFolder
 from replayaudit.standin import gloo
 from replayaudit.standin.torch_injector import TorchInjector
 from replayaudit.torch import Audit, SetupError, StoppedError
 from tests.support.framework_jobs import EXAMPLES, Job, fault
 from tests.support.ranks import on_ranks
-from tests.support.service import BINARY
+from tests.support.service import BINARY, spooled
 
 #: From step 3 on the chip gets SiLU wrong, and alike each time. Only another chip can see that.
 STUCK = {"chips": ["h1"], "output": "nonlinearity", "bits": [20], "onset": 3, "every": 1}
@@ -359,12 +361,27 @@ def test_a_copy_of_a_run_learns_what_is_found_in_the_original(tmp_path):
     assert not ask("resume", copy)["available"]
 
 
-def test_a_larger_job_answers_for_the_chips_that_trained_on_one_host(tmp_path):
+@pytest.mark.parametrize("place", ["run", "next"])
+def test_a_larger_job_tells_of_the_chips_that_trained_on_one_host(tmp_path, place):
     """The service ignores a job on one host, in a run that has had several."""
+    (tmp_path / "next").mkdir()
     assert train(tmp_path, steps=2) == ("", [1, 2])
     assert train(tmp_path, hosts="one", steps=4) == ("", [3, 4])
-    [alone] = (tmp_path / "run").glob("attempt-*-step-4")
-    assert train(tmp_path, hosts="new", resume=alone) == ("", [5, 6])
-    folder = RunFolder(tmp_path / "run")
-    *_, (second, _), (third, _) = folder.checkpoints()
-    assert split_ids(folder.chip_ids([second])) < split_ids(folder.chip_ids([third]))
+    [alone], began_s = (tmp_path / "run").glob("attempt-*-step-4"), time.time()
+    root, spools = tmp_path / "next" if place == "next" else tmp_path, tmp_path / "spools"
+    options = {"resume": alone, "spool": spools / "all", "service": ""}
+    assert train(root, hosts="new", **options) == ("", [5, 6])
+    launch = next(e.launch for e in spooled(spools) if e.report.HasField("checkpoint"))
+    attempt = read_lineage(alone).attempt
+    assert launch.earlier.chips == RunFolder(tmp_path / "run").chip_ids([attempt]) != b""
+    assert launch.earlier.first_attempt == attempt
+    assert launch.earlier.began_s < began_s < launch.began_s
+
+
+def test_a_job_asks_its_own_service_about_no_other_run(tmp_path):
+    """That service admits only callers that come by its folder, and not by its address."""
+    (first := tmp_path / "first").mkdir()
+    train(first, steps=2)
+    (spool := tmp_path / "run" / "service" / "spools" / "a0").mkdir(mode=0o700, parents=True)
+    (spool / "agent.service").write_text("127.0.0.1:1")
+    assert train(tmp_path, hosts="a", steps=4, resume=ask("resume", first)["path"]) == ("", [3, 4])

@@ -14,7 +14,7 @@ from replayaudit.evidence_pb2 import Chip, Claim, Grade, Lineage
 from replayaudit.exact import reopening
 from replayaudit.exact.stepping import Stepper
 from replayaudit.exact.world import ExactWorld, data_has_changed, share_state
-from replayaudit.group import rendezvous
+from replayaudit.group import admission, rendezvous
 from replayaudit.group.side_channel import SideChannel
 from replayaudit.group.world import Observer
 from replayaudit.job import Group, Job, PeerLostError
@@ -90,7 +90,7 @@ class Audit:
                 raise
             if problem := folder.take_in(resume):
                 raise ValueError(problem)
-            if marks.taints(Path(resume), folder, settings.service or self._spool.agents_service()):
+            if marks.taints(Path(resume), folder, admission.shared_service(settings, self._spool)):
                 self._start.grade = Grade.tainted
             self._from_one_host = written_on_one_host(Path(resume))
         else:

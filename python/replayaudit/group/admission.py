@@ -17,7 +17,7 @@ from replayaudit import embedded
 from replayaudit.evidence_pb2 import Chip
 from replayaudit.group.world import World
 from replayaudit.record.files import same_place
-from replayaudit.record.spool import COMMAND_TIMEOUT_S, NODES_TIMEOUT, find_command
+from replayaudit.record.spool import COMMAND_TIMEOUT_S, NODES_TIMEOUT, Spool, find_command
 from replayaudit.settings import Settings
 
 #: The most named chips that a message lists.
@@ -79,7 +79,7 @@ def note_in_use(world: World, chips: Sequence[Chip]) -> None:
 def _look_up(world: World, settings: Settings) -> tuple[list[str], str]:
     """The serials of this job's named chips, and a remark if that may be out of date."""
     own_service = _own_service(settings)
-    service = own_service or settings.service or world.spool.agents_service()
+    service = own_service or shared_service(settings, world.spool)
     if service and not (own_service or same_place(service, settings.folder)):
         world.folder.note_shared_service()
     # `world.named` has what the hosts' agents last heard. Without a service, nothing could name a
@@ -103,6 +103,11 @@ def _look_up(world: World, settings: Settings) -> tuple[list[str], str]:
     repaired = {v["id"]: v["serial"] for v in verdicts if v["serial"] not in standing}
     world.folder.note_repaired(repaired)
     return _in_job(world, standing), ""
+
+
+def shared_service(settings: Settings, spool: Spool) -> str:
+    """The job's service, or "" if that is its own, which knows no other folder's run."""
+    return "" if _own_service(settings) else settings.service or spool.agents_service()
 
 
 def _own_service(settings: Settings) -> str:

@@ -190,37 +190,34 @@ def _launch_of(world: World, attempt: int) -> Launch:
     ids = _chip_ids(world)
     parts = min(math.ceil(len(ids) / CHIPS_PER_PART), world.roster.host_count)
     mine = ids[world.roster.reporters[world.rank] % parts :: parts][:MAX_CHIPS_PER_PART]
-    began_s = min([time.time(), *map(world.folder.began_s, _unheard_attempts(world))])
-    launch = Launch(first_attempt=world.first_attempt, chips=b"".join(mine), began_s=began_s)
+    launch = Launch(first_attempt=world.first_attempt, chips=b"".join(mine), began_s=time.time())
+    earlier = world.folder.start_on_one_host(world.lineage)
     if (world.lineage.step or world.took_weights) and (
         origin := world.folder.inherited().origin
     ).run:
         first = points_of(world.lineage)[0] if world.lineage.step else (attempt, 1)
         origin.at.attempt, origin.at.step = first
         launch.origin.CopyFrom(origin)
+        if world.lineage.step and (theirs := world.folder.inherited().earlier).first_attempt:
+            earlier, theirs.first_attempt = theirs, origin.at.attempt
         if world.rank == 0:
             world.folder.note_heir_of(origin)
     elif world.lineage.step and (origin := world.folder.origin_of(world.lineage)).run:
         launch.origin.CopyFrom(origin)  # The evidence of the start that told it may be lost.
+    if earlier and 0 < earlier.first_attempt < world.first_attempt:
+        launch.earlier.CopyFrom(earlier)
     return launch
 
 
 def _chip_ids(world: World) -> list[bytes]:
     """The job's chips, and then those that did the unproved steps which it has from another run.
 
-    That run may have another service, so they count as this launch's own. So do the chips of
-    `_unheard_attempts`.
+    That run may have another service, so they count as this launch's own.
     """
     names = ((chip.serial, chip.host) for chip in world.roster.chips)
     own = [b"".join(hashlib.sha256(name.encode()).digest()[:8] for name in each) for each in names]
     inherited = world.folder.inherited().chips if world.lineage.step or world.took_weights else b""
-    alone = world.folder.chip_ids(_unheard_attempts(world))
-    return own + sorted(split_ids(inherited + alone).difference(own))
-
-
-def _unheard_attempts(world: World) -> list[int]:
-    """Those on one host that a larger job goes on from. The service may have ignored them."""
-    return world.folder.last_on_one_host(world.lineage) if world.roster.host_count > 1 else []
+    return own + sorted(split_ids(inherited).difference(own))
 
 
 def _hosts_last_attempt(world: World) -> int:

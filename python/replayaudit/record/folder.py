@@ -242,7 +242,8 @@ class RunFolder:
 
     def note_one_host(self, attempt: int) -> None:
         """Records that an attempt runs on one host, which can earn no more than `screened`."""
-        (self._attempts / f"{attempt}.one-host").touch()
+        if not self._had_one_host(attempt):
+            _write_checked(self._attempts / f"{attempt}.one-host", b"%f" % time.time())
 
     def always_on_one_host(self) -> bool:
         """Once a run has had several hosts, the service ignores any later job on just one."""
@@ -286,15 +287,15 @@ class RunFolder:
         ids = (split_ids(_read_checked(self._launches / f"{first}.ids")) for first in firsts)
         return b"".join(sorted(set().union(*ids)))
 
-    def last_on_one_host(self, lineage: Lineage) -> list[int]:
+    def start_on_one_host(self, lineage: Lineage) -> Inherited | None:
         """The newest attempts that led to an unproved state, as far back as each had one host."""
         attempts = [lineage.attempt, *(each.attempt for each in reversed(lineage.ancestors))]
-        unproved = lineage.step and lineage.grade != Grade.clean
-        return list(itertools.takewhile(self._had_one_host, attempts)) if unproved else []
-
-    def began_s(self, attempt: int) -> float:
-        """When an attempt on one host began, in seconds since 1970."""
-        return (self._attempts / f"{attempt}.one-host").stat().st_mtime
+        alone = list(itertools.takewhile(self._had_one_host, attempts))
+        if not (alone and lineage.step and lineage.grade != Grade.clean):
+            return None
+        noted = self._attempts / f"{alone[-1]}.one-host"
+        began_s = float(_read_checked(noted) or noted.stat().st_mtime)  # Older notes are empty.
+        return Inherited(first_attempt=alone[-1], chips=self.chip_ids(alone), began_s=began_s)
 
     def note_inherited(self, inherited: Inherited) -> None:
         if inherited != self.inherited():

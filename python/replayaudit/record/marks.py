@@ -81,7 +81,8 @@ def _look_up(notes: Path, own: RunFolder, service: str) -> tuple[str, Launch]:
     origin = Origin(run=run or folder.full_name(), lineage=lineage)
     if place := folder.original(lineage.attempt) or (None if is_own else folder.path):
         origin.folder, origin.key = str(place), folder.key().hex()
-    return mark, Launch(chips=chips, origin=origin if origin.run else None)
+    earlier = folder.start_on_one_host(lineage) if chips else None
+    return mark, Launch(chips=chips, origin=origin if origin.run else None, earlier=earlier)
 
 
 def points_of(lineage: Lineage) -> list[tuple[int, int]]:

@@ -15,6 +15,7 @@ import tempfile
 from pathlib import Path
 
 from replayaudit.evidence_pb2 import Grade, Lineage
+from replayaudit.group import admission
 from replayaudit.group.world import World
 from replayaudit.record import checkpoint, marks
 from replayaudit.record.files import write_file
@@ -184,7 +185,7 @@ def taints(world: World, settings: TorchSettings, path: Path) -> bool:
     """
     tainted, problem = False, ""
     if world.rank == 0:
-        service = settings.service or world.spool.agents_service()
+        service = admission.shared_service(settings, world.spool)
         notes = foreign.sidecar_folder(path)
         accepts = settings.report_only or settings.accept_doubtful
         try:
