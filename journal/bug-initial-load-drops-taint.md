@@ -11,3 +11,5 @@ An independent tester found that this missed ZeRO 3 and `subfolder=`, and took a
 **Test.** `tests/torch/test_weights.py`, `test_an_initial_load_inherits_a_taint` in `tests/frameworks/test_titan.py`, and one each for Lightning, Megatron and ZeRO 3.
 
 **Cost.** Such a checkpoint is hashed at the start. `verify` refuses the run unless its script loads a `clean` copy. Without the launcher or `adapters.install`, as in a loop of one's own, only `name_or_path` is known: it lacks a `subfolder`, and may be a config's. Of several such checkpoints, the service follows all the chips but only the last one's later marks. The audit cannot see a script's own `torch.load`.
+
+**Still open.** `test_so_does_a_subfolder_in_a_loop_of_ones_own` shows that gap. The model is loaded before `Audit` is made, and Transformers keeps no record of the subfolder, so only a patch at import could see it.

@@ -9,3 +9,8 @@
 **Test.** `test_a_group_that_was_added_is_there_after_a_restart` and `test_an_optimizer_that_takes_the_audited_ones_place_is_refused` in `tests/torch/test_restarts.py`.
 
 **Cost.** Two new entries in a checkpoint's layout. An older checkpoint with an added group still needs the script to add it first.
+
+**Since.** An independent tester attacked that fix. Unfreezing at the load made a script skip its own switch to the next phase, so a restart now waits with that until the first gradient.
+It then also adds weights that had joined an older group, and groups with named weights load (`test_a_restart_goes_on_with_the_phase_that_the_job_was_in`).
+
+**Still open.** A further optimizer beside the audited one is not refused (`test_or_a_further_optimizer_for_it_is_refused`). One that has no state, or that `extra` saves by any route, is harmless. Left to try: refuse one that has state which no checkpoint holds.

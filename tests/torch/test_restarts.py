@@ -483,3 +483,46 @@ def test_a_group_that_was_added_is_there_after_a_restart(tmp_path):
 def test_an_optimizer_that_takes_the_audited_ones_place_is_refused(tmp_path):
     [error] = on_ranks(1, change_the_optimizer, tmp_path, False)
     assert "the audit was not given" in str(error)
+
+
+def restart_in_a_second_phase(rank, coordinator, root, way):
+    start_rank(rank, coordinator, root, ranks=1)
+
+    def train(resume):
+        torch.manual_seed(0)
+        base = nn.Sequential(nn.Linear(8, 8), nn.Dropout()).requires_grad_(False).eval()
+        model, second = nn.Sequential(base, head := nn.Linear(8, 8)), None
+        first = {"its own switch": model.parameters(), "named": head.named_parameters()}
+        optimizer = torch.optim.AdamW(first.get(way, head.parameters()))
+        how = {"run": "r", "folder": root / "run", "checkpoint_every": 2, "resume": resume}
+        audit = Audit(model, optimizer, **how)
+        for step in audit.steps(4):
+            if step >= 1 and not base[0].weight.requires_grad:
+                if way == "its own switch":
+                    base.requires_grad_().train()
+                elif way == "another optimizer":
+                    second = torch.optim.AdamW(base.requires_grad_().parameters())
+            if step == 1 and way == "named":
+                optimizer.add_param_group({"params": base.requires_grad_().named_parameters()})
+            elif step == 1 and way == "a longer group":
+                optimizer.param_groups[0]["params"] += base.requires_grad_().parameters()
+            audit.gradient(lambda batch: model(batch).square().sum().backward())(torch.ones(2, 8))
+            for each in filter(None, (optimizer, second)):
+                each.step()
+            model.zero_grad()
+        return [each.tolist() for each in model.parameters()]
+
+    try:
+        return train(None) == train(root / "run" / "attempt-1-step-2")
+    except SetupError as error:
+        return str(error)
+
+
+@pytest.mark.parametrize("way", ["its own switch", "named", "a longer group"])
+def test_a_restart_goes_on_with_the_phase_that_the_job_was_in(tmp_path, way):
+    assert on_ranks(1, restart_in_a_second_phase, tmp_path, way) == [True]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its state is in no checkpoint")
+def test_or_a_further_optimizer_for_it_is_refused(tmp_path):
+    assert on_ranks(1, restart_in_a_second_phase, tmp_path, "another optimizer") != [False]

@@ -1,6 +1,7 @@
 """A job that begins at step 0 with weights from another run's checkpoint."""
 
 import json
+import re
 
 import pytest
 
@@ -92,3 +93,19 @@ def test_what_counts_is_where_the_weights_came_from(tmp_path, service, model, gr
     job = Job(tmp_path, service, script, ranks=1)
     assert job.train(tmp_path / "out", tmp_path)[0].error == ""
     assert job.grades == {"checkpoint-1": grade}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only `name_or_path` is known there")
+def test_so_does_a_subfolder_in_a_loop_of_ones_own(tmp_path, service):
+    (tmp_path / "base").mkdir()
+    (tmp_path / "base/manifest.json").touch()
+    loads = f"""sizes = {{"hidden_size": 32, "intermediate_size": 32, "num_attention_heads": 2}}
+config = transformers.LlamaConfig(vocab_size=16, num_hidden_layers=1, **sizes)
+transformers.LlamaForCausalLM(config).save_pretrained("{tmp_path}/base")
+model = transformers.LlamaForCausalLM.from_pretrained("{tmp_path}", subfolder="base")
+"""
+    loop = Job(tmp_path, service, tmp_path / "loop.py", ranks=1)
+    loop.script.write_text(re.sub("model = .*\n", loads, OWN_LOOP))
+    if failure := error(loop, "c", audited=False):  # without the launcher
+        raise RuntimeError(failure)
+    assert (tmp_path / "c/grade").read_text() == str(Grade.tainted)

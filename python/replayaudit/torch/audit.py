@@ -161,6 +161,8 @@ class Audit(StepAudit):
                     "call the audited function once in each turn of audit.steps; "
                     "accumulate micro-batches inside it"
                 )
+            if not self.failure:
+                self._state.train_what_was_trained()
             first = self.micro_batch(function, *args, **kwargs)
             result: T = (self.end_gradient() or [first])[0]
             return result

@@ -38,6 +38,7 @@ class Optimizers:
     def __init__(self, given: Sequence[Any], weights: dict[str, Tensor]) -> None:
         self._weights = weights
         self._weight_names = {id(weight): name for name, weight in weights.items()}
+        self._saved_groups: list[list[list[str]]] = []  # their weights' names, after a load
         #: Every optimizer, each after those that it wraps.
         self.all: list[Any] = []
         #: The outermost ones that can take a step hook. A wrapper such as Accelerate's cannot.
@@ -137,20 +138,37 @@ class Optimizers:
         states = {index: _describe(state, names) for index, state in self._states().items()}
         return {"attributes": attributes, "states": states, "groups": groups}
 
-    def set_layout(self, layout: dict[str, Any]) -> None:
-        """Makes the tensors that `layout` described, so that their values can be loaded."""
+    def extend_groups(self) -> None:
+        """Adds the weights that had joined a group when the loaded checkpoint was saved."""
+        saved, self._saved_groups = self._saved_groups, []
+        for optimizer, groups in zip(self.all, saved, strict=False):
+            held = {id(each) for group in _groups(optimizer) for each in group["params"]}
+            for group, names in zip(_groups(optimizer), groups, strict=False):
+                later = map(self._weights.get, names[len(group["params"]) :])
+                group["params"] += [w for w in later if w is not None and id(w) not in held]
+
+    def set_layout(self, layout: dict[str, Any]) -> list[str]:
+        """Makes the tensors that `layout` described, so that their values can be loaded.
+
+        Returns the names of the weights in the groups that it adds.
+        """
         # The job may have added groups as it trained. An older checkpoint does not list them.
-        for optimizer, groups in zip(self.all, layout.get("groups", ()), strict=False):
+        self._saved_groups, added = layout.get("groups", []), []
+        for optimizer, groups in zip(self.all, self._saved_groups, strict=False):
             for names in groups[len(_groups(optimizer)) :]:
                 if not self._weights.keys() >= set(names):
                     raise ValueError("its optimizer has a group whose tensors this job lacks")
-                optimizer.add_param_group({"params": [self._weights[name] for name in names]})
+                pairs = [(name, self._weights[name]) for name in names]
+                is_named = "param_names" in _groups(optimizer)[0]
+                optimizer.add_param_group({"params": pairs if is_named else [w for _, w in pairs]})
+                added += names
         known, first = self._weights | self.masters(), next(iter(self._weights.values()))
         for optimizer, described in zip(self.all, layout["attributes"], strict=True):
             _make(described, vars(optimizer), first, known)
         known |= self._attribute_tensors({id(tensor): name for name, tensor in known.items()})
         for index, state in self._states().items():
             _make(layout["states"][index], state, first, known)
+        return added
 
     def _add(self, optimizer: Any, outer: set[int]) -> list[Optimizer]:
         """Adds it and those inside it to `all`. Returns the outermost of them that take hooks."""

@@ -80,6 +80,7 @@ class State:
         if any(each.layout != torch.strided for each in self.parameters.values()):
             raise ValueError("sparse weights are not supported; keep them dense, with a mask")
         self._frozen_at_first = [n for n, each in self.parameters.items() if not each.requires_grad]
+        self._to_unfreeze: list[str] = []
         self._optimizers = Optimizers(optimizers, self.parameters)
         #: Those whose `step` ends an update. Wrappers that cannot take a hook are looked through.
         self.optimizers = self._optimizers.hookable
@@ -297,9 +298,15 @@ class State:
             weight = self.parameters[name]
             if layouts.make(description, weight, weight) is not weight:
                 raise ValueError(f"its {name} is another kind of tensor")
-        for name in layout.get("unfrozen", ()):
+        self._to_unfreeze = list(layout.get("unfrozen", ()))
+        for name in set(self._optimizers.set_layout(layout["optimizers"])) & {*self._to_unfreeze}:
             self.parameters[name].requires_grad_(True)
-        self._optimizers.set_layout(layout["optimizers"])
+
+    def train_what_was_trained(self) -> None:
+        """Ends a restart, once the script has had its chance to begin a later phase by itself."""
+        while self._to_unfreeze:
+            self.parameters[self._to_unfreeze.pop()].requires_grad_(True)
+        self._optimizers.extend_groups()
 
     def _named(self, held_by: Callable[[nn.Module], dict[str, Any]]) -> dict[str, Tensor]:
         """The parameters or the buffers of all modules. A tied tensor has its first name."""
