@@ -10,4 +10,7 @@
 
 **Test.** `test_a_restart_from_earlier_training_counts_before_its_first_checkpoint` in `tests/exact/test_restarts.py`.
 
-**Cost.** `NewestCleanRequest` has two new fields. `status`, the dashboard and a caller that cannot see the folder still go by the newest checkpoint.
+**Cost.** `NewestCleanRequest` has two new fields.
+
+**Still open.** `status`, the dashboard, the metrics and a caller that cannot see the folder still go by the newest checkpoint (`test_and_status_gives_the_same_checkpoint`). What they show is rightly graded, and no job restarts by `status`.
+Until that start's evidence arrives, only the folder knows of it. Left to try: have a node that sees the folder read the note, with a bound on storage that hangs.

@@ -16,3 +16,6 @@ Without a quorum, a node on an empty disk at a new address needs an override, an
 A waiting node's report has a new field, `former`. The node with the best disk decides, so the fix holds once every node is upgraded.
 
 **What it assumes.** Some disk that answers must know of the replacement. One of the nodes that recorded it does, while bad disks are a minority. A replaced machine that is switched on counts among those disks.
+
+**Still open.** With one disk lost and another taken back to before the replacement, the old machine completes a cold start, where its successor would have saved every entry (`TestKnownBugAReplacedMachineCountsIfNoDiskRemembersItsSuccessor`).
+The three then hold just what they would if the replacement had never happened, and that cluster must start, so no rule can tell. We tried to get there with one bad disk, by replacing a running node while another was down: `ledger add` refuses that.

@@ -12,4 +12,5 @@ A node that has not read the ledger's list refuses the clients on the others' to
 
 **Cost.** A node's report has two new fields, `revoked` and `override_by`. An old disk's list can bar the override of an operator who was revoked and let back in; a credential of a new name works.
 
-**What no fix can do.** If every node that answers has lost the list, nothing is left to know a revocation by.
+**What no fix can do.** If every node that answers has lost the list, nothing is left to know a revocation by (`TestKnownBugARevokedOperatorIsServedIfEveryNodeThatAnswersHasLostTheList`).
+Such a node could refuse everybody. But then nobody could ask why it waits, or give the override that is the only way to start without the silent nodes.

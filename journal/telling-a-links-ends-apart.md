@@ -82,8 +82,9 @@ We expected more relays to waste fewer faults. They did not, so only a link's mo
 That happens if a chip has two faults of its own, and its relay then damages their link. The records are the same as after a third fault of its own, so no rule can tell. The chip is faulty all the same:
 the three far ends differ, so with one other faulty chip at least two of the faults are its own. `test_a_faulty_relay_can_supply_the_third_link_only_of_a_faulty_chip` shows it. A drill still counts it against promise 1.
 
-**Three faulty chips can still frame a fourth,** on three hosts, if the other two are drawn as its relays and strike its messages before any other's. No job of ours showed it.
+**Three faulty chips can still frame a fourth,** on three hosts, if the other two are drawn as its relays and strike its messages before any other's. No job of ours showed it by chance.
 The judge's simulation, whose workers pick relays carelessly, did in 1 of 10,000 schedules. The draw alone has odds of about 2/n² among n chips: 1 in 15 with 8, and 1 in 8 million with 4,096. Any fixed number of links has such a case.
+It stays open, and `test_three_bad_senders_never_frame_a_receiver` arranges it. That job leaves the same records as one whose rank 0 damages three messages on arrival, and promise 3 wants that chip named. A fourth link would only ask for a fourth faulty chip, and name real ones later.
 
 **What it does to promise 3.** A regular fault of 1 step in 5,000 is named by step 15,000. One that comes at random strikes a Poisson number of times in 20,000 steps, 4 on average:
 

@@ -327,3 +327,18 @@ func TestAnEarlierLaunchAnswersForItsOwnChipsAndTime(t *testing.T) {
 	expect(t, "resume had-it-before"+c.service, exitFinding, "is named")
 	expect(t, "resume has-it-now"+c.service, 0)
 }
+
+func TestATaintWithoutAFirstBadStepShowsInTheMetricsAndTheStatus(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.certify("healthy", 10, pb.Grade_screened)
+	c.certify("heir", 10, pb.Grade_tainted)
+	expect(t, "status healthy"+c.service, 0)
+	expect(t, "status heir"+c.service, exitFinding, "training is tainted")
+	metrics := get("http://" + c.addresses[0] + "/metrics")
+	for _, line := range []string{`replayaudit_run_tainted{run="healthy"} 0`, `replayaudit_run_tainted{run="heir"} 1`} {
+		if !strings.Contains(metrics, line) {
+			t.Errorf("the metrics lack %s", line)
+		}
+	}
+}

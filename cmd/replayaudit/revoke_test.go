@@ -199,3 +199,11 @@ func TestARestoreNeedNotShutOutCredentialsThatAreNewerThanItsBackup(t *testing.T
 	expect(t, "revoke"+c.as("old-operator-ana"), exitUsage, "revoked")
 	expect(t, "ledger verify"+c.as("operator-ana"), 0)
 }
+
+func TestKnownBugARevokedOperatorIsServedIfEveryNodeThatAnswersHasLostTheList(t *testing.T) {
+	t.Parallel()
+	c, _ := withAForgetfulNode(t)
+	if _, err := client.NodeAs(c.load(t, "operator-eve"), c.addresses[0]).Status(t.Context(), &api.StatusRequest{}); err != nil {
+		t.Errorf("%v. If the bug is gone, delete this test, and its line in the README's known issues", err)
+	}
+}

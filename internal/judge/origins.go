@@ -43,18 +43,24 @@ func validateOrigin(o *pb.Origin) error {
 	if len(o.Folder) > maxTextBytes {
 		return fmt.Errorf("an origin's folder may have at most %d bytes", maxTextBytes)
 	}
-	return checkLength("an origin's run, key and state", o.Run, o.Key, o.Lineage.State)
+	if o.Earlier.GetEarlier() != nil {
+		return errors.New("an origin may have only one earlier origin")
+	}
+	return cmp.Or(checkLength("an origin's run, key and state", o.Run, o.Key, o.Lineage.State), validateOrigin(o.Earlier))
 }
 
 // essentials leaves out what no mark depends on, since a host could make that large.
 func essentials(o *pb.Origin) *pb.Origin {
+	if o == nil {
+		return nil
+	}
 	plain := func(p *pb.Point) *pb.Point { return &pb.Point{Attempt: p.GetAttempt(), Step: p.GetStep()} }
 	l := o.Lineage
 	kept := &pb.Lineage{Attempt: l.Attempt, Step: l.Step, State: l.State, Grade: l.Grade, FirstAttempt: l.FirstAttempt}
 	for _, p := range l.Ancestors {
 		kept.Ancestors = append(kept.Ancestors, plain(p))
 	}
-	return &pb.Origin{Run: o.Run, Lineage: kept, At: plain(o.At), Folder: o.Folder, Key: o.Key}
+	return &pb.Origin{Run: o.Run, Lineage: kept, At: plain(o.At), Folder: o.Folder, Key: o.Key, Earlier: essentials(o.Earlier)}
 }
 
 func (ls *launches) isNewOrigin(o *pb.Origin) bool {

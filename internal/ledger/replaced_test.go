@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"os"
 	"strings"
 	"testing"
 )
@@ -50,6 +51,21 @@ func TestTheLeaderDoesNotMoveANodeBackToItsReplacedMachine(t *testing.T) {
 	old.awaitReason("not a member")
 	c.start(members[2])
 	c.expect("first", members...)
+}
+
+// With its successor in its place, the cluster would start from that disk, and lose nothing.
+func TestKnownBugAReplacedMachineCountsIfNoDiskRemembersItsSuccessor(t *testing.T) {
+	t.Parallel()
+	c, members, old := replaced(t)
+	members[0].write("guilty")
+	c.expect("first guilty", members...)
+	c.kill(members...)
+	members[0].wipe()
+	members[1].wipe()
+	must(os.CopyFS(members[1].Dir, os.DirFS(old.Dir))) // as it was before the replacement
+	c.start(members[0], members[1], old)
+	// If this fails, the bug is gone: delete this test, and its line in the README's known issues.
+	c.expect("first", members[0], members[1], old)
 }
 
 // The last node answers from another address than the roster has for it.

@@ -470,8 +470,10 @@ type Origin struct {
 	At *Point `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
 	// That run's folder, and the `key` in it in hexadecimal, for a service that does not know the run.
 	// Both are empty if the folder has become this run's own.
-	Folder        string `protobuf:"bytes,4,opt,name=folder,proto3" json:"folder,omitempty"`
-	Key           string `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
+	Folder string `protobuf:"bytes,4,opt,name=folder,proto3" json:"folder,omitempty"`
+	Key    string `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
+	// In that case, the origin that the former run had, if the service may never have heard of it. It has no `earlier`.
+	Earlier       *Origin `protobuf:"bytes,6,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -539,6 +541,13 @@ func (x *Origin) GetKey() string {
 		return x.Key
 	}
 	return ""
+}
+
+func (x *Origin) GetEarlier() *Origin {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
 }
 
 // Membership shows that a host takes part in a run. The run's ID is the first 12 bytes, in
@@ -1907,13 +1916,14 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\x05chips\x18\x02 \x01(\fR\x05chips\x12\x17\n" +
 	"\abegan_s\x18\x03 \x01(\x01R\x06beganS\x12+\n" +
 	"\x06origin\x18\x04 \x01(\v2\x13.replayaudit.OriginR\x06origin\x12-\n" +
-	"\aearlier\x18\x05 \x01(\v2\x13.replayaudit.LaunchR\aearlier\"\x98\x01\n" +
+	"\aearlier\x18\x05 \x01(\v2\x13.replayaudit.LaunchR\aearlier\"\xc7\x01\n" +
 	"\x06Origin\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12.\n" +
 	"\alineage\x18\x02 \x01(\v2\x14.replayaudit.LineageR\alineage\x12\"\n" +
 	"\x02at\x18\x03 \x01(\v2\x12.replayaudit.PointR\x02at\x12\x16\n" +
 	"\x06folder\x18\x04 \x01(\tR\x06folder\x12\x10\n" +
-	"\x03key\x18\x05 \x01(\tR\x03key\":\n" +
+	"\x03key\x18\x05 \x01(\tR\x03key\x12-\n" +
+	"\aearlier\x18\x06 \x01(\v2\x13.replayaudit.OriginR\aearlier\":\n" +
 	"\n" +
 	"Membership\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x14\n" +
@@ -2100,45 +2110,46 @@ var file_replayaudit_evidence_proto_depIdxs = []int32{
 	4,  // 7: replayaudit.Launch.earlier:type_name -> replayaudit.Launch
 	15, // 8: replayaudit.Origin.lineage:type_name -> replayaudit.Lineage
 	17, // 9: replayaudit.Origin.at:type_name -> replayaudit.Point
-	1,  // 10: replayaudit.Work.kind:type_name -> replayaudit.Work.Kind
-	8,  // 11: replayaudit.Claim.work:type_name -> replayaudit.Work
-	7,  // 12: replayaudit.Claim.chip:type_name -> replayaudit.Chip
-	2,  // 13: replayaudit.Claim.checks:type_name -> replayaudit.Claim.Checks
-	8,  // 14: replayaudit.CaseFile.work:type_name -> replayaudit.Work
-	9,  // 15: replayaudit.CaseFile.claims:type_name -> replayaudit.Claim
-	7,  // 16: replayaudit.CaseFile.suspects:type_name -> replayaudit.Chip
-	13, // 17: replayaudit.CaseFile.links:type_name -> replayaudit.Link
-	11, // 18: replayaudit.CaseFile.doubts:type_name -> replayaudit.Doubt
-	7,  // 19: replayaudit.Doubt.chip:type_name -> replayaudit.Chip
-	17, // 20: replayaudit.Doubt.at:type_name -> replayaudit.Point
-	17, // 21: replayaudit.Doubt.last_passed_sample:type_name -> replayaudit.Point
-	12, // 22: replayaudit.Doubt.dissent:type_name -> replayaudit.Dissent
-	17, // 23: replayaudit.Dissent.since:type_name -> replayaudit.Point
-	7,  // 24: replayaudit.Dissent.suspects:type_name -> replayaudit.Chip
-	7,  // 25: replayaudit.Dissent.verifiers:type_name -> replayaudit.Chip
-	17, // 26: replayaudit.Link.at:type_name -> replayaudit.Point
-	7,  // 27: replayaudit.Link.sender:type_name -> replayaudit.Chip
-	7,  // 28: replayaudit.Link.receiver:type_name -> replayaudit.Chip
-	17, // 29: replayaudit.Link.receiver_chosen:type_name -> replayaudit.Point
-	17, // 30: replayaudit.Link.sender_chosen:type_name -> replayaudit.Point
-	15, // 31: replayaudit.Report.lineage:type_name -> replayaudit.Lineage
-	18, // 32: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
-	7,  // 33: replayaudit.Report.named:type_name -> replayaudit.Chip
-	17, // 34: replayaudit.Report.dissent:type_name -> replayaudit.Point
-	12, // 35: replayaudit.Report.dissent_details:type_name -> replayaudit.Dissent
-	11, // 36: replayaudit.Report.failed_sample:type_name -> replayaudit.Doubt
-	0,  // 37: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
-	17, // 38: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
-	17, // 39: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
-	16, // 40: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
-	17, // 41: replayaudit.Lineage.last_passed_sample:type_name -> replayaudit.Point
-	19, // 42: replayaudit.Checkpoint.files:type_name -> replayaudit.File
-	17, // 43: replayaudit.Feedback.certified:type_name -> replayaudit.Point
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	5,  // 10: replayaudit.Origin.earlier:type_name -> replayaudit.Origin
+	1,  // 11: replayaudit.Work.kind:type_name -> replayaudit.Work.Kind
+	8,  // 12: replayaudit.Claim.work:type_name -> replayaudit.Work
+	7,  // 13: replayaudit.Claim.chip:type_name -> replayaudit.Chip
+	2,  // 14: replayaudit.Claim.checks:type_name -> replayaudit.Claim.Checks
+	8,  // 15: replayaudit.CaseFile.work:type_name -> replayaudit.Work
+	9,  // 16: replayaudit.CaseFile.claims:type_name -> replayaudit.Claim
+	7,  // 17: replayaudit.CaseFile.suspects:type_name -> replayaudit.Chip
+	13, // 18: replayaudit.CaseFile.links:type_name -> replayaudit.Link
+	11, // 19: replayaudit.CaseFile.doubts:type_name -> replayaudit.Doubt
+	7,  // 20: replayaudit.Doubt.chip:type_name -> replayaudit.Chip
+	17, // 21: replayaudit.Doubt.at:type_name -> replayaudit.Point
+	17, // 22: replayaudit.Doubt.last_passed_sample:type_name -> replayaudit.Point
+	12, // 23: replayaudit.Doubt.dissent:type_name -> replayaudit.Dissent
+	17, // 24: replayaudit.Dissent.since:type_name -> replayaudit.Point
+	7,  // 25: replayaudit.Dissent.suspects:type_name -> replayaudit.Chip
+	7,  // 26: replayaudit.Dissent.verifiers:type_name -> replayaudit.Chip
+	17, // 27: replayaudit.Link.at:type_name -> replayaudit.Point
+	7,  // 28: replayaudit.Link.sender:type_name -> replayaudit.Chip
+	7,  // 29: replayaudit.Link.receiver:type_name -> replayaudit.Chip
+	17, // 30: replayaudit.Link.receiver_chosen:type_name -> replayaudit.Point
+	17, // 31: replayaudit.Link.sender_chosen:type_name -> replayaudit.Point
+	15, // 32: replayaudit.Report.lineage:type_name -> replayaudit.Lineage
+	18, // 33: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
+	7,  // 34: replayaudit.Report.named:type_name -> replayaudit.Chip
+	17, // 35: replayaudit.Report.dissent:type_name -> replayaudit.Point
+	12, // 36: replayaudit.Report.dissent_details:type_name -> replayaudit.Dissent
+	11, // 37: replayaudit.Report.failed_sample:type_name -> replayaudit.Doubt
+	0,  // 38: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
+	17, // 39: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
+	17, // 40: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
+	16, // 41: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
+	17, // 42: replayaudit.Lineage.last_passed_sample:type_name -> replayaudit.Point
+	19, // 43: replayaudit.Checkpoint.files:type_name -> replayaudit.File
+	17, // 44: replayaudit.Feedback.certified:type_name -> replayaudit.Point
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_evidence_proto_init() }

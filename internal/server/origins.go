@@ -93,6 +93,9 @@ func (in inheritance) noted(origin *pb.Origin) judge.Mark {
 	for i := 0; i < len(queue); i++ {
 		o, other := queue[i], in.findRun(queue[i].Run)
 		known := other != nil && other.entries.end().Seq > 0
+		if o.Earlier.GetLineage() != nil && len(queue) <= maxFollowed {
+			queue = append(queue, o.Earlier)
+		}
 		if o.Folder == "" || o.Lineage.Grade == pb.Grade_clean {
 			continue
 		}

@@ -59,18 +59,20 @@ class Launch(_message.Message):
     def __init__(self, first_attempt: _Optional[int] = ..., chips: _Optional[bytes] = ..., began_s: _Optional[float] = ..., origin: _Optional[_Union[Origin, _Mapping]] = ..., earlier: _Optional[_Union[Launch, _Mapping]] = ...) -> None: ...
 
 class Origin(_message.Message):
-    __slots__ = ("run", "lineage", "at", "folder", "key")
+    __slots__ = ("run", "lineage", "at", "folder", "key", "earlier")
     RUN_FIELD_NUMBER: _ClassVar[int]
     LINEAGE_FIELD_NUMBER: _ClassVar[int]
     AT_FIELD_NUMBER: _ClassVar[int]
     FOLDER_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
+    EARLIER_FIELD_NUMBER: _ClassVar[int]
     run: str
     lineage: Lineage
     at: Point
     folder: str
     key: str
-    def __init__(self, run: _Optional[str] = ..., lineage: _Optional[_Union[Lineage, _Mapping]] = ..., at: _Optional[_Union[Point, _Mapping]] = ..., folder: _Optional[str] = ..., key: _Optional[str] = ...) -> None: ...
+    earlier: Origin
+    def __init__(self, run: _Optional[str] = ..., lineage: _Optional[_Union[Lineage, _Mapping]] = ..., at: _Optional[_Union[Point, _Mapping]] = ..., folder: _Optional[str] = ..., key: _Optional[str] = ..., earlier: _Optional[_Union[Origin, _Mapping]] = ...) -> None: ...
 
 class Membership(_message.Message):
     __slots__ = ("folder", "token")

@@ -467,6 +467,31 @@ def test_a_faulty_relay_can_supply_the_third_link_only_of_a_faulty_chip(
     assert (struck, named) == ({3, 6, 9}, [("h3w0", 9)])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bad receiver looks the same")
+def test_three_bad_senders_never_frame_a_receiver(tmp_path, service, monkeypatch):
+    """Each damages one message to rank 0. The second and third are the relays that it is given."""
+    relay_of_0, reroute, senders = {}, Butterfly.reroute, {}
+
+    def watch(group, relays):
+        relay_of_0[group.rank] = relays.incoming.get(0)
+        reroute(group, relays)
+
+    def strike(group, outgoing, _):
+        rank, step = group.rank, group._step
+        due = rank == 3 if step == 3 else step in (6, 9) and rank == relay_of_0.get(rank)
+        if not (due and 0 in outgoing) or step in senders:
+            return (), ()
+        senders[step] = f"h{rank}w0"
+        return [0], ()
+
+    monkeypatch.setattr(Butterfly, "reroute", watch)
+    damage_in_transit(monkeypatch, strike)
+    _, named = judged(tmp_path, service, hosts=8, workers_per_host=1, on_named="repair")
+    if len(set(senders.values())) != 3:
+        pytest.fail("the faults did not fire")
+    assert {chip for chip, _ in named} <= set(senders.values())
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither has three healthy peers")
 def test_two_bad_senders_among_four_hosts_are_named(tmp_path, service):
     first = fault("sent", ["h0w0"], steps=[1, 3, 5, 7, 9, 11], id="a")

@@ -2,6 +2,7 @@
 
 import ctypes
 import itertools
+import json
 import os
 import shutil
 import socket
@@ -161,6 +162,15 @@ def test_a_restart_from_earlier_training_counts_before_its_first_checkpoint(tmp_
     assert offered_after(None) == str(wanted)
     assert offered_after("from-scratch") != str(wanted)
     assert offered_after(wanted) == str(wanted)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it does not read the folder's note")
+def test_and_status_gives_the_same_checkpoint(tmp_path, service):
+    job, wanted = {"steps": 4, "workers_per_host": 1}, tmp_path / "r" / "attempt-1-step-4"
+    for resume in None, "from-scratch", wanted:
+        service.catch_up(Run(tmp_path, resume=resume, **job).spools)
+    [run] = json.loads(service.command("status", tmp_path / "r", "--json").stdout)["runs"]
+    assert run["resume"]["path"] == str(wanted)
 
 
 def test_but_tells_the_service_which_one_it_began_from(tmp_path):

@@ -312,6 +312,18 @@ def test_or_if_the_evidence_of_the_heirs_first_start_was_lost(tmp_path, start, o
     assert not offer("heir")["available"]
 
 
+def test_and_the_heir_was_then_moved(tmp_path, start, offer):
+    start("first", hosts="one", steps=2)
+    (heir := tmp_path / "heir").mkdir()
+    lost = {"embedded": False, "spool": tmp_path / "lost", "resume": offer("first")["path"]}
+    assert train(heir, hosts="a", steps=4, **lost) == ("", [3, 4])
+    last = next(heir.rename(tmp_path / "moved").glob("run/attempt-*-step-4"))
+    assert start("moved", hosts="b", resume=last) == ("", [5, 6])
+    assert offer("moved")["available"]
+    assert start("first", fault(3, "one1"), hosts="one")[0]
+    assert not offer("moved")["available"]
+
+
 def test_even_if_each_has_a_service_of_its_own(tmp_path):
     (first := tmp_path / "first").mkdir()
     train(first, hosts="one", steps=4)

@@ -77,10 +77,16 @@ def _look_up(notes: Path, own: RunFolder, service: str) -> tuple[str, Launch]:
     mark = mark or noted_doubt(folder, lineage, listed)
     if not is_own and folder.key() == own.key():  # The other may be a backup, with fewer notes.
         mark = mark or noted_doubt(own, lineage, listed)
-    chips = folder.chip_ids(attempt for attempt, _ in _unproved(lineage, listed))
+    unproved = [attempt for attempt, _ in _unproved(lineage, listed)]
     origin = Origin(run=run or folder.full_name(), lineage=lineage)
     if place := folder.original(lineage.attempt) or (None if is_own else folder.path):
         origin.folder, origin.key = str(place), folder.key().hex()
+    elif all(each.get("attempt") != lineage.attempt for each in listed):
+        # The run was moved, and the evidence that told of its own origin may be lost.
+        before = folder.origin_of(lineage)
+        if before.lineage.grade == Grade.clean or before.at.attempt in unproved:
+            origin.earlier.CopyFrom(before.earlier if before.HasField("earlier") else before)
+    chips = folder.chip_ids(unproved)
     earlier = folder.start_on_one_host(lineage) if chips else None
     return mark, Launch(chips=chips, origin=origin if origin.run else None, earlier=earlier)
 
