@@ -99,3 +99,26 @@ func TestAJobEndsWithItsCommandEvenIfItIsOnlyStarting(t *testing.T) {
 		}
 	}
 }
+
+func TestADissentReachesARunOfAnotherServiceThoughItsOwnHasHeardOfIt(t *testing.T) {
+	t.Parallel()
+	first, other := startCluster(t, 1), startCluster(t, 1)
+	target, folder := first.screenBetweenSamples()[20], first.job("run").Membership.Folder
+	if other.isStillOffered(first.job("run"), pb.Grade_screened, func() {
+		fixture.Must(t, os.MkdirAll(filepath.Join(folder, "service", "spools"), 0o700))
+		expect(t, "resume heir"+other.service, 0)
+		script := `printf 1-14-1-at-1-15 > "$0"/attempt-1-step-20-verified/dissent; until [ -e "$0"/attempt-1-step-20-verified/go ]; do sleep 0.1; done; exit 1`
+		verify := command("verify", "run", first.service[1:], "--checkpoint="+target, "--", "sh", "-c", script, folder)
+		fixture.Must(t, verify.Start())
+		proof := filepath.Join(folder, "attempt-1-step-20-verified")
+		fixture.Eventually(t, "the job dissents", func() bool { _, err := os.Stat(filepath.Join(proof, "dissent")); return err == nil })
+		dissent := fixture.Reports("run", 15, pb.Grade_screened, nil)[0]
+		dissent.GetReport().Dissent = &pb.Point{Attempt: 1, Step: 15}
+		first.write(dissent)
+		first.drain()
+		fixture.Must(t, os.WriteFile(filepath.Join(proof, "go"), nil, 0o600))
+		_ = verify.Wait()
+	}) {
+		t.Error("the heir of a refuted checkpoint is offered")
+	}
+}

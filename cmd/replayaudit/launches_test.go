@@ -256,6 +256,11 @@ func TestAnOriginOfAnotherServiceIsFollowedByItsFolderOrElseInDoubt(t *testing.T
 	expect(t, "resume heir"+c.service, exitFinding, "no longer trusts")
 	write("attempt-1-step-20-verified-2/proved")
 	expect(t, "resume heir"+c.service, 0)
+	write("refuted/1-10")
+	expect(t, "resume heir"+c.service, 0)
+	write("refuted/1-20")
+	expect(t, "resume heir"+c.service, exitFinding, "no longer trusts")
+	fixture.Must(t, os.RemoveAll(filepath.Join(folder, "refuted")))
 	fixture.Must(t, os.RemoveAll(filepath.Join(folder, "service")))
 	expect(t, "resume heir"+c.service, 0)
 }

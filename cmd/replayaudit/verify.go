@@ -319,7 +319,7 @@ func (v verifier) prove(ctx context.Context, path string) (*api.CheckpointStatus
 	return nil, exitError{exitFinding, fmt.Errorf("the job ended, but the copy of %s %s", target.Path, problem)}
 }
 
-// withdraw keeps a job's dissent in the run's folder until the service has heard of it.
+// withdraw has restarts heed the note of a job's dissent until the service has heard of it.
 func (v verifier) withdraw(ctx context.Context, folder *proof.Folder, target *api.CheckpointStatus) error {
 	note, err := folder.Withdraw()
 	if note == "" {
@@ -333,7 +333,7 @@ func (v verifier) withdraw(ctx context.Context, folder *proof.Folder, target *ap
 	}
 	for deadline := time.Now().Add(min(v.wait, dissentWait)); time.Now().Before(deadline) && ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
 		if all, _ := listCheckpoints(ctx, v.q, v.run, mostListed); slices.ContainsFunc(all.GetCheckpoints(), heard) {
-			_ = os.Remove(note) // If it stays, the next proof removes it.
+			folder.Heard(note)
 			return nil
 		}
 	}

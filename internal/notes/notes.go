@@ -31,7 +31,7 @@ type Doubt struct {
 	Dissent bool
 }
 
-// Doubts returns the notes of a kind, "doubtful" or "withdrawn". With an error there may be more.
+// Doubts returns the notes of a kind: "doubtful", "withdrawn" or "dissents". With an error there may be more.
 func Doubts(folder, kind string) (doubts []Doubt, err error) {
 	var dissents []string
 	if kind == "withdrawn" { // First, as they move from there to the others.
@@ -96,8 +96,11 @@ type Folder struct {
 	// OwnService says that the run has had only its own. No other run's naming reaches that, so the notes have all its doubts.
 	OwnService bool
 	Doubts     []Doubt
-	proofs     []proof
-	origins    []*pb.Origin
+	// The run's ledger has these too: dissents, and the checkpoints whose contents a verifier differs from.
+	heard   []Doubt
+	refuted []string
+	proofs  []proof
+	origins []*pb.Origin
 }
 
 type proof struct {
@@ -113,12 +116,14 @@ func Read(folder, key string) *Folder {
 	}
 	doubtful, err1 := Doubts(folder, "doubtful")
 	withdrawn, err2 := Doubts(folder, "withdrawn")
-	origins, err3 := originsIn(folder)
-	if errors.Join(err1, err2, err3) != nil {
+	heard, err3 := Doubts(folder, "dissents") // After those, as they move from there to here.
+	refuted, err4 := list(folder, "refuted")
+	origins, err5 := originsIn(folder)
+	if errors.Join(err1, err2, err3, err4, err5) != nil {
 		return nil
 	}
 	own := exists(folder, "service", "spools") && !exists(folder, "launches", "shared-service")
-	return &Folder{own, append(doubtful, withdrawn...), proofsIn(folder), origins}
+	return &Folder{own, append(doubtful, withdrawn...), heard, refuted, proofsIn(folder), origins}
 }
 
 func proofsIn(folder string) (proofs []proof) {
@@ -152,9 +157,10 @@ func originsIn(folder string) (origins []*pb.Origin, err error) {
 // Against tells whether a state has unproved steps, whether a note is about those, and which other runs'
 // checkpoints led to them.
 func (f *Folder) Against(l *pb.Lineage) (unproved, doubted bool, origins []*pb.Origin) {
-	steps := f.unproved(l)
+	steps, doubts := f.unproved(l), slices.Concat(f.Doubts, f.heard)
+	doubted = f.isRefuted(l)
 	for _, last := range steps {
-		doubted = doubted || slices.ContainsFunc(f.Doubts, func(d Doubt) bool { return d.reaches(last) })
+		doubted = doubted || slices.ContainsFunc(doubts, func(d Doubt) bool { return d.reaches(last) })
 	}
 	for _, o := range f.origins {
 		if slices.ContainsFunc(steps, func(last stretch) bool { return last.holds(o.At) }) {
@@ -162,6 +168,20 @@ func (f *Folder) Against(l *pb.Lineage) (unproved, doubted bool, origins []*pb.O
 		}
 	}
 	return len(steps) > 0, doubted, origins
+}
+
+// isRefuted reports whether a verifier differs from what a checkpoint holds, or one that its job has loaded since
+// its last proof. A later checkpoint's proof does not answer that.
+func (f *Folder) isRefuted(l *pb.Lineage) bool {
+	for _, at := range slices.Backward(append(slices.Clone(l.Ancestors), &pb.Point{Attempt: l.Attempt, Step: l.Step})) {
+		if slices.Contains(f.refuted, fmt.Sprintf("%d-%d", at.Attempt, at.Step)) {
+			return true
+		}
+		if slices.ContainsFunc(f.proofs, func(p proof) bool { return p.attempt == at.Attempt }) {
+			break
+		}
+	}
+	return false
 }
 
 // stretch is the steps of some attempts, up to a last one.

@@ -36,6 +36,9 @@ const (
 // notes is the folder, in the run's, that internal/client reads withdrawals from.
 const notes = "withdrawn"
 
+// heard has the notes that the run's service has heard of. Another run's service may still need them.
+const heard = "dissents"
+
 var (
 	pattern     = regexp.MustCompile(`^attempt-(\d+)-step-(\d+)-verified(?:-(\d+))?$`)
 	notePattern = regexp.MustCompile(`^\d+-\d+-\d+-at-\d+-\d+$`)
@@ -177,6 +180,12 @@ func (r Run) withdraw(n name) (string, error) {
 	return note, cmp.Or(os.MkdirAll(filepath.Dir(note), 0o777), os.WriteFile(note, nil, 0o666))
 }
 
+// Heard leaves a note only to the services of the runs that began from this one. If that fails, it stays for all.
+func (f *Folder) Heard(note string) {
+	kept := filepath.Join(f.run.Folder, heard, filepath.Base(note))
+	_ = cmp.Or(os.MkdirAll(filepath.Dir(kept), 0o777), os.Rename(note, kept))
+}
+
 // GiveBack removes the notes of the dissents that this proof has answered.
 func (f *Folder) GiveBack() {
 	all := map[string]string{}
@@ -184,9 +193,11 @@ func (f *Folder) GiveBack() {
 		text, _ := os.ReadFile(f.run.path(n, dissent))
 		all[f.run.path(n, dissent)] = string(text)
 	}
-	entries, _ := os.ReadDir(filepath.Join(f.run.Folder, notes))
-	for _, entry := range entries {
-		all[filepath.Join(f.run.Folder, notes, entry.Name())] = entry.Name()
+	for _, kind := range []string{notes, heard} {
+		entries, _ := os.ReadDir(filepath.Join(f.run.Folder, kind))
+		for _, entry := range entries {
+			all[filepath.Join(f.run.Folder, kind, entry.Name())] = entry.Name()
+		}
 	}
 	for file, note := range all {
 		var last, attempt, step int

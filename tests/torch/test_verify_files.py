@@ -11,6 +11,8 @@ import pytest
 import torch
 from torch import nn
 
+from replayaudit.evidence_pb2 import Lineage
+from replayaudit.record.folder import RunFolder
 from replayaudit.torch import Audit, SetupError, StoppedError, Variables
 from replayaudit.torch.checkpoint.objects import whole_fingerprint
 from tests.support.faulty_chip import join
@@ -135,6 +137,16 @@ def test_a_proof_withdraws_a_checkpoint_on_its_way_that_differs(tmp_path, servic
     listed = json.loads(service.command("checkpoints", tmp_path.name, "--json").stdout)
     assert [each["step"] for each in listed["checkpoints"] if each.get("withdrawn")] == [2]
     assert "doubtful" not in listed
+
+
+def test_the_folder_says_so_to_other_runs_services_until_its_own_proof(tmp_path):
+    on_ranks(3, script, tmp_path, "once", {})
+    order = {"REPLAYAUDIT_VERIFY": str(tmp_path / "run/attempt-1-step-4")}
+    assert on_ranks(3, script, tmp_path, "w", order)[0] == "proved"
+    [note] = tmp_path.glob("run/refuted/*")
+    assert note.name == "1-2"
+    RunFolder(tmp_path / "run").forget_dissents(Lineage(attempt=1, step=2))
+    assert not note.exists()
 
 
 def test_a_hand_started_verifiers_dissent_withdraws_at_once(tmp_path, service, run):

@@ -12,6 +12,8 @@ ended               why the job ended, if some ranks may not have heard
 failed-saves/       the path of each framework's checkpoint that is incomplete or wrong
 withdrawn/          one empty file for each stretch of steps that a sample or a proof put in doubt
 doubtful/           likewise for the steps of each chip that is convicted or the lone suspect
+dissents/           notes from withdrawn/ that the service has heard of, kept for other runs'
+refuted/            for those too, the checkpoints whose contents a verifier differs from
 suspects            the hosts that were a case's lone suspect
 open-claims/        disputed claims whose cases are not yet decided
 evidence/           the calls that chips were convicted for
@@ -398,14 +400,19 @@ class RunFolder:
             for note in self.path.glob(f"withdrawn/*-{sample.attempt}-open-{sample.step}"):
                 note.unlink()
 
+    def note_refuted(self, at: Point) -> None:
+        """Only this checkpoint's own proof deletes the note. internal/notes reads it."""
+        self._withdraw(f"{at.attempt}-{at.step}", "refuted")
+
     def forget_dissents(self, proved: Lineage) -> None:
         """Deletes the notes of dissents about the steps that led to a proved checkpoint."""
         reached = {each.attempt: each.step for each in proved.ancestors}
         reached[proved.attempt] = proved.step
-        for note, name in self._notes("withdrawn").items():
+        for note, name in (self._notes("withdrawn") | self._notes("dissents")).items():
             at = re.search(r"-at-(\d+)-(\d+)$", name)
             if at and int(at[2]) <= reached.get(int(at[1]), 0):
                 note.unlink(missing_ok=True)
+        (self.path / "refuted" / f"{proved.attempt}-{proved.step}").unlink(missing_ok=True)
 
     def vetted(self, attempt: int) -> int:
         """The last attempt before the folder became the run that had `attempt`, or 0.
@@ -643,9 +650,9 @@ class RunFolder:
     def _former_end(self, attempt: int) -> int:
         return min((each for each in self._former_ends() if each >= attempt), default=0)
 
-    def _withdraw(self, name: str) -> None:
+    def _withdraw(self, name: str, kind: str = "withdrawn") -> None:
         try:
-            (folder := self.path / "withdrawn").mkdir(exist_ok=True)
+            (folder := self.path / kind).mkdir(exist_ok=True)
             write_file(folder / name, b"")
         except OSError as error:
             log.warning("only the service will know which checkpoints are withdrawn: %s", error)

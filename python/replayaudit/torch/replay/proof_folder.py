@@ -68,6 +68,12 @@ class ProofFolder:
             with contextlib.suppress(OSError):
                 write_file(self.path / DISSENT, name.encode())
 
+    def note_refuted(self, at: Point) -> None:
+        """Notes that a checkpoint's contents differ, for the runs that began from it."""
+        if self._world.rank == 0:
+            with private_files.real_files():
+                self._world.folder.note_refuted(at)
+
     def abandon(self) -> None:
         """Deletes it after a failure, unless the command that made it will."""
         if self._world.rank == 0 and not self._written:

@@ -77,6 +77,7 @@ class Proof:
         first, last = (Point(attempt=self.at(each)[1].attempt, step=each) for each in (since, step))
         if of_checkpoint:  # A restart may have saved it before any step of its own.
             details.of_checkpoint, last.attempt = True, self.lineage.attempt
+            self.folder.note_refuted(last)
         details.since.CopyFrom(first)
         self.folder.note_dissent(first, last, self.lineage.attempt)
         reporting.report_dissent(replace(world, lineage=self.lineage), last, details)
@@ -109,6 +110,7 @@ class Proof:
             steps = self.first_step + 1, self.lineage.step
             self.dissent(world, reason, *steps, bool(differs), result, of_checkpoint=True)
         for each in self.refuted:
+            self.folder.note_refuted(each)
             details = Dissent(of_checkpoint=True)
             reporting.report_dissent(replace(world, lineage=self.lineage), each, details)
 
