@@ -331,6 +331,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`verify` called a checkpoint the newest on a stale answer](bug-verify-takes-a-stale-answer.md)
 - [`verify` failed if the output path had two dots](bug-verify-fails-if-the-output-path-has-two-dots.md)
 - [`verify` named a healthy chip after a file was edited](bug-verify-names-a-healthy-chip.md)
+- [`verify` proved the training that had been given up](bug-verify-proves-abandoned-training.md)
 
 ## Replaced
 

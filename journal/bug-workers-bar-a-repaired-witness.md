@@ -11,3 +11,6 @@
 **Test.** `test_a_repaired_chip_is_a_witness_again` in `tests/exact/test_named_chips.py`.
 
 **Cost.** None.
+
+**Since.** Another tester showed that an old repair also answered for a later conviction that the service had not heard of yet. Each repair now counts once (`test_an_old_repair_does_not_answer_for_a_new_conviction` in `tests/exact/test_restarts.py`).
+So a chip that a run convicts with no verdict to follow stays barred as that run's witness.

@@ -140,3 +140,14 @@ func (c *cluster) certifyAt(attempt, step uint32, grade pb.Grade, ancestors ...*
 	c.drain()
 	return saved.Path
 }
+
+func TestVerifyProvesTheTrainingThatTheJobHasGoneBackTo(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	wanted := c.save(8, pb.Grade_screened, func(*pb.Report) {})
+	c.save(4, pb.Grade_clean, func(r *pb.Report) { r.Lineage.Attempt = 2 })
+	expect(t, "verify run"+c.service+" -- false", 0, "clean already")
+	c.leave("launches")
+	fixture.Must(t, os.WriteFile(filepath.Join(c.job("run").Membership.Folder, "launches", "newest"), []byte("3 1"), 0o666))
+	expect(t, "verify run"+c.service+" -- false", exitFinding, wanted+" was not proved")
+}

@@ -19,6 +19,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/notes"
 	"github.com/replayaudit/replayaudit/internal/pb"
 	"github.com/replayaudit/replayaudit/internal/proof"
 	"github.com/replayaudit/replayaudit/internal/view"
@@ -237,7 +238,9 @@ func (v *verifier) newest(ctx context.Context) (_ *api.CheckpointStatus, err err
 			return nil, err
 		}
 	}
-	offer, err := ask(ctx, v.q, apiconnect.AuditClient.NewestClean, &api.NewestCleanRequest{Run: v.run, Accept: pb.Grade_sampled, AcceptDoubtful: true})
+	request := &api.NewestCleanRequest{Run: v.run, Accept: pb.Grade_sampled, AcceptDoubtful: true}
+	request.NotedAttempt, request.NotedTraining = notes.NewestLaunch(cmp.Or(v.q.folder, v.folder(ctx)))
+	offer, err := ask(ctx, v.q, apiconnect.AuditClient.NewestClean, request)
 	if err != nil {
 		return nil, err
 	}

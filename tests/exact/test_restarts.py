@@ -322,3 +322,13 @@ def test_new_hosts_without_the_service_reuse_no_attempt_of_a_rolled_back_folder(
 def test_hosts_that_return_to_a_rolled_back_folder_reuse_no_attempt(tmp_path):
     _, lost, again = attempts_around_a_rollback(tmp_path, "old", "new", "old")
     assert again > lost
+
+
+def test_an_old_repair_does_not_answer_for_a_new_conviction(tmp_path):
+    folder = RunFolder(tmp_path)
+    folder.note_convicted(["chip"])
+    folder.note_repaired({"first verdict": "chip"})
+    assert folder.repaired() == {"chip"}
+    folder.note_convicted(["chip"])
+    folder.note_repaired({"first verdict": "chip"})  # The service has not heard of it yet.
+    assert (folder.convicted(), folder.repaired()) == ({"chip"}, set())

@@ -366,6 +366,7 @@ class RunFolder:
         """Takes the serial of each repaired chip, by verdict. What came before no longer counts."""
         known = self._repairs()
         if new := {serial for verdict, serial in verdicts.items() if verdict not in known}:
+            self._set_convicted(self.convicted() - new)
             links = self.accused_links()
             rest = [x for x in links if new.isdisjoint((x.sender.serial, x.receiver.serial))]
             try:
@@ -374,7 +375,6 @@ class RunFolder:
                 _write_checked(self.path / "repairs", json.dumps({**known, **verdicts}).encode())
             except OSError as error:
                 log.warning("cannot note which chips are repaired: %s", error)
-        self._set_convicted(self.convicted().difference(verdicts.values()))
 
     def repaired(self) -> set[str]:
         """The serials of the chips that were repaired, and that the run has not convicted since."""
