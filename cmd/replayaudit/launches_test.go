@@ -333,6 +333,7 @@ func TestAnEarlierLaunchAnswersForItsOwnChipsAndTime(t *testing.T) {
 	expect(t, "resume has-it-now"+c.service, 0)
 }
 
+// The judge takes the first tainted step that it hears of as the bad one.
 func TestATaintWithoutAFirstBadStepShowsInTheMetricsAndTheStatus(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)

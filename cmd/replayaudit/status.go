@@ -29,7 +29,7 @@ func init() {
 Exit codes:
   0  nothing needs attention
   1  a node is down, not ready or nearly full; or a run is silent; has or trains on a named chip that is not
-     repaired; has an unresolved case, a taint, a disputed certificate or a full spool; or its newest
+     repaired; has an unresolved case, a bad step, a disputed certificate or a full spool; or its newest
      checkpoint is lost or withdrawn`,
 		Example: "  replayaudit status --service n0:7300,n1:7300,n2:7300",
 		Args:    cobra.MaximumNArgs(1),
@@ -131,7 +131,6 @@ func troubles(r *api.RunStatus, run string) (lines []string) {
 	say(r.NotDeterministic, "the job is not deterministic: replays disagree with each other, so nobody can be named")
 	say(r.Unrepaired > 0, "%s named; see 'replayaudit verdicts %s'", count(int(r.Unrepaired), "chip"), run)
 	say(r.FirstBad != nil, "training is tainted from %s", describeStep(r.FirstBad))
-	say(r.FirstBad == nil && r.Grade == pb.Grade_tainted, "training is tainted: the workers cannot vouch for every step that led here; their log says why")
 	for _, c := range r.Unresolved[:min(len(r.Unresolved), casesShown)] {
 		suspects := ""
 		for _, chip := range c.Suspects[:min(len(c.Suspects), 16)] {

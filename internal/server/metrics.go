@@ -65,7 +65,7 @@ func (s metrics) Collect(out chan<- prometheus.Metric) {
 		run.set("run_lost_records", "Evidence that did not fit in its host's spool, or that an agent set aside.", float64(r.Dropped+r.SetAside))
 		run.set("run_disputed_checkpoints", "Checkpoints that are no longer offered, because evidence against them came after their certificates.", float64(r.Disputes))
 		run.flag("run_silent", "Too few hosts are heard from to certify anything, and the job has not said that it ended.", r.Activity.GetState() == pb.Activity_silent)
-		run.flag("run_tainted", "The job has applied a step that was wrong or unresolved, or that its workers cannot vouch for.", r.Grade == pb.Grade_tainted)
+		run.flag("run_tainted", "The job has applied a step that was wrong or unresolved.", r.FirstBad != nil)
 		run.flag("run_halted", "The run is certified no more, or is not deterministic.", r.Halted != "" || r.NotDeterministic)
 		if c := r.Resume; c != nil {
 			resume := gauges{out, prometheus.Labels{"run": r.Run, "grade": c.Grade.String()}}

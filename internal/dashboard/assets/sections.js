@@ -37,7 +37,6 @@ const warnings = (run) => [
   run.halted && `Certified no more: ${run.halted}`,
   run.not_deterministic && "The job is not deterministic: replays disagree with each other, so nobody can be named.",
   run.first_bad && `Training is tainted from ${at(run.first_bad)}. Stop it, and resume.`,
-  !run.first_bad && run.grade === "tainted" && "Training is tainted: the workers cannot vouch for every step that led here.",
   run.unresolved.length > 0 && `${count(run.unresolved.length, "case")} unresolved; the newest: ${run.unresolved[0].reason}`,
   run.dropped + run.set_aside > 0 && `${count(run.dropped + run.set_aside, "record")} of evidence did not fit in a spool, or had to be set aside.`,
 ].filter(Boolean);
