@@ -188,6 +188,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A run could begin from a rotten checkpoint, and certify it](bug-a-rotten-origin-is-certified.md)
 - [A run that began from a tainted checkpoint's weights was recommended](bug-initial-load-drops-taint.md)
 - [A run that has saved nothing trains over unaudited checkpoints](bug-begun-run-trains-over-unaudited-checkpoints.md)
+- [A run that was moved lost an origin that the service had never heard of](bug-a-moved-run-loses-an-unheard-origin.md)
 - [A run that was refused after one move was accepted after two](bug-a-second-move-loses-the-mark.md)
 - [A run's former own service hid what its shared one knew](bug-a-former-own-service-hides-a-doubt.md)
 - [A sample added its gradient to a sharded second network](bug-sample-adds-to-a-sharded-second-network.md)
@@ -224,6 +225,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A verifier that was started by hand left no note of its dissent](bug-hand-started-verifier-leaves-no-note.md)
 - [A verifier trained if its script passed an empty `verify`](bug-script-takes-a-verifiers-order-away.md)
 - [A verifier without the launcher trained over the run](bug-verify-without-the-launcher-trains-over-the-run.md)
+- [A verifier's dissent did not reach a run with another service](bug-a-dissent-does-not-reach-another-service.md)
 - [A verifier's job outlived its command](bug-a-verifiers-job-outlives-its-command.md)
 - [A verifier's script could write in the audit's folder](bug-verifier-writes-in-the-audits-folder.md)
 - [A wrong fingerprint stopped or tainted a sound job](bug-wrong-fingerprint-stops-or-taints-a-sound-job.md)

@@ -6,7 +6,7 @@
 
 **Cause.** A restart's checkpoint is proved first. Its copy had led to three newer ones, those of the branch that was given up, and so was deleted at once.
 
-**Fix.** The copy at which a proof of the newest checkpoint would begin is never deleted.
+**Fix.** The copy at which a proof of the newest checkpoint would begin is never deleted. Another tester showed that a lost checkpoint must not count as the newest.
 
 **Test.** `TestPruningSparesTheCopyThatTheNextProofBeginsAt` in `internal/proof`.
 

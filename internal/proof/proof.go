@@ -256,7 +256,8 @@ func (r Run) Prune(keep int) (err error) {
 // nextStart returns the copy at which a proof of the run's newest checkpoint begins. After a rollback that may be
 // an old one.
 func (r Run) nextStart() name {
-	if i := slices.IndexFunc(r.Checkpoints, func(c *api.CheckpointStatus) bool { return c.Grade >= pb.Grade_sampled }); i >= 0 {
+	provable := func(c *api.CheckpointStatus) bool { return c.Available || c.Doubt != "" }
+	if i := slices.IndexFunc(r.Checkpoints, provable); i >= 0 {
 		for _, c := range r.Usable() {
 			if r.ledTo(nameOf(c), r.Checkpoints[i]) {
 				return nameOf(c)

@@ -104,8 +104,9 @@ func TestPruningSparesTheCopyThatTheNextProofBeginsAt(t *testing.T) {
 	prove(t, r, 2)
 	prove(t, r, 4)
 	prove(t, r, 8)
-	rolledBack := &api.CheckpointStatus{Attempt: 2, Step: 9, Grade: pb.Grade_screened, ResumedFrom: &pb.Point{Attempt: 1, Step: 4}}
-	r.Checkpoints = slices.Insert(r.Checkpoints, 0, rolledBack)
+	rolledBack := &api.CheckpointStatus{Attempt: 2, Step: 9, Grade: pb.Grade_screened, Available: true, ResumedFrom: &pb.Point{Attempt: 1, Step: 4}}
+	lost := &api.CheckpointStatus{Attempt: 3, Step: 1, Grade: pb.Grade_screened}
+	r.Checkpoints = slices.Insert(r.Checkpoints, 0, lost, rolledBack)
 	fixture.Must(t, r.Prune(1))
 	expectFolders(t, r, name{1, 4, 1}, name{1, 8, 1})
 }
