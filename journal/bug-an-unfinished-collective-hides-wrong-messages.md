@@ -15,10 +15,13 @@ What a gradient's tally left out is tallied once more with the update, which has
 
 An independent tester found that this late tally stopped a healthy ring which always keeps a receive posted: it set the gradient's send against a later message.
 So a single message counts there only if the update has none with its sender, receiver and tag, and it can fail only once those have passed in an earlier step. Otherwise it is unchecked, and certificates say so. `test_nor_does_one_that_is_begun_for_a_send_later_in_its_step` shows it.
+Nor does it count if the gradient [waited for something older](bug-a-ring-with-a-receive-posted-is-stopped-or-hangs.md).
 
 **Open.** A message that the job waits for only in a later step, or never, is not checked. By then its step is committed and may be saved, and to wait sooner can hang the job. A result that the job has written in is gone.
 Single messages with one sender, receiver and tag are left out together. They cannot be numbered, since a receive may be begun a step ahead, and a wrong match would stop a healthy job. An unfinished sum takes its group's bound with it, but not the twins.
 To refuse such jobs would stop healthy ones that overlap a transfer with the next step. What is left to try is to check such a message at later tallies too, and withdraw the checkpoints since its step. That needs a new kind of case in the judge.
+
+A late receive is unchecked on its first use, too. A mismatch there may come from a receive for a later send. That the gradient waited for nothing older does not rule this out, since the job may wait outside the step. `test_a_late_receive_is_checked_on_its_first_use` is a strict expected failure.
 
 **Test.** In `tests/torch/test_differences.py`: `test_a_collective_that_outlasts_the_gradient_hides_no_error`, `test_nor_does_one_in_a_group_without_sums_of_real_numbers`, `test_an_unfinished_message_hides_no_other`, `test_it_is_itself_checked_with_the_update_that_waits_for_it` and `test_a_certificate_tells_of_a_message_that_any_step_left_unchecked`.
 `test_nor_is_one_that_is_awaited_only_in_the_next_step` is a strict expected failure.

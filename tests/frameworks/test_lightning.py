@@ -95,25 +95,33 @@ def test_a_step_that_a_rerun_would_get_wrong_is_not_repaired(tmp_path, service, 
     assert job.named == [("h1/cpu1", 5)]
 
 
+#: It counts its calls, and asks the trainer for another callback.
 MASKED = """
 class Mask(lightning.Callback):
+    calls = 0
+
     def on_after_backward(self, trainer, module):
+        self.calls += 1
+        assert trainer.checkpoint_callback and self.calls < 2 + trainer.fit_loop.total_batch_idx
         module.llama.lm_head.weight.grad[:64].zero_()
 
 
 lightning.seed_everything(0)"""
 
 
-def test_a_repair_and_a_restart_have_what_a_callback_does_to_the_gradient(tmp_path, service):
+def test_no_step_is_applied_without_what_a_callback_does_to_the_gradient(tmp_path, service):
+    """Reruns leave the callback out. So a fault stops the job, whose restart has the same bits."""
     edits = {
         "\nlightning.seed_everything(0)": MASKED,
         "max_epochs=4": "callbacks=[Mask()],\nmax_epochs=2",
     }
     job, plain = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits)), tmp_path / "plain"
     expected = outcome(plain, job.train(plain, audited=False))[0]
-    job.train(output := tmp_path / "out", faults=[fault(5)])
-    how = {"REPLAYAUDIT_HOST": "new{rank}", "REPLAYAUDIT_ON_ERROR": "repair", **DOUBTFUL}
-    endings = job.train(output, faults=[fault(6)], **how)
+    for ending in job.train(tmp_path / "out", faults=[fault(5)], REPLAYAUDIT_ON_ERROR="repair"):
+        assert ending.error.startswith("StoppedError")
+    assert job.named == [("h1/cpu1", 5)]
+    how = {"REPLAYAUDIT_HOST": "new{rank}", "REPLAYAUDIT_REPLAY_SHARE": "1", **DOUBTFUL}
+    endings = job.train(output := tmp_path / "out", **how)
     assert outcome(output, endings, version=1)[0] == expected
 
 

@@ -573,14 +573,14 @@ def test_such_a_job_is_told_what_is_not_checked(tmp_path):
     assert not run(tmp_path, with_a_count, "one in another group", "").error
 
 
-def with_an_unfinished_message(me, kind, spoilt=None):
+def with_an_unfinished_message(me, kind, spoilt=None, step=3):
     """The gradient ends before a message of 7 numbers has been awaited, and after one of 5 has.
 
-    In step 3, rank 1 damages the one that has `spoilt` numbers.
+    In that `step`, rank 1 damages the one that has `spoilt` numbers.
     """
 
     def spoil(tensors, *_):
-        if me.rank == 1 and tensors[0].shape == (spoilt,) and once_in(3):
+        if me.rank == 1 and tensors[0].shape == (spoilt,) and once_in(step):
             flip(tensors[0])
 
     def begin(late):
@@ -630,6 +630,16 @@ def test_it_is_itself_checked_with_the_update_that_waits_for_it(tmp_path, kind):
 def test_and_stops_no_healthy_job(tmp_path, kind):
     got = run(tmp_path, with_an_unfinished_message, kind, replay_share=1)
     assert (got.error, got.recommended, got.listed_suspects) == ("", 4, set())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be for a later send")
+def test_a_late_receive_is_checked_on_its_first_use(tmp_path):
+    assert run(tmp_path, with_an_unfinished_message, "receive", 7, 1).error
+
+
+def test_a_job_that_waits_for_its_receive_in_the_update_has_samples(tmp_path):
+    answer = run(tmp_path, with_an_unfinished_message, "receive", replay_share=1).ask("resume")
+    assert "cannot be run for a sample" not in " ".join(answer["screening"]["unseen"])
 
 
 def awaited_in_the_next_step(me):
@@ -722,6 +732,35 @@ def ring_with_a_receive_posted(me, place):
 def test_nor_does_one_that_is_begun_for_a_send_later_in_its_step(tmp_path, place):
     got = run(tmp_path, ring_with_a_receive_posted, place)
     assert (got.error, len(got.states), got.listed_suspects) == ("", 4, set())
+
+
+def ring_that_passes_a_flag(me):
+    """It keeps a receive posted. Its two messages of a step are the same until step 4."""
+
+    def pass_on(value):
+        dist.send(torch.full((1,), float(value)), (me.rank + 1) % 3)
+        posted.pop().wait()
+        posted.append(dist.irecv(torch.empty(1), (me.rank - 1) % 3))
+
+    def gradient(rows):
+        model(rows).square().mean().backward()
+        pass_on(0)
+
+    model, posted = DDP(mlp()), [dist.irecv(torch.empty(1), (me.rank - 1) % 3)]
+    optimizer = torch.optim.SGD(model.parameters(), 0.5)
+    for rows in me.steps(model, optimizer, 5):
+        me.gradient(gradient, rows)
+        optimizer.step()
+        optimizer.zero_grad()
+        pass_on(NOW["step"] == 4)
+    dist.send(torch.ones(1), (me.rank + 1) % 3)
+    posted.pop().wait()
+
+
+@pytest.mark.parametrize("reruns", [False, True])
+def test_a_ring_that_keeps_a_receive_posted_is_neither_stopped_nor_run_again(tmp_path, reruns):
+    got = run(tmp_path, ring_that_passes_a_flag, reruns=reruns)
+    assert (got.error, len(got.states), got.listed_suspects) == ("", 5, set())
 
 
 def unfinished_in_step_1(_):

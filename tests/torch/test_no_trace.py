@@ -406,6 +406,63 @@ def test_a_restart_does_not_train_on_a_rerun_that_is_another_step(tmp_path):
     assert restarted.states["size"] == pytest.approx(unbroken.states["size"], rel=1e-4)
 
 
+def reads_its_summed_gradient(me, resume):
+    """From step 5 on, as adversarial training does. A weight's hook adds noise."""
+    model = DDP(mlp())
+    first = model.module[0].weight
+    model.module[2].weight.register_hook(lambda each: each + 1e-3 * torch.randn_like(each))
+
+    def gradient(rows, step):
+        model(rows).square().mean().backward()
+        if step >= 5:
+            model(rows + 100 * first.grad[:8]).square().mean().backward()
+
+    optimizer = torch.optim.SGD(model.parameters(), 0.5)
+    for rows in me.steps(model, optimizer, 6, resume=resume):
+        me.gradient(gradient, rows, NOW["step"])
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+def test_a_restart_has_the_same_bits_if_the_function_reads_its_summed_gradient(tmp_path):
+    unbroken = run(tmp_path, reads_its_summed_gradient, None)
+    restarted = run(tmp_path, reads_its_summed_gradient, tmp_path / "run" / "attempt-1-step-4")
+    assert list(restarted.states) == [5, 6] and not restarted.first_difference(unbroken)
+
+
+def errs_in_a_restarts_second_run(me, resume):
+    model = DDP(mlp())
+
+    def spoil(result):
+        if resume and (me.rank, NOW["strikes"], me.audit.replaying) == (1, 0, True):
+            flip(result, 26)
+
+    override("aten::mm", after=spoil)
+    me.train(model, resume=resume)
+
+
+def test_a_chip_that_errs_in_the_second_run_after_a_restart_is_named(tmp_path):
+    run(tmp_path, errs_in_a_restarts_second_run, None)
+    got = run(tmp_path, errs_in_a_restarts_second_run, tmp_path / "run" / "attempt-1-step-4")
+    assert (got.strikes, got.named) == (1, {"h1"})
+
+
+def critic_that_joins_late(me):
+    model, critic = DDP(mlp()), DDP(mlp())
+    optimizers = [torch.optim.SGD(each.parameters(), 0.1) for each in (model, critic)]
+
+    def gradient(rows):
+        networks = [model, critic] if NOW["step"] >= 3 else [model]
+        sum(each(rows).square().mean() for each in networks).backward()
+
+    me.train(model, gradient, 4, optimizers, list(critic.parameters()), replay_share=1)
+    assert not me.audit or me.audit.lineage.last_passed_sample.step == 4
+
+
+def test_a_second_network_may_join_in_at_a_later_step(tmp_path):
+    assert not keeps_its_bits(tmp_path, critic_that_joins_late).listed_suspects
+
+
 def with_a_faulty_critic(me, operator, sharded=False):
     """Only the second network has a SiLU. Rank 1 errs once there, in step 3."""
 

@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from tests.support.framework_jobs import EXAMPLES, Job, fault
+from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
 from tests.support.proofs import prove_refuse_and_resume
 from tests.support.service import DOUBTFUL
 
@@ -70,6 +70,36 @@ def test_a_repair_leaves_no_trace(job, unaudited):
     endings = job.train(job.root / "out", faults=[fault(5)], REPLAYAUDIT_ON_ERROR="repair")
     assert job.named == [("h1/cpu1", 5)]
     assert (outcome(job.root / "out", endings), endings[1].seen[0]) == unaudited
+
+
+COUNTING = """
+class Counting(Trainer):
+    calls = None
+
+    def training_step(self, *args, **kwargs):
+        loss = super().training_step(*args, **kwargs)
+        self.calls += 1
+        self.model.model.norm.weight.grad.mul_(self.calls / 30)
+        return loss
+
+    def _run_epoch(self, *args, **kwargs):
+        self.calls = self.calls or 2 * self.state.global_step
+        super()._run_epoch(*args, **kwargs)
+
+
+trainer = Counting("""
+
+
+def test_no_repair_or_restart_loses_a_count_in_training_step(tmp_path, service):
+    edits = {"trainer = Trainer(": COUNTING}
+    job = Job(tmp_path, service, edited(EXAMPLES / "trainer.py", tmp_path, edits))
+    plain, output = job.root / "plain", job.root / "out"
+    job.train(plain, audited=False)
+    for ending in job.train(output, faults=[fault(5)], REPLAYAUDIT_ON_ERROR="repair"):
+        assert ending.error == "StoppedError: replays went against h1/cpu1"
+    endings = job.train(output, REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL)
+    assert [each.error for each in endings] == [""] * 3
+    assert len({(each / "model.safetensors").read_bytes() for each in (plain, output)}) == 1
 
 
 def test_report_only_trains_on_and_retention_spares_the_last_good_checkpoint(job):

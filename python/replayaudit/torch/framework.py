@@ -196,6 +196,8 @@ class FrameworkAudit(StepAudit):
             # A script may resume from a checkpoint, and take only its weights.
             self._start(name, [*weights_from, path] if path and not name else weights_from)
             self._stepper.rescue = self._rescue
+            if self._framework.reruns_lack_hooks:
+                self._stepper.never_train_on_reruns()
             if path and not name and world.lineage.grade != Grade.tainted and not self._proof:
                 self._keeper.certify_origin(path)
             if self._proof:

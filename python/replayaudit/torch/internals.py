@@ -341,6 +341,25 @@ def rebuilt_buckets(ddp: DistributedDataParallel) -> list[Any]:
     return ddp.reducer._get_zeros_like_grad_buckets() if ddp._has_rebuilt_buckets else []
 
 
+def learns_from_each_pass(ddp: DistributedDataParallel) -> bool:
+    """Whether a further backward pass may change more in it than its buckets."""
+    return bool(ddp.static_graph or ddp._comm_hooks)
+
+
+@contextmanager
+def without_hooks(weights: Sequence[Tensor]) -> Iterator[None]:
+    """Silences the hooks that were registered on those tensors. DDP's own are elsewhere."""
+    both = (each for w in weights for each in (w._backward_hooks, w._post_accumulate_grad_hooks))
+    tables = [(each, dict(each)) for each in both if each]
+    for table, _ in tables:
+        table.clear()
+    try:
+        yield
+    finally:
+        for table, hooks in tables:
+            table.update(hooks)
+
+
 def can_be_reset(module: nn.Module) -> bool:
     """Whether it can be made ready for another run, after one that ended halfway."""
     if isinstance(module, DistributedDataParallel):

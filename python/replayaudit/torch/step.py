@@ -205,7 +205,7 @@ class Stepper:
                 group for each in self._state.modules for group in internals.fsdp_groups(each)
             )
             self.held.trust([local(each.sharded_param) for g in groups for each in g.fsdp_params])
-            if world.step > 1 and gradient.repeatable and not (runner.sums_repeat or changed):
+            if world.step > 1 and self.reruns_repeat() and not (runner.sums_repeat or changed):
                 # DDP has other buckets in its first step, which changes the order of its sums. Run
                 # the step again, to get the bits that the job would have had without a restart.
                 run = self._run_again_after_restart(run)
@@ -287,6 +287,10 @@ class Stepper:
         self._runner.close()
         self.held.release()
 
+    def never_train_on_reruns(self) -> None:
+        """For a job whose reruns leave out hooks that may change the gradient."""
+        self._runner.lacks_hooks = self._gradients.strays = self._coverages.lacks_hooks = True
+
     def reruns_repeat(self) -> bool:
         """Whether a rerun of the newest step could stand for its first run, as far as is known."""
         return self.current.repeatable and not self._gradients.strays
@@ -323,12 +327,14 @@ class Stepper:
             misuse = "zero the gradients after each update"
         elif preflight.holds_back_gradients(self._state):
             misuse = preflight.HOLDS_BACK
+        unrepeatable = not gradient.repeatable or gradient.changed_weights
+        unrepeatable |= runner.is_joined_by(gradient.leaves.known_weights())
         runner.count(
             run,
             partial(self.manager.tally_step, b""),
             changed=bool(changed),
             outliers=self._gradients.outliers.alarm(recorder.largest()),
-            unrepeatable=not gradient.repeatable or gradient.changed_weights,
+            unrepeatable=unrepeatable or recorder.exchange.overlaps_other_steps(),
             unseen=self._coverages.falls_short(recorder),
             misuse=bool(misuse),
             **exchange_fields(recorder.exchange, wrong_sums),
@@ -345,13 +351,18 @@ class Stepper:
         if first.sums["alarms"] or first.sums["changed"] or exchange_failed(first.sums):
             return first
         # A report-only job survives an error, and then goes on with the first run.
-        gradient = self.current
+        first.note_outputs(gradient := self.current)
         with gradient.aside() as keep:
             again = self._runner.retry(gradient, {})
             # A script that was short of memory went on by another way, with other bits.
             refuse(self._world, NO_MEMORY_TO_RESTART, when=again.short_of_memory)
             # Only the first run is surely what the script computes. If it erred, a sample follows.
-            if self._world.tally.take(other=first.about_me.is_other_step(again.about_me))["other"]:
+            sums = self._world.tally.take(
+                other=first.about_me.is_other_step(again.about_me),
+                reordered=not first.left_the_same(again),
+            )
+            needs_inquest = again.sums["alarms"] or exchange_failed(again.sums)
+            if (sums["other"] or not sums["reordered"]) and not needs_inquest:
                 return first
             keep()
         gradient.leaves.put_back_late()

@@ -298,6 +298,8 @@ class StepAudit:
         if self._may_go_on("end_step", "update"):
             with self._auditing():
                 self._stepper.end_update()
+                if self._steps_run <= 2:  # DDP settles on its buckets in its second run.
+                    buckets.record(self._world, self._state, self._steps_repeat)
                 self._stage = "between steps"
 
     def finish(self) -> None:
@@ -409,13 +411,9 @@ class StepAudit:
     def _begin_micro_batch(self, function: Callable[..., Any] | None, call: Any) -> None:
         if self._may_go_on("a micro-batch", "begun", "gradient"):
             with self._auditing():
-                if self._stage == "begun":
-                    # DDP settles on its buckets in its second step. See checkpoint/buckets.py.
+                if self._stage == "begun" and self._steps_run == 0 and self.lineage.step:
                     reruns = bool(function and self._settings.reruns)
-                    if self._steps_run == 0 and self.lineage.step:
-                        buckets.restore(self._world, self._state, only_if_recorded=reruns)
-                    elif self._steps_run == 2 and not (reruns and self._steps_repeat):
-                        buckets.record(self._world, self._state)
+                    buckets.restore(self._world, self._state, only_if_recorded=reruns)
                 self._stage = "gradient"
                 self._stepper.begin_micro_batch(function if self._settings.reruns else None, call)
 

@@ -256,6 +256,7 @@ class AuditedFit(Framework):
         _leave_finished_epoch(trainer.fit_loop)
         scaler = getattr(trainer.precision_plugin, "scaler", None)
         extra = {"scaler": scaler} if scaler else {}
+        self.reruns_lack_hooks = any(map(_may_change_gradients, trainer.callbacks))
         self.audit.start(trainer.strategy.model, trainer.optimizers, trainer.global_step, extra)
         run()
         self.audit.finish()
@@ -342,14 +343,10 @@ class AuditedFit(Framework):
 
     @contextlib.contextmanager
     def _without_side_effects(self) -> Iterator[None]:
-        """Keeps a rerun from calling callbacks, or advancing Lightning's progress counters.
-
-        Their hooks around the backward pass still run, since those may change the gradient.
-        """
+        """Keeps a rerun from calling callbacks, or advancing Lightning's progress counters."""
         progress = self._trainer.fit_loop.epoch_loop.automatic_optimization.optim_progress
         counts = progress.state_dict()
-        muted = list(map(_only_around_backward, self._trainer.callbacks))
-        with mock.patch.object(self._trainer, "callbacks", muted):
+        with mock.patch.object(self._trainer, "callbacks", []):
             yield
         progress.load_state_dict(counts)
 
@@ -490,11 +487,13 @@ def _training_state(saved: dict[str, Any]) -> dict[str, Any]:
     return saved
 
 
-def _only_around_backward(callback: Any) -> Any:
-    stand_in = next(kind for kind in type(callback).__mro__[::-1] if hasattr(kind, "state_key"))()
-    stand_in.on_before_backward = callback.on_before_backward
-    stand_in.on_after_backward = callback.on_after_backward
-    return stand_in
+def _may_change_gradients(callback: Any) -> bool:
+    """Whether it has a hook of its own around the backward pass."""
+    base = next(kind for kind in type(callback).__mro__[::-1] if hasattr(kind, "state_key"))
+    return any(
+        getattr(getattr(callback, name), "__func__", None) is not getattr(base, name)
+        for name in ("on_before_backward", "on_after_backward")
+    )
 
 
 def _copy(value: Any) -> Any:

@@ -29,6 +29,7 @@ from replayaudit.torch.checkpoint.formats import read_distributed, read_torch
 from replayaudit.torch.checkpoint.state import first_difference
 from replayaudit.torch.framework import FrameworkAudit
 from replayaudit.torch.preflight import SetupError
+from replayaudit.torch.replay.script import is_the_scripts
 
 #: The trainer's methods that `AuditedTrainer` wraps, in methods of the same names.
 _WRAPPED = (
@@ -85,6 +86,8 @@ class AuditedTrainer(Framework):
         self.audit = FrameworkAudit(self, self._args.device, **options)
         self._started = self._in_step = self._replayed = False
         self._loss_before: Any = None
+        # What it writes in the trainer is undone both before and after each rerun of a micro-batch.
+        self.reruns_lack_hooks = is_the_scripts(getattr(trainer.training_step, "__module__", None))
 
     @contextlib.contextmanager
     def wrapping(self) -> Iterator[None]:

@@ -62,6 +62,7 @@ class Coverages:
         #: On how many ranks the newest step `falls_short`.
         self.short = 0
         self.forward_only, self.repeatable, self.foreign_code = False, True, False
+        self.lacks_hooks = False
 
     def falls_short(self, recorder: Recorder) -> bool:
         return recorder.seen_share() < MIN_SEEN_SHARE
@@ -112,6 +113,8 @@ class Coverages:
             yield UNCHECKED_MESSAGE
         if self.foreign_code:
             yield "errors in kernels that witnesses lack, and cannot generate for themselves"
+        if self.lacks_hooks:
+            yield "even in a sample, errors in the script's hooks and in adding up gradients"
         if not self.repeatable:
             yield "any error in the gradient that raises no alarm: it cannot be run for a sample"
         elif self.forward_only:

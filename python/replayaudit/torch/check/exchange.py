@@ -51,6 +51,9 @@ class Exchange:
         #: The names that this rank had not finished at the tally, and those that any rank had not.
         self.unfinished, self.left_out = set[str](), set[str]()
         self._unread = set[str]()
+        #: For each wait for something that began before this exchange: whether that can be
+        #: waited for again.
+        self.earlier_waits = set[bool]()
 
     def on_call(
         self, func: Any, run: Callable[..., Any], args: Sequence[Any], kwargs: dict[str, Any]
@@ -157,6 +160,14 @@ class Exchange:
     def is_incomplete(self) -> bool:
         """Whether something that it was to receive is missing, so that no terms can cancel."""
         return not self.unfinished <= self.left_out
+
+    def overlaps_other_steps(self) -> bool:
+        """Whether the job has waited for a single message that it had begun before.
+
+        A rerun would wait for that again, for ever, or take a message that is meant for later.
+        """
+        keeps_one_posted = any(call.pattern == "pair" for call, _ in self._pending)
+        return False in self.earlier_waits or (keeps_one_posted and bool(self.earlier_waits))
 
     def names(self) -> set[str]:
         with self._lock:

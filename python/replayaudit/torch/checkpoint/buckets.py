@@ -2,8 +2,8 @@
 
 DDP uses other buckets in its first step than in later ones, and the buckets decide the order of its
 sums. So the first step after a restart would round differently from a job that never stopped. A
-step that can be run again is simply run twice. For any other, a backward pass of zeros, in the
-recorded order, makes DDP rebuild its earlier buckets.
+backward pass of zeros, in the recorded order, makes DDP rebuild its earlier buckets. The first step
+is also run twice if it can be, which serves where no order was recorded, and for a second network.
 
 With `gradient_as_bucket_view`, DDP also divides a gradient that lies in its bucket by the number of
 ranks, and multiplies any other by the reciprocal. Those round differently, and gradients that were
@@ -18,18 +18,20 @@ from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit.group.world import World
 from replayaudit.record.files import write_file
+from replayaudit.torch import internals
 from replayaudit.torch.checkpoint.state import State, ddp_wrappers
-from replayaudit.torch.internals import rebuilt_buckets
 
 _NAME = "ddp-buckets.json"
 
 
-def record(world: World, state: State) -> None:
-    """Saves the order of the buckets. Call it once DDP has rebuilt them, in its second step."""
-    orders = []
-    for ddp in ddp_wrappers(state.models):
+def record(world: World, state: State, reruns_repeat: bool) -> None:
+    """Saves the order of the buckets, if DDP has rebuilt them and a restart should use that."""
+    wrappers, orders = ddp_wrappers(state.models), []
+    if reruns_repeat and any(map(internals.learns_from_each_pass, wrappers)):
+        return
+    for ddp in wrappers:
         places = {id(weight): place for place, weight in enumerate(ddp.parameters())}
-        buckets = rebuilt_buckets(ddp)
+        buckets = internals.rebuilt_buckets(ddp)
         orders.append([places[id(weight)] for each in buckets for weight in each.parameters()])
     if world.rank == 0 and any(orders):
         with contextlib.suppress(OSError):
@@ -48,7 +50,7 @@ def restore(world: World, state: State, only_if_recorded: bool) -> None:
     for ddp, order in zip(wrappers, orders + [[]] * len(wrappers), strict=False):
         weights = list(ddp.parameters())
         trained = [place for place, weight in enumerate(weights) if weight.requires_grad]
-        if rebuilt_buckets(ddp):
+        if internals.rebuilt_buckets(ddp):
             continue
         if ddp.find_unused_parameters:  # It never rebuilds its buckets.
             if ddp.gradient_as_bucket_view and any(each.grad is not None for each in weights):
@@ -64,8 +66,9 @@ def _warm_up(ddp: DistributedDataParallel, weights: list[torch.nn.Parameter]) ->
     outputs = [weight.view_as(weight) for weight in weights]
     ddp.reducer.prepare_for_forward()
     ddp.reducer.prepare_for_backward(outputs if ddp.find_unused_parameters else [])
-    for output in outputs:
-        output.backward(torch.zeros_like(output))
+    with internals.without_hooks(weights):
+        for output in outputs:
+            output.backward(torch.zeros_like(output))
     for weight, gradient in zip(weights, before, strict=True):
         if ddp.gradient_as_bucket_view and gradient is not None and weight.grad is not None:
             weight.grad.copy_(gradient)

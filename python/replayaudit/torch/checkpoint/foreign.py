@@ -55,6 +55,9 @@ class Framework(abc.ABC):
     proves_to_step_end = False
     #: Whether the checkpoint that it has loaded may not lead to the run's next batch.
     lost_position = False
+    #: Whether reruns leave out code that may change the gradient, or undo its writes. Then they are
+    #: only compared call by call, and no step is repaired.
+    reruns_lack_hooks = False
     #: Whether the audit's folder is only a default. A job is then refused if it `saves_in` other
     #: places than the run in that folder.
     guessed_folder = False

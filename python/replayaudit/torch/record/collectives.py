@@ -4,9 +4,10 @@ Functional collectives, DTensor, DDP and FSDP2 all end in these operators of `c1
 """
 
 import contextlib
+import itertools
 import threading
 from collections import Counter, deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any, ClassVar
 
 import torch
@@ -53,9 +54,13 @@ class _Thread(threading.local):
     given: Fingerprint | None = None
     #: What to call as it returns.
     at_return: Callable[[], None] | None = None
+    #: Within `noting_earlier_waits`: the number of the first handle in it, and whom to tell.
+    listener: tuple[int, Callable[[bool], None]] | None = None
 
 
 _thread = _Thread()
+_numbers = itertools.count()
+_plain_wait = vars(dist.Work)["wait"]
 
 
 def run_functional_sum(run: Callable[[], Any], summand: Tensor) -> Any:
@@ -199,6 +204,7 @@ class WatchedWork(dist.Work):
         super().__init__()
         self._work, self._twin, self._lock = work, twin, threading.Lock()
         self._on_arrival: Callable[[], None] | None = on_arrival
+        self._number = next(_numbers)
 
     @classmethod
     def put_in(
@@ -222,9 +228,15 @@ class WatchedWork(dist.Work):
 
     @internals.hidden_from_dynamo
     def wait(self, *args: Any, **kwargs: Any) -> bool:
-        done: bool = not self._work or self._work.wait(*args, **kwargs)
-        if twin := self._twin:
-            twin.wait(*args, **kwargs)
+        listener, _thread.listener = _thread.listener, None
+        try:
+            if listener and self._work and self._number < listener[0]:
+                listener[1](_can_wait_again(self._work))
+            done: bool = not self._work or self._work.wait(*args, **kwargs)
+            if twin := self._twin:
+                twin.wait(*args, **kwargs)
+        finally:
+            _thread.listener = listener
         self._arrive()
         return done
 
@@ -268,6 +280,35 @@ class WatchedWork(dist.Work):
             if self._on_arrival:
                 self._on_arrival()
             self._on_arrival = self._twin = None
+
+
+@contextlib.contextmanager
+def noting_earlier_waits(note: Callable[[bool], None]) -> Iterator[None]:
+    """Calls `note` as this thread waits for a handle that was not made under watch within it.
+
+    It is told whether the job can wait for that handle again.
+    """
+
+    def wait(self: Any, *args: Any, **kwargs: Any) -> Any:
+        if _thread.listener:
+            note(_can_wait_again(self))
+        return _plain_wait(self, *args, **kwargs)
+
+    kind: Any = dist.Work
+    kind.wait, _thread.listener = internals.hidden_from_dynamo(wait), (next(_numbers), note)
+    try:
+        yield
+    finally:
+        kind.wait, _thread.listener = _plain_wait, None
+
+
+def _can_wait_again(work: Any) -> bool:
+    """Not for one of Gloo's single messages, which can be told by their lack of a future."""
+    try:
+        work.get_future()
+    except RuntimeError:
+        return False
+    return True
 
 
 def names_single_messages(name: str) -> bool:

@@ -61,6 +61,7 @@ class Leaves:
         #: Those that were found only after the first run, and whether a rerun has added to one.
         self._late, self.missed_a_write = list[_Kept](), False
         self._trained: list[weakref.ref[Tensor]] = []
+        self._known: list[weakref.ref[Tensor]] = []
         groups = (group for each in modules for group in internals.fsdp_groups(each))
         self._sharded = [each for group in groups for each in group.fsdp_params]
 
@@ -74,6 +75,15 @@ class Leaves:
                 empty = _Kept(weakref.ref(leaf), None, None)
                 self._before[id(leaf)] = empty if id(leaf) in gathered else _Kept.of(leaf)
                 self._views.pop(id(leaf), None)
+
+    def note_known(self) -> None:
+        """Call it as the first run begins, so as to tell these from leaves that it makes."""
+        self._known = [each.leaf for each in self._before.values()]
+
+    def known_weights(self) -> list[Tensor]:
+        """The parameters among those, if they have a gradient."""
+        leaves = (each() for each in self._known)
+        return [each for each in leaves if isinstance(each, nn.Parameter) and each.grad is not None]
 
     def note_trained(self, variables: Iterable[Tensor]) -> None:
         """Call it as the first run ends. Only parameters and `variables` are known to last."""

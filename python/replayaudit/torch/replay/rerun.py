@@ -132,6 +132,7 @@ class Gradient:
             others = (each for each in self._state.extra.values() if isinstance(each, nn.Module))
             weights = (w for each in others for w in each.parameters() if w.requires_grad)
             self.leaves.add([*self._before.leaves, *weights])
+            self.leaves.note_known()
         rng_state = self._state.rng_state()
         if self._before:
             rng_state["own"] = self._before.generator_states()

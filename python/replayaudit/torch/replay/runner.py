@@ -4,6 +4,7 @@ import contextlib
 import logging
 import os
 import threading
+import weakref
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -29,7 +30,7 @@ from replayaudit.torch.check.levels import Level
 from replayaudit.torch.check.recomputation import Recomputation
 from replayaudit.torch.checkpoint.state import State, ddp_wrappers
 from replayaudit.torch.record.claim import StepClaim
-from replayaudit.torch.record.collectives import names_single_messages
+from replayaudit.torch.record.collectives import names_single_messages, noting_earlier_waits
 from replayaudit.torch.record.compiled import KERNELS
 from replayaudit.torch.record.evidence import Trace
 from replayaudit.torch.record.operator import number_for
@@ -124,6 +125,10 @@ class Runner:
         self._is_first_step = True
         #: Whether the job's backward pass is not deterministic, and so is left out of claims.
         self.forward_only = False
+        #: Whether reruns leave out hooks of the job's that may change the gradient.
+        self.lacks_hooks = False
+        #: By their ids, the leaves beside the model that have had a gradient since the job started.
+        self._trained = weakref.WeakValueDictionary[int, Tensor]()
         #: A report-only audit may stop on one rank, whose next sum would then meet a peer's twin.
         self.sums_twice = level.sums_twice and not report_only
         #: In how many runs any rank has run out of memory.
@@ -208,6 +213,8 @@ class Runner:
                     stack.enter_context(internals.around_imports(gradient.imports.noting))
                     note = partial(setattr, run, "short_of_memory", True)
                     stack.enter_context(internals.noting_lack_of_memory(note))
+                if not gradient.replaying:
+                    stack.enter_context(noting_earlier_waits(recorder.exchange.earlier_waits.add))
                 if self._lockstep and not gradient.replaying:
                     stack.enter_context(self._lockstep.learning())
                 stack.enter_context(internals.around_trial_runs(self._trial_run))
@@ -235,8 +242,21 @@ class Runner:
 
     @property
     def sums_repeat(self) -> bool:
-        """False in DDP's first step, after which its buckets add in another order."""
-        return not (self.forward_only or (self._is_first_step and ddp_wrappers(self._state.models)))
+        """Whether a rerun should leave the very same gradients.
+
+        Not in DDP's first step, after which its buckets add in another order.
+        """
+        new_buckets = self._is_first_step and ddp_wrappers(self._state.models)
+        return not (self.forward_only or self.lacks_hooks or new_buckets)
+
+    def is_joined_by(self, leaves: Sequence[Tensor]) -> bool:
+        """Notes that they have gradients. Whether that is new for one, after the job's first step.
+
+        It may be a second network's, whose DDP would have other buckets in a rerun.
+        """
+        new = {id(each): each for each in leaves if id(each) not in self._trained}
+        self._trained.update(new)
+        return bool(new) and not self._is_first_step
 
     def left_other_gradients(self, first: Run, again: Run) -> bool:
         """In the first step another network's are not compared, since it may have a DDP too."""
@@ -269,11 +289,12 @@ class Runner:
         """Tallies an exchange again, with what the job has waited for during the one `since`.
 
         A receive may have been begun for a later send. So single messages count only if `since`
-        has none of their name, and can fail only once that name has passed in an earlier step.
+        has none of their name and the gradient waited for nothing that began before it. Even so,
+        they can fail only once that name has passed in an earlier step.
         """
         singles = set(filter(names_single_messages, exchange.left_out))
         exchange.note_unfinished()
-        exchange.unfinished |= singles & since.names()
+        exchange.unfinished |= singles if exchange.earlier_waits else singles & since.names()
         sums = self.without_unfinished(exchange, self._tally_exchange(exchange, set()))
         untried = singles - exchange.left_out - self._paired
         if untried and (exchange_failed(sums) or sums["misfit"]):
