@@ -599,6 +599,45 @@ def test_a_hook_may_leave_frozen_weights_out(tmp_path, service):
     prove_last(job, tmp_path / "out")
 
 
+#: A frozen part, which a hook leaves out from step DROPS on. Step 1 may have CHANGED it.
+LEAVES_OUT = {
+    "max_epochs=4": "limit_train_batches=2, max_epochs=int(sys.argv[2])",
+    "    def training_step": """        self.part = torch.nn.BatchNorm1d(2).requires_grad_(False)
+        self.strict_loading = False
+
+    def on_train_batch_end(self, *_):
+        if "CHANGED" in os.environ and self.current_epoch == 0:
+            self.part.bias.add_(1)
+
+    def on_save_checkpoint(self, saved):
+        if self.global_step >= int(os.environ.get("DROPS", 0)):
+            part = "part.bias" if "CHANGED" in os.environ else "part."
+            saved["state_dict"] = {k: v for k, v in saved["state_dict"].items() if part not in k}
+
+    def training_step""",
+}
+
+
+def test_and_their_buffers(tmp_path, service):
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, LEAVES_OUT), ranks=2)
+    for epochs in 1, 2:
+        job.train(tmp_path / "out", epochs)
+    prove_last(job, tmp_path / "out", 2)
+
+
+def test_but_none_that_has_changed(tmp_path, service):
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, LEAVES_OUT), ranks=1)
+    job.train(tmp_path / "out", 1, CHANGED="1")
+    assert job.grades == {"epoch=0-step=1.ckpt": "tainted"}
+
+
+def test_even_if_that_was_before_a_restart(tmp_path, service):
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, LEAVES_OUT), ranks=1)
+    for epochs in 1, 2:
+        job.train(tmp_path / "out", epochs, CHANGED="1", DROPS="2")
+    assert job.grades == {"epoch=0-step=1.ckpt": "screened", "epoch=1-step=2.ckpt": "tainted"}
+
+
 def test_pruning_is_refused(tmp_path, service):
     pruning = 'callbacks=lightning.pytorch.callbacks.ModelPruning("l1_unstructured", amount=0.1)'
     script = edited(SCRIPT, tmp_path, {"max_epochs=4": f"max_steps=1, {pruning}"})

@@ -7,7 +7,7 @@ import importlib
 import re
 import shutil
 from collections import OrderedDict
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -21,8 +21,10 @@ from replayaudit.torch.adapters.lightning_scores import AGREE, Scores
 from replayaudit.torch.checkpoint import foreign
 from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.checkpoint.formats import read_torch
+from replayaudit.torch.checkpoint.state import fingerprint_of
 from replayaudit.torch.checkpoint.weights import note_source
 from replayaudit.torch.framework import FrameworkAudit
+from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.settings import is_report_only
 
@@ -111,6 +113,10 @@ class AuditedFit(Framework):
         #: The generators that a verifier can be sure to have as the run had them. Python's and
         #: NumPy's are not among them: they may be unseeded, or any thread may draw from them.
         self._provable = {"cpu", "cuda"}
+        #: The weights and buffers that loading the checkpoint left as the script had made them.
+        self._not_loaded: Collection[str] = ()
+        #: Their fingerprints as training began, on their device and in their precision.
+        self._as_built: dict[str, int] = {}
         #: Each metric and its totals, as they were before this step.
         self._metrics_before: dict[int, dict[str, Any]] = {}
         #: Checkpoints that Lightning has asked to delete, and that are still needed.
@@ -150,8 +156,8 @@ class AuditedFit(Framework):
             buffers = dict(module.named_buffers(remove_duplicate=False))
             weights = {name: each for name, each in weights.items() if name not in buffers}
         if self.audit.verifying:  # A hook may leave them out, so they are in `remainder`.
-            frozen = self._frozen()
-            weights = {name: each for name, each in weights.items() if name not in frozen}
+            rebuilt = self._rebuilt(weights)
+            weights = {name: each for name, each in weights.items() if name not in rebuilt}
         return {
             "global_step": trainer.global_step,
             "state_dict": weights,
@@ -175,7 +181,7 @@ class AuditedFit(Framework):
         return whole | mine | {AGREE: True} if self._trainer.is_global_zero else mine
 
     def derived(self, name: str) -> bool:
-        """A verifier lists no frozen weight, even if an optimizer has it."""
+        """A verifier may not list a frozen weight, even if an optimizer has it."""
         return self.audit.verifying and name.removeprefix("model.") in self._frozen()
 
     def leave_notes(self, copy: Path) -> None:
@@ -206,6 +212,24 @@ class AuditedFit(Framework):
     def _frozen(self) -> set[str]:
         weights = self._trainer.lightning_module.named_parameters(remove_duplicate=False)
         return {name for name, each in weights if not each.requires_grad}
+
+    def _tensors(self) -> dict[str, torch.Tensor]:
+        module = self._trainer.lightning_module
+        weights = dict(module.named_parameters(remove_duplicate=False))
+        return weights | dict(module.named_buffers(remove_duplicate=False))
+
+    def _fingerprints(self, names: Collection[str]) -> dict[str, int]:
+        found = {}
+        for name, each in self._tensors().items():
+            if name in names:  # One that is lazy, or on the meta device, has no values yet.
+                with contextlib.suppress(Exception), unwatched():
+                    found[name] = fingerprint_of(each.detach())
+        return found
+
+    def _rebuilt(self, names: Collection[str]) -> set[str]:
+        """Those that no checkpoint needs, as they are frozen and still as the script made them."""
+        frozen = {n for n, each in self._tensors().items() if n in names and not each.requires_grad}
+        return {name for name, _ in self._fingerprints(frozen).items() & self._as_built.items()}
 
     def _unsupported(self) -> str:
         trainer, strategy = self._trainer, self._trainer.strategy
@@ -238,7 +262,10 @@ class AuditedFit(Framework):
                 wrapped = functools.partial(self._link, link)
                 self._stack.enter_context(mock.patch.object(saver, "_link_checkpoint", wrapped))
         path = self.audit.resume_point(asked, self._asked_for_newest)
+        before = self._fingerprints(self._tensors()) if path else {}
         restore(path and str(path), *args)
+        after = self._fingerprints(self._tensors()) if path else {}
+        self._not_loaded = {n for n in self._tensors() if before.get(n) == after.get(n)}
         loaded = trainer._checkpoint_connector._loaded_checkpoint
         if len(loaded.get(lightning_random.KEYS["cpu"], ())) == trainer.world_size:
             self._random_states = lightning_random.saved_for(loaded, trainer.global_rank)
@@ -257,6 +284,7 @@ class AuditedFit(Framework):
         scaler = getattr(trainer.precision_plugin, "scaler", None)
         extra = {"scaler": scaler} if scaler else {}
         self.reruns_lack_hooks = any(map(_may_change_gradients, trainer.callbacks))
+        self._as_built = self._fingerprints(self._not_loaded)
         self.audit.start(trainer.strategy.model, trainer.optimizers, trainer.global_step, extra)
         run()
         self.audit.finish()
@@ -407,7 +435,8 @@ class AuditedFit(Framework):
             saved[_PLATEAUS] = due
         if self._pending and self._pending.expected:
             state = _training_state(saved)
-            left_out = {f"state_dict.{n}" for n in self._frozen() if n not in state["state_dict"]}
+            missing = self._as_built.keys() - state["state_dict"].keys()
+            left_out = {f"state_dict.{name}" for name in self._rebuilt(missing)}
             self._pending.expected = [e for e in self._pending.expected if e.key not in left_out]
             self._pending.expect_too({"rng": mine}, self._trainer.global_rank)
             if self._trainer.is_global_zero:
