@@ -584,6 +584,25 @@ def test_a_restart_makes_up_the_step_of_a_plateau_scheduler(tmp_path, service, a
     assert outcome(output, job.train(output, 4), version=1)[0] == expected
 
 
+PLATEAU = VALIDATES | {
+    "LinearLR(optimizer, total_iters=8)": "ReduceLROnPlateau(optimizer, patience=0)",
+    '"interval": "step"': '"monitor": "v"',
+}
+
+
+def test_with_this_epochs_training_score_though_a_validation_saves(tmp_path, service):
+    logs = 'self.log("v", loss, on_step=False, on_epoch=True, sync_dist=True)\n        return loss'
+    edits = PLATEAU | {"return loss": logs}
+    verify = after_a_first_proof(tmp_path, service, "save_on_train_epoch_end=False", 3, edits)
+    assert verify() == ""
+
+
+def test_no_proof_begins_before_that_score_is_known(tmp_path, service):
+    edits = PLATEAU | {"        pass": '        self.log("v", 1.0)'}
+    verify = after_a_first_proof(tmp_path, service, "every_n_train_steps=3", 3, edits)
+    assert "before ReduceLROnPlateau's score" in verify()
+
+
 def test_a_hook_may_leave_frozen_weights_out(tmp_path, service):
     edits = {
         "max_epochs=4": "max_steps=1",

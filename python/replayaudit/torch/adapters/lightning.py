@@ -4,6 +4,7 @@ import contextlib
 import copy
 import functools
 import importlib
+import logging
 import re
 import shutil
 from collections import OrderedDict
@@ -16,7 +17,7 @@ from unittest import mock
 import torch
 
 from replayaudit.torch import adapters
-from replayaudit.torch.adapters import lightning_random
+from replayaudit.torch.adapters import lightning_plateaus, lightning_random
 from replayaudit.torch.adapters.lightning_scores import AGREE, Scores
 from replayaudit.torch.checkpoint import foreign
 from replayaudit.torch.checkpoint.foreign import Framework
@@ -30,16 +31,15 @@ from replayaudit.torch.settings import is_report_only
 
 #: A metric's count of updates, and the value that is logged for the step.
 _BESIDE_TOTALS = "_update_count", "_forward_cache"
-#: Lightning steps `ReduceLROnPlateau` after an epoch's checkpoint, and a restart would skip that.
-#: Under this key we save the scores that are still due, by the scheduler's index.
-_PLATEAUS = "replayaudit_plateau_scores"
 #: The parts of `_training_state` that are read back as rank 0 has written them.
-_FROM_RANK_0 = "average", "callbacks", _PLATEAUS
+_FROM_RANK_0 = "average", "callbacks", lightning_plateaus.KEY
 #: The names that `ModelCheckpoint` gives the newest checkpoint.
 _LAST = re.compile(r"(^|/)last(-v\d+)?\.ckpt$")
 #: The attribute in which a trainer keeps the audit of its last `fit`, once that is over.
 _LAST_AUDIT = "_replayaudit_last_audit"
 _STRATEGIES = ("SingleDeviceStrategy", "DDPStrategy")
+
+log = logging.getLogger("replayaudit")
 
 
 def install(**options: Any) -> None:
@@ -269,7 +269,14 @@ class AuditedFit(Framework):
         loaded = trainer._checkpoint_connector._loaded_checkpoint
         if len(loaded.get(lightning_random.KEYS["cpu"], ())) == trainer.world_size:
             self._random_states = lightning_random.saved_for(loaded, trainer.global_rank)
-        self._plateaus = loaded.get(_PLATEAUS, {})
+        due = loaded.get(lightning_plateaus.KEY, {})
+        self._plateaus = {index: score for index, score in due.items() if score is not None}
+        if self._plateaus.keys() != due.keys():
+            early = f"{path} was saved before ReduceLROnPlateau's score for its epoch was known"
+            if self.audit.verifying:
+                self.audit.refuse(f"{early}. Remove that copy, so that the proof begins earlier")
+            elif trainer.is_global_zero:
+                log.warning("replayaudit: %s, so this job's learning rate may differ", early)
         self._has_iterator = bool(loaded) and _goes_on_in_its_epoch(loaded["loops"]["fit_loop"])
         if self.audit.verifying:
             if loaded:
@@ -431,8 +438,8 @@ class AuditedFit(Framework):
         mine = lightning_random.current(self._trainer.strategy.root_device)
         states = lightning_random.gathered(self._trainer.strategy, mine)
         saved = dump(weights_only)
-        if not weights_only and (due := self._scores_due()):
-            saved[_PLATEAUS] = due
+        if not weights_only and (due := lightning_plateaus.scores_due(self._trainer)):
+            saved[lightning_plateaus.KEY] = due
         if self._pending and self._pending.expected:
             state = _training_state(saved)
             missing = self._as_built.keys() - state["state_dict"].keys()
@@ -442,20 +449,6 @@ class AuditedFit(Framework):
             if self._trainer.is_global_zero:
                 self._pending.expect_too({n: state[n] for n in _FROM_RANK_0 if n in state}, 0)
         return saved | ({} if weights_only else states)
-
-    def _scores_due(self) -> dict[int, float]:
-        trainer, loop = self._trainer, self._trainer.fit_loop
-        batches, epochs = loop.epoch_loop.batch_progress, loop.epoch_progress.total
-        trained = batches.is_last_batch and batches.total.completed == batches.total.ready
-        if not trained or epochs.completed == epochs.ready or loop.restarting:
-            return {}
-        return {
-            index: float(trainer.callback_metrics[each.monitor])
-            for index, each in enumerate(trainer.lr_scheduler_configs)
-            if each.reduce_on_plateau and each.interval == "epoch"
-            if (trainer.current_epoch + 1) % each.frequency == 0
-            if each.monitor in trainer.callback_metrics
-        }
 
     def _remove(self, remove: Callable[[str], None], path: str) -> None:
         """Deletes an old checkpoint only once the audit no longer needs it."""

@@ -1,0 +1,11 @@
+# A Lightning restart gave `ReduceLROnPlateau` a stale score
+
+**How it showed.** An independent tester of the frameworks' fixes monitored a training loss, and saved as the validation ended. A restart halved the learning rate, and a second proof withdrew the healthy run. So did one from a save by `every_n_train_steps` in an epoch's last batch.
+
+**Cause.** The score was taken from `callback_metrics`, which gets training's mean only at the epoch's end. A checkpoint did not say if its score was unknown.
+
+**Fix.** The mean is computed from the epoch's totals, as Lightning is about to. An unknown score is saved as None. A restart then warns, and a proof from there is refused.
+
+**Test.** `test_with_this_epochs_training_score_though_a_validation_saves` and `test_no_proof_begins_before_that_score_is_known` in `tests/frameworks/test_lightning.py`.
+
+**Cost.** Up to two small sums over ranks in such a save. With an unknown score a restart skips the scheduler's step, as Lightning does without the audit.
