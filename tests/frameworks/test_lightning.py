@@ -522,6 +522,24 @@ torch.save = spoil
     assert job.grades == {"epoch=0-step=9.ckpt": "tainted"}
 
 
+@pytest.mark.parametrize("spoiled", ["tensor", "array", "number", "bytes", "nothing"])
+def test_so_does_what_a_hook_adds(tmp_path, service, spoiled):
+    hook = """    def on_save_checkpoint(self, saved):
+        saved |= {"tensor": torch.ones(2), "array": numpy.ones((3, 2))[::2].T, "bytes": b"1"}
+        saved |= {"number": numpy.float32(1), "swapped": numpy.ones(2, ">f4"), "nothing": 0}
+        saved["rng"] = {"mine": numpy.random.get_state()}
+
+    def training_step"""
+    spoils = f"""save = torch.save
+torch.save = lambda s, *a, **k: save(s | {{n: s[n] * 2 for n in s if n == "{spoiled}"}}, *a, **k)
+trainer = """
+    edits = {"import os": "import os, numpy", "max_epochs=4": "max_steps=1", "trainer = ": spoils}
+    script = edited(SCRIPT, tmp_path, edits | {"    def training_step": hook})
+    job = Job(tmp_path, service, script, ranks=1)
+    job.train(tmp_path / "out")
+    assert [*job.grades.values()] == ["screened" if spoiled == "nothing" else "tainted"]
+
+
 def test_a_link_does_not_take_the_place_of_a_certified_checkpoint(tmp_path, service):
     saves = """max_epochs=int(sys.argv[2]), callbacks=lightning.pytorch.callbacks.ModelCheckpoint(
         sys.argv[1], enable_version_counter=False,

@@ -116,7 +116,10 @@ class AuditedEngine(Framework):
             engine._get_ckpt_name(folder, tag, pp_placeholder=rank),
             engine._get_rank_zero_ckpt_name(folder, tag, 0, rank, engine.bfloat16_enabled()),
         )
-        found = {k: v for file in files for k, v in read_torch(Path(file), classes).items()}
+        model, optimizer = (read_torch(Path(file), classes) for file in files)
+        # Both files have these, and `client_state` may replace the model's.
+        own = {name: model[name] for name in ("ds_config", "ds_version") if name in model}
+        found: dict[str, Any] = model | optimizer | own
         return found | {"universal_checkpoint_info": {}}  # It is only about the format.
 
     def remainder(self) -> Mapping[str, Any]:

@@ -31,8 +31,9 @@ from replayaudit.torch.settings import is_report_only
 
 #: A metric's count of updates, and the value that is logged for the step.
 _BESIDE_TOTALS = "_update_count", "_forward_cache"
-#: The parts of `_training_state` that are read back as rank 0 has written them.
-_FROM_RANK_0 = "average", "callbacks", lightning_plateaus.KEY
+#: The parts of `_training_state` that are not read back. `fit` loads no hyperparameters, and `read`
+#: has a use of its own for "rng".
+_NOT_READ_BACK = "hyper_parameters", "datamodule_hyper_parameters", "rng"
 #: The names that `ModelCheckpoint` gives the newest checkpoint.
 _LAST = re.compile(r"(^|/)last(-v\d+)?\.ckpt$")
 #: The attribute in which a trainer keeps the audit of its last `fit`, once that is over.
@@ -447,7 +448,7 @@ class AuditedFit(Framework):
             self._pending.expected = [e for e in self._pending.expected if e.key not in left_out]
             self._pending.expect_too({"rng": mine}, self._trainer.global_rank)
             if self._trainer.is_global_zero:
-                self._pending.expect_too({n: state[n] for n in _FROM_RANK_0 if n in state}, 0)
+                self._pending.expect_too({n: state[n] for n in state if n not in _NOT_READ_BACK}, 0)
         return saved | ({} if weights_only else states)
 
     def _remove(self, remove: Callable[[str], None], path: str) -> None:

@@ -372,7 +372,9 @@ def unproved_part(
 def _is_plain(value: Any) -> bool:
     if isinstance(value, Tensor):
         return value.layout == torch.strided and not (value.is_meta or value.is_quantized)
-    return isinstance(value, int | float | str | list | tuple)
+    if isinstance(value, np.ndarray | np.generic):  # A pickle may change the bytes of others.
+        return value.dtype.isnative and value.dtype.char in "?bBhHiIlLqQefdFD"
+    return isinstance(value, int | float | str | bytes | list | tuple)
 
 
 def _floats(value: Any) -> bool:
