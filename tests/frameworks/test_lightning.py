@@ -454,6 +454,15 @@ def test_experiments_with_one_root_are_not_taken_for_one_run(tmp_path, service):
     assert job.train(root, "b", REPLAYAUDIT_FOLDER=str(root / "replayaudit"))[0].error == ""
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restart gets a new version too")
+def test_nor_are_those_that_differ_only_in_their_loggers_version(tmp_path, service):
+    edits = {"max_epochs=4": "max_steps=1", "lr=3e-3": "lr=float(sys.argv[2])"}
+    job, root = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=1), tmp_path / "out"
+    job.train(root, "0.1")
+    first = (root / "weights.pt").read_bytes()
+    assert job.train(root, "0.2")[0].error or (root / "weights.pt").read_bytes() != first
+
+
 #: It draws from each generator in its steps, and in what Lightning calls once at every start.
 DRAWS = {
     "import os\n": "import os\nimport random\nimport numpy\n",
