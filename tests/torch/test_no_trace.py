@@ -463,11 +463,11 @@ def test_a_second_network_may_join_in_at_a_later_step(tmp_path):
     assert not keeps_its_bits(tmp_path, critic_that_joins_late).listed_suspects
 
 
-def with_a_faulty_critic(me, operator, sharded=False):
-    """Only the second network has a SiLU. Rank 1 errs once there, in step 3."""
+def with_a_faulty_critic(me, operator, sharded=False, step=3):
+    """Only the second network has a SiLU. Rank 1 errs once there, in that step."""
 
     def spoil(result):
-        if operator and (me.rank, NOW["step"], NOW["strikes"]) == (1, 3, 0):
+        if operator and (me.rank, NOW["step"], NOW["strikes"]) == (1, step, 0):
             flip(result, 22)
 
     def own(rows):
@@ -499,6 +499,11 @@ def test_an_error_in_a_second_network_is_not_applied(tmp_path, operator, sharded
     assert (healthy.error, healthy.listed_suspects) == ("", set())
     got = run(tmp_path, with_a_faulty_critic, operator, sharded)
     assert got.strikes == 1 and got.listed_suspects and not got.first_difference(healthy)
+
+
+def test_nor_is_one_in_its_backward_pass_of_the_first_step(tmp_path):
+    got = run(tmp_path, with_a_faulty_critic, "silu_backward", False, 1)
+    assert (got.strikes, got.listed_suspects, got.states) == (1, {"h1"}, {})
 
 
 def distils(me, faulty, kept):

@@ -298,7 +298,7 @@ class StepAudit:
         if self._may_go_on("end_step", "update"):
             with self._auditing():
                 self._stepper.end_update()
-                if self._steps_run <= 2:  # DDP settles on its buckets in its second run.
+                if self._steps_run <= 2 and not self._proof:  # DDP settles in its second run.
                     buckets.record(self._world, self._state, self._steps_repeat)
                 self._stage = "between steps"
 

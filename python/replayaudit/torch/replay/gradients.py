@@ -290,6 +290,7 @@ class GradientAudit:
             if not (short := bool(own.sums["short"])):
                 sample.runs.append(own)
                 differs |= comparable and runner.left_other_gradients(first, own)
+                differs |= not first.compiled and first.had_other_summands(own)
             sample.incomplete = short
         ignored = {Difference.NONE}
         if runner.forward_only:  # It may have been fed a gradient.

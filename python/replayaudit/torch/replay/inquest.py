@@ -407,6 +407,10 @@ class StepInquest:
         calls, again = self._calls, self._second_try
         assert again
         other_code = first.compiled or first.about_me.compare(again.about_me) is Difference.CODE
+        comparable = not (other_code or self._runner.forward_only)
+        reason = "it got another gradient for a second network than in a second try"
+        if calls.suspect(reason, when=comparable and first.had_other_summands(again)):
+            return
         if calls.anyone(other_code) or not self._runner.sums_repeat:
             stands = first.recorder.failed_a_check() or (alarmed and self._runner.forward_only)
             calls.suspect(first.recorder.alarm(), when=stands)

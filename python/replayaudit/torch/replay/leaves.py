@@ -81,9 +81,8 @@ class Leaves:
         self._known = [each.leaf for each in self._before.values()]
 
     def known_weights(self) -> list[Tensor]:
-        """The parameters among those, if they have a gradient."""
-        leaves = (each() for each in self._known)
-        return [each for each in leaves if isinstance(each, nn.Parameter) and each.grad is not None]
+        """The parameters among those."""
+        return [leaf for each in self._known if isinstance(leaf := each(), nn.Parameter)]
 
     def note_trained(self, variables: Iterable[Tensor]) -> None:
         """Call it as the first run ends. Only parameters and `variables` are known to last."""

@@ -11,7 +11,7 @@ from functools import partial
 from typing import Any
 
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 
 from replayaudit.digest import digest, draw
 from replayaudit.evidence_pb2 import Chip
@@ -80,11 +80,16 @@ class Run:
     outputs: list[Fingerprint] = field(default_factory=list)
     #: Those of the gradients of what it trains besides the model, such as a second network.
     others: list[Fingerprint] = field(default_factory=list)
+    #: Only in a start's first step: those of what was added to them, before any sum over ranks.
+    summands: list[Fingerprint] = field(default_factory=list)
 
     def note_outputs(self, gradient: Gradient) -> None:
         self.inputs, self.outputs = gradient.inputs(), list(map(fingerprint, gradient.outputs()))
         self.others = list(map(fingerprint, gradient.leaves.gradients()))
-        resolve(self.inputs, self.outputs, self.others)
+        resolve(self.inputs, self.outputs, self.others, self.summands)
+
+    def had_other_summands(self, other: "Run") -> bool:
+        return sorted(map(int, self.summands)) != sorted(map(int, other.summands))
 
     def left_the_same(self, other: "Run") -> bool:
         return (self.outputs, self.others) == (other.outputs, other.others)
@@ -213,6 +218,11 @@ class Runner:
                     stack.enter_context(internals.around_imports(gradient.imports.noting))
                     note = partial(setattr, run, "short_of_memory", True)
                     stack.enter_context(internals.noting_lack_of_memory(note))
+                if gradient.repeatable and self._is_first_step and not self.forward_only:
+                    note_summand = partial(_note_summand, run.summands)
+                    for weight in gradient.leaves.known_weights():
+                        if type(weight) is nn.Parameter and weight.requires_grad:
+                            stack.callback(weight.register_hook(note_summand).remove)
                 if not gradient.replaying:
                     stack.enter_context(noting_earlier_waits(recorder.exchange.earlier_waits.add))
                 if self._lockstep and not gradient.replaying:
@@ -250,11 +260,11 @@ class Runner:
         return not (self.forward_only or self.lacks_hooks or new_buckets)
 
     def is_joined_by(self, leaves: Sequence[Tensor]) -> bool:
-        """Notes that they have gradients. Whether that is new for one, after the job's first step.
+        """Whether one of them has got its first gradient, after the job's first step.
 
         It may be a second network's, whose DDP would have other buckets in a rerun.
         """
-        new = {id(each): each for each in leaves if id(each) not in self._trained}
+        new = {id(w): w for w in leaves if w.grad is not None and id(w) not in self._trained}
         self._trained.update(new)
         return bool(new) and not self._is_first_step
 
@@ -446,6 +456,13 @@ def exchange_failed(sums: dict[str, int]) -> bool:
     """Nothing can be said while a message is on its way, or if its ends differ on its size."""
     unknown = sums["unanswered"] or sums["in flight"] or sums["misfit"]
     return bool(sums["inexact"] or (sums["exchange"] and not unknown))
+
+
+@internals.hidden_from_dynamo
+def _note_summand(summands: list[Fingerprint], gradient: Tensor | None) -> None:
+    if type(gradient) is Tensor and gradient.layout is torch.strided:
+        with internals.unwatched():
+            summands.append(fingerprint(gradient))
 
 
 def _union(lists: list[bytes]) -> bytes:
