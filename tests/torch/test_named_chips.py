@@ -18,7 +18,7 @@ from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit.evidence_pb2 import Point
 from replayaudit.record.checkpoint import read_lineage
-from replayaudit.record.folder import RunFolder
+from replayaudit.record.folder import RunFolder, split_ids
 from replayaudit.standin import gloo
 from replayaudit.standin.torch_injector import TorchInjector
 from replayaudit.torch import Audit, SetupError, StoppedError
@@ -397,3 +397,19 @@ def test_a_job_asks_its_own_service_about_no_other_run(tmp_path):
     (spool := tmp_path / "run" / "service" / "spools" / "a0").mkdir(mode=0o700, parents=True)
     (spool / "agent.service").write_text("127.0.0.1:1")
     assert train(tmp_path, hosts="a", steps=4, resume=ask("resume", first)["path"]) == ("", [3, 4])
+
+
+def test_a_restart_tells_again_of_the_chips_that_its_run_inherited(tmp_path):
+    """The first start's evidence may be lost with its hosts, or have gone to another service."""
+    (first := tmp_path / "first").mkdir()
+    train(first, steps=2)
+    assert train(tmp_path, hosts="a", steps=4, resume=ask("resume", first)["path"]) == ("", [3, 4])
+    [own], began_s = (tmp_path / "run").glob("attempt-*-step-4"), time.time()
+    options = {"resume": own, "spool": tmp_path / "spools" / "all", "service": ""}
+    assert train(tmp_path, hosts="new", **options) == ("", [5, 6])
+    reports = (e for e in spooled(tmp_path / "spools") if e.report.HasField("checkpoint"))
+    launch, theirs = next(reports).launch, split_ids(RunFolder(first / "run").chip_ids([1]))
+    assert theirs and theirs < split_ids(launch.earlier.chips)
+    assert launch.earlier.first_attempt == read_lineage(own).attempt
+    assert launch.earlier.began_s < began_s
+    assert theirs.isdisjoint(split_ids(launch.chips))  # They did none of this start's steps.

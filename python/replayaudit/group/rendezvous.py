@@ -187,10 +187,8 @@ def begin_attempt(world: World, reserved: int = 0) -> None:
 
 def _launch_of(world: World, attempt: int) -> Launch:
     """This host's part of the list of the job's chips. Up to `CHIPS_PER_PART`, that is all."""
-    ids = _chip_ids(world)
-    parts = min(math.ceil(len(ids) / CHIPS_PER_PART), world.roster.host_count)
-    mine = ids[world.roster.reporters[world.rank] % parts :: parts][:MAX_CHIPS_PER_PART]
-    launch = Launch(first_attempt=world.first_attempt, chips=b"".join(mine), began_s=time.time())
+    ids, began_s = _chip_ids(world), time.time()
+    launch = Launch(first_attempt=world.first_attempt, chips=_part(world, ids), began_s=began_s)
     earlier = world.folder.start_on_one_host(world.lineage)
     if (world.lineage.step or world.took_weights) and (
         origin := world.folder.inherited().origin
@@ -202,11 +200,20 @@ def _launch_of(world: World, attempt: int) -> Launch:
             earlier, theirs.first_attempt = theirs, origin.at.attempt
         if world.rank == 0:
             world.folder.note_heir_of(origin)
+            if world.folder.inherited().chips:
+                world.folder.note_heirs_start(world.first_attempt, began_s)
     elif world.lineage.step and (origin := world.folder.origin_of(world.lineage)).run:
         launch.origin.CopyFrom(origin)  # The evidence of the start that told it may be lost.
+        if not earlier and (earlier := world.folder.heirs_start(world.lineage)):
+            earlier.chips = _part(world, sorted(split_ids(earlier.chips)))
     if earlier and 0 < earlier.first_attempt < world.first_attempt:
         launch.earlier.CopyFrom(earlier)
     return launch
+
+
+def _part(world: World, ids: list[bytes]) -> bytes:
+    parts = min(math.ceil(len(ids) / CHIPS_PER_PART) or 1, world.roster.host_count)
+    return b"".join(ids[world.roster.reporters[world.rank] % parts :: parts][:MAX_CHIPS_PER_PART])
 
 
 def _chip_ids(world: World) -> list[bytes]:

@@ -312,6 +312,19 @@ class RunFolder:
         (folder := self.path / "origins").mkdir(exist_ok=True)
         write_file(folder / f"{digest(body).hex()}.origin", body)
 
+    def note_heirs_start(self, attempt: int, began_s: float) -> None:
+        """Notes that a launch's chips include those of another run's unproved steps."""
+        _write_checked(self._launches / f"{attempt}.heir", str(began_s).encode())
+
+    def heirs_start(self, lineage: Lineage) -> Inherited | None:
+        """This run's last such launch that led to an unproved state."""
+        noted = {int(path.stem) for path in self._launches.glob("*.heir")} & _attempts_of(lineage)
+        first = max(noted, default=0)
+        if not first or lineage.grade == Grade.clean or self.former_run(first):
+            return None
+        began_s = float(_read_checked(self._launches / f"{first}.heir") or 0)
+        return Inherited(first_attempt=first, chips=self.chip_ids([first]), began_s=began_s)
+
     def origin_of(self, lineage: Lineage) -> Origin:
         """The last of the other runs' checkpoints that led to a state. It is empty if none did."""
         origins = []
