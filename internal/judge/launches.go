@@ -95,7 +95,7 @@ func validateLaunch(ev *pb.Evidence) error {
 	if e := l.GetEarlier(); e != nil && (e.FirstAttempt == 0 || e.FirstAttempt >= l.FirstAttempt || len(e.Chips)%chipIDBytes != 0 || e.Earlier != nil || e.Origin != nil) {
 		return errors.New("an earlier launch must have an earlier attempt, and list only whole chips")
 	}
-	return validateOrigin(l.GetOrigin())
+	return ValidateOrigin(l.GetOrigin())
 }
 
 // find returns the place of the launch that began with an attempt, or where that would go.
@@ -149,7 +149,7 @@ func (ls *launches) apply(e *pb.Entry) {
 		ls.all = slices.Insert(ls.all, i, &launch{first: first, lastFirst: first, began: began})
 	}
 	if o := e.Launch.Origin; ls.isNewOrigin(o) {
-		ls.origins = append(ls.origins, origin{Origin: essentials(o)})
+		ls.origins = append(ls.origins, origin{Origin: Essentials(o)})
 	}
 	ls.all[i].add(ids)
 	ls.look(ls.all[i], ids)

@@ -33,7 +33,8 @@ func (o origin) reason() string {
 		cmp.Or(o.mark.Why, "which that run no longer trusts"))
 }
 
-func validateOrigin(o *pb.Origin) error {
+// ValidateOrigin bounds what Essentials keeps.
+func ValidateOrigin(o *pb.Origin) error {
 	if o == nil {
 		return nil
 	}
@@ -46,11 +47,11 @@ func validateOrigin(o *pb.Origin) error {
 	if o.Earlier.GetEarlier() != nil {
 		return errors.New("an origin may have only one earlier origin")
 	}
-	return cmp.Or(checkLength("an origin's run, key and state", o.Run, o.Key, o.Lineage.State), validateOrigin(o.Earlier))
+	return cmp.Or(checkLength("an origin's run, key and state", o.Run, o.Key, o.Lineage.State), ValidateOrigin(o.Earlier))
 }
 
-// essentials leaves out what no mark depends on, since a host could make that large.
-func essentials(o *pb.Origin) *pb.Origin {
+// Essentials leaves out what no mark depends on, since a host could make that large.
+func Essentials(o *pb.Origin) *pb.Origin {
 	if o == nil {
 		return nil
 	}
@@ -60,14 +61,14 @@ func essentials(o *pb.Origin) *pb.Origin {
 	for _, p := range l.Ancestors {
 		kept.Ancestors = append(kept.Ancestors, plain(p))
 	}
-	return &pb.Origin{Run: o.Run, Lineage: kept, At: plain(o.At), Folder: o.Folder, Key: o.Key, Earlier: essentials(o.Earlier)}
+	return &pb.Origin{Run: o.Run, Lineage: kept, At: plain(o.At), Folder: o.Folder, Key: o.Key, Earlier: Essentials(o.Earlier)}
 }
 
 func (ls *launches) isNewOrigin(o *pb.Origin) bool {
 	if o == nil || len(ls.origins) >= maxSpans {
 		return false
 	}
-	o = essentials(o)
+	o = Essentials(o)
 	return !slices.ContainsFunc(ls.origins, func(old origin) bool { return proto.Equal(old.Origin, o) })
 }
 

@@ -42,7 +42,7 @@ func TestAnOriginTakesLittleMemory(t *testing.T) {
 	if all := j.Origins(); len(all) != 1 || proto.Size(all[0]) > maxTextBytes {
 		t.Errorf("%d origins are kept, the first of %d bytes", len(all), proto.Size(all[0]))
 	}
-	if validateOrigin(&pb.Origin{At: &pb.Point{Step: 1}, Lineage: &pb.Lineage{State: strings.Repeat("x", maxTextBytes)}}) == nil {
+	if ValidateOrigin(&pb.Origin{At: &pb.Point{Step: 1}, Lineage: &pb.Lineage{State: strings.Repeat("x", maxTextBytes)}}) == nil {
 		t.Error("an origin's state may have any length")
 	}
 }

@@ -3,6 +3,7 @@
 package notes
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -18,10 +19,19 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/replayaudit/replayaudit/internal/identity"
+	"github.com/replayaudit/replayaudit/internal/judge"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-const maxFileBytes = 1 << 16
+// A host chooses what its run's folder holds. These are far above what a job writes.
+const (
+	maxFileBytes    = 1 << 16
+	maxNames        = 1 << 17
+	maxOrigins      = 1024
+	maxOriginsBytes = 2 << 20
+	// MaxSize bounds a Folder's Size.
+	MaxSize = 1 << 13
+)
 
 // Doubt is about the steps that follow After, up to the end of an attempt.
 type Doubt struct {
@@ -123,7 +133,19 @@ func Read(folder, key string) *Folder {
 		return nil
 	}
 	own := exists(folder, "service", "spools") && !exists(folder, "launches", "shared-service")
-	return &Folder{own, append(doubtful, withdrawn...), heard, refuted, proofsIn(folder), origins}
+	f := &Folder{own, append(doubtful, withdrawn...), heard, refuted, proofsIn(folder), origins}
+	if f.Size() > MaxSize {
+		return nil
+	}
+	return f
+}
+
+// Size counts the notes, proofs and origins of a folder, which may be nil. Proofs are small, and may be many.
+func (f *Folder) Size() int {
+	if f == nil {
+		return 0
+	}
+	return len(f.Doubts) + len(f.heard) + len(f.refuted) + len(f.origins) + len(f.proofs)/16
 }
 
 func proofsIn(folder string) (proofs []proof) {
@@ -140,16 +162,20 @@ func proofsIn(folder string) (proofs []proof) {
 
 func originsIn(folder string) (origins []*pb.Origin, err error) {
 	names, err := list(folder, "origins")
+	size := 0
 	for _, name := range names {
 		if filepath.Ext(name) != ".origin" {
 			continue
 		}
 		o := &pb.Origin{}
 		data, err := read(folder, "origins", name)
-		if err := errors.Join(err, proto.Unmarshal(data, o)); err != nil || o.Lineage == nil {
+		if size += len(data); size > maxOriginsBytes || len(origins) == maxOrigins {
+			return nil, errors.New("there are too many origins")
+		}
+		if errors.Join(err, proto.Unmarshal(data, o), judge.ValidateOrigin(o)) != nil {
 			return nil, fmt.Errorf("%s is damaged", name)
 		}
-		origins = append(origins, o)
+		origins = append(origins, judge.Essentials(o))
 	}
 	return origins, err
 }
@@ -220,14 +246,22 @@ func (f *Folder) unproved(l *pb.Lineage) (steps []stretch) {
 
 // list returns the names in a folder, which need not exist.
 func list(path ...string) (names []string, err error) {
-	entries, err := os.ReadDir(filepath.Join(path...))
-	for _, entry := range entries {
-		names = append(names, entry.Name())
-	}
+	folder, err := os.OpenFile(filepath.Join(path...), os.O_RDONLY|syscall.O_DIRECTORY, 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
-	return names, err
+	defer folder.Close()
+	for err == nil && len(names) < maxNames {
+		var more []string
+		more, err = folder.Readdirnames(maxNames - len(names))
+		names = append(names, more...)
+	}
+	if slices.Sort(names); errors.Is(err, io.EOF) {
+		return names, nil
+	}
+	return names, cmp.Or(err, errors.New(folder.Name()+" has too many files"))
 }
 
 // read is safe with a path that a host chose, which may lead to a pipe or a device.

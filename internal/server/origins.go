@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/replayaudit/replayaudit/internal/judge"
@@ -15,7 +16,7 @@ import (
 // unproved checkpoint that cannot be followed is in doubt.
 
 const (
-	// notesTimeout bounds the reading of other runs' folders for one answer, since the storage may hang.
+	// notesTimeout bounds the reading of other runs' folders for each run, since the storage may hang.
 	notesTimeout = 3 * time.Second
 	// maxFollowed bounds the origins of origins that are followed through folders, for each of a run's own.
 	maxFollowed = 256
@@ -25,17 +26,57 @@ const (
 type inheritance struct {
 	*server
 	round    uint64
-	deadline time.Time
 	seen     map[*run]bool
+	readings map[*run]*reading
+}
+
+// reading is a look at the folders of one run's origins. Runs are read side by side, each within its own bounds,
+// so that one's storage puts no other in doubt.
+type reading struct {
+	*server
+	origins  []*pb.Origin
+	deadline time.Time
 	folders  map[string]*notes.Folder
+	size     int
+	// Once done, it has for each origin the mark that the folders give, and the states that led to it in other runs.
+	done    sync.WaitGroup
+	marks   []judge.Mark
+	related [][]*pb.Origin
 }
 
 // inherit tells runs' judges what other runs now hold against the checkpoints that they began from.
 func (s *server) inherit(runs ...*run) {
-	in := inheritance{s, s.inheritRounds.Add(1), time.Now().Add(notesTimeout), map[*run]bool{}, map[string]*notes.Folder{}}
+	in := inheritance{s, s.inheritRounds.Add(1), map[*run]bool{}, map[*run]*reading{}}
+	for _, r := range runs {
+		in.beginReading(r)
+	}
 	for _, r := range runs {
 		in.passOnTo(r)
 	}
+}
+
+// beginReading also begins for the runs that this one descends from.
+func (in inheritance) beginReading(r *run) *reading {
+	if begun := in.readings[r]; begun != nil {
+		return begun
+	}
+	rd := &reading{server: in.server, origins: r.origins(), deadline: time.Now().Add(notesTimeout), folders: map[string]*notes.Folder{}}
+	if in.readings[r] = rd; len(rd.origins) == 0 {
+		return rd
+	}
+	rd.done.Go(func() {
+		for _, o := range rd.origins {
+			mark, related := rd.noted(o)
+			rd.marks, rd.related = append(rd.marks, mark), append(rd.related, related)
+		}
+		rd.folders = nil
+	})
+	for _, o := range rd.origins {
+		if other := in.findRun(o.Run); other != nil {
+			in.beginReading(other)
+		}
+	}
+	return rd
 }
 
 func (r *run) origins() []*pb.Origin {
@@ -46,11 +87,13 @@ func (r *run) origins() []*pb.Origin {
 
 // passOnTo begins with the oldest runs, and never holds the locks of two.
 func (in inheritance) passOnTo(r *run) {
-	origins := r.origins()
+	rd := in.beginReading(r)
+	origins := rd.origins
 	if in.seen[r] || len(origins) == 0 {
 		return
 	}
 	in.seen[r] = true
+	rd.done.Wait()
 	states, found := map[string][]*pb.Lineage{}, map[string][]judge.Mark{}
 	for _, o := range origins {
 		states[o.Run] = append(states[o.Run], o.Lineage)
@@ -63,8 +106,11 @@ func (in inheritance) passOnTo(r *run) {
 				found[o.Run] = in.judged(o.Run, states[o.Run]...)
 			}
 		}
-		if marks[i], found[o.Run] = found[o.Run][0], found[o.Run][1:]; marks[i] == (judge.Mark{}) {
-			marks[i] = in.noted(o)
+		marks[i], found[o.Run] = cmp.Or(found[o.Run][0], rd.marks[i]), found[o.Run][1:]
+		for _, related := range rd.related[i] {
+			if marks[i] == (judge.Mark{}) {
+				marks[i] = in.judged(related.Run, related.Lineage)[0]
+			}
 		}
 	}
 	r.entries.Lock()
@@ -87,11 +133,11 @@ func (in inheritance) judged(name string, states ...*pb.Lineage) []judge.Mark {
 	return other.judge.MarksOn(states)
 }
 
-// noted returns what other runs' folders hold against an origin.
-func (in inheritance) noted(origin *pb.Origin) judge.Mark {
+// noted returns what other runs' folders hold against an origin, and the states that their judges must be asked about.
+func (rd *reading) noted(origin *pb.Origin) (mark judge.Mark, related []*pb.Origin) {
 	queue := []*pb.Origin{origin}
 	for i := 0; i < len(queue); i++ {
-		o, other := queue[i], in.findRun(queue[i].Run)
+		o, other := queue[i], rd.findRun(queue[i].Run)
 		known := other != nil && other.entries.end().Seq > 0
 		if o.Earlier.GetLineage() != nil && len(queue) <= maxFollowed {
 			queue = append(queue, o.Earlier)
@@ -99,30 +145,26 @@ func (in inheritance) noted(origin *pb.Origin) judge.Mark {
 		if o.Folder == "" || o.Lineage.Grade == pb.Grade_clean {
 			continue
 		}
-		folder := in.read(o)
+		folder := rd.read(o)
 		if folder == nil && known {
 			continue
 		} else if folder == nil {
-			return judge.Mark{Doubted: true, Why: "which is not proved, and whose run's folder is no longer seen at " + o.Folder}
+			return judge.Mark{Doubted: true, Why: "which is not proved, and whose run's folder is no longer seen at " + o.Folder}, nil
 		}
 		unproved, doubted, earlier := folder.Against(o.Lineage)
 		// A run's own service may be only a copy, made with the folder, of one that goes on elsewhere.
-		if known && !in.OfOneRun {
+		if known && !rd.OfOneRun {
 			doubted, earlier = doubted && other.notesReach(folder.Doubts, o.Lineage), nil
 		}
 		earlier = slices.DeleteFunc(earlier, func(e *pb.Origin) bool { return slices.Contains(queue, e) })
 		if queue = append(queue, earlier...); doubted {
-			return judge.Mark{Doubted: true}
+			return judge.Mark{Doubted: true}, nil
 		}
 		if unproved && !known && !folder.OwnService || len(queue) > maxFollowed {
-			return judge.Mark{Doubted: true, Why: "which is not proved, and whose run this service cannot follow; verify it in " + o.Folder}
+			return judge.Mark{Doubted: true, Why: "which is not proved, and whose run this service cannot follow; verify it in " + o.Folder}, nil
 		}
 	}
-	mark := judge.Mark{}
-	for _, o := range queue[1:] {
-		mark = cmp.Or(mark, in.judged(o.Run, o.Lineage)[0])
-	}
-	return mark
+	return judge.Mark{}, queue[1:]
 }
 
 // notesReach lets the run's judge decide, as it knows of proofs whose copies are gone.
@@ -136,15 +178,16 @@ func (r *run) notesReach(doubts []notes.Doubt, l *pb.Lineage) bool {
 	return r.judge.NotesReach(noted, l)
 }
 
-// read returns the notes in an origin's folder, or nil if they cannot be had in time.
-func (in inheritance) read(o *pb.Origin) *notes.Folder {
+// read returns the notes in an origin's folder, or nil if they cannot be had within the bounds.
+func (rd *reading) read(o *pb.Origin) *notes.Folder {
 	id := o.Folder + "\x00" + o.Key
-	if _, asked := in.folders[id]; !asked && !in.NoFileChecks && time.Now().Before(in.deadline) {
+	if _, asked := rd.folders[id]; !asked && !rd.NoFileChecks && time.Now().Before(rd.deadline) && rd.size < notes.MaxSize {
 		select {
-		case seen := <-in.noteLooks.DoChan(id, func() (any, error) { return notes.Read(o.Folder, o.Key), nil }):
-			in.folders[id] = seen.Val.(*notes.Folder)
-		case <-time.After(time.Until(in.deadline)):
+		case seen := <-rd.noteLooks.DoChan(id, func() (any, error) { return notes.Read(o.Folder, o.Key), nil }):
+			rd.folders[id] = seen.Val.(*notes.Folder)
+			rd.size += rd.folders[id].Size()
+		case <-time.After(time.Until(rd.deadline)):
 		}
 	}
-	return in.folders[id]
+	return rd.folders[id]
 }

@@ -1,0 +1,39 @@
+package server
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+
+	"github.com/replayaudit/replayaudit/internal/fixture"
+	"github.com/replayaudit/replayaudit/internal/judge"
+	"github.com/replayaudit/replayaudit/internal/notes"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// The bubble's clock stands still while a folder is really read, so load cannot make the healthy one late.
+func TestStorageThatHangsPutsNoOtherRunInDoubt(t *testing.T) {
+	healthy := t.TempDir()
+	fixture.Must(t, os.WriteFile(filepath.Join(healthy, "key"), []byte("k"), 0o600))
+	fixture.Must(t, os.MkdirAll(filepath.Join(healthy, "service", "spools"), 0o700))
+	synctest.Test(t, func(t *testing.T) {
+		s, hung, at := &server{}, make(chan struct{}), &pb.Point{Attempt: 1, Step: 20}
+		defer close(hung)
+		s.noteLooks.DoChan("/hung\x006b", func() (any, error) { <-hung; return (*notes.Folder)(nil), nil })
+		var runs []*run
+		for _, folder := range []string{"/hung", healthy} {
+			r := &run{name: folder, judge: judge.New(folder, nil)}
+			origin := &pb.Origin{Run: "elsewhere", Lineage: &pb.Lineage{Attempt: 1, Step: 20}, At: at, Folder: folder, Key: "6b"}
+			r.judge.Apply(&pb.Entry{Body: &pb.Entry_Facts{Facts: &pb.Facts{}}, Launch: &pb.Launch{FirstAttempt: 2, Origin: origin}})
+			runs = append(runs, r)
+		}
+		s.inherit(runs...)
+		for _, r := range runs {
+			mark := r.judge.MarksOn([]*pb.Lineage{{Attempt: 2, Step: 30, Ancestors: []*pb.Point{at}}})[0]
+			if mark.Doubted != (r.name == "/hung") {
+				t.Errorf("the heir of %s has the mark %v", r.name, mark)
+			}
+		}
+	})
+}
