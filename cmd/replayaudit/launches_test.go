@@ -348,3 +348,88 @@ func TestATaintWithoutAFirstBadStepShowsInTheMetricsAndTheStatus(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatIsFoundInAMovedRunReachesThoseThatBeganFromItBefore(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"moved", "renamed", "claimed", "proved"} {
+		c := startCluster(t, 1)
+		c.certify("first", 20, pb.Grade_screened)
+		if how == "proved" {
+			c.certify("first", 30, pb.Grade_clean)
+		}
+		// An outsider may claim that its run went on from the first, which has not moved.
+		c.certifyHeir("next", "first", lineageAt(20, pb.Grade_screened), pb.Grade_screened)
+		old, place := c.job("first").Membership.Folder, c.job("next").Membership.Folder
+		c.isStillOffered(c.job("first"), pb.Grade_screened, func() {})
+		fixture.Must(t, os.WriteFile(filepath.Join(place, "key"), []byte("k"), 0o600))
+		if how == "renamed" {
+			fixture.Must(t, os.Rename(filepath.Join(place, "run.json"), filepath.Join(old, "run.json")))
+		} else if how != "claimed" {
+			fixture.Must(t, os.RemoveAll(old))
+		}
+		expect(t, "resume heir"+c.service, 0)
+
+		dissent := fixture.Reports("next", 15, pb.Grade_screened, nil)[0]
+		dissent.GetReport().Dissent = &pb.Point{Attempt: 1, Step: 15}
+		c.write(dissent)
+		c.drain()
+		if how == "moved" || how == "renamed" {
+			expect(t, "resume heir"+c.service, exitFinding, "no longer trusts")
+			c.certify("next", 20, pb.Grade_clean)
+		}
+		expect(t, "resume heir"+c.service, 0)
+	}
+}
+
+func TestButNotAFaultyChipThatOnlyTheMovedRunHad(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.certify("first", 20, pb.Grade_screened)
+	c.certifyHeir("next", "first", lineageAt(20, pb.Grade_screened), pb.Grade_screened)
+	fixture.Must(t, os.WriteFile(filepath.Join(c.job("next").Membership.Folder, "key"), []byte("k"), 0o600))
+	if !c.isStillOffered(c.job("first"), pb.Grade_screened, func() {
+		fixture.Must(t, os.RemoveAll(c.job("first").Membership.Folder))
+		inquest, at := fixture.Inquest("next", 35, 2), &pb.Point{Attempt: 2, Step: 35}
+		for _, e := range inquest {
+			e.GetClaim().Work.Attempt = 2
+		}
+		filed := untraced("next", 35, 2) // Only a case file says since when the job has had the chip.
+		filed[0].GetCaseFile().Work.Attempt = 2
+		filed[0].GetCaseFile().Doubts = []*pb.Doubt{{Chip: fixture.Chip("next", 2), At: at, FirstAttempt: 2}}
+		c.write(append(inquest, filed...)...)
+		c.awaitVerdict(0, "next")
+		c.drain()
+		expect(t, "resume next"+c.service, exitFinding)
+	}) {
+		t.Error("the heir is doubted for a chip that did none of its steps")
+	}
+}
+
+// isOfferedAfterADissentInNext has a dissent reported to a run that says it went on from the heir's origin.
+func (c *cluster) isOfferedAfterADissentInNext(change func(firstFolder string)) bool {
+	c.certify("first", 20, pb.Grade_screened)
+	c.certifyHeir("next", "first", lineageAt(20, pb.Grade_screened), pb.Grade_screened)
+	fixture.Must(c.t, os.WriteFile(filepath.Join(c.job("next").Membership.Folder, "key"), []byte("k"), 0o600))
+	return c.isStillOffered(c.job("first"), pb.Grade_screened, func() {
+		change(c.job("first").Membership.Folder)
+		dissent := fixture.Reports("next", 15, pb.Grade_screened, nil)[0]
+		dissent.GetReport().Dissent = &pb.Point{Attempt: 1, Step: 15}
+		c.write(dissent)
+		c.drain()
+	})
+}
+
+func TestKnownBugADissentInACopyDoesNotReachTheOriginalsHeirs(t *testing.T) {
+	t.Parallel()
+	if !startCluster(t, 1).isOfferedAfterADissentInNext(func(string) {}) {
+		t.Error("the bug is gone: delete this test, and its line in the README's known issues")
+	}
+}
+
+// The other run has nothing of the first but its key, which is no secret.
+func TestKnownBugAnOutsiderCanPoseAsARunWhoseFolderIsGone(t *testing.T) {
+	t.Parallel()
+	if startCluster(t, 1).isOfferedAfterADissentInNext(func(folder string) { fixture.Must(t, os.RemoveAll(folder)) }) {
+		t.Error("the bug is gone: delete this test, and its line in the README's known issues")
+	}
+}

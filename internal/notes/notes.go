@@ -103,6 +103,8 @@ func dissentsIn(folder string) (names []string) {
 
 // Folder is what a run's folder says of that run's states.
 type Folder struct {
+	// Run is the full name that the folder's label gives now, if any.
+	Run string
 	// OwnService says that the run has had only its own. No other run's naming reaches that, so the notes have all its doubts.
 	OwnService bool
 	Doubts     []Doubt
@@ -133,7 +135,8 @@ func Read(folder, key string) *Folder {
 		return nil
 	}
 	own := exists(folder, "service", "spools") && !exists(folder, "launches", "shared-service")
-	f := &Folder{own, append(doubtful, withdrawn...), heard, refuted, proofsIn(folder), origins}
+	label, _ := identity.ReadLabel(folder)
+	f := &Folder{label.Run, own, append(doubtful, withdrawn...), heard, refuted, proofsIn(folder), origins}
 	if f.Size() > MaxSize {
 		return nil
 	}

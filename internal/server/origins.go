@@ -28,12 +28,14 @@ type inheritance struct {
 	round    uint64
 	seen     map[*run]bool
 	readings map[*run]*reading
+	// successors lists, by a run's full name, those which say that its folder has become theirs.
+	successors func() map[string][]*run
 }
 
 // reading is a look at the folders of one run's origins. Runs are read side by side, each within its own bounds,
 // so that one's storage puts no other in doubt.
 type reading struct {
-	*server
+	inheritance
 	origins  []*pb.Origin
 	deadline time.Time
 	folders  map[string]*notes.Folder
@@ -46,7 +48,7 @@ type reading struct {
 
 // inherit tells runs' judges what other runs now hold against the checkpoints that they began from.
 func (s *server) inherit(runs ...*run) {
-	in := inheritance{s, s.inheritRounds.Add(1), map[*run]bool{}, map[*run]*reading{}}
+	in := inheritance{s, s.inheritRounds.Add(1), map[*run]bool{}, map[*run]*reading{}, sync.OnceValue(s.findSuccessors)}
 	for _, r := range runs {
 		in.beginReading(r)
 	}
@@ -60,7 +62,7 @@ func (in inheritance) beginReading(r *run) *reading {
 	if begun := in.readings[r]; begun != nil {
 		return begun
 	}
-	rd := &reading{server: in.server, origins: r.origins(), deadline: time.Now().Add(notesTimeout), folders: map[string]*notes.Folder{}}
+	rd := &reading{inheritance: in, origins: r.origins(), deadline: time.Now().Add(notesTimeout), folders: map[string]*notes.Folder{}}
 	if in.readings[r] = rd; len(rd.origins) == 0 {
 		return rd
 	}
@@ -146,6 +148,9 @@ func (rd *reading) noted(origin *pb.Origin) (mark judge.Mark, related []*pb.Orig
 			continue
 		}
 		folder := rd.read(o)
+		if known {
+			related = append(related, rd.underLaterNames(o, other, folder)...)
+		}
 		if folder == nil && known {
 			continue
 		} else if folder == nil {
@@ -164,7 +169,46 @@ func (rd *reading) noted(origin *pb.Origin) (mark judge.Mark, related []*pb.Orig
 			return judge.Mark{Doubted: true, Why: "which is not proved, and whose run this service cannot follow; verify it in " + o.Folder}, nil
 		}
 	}
-	return judge.Mark{}, queue[1:]
+	return judge.Mark{}, append(related, queue[1:]...)
+}
+
+// underLaterNames returns an unproved origin as a state of the runs that its folder has become by a move or a
+// rename, since a verifier reports to those. Any host can claim to be one, so a folder must bear that out: the
+// origin's own, unless that is gone.
+func (rd *reading) underLaterNames(o *pb.Origin, former *run, folder *notes.Folder) (states []*pb.Origin) {
+	allSteps := []notes.Doubt{{After: &pb.Point{}, LastAttempt: o.Lineage.Attempt}}
+	if rd.NoFileChecks || folder != nil && folder.Run == o.Run || !former.notesReach(allSteps, o.Lineage) {
+		return nil
+	}
+	runs := []*run{former}
+	for i := 0; i < len(runs); i++ {
+		for _, next := range rd.successors()[runs[i].name] {
+			if len(runs) > maxFollowed || slices.Contains(runs, next) {
+				continue
+			}
+			runs = append(runs, next)
+			seen := folder
+			if seen == nil {
+				seen = rd.read(&pb.Origin{Folder: next.describe().Folder, Key: o.Key})
+			}
+			if seen != nil && seen.Run == next.name {
+				states = append(states, &pb.Origin{Run: next.name, Lineage: o.Lineage})
+			}
+		}
+	}
+	return states
+}
+
+func (s *server) findSuccessors() map[string][]*run {
+	found := map[string][]*run{}
+	for _, r := range s.recordedRuns() {
+		for _, o := range r.origins() {
+			if o.Folder == "" && !slices.Contains(found[o.Run], r) {
+				found[o.Run] = append(found[o.Run], r)
+			}
+		}
+	}
+	return found
 }
 
 // notesReach lets the run's judge decide, as it knows of proofs whose copies are gone.
