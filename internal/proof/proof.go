@@ -31,6 +31,8 @@ const (
 	// dissent has the name of a note for the run's folder, if the job got another result than the run.
 	// It counts as that note while it is there.
 	dissent = "dissent"
+	// refuted lists the checkpoints whose contents the job differs from. Each gets a note in the run's folder of that name.
+	refuted = "refuted"
 )
 
 // notes is the folder, in the run's, that internal/client reads withdrawals from.
@@ -40,8 +42,9 @@ const notes = "withdrawn"
 const heard = "dissents"
 
 var (
-	pattern     = regexp.MustCompile(`^attempt-(\d+)-step-(\d+)-verified(?:-(\d+))?$`)
-	notePattern = regexp.MustCompile(`^\d+-\d+-\d+-at-\d+-\d+$`)
+	pattern      = regexp.MustCompile(`^attempt-(\d+)-step-(\d+)-verified(?:-(\d+))?$`)
+	pointPattern = regexp.MustCompile(`\d+-\d+`)
+	notePattern  = regexp.MustCompile(`^\d+-\d+-\d+-at-\d+-\d+$`)
 )
 
 // name is that of a proof's folder. The zero value stands for any other name.
@@ -172,12 +175,25 @@ func (f *Folder) Holds(c *api.CheckpointStatus) bool { return nameOf(c) == f.nam
 func (f *Folder) Withdraw() (string, error) { return f.run.withdraw(f.name) }
 
 func (r Run) withdraw(n name) (string, error) {
+	r.noteRefuted(n)
 	text, _ := os.ReadFile(r.path(n, dissent))
 	if !notePattern.Match(text) {
 		return "", nil
 	}
 	note := filepath.Join(r.Folder, notes, string(text))
 	return note, cmp.Or(os.MkdirAll(filepath.Dir(note), 0o777), os.WriteFile(note, nil, 0o666))
+}
+
+// noteRefuted passes a proof's list on only once, since a later proof may take a note back.
+func (r Run) noteRefuted(n name) {
+	text, err := os.ReadFile(r.path(n, refuted))
+	for _, at := range pointPattern.FindAllString(string(text), -1) {
+		note := filepath.Join(r.Folder, refuted, at)
+		err = cmp.Or(err, os.MkdirAll(filepath.Dir(note), 0o777), os.WriteFile(note, nil, 0o666))
+	}
+	if err == nil {
+		_ = os.Remove(r.path(n, refuted))
+	}
 }
 
 // Heard leaves a note only to the services of the runs that began from this one. If that fails, it stays for all.
@@ -188,6 +204,7 @@ func (f *Folder) Heard(note string) {
 
 // GiveBack removes the notes of the dissents that this proof has answered.
 func (f *Folder) GiveBack() {
+	_ = os.Remove(filepath.Join(f.run.Folder, refuted, fmt.Sprintf("%d-%d", f.name.attempt, f.name.step)))
 	all := map[string]string{}
 	for _, n := range f.run.onDisk() {
 		text, _ := os.ReadFile(f.run.path(n, dissent))

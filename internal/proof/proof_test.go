@@ -131,3 +131,20 @@ func TestAKilledCommandsDissentLastsUntilItIsAnswered(t *testing.T) {
 		t.Error("an answered dissent is still noted")
 	}
 }
+
+func TestOnlyItsOwnProofTakesBackTheNoteOfARefutedCheckpoint(t *testing.T) {
+	r := &Run{Folder: t.TempDir()}
+	later, note := begin(t, r, 6, taken, reported), filepath.Join(r.Folder, refuted, "1-4")
+	fixture.Must(t, os.WriteFile(filepath.Join(later.Path, refuted), []byte("1-2\n1-4\n"), 0o666))
+	_, err := later.Withdraw()
+	later.GiveBack()
+	_, missing := os.Stat(note)
+	fixture.Must(t, errors.Join(err, missing))
+
+	begin(t, r, 4, taken, reported).GiveBack()
+	_, err = later.Withdraw()
+	fixture.Must(t, err)
+	if _, err := os.Stat(note); err == nil {
+		t.Error("the note is still there")
+	}
+}

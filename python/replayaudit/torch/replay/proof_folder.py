@@ -18,7 +18,8 @@ from replayaudit.torch.replay import private_files
 
 #: The files in it besides the checkpoint: the command's list, a sign that a job has begun to use
 #: the folder, one that it has reported its copy, and what it has withdrawn instead.
-ORDER, TAKEN, PROVED, DISSENT = OWN_FILES = "order", "taken", "proved", "dissent"
+OWN_FILES = "order", "taken", "proved", "dissent", "refuted"
+ORDER, TAKEN, PROVED, DISSENT, REFUTED = OWN_FILES
 
 _SUFFIX = re.compile(r"-verified(?:-(\d+))?$")
 
@@ -73,6 +74,9 @@ class ProofFolder:
         if self._world.rank == 0:
             with private_files.real_files():
                 self._world.folder.note_refuted(at)
+            if (self.path / ORDER).exists():  # As with a dissent, its command passes this on.
+                with contextlib.suppress(OSError), open(self.path / REFUTED, "a") as listed:
+                    print(f"{at.attempt}-{at.step}", file=listed)
 
     def abandon(self) -> None:
         """Deletes it after a failure, unless the command that made it will."""
