@@ -8,4 +8,6 @@
 
 **Test.** `test_with_this_epochs_training_score_though_a_validation_saves` and `test_no_proof_begins_before_that_score_is_known` in `tests/frameworks/test_lightning.py`.
 
-**Cost.** Up to two small sums over ranks in such a save. With an unknown score a restart skips the scheduler's step, as Lightning does without the audit.
+**Cost.** Up to two small sums over ranks in such a save.
+
+**Still open.** With an unknown score a restart skips that step of the scheduler, and perhaps the next. Lightning goes on in the next epoch, so the validation that would give the score never runs. Making it up was not tried. `test_a_restart_from_there_loses_no_step_of_the_scheduler` is expected to fail.

@@ -630,6 +630,18 @@ def test_no_proof_begins_before_that_score_is_known(tmp_path, service):
     assert "before ReduceLROnPlateau's score" in verify()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the validation is not made up")
+def test_a_restart_from_there_loses_no_step_of_the_scheduler(tmp_path, service):
+    saves = """max_epochs=int(sys.argv[2]), limit_train_batches=2,
+    callbacks=lightning.pytorch.callbacks.ModelCheckpoint(every_n_train_steps=1),"""
+    edits = PLATEAU | {"max_epochs=4,": saves, "        pass": '        self.log("v", 1.0)'}
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=1)
+    for epochs in 1, 3:
+        job.train(tmp_path / "out", epochs)
+    [last] = tmp_path.glob("out/lightning_logs/**/*step=3.ckpt")
+    assert torch.load(last, weights_only=False)["lr_schedulers"][0]["last_epoch"] == 2
+
+
 def test_a_hook_may_leave_frozen_weights_out(tmp_path, service):
     edits = {
         "max_epochs=4": "max_steps=1",
