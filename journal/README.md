@@ -73,9 +73,11 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A DeepSpeed job got an earlier experiment's weights](bug-deepspeed-resumes-another-experiment.md)
 - [A DeepSpeed script that loaded nothing started over, and overwrote earlier training](bug-deepspeed-starts-over.md)
 - [A GPU's checks could not be launched for some healthy jobs](bug-a-gpus-checks-cannot-be-launched.md)
+- [A Lightning checkpoint that lacked changed weights was certified](bug-lightning-changed-weights-left-out.md)
 - [A Lightning job with `max_steps` could not restart](bug-lightning-with-max-steps-cannot-restart.md)
 - [A Lightning proof from a validation's save withdrew a healthy run, or excused a fault](bug-lightning-proof-after-a-validations-save.md)
 - [A Lightning proof that began within an epoch withdrew a healthy run (partly open)](bug-proof-within-an-epoch-withdraws-a-healthy-run.md)
+- [A Lightning restart gave `ReduceLROnPlateau` a stale score](bug-lightning-plateau-stale-score.md)
 - [A Lightning restart lost a step of `ReduceLROnPlateau`](bug-lightning-restart-loses-a-plateau-step.md)
 - [A Lightning restart lost all random state but PyTorch's on the CPU](bug-lightning-restart-loses-numpy-state.md)
 - [A Megatron-Core run that fine-tuned could resume from none of its checkpoints](bug-megatron-fine-tuning-cannot-resume.md)
@@ -107,6 +109,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A damaged `secret` made the folder another run](bug-a-damaged-secret-cuts-a-folder-off-from-its-run.md)
 - [A damaged call was repeated on the damaged connection](bug-a-damaged-call-is-repeated-on-the-damaged-connection.md)
 - [A dissent's note was removed before the service had heard of it](bug-a-dissents-note-is-removed-unheard.md)
+- [A failed checksum in the second run after a restart named nobody](bug-an-alarm-in-a-restarts-second-run-is-dropped.md)
 - [A failed first save blocks every restart](bug-failed-first-checkpoint-blocks-restarts.md)
 - [A failed sample left the corrupt rescue checkpoint on offer](bug-failed-sample-leaves-corrupt-rescue-on-offer.md)
 - [A failed sample whose case was still open left no note in the folder](bug-an-open-failed-sample-leaves-no-note.md)
@@ -121,6 +124,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A folder that was rolled back in place reused an attempt's number (narrowed, and still open)](bug-folder-rolled-back-in-place-reuses-an-attempt.md)
 - [A framework's proof gave back a checkpoint that it passed without comparing](bug-frameworks-proof-gives-back-what-it-passes.md)
 - [A full ledger said that all was well](bug-full-ledger-says-all-is-well.md)
+- [A function that reads its summed gradient had other bits after a restart](bug-a-restart-keeps-a-run-with-other-buckets.md)
 - [A grown cluster became two ledgers after a disk swap](bug-grown-cluster-splits-after-a-disk-swap.md)
 - [A healthy pipeline was suspected on an older PyTorch](bug-healthy-pipeline-is-suspected-on-old-pytorch.md)
 - [A healthy step was redone as another step](bug-step-is-redone-with-other-bits.md)
@@ -178,6 +182,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A restart drew the random numbers of the script's set-up twice](bug-loop-restart-draws-twice.md)
 - [A restart from a tainted checkpoint overwrote the good one](bug-report-only-restart-overwrites-the-kept-checkpoint.md)
 - [A restart from earlier training was forgotten if it was killed before its first checkpoint](bug-a-restart-from-earlier-training-is-forgotten.md)
+- [A restart or a repair lost a count in the script's own `training_step`](bug-a-kept-rerun-loses-a-trainers-count.md)
 - [A restart took a checkpoint that a verifier had just refuted](bug-restart-outruns-a-verifiers-dissent.md)
 - [A restart took a stale answer](bug-restart-takes-a-stale-resume-point.md)
 - [A restart's second run went on without enough memory](bug-restart-is-run-again-without-enough-memory.md)
@@ -185,6 +190,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A restored folder reused an attempt's number](bug-restored-folder-reuses-an-attempt.md)
 - [A retry after running out of memory stopped a healthy job](bug-retry-after-out-of-memory-stops-a-healthy-job.md)
 - [A revoked node is still believed when another dials it](bug-a-revoked-node-is-still-believed-when-dialled.md)
+- [A ring that keeps a receive posted was stopped, or hung in a sample](bug-a-ring-with-a-receive-posted-is-stopped-or-hangs.md)
 - [A run could begin from a rotten checkpoint, and certify it](bug-a-rotten-origin-is-certified.md)
 - [A run that began from a tainted checkpoint's weights was recommended](bug-initial-load-drops-taint.md)
 - [A run that has saved nothing trains over unaudited checkpoints](bug-begun-run-trains-over-unaudited-checkpoints.md)
@@ -194,12 +200,14 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A sample added its gradient to a sharded second network](bug-sample-adds-to-a-sharded-second-network.md)
 - [A sample added to counts behind hooks and caches](bug-sample-adds-to-counts-behind-hooks-and-caches.md)
 - [A sample advanced counts that the script keeps](bug-sample-advances-the-scripts-own-counts.md)
+- [A sample ran a Lightning callback, and so changed a healthy job](bug-a-sample-runs-lightning-callbacks.md)
 - [A sample silently changed a healthy job](bug-sample-silently-changes-a-healthy-job.md)
 - [A save after Lightning's `fit` destroyed the certified checkpoint](bug-a-save-after-fit-destroys-the-certified-checkpoint.md)
 - [A save on an exception left no resume point](bug-save-on-exception-leaves-no-resume-point.md)
 - [A score that ranks shared by chance withdrew a healthy run](bug-score-shared-by-chance-withdraws-a-healthy-run.md)
 - [A script's second model was replaced by its first](bug-second-fit-takes-the-first-ones-weights.md)
 - [A second Lightning experiment went on from the first one's weights](bug-lightning-resumes-another-experiment.md)
+- [A second network that joined in late stopped a healthy job](bug-a-second-network-that-joins-late-stops-a-job.md)
 - [A second proof said `clean`, but its copy was unusable](bug-second-proof-says-clean-but-is-unusable.md)
 - [A slower verifier destroyed the clean copy](bug-slower-verifier-destroys-the-clean-copy.md)
 - [A small error in a sum was never seen](bug-small-error-in-a-sum-is-never-seen.md)
@@ -242,6 +250,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [An exact trainer that is given no path begins at step 0 beside its checkpoints](bug-exact-trainer-starts-over-without-a-path.md)
 - [An inquest left a healthy job's gradients in buckets that DDP had given up](bug-inquest-leaves-gradients-in-old-buckets.md)
 - [An inquest that ran out of memory excused a fault](bug-inquest-without-memory-excuses-a-fault.md)
+- [An outage at a run's first start lost the chips that it inherits](bug-an-outage-loses-inherited-chips.md)
 - [An outage could lose the list of a start's chips](bug-an-outage-loses-a-starts-chips.md)
 - [An outage of the storage lost checkpoints for good](bug-storage-outage-loses-checkpoints-for-good.md)
 - [An unfinished collective hid every wrong message of its step](bug-an-unfinished-collective-hides-wrong-messages.md)
@@ -254,22 +263,26 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Healthy jobs deadlocked now and then on PyTorch 2.11](bug-healthy-jobs-deadlock-on-pytorch-2-11.md)
 - [Hidden state that reruns agree on changed a job](bug-hidden-state-that-reruns-agree-on.md)
 - [Lightning deleted the newest certified checkpoint to make a link](bug-lightning-link-deletes-last.md)
+- [Lightning experiments that differ only in `version_N` look like a restart](bug-lightning-versions-look-like-a-restart.md)
 - [Lightning resumed from a withdrawn `last.ckpt`](bug-lightning-resumes-from-withdrawn-last-ckpt.md)
 - [Lightning's hooks tainted every checkpoint of a healthy job](bug-lightning-hooks-taint-every-checkpoint.md)
 - [Logging a step's time made every chip a suspect](bug-logging-a-step-time-makes-every-chip-a-suspect.md)
 - [Megatron's asynchronous save lost all training](bug-megatron-async-save-loses-all-training.md)
 - [Moving a node lost the quorum](bug-moving-a-node-loses-the-quorum.md)
 - [No rescue was written after a spoilt checkpoint](bug-no-rescue-after-a-spoilt-checkpoint.md)
+- [NumPy arrays, and what a Lightning hook saves, were not read back](bug-arrays-and-hook-state-not-read-back.md)
 - [Odd sums crashed a healthy job](bug-odd-sums-crash-a-healthy-job.md)
 - [Old disks could start without nodes that were added again](bug-old-disks-start-without-nodes-added-again.md)
 - [On Python 3.11.2 every sharded checkpoint of a framework was tainted](bug-debians-python-taints-sharded-checkpoints.md)
 - [On a GPU, a healthy job's products failed their checksums](bug-healthy-products-fail-their-checksums-on-a-gpu.md)
 - [On a GPU, two streams could lose a term of a sum's check](bug-two-streams-lose-a-term-of-a-sums-check.md)
 - [On one host, retention deleted the only good checkpoint](bug-one-host-prune-deletes-the-only-good-checkpoint.md)
+- [Once a run was moved, nothing that was found there reached the runs that had begun from it](bug-a-moved-origin-is-refuted-unheard.md)
 - [One full disk blocked the cold start](bug-one-full-disk-blocks-the-cold-start.md)
 - [One host's credential could stall every node](bug-one-outsider-stalls-every-node-and-cannot-be-revoked.md)
 - [One old disk erased the other two](bug-one-old-disk-erases-the-other-two.md)
 - [One outsider can have its path given for another job's name](bug-one-outsider-has-its-path-given-for-anothers-run-name.md)
+- [One run's folder could take a node's memory, and make `status` doubt other runs](bug-one-folder-takes-a-nodes-memory.md)
 - [Open: a bad switch port gets its host's chip named](bug-a-bad-switch-port-gets-its-hosts-chip-named.md)
 - [Open: a crafted call reaches a witness's other memory](bug-a-crafted-call-reaches-other-memory.md)
 - [Open: a fault in a kernel that witnesses cannot generate names nobody](bug-a-fault-in-a-kernel-that-witnesses-cannot-generate-names-nobody.md)

@@ -9,7 +9,8 @@
 **Fix.** A job that goes on from unproved one-host attempts, of its own run or another, sends their chips and their time as an earlier launch.
 
 The first fix listed those chips as the job's own, under the older date. Another tester showed that this doubted a job for a chip that was repaired in between, and missed a new run and a copied folder.
+A third showed that a run which was always on one host must send none, as the service has heard of its starts (`test_the_starts_of_a_run_that_was_always_on_one_host_are_not_told_again`).
 
 **Test.** `test_a_larger_job_tells_of_the_chips_that_trained_on_one_host` in `tests/torch/test_named_chips.py`, and `TestAnEarlierLaunchAnswersForItsOwnChipsAndTime` in `cmd/replayaudit`.
 
-**Cost.** A launch has a new field, `earlier`, which older nodes ignore.
+**Cost.** A launch has a new field, `earlier`, which older nodes ignore. Several ignored starts in a row count as one, which can only widen a doubt.

@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from replayaudit import PeerLostError
-from replayaudit.evidence_pb2 import Grade, Point
+from replayaudit.evidence_pb2 import Grade, Lineage, Point
 from replayaudit.group import rendezvous
 from replayaudit.group.side_channel import SideChannel
 from replayaudit.record import marks
@@ -332,3 +332,12 @@ def test_an_old_repair_does_not_answer_for_a_new_conviction(tmp_path):
     folder.note_convicted(["chip"])
     folder.note_repaired({"first verdict": "chip"})  # The service has not heard of it yet.
     assert (folder.convicted(), folder.repaired()) == ({"chip"}, set())
+
+
+def test_the_starts_of_a_run_that_was_always_on_one_host_are_not_told_again(tmp_path):
+    """The service has heard of each, with its own chips and time."""
+    folder = RunFolder(tmp_path)
+    for _ in range(2):
+        folder.note_one_host(folder.new_attempt(confirmed=True))
+    state = Lineage(attempt=2, step=4, grade=Grade.screened, ancestors=[Point(attempt=1, step=2)])
+    assert folder.start_on_one_host(state) is None

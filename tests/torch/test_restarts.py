@@ -493,6 +493,7 @@ def restart_in_a_second_phase(rank, coordinator, root, way):
         base = nn.Sequential(nn.Linear(8, 8), nn.Dropout()).requires_grad_(False).eval()
         model, second = nn.Sequential(base, head := nn.Linear(8, 8)), None
         first = {"its own switch": model.parameters(), "named": head.named_parameters()}
+        first["frozen again"] = model.parameters()
         optimizer = torch.optim.AdamW(first.get(way, head.parameters()))
         how = {"run": "r", "folder": root / "run", "checkpoint_every": 2, "resume": resume}
         audit = Audit(model, optimizer, **how)
@@ -502,7 +503,11 @@ def restart_in_a_second_phase(rank, coordinator, root, way):
                     base.requires_grad_().train()
                 elif way == "another optimizer":
                     second = torch.optim.AdamW(base.requires_grad_().parameters())
-            if step == 1 and way == "named":
+            if step == 1 and way == "frozen again":
+                base.requires_grad_()
+            elif step == 2 and way == "frozen again":
+                base.requires_grad_(False)
+            elif step == 1 and way == "named":
                 optimizer.add_param_group({"params": base.requires_grad_().named_parameters()})
             elif step == 1 and way == "a longer group":
                 optimizer.param_groups[0]["params"] += base.requires_grad_().parameters()
@@ -518,7 +523,7 @@ def restart_in_a_second_phase(rank, coordinator, root, way):
         return str(error)
 
 
-@pytest.mark.parametrize("way", ["its own switch", "named", "a longer group"])
+@pytest.mark.parametrize("way", ["its own switch", "frozen again", "named", "a longer group"])
 def test_a_restart_goes_on_with_the_phase_that_the_job_was_in(tmp_path, way):
     assert on_ranks(1, restart_in_a_second_phase, tmp_path, way) == [True]
 

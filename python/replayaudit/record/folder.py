@@ -290,10 +290,15 @@ class RunFolder:
         return b"".join(sorted(set().union(*ids)))
 
     def start_on_one_host(self, lineage: Lineage) -> Inherited | None:
-        """The newest attempts that led to an unproved state, as far back as each had one host."""
+        """The newest attempts that led to an unproved state, if each had one host.
+
+        The service ignores those, unless the run had never had several.
+        """
         attempts = [lineage.attempt, *(each.attempt for each in reversed(lineage.ancestors))]
         alone = list(itertools.takewhile(self._had_one_host, attempts))
         if not (alone and lineage.step and lineage.grade != Grade.clean):
+            return None
+        if all(self._had_one_host(each) for each in self._taken() if each < alone[0]):
             return None
         noted = self._attempts / f"{alone[-1]}.one-host"
         began_s = float(_read_checked(noted) or noted.stat().st_mtime)  # Older notes are empty.

@@ -162,7 +162,7 @@ class Audit(StepAudit):
                     "accumulate micro-batches inside it"
                 )
             if not self.failure:
-                self._state.train_what_was_trained()
+                self._state.extend_groups()
             first = self.micro_batch(function, *args, **kwargs)
             result: T = (self.end_gradient() or [first])[0]
             return result

@@ -147,13 +147,10 @@ class Optimizers:
                 later = map(self._weights.get, names[len(group["params"]) :])
                 group["params"] += [w for w in later if w is not None and id(w) not in held]
 
-    def set_layout(self, layout: dict[str, Any]) -> list[str]:
-        """Makes the tensors that `layout` described, so that their values can be loaded.
-
-        Returns the names of the weights in the groups that it adds.
-        """
+    def set_layout(self, layout: dict[str, Any]) -> None:
+        """Makes the tensors that `layout` described, so that their values can be loaded."""
         # The job may have added groups as it trained. An older checkpoint does not list them.
-        self._saved_groups, added = layout.get("groups", []), []
+        self._saved_groups = layout.get("groups", [])
         for optimizer, groups in zip(self.all, self._saved_groups, strict=False):
             for names in groups[len(_groups(optimizer)) :]:
                 if not self._weights.keys() >= set(names):
@@ -161,14 +158,12 @@ class Optimizers:
                 pairs = [(name, self._weights[name]) for name in names]
                 is_named = "param_names" in _groups(optimizer)[0]
                 optimizer.add_param_group({"params": pairs if is_named else [w for _, w in pairs]})
-                added += names
         known, first = self._weights | self.masters(), next(iter(self._weights.values()))
         for optimizer, described in zip(self.all, layout["attributes"], strict=True):
             _make(described, vars(optimizer), first, known)
         known |= self._attribute_tensors({id(tensor): name for name, tensor in known.items()})
         for index, state in self._states().items():
             _make(layout["states"][index], state, first, known)
-        return added
 
     def _add(self, optimizer: Any, outer: set[int]) -> list[Optimizer]:
         """Adds it and those inside it to `all`. Returns the outermost of them that take hooks."""

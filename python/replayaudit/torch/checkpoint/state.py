@@ -80,7 +80,7 @@ class State:
         if any(each.layout != torch.strided for each in self.parameters.values()):
             raise ValueError("sparse weights are not supported; keep them dense, with a mask")
         self._frozen_at_first = [n for n, each in self.parameters.items() if not each.requires_grad]
-        self._to_unfreeze: list[str] = []
+        self._resting_at_first = [i for i, each in enumerate(self.modules) if not each.training]
         self._optimizers = Optimizers(optimizers, self.parameters)
         #: Those whose `step` ends an update. Wrappers that cannot take a hook are looked through.
         self.optimizers = self._optimizers.hookable
@@ -287,10 +287,15 @@ class State:
     def layout(self) -> dict[str, Any]:
         """What `set_layout` needs to give a new job the same `tensors`, before they are loaded."""
         subclasses = {n: p for n, p in self.parameters.items() if not layouts.is_plain(p)}
+        unfrozen = [n for n in self._frozen_at_first if self.parameters[n].requires_grad]
         return {
             "weights": {name: layouts.describe(weight) for name, weight in subclasses.items()},
             "optimizers": self._optimizers.layout(),
-            "unfrozen": [n for n in self._frozen_at_first if self.parameters[n].requires_grad],
+            "unfrozen": unfrozen,
+            # A script that finds them unfrozen after a restart may skip its own call of `train`.
+            "in training": [
+                i for i in self._resting_at_first if unfrozen and self.modules[i].training
+            ],
         }
 
     def set_layout(self, layout: dict[str, Any]) -> None:
@@ -298,14 +303,14 @@ class State:
             weight = self.parameters[name]
             if layouts.make(description, weight, weight) is not weight:
                 raise ValueError(f"its {name} is another kind of tensor")
-        self._to_unfreeze = list(layout.get("unfrozen", ()))
-        for name in set(self._optimizers.set_layout(layout["optimizers"])) & {*self._to_unfreeze}:
+        for name in layout.get("unfrozen", ()):
             self.parameters[name].requires_grad_(True)
+        for index in layout.get("in training", ()):
+            self.modules[index].training = True
+        self._optimizers.set_layout(layout["optimizers"])
 
-    def train_what_was_trained(self) -> None:
-        """Ends a restart, once the script has had its chance to begin a later phase by itself."""
-        while self._to_unfreeze:
-            self.parameters[self._to_unfreeze.pop()].requires_grad_(True)
+    def extend_groups(self) -> None:
+        """Ends a restart, once the script has had its chance to extend the groups by itself."""
         self._optimizers.extend_groups()
 
     def _named(self, held_by: Callable[[nn.Module], dict[str, Any]]) -> dict[str, Tensor]:
