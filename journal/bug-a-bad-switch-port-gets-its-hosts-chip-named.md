@@ -2,6 +2,8 @@
 
 **How it shows.** An independent review let only the network damage one host's messages: at its switch port, or on three of its cables. That host's healthy chip was named at the third fault.
 
+**Found by** an independent review of the fixes for links.
+
 **Cause.** Relays tell a link's ends apart by changing the far end. The host's own port is on every route, so the fault follows the chip, as that chip's own would.
 
 **Why no fix is left.** A chip that damages a message after taking its digest leaves the same records: the same links, and witnesses that get the sender's bytes when it sends again. The tests make both faults at the same place.

@@ -3,6 +3,8 @@
 **How it showed.** A one-machine run began from another's `screened` checkpoint. Then the first run's host became a lone suspect, and the second run's checkpoints were still recommended.
 It was left open by [an earlier fix](bug-a-later-dissent-does-not-reach-a-new-run.md), for a bug that an independent review found.
 
+**Found by** an independent review of the fix that it follows.
+
 **Cause.** Each such run has a service of its own, and neither ledger has the other's entries. A run that the service did not know counted as one with nothing against it.
 
 **Fix.** An origin now gives its run's folder and key. Jobs and verifiers already note their doubts and proofs there, so the new run's service reads those before each answer, and those of that run's own origins.

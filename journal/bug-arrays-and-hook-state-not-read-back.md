@@ -9,3 +9,5 @@
 **Test.** `test_so_does_what_a_hook_adds` in `tests/frameworks/test_lightning.py`.
 
 **Cost.** More to fingerprint in a save. Hyperparameters, a hook's key `rng`, long doubles and arrays of the other byte order are still only hashed once written.
+
+**Still open.** `test_and_an_array_of_the_other_byte_order` shows that gap. Left to try: compare the pickled bytes of such values, if those prove stable for healthy jobs.

@@ -549,6 +549,11 @@ trainer = """
     assert [*job.grades.values()] == ["screened" if spoiled == "nothing" else "tainted"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is only hashed once written")
+def test_and_an_array_of_the_other_byte_order(tmp_path, service):
+    test_so_does_what_a_hook_adds(tmp_path, service, "swapped")
+
+
 def test_a_link_does_not_take_the_place_of_a_certified_checkpoint(tmp_path, service):
     saves = """max_epochs=int(sys.argv[2]), callbacks=lightning.pytorch.callbacks.ModelCheckpoint(
         sys.argv[1], enable_version_counter=False,
@@ -584,6 +589,10 @@ def after_a_first_proof(root, service, when, first, edits):
 def test_a_proof_goes_on_from_a_save_as_the_validation_ends(tmp_path, service):
     verify = after_a_first_proof(tmp_path, service, "save_on_train_epoch_end=False", 3, VALIDATES)
     assert verify() == ""
+
+
+def test_or_from_one_just_before_the_validation(tmp_path, service):
+    assert after_a_first_proof(tmp_path, service, "every_n_train_steps=3", 3, VALIDATES)() == ""
 
 
 def test_a_shifted_generator_that_no_step_uses_excuses_no_fault_and_is_none(tmp_path, service):
