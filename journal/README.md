@@ -120,6 +120,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A fault in the verifier got a chip of the run named](bug-faulty-verifier-gets-a-healthy-chip-named.md)
 - [A faulty chip was taken for the script](bug-faulty-chip-is-taken-for-the-script.md)
 - [A faulty switch got healthy chips named](bug-faulty-switch-gets-a-healthy-chip-named.md)
+- [A first run that did one more backward pass through a second network stopped a healthy job](bug-a-first-run-that-does-more-stops-a-job.md)
 - [A flip after a product's rounding was missed on a CPU](bug-fault-tests-that-the-screen-cannot-pass.md)
 - [A flip in the audit's copy of the state gave a corrupt `clean` checkpoint](bug-a-state-is-adopted-unchecked.md)
 - [A folder that was rolled back in place reused an attempt's number (narrowed, and still open)](bug-folder-rolled-back-in-place-reuses-an-attempt.md)
@@ -186,6 +187,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A restart or a repair lost a count in the script's own `training_step`](bug-a-kept-rerun-loses-a-trainers-count.md)
 - [A restart took a checkpoint that a verifier had just refuted](bug-restart-outruns-a-verifiers-dissent.md)
 - [A restart took a stale answer](bug-restart-takes-a-stale-resume-point.md)
+- [A restart's pass of zeros ran hooks on a weight's accumulator](bug-a-restarts-pass-of-zeros-runs-hooks.md)
 - [A restart's second run went on without enough memory](bug-restart-is-run-again-without-enough-memory.md)
 - [A restore shut out the nodes whose keys were newer than the backup](bug-a-restore-shuts-out-newer-keys.md)
 - [A restored folder reused an attempt's number](bug-restored-folder-reuses-an-attempt.md)

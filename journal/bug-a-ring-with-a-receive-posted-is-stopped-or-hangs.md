@@ -11,3 +11,5 @@ And the late tally took equal bytes for proof that the gradient's send and recei
 **Test.** `test_a_ring_that_keeps_a_receive_posted_is_neither_stopped_nor_run_again` and `test_a_job_that_waits_for_its_receive_in_the_update_has_samples` in `tests/torch/test_differences.py`.
 
 **Cost.** Such a ring has no samples or repairs, and its messages are unchecked. Certificates say so. `Work.wait` is wrapped during each step's first run.
+
+**Since.** That fix took any handle without a future for a single message's. Gloo's reduce-scatter has none either, so an FSDP2 step that waited for one in Python was not redone, and three older fault tests in `tests/torch/test_llama.py` failed. It now asks for the handle's kind. Those tests are unchanged.

@@ -10,7 +10,7 @@
 
 **Cost.** Two new entries in a checkpoint's layout. An older checkpoint with an added group still needs the script to add it first.
 
-**Since.** An independent tester attacked that fix. Unfreezing at the load made a script skip its own switch to the next phase, and so its call of `train`. To unfreeze later undid another script's freezing, as a third tester showed. So a restart unfreezes at the load, and restores those modules' mode too.
+**Since.** An independent tester attacked that fix. Unfreezing at the load made a script skip its own switch to the next phase, and so its call of `train`. To unfreeze later undid another script's freezing, as a third tester showed. So a restart unfreezes at the load, and restores the modules' modes as its loop begins. A fourth showed that those must go by name, and both ways (`test_a_restart_has_the_jobs_generators_and_modes`).
 Before the first gradient it also adds weights that had joined an older group, and groups with named weights load (`test_a_restart_goes_on_with_the_phase_that_the_job_was_in`).
 
 **Still open.** A further optimizer beside the audited one is not refused (`test_or_a_further_optimizer_for_it_is_refused`). One that has no state, or that `extra` saves by any route, is harmless. Left to try: refuse one that has state which no checkpoint holds.

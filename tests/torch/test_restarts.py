@@ -4,7 +4,7 @@ import itertools
 import json
 import shutil
 import sys
-from functools import partial
+from functools import cache, partial
 from importlib import import_module
 from pathlib import Path
 from types import SimpleNamespace
@@ -531,3 +531,77 @@ def test_a_restart_goes_on_with_the_phase_that_the_job_was_in(tmp_path, way):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its state is in no checkpoint")
 def test_or_a_further_optimizer_for_it_is_refused(tmp_path):
     assert on_ranks(1, restart_in_a_second_phase, tmp_path, "another optimizer") != [False]
+
+
+def restart_with_hooks_and_modes(rank, coordinator, root, way):
+    start_rank(rank, coordinator, root, ranks=1)
+
+    def train(resume):
+        torch.manual_seed(0)
+        base = nn.Sequential(nn.Linear(8, 8), nn.BatchNorm1d(8), nn.Dropout())
+        net = model = nn.Sequential(base, nn.Linear(8, 8))
+        if "hook" in way or (way == "no wrapper later" and not resume):
+            model = DistributedDataParallel(net, find_unused_parameters="hook" not in way)
+        own = torch.Generator().manual_seed(0)
+        if "hook" in way:
+            node = torch.autograd.graph.get_gradient_edge(net[1].weight).node
+            source = own if way == "a hook with state" else None
+            node.register_prehook(lambda given: (given[0] + torch.randn(8, generator=source),))
+        else:
+            base.requires_grad_(False)
+        model.train(way != "no wrapper later")
+        optimizer = torch.optim.SGD(net.parameters(), 0.1)
+        how = {"run": "r", "folder": root / "run", "checkpoint_every": 2, "resume": resume}
+        saved = SimpleNamespace(
+            state_dict=lambda: {"state": own.get_state()},
+            load_state_dict=lambda loaded: own.set_state(loaded["state"]),
+        )
+        audit = Audit(model, optimizer, extra={"own": saved}, **how)
+        model.train()
+        for step in audit.steps(4):
+            if step >= 1 and not base[0].weight.requires_grad:
+                base.requires_grad_()[1].eval()
+            audit.gradient(lambda batch: model(batch).square().sum().backward())(torch.eye(8))
+            optimizer.step()
+            optimizer.zero_grad()
+        return [each.tolist() for each in net.parameters()]
+
+    return train(None) == train(root / "run" / "attempt-1-step-2")
+
+
+@pytest.mark.parametrize("way", ["a hook that draws", "a norm that rests", "no wrapper later"])
+def test_a_restart_has_the_jobs_generators_and_modes(tmp_path, way):
+    assert on_ranks(1, restart_with_hooks_and_modes, tmp_path, way) == [True]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pass of zeros runs that hook")
+def test_and_the_state_of_a_hook_on_a_weights_accumulator(tmp_path):
+    assert on_ranks(1, restart_with_hooks_and_modes, tmp_path, "a hook with state") == [True]
+
+
+def calibrate_through_a_second_network(rank, coordinator, root):
+    start_rank(rank, coordinator, root)
+    torch.manual_seed(0)
+    model, critic = (DistributedDataParallel(nn.Linear(8, 8)) for _ in range(2))
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+
+    @cache
+    def calibrate():
+        torch.autograd.grad(critic.module(torch.ones(8)).sum(), list(critic.parameters()))
+
+    def gradient(batch):
+        calibrate()
+        critic(model(batch)).sum().backward()
+
+    how = {"run": "r", "folder": root / "run", "replay_share": 1, "extra": {"critic": critic}}
+    audit = Audit(model, optimizer, **how)
+    for _ in audit.steps(2):
+        audit.gradient(gradient)(torch.eye(8) + rank)
+        optimizer.step()
+        optimizer.zero_grad()
+        critic.zero_grad()
+    return audit.lineage.grade
+
+
+def test_a_first_run_may_do_one_more_backward_pass_through_a_second_network(tmp_path):
+    assert on_ranks(3, calibrate_through_a_second_network, tmp_path) == [Grade.screened] * 3

@@ -113,6 +113,7 @@ class Audit(StepAudit):
         proof = self._proof
         if self._loaded_rng_state:  # What the script has drawn since, the run drew before step 0.
             self._state.set_rng_state(self._loaded_rng_state)
+            self._state.restore_modes()
             self._loaded_rng_state = {}
         hook = register_optimizer_step_pre_hook(StepWatcher(self._note_optimizer))
         try:
@@ -161,8 +162,6 @@ class Audit(StepAudit):
                     "call the audited function once in each turn of audit.steps; "
                     "accumulate micro-batches inside it"
                 )
-            if not self.failure:
-                self._state.extend_groups()
             first = self.micro_batch(function, *args, **kwargs)
             result: T = (self.end_gradient() or [first])[0]
             return result

@@ -341,6 +341,17 @@ def rebuilt_buckets(ddp: DistributedDataParallel) -> list[Any]:
     return ddp.reducer._get_zeros_like_grad_buckets() if ddp._has_rebuilt_buckets else []
 
 
+def is_for_a_single_message(work: Any) -> bool:
+    """Whether a handle is a send's or a receive's. An older PyTorch can tell only the latter."""
+    if hasattr(work, "_get_op_type"):
+        return work._get_op_type() in (12, 13, 14)  # c10d's SEND, RECV and RECVANYSOURCE
+    try:
+        work._source_rank()
+    except RuntimeError:
+        return False
+    return True
+
+
 def learns_from_each_pass(ddp: DistributedDataParallel) -> bool:
     """Whether a further backward pass may change more in it than its buckets."""
     return bool(ddp.static_graph or ddp._comm_hooks)

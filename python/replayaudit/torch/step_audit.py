@@ -412,6 +412,7 @@ class StepAudit:
         if self._may_go_on("a micro-batch", "begun", "gradient"):
             with self._auditing():
                 if self._stage == "begun" and self._steps_run == 0 and self.lineage.step:
+                    self._state.extend_groups()
                     reruns = bool(function and self._settings.reruns)
                     buckets.restore(self._world, self._state, only_if_recorded=reruns)
                 self._stage = "gradient"

@@ -80,7 +80,7 @@ class State:
         if any(each.layout != torch.strided for each in self.parameters.values()):
             raise ValueError("sparse weights are not supported; keep them dense, with a mask")
         self._frozen_at_first = [n for n, each in self.parameters.items() if not each.requires_grad]
-        self._resting_at_first = [i for i, each in enumerate(self.modules) if not each.training]
+        self._loaded_modes: dict[str, bool] = {}
         self._optimizers = Optimizers(optimizers, self.parameters)
         #: Those whose `step` ends an update. Wrappers that cannot take a hook are looked through.
         self.optimizers = self._optimizers.hookable
@@ -292,10 +292,8 @@ class State:
             "weights": {name: layouts.describe(weight) for name, weight in subclasses.items()},
             "optimizers": self._optimizers.layout(),
             "unfrozen": unfrozen,
-            # A script that finds them unfrozen after a restart may skip its own call of `train`.
-            "in training": [
-                i for i in self._resting_at_first if unfrozen and self.modules[i].training
-            ],
+            # A script that finds them unfrozen after a restart may skip its own `train` or `eval`.
+            "modes": self._modes() if unfrozen else {},
         }
 
     def set_layout(self, layout: dict[str, Any]) -> None:
@@ -305,9 +303,19 @@ class State:
                 raise ValueError(f"its {name} is another kind of tensor")
         for name in layout.get("unfrozen", ()):
             self.parameters[name].requires_grad_(True)
-        for index in layout.get("in training", ()):
-            self.modules[index].training = True
+        self._loaded_modes = layout.get("modes", {})
         self._optimizers.set_layout(layout["optimizers"])
+
+    def restore_modes(self) -> None:
+        """Call it as a restart's loop begins, since the script's set-up may call `train`."""
+        modes, self._loaded_modes = self._loaded_modes, {}
+        for prefix, module in self._modules:
+            module.training = modes.get(prefix, module.training)
+
+    def _modes(self) -> dict[str, bool]:
+        """By prefix, unless the modules that share one differ."""
+        both = {(prefix, each.training) for prefix, each in self._modules}
+        return {prefix: mode for prefix, mode in sorted(both) if (prefix, not mode) not in both}
 
     def extend_groups(self) -> None:
         """Ends a restart, once the script has had its chance to extend the groups by itself."""

@@ -303,11 +303,11 @@ def noting_earlier_waits(note: Callable[[bool], None]) -> Iterator[None]:
 
 
 def _can_wait_again(work: Any) -> bool:
-    """Not for one of Gloo's single messages, which can be told by their lack of a future."""
+    """Not for one of Gloo's single messages, which have no future. Nor has its scatter."""
     try:
         work.get_future()
     except RuntimeError:
-        return False
+        return not internals.is_for_a_single_message(work)
     return True
 
 

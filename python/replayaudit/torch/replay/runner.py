@@ -5,6 +5,7 @@ import logging
 import os
 import threading
 import weakref
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
@@ -89,7 +90,9 @@ class Run:
         resolve(self.inputs, self.outputs, self.others, self.summands)
 
     def had_other_summands(self, other: "Run") -> bool:
-        return sorted(map(int, self.summands)) != sorted(map(int, other.summands))
+        """A first run may do more, such as filling a cache. It still has all of the other's."""
+        mine, theirs = (Counter(map(int, each.summands)) for each in (self, other))
+        return bool(mine - theirs and theirs - mine)
 
     def left_the_same(self, other: "Run") -> bool:
         return (self.outputs, self.others) == (other.outputs, other.others)
