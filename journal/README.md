@@ -129,6 +129,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A function that reads its summed gradient had other bits after a restart](bug-a-restart-keeps-a-run-with-other-buckets.md)
 - [A grown cluster became two ledgers after a disk swap](bug-grown-cluster-splits-after-a-disk-swap.md)
 - [A healthy pipeline was suspected on an older PyTorch](bug-healthy-pipeline-is-suspected-on-old-pytorch.md)
+- [A healthy run lost its checkpoints when its origin's proof was pruned](bug-pruned-proof-doubts-the-heir.md)
 - [A healthy step was redone as another step](bug-step-is-redone-with-other-bits.md)
 - [A hidden write got a healthy chip named](bug-hidden-write-gets-a-healthy-chip-named.md)
 - [A hook's limit was saved up](bug-hook-limit-is-saved-up.md)

@@ -160,6 +160,15 @@ func proofsIn(folder string) (proofs []proof) {
 			proofs = append(proofs, p)
 		}
 	}
+	pruned, _ := list(folder, "pruned") // After the copies, as a note is written before its copy goes.
+	for _, name := range pruned {
+		var p proof
+		var kind string
+		if _, err := fmt.Sscanf(name, "%d-%d-%s", &p.attempt, &p.step, &kind); err == nil {
+			p.ofFramework = kind != "manifest"
+			proofs = append(proofs, p)
+		}
+	}
 	return proofs
 }
 

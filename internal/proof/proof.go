@@ -41,6 +41,9 @@ const notes = "withdrawn"
 // heard has the notes that the run's service has heard of. Another run's service may still need them.
 const heard = "dissents"
 
+// pruned has a note of each clean copy that was deleted, for the services of the runs that began from this one.
+const pruned = "pruned"
+
 var (
 	pattern      = regexp.MustCompile(`^attempt-(\d+)-step-(\d+)-verified(?:-(\d+))?$`)
 	pointPattern = regexp.MustCompile(`\d+-\d+`)
@@ -259,6 +262,9 @@ func (r Run) Prune(keep int) (err error) {
 			}
 		}
 		replaced := keep > 0 && heirs >= keep && n != next && !r.isPinned(n)
+		if replaced && slices.ContainsFunc(usable, func(c *api.CheckpointStatus) bool { return nameOf(c) == n }) {
+			r.notePruned(n)
+		}
 		if replaced || r.has(n, order) && !r.has(n, reported) && !slices.Contains(graded, n) {
 			_, failed := r.withdraw(n)
 			if failed == nil {
@@ -268,6 +274,19 @@ func (r Run) Prune(keep int) (err error) {
 		}
 	}
 	return err
+}
+
+// notePruned keeps what internal/notes reads from a copy. If that fails, another run may doubt what was proved.
+func (r Run) notePruned(n name) {
+	if _, err := os.Stat(r.path(n, reported)); err != nil {
+		return
+	}
+	kind := "framework"
+	if _, err := os.Stat(r.path(n, "manifest.json")); err == nil {
+		kind = "manifest"
+	}
+	note := filepath.Join(r.Folder, pruned, fmt.Sprintf("%d-%d-%s", n.attempt, n.step, kind))
+	_ = cmp.Or(os.MkdirAll(filepath.Dir(note), 0o777), os.WriteFile(note, nil, 0o666))
 }
 
 // nextStart returns the copy at which a proof of the run's newest checkpoint begins. After a rollback that may be

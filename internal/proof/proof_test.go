@@ -9,6 +9,7 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/fixture"
+	folders "github.com/replayaudit/replayaudit/internal/notes"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -146,5 +147,38 @@ func TestOnlyItsOwnProofTakesBackTheNoteOfARefutedCheckpoint(t *testing.T) {
 	fixture.Must(t, err)
 	if _, err := os.Stat(note); err == nil {
 		t.Error("the note is still there")
+	}
+}
+
+func TestAPrunedCopyProvesToOtherRunsWhatItDidBefore(t *testing.T) {
+	for _, c := range []struct {
+		file  string
+		grade pb.Grade
+		// proved are the steps, of 2, 4 and 6, that count as proved once the copy of step 4 is gone.
+		proved []uint32
+	}{
+		{"manifest.json", pb.Grade_clean, []uint32{2, 4}},
+		{"weights", pb.Grade_clean, []uint32{4}},
+		{"manifest.json", pb.Grade_screened, nil},
+	} {
+		r := &Run{Folder: t.TempDir()}
+		old := prove(t, r, 4)
+		old.Grade = c.grade
+		fixture.Must(t, os.WriteFile(filepath.Join(old.Path, c.file), nil, 0o666))
+		fixture.Must(t, os.WriteFile(filepath.Join(r.Folder, "key"), []byte{1}, 0o666))
+		f, err := r.Begin(2, 9)
+		fixture.Must(t, err)
+		fixture.Must(t, os.WriteFile(filepath.Join(f.Path, reported), nil, 0o666))
+		f.End()
+		heir := &api.CheckpointStatus{Attempt: 2, Step: 9, Grade: pb.Grade_clean, Path: f.Path, Available: true, ResumedFrom: &pb.Point{Attempt: 1, Step: 4}}
+		r.Checkpoints = slices.Insert(r.Checkpoints, 0, heir)
+		fixture.Must(t, r.Prune(1))
+		expectFolders(t, r, name{2, 9, 1})
+		for _, step := range []uint32{2, 4, 6} {
+			unproved, _, _ := folders.Read(r.Folder, "01").Against(&pb.Lineage{Attempt: 1, Step: step})
+			if unproved == slices.Contains(c.proved, step) {
+				t.Errorf("%v: step %d is unproved: %v", c, step, unproved)
+			}
+		}
 	}
 }

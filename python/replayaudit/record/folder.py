@@ -13,6 +13,7 @@ failed-saves/       the path of each framework's checkpoint that is incomplete o
 withdrawn/          one empty file for each stretch of steps that a sample or a proof put in doubt
 doubtful/           likewise for the steps of each chip that is convicted or the lone suspect
 dissents/           notes from withdrawn/ that the service has heard of, kept for other runs'
+pruned/             a note of each clean copy that was pruned, as other runs need its proof
 refuted/            for those too, the checkpoints whose contents a verifier differs from
 suspects            the hosts that were a case's lone suspect
 open-claims/        disputed claims whose cases are not yet decided
