@@ -94,6 +94,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A batch at an odd address got a healthy chip named](bug-a-batch-at-an-odd-address-names-a-healthy-chip.md)
 - [A brief outage hid the proved checkpoint](bug-brief-outage-hides-the-proved-checkpoint.md)
 - [A caller with no credential could exhaust a node's memory](bug-no-credential-needed-to-exhaust-a-nodes-memory.md)
+- [A changed frozen weight that a Lightning module's `state_dict` leaves out is not missed](bug-a-weight-that-state-dict-leaves-out.md)
 - [A checkpoint could make the unpickler follow any pointer](bug-the-unpicklers-allow-list-is-not-memory-safe.md)
 - [A checkpoint of a folder with the same key destroyed earlier training](bug-a-folder-with-the-same-key-destroys-earlier-training.md)
 - [A checkpoint that verifiers had refuted stayed on offer](bug-refuted-checkpoint-stays-on-offer.md)

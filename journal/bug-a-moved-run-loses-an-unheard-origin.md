@@ -11,3 +11,5 @@
 **Test.** `test_and_the_heir_was_then_moved` in `tests/torch/test_named_chips.py`.
 
 **Cost.** An origin has a new field, `earlier`, which older nodes ignore.
+
+**Since.** An independent tester showed that a run which moves to a shared service still lost its origin, since its former own service had heard of it. Only the present service counts now (`test_a_run_that_moves_to_a_shared_service_tells_it_of_its_origin`).

@@ -26,6 +26,8 @@ So a new fix here should first be tried on healthy jobs.
 
 **Changed tests.** The testers read every older test that a fix changed, and found none weaker. Two cases that expected a Lightning proof to be refused now expect it to succeed, and the test of a report-only restart that is short of memory covers each rerun.
 
+The last fixes, of what those testers found, have had no attack of their own.
+
 ## Not tried
 
 - Hooks under faults, `agent --shared`, lifting a real halt, Slurm and Helm.

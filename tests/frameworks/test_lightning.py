@@ -698,6 +698,22 @@ def test_but_none_that_has_changed(tmp_path, service):
     assert job.grades == {"epoch=0-step=1.ckpt": "tainted"}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only `state_dict` is expected")
+def test_or_if_the_module_itself_leaves_it_out(tmp_path, service):
+    hides = """    def state_dict(self, **how):
+        return {k: v for k, v in super().state_dict(**how).items() if "part.bias" not in k}
+
+    def configure_optimizers"""
+    edits = LEAVES_OUT | {"    def configure_optimizers": hides}
+    edits |= {
+        "AdamW(self.parameters(),": "AdamW([p for p in self.parameters() if p.requires_grad],"
+    }
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=1)
+    if error := job.train(tmp_path / "out", 1, CHANGED="1")[0].error:
+        raise RuntimeError(error)
+    assert job.grades == {"epoch=0-step=1.ckpt": "tainted"}
+
+
 def test_even_if_that_was_before_a_restart(tmp_path, service):
     job = Job(tmp_path, service, edited(SCRIPT, tmp_path, LEAVES_OUT), ranks=1)
     for epochs in 1, 2:

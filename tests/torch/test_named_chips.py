@@ -17,6 +17,7 @@ from torch import nn
 from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit.evidence_pb2 import Point
+from replayaudit.record import marks
 from replayaudit.record.checkpoint import read_lineage
 from replayaudit.record.folder import RunFolder, split_ids
 from replayaudit.standin import gloo
@@ -413,3 +414,15 @@ def test_a_restart_tells_again_of_the_chips_that_its_run_inherited(tmp_path):
     assert launch.earlier.first_attempt == read_lineage(own).attempt
     assert launch.earlier.began_s < began_s
     assert theirs.isdisjoint(split_ids(launch.chips))  # They did none of this start's steps.
+
+
+def test_a_run_that_moves_to_a_shared_service_tells_it_of_its_origin(tmp_path, service):
+    """Only its own service has heard of that."""
+    for name in "first", "heir":
+        (tmp_path / name).mkdir()
+    train(tmp_path / "first", steps=2)
+    origin = ask("resume", tmp_path / "first")["path"]
+    assert train(tmp_path / "heir", hosts="a", steps=4, resume=origin) == ("", [3, 4])
+    moved = RunFolder((tmp_path / "heir").rename(tmp_path / "moved") / "run")
+    marks.taints(next(moved.path.glob("attempt-*-step-4")), moved, service.address)
+    assert moved.inherited().origin.earlier.run == RunFolder(tmp_path / "first/run").full_name()

@@ -81,8 +81,8 @@ def _look_up(notes: Path, own: RunFolder, service: str) -> tuple[str, Launch]:
     origin = Origin(run=run or folder.full_name(), lineage=lineage)
     if place := folder.original(lineage.attempt) or (None if is_own else folder.path):
         origin.folder, origin.key = str(place), folder.key().hex()
-    elif all(each.get("attempt") != lineage.attempt for each in listed):
-        # The run was moved, and the evidence that told of its own origin may be lost.
+    elif all(each.get("attempt") != lineage.attempt for each in answers[-1 if service else 0]):
+        # The run was moved, and its present service may never have heard of its own origin.
         before = folder.origin_of(lineage)
         if before.lineage.grade == Grade.clean or before.at.attempt in unproved:
             origin.earlier.CopyFrom(before.earlier if before.HasField("earlier") else before)
