@@ -152,6 +152,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A library that set itself up in a replay was half put back](bug-library-sets-itself-up-in-a-replay.md)
 - [A lone DDP replica failed its first sample](bug-a-lone-ddp-replica-fails-its-first-sample.md)
 - [A lone suspect's later steps were recommended](bug-kept-suspects-steps-are-recommended.md)
+- [A loop that began from another run's `clean` copy cannot be proved](bug-an-heir-of-a-clean-copy-cannot-be-proved.md)
 - [A loop that changed its optimizer could not be resumed](bug-loop-new-group-cannot-resume.md)
 - [A mark that came later did not reach the run that had gone on from the checkpoint](bug-a-later-mark-does-not-reach-a-new-run.md)
 - [A meta tensor in a batch crashed the audit](bug-a-batch-without-memory-crashes.md)
@@ -251,6 +252,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [After a stall, some ranks stopped and the rest waited an hour to rejoin them](bug-ranks-wait-to-rejoin-a-job-that-has-ended.md)
 - [After an outage, a run recommended what descended from another run's refuted checkpoint](bug-an-outage-cuts-a-run-off-from-its-origin.md)
 - [An agent that a verifier had started reported sound checkpoints as lost](bug-verifiers-agent-reports-sound-checkpoints-lost.md)
+- [An empty NumPy array taints a Lightning checkpoint](bug-an-empty-array-taints-a-checkpoint.md)
 - [An error in a second network was taken for harmless](bug-an-error-in-a-second-network-is-excused.md)
 - [An exact trainer that is given no path begins at step 0 beside its checkpoints](bug-exact-trainer-starts-over-without-a-path.md)
 - [An inquest left a healthy job's gradients in buckets that DDP had given up](bug-inquest-leaves-gradients-in-old-buckets.md)
@@ -352,6 +354,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`verify` failed if the output path had two dots](bug-verify-fails-if-the-output-path-has-two-dots.md)
 - [`verify` named a healthy chip after a file was edited](bug-verify-names-a-healthy-chip.md)
 - [`verify` proved the training that had been given up](bug-verify-proves-abandoned-training.md)
+- [`verify` withdraws a healthy run whose second DDP joins just after a proved checkpoint](bug-a-late-second-ddp-fails-its-proof.md)
 
 ## Replaced
 

@@ -9,3 +9,6 @@
 **Test.** `test_a_restart_makes_up_the_step_of_a_plateau_scheduler` in `tests/frameworks/test_lightning.py`.
 
 **Cost.** A new key, which older checkpoints lack: they go on as before. So does one that is saved before its epoch's score is known.
+
+**Since.** Another tester showed that the refusal left a run that was itself restarted from such a save with no way to a proof. A proof may now begin there, as it loses the same steps (`test_unless_the_run_was_restarted_there`).
+By the code, later restarts of such a run lose a step without the warning, since Lightning's count of epochs stays off by one.

@@ -554,6 +554,19 @@ def test_and_an_array_of_the_other_byte_order(tmp_path, service):
     test_so_does_what_a_hook_adds(tmp_path, service, "swapped")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its pickle calls `bytes`")
+def test_an_empty_array_taints_nothing(tmp_path, service):
+    hook = """    def on_save_checkpoint(self, saved):
+        saved["empty"] = numpy.array([])
+
+    def training_step"""
+    edits = {"import os": "import os, numpy", "max_epochs=4": "max_steps=1"}
+    script = edited(SCRIPT, tmp_path, edits | {"    def training_step": hook})
+    job = Job(tmp_path, service, script, ranks=1)
+    job.train(tmp_path / "out")
+    assert [*job.grades.values()] == ["screened"]
+
+
 def test_a_link_does_not_take_the_place_of_a_certified_checkpoint(tmp_path, service):
     saves = """max_epochs=int(sys.argv[2]), callbacks=lightning.pytorch.callbacks.ModelCheckpoint(
         sys.argv[1], enable_version_counter=False,
@@ -637,6 +650,18 @@ def test_no_proof_begins_before_that_score_is_known(tmp_path, service):
     edits = PLATEAU | {"        pass": '        self.log("v", 1.0)'}
     verify = after_a_first_proof(tmp_path, service, "every_n_train_steps=3", 3, edits)
     assert "before ReduceLROnPlateau's score" in verify()
+
+
+def test_unless_the_run_was_restarted_there(tmp_path, service):
+    saves = """max_epochs=int(sys.argv[2]), callbacks=lightning.pytorch.callbacks.ModelCheckpoint(
+        sys.argv[1], "{step}", save_top_k=-1, every_n_train_steps=3
+    ),"""
+    edits = PLATEAU | {"        pass": '        self.log("v", 1.0)', "max_epochs=4,": saves}
+    job, output = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits)), tmp_path / "out"
+    for epochs in 1, 2:
+        job.train(output, epochs)
+        order = {"REPLAYAUDIT_VERIFY": job.service.offer(job.run)}
+        assert job.train(output, epochs, REPLAYAUDIT_HOST="v{rank}", **order)[0].error == ""
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the validation is not made up")

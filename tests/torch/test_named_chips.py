@@ -426,3 +426,52 @@ def test_a_run_that_moves_to_a_shared_service_tells_it_of_its_origin(tmp_path, s
     moved = RunFolder((tmp_path / "heir").rename(tmp_path / "moved") / "run")
     marks.taints(next(moved.path.glob("attempt-*-step-4")), moved, service.address)
     assert moved.inherited().origin.earlier.run == RunFolder(tmp_path / "first/run").full_name()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks only in its own folder")
+def test_a_run_that_began_from_anothers_clean_copy_can_be_proved(tmp_path):
+    (first := tmp_path / "first").mkdir()
+    train(first, steps=2)
+    train(first, hosts="v", verify=ask("resume", first)["path"])
+    copy = ask("resume", first, "--accept", "clean")["path"]
+    if train(tmp_path, hosts="a", steps=4, resume=copy) != ("", [3, 4]):
+        raise RuntimeError("the run did not train as planned")
+    [last] = (tmp_path / "run").glob("attempt-*-step-4")
+    assert train(tmp_path, hosts="v", verify=last)[0] == ""
+
+
+def _late_second_model(rank, coordinator, root, hosts, options):
+    os.environ["REPLAYAUDIT_HOST"] = f"{hosts}{rank}"
+    torch.use_deterministic_algorithms(True)
+    torch.set_num_threads(1)
+    torch.manual_seed(0)
+    gloo.connect(coordinator, rank, 3)
+    nets = (nn.Sequential(nn.Linear(64, 64), nn.SiLU(), nn.Linear(64, 64)) for _ in range(2))
+    models = nn.ModuleList(map(DistributedDataParallel, nets))
+    optimizer = torch.optim.SGD(models.parameters(), 0.1)
+
+    def gradient(batch, count):
+        sum(each(batch).square().mean() for each in models[:count]).backward()
+
+    try:
+        audit = Audit(models, optimizer, run="r", folder=root, checkpoint_every=2, **options)
+        for step in audit.steps(4):
+            seeded = torch.Generator().manual_seed(3 * step + rank)
+            audit.gradient(gradient)(torch.randn(32, 64, generator=seeded), 1 + (step >= 2))
+            optimizer.step()
+            optimizer.zero_grad()
+    except StoppedError as error:
+        return str(error)
+    except SystemExit:  # under `verify`
+        pass
+    return ""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it gets its later buckets too soon")
+def test_so_can_one_whose_second_model_joins_just_after_a_proved_checkpoint(tmp_path):
+    def run(hosts, **options):
+        return on_ranks(3, _late_second_model, tmp_path, hosts, options)[0]
+
+    if problem := run("h") or run("v", verify=tmp_path / "attempt-1-step-2"):
+        raise RuntimeError(problem)
+    assert run("v", verify=tmp_path / "attempt-1-step-4") == ""

@@ -94,6 +94,11 @@ class FrameworkAudit(StepAudit):
         return self._joined and bool(self._settings.verify)
 
     @property
+    def proves_a_restart(self) -> bool:
+        """Whether this job is a proof that begins where the run itself was restarted."""
+        return bool(self._proof and self._proof.begins_at_a_restart)
+
+    @property
     def newest_good(self) -> Path | None:
         """The newest checkpoint that this job loaded or read back intact, and is not tainted."""
         return self._keeper.newest if self._joined else None

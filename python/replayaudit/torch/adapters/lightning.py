@@ -111,6 +111,7 @@ class AuditedFit(Framework):
         #: Whether the run, at the loaded checkpoint, had made the iterator that a restart makes.
         self._has_iterator = False
         self._plateaus: dict[int, float] = {}
+        self._too_early = ""  # why a proof may not begin at the checkpoint that it has loaded
         #: The generators that a verifier can be sure to have as the run had them. Python's and
         #: NumPy's are not among them: they may be unseeded, or any thread may draw from them.
         self._provable = {"cpu", "cuda"}
@@ -275,7 +276,7 @@ class AuditedFit(Framework):
         if self._plateaus.keys() != due.keys():
             early = f"{path} was saved before ReduceLROnPlateau's score for its epoch was known"
             if self.audit.verifying:
-                self.audit.refuse(f"{early}. Remove that copy, so that the proof begins earlier")
+                self._too_early = f"{early}. Remove that copy, so that the proof begins earlier"
             elif trainer.is_global_zero:
                 log.warning("replayaudit: %s, so this job's learning rate may differ", early)
         self._has_iterator = bool(loaded) and _goes_on_in_its_epoch(loaded["loops"]["fit_loop"])
@@ -294,6 +295,8 @@ class AuditedFit(Framework):
         self.reruns_lack_hooks = any(map(_may_change_gradients, trainer.callbacks))
         self._as_built = self._fingerprints(self._not_loaded)
         self.audit.start(trainer.strategy.model, trainer.optimizers, trainer.global_step, extra)
+        if self._too_early and not self.audit.proves_a_restart:  # That lost the same steps.
+            self.audit.refuse(self._too_early)
         run()
         self.audit.finish()
 
