@@ -28,6 +28,14 @@ So a new fix here should first be tried on healthy jobs.
 
 The last fixes, of what those testers found, have had no attack of their own.
 
+After those fixes, the check broke only promise 4 again, with seeds 6173 (3 nodes) and 2894 (5 nodes).
+
+## One start that hung
+
+In one run of the tests, beside a second run of them and two checks of the promises, `test_a_new_chip_casts_no_doubt_on_what_was_trained_before_it_came` ran out of time. **The cause is unknown.**
+Its three workers had made their spools, none had got past the stand-in's rendezvous, and rank 0 had printed nothing. That is how it looks if another worker dies or is stopped, but the test did not keep the others' output.
+The same start then ran 1,217 times under load without a hang. The test now shows every worker's exit code and errors if it runs out of time. Its limit is the same.
+
 ## Not tried
 
 - Hooks under faults, `agent --shared`, lifting a real halt, Slurm and Helm.

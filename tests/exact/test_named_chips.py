@@ -75,6 +75,12 @@ class Job:
 def ending_of(workers):
     try:
         said = "".join("".join(worker.communicate(timeout=120)) for worker in workers)
+    except subprocess.TimeoutExpired as error:  # It may wait for another, which has died.
+        for worker in workers:
+            code = worker.poll()
+            worker.kill()
+            error.add_note(f"exit code {code}, after: {worker.communicate()[1]}")
+        raise
     finally:
         for worker in workers:
             worker.kill()

@@ -7,6 +7,7 @@ import shutil
 import pytest
 import torch
 
+from replayaudit.record.folder import RunFolder
 from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
 from tests.support.proofs import files_in
 from tests.support.service import DOUBTFUL
@@ -602,6 +603,8 @@ def after_a_first_proof(root, service, when, first, edits):
 def test_a_proof_goes_on_from_a_save_as_the_validation_ends(tmp_path, service):
     verify = after_a_first_proof(tmp_path, service, "save_on_train_epoch_end=False", 3, VALIDATES)
     assert verify() == ""
+    offered = service.offer(RunFolder(tmp_path / "out/replayaudit").full_name(), "clean")
+    assert offered.endswith("step-6-verified/step=6.ckpt")
 
 
 def test_or_from_one_just_before_the_validation(tmp_path, service):
