@@ -206,7 +206,7 @@ def test_a_switch_that_has_shown_itself_is_remembered_for_longer_than_a_link(
     assert not relayed[9]
 
 
-@pytest.mark.xfail(strict=True, reason="these records are exactly those of a faulty chip")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a faulty chip leaves these records")
 def test_a_faulty_switch_whose_first_faults_strike_one_chip_gets_nobody_named(
     tmp_path, service, monkeypatch
 ):

@@ -464,7 +464,9 @@ def test_sums_after_the_optimizers_step_let_go_of_their_buffers(tmp_path):
     assert not run(tmp_path, with_a_further_sum, an_evaluation, ["end"]).error
 
 
-@pytest.mark.xfail(strict=True, reason="its twin meets none")
+@pytest.mark.xfail(
+    strict=True, raises=(AssertionError, EOFError, ConnectionError), reason="its twin meets none"
+)
 def test_nor_does_one_that_only_some_ranks_make_on_the_jobs_thread(tmp_path):
     assert not run(tmp_path, with_a_further_sum, on_another_thread_of_one_rank, ["gradient"]).error
 
