@@ -21,4 +21,4 @@ Each answer about such a run lists a few folders. Nodes that differ in what they
 
 **Still open.** A folder has no note of a dispute, so that of a proved origin still reaches only runs with the same service (`TestKnownBugADisputeDoesNotReachAnotherService`).
 Only the other service knows of it, and this one has neither its address nor a credential for it.
-And a node that cannot see the origin's folder misses a doubt that is noted only there (`TestKnownBugANodeThatSeesNoFoldersMissesAnOriginsNote`). Left to try: have `resume` read the origin's notes, as it does the run's own.
+A node that cannot see the origin's folder also missed a doubt that is noted only there. [That is mended](bug-a-node-that-sees-no-folders-misses-an-origins-note.md).

@@ -295,17 +295,47 @@ func TestKnownBugADisputeDoesNotReachAnotherService(t *testing.T) {
 	}
 }
 
-func TestKnownBugANodeThatSeesNoFoldersMissesAnOriginsNote(t *testing.T) {
+func TestResumeReadsAnOriginsNotesForANodeThatSeesNoFolders(t *testing.T) {
 	t.Parallel()
 	for _, blind := range []bool{false, true} {
 		c := startCluster(t, 1, fmt.Sprint("--no-file-checks=", blind))
-		c.certify("first", 20, pb.Grade_screened)
-		offered := c.isStillOffered(c.job("first"), pb.Grade_screened, func() {
-			fixture.Must(t, os.MkdirAll(filepath.Join(c.job("first").Membership.Folder, "withdrawn", "1-15-1"), 0o700))
-		})
-		if offered != blind {
-			t.Errorf("with --no-file-checks=%v the heir is offered: %v. If the bug is gone, delete its line in the README", blind, offered)
+		folder := c.job("first").Membership.Folder
+		note := func(name string) { fixture.Must(t, os.MkdirAll(filepath.Join(folder, "withdrawn", name), 0o700)) }
+		both := func(code int, wanted ...string) {
+			t.Helper()
+			expect(t, "resume heir"+c.service, code, wanted...)
+			expect(t, "resume third"+c.service, code, wanted...)
 		}
+		c.certify("first", 20, pb.Grade_screened)
+		c.isStillOffered(c.job("first"), pb.Grade_screened, func() {})
+		heir := lineageAt(30, pb.Grade_screened)
+		heir.Attempt, heir.Ancestors = 2, []*pb.Point{{Attempt: 1, Step: 20}}
+		c.certifyHeir("third", "heir", heir, pb.Grade_screened)
+		note("1-20-1-at-1-25") // about later steps
+		both(0)
+		note("1-15-1")
+		both(exitFinding, "no longer trusts")
+		expect(t, "resume --accept-doubtful heir"+c.service, 0, "It is doubtful")
+
+		fixture.Must(t, os.WriteFile(filepath.Join(folder, "key"), []byte("another run's"), 0o600))
+		both(0)
+		fixture.Must(t, os.WriteFile(filepath.Join(folder, "key"), []byte("k"), 0o600))
+		both(exitFinding)
+		c.certify("first", 30, pb.Grade_clean) // The folder has no copy that shows this proof.
+		both(0)
+	}
+}
+
+func TestKnownBugAnOriginsNoteIsMissedIfNobodySeesItsFolder(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.certify("first", 20, pb.Grade_screened)
+	if !c.isStillOffered(c.job("first"), pb.Grade_screened, func() {
+		folder := c.job("first").Membership.Folder
+		fixture.Must(t, os.MkdirAll(filepath.Join(folder, "withdrawn", "1-15-1"), 0o700))
+		fixture.Must(t, os.Rename(folder, filepath.Join(t.TempDir(), "unseen")))
+	}) {
+		t.Error("the bug is gone: delete this test, and its line in the README's known issues")
 	}
 }
 

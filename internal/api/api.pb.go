@@ -127,7 +127,7 @@ func (x MachineHistory_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MachineHistory_State.Descriptor instead.
 func (MachineHistory_State) EnumDescriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{21, 0}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type SubmitRequest struct {
@@ -587,6 +587,9 @@ type NewestCleanRequest struct {
 	// that it went on with. They choose among a run's trainings until that start has a checkpoint.
 	NotedAttempt  uint32 `protobuf:"varint,65,opt,name=noted_attempt,json=notedAttempt,proto3" json:"noted_attempt,omitempty"`
 	NotedTraining uint32 `protobuf:"varint,66,opt,name=noted_training,json=notedTraining,proto3" json:"noted_training,omitempty"`
+	// What the caller read in the folders of an answer's `origins`, at most 4,096 doubts in all. They count in this
+	// answer only.
+	OriginNotes   []*OriginNotes `protobuf:"bytes,67,rep,name=origin_notes,json=originNotes,proto3" json:"origin_notes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -691,6 +694,75 @@ func (x *NewestCleanRequest) GetNotedTraining() uint32 {
 	return 0
 }
 
+func (x *NewestCleanRequest) GetOriginNotes() []*OriginNotes {
+	if x != nil {
+		return x.OriginNotes
+	}
+	return nil
+}
+
+// OriginNotes are the doubts that are noted in another run's folder.
+type OriginNotes struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Folder string                 `protobuf:"bytes,1,opt,name=folder,proto3" json:"folder,omitempty"`
+	// The `key` in that folder, in hexadecimal. Notes with another key than the origin's are of another run.
+	Key           string        `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Noted         []*NotedDoubt `protobuf:"bytes,3,rep,name=noted,proto3" json:"noted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OriginNotes) Reset() {
+	*x = OriginNotes{}
+	mi := &file_replayaudit_api_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OriginNotes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OriginNotes) ProtoMessage() {}
+
+func (x *OriginNotes) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OriginNotes.ProtoReflect.Descriptor instead.
+func (*OriginNotes) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *OriginNotes) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
+func (x *OriginNotes) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *OriginNotes) GetNoted() []*NotedDoubt {
+	if x != nil {
+		return x.Noted
+	}
+	return nil
+}
+
 // NotedDoubt puts the steps that follow `after` in doubt, up to the end of an attempt. Its case may
 // still be waiting in the hosts' spools.
 type NotedDoubt struct {
@@ -704,7 +776,7 @@ type NotedDoubt struct {
 
 func (x *NotedDoubt) Reset() {
 	*x = NotedDoubt{}
-	mi := &file_replayaudit_api_proto_msgTypes[7]
+	mi := &file_replayaudit_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +788,7 @@ func (x *NotedDoubt) String() string {
 func (*NotedDoubt) ProtoMessage() {}
 
 func (x *NotedDoubt) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[7]
+	mi := &file_replayaudit_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +801,7 @@ func (x *NotedDoubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NotedDoubt.ProtoReflect.Descriptor instead.
 func (*NotedDoubt) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{7}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NotedDoubt) GetAfter() *pb.Point {
@@ -789,14 +861,17 @@ type NewestCleanResponse struct {
 	// All of the run's doubtful checkpoints, if it has any.
 	Doubtful *Doubtful `protobuf:"bytes,61,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	// Set by `replayaudit resume` if it checked only the size of some files, as of a large checkpoint.
-	Unhashed      bool `protobuf:"varint,70,opt,name=unhashed,proto3" json:"unhashed,omitempty"`
+	Unhashed bool `protobuf:"varint,70,opt,name=unhashed,proto3" json:"unhashed,omitempty"`
+	// The folders and lineages of other runs' unproved checkpoints that this run descends from, at most 64. The node
+	// may not see those folders, so a caller that finds a doubt there should ask again with `origin_notes`.
+	Origins       []*pb.Origin `protobuf:"bytes,71,rep,name=origins,proto3" json:"origins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NewestCleanResponse) Reset() {
 	*x = NewestCleanResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[8]
+	mi := &file_replayaudit_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +883,7 @@ func (x *NewestCleanResponse) String() string {
 func (*NewestCleanResponse) ProtoMessage() {}
 
 func (x *NewestCleanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[8]
+	mi := &file_replayaudit_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +896,7 @@ func (x *NewestCleanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewestCleanResponse.ProtoReflect.Descriptor instead.
 func (*NewestCleanResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{8}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NewestCleanResponse) GetAttempt() uint32 {
@@ -957,6 +1032,13 @@ func (x *NewestCleanResponse) GetUnhashed() bool {
 	return false
 }
 
+func (x *NewestCleanResponse) GetOrigins() []*pb.Origin {
+	if x != nil {
+		return x.Origins
+	}
+	return nil
+}
+
 type CheckpointStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Attempt uint32                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -989,7 +1071,7 @@ type CheckpointStatus struct {
 
 func (x *CheckpointStatus) Reset() {
 	*x = CheckpointStatus{}
-	mi := &file_replayaudit_api_proto_msgTypes[9]
+	mi := &file_replayaudit_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1083,7 @@ func (x *CheckpointStatus) String() string {
 func (*CheckpointStatus) ProtoMessage() {}
 
 func (x *CheckpointStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[9]
+	mi := &file_replayaudit_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1096,7 @@ func (x *CheckpointStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointStatus.ProtoReflect.Descriptor instead.
 func (*CheckpointStatus) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{9}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CheckpointStatus) GetAttempt() uint32 {
@@ -1157,7 +1239,7 @@ type Doubtful struct {
 
 func (x *Doubtful) Reset() {
 	*x = Doubtful{}
-	mi := &file_replayaudit_api_proto_msgTypes[10]
+	mi := &file_replayaudit_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1251,7 @@ func (x *Doubtful) String() string {
 func (*Doubtful) ProtoMessage() {}
 
 func (x *Doubtful) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[10]
+	mi := &file_replayaudit_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1264,7 @@ func (x *Doubtful) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubtful.ProtoReflect.Descriptor instead.
 func (*Doubtful) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{10}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Doubtful) GetCheckpoints() uint32 {
@@ -1260,7 +1342,7 @@ type VerdictsRequest struct {
 
 func (x *VerdictsRequest) Reset() {
 	*x = VerdictsRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[11]
+	mi := &file_replayaudit_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1354,7 @@ func (x *VerdictsRequest) String() string {
 func (*VerdictsRequest) ProtoMessage() {}
 
 func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[11]
+	mi := &file_replayaudit_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1367,7 @@ func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsRequest.ProtoReflect.Descriptor instead.
 func (*VerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{11}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VerdictsRequest) GetRun() string {
@@ -1323,7 +1405,7 @@ type VerdictsResponse struct {
 
 func (x *VerdictsResponse) Reset() {
 	*x = VerdictsResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[12]
+	mi := &file_replayaudit_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1417,7 @@ func (x *VerdictsResponse) String() string {
 func (*VerdictsResponse) ProtoMessage() {}
 
 func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[12]
+	mi := &file_replayaudit_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1430,7 @@ func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsResponse.ProtoReflect.Descriptor instead.
 func (*VerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{12}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VerdictsResponse) GetStale() bool {
@@ -1409,7 +1491,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_replayaudit_api_proto_msgTypes[13]
+	mi := &file_replayaudit_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1503,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[13]
+	mi := &file_replayaudit_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1516,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{13}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Verdict) GetId() string {
@@ -1553,7 +1635,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_replayaudit_api_proto_msgTypes[14]
+	mi := &file_replayaudit_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1647,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[14]
+	mi := &file_replayaudit_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1660,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{14}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Witness) GetHost() string {
@@ -1614,7 +1696,7 @@ type CheckpointsRequest struct {
 
 func (x *CheckpointsRequest) Reset() {
 	*x = CheckpointsRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[15]
+	mi := &file_replayaudit_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1708,7 @@ func (x *CheckpointsRequest) String() string {
 func (*CheckpointsRequest) ProtoMessage() {}
 
 func (x *CheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[15]
+	mi := &file_replayaudit_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1721,7 @@ func (x *CheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{15}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CheckpointsRequest) GetRun() string {
@@ -1675,7 +1757,7 @@ type CheckpointsResponse struct {
 
 func (x *CheckpointsResponse) Reset() {
 	*x = CheckpointsResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[16]
+	mi := &file_replayaudit_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1769,7 @@ func (x *CheckpointsResponse) String() string {
 func (*CheckpointsResponse) ProtoMessage() {}
 
 func (x *CheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[16]
+	mi := &file_replayaudit_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +1782,7 @@ func (x *CheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{16}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckpointsResponse) GetStale() bool {
@@ -1747,7 +1829,7 @@ type MachineRequest struct {
 
 func (x *MachineRequest) Reset() {
 	*x = MachineRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[17]
+	mi := &file_replayaudit_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1841,7 @@ func (x *MachineRequest) String() string {
 func (*MachineRequest) ProtoMessage() {}
 
 func (x *MachineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[17]
+	mi := &file_replayaudit_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1854,7 @@ func (x *MachineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineRequest.ProtoReflect.Descriptor instead.
 func (*MachineRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{17}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MachineRequest) GetMachine() string {
@@ -1814,7 +1896,7 @@ type MachineResponse struct {
 
 func (x *MachineResponse) Reset() {
 	*x = MachineResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[18]
+	mi := &file_replayaudit_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1908,7 @@ func (x *MachineResponse) String() string {
 func (*MachineResponse) ProtoMessage() {}
 
 func (x *MachineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[18]
+	mi := &file_replayaudit_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1921,7 @@ func (x *MachineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineResponse.ProtoReflect.Descriptor instead.
 func (*MachineResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{18}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MachineResponse) GetStale() bool {
@@ -1887,7 +1969,7 @@ type MachinesRequest struct {
 
 func (x *MachinesRequest) Reset() {
 	*x = MachinesRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[19]
+	mi := &file_replayaudit_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +1981,7 @@ func (x *MachinesRequest) String() string {
 func (*MachinesRequest) ProtoMessage() {}
 
 func (x *MachinesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[19]
+	mi := &file_replayaudit_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +1994,7 @@ func (x *MachinesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachinesRequest.ProtoReflect.Descriptor instead.
 func (*MachinesRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{19}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MachinesRequest) GetHost() string {
@@ -1934,7 +2016,7 @@ type MachinesResponse struct {
 
 func (x *MachinesResponse) Reset() {
 	*x = MachinesResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[20]
+	mi := &file_replayaudit_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2028,7 @@ func (x *MachinesResponse) String() string {
 func (*MachinesResponse) ProtoMessage() {}
 
 func (x *MachinesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[20]
+	mi := &file_replayaudit_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2041,7 @@ func (x *MachinesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachinesResponse.ProtoReflect.Descriptor instead.
 func (*MachinesResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{20}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MachinesResponse) GetStale() bool {
@@ -1998,7 +2080,7 @@ type MachineHistory struct {
 
 func (x *MachineHistory) Reset() {
 	*x = MachineHistory{}
-	mi := &file_replayaudit_api_proto_msgTypes[21]
+	mi := &file_replayaudit_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2092,7 @@ func (x *MachineHistory) String() string {
 func (*MachineHistory) ProtoMessage() {}
 
 func (x *MachineHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[21]
+	mi := &file_replayaudit_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2105,7 @@ func (x *MachineHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineHistory.ProtoReflect.Descriptor instead.
 func (*MachineHistory) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{21}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MachineHistory) GetHost() string {
@@ -2083,7 +2165,7 @@ type Suspicion struct {
 
 func (x *Suspicion) Reset() {
 	*x = Suspicion{}
-	mi := &file_replayaudit_api_proto_msgTypes[22]
+	mi := &file_replayaudit_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2177,7 @@ func (x *Suspicion) String() string {
 func (*Suspicion) ProtoMessage() {}
 
 func (x *Suspicion) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[22]
+	mi := &file_replayaudit_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2190,7 @@ func (x *Suspicion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspicion.ProtoReflect.Descriptor instead.
 func (*Suspicion) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{22}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Suspicion) GetRun() string {
@@ -2155,7 +2237,7 @@ type VerdictRequest struct {
 
 func (x *VerdictRequest) Reset() {
 	*x = VerdictRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[23]
+	mi := &file_replayaudit_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2249,7 @@ func (x *VerdictRequest) String() string {
 func (*VerdictRequest) ProtoMessage() {}
 
 func (x *VerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[23]
+	mi := &file_replayaudit_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2262,7 @@ func (x *VerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictRequest.ProtoReflect.Descriptor instead.
 func (*VerdictRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{23}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *VerdictRequest) GetId() string {
@@ -2206,7 +2288,7 @@ type VerdictResponse struct {
 
 func (x *VerdictResponse) Reset() {
 	*x = VerdictResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[24]
+	mi := &file_replayaudit_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2218,7 +2300,7 @@ func (x *VerdictResponse) String() string {
 func (*VerdictResponse) ProtoMessage() {}
 
 func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[24]
+	mi := &file_replayaudit_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2231,7 +2313,7 @@ func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictResponse.ProtoReflect.Descriptor instead.
 func (*VerdictResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{24}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *VerdictResponse) GetStale() bool {
@@ -2277,7 +2359,7 @@ type HelloRequest struct {
 
 func (x *HelloRequest) Reset() {
 	*x = HelloRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[25]
+	mi := &file_replayaudit_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2371,7 @@ func (x *HelloRequest) String() string {
 func (*HelloRequest) ProtoMessage() {}
 
 func (x *HelloRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[25]
+	mi := &file_replayaudit_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2384,7 @@ func (x *HelloRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HelloRequest.ProtoReflect.Descriptor instead.
 func (*HelloRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{25}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{26}
 }
 
 type HelloResponse struct {
@@ -2319,7 +2401,7 @@ type HelloResponse struct {
 
 func (x *HelloResponse) Reset() {
 	*x = HelloResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[26]
+	mi := &file_replayaudit_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2413,7 @@ func (x *HelloResponse) String() string {
 func (*HelloResponse) ProtoMessage() {}
 
 func (x *HelloResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[26]
+	mi := &file_replayaudit_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2426,7 @@ func (x *HelloResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HelloResponse.ProtoReflect.Descriptor instead.
 func (*HelloResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{26}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HelloResponse) GetNode() string {
@@ -2390,7 +2472,7 @@ type RepairRequest struct {
 
 func (x *RepairRequest) Reset() {
 	*x = RepairRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[27]
+	mi := &file_replayaudit_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2484,7 @@ func (x *RepairRequest) String() string {
 func (*RepairRequest) ProtoMessage() {}
 
 func (x *RepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[27]
+	mi := &file_replayaudit_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2497,7 @@ func (x *RepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairRequest.ProtoReflect.Descriptor instead.
 func (*RepairRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{27}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RepairRequest) GetMachine() string {
@@ -2454,7 +2536,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_replayaudit_api_proto_msgTypes[28]
+	mi := &file_replayaudit_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2548,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[28]
+	mi := &file_replayaudit_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2561,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{28}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Repair) GetMachine() string {
@@ -2530,7 +2612,7 @@ type LiftHaltRequest struct {
 
 func (x *LiftHaltRequest) Reset() {
 	*x = LiftHaltRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[29]
+	mi := &file_replayaudit_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2542,7 +2624,7 @@ func (x *LiftHaltRequest) String() string {
 func (*LiftHaltRequest) ProtoMessage() {}
 
 func (x *LiftHaltRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[29]
+	mi := &file_replayaudit_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2555,7 +2637,7 @@ func (x *LiftHaltRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftHaltRequest.ProtoReflect.Descriptor instead.
 func (*LiftHaltRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{29}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LiftHaltRequest) GetRun() string {
@@ -2594,7 +2676,7 @@ type LiftedHalt struct {
 
 func (x *LiftedHalt) Reset() {
 	*x = LiftedHalt{}
-	mi := &file_replayaudit_api_proto_msgTypes[30]
+	mi := &file_replayaudit_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +2688,7 @@ func (x *LiftedHalt) String() string {
 func (*LiftedHalt) ProtoMessage() {}
 
 func (x *LiftedHalt) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[30]
+	mi := &file_replayaudit_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +2701,7 @@ func (x *LiftedHalt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftedHalt.ProtoReflect.Descriptor instead.
 func (*LiftedHalt) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{30}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LiftedHalt) GetHalt() string {
@@ -2671,7 +2753,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[31]
+	mi := &file_replayaudit_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2683,7 +2765,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[31]
+	mi := &file_replayaudit_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2696,7 +2778,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{31}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RevokeRequest) GetHolder() string {
@@ -2730,7 +2812,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[32]
+	mi := &file_replayaudit_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2742,7 +2824,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[32]
+	mi := &file_replayaudit_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2755,7 +2837,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{32}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RevokeResponse) GetUnconfirmed() []string {
@@ -2780,7 +2862,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_replayaudit_api_proto_msgTypes[33]
+	mi := &file_replayaudit_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2792,7 +2874,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[33]
+	mi := &file_replayaudit_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2805,7 +2887,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{33}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Revocation) GetHolder() string {
@@ -2851,7 +2933,7 @@ type RevocationsRequest struct {
 
 func (x *RevocationsRequest) Reset() {
 	*x = RevocationsRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[34]
+	mi := &file_replayaudit_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2863,7 +2945,7 @@ func (x *RevocationsRequest) String() string {
 func (*RevocationsRequest) ProtoMessage() {}
 
 func (x *RevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[34]
+	mi := &file_replayaudit_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2876,7 +2958,7 @@ func (x *RevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationsRequest.ProtoReflect.Descriptor instead.
 func (*RevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{34}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{35}
 }
 
 type RevocationsResponse struct {
@@ -2889,7 +2971,7 @@ type RevocationsResponse struct {
 
 func (x *RevocationsResponse) Reset() {
 	*x = RevocationsResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[35]
+	mi := &file_replayaudit_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2901,7 +2983,7 @@ func (x *RevocationsResponse) String() string {
 func (*RevocationsResponse) ProtoMessage() {}
 
 func (x *RevocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[35]
+	mi := &file_replayaudit_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2914,7 +2996,7 @@ func (x *RevocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationsResponse.ProtoReflect.Descriptor instead.
 func (*RevocationsResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{35}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RevocationsResponse) GetStale() bool {
@@ -2944,7 +3026,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_replayaudit_api_proto_msgTypes[36]
+	mi := &file_replayaudit_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2956,7 +3038,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[36]
+	mi := &file_replayaudit_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2969,7 +3051,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{36}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Delivery) GetVerdict() string {
@@ -3009,7 +3091,7 @@ type EndRequest struct {
 
 func (x *EndRequest) Reset() {
 	*x = EndRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[37]
+	mi := &file_replayaudit_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3021,7 +3103,7 @@ func (x *EndRequest) String() string {
 func (*EndRequest) ProtoMessage() {}
 
 func (x *EndRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[37]
+	mi := &file_replayaudit_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3034,7 +3116,7 @@ func (x *EndRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRequest.ProtoReflect.Descriptor instead.
 func (*EndRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{37}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *EndRequest) GetRun() string {
@@ -3055,7 +3137,7 @@ type EndResponse struct {
 
 func (x *EndResponse) Reset() {
 	*x = EndResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[38]
+	mi := &file_replayaudit_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3067,7 +3149,7 @@ func (x *EndResponse) String() string {
 func (*EndResponse) ProtoMessage() {}
 
 func (x *EndResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[38]
+	mi := &file_replayaudit_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3080,7 +3162,7 @@ func (x *EndResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndResponse.ProtoReflect.Descriptor instead.
 func (*EndResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{38}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *EndResponse) GetStale() bool {
@@ -3110,7 +3192,7 @@ type HostsRequest struct {
 
 func (x *HostsRequest) Reset() {
 	*x = HostsRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[39]
+	mi := &file_replayaudit_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3122,7 +3204,7 @@ func (x *HostsRequest) String() string {
 func (*HostsRequest) ProtoMessage() {}
 
 func (x *HostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[39]
+	mi := &file_replayaudit_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3135,7 +3217,7 @@ func (x *HostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostsRequest.ProtoReflect.Descriptor instead.
 func (*HostsRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{39}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *HostsRequest) GetRun() string {
@@ -3172,7 +3254,7 @@ type HostsResponse struct {
 
 func (x *HostsResponse) Reset() {
 	*x = HostsResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[40]
+	mi := &file_replayaudit_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3184,7 +3266,7 @@ func (x *HostsResponse) String() string {
 func (*HostsResponse) ProtoMessage() {}
 
 func (x *HostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[40]
+	mi := &file_replayaudit_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3197,7 +3279,7 @@ func (x *HostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostsResponse.ProtoReflect.Descriptor instead.
 func (*HostsResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{40}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *HostsResponse) GetStale() bool {
@@ -3239,7 +3321,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_replayaudit_api_proto_msgTypes[41]
+	mi := &file_replayaudit_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3251,7 +3333,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[41]
+	mi := &file_replayaudit_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3264,7 +3346,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{41}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Host) GetName() string {
@@ -3330,7 +3412,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[42]
+	mi := &file_replayaudit_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3342,7 +3424,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[42]
+	mi := &file_replayaudit_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3355,7 +3437,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{42}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *StatusRequest) GetRun() string {
@@ -3392,7 +3474,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[43]
+	mi := &file_replayaudit_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3404,7 +3486,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[43]
+	mi := &file_replayaudit_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3417,7 +3499,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{43}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *StatusResponse) GetStale() bool {
@@ -3490,7 +3572,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_replayaudit_api_proto_msgTypes[44]
+	mi := &file_replayaudit_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3502,7 +3584,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[44]
+	mi := &file_replayaudit_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3515,7 +3597,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{44}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Member) GetName() string {
@@ -3603,7 +3685,7 @@ type RunStatus struct {
 
 func (x *RunStatus) Reset() {
 	*x = RunStatus{}
-	mi := &file_replayaudit_api_proto_msgTypes[45]
+	mi := &file_replayaudit_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3615,7 +3697,7 @@ func (x *RunStatus) String() string {
 func (*RunStatus) ProtoMessage() {}
 
 func (x *RunStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[45]
+	mi := &file_replayaudit_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3628,7 +3710,7 @@ func (x *RunStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunStatus.ProtoReflect.Descriptor instead.
 func (*RunStatus) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{45}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RunStatus) GetRun() string {
@@ -3840,7 +3922,7 @@ type Case struct {
 
 func (x *Case) Reset() {
 	*x = Case{}
-	mi := &file_replayaudit_api_proto_msgTypes[46]
+	mi := &file_replayaudit_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3852,7 +3934,7 @@ func (x *Case) String() string {
 func (*Case) ProtoMessage() {}
 
 func (x *Case) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[46]
+	mi := &file_replayaudit_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3865,7 +3947,7 @@ func (x *Case) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Case.ProtoReflect.Descriptor instead.
 func (*Case) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{46}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Case) GetWork() *pb.Work {
@@ -3907,7 +3989,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[47]
+	mi := &file_replayaudit_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3919,7 +4001,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[47]
+	mi := &file_replayaudit_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3932,7 +4014,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{47}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *WatchRequest) GetRun() string {
@@ -3968,7 +4050,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[48]
+	mi := &file_replayaudit_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3980,7 +4062,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[48]
+	mi := &file_replayaudit_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3993,7 +4075,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{48}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *WatchResponse) GetCursor() uint32 {
@@ -4135,7 +4217,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\brejected\x10\x02\"5\n" +
 	"\tFileCheck\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
-	"\aproblem\x18\x02 \x01(\tR\aproblem\"\x96\x03\n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblem\"\xd7\x03\n" +
 	"\x12NewestCleanRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12*\n" +
 	"\x06accept\x18\x02 \x01(\x0e2\x12.replayaudit.GradeR\x06accept\x12\x1d\n" +
@@ -4147,12 +4229,17 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x10accept_withdrawn\x18@ \x01(\bR\x0facceptWithdrawn\x121\n" +
 	"\x05noted\x18? \x03(\v2\x1b.replayaudit.api.NotedDoubtR\x05noted\x12#\n" +
 	"\rnoted_attempt\x18A \x01(\rR\fnotedAttempt\x12%\n" +
-	"\x0enoted_training\x18B \x01(\rR\rnotedTraining\"w\n" +
+	"\x0enoted_training\x18B \x01(\rR\rnotedTraining\x12?\n" +
+	"\forigin_notes\x18C \x03(\v2\x1c.replayaudit.api.OriginNotesR\voriginNotes\"j\n" +
+	"\vOriginNotes\x12\x16\n" +
+	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x121\n" +
+	"\x05noted\x18\x03 \x03(\v2\x1b.replayaudit.api.NotedDoubtR\x05noted\"w\n" +
 	"\n" +
 	"NotedDoubt\x12(\n" +
 	"\x05after\x18\x01 \x01(\v2\x12.replayaudit.PointR\x05after\x12!\n" +
 	"\flast_attempt\x18\x02 \x01(\rR\vlastAttempt\x12\x1c\n" +
-	"\twithdrawn\x18\x03 \x01(\bR\twithdrawn\"\xae\x05\n" +
+	"\twithdrawn\x18\x03 \x01(\bR\twithdrawn\"\xdd\x05\n" +
 	"\x13NewestCleanResponse\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12(\n" +
@@ -4174,7 +4261,8 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x05doubt\x18< \x01(\tR\x05doubt\x12\x1c\n" +
 	"\twithdrawn\x18> \x01(\bR\twithdrawn\x125\n" +
 	"\bdoubtful\x18= \x01(\v2\x19.replayaudit.api.DoubtfulR\bdoubtful\x12\x1a\n" +
-	"\bunhashed\x18F \x01(\bR\bunhashedJ\x04\b\x1e\x10\x1f\"\x92\x04\n" +
+	"\bunhashed\x18F \x01(\bR\bunhashed\x12-\n" +
+	"\aorigins\x18G \x03(\v2\x13.replayaudit.OriginR\aoriginsJ\x04\b\x1e\x10\x1f\"\x92\x04\n" +
 	"\x10CheckpointStatus\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12(\n" +
@@ -4466,7 +4554,7 @@ func file_replayaudit_api_proto_rawDescGZIP() []byte {
 }
 
 var file_replayaudit_api_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_replayaudit_api_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_replayaudit_api_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_replayaudit_api_proto_goTypes = []any{
 	(Receipt_Outcome)(0),          // 0: replayaudit.api.Receipt.Outcome
 	(MachineHistory_State)(0),     // 1: replayaudit.api.MachineHistory.State
@@ -4477,173 +4565,178 @@ var file_replayaudit_api_proto_goTypes = []any{
 	(*Receipt)(nil),               // 6: replayaudit.api.Receipt
 	(*FileCheck)(nil),             // 7: replayaudit.api.FileCheck
 	(*NewestCleanRequest)(nil),    // 8: replayaudit.api.NewestCleanRequest
-	(*NotedDoubt)(nil),            // 9: replayaudit.api.NotedDoubt
-	(*NewestCleanResponse)(nil),   // 10: replayaudit.api.NewestCleanResponse
-	(*CheckpointStatus)(nil),      // 11: replayaudit.api.CheckpointStatus
-	(*Doubtful)(nil),              // 12: replayaudit.api.Doubtful
-	(*VerdictsRequest)(nil),       // 13: replayaudit.api.VerdictsRequest
-	(*VerdictsResponse)(nil),      // 14: replayaudit.api.VerdictsResponse
-	(*Verdict)(nil),               // 15: replayaudit.api.Verdict
-	(*Witness)(nil),               // 16: replayaudit.api.Witness
-	(*CheckpointsRequest)(nil),    // 17: replayaudit.api.CheckpointsRequest
-	(*CheckpointsResponse)(nil),   // 18: replayaudit.api.CheckpointsResponse
-	(*MachineRequest)(nil),        // 19: replayaudit.api.MachineRequest
-	(*MachineResponse)(nil),       // 20: replayaudit.api.MachineResponse
-	(*MachinesRequest)(nil),       // 21: replayaudit.api.MachinesRequest
-	(*MachinesResponse)(nil),      // 22: replayaudit.api.MachinesResponse
-	(*MachineHistory)(nil),        // 23: replayaudit.api.MachineHistory
-	(*Suspicion)(nil),             // 24: replayaudit.api.Suspicion
-	(*VerdictRequest)(nil),        // 25: replayaudit.api.VerdictRequest
-	(*VerdictResponse)(nil),       // 26: replayaudit.api.VerdictResponse
-	(*HelloRequest)(nil),          // 27: replayaudit.api.HelloRequest
-	(*HelloResponse)(nil),         // 28: replayaudit.api.HelloResponse
-	(*RepairRequest)(nil),         // 29: replayaudit.api.RepairRequest
-	(*Repair)(nil),                // 30: replayaudit.api.Repair
-	(*LiftHaltRequest)(nil),       // 31: replayaudit.api.LiftHaltRequest
-	(*LiftedHalt)(nil),            // 32: replayaudit.api.LiftedHalt
-	(*RevokeRequest)(nil),         // 33: replayaudit.api.RevokeRequest
-	(*RevokeResponse)(nil),        // 34: replayaudit.api.RevokeResponse
-	(*Revocation)(nil),            // 35: replayaudit.api.Revocation
-	(*RevocationsRequest)(nil),    // 36: replayaudit.api.RevocationsRequest
-	(*RevocationsResponse)(nil),   // 37: replayaudit.api.RevocationsResponse
-	(*Delivery)(nil),              // 38: replayaudit.api.Delivery
-	(*EndRequest)(nil),            // 39: replayaudit.api.EndRequest
-	(*EndResponse)(nil),           // 40: replayaudit.api.EndResponse
-	(*HostsRequest)(nil),          // 41: replayaudit.api.HostsRequest
-	(*HostsResponse)(nil),         // 42: replayaudit.api.HostsResponse
-	(*Host)(nil),                  // 43: replayaudit.api.Host
-	(*StatusRequest)(nil),         // 44: replayaudit.api.StatusRequest
-	(*StatusResponse)(nil),        // 45: replayaudit.api.StatusResponse
-	(*Member)(nil),                // 46: replayaudit.api.Member
-	(*RunStatus)(nil),             // 47: replayaudit.api.RunStatus
-	(*Case)(nil),                  // 48: replayaudit.api.Case
-	(*WatchRequest)(nil),          // 49: replayaudit.api.WatchRequest
-	(*WatchResponse)(nil),         // 50: replayaudit.api.WatchResponse
-	(*pb.Membership)(nil),         // 51: replayaudit.Membership
-	(*pb.Feedback)(nil),           // 52: replayaudit.Feedback
-	(*pb.Checkpoint)(nil),         // 53: replayaudit.Checkpoint
-	(pb.Grade)(0),                 // 54: replayaudit.Grade
-	(*pb.Point)(nil),              // 55: replayaudit.Point
-	(*pb.File)(nil),               // 56: replayaudit.File
-	(*timestamppb.Timestamp)(nil), // 57: google.protobuf.Timestamp
-	(*pb.Screening)(nil),          // 58: replayaudit.Screening
-	(*pb.Chip)(nil),               // 59: replayaudit.Chip
-	(*pb.Work)(nil),               // 60: replayaudit.Work
-	(pb.Claim_Checks)(0),          // 61: replayaudit.Claim.Checks
-	(*pb.Claim)(nil),              // 62: replayaudit.Claim
-	(*pb.Activity)(nil),           // 63: replayaudit.Activity
+	(*OriginNotes)(nil),           // 9: replayaudit.api.OriginNotes
+	(*NotedDoubt)(nil),            // 10: replayaudit.api.NotedDoubt
+	(*NewestCleanResponse)(nil),   // 11: replayaudit.api.NewestCleanResponse
+	(*CheckpointStatus)(nil),      // 12: replayaudit.api.CheckpointStatus
+	(*Doubtful)(nil),              // 13: replayaudit.api.Doubtful
+	(*VerdictsRequest)(nil),       // 14: replayaudit.api.VerdictsRequest
+	(*VerdictsResponse)(nil),      // 15: replayaudit.api.VerdictsResponse
+	(*Verdict)(nil),               // 16: replayaudit.api.Verdict
+	(*Witness)(nil),               // 17: replayaudit.api.Witness
+	(*CheckpointsRequest)(nil),    // 18: replayaudit.api.CheckpointsRequest
+	(*CheckpointsResponse)(nil),   // 19: replayaudit.api.CheckpointsResponse
+	(*MachineRequest)(nil),        // 20: replayaudit.api.MachineRequest
+	(*MachineResponse)(nil),       // 21: replayaudit.api.MachineResponse
+	(*MachinesRequest)(nil),       // 22: replayaudit.api.MachinesRequest
+	(*MachinesResponse)(nil),      // 23: replayaudit.api.MachinesResponse
+	(*MachineHistory)(nil),        // 24: replayaudit.api.MachineHistory
+	(*Suspicion)(nil),             // 25: replayaudit.api.Suspicion
+	(*VerdictRequest)(nil),        // 26: replayaudit.api.VerdictRequest
+	(*VerdictResponse)(nil),       // 27: replayaudit.api.VerdictResponse
+	(*HelloRequest)(nil),          // 28: replayaudit.api.HelloRequest
+	(*HelloResponse)(nil),         // 29: replayaudit.api.HelloResponse
+	(*RepairRequest)(nil),         // 30: replayaudit.api.RepairRequest
+	(*Repair)(nil),                // 31: replayaudit.api.Repair
+	(*LiftHaltRequest)(nil),       // 32: replayaudit.api.LiftHaltRequest
+	(*LiftedHalt)(nil),            // 33: replayaudit.api.LiftedHalt
+	(*RevokeRequest)(nil),         // 34: replayaudit.api.RevokeRequest
+	(*RevokeResponse)(nil),        // 35: replayaudit.api.RevokeResponse
+	(*Revocation)(nil),            // 36: replayaudit.api.Revocation
+	(*RevocationsRequest)(nil),    // 37: replayaudit.api.RevocationsRequest
+	(*RevocationsResponse)(nil),   // 38: replayaudit.api.RevocationsResponse
+	(*Delivery)(nil),              // 39: replayaudit.api.Delivery
+	(*EndRequest)(nil),            // 40: replayaudit.api.EndRequest
+	(*EndResponse)(nil),           // 41: replayaudit.api.EndResponse
+	(*HostsRequest)(nil),          // 42: replayaudit.api.HostsRequest
+	(*HostsResponse)(nil),         // 43: replayaudit.api.HostsResponse
+	(*Host)(nil),                  // 44: replayaudit.api.Host
+	(*StatusRequest)(nil),         // 45: replayaudit.api.StatusRequest
+	(*StatusResponse)(nil),        // 46: replayaudit.api.StatusResponse
+	(*Member)(nil),                // 47: replayaudit.api.Member
+	(*RunStatus)(nil),             // 48: replayaudit.api.RunStatus
+	(*Case)(nil),                  // 49: replayaudit.api.Case
+	(*WatchRequest)(nil),          // 50: replayaudit.api.WatchRequest
+	(*WatchResponse)(nil),         // 51: replayaudit.api.WatchResponse
+	(*pb.Membership)(nil),         // 52: replayaudit.Membership
+	(*pb.Feedback)(nil),           // 53: replayaudit.Feedback
+	(*pb.Checkpoint)(nil),         // 54: replayaudit.Checkpoint
+	(pb.Grade)(0),                 // 55: replayaudit.Grade
+	(*pb.Point)(nil),              // 56: replayaudit.Point
+	(*pb.File)(nil),               // 57: replayaudit.File
+	(*timestamppb.Timestamp)(nil), // 58: google.protobuf.Timestamp
+	(*pb.Screening)(nil),          // 59: replayaudit.Screening
+	(*pb.Origin)(nil),             // 60: replayaudit.Origin
+	(*pb.Chip)(nil),               // 61: replayaudit.Chip
+	(*pb.Work)(nil),               // 62: replayaudit.Work
+	(pb.Claim_Checks)(0),          // 63: replayaudit.Claim.Checks
+	(*pb.Claim)(nil),              // 64: replayaudit.Claim
+	(*pb.Activity)(nil),           // 65: replayaudit.Activity
 }
 var file_replayaudit_api_proto_depIdxs = []int32{
 	7,  // 0: replayaudit.api.SubmitRequest.checked:type_name -> replayaudit.api.FileCheck
-	51, // 1: replayaudit.api.SubmitRequest.membership:type_name -> replayaudit.Membership
+	52, // 1: replayaudit.api.SubmitRequest.membership:type_name -> replayaudit.Membership
 	6,  // 2: replayaudit.api.SubmitResponse.receipts:type_name -> replayaudit.api.Receipt
-	52, // 3: replayaudit.api.SubmitResponse.feedback:type_name -> replayaudit.Feedback
-	53, // 4: replayaudit.api.SubmitResponse.check:type_name -> replayaudit.Checkpoint
+	53, // 3: replayaudit.api.SubmitResponse.feedback:type_name -> replayaudit.Feedback
+	54, // 4: replayaudit.api.SubmitResponse.check:type_name -> replayaudit.Checkpoint
 	0,  // 5: replayaudit.api.Receipt.outcome:type_name -> replayaudit.api.Receipt.Outcome
-	54, // 6: replayaudit.api.NewestCleanRequest.accept:type_name -> replayaudit.Grade
+	55, // 6: replayaudit.api.NewestCleanRequest.accept:type_name -> replayaudit.Grade
 	7,  // 7: replayaudit.api.NewestCleanRequest.unusable:type_name -> replayaudit.api.FileCheck
-	9,  // 8: replayaudit.api.NewestCleanRequest.noted:type_name -> replayaudit.api.NotedDoubt
-	55, // 9: replayaudit.api.NotedDoubt.after:type_name -> replayaudit.Point
-	54, // 10: replayaudit.api.NewestCleanResponse.grade:type_name -> replayaudit.Grade
-	11, // 11: replayaudit.api.NewestCleanResponse.lost:type_name -> replayaudit.api.CheckpointStatus
-	56, // 12: replayaudit.api.NewestCleanResponse.files:type_name -> replayaudit.File
-	57, // 13: replayaudit.api.NewestCleanResponse.time:type_name -> google.protobuf.Timestamp
-	58, // 14: replayaudit.api.NewestCleanResponse.screening:type_name -> replayaudit.Screening
-	11, // 15: replayaudit.api.NewestCleanResponse.rival:type_name -> replayaudit.api.CheckpointStatus
-	12, // 16: replayaudit.api.NewestCleanResponse.doubtful:type_name -> replayaudit.api.Doubtful
-	54, // 17: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
-	57, // 18: replayaudit.api.CheckpointStatus.time:type_name -> google.protobuf.Timestamp
-	55, // 19: replayaudit.api.CheckpointStatus.resumed_from:type_name -> replayaudit.Point
-	58, // 20: replayaudit.api.CheckpointStatus.screening:type_name -> replayaudit.Screening
-	11, // 21: replayaudit.api.Doubtful.oldest:type_name -> replayaudit.api.CheckpointStatus
-	11, // 22: replayaudit.api.Doubtful.newest:type_name -> replayaudit.api.CheckpointStatus
-	59, // 23: replayaudit.api.Doubtful.suspects:type_name -> replayaudit.Chip
-	15, // 24: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
-	12, // 25: replayaudit.api.VerdictsResponse.doubtful:type_name -> replayaudit.api.Doubtful
-	16, // 26: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
-	60, // 27: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
-	61, // 28: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
-	57, // 29: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
-	11, // 30: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
-	12, // 31: replayaudit.api.CheckpointsResponse.doubtful:type_name -> replayaudit.api.Doubtful
-	15, // 32: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
-	30, // 33: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
-	23, // 34: replayaudit.api.MachinesResponse.machines:type_name -> replayaudit.api.MachineHistory
-	1,  // 35: replayaudit.api.MachineHistory.state:type_name -> replayaudit.api.MachineHistory.State
-	57, // 36: replayaudit.api.MachineHistory.since:type_name -> google.protobuf.Timestamp
-	15, // 37: replayaudit.api.MachineHistory.verdicts:type_name -> replayaudit.api.Verdict
-	30, // 38: replayaudit.api.MachineHistory.repairs:type_name -> replayaudit.api.Repair
-	24, // 39: replayaudit.api.MachineHistory.suspicions:type_name -> replayaudit.api.Suspicion
-	60, // 40: replayaudit.api.Suspicion.work:type_name -> replayaudit.Work
-	57, // 41: replayaudit.api.Suspicion.time:type_name -> google.protobuf.Timestamp
-	15, // 42: replayaudit.api.VerdictResponse.verdict:type_name -> replayaudit.api.Verdict
-	62, // 43: replayaudit.api.VerdictResponse.claims:type_name -> replayaudit.Claim
-	12, // 44: replayaudit.api.VerdictResponse.doubtful:type_name -> replayaudit.api.Doubtful
-	57, // 45: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
-	57, // 46: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
-	57, // 47: replayaudit.api.Revocation.time:type_name -> google.protobuf.Timestamp
-	35, // 48: replayaudit.api.RevocationsResponse.revocations:type_name -> replayaudit.api.Revocation
-	57, // 49: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
-	63, // 50: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
-	43, // 51: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
-	46, // 52: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
-	47, // 53: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
-	11, // 54: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
-	11, // 55: replayaudit.api.RunStatus.rival:type_name -> replayaudit.api.CheckpointStatus
-	48, // 56: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
-	48, // 57: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
-	32, // 58: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
-	55, // 59: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
-	11, // 60: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
-	54, // 61: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
-	11, // 62: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
-	63, // 63: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
-	12, // 64: replayaudit.api.RunStatus.doubtful:type_name -> replayaudit.api.Doubtful
-	59, // 65: replayaudit.api.RunStatus.training_on_named:type_name -> replayaudit.Chip
-	60, // 66: replayaudit.api.Case.work:type_name -> replayaudit.Work
-	59, // 67: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
-	15, // 68: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
-	11, // 69: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
-	48, // 70: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
-	11, // 71: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
-	63, // 72: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
-	2,  // 73: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
-	8,  // 74: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
-	13, // 75: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
-	17, // 76: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
-	19, // 77: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
-	21, // 78: replayaudit.api.Audit.Machines:input_type -> replayaudit.api.MachinesRequest
-	25, // 79: replayaudit.api.Audit.Verdict:input_type -> replayaudit.api.VerdictRequest
-	27, // 80: replayaudit.api.Audit.Hello:input_type -> replayaudit.api.HelloRequest
-	29, // 81: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
-	31, // 82: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
-	39, // 83: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
-	33, // 84: replayaudit.api.Audit.Revoke:input_type -> replayaudit.api.RevokeRequest
-	36, // 85: replayaudit.api.Audit.Revocations:input_type -> replayaudit.api.RevocationsRequest
-	41, // 86: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
-	44, // 87: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
-	49, // 88: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
-	5,  // 89: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
-	10, // 90: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
-	14, // 91: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
-	18, // 92: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
-	20, // 93: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
-	22, // 94: replayaudit.api.Audit.Machines:output_type -> replayaudit.api.MachinesResponse
-	26, // 95: replayaudit.api.Audit.Verdict:output_type -> replayaudit.api.VerdictResponse
-	28, // 96: replayaudit.api.Audit.Hello:output_type -> replayaudit.api.HelloResponse
-	20, // 97: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
-	32, // 98: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
-	40, // 99: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
-	34, // 100: replayaudit.api.Audit.Revoke:output_type -> replayaudit.api.RevokeResponse
-	37, // 101: replayaudit.api.Audit.Revocations:output_type -> replayaudit.api.RevocationsResponse
-	42, // 102: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
-	45, // 103: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
-	50, // 104: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
-	89, // [89:105] is the sub-list for method output_type
-	73, // [73:89] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	10, // 8: replayaudit.api.NewestCleanRequest.noted:type_name -> replayaudit.api.NotedDoubt
+	9,  // 9: replayaudit.api.NewestCleanRequest.origin_notes:type_name -> replayaudit.api.OriginNotes
+	10, // 10: replayaudit.api.OriginNotes.noted:type_name -> replayaudit.api.NotedDoubt
+	56, // 11: replayaudit.api.NotedDoubt.after:type_name -> replayaudit.Point
+	55, // 12: replayaudit.api.NewestCleanResponse.grade:type_name -> replayaudit.Grade
+	12, // 13: replayaudit.api.NewestCleanResponse.lost:type_name -> replayaudit.api.CheckpointStatus
+	57, // 14: replayaudit.api.NewestCleanResponse.files:type_name -> replayaudit.File
+	58, // 15: replayaudit.api.NewestCleanResponse.time:type_name -> google.protobuf.Timestamp
+	59, // 16: replayaudit.api.NewestCleanResponse.screening:type_name -> replayaudit.Screening
+	12, // 17: replayaudit.api.NewestCleanResponse.rival:type_name -> replayaudit.api.CheckpointStatus
+	13, // 18: replayaudit.api.NewestCleanResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	60, // 19: replayaudit.api.NewestCleanResponse.origins:type_name -> replayaudit.Origin
+	55, // 20: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
+	58, // 21: replayaudit.api.CheckpointStatus.time:type_name -> google.protobuf.Timestamp
+	56, // 22: replayaudit.api.CheckpointStatus.resumed_from:type_name -> replayaudit.Point
+	59, // 23: replayaudit.api.CheckpointStatus.screening:type_name -> replayaudit.Screening
+	12, // 24: replayaudit.api.Doubtful.oldest:type_name -> replayaudit.api.CheckpointStatus
+	12, // 25: replayaudit.api.Doubtful.newest:type_name -> replayaudit.api.CheckpointStatus
+	61, // 26: replayaudit.api.Doubtful.suspects:type_name -> replayaudit.Chip
+	16, // 27: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
+	13, // 28: replayaudit.api.VerdictsResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	17, // 29: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
+	62, // 30: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
+	63, // 31: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
+	58, // 32: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
+	12, // 33: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
+	13, // 34: replayaudit.api.CheckpointsResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	16, // 35: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
+	31, // 36: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
+	24, // 37: replayaudit.api.MachinesResponse.machines:type_name -> replayaudit.api.MachineHistory
+	1,  // 38: replayaudit.api.MachineHistory.state:type_name -> replayaudit.api.MachineHistory.State
+	58, // 39: replayaudit.api.MachineHistory.since:type_name -> google.protobuf.Timestamp
+	16, // 40: replayaudit.api.MachineHistory.verdicts:type_name -> replayaudit.api.Verdict
+	31, // 41: replayaudit.api.MachineHistory.repairs:type_name -> replayaudit.api.Repair
+	25, // 42: replayaudit.api.MachineHistory.suspicions:type_name -> replayaudit.api.Suspicion
+	62, // 43: replayaudit.api.Suspicion.work:type_name -> replayaudit.Work
+	58, // 44: replayaudit.api.Suspicion.time:type_name -> google.protobuf.Timestamp
+	16, // 45: replayaudit.api.VerdictResponse.verdict:type_name -> replayaudit.api.Verdict
+	64, // 46: replayaudit.api.VerdictResponse.claims:type_name -> replayaudit.Claim
+	13, // 47: replayaudit.api.VerdictResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	58, // 48: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
+	58, // 49: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
+	58, // 50: replayaudit.api.Revocation.time:type_name -> google.protobuf.Timestamp
+	36, // 51: replayaudit.api.RevocationsResponse.revocations:type_name -> replayaudit.api.Revocation
+	58, // 52: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
+	65, // 53: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
+	44, // 54: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
+	47, // 55: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
+	48, // 56: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
+	12, // 57: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
+	12, // 58: replayaudit.api.RunStatus.rival:type_name -> replayaudit.api.CheckpointStatus
+	49, // 59: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
+	49, // 60: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
+	33, // 61: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
+	56, // 62: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
+	12, // 63: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
+	55, // 64: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
+	12, // 65: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
+	65, // 66: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
+	13, // 67: replayaudit.api.RunStatus.doubtful:type_name -> replayaudit.api.Doubtful
+	61, // 68: replayaudit.api.RunStatus.training_on_named:type_name -> replayaudit.Chip
+	62, // 69: replayaudit.api.Case.work:type_name -> replayaudit.Work
+	61, // 70: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
+	16, // 71: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
+	12, // 72: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
+	49, // 73: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
+	12, // 74: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
+	65, // 75: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
+	2,  // 76: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
+	8,  // 77: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
+	14, // 78: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
+	18, // 79: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
+	20, // 80: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
+	22, // 81: replayaudit.api.Audit.Machines:input_type -> replayaudit.api.MachinesRequest
+	26, // 82: replayaudit.api.Audit.Verdict:input_type -> replayaudit.api.VerdictRequest
+	28, // 83: replayaudit.api.Audit.Hello:input_type -> replayaudit.api.HelloRequest
+	30, // 84: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
+	32, // 85: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
+	40, // 86: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
+	34, // 87: replayaudit.api.Audit.Revoke:input_type -> replayaudit.api.RevokeRequest
+	37, // 88: replayaudit.api.Audit.Revocations:input_type -> replayaudit.api.RevocationsRequest
+	42, // 89: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
+	45, // 90: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
+	50, // 91: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
+	5,  // 92: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
+	11, // 93: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
+	15, // 94: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
+	19, // 95: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
+	21, // 96: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
+	23, // 97: replayaudit.api.Audit.Machines:output_type -> replayaudit.api.MachinesResponse
+	27, // 98: replayaudit.api.Audit.Verdict:output_type -> replayaudit.api.VerdictResponse
+	29, // 99: replayaudit.api.Audit.Hello:output_type -> replayaudit.api.HelloResponse
+	21, // 100: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
+	33, // 101: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
+	41, // 102: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
+	35, // 103: replayaudit.api.Audit.Revoke:output_type -> replayaudit.api.RevokeResponse
+	38, // 104: replayaudit.api.Audit.Revocations:output_type -> replayaudit.api.RevocationsResponse
+	43, // 105: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
+	46, // 106: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
+	51, // 107: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
+	92, // [92:108] is the sub-list for method output_type
+	76, // [76:92] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_api_proto_init() }
@@ -4651,7 +4744,7 @@ func file_replayaudit_api_proto_init() {
 	if File_replayaudit_api_proto != nil {
 		return
 	}
-	file_replayaudit_api_proto_msgTypes[48].OneofWrappers = []any{
+	file_replayaudit_api_proto_msgTypes[49].OneofWrappers = []any{
 		(*WatchResponse_Verdict)(nil),
 		(*WatchResponse_Checkpoint)(nil),
 		(*WatchResponse_Unresolved)(nil),
@@ -4664,7 +4757,7 @@ func file_replayaudit_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replayaudit_api_proto_rawDesc), len(file_replayaudit_api_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

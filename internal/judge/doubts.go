@@ -59,6 +59,8 @@ type Note struct {
 	After       *pb.Point
 	LastAttempt uint32
 	Withdrawn   bool
+	// Reason is given if the note is in another run's folder.
+	Reason string
 }
 
 // span is all steps that follow `after` in time, up to last.
@@ -422,7 +424,7 @@ func stepsNoted(notes []Note) inDoubt {
 			s.reason = "the job has withdrawn it, since a sample or a proof failed"
 			withdrawn = withdrawn.with(s)
 		} else {
-			s.reason = "the run's folder shows that a faulty or suspected chip worked on it"
+			s.reason = cmp.Or(n.Reason, "the run's folder shows that a faulty or suspected chip worked on it")
 			doubtful = doubtful.with(s)
 		}
 	}

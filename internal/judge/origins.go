@@ -33,6 +33,11 @@ func (o origin) reason() string {
 		cmp.Or(o.mark.Why, "which that run no longer trusts"))
 }
 
+// NoteOn returns the note that puts in doubt what an origin led to.
+func NoteOn(o *pb.Origin) Note {
+	return Note{After: &pb.Point{Attempt: o.At.Attempt, Step: o.At.Step - 1}, LastAttempt: o.At.Attempt, Reason: origin{Origin: o}.reason()}
+}
+
 // ValidateOrigin bounds what Essentials keeps.
 func ValidateOrigin(o *pb.Origin) error {
 	if o == nil {

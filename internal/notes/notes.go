@@ -121,6 +121,12 @@ type proof struct {
 	ofFramework bool
 }
 
+// Key returns the key in a run's folder, in hexadecimal, or "".
+func Key(folder string) string {
+	key, _ := read(folder, "key")
+	return hex.EncodeToString(key)
+}
+
 // Read returns nil unless the folder has this key, and all of it can be read.
 func Read(folder, key string) *Folder {
 	if found, err := read(folder, "key"); err != nil || hex.EncodeToString(found) != key {

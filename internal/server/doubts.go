@@ -61,8 +61,8 @@ func (r *run) inDoubt(noted ...judge.Note) judge.Doubtful {
 	return r.judge.Doubtful(noted...)
 }
 
-func notesIn(request *api.NewestCleanRequest) (notes []judge.Note) {
-	for _, n := range request.GetNoted() {
+func asNotes(noted []*api.NotedDoubt) (notes []judge.Note) {
+	for _, n := range noted {
 		notes = append(notes, judge.Note{After: n.After, LastAttempt: n.LastAttempt, Withdrawn: n.Withdrawn})
 	}
 	return notes

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/judge"
 	"github.com/replayaudit/replayaudit/internal/notes"
 	"github.com/replayaudit/replayaudit/internal/pb"
@@ -20,6 +21,8 @@ const (
 	notesTimeout = 3 * time.Second
 	// maxFollowed bounds the origins of origins that are followed through folders, for each of a run's own.
 	maxFollowed = 256
+	// maxOriginsListed bounds the origins whose folders a caller is asked to read.
+	maxOriginsListed = 64
 )
 
 // inheritance is one call of inherit.
@@ -217,9 +220,50 @@ func (r *run) notesReach(doubts []notes.Doubt, l *pb.Lineage) bool {
 	for _, d := range doubts {
 		noted = append(noted, judge.Note{After: d.After, LastAttempt: d.LastAttempt})
 	}
+	return r.isReached(noted, l)
+}
+
+func (r *run) isReached(noted []judge.Note, l *pb.Lineage) bool {
 	r.entries.RLock()
 	defer r.entries.RUnlock()
 	return r.judge.NotesReach(noted, l)
+}
+
+// heedOrigins lets a caller read the folders that this node may not see. It lists the unproved checkpoints of this
+// service's runs that led to r, the newest first, and turns what the caller found there into notes about r's steps.
+func (s *server) heedOrigins(r *run, found []*api.OriginNotes) (listed []*pb.Origin, inherited []judge.Note) {
+	against, followed := map[*run][]judge.Note{}, 0
+	var follow func(*run) []judge.Note
+	follow = func(heir *run) (noted []judge.Note) {
+		if known, seen := against[heir]; seen {
+			return known
+		}
+		against[heir] = nil // Runs may form a circle.
+		for _, origin := range slices.Backward(heir.origins()) {
+			for o := origin; o != nil && followed < maxOriginsListed; o = o.Earlier {
+				other := s.findRun(o.Run)
+				if other == nil || o.Lineage.Grade == pb.Grade_clean {
+					continue
+				}
+				if followed++; o.Folder != "" {
+					listed = append(listed, &pb.Origin{Folder: o.Folder, Lineage: o.Lineage})
+				}
+				theirs := slices.Clone(follow(other))
+				for _, each := range found {
+					if o.Folder != "" && each.Folder == o.Folder && each.Key == o.Key {
+						theirs = append(theirs, asNotes(each.Noted)...)
+					}
+				}
+				if len(theirs) > 0 && other.isReached(theirs, o.Lineage) {
+					noted = append(noted, judge.NoteOn(origin))
+				}
+			}
+		}
+		against[heir] = noted
+		return noted
+	}
+	inherited = follow(r)
+	return listed, inherited
 }
 
 // read returns the notes in an origin's folder, or nil if they cannot be had within the bounds.

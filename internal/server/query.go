@@ -31,7 +31,11 @@ func (s *server) NewestClean(ctx context.Context, request *api.NewestCleanReques
 	if accept < pb.Grade_sampled || accept > pb.Grade_clean {
 		return nil, invalid(fmt.Errorf("accept must be clean, screened or sampled, not %s", accept))
 	}
-	if max(len(request.Unusable), len(request.Noted)) > api.MaxUnusable {
+	ofOrigins := 0
+	for _, each := range request.OriginNotes {
+		ofOrigins += max(len(each.Noted), 1)
+	}
+	if max(len(request.Unusable), len(request.Noted), ofOrigins) > api.MaxUnusable {
 		return nil, invalid(fmt.Errorf("list at most %d checkpoints as unusable, and as many noted doubts", api.MaxUnusable))
 	}
 	r, stale, err := s.runForReading(ctx, request.Run)
@@ -40,11 +44,14 @@ func (s *server) NewestClean(ctx context.Context, request *api.NewestCleanReques
 	} else if err != nil {
 		return nil, err
 	}
-	response := r.newest(ctx, accept, request)
+	origins, noted := s.heedOrigins(r, request.OriginNotes)
+	noted = append(noted, asNotes(request.Noted)...)
+	response := r.newest(ctx, accept, request, noted...)
+	response.Origins = origins
 	if err := s.checkBacked(request.Run); err != nil { // Only now, or a certificate could slip in between.
 		return nil, err
 	}
-	response.Stale, response.Doubtful = response.Stale || stale || s.mayMissEvidence(), r.doubtful(notesIn(request)...)
+	response.Stale, response.Doubtful = response.Stale || stale || s.mayMissEvidence(), r.doubtful(noted...)
 	// A supervisor of release 0.3 asks thus, and takes an empty path for a run that has no checkpoint yet.
 	if c := response.Doubtful.GetNewest(); c != nil && response.Path == "" && !request.WithFiles && accept == pb.Grade_sampled {
 		response.Attempt, response.Step, response.Grade, response.Path = c.Attempt, c.Step, c.Grade, c.Path
@@ -61,8 +68,8 @@ func (s *server) mayMissEvidence() bool { return s.ledger.Status().MayRefuse() }
 //
 // A checkpoint in doubt is given only if the request accepts that, and a withdrawn one only as the last resort.
 // Otherwise step 0 is not given in their place, because discarding a run's work is for a person to decide.
-func (r *run) newest(ctx context.Context, accept pb.Grade, request *api.NewestCleanRequest) *api.NewestCleanResponse {
-	t := judge.Tolerance{Doubtful: request.GetAcceptDoubtful(), Noted: notesIn(request), FirstAttempt: r.presentTraining(ctx, request)}
+func (r *run) newest(ctx context.Context, accept pb.Grade, request *api.NewestCleanRequest, noted ...judge.Note) *api.NewestCleanResponse {
+	t := judge.Tolerance{Doubtful: request.GetAcceptDoubtful(), Noted: noted, FirstAttempt: r.presentTraining(ctx, request)}
 	response := r.newestOf(ctx, t, accept, request)
 	if response.Available && response.Step > 0 || t.Doubtful && !request.AcceptWithdrawn {
 		return response
