@@ -12,5 +12,7 @@
 
 **Cost.** `NewestCleanRequest` has two new fields.
 
-**Still open.** `status`, the dashboard, the metrics and a caller that cannot see the folder still go by the newest checkpoint (`test_and_status_gives_the_same_checkpoint`). What they show is rightly graded, and no job restarts by `status`.
-Until that start's evidence arrives, only the folder knows of it. Left to try: have a node that sees the folder read the note, with a bound on storage that hangs.
+**A second fix.** `status`, the dashboard, the metrics and a caller that cannot see the folder still went by the newest checkpoint. Now a node reads the note itself, if the run ever began again and the folder is still that run's (`test_and_status_gives_the_same_checkpoint`).
+It waits 0.3 seconds for storage that hangs.
+
+**Still open.** A node that cannot see the folder answers as before (`test_even_from_a_node_that_sees_no_folders`). Until that start's evidence arrives only the folder knows of it, so no fix can tell such a node. What it shows is rightly graded, and no job restarts by `status`.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/identity"
+	"github.com/replayaudit/replayaudit/internal/notes"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -101,6 +102,28 @@ func (s *server) look(folder string, deadline time.Time) identity.FolderState {
 		return seen.Val.(identity.FolderState)
 	case <-time.After(time.Until(deadline)):
 		return identity.FolderState{}
+	}
+}
+
+// newestLaunch returns what a run's folder says of its newest start, if that can matter and this node can see it.
+func (s *server) newestLaunch(r *run) (attempt, trainingBegan uint32) {
+	if s.NoFileChecks || !r.beganAgain() {
+		return 0, 0
+	}
+	folder := r.describe().Folder
+	read := func() (any, error) {
+		var noted [2]uint32
+		if label, _ := identity.ReadLabel(folder); label.Run == r.name {
+			noted[0], noted[1] = notes.NewestLaunch(folder)
+		}
+		return noted, nil
+	}
+	select {
+	case seen := <-s.launchLooks.DoChan(r.name, read):
+		noted := seen.Val.([2]uint32)
+		return noted[0], noted[1]
+	case <-time.After(lookTimeout):
+		return 0, 0
 	}
 }
 

@@ -44,6 +44,9 @@ func (s *server) NewestClean(ctx context.Context, request *api.NewestCleanReques
 	} else if err != nil {
 		return nil, err
 	}
+	if request.NotedAttempt == 0 {
+		request.NotedAttempt, request.NotedTraining = s.newestLaunch(r)
+	}
 	origins, noted := s.heedOrigins(r, request.OriginNotes)
 	noted = append(noted, asNotes(request.Noted)...)
 	response := r.newest(ctx, accept, request, noted...)
@@ -96,10 +99,7 @@ func (r *run) newest(ctx context.Context, accept pb.Grade, request *api.NewestCl
 // again from step 0. Earlier training is no substitute for it, whatever its grade: it may be of another experiment.
 // But a start that is newer than those files may have gone back to it.
 func (r *run) presentTraining(ctx context.Context, request *api.NewestCleanRequest) (first uint32) {
-	r.entries.RLock()
-	beganAgain := r.judge.BeganAgain()
-	r.entries.RUnlock()
-	if !beganAgain {
+	if !r.beganAgain() {
 		return 0
 	}
 	found := false
@@ -115,6 +115,12 @@ func (r *run) presentTraining(ctx context.Context, request *api.NewestCleanReque
 		}
 	}
 	return first
+}
+
+func (r *run) beganAgain() bool {
+	r.entries.RLock()
+	defer r.entries.RUnlock()
+	return r.judge.BeganAgain()
 }
 
 // newestOf finds the newest usable checkpoint of grade accept or better, skipping those that the caller found

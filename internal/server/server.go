@@ -61,6 +61,7 @@ type server struct {
 	revocations revocations
 	looks       singleflight.Group // shares concurrent looks at a run's folder
 	noteLooks   singleflight.Group // likewise at its notes
+	launchLooks singleflight.Group // and at its newest start
 	forwards    forwardLimiter
 	decoder     decoder
 

@@ -97,7 +97,7 @@ func (s *server) statusHere(ctx context.Context, request *api.StatusRequest) (*a
 		status := r.status(&s.machines)
 		status.FullName, status.Folder = identity.Exact(r.name), r.describe().Folder
 		status.Run = cmp.Or(labels[r.name], status.FullName)
-		r.addBestResume(ctx, status)
+		s.addBestResume(ctx, r, status)
 		status.Doubtful = r.doubtful()
 		response.Runs = append(response.Runs, status)
 	}
@@ -166,9 +166,11 @@ func (r *run) status(fleet *machines) *api.RunStatus {
 
 // addBestResume adds to status the newest usable checkpoint of the best grade that has one. As in
 // client.Resume, that of step 0 counts only if there is no other.
-func (r *run) addBestResume(ctx context.Context, status *api.RunStatus) {
+func (s *server) addBestResume(ctx context.Context, r *run, status *api.RunStatus) {
+	request := &api.NewestCleanRequest{}
+	request.NotedAttempt, request.NotedTraining = s.newestLaunch(r)
 	for _, grade := range []pb.Grade{pb.Grade_clean, pb.Grade_screened, pb.Grade_sampled} {
-		c := r.newest(ctx, grade, nil)
+		c := r.newest(ctx, grade, request)
 		if status.Resume != nil && (!c.Available || c.Step == 0) {
 			continue
 		}

@@ -26,7 +26,7 @@ from replayaudit.standin.local import free_address, train
 from replayaudit.standin.model import Model
 from replayaudit.standin.worker import FINISHED, PEER_LOST, STOPPED
 from tests.exact.runs import Run, fault
-from tests.support.service import spooled
+from tests.support.service import running_service, spooled
 
 SO_ATTACH_FILTER = 26
 
@@ -164,13 +164,18 @@ def test_a_restart_from_earlier_training_counts_before_its_first_checkpoint(tmp_
     assert offered_after(wanted) == str(wanted)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it does not read the folder's note")
 def test_and_status_gives_the_same_checkpoint(tmp_path, service):
     job, wanted = {"steps": 4, "workers_per_host": 1}, tmp_path / "r" / "attempt-1-step-4"
     for resume in None, "from-scratch", wanted:
         service.catch_up(Run(tmp_path, resume=resume, **job).spools)
     [run] = json.loads(service.command("status", tmp_path / "r", "--json").stdout)["runs"]
     assert run["resume"]["path"] == str(wanted)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the folder knows of that start")
+def test_even_from_a_node_that_sees_no_folders(tmp_path):
+    with running_service(tmp_path / "service", "--no-file-checks") as service:
+        test_and_status_gives_the_same_checkpoint(tmp_path, service)
 
 
 def test_but_tells_the_service_which_one_it_began_from(tmp_path):

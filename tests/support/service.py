@@ -74,10 +74,10 @@ class Service:
 
 
 @contextlib.contextmanager
-def running_service(data):
+def running_service(data, *flags):
     """Starts one node that keeps its ledger in the folder `data`."""
     address = "{}:{}".format(*free_address())
-    node = subprocess.Popen([BINARY, "serve", "--data", data, "--listen", address])
+    node = subprocess.Popen([BINARY, "serve", "--data", data, "--listen", address, *flags])
     try:
         assert Service(address).command("status", "--timeout", "60s").returncode == 0
         yield Service(address)
