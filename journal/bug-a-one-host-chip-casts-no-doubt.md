@@ -13,6 +13,8 @@ A third showed that a run which was always on one host must send none, as the se
 
 **Test.** `test_a_larger_job_tells_of_the_chips_that_trained_on_one_host` in `tests/torch/test_named_chips.py`, and `TestAnEarlierLaunchAnswersForItsOwnChipsAndTime` in `cmd/replayaudit`.
 
-**Cost.** A launch has a new field, `earlier`, which older nodes ignore. Several ignored starts in a row count as one, which can only widen a doubt.
+**Cost.** A launch has a new field, `earlier`, which older nodes ignore.
 
-**Still open.** So a chip that was repaired between two such starts casts a false doubt (`test_ignored_starts_on_one_host_each_keep_their_own_time`). Left to try: one earlier launch for each start.
+**A later fix.** Several ignored starts in a row counted as one, so a chip that was repaired between two of them cast a false doubt. An independent tester of runs that begin from other runs found that.
+The earlier launch now lists each start with its own chips and time, in a new field, `starts`. Older nodes ignore it, and doubt as before.
+`test_ignored_starts_on_one_host_each_keep_their_own_time` in `tests/exact/test_restarts.py` and `TestSoDoesEachOfSeveralEarlierStarts` in `cmd/replayaudit` show it.

@@ -363,6 +363,37 @@ func TestAnEarlierLaunchAnswersForItsOwnChipsAndTime(t *testing.T) {
 	expect(t, "resume has-it-now"+c.service, 0)
 }
 
+func TestSoDoesEachOfSeveralEarlierStarts(t *testing.T) {
+	t.Parallel()
+	c, now := startCluster(t, 1), func() float64 { return float64(time.Now().UnixMicro()) / 1e6 }
+	before, faulty := now(), fixture.Chip("other", 2)
+	c.write(fixture.Inquest("other", 5, 2)...)
+	c.awaitVerdict(0, "other")
+	expect(t, "repair "+faulty.Name+" --note mended"+c.service, 0)
+	serial, host := sha256.Sum256([]byte(faulty.Serial)), sha256.Sum256([]byte(faulty.Host))
+	id := slices.Concat(serial[:8], host[:8])
+	for run, starts := range map[string][]*pb.Launch{
+		"after-repair":  {{FirstAttempt: 1, BeganS: before}, {FirstAttempt: 2, Chips: id, BeganS: now()}},
+		"first-before":  {{FirstAttempt: 1, Chips: id, BeganS: before}, {FirstAttempt: 2, BeganS: now()}},
+		"second-before": {{FirstAttempt: 1, BeganS: before}, {FirstAttempt: 2, Chips: id, BeganS: before}},
+		"amiss":         {{FirstAttempt: 1, BeganS: before}, {FirstAttempt: 3, Chips: id, BeganS: now()}},
+	} {
+		reports := fixture.Reports(run, 30, pb.Grade_screened, fixture.Checkpoint(t, c.job(run).Membership.Folder, 30))
+		lineage := reports[0].GetReport().Lineage
+		lineage.Attempt, lineage.Ancestors = 3, []*pb.Point{{Attempt: 1, Step: 10}, {Attempt: 2, Step: 20}}
+		for _, e := range reports {
+			e.Launch = &pb.Launch{FirstAttempt: 3, BeganS: now(), Earlier: &pb.Launch{FirstAttempt: 1, Chips: id, BeganS: before, Starts: starts}}
+		}
+		c.write(reports...)
+	}
+	c.drain()
+	expect(t, "resume after-repair"+c.service, 0)
+	for _, run := range []string{"first-before", "second-before", "amiss"} {
+		expect(t, "resume "+run+c.service, exitFinding, "is named")
+	}
+	expect(t, "ledger verify"+c.service, 0)
+}
+
 // The judge takes the first tainted step that it hears of as the bad one.
 func TestATaintWithoutAFirstBadStepShowsInTheMetricsAndTheStatus(t *testing.T) {
 	t.Parallel()

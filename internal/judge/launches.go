@@ -23,8 +23,9 @@ import (
 const (
 	chipIDBytes = 16
 	// maxLaunchChips bounds one launch, and twice that bounds all of a run's.
-	maxLaunchChips  = 1 << 18
-	maxHeldLaunches = 256
+	maxLaunchChips   = 1 << 18
+	maxHeldLaunches  = 256
+	maxEarlierStarts = 128
 )
 
 // ChipID is a chip as a pb.Launch lists it.
@@ -92,10 +93,26 @@ func validateLaunch(ev *pb.Evidence) error {
 	if l != nil && (l.FirstAttempt == 0 || l.FirstAttempt > ev.GetReport().GetLineage().GetAttempt() || len(l.Chips)%chipIDBytes != 0) {
 		return errors.New("a launch must list whole chips, and come with a report of one of its attempts")
 	}
-	if e := l.GetEarlier(); e != nil && (e.FirstAttempt == 0 || e.FirstAttempt >= l.FirstAttempt || len(e.Chips)%chipIDBytes != 0 || e.Earlier != nil || e.Origin != nil) {
+	if e := l.GetEarlier(); e != nil && !isEarlier(e, l) {
 		return errors.New("an earlier launch must have an earlier attempt, and list only whole chips")
 	}
 	return ValidateOrigin(l.GetOrigin())
+}
+
+func isEarlier(e, than *pb.Launch) bool {
+	return 0 < e.FirstAttempt && e.FirstAttempt < than.FirstAttempt && len(e.Chips)%chipIDBytes == 0 && e.Earlier == nil && e.Origin == nil
+}
+
+// earlierStarts returns the starts that a launch tells of. If any is amiss they count as one, which only widens a doubt.
+func earlierStarts(l *pb.Launch) []*pb.Launch {
+	if l.Earlier == nil {
+		return nil
+	}
+	starts := l.Earlier.Starts
+	if len(starts) == 0 || len(starts) > maxEarlierStarts || slices.ContainsFunc(starts, func(e *pb.Launch) bool { return !isEarlier(e, l) }) {
+		return []*pb.Launch{l.Earlier}
+	}
+	return starts
 }
 
 // find returns the place of the launch that began with an attempt, or where that would go.
@@ -110,7 +127,7 @@ func (ls *launches) isNew(l *pb.Launch) bool {
 		return false
 	}
 	i, found := ls.find(l.FirstAttempt)
-	return !found || ls.isNewOrigin(l.Origin) || ls.isNew(l.Earlier) ||
+	return !found || ls.isNewOrigin(l.Origin) || slices.ContainsFunc(earlierStarts(l), ls.isNew) ||
 		len(ls.all[i].chips) < maxLaunchChips && slices.ContainsFunc(idsIn(l), func(id ChipID) bool { return !ls.all[i].has(id) })
 }
 
@@ -119,8 +136,10 @@ func (ls *launches) hold(l *pb.Launch) {
 	same := func(other *pb.Launch) bool {
 		return other.FirstAttempt == l.FirstAttempt && bytes.Equal(other.Chips, l.Chips)
 	}
-	if earlier := l.GetEarlier(); earlier != nil {
-		ls.hold(earlier)
+	if l.GetEarlier() != nil {
+		for _, start := range earlierStarts(l) {
+			ls.hold(start)
+		}
 		l = proto.CloneOf(l)
 		l.Earlier = nil
 	}

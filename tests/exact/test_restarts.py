@@ -348,7 +348,6 @@ def test_the_starts_of_a_run_that_was_always_on_one_host_are_not_told_again(tmp_
     assert folder.start_on_one_host(state) is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a launch has one earlier launch")
 def test_ignored_starts_on_one_host_each_keep_their_own_time(tmp_path):
     folder = RunFolder(tmp_path)
     for attempt in (folder.new_attempt(confirmed=True) for _ in range(3)):
@@ -358,4 +357,8 @@ def test_ignored_starts_on_one_host_each_keep_their_own_time(tmp_path):
     ancestors = [Point(attempt=1, step=2), Point(attempt=2, step=4)]
     state = Lineage(attempt=3, step=6, grade=Grade.screened, ancestors=ancestors)
     told = folder.start_on_one_host(state)
-    assert (told.first_attempt, told.chips) != (2, bytes([2] * 16 + [3] * 16))
+    second, third = told.starts
+    assert (second.first_attempt, second.chips) == (2, bytes([2] * 16))
+    assert (third.first_attempt, third.chips) == (3, bytes([3] * 16))
+    assert told.began_s == second.began_s <= third.began_s
+    assert (told.first_attempt, told.chips) == (2, second.chips + third.chips)  # for older nodes

@@ -301,9 +301,18 @@ class RunFolder:
             return None
         if all(self._had_one_host(each) for each in self._taken() if each < alone[0]):
             return None
-        noted = self._attempts / f"{alone[-1]}.one-host"
+        starts = [self._start_of(attempt) for attempt in reversed(alone)]
+        return Inherited(  # An older service heeds only the sum of the starts.
+            first_attempt=alone[-1],
+            chips=self.chip_ids(alone),
+            began_s=starts[0].began_s,
+            starts=starts if len(starts) > 1 else (),
+        )
+
+    def _start_of(self, attempt: int) -> Inherited:
+        noted = self._attempts / f"{attempt}.one-host"
         began_s = float(_read_checked(noted) or noted.stat().st_mtime)  # Older notes are empty.
-        return Inherited(first_attempt=alone[-1], chips=self.chip_ids(alone), began_s=began_s)
+        return Inherited(first_attempt=attempt, chips=self.chip_ids([attempt]), began_s=began_s)
 
     def note_inherited(self, inherited: Inherited) -> None:
         if inherited != self.inherited():
