@@ -98,7 +98,7 @@ func membersCommand() *cobra.Command {
 			return m.Status.Unlisted(m.Status.Members)
 		}
 		finding := findingIf(slices.ContainsFunc(members, func(m ledger.Member) bool {
-			return !m.Status.Ready || m.Status.DiskFull || m.Status.NearQuota() || len(unlisted(m)) > 0
+			return !m.Status.Ready || m.Status.DiskFull || m.Status.NearQuota() || len(unlisted(m))+len(m.Outdated) > 0
 		}))
 		if *asJSON {
 			return cmp.Or(printJSON(cmd, members), finding)
@@ -120,7 +120,11 @@ func membersCommand() *cobra.Command {
 			if m.Status.NearQuota() {
 				state += "; " + ledger.QuotaAdvice
 			}
-			if names := unlisted(m); len(names) > 0 {
+			names := unlisted(m)
+			for _, p := range m.Outdated {
+				names = append(names, p.Name+"="+p.Addr)
+			}
+			if len(names) > 0 {
 				state += "; restart it with " + strings.Join(names, ", ") + " in its --cluster"
 			}
 			format := "?"

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/replayaudit/replayaudit/internal/credential"
@@ -33,6 +34,8 @@ type Member struct {
 	Peer
 	Answers bool   `json:"answers"`
 	Status  Status `json:"status,omitzero"`
+	// Outdated are the members for which its command line has an address that does not lead to them.
+	Outdated []Peer `json:"outdated,omitempty"`
 }
 
 // AdminHandler serves the read-only /ledger/members and /ledger/backup, for the public port. Requests that
@@ -86,7 +89,30 @@ func (l *Ledger) serveMembers(w http.ResponseWriter, r *http.Request) error {
 			peers = now.peers()
 		}
 	}
-	return json.NewEncoder(w).Encode(l.Ask(r.Context(), peers))
+	members := l.Ask(r.Context(), peers)
+	l.noteOutdated(r.Context(), members)
+	return json.NewEncoder(w).Encode(members)
+}
+
+// noteOutdated tries each address that differs from the roster's, since it may be another name for the same node.
+func (l *Ledger) noteOutdated(ctx context.Context, members []Member) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	var wg sync.WaitGroup
+	all := slices.Clone(members)
+	for i, m := range all {
+		wg.Go(func() {
+			for _, other := range all {
+				differs := func(listed Peer) bool {
+					return listed.Name == other.Name && listed != other.Peer && l.ask(ctx, listed).Peer != other.Peer
+				}
+				if other.Name != m.Name && other.Answers && slices.ContainsFunc(m.Status.Cluster, differs) {
+					members[i].Outdated = append(members[i].Outdated, other.Peer)
+				}
+			}
+		})
+	}
+	wg.Wait()
 }
 
 // Ask fetches the status of the given nodes concurrently, and returns one Member for each, in order.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -51,6 +52,34 @@ func TestTheLeaderDoesNotMoveANodeBackToItsReplacedMachine(t *testing.T) {
 	old.awaitReason("not a member")
 	c.start(members[2])
 	c.expect("first", members...)
+}
+
+func TestTheMembersShowWhoseCommandLineHasTheOldAddress(t *testing.T) {
+	t.Parallel()
+	c, members, old := replaced(t)
+	successor := members[2].Peer
+	outdated := func(wanted ...bool) {
+		t.Helper()
+		listed, err := members[2].remote().Members(t.Context())
+		must(err)
+		for i, n := range members {
+			m := listed[slices.IndexFunc(listed, func(m Member) bool { return m.Name == n.Peer.Name })]
+			if slices.Equal(m.Outdated, []Peer{successor}) != wanted[i] || len(m.Outdated) > 1 {
+				t.Errorf("%s is told to correct %v", m.Name, m.Outdated)
+			}
+		}
+	}
+	outdated(true, true, false)
+	c.start(old)
+	old.awaitReason("not a member")
+	outdated(true, true, false)
+
+	c.kill(members[0])
+	alias := Peer{Name: "n2", Addr: strings.Replace(successor.Addr, "127.0.0.1", "localhost", 1)}
+	members[0].Cluster = []Peer{members[0].Peer, members[1].Peer, alias}
+	c.start(members[0])
+	c.expect("first", members...)
+	outdated(false, true, false)
 }
 
 // With its successor in its place, the cluster would start from that disk, and lose nothing.
