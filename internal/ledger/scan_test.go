@@ -137,6 +137,28 @@ func TestRotUnderARunningNodeIsNeverServed(t *testing.T) {
 	}
 }
 
+// Any first part of the revisions is a ledger whose chains hold, so only its end shows that a walk was cut short.
+func TestARottenKeyDoesNotCutAWalkShort(t *testing.T) {
+	t.Parallel()
+	l := openReady(t, Config{Dir: t.TempDir()})
+	fill(t, l, 30, 200)
+	l.runningMember().etcd.Server().Backend().ForceCommit()
+	l.runningMember().etcd.Server().Backend().ConcurrentReadTx().RUnlock() // so that etcd's cache has no later rows
+	db, err := os.OpenFile(datadir.ToBackendFileName(l.disk.path(currentDir)), os.O_RDWR, 0)
+	must(err)
+	defer db.Close()
+	data, _ := os.ReadFile(db.Name())
+	row := append(binary.BigEndian.AppendUint64(nil, 14), "_\x00\x00\x00\x00\x00\x00\x00\x00\n"...)
+	for at := bytes.Index(data, row); at >= 0; at = bytes.Index(data, row) {
+		data[at+4] ^= 1
+		_, err = db.WriteAt(data[at+4:at+5], int64(at+4))
+		must(err)
+	}
+	if err := l.runningMember().walk(func(string, Entry) error { return nil }); !errors.Is(err, ErrDamaged) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestSpoiltBackupsAreRefused(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()

@@ -11,6 +11,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 	_ "unsafe" // for go:linkname
@@ -262,11 +263,16 @@ func (n *Node) Watch(key, end []byte) (changes <-chan mvcc.WatchResponse, stop f
 func (n *Node) Walk(visit func(Record) error) error {
 	const window = 1000 // revisions
 	row := func(revision int64) []byte { return mvcc.RevToBytes(mvcc.Revision{Main: revision}, mvcc.NewRevBytes()) }
+	applied := n.Revision()
 	tx := n.server.Backend().ConcurrentReadTx()
 	defer tx.RUnlock()
-	var done []byte
-	for from, last := int64(0), n.Revision()+1; from <= last; from += window {
-		rows, values := tx.UnsafeRange(schema.Key, row(from), row(from+window), 0)
+	done := row(1) // An empty database has this revision.
+	for from := int64(0); from <= applied; from += window {
+		end := row(from + window)
+		if from+window > applied {
+			end = []byte{0xff} // A range stops at the first row beyond it, even one whose key has rotted.
+		}
+		rows, values := tx.UnsafeRange(schema.Key, row(from), end, 0)
 		for i := range rows {
 			if bytes.Compare(rows[i], done) <= 0 {
 				continue // just after a commit, etcd returns recent rows from its cache as well
@@ -276,6 +282,9 @@ func (n *Node) Walk(visit func(Record) error) error {
 				return err
 			}
 		}
+	}
+	if bytes.Compare(done, row(applied)) < 0 { // It need not be damage: the leader may just have sent a database.
+		return fmt.Errorf("the database ends before revision %d", applied)
 	}
 	return nil
 }
