@@ -91,6 +91,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	spool.keys, spool.shared = hostKeys(config), config.Shared
+	spool.takeBack()
 	host, _ := os.Hostname()
 	id := fmt.Sprintf("%s/%08x", host, crc32.ChecksumIEEE([]byte(config.Spool)))
 	if view.Inside() { // It sees a verifier's files and not the run's. The service asks no nameless agent about files.

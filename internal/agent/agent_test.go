@@ -2,7 +2,10 @@ package agent_test
 
 import (
 	"context"
+	"crypto/hmac"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http/httptest"
 	"os"
@@ -152,6 +155,34 @@ func TestAnotherHostCannotRedirectASecondSpool(t *testing.T) {
 	fixture.Spool(t, config.Spool, fixture.Inquest("run", 1, 2)[0])
 	start(t, config)
 	fixture.Eventually(t, "the record is settled", func() bool { return fixture.Count(config.Spool, "outbox") == 0 })
+}
+
+func TestASecondSpoolOutlastsAnAgentWithTheWrongCredential(t *testing.T) {
+	var shipped atomic.Int32
+	config := scripted(t, func(_ context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
+		shipped.Add(int32(len(request.Records)))
+		return all(api.Receipt_settled, request), nil
+	})
+	config.Shared, config.Log = true, slog.New(slog.DiscardHandler)
+	record, err := agent.Encode(fixture.Inquest("run", 1, 2)[0])
+	fixture.Must(t, err)
+	mac := hmac.New(sha256.New, []byte("right"))
+	mac.Write(record)
+	outbox, aside := filepath.Join(config.Spool, "outbox"), filepath.Join(config.Spool, "set-aside")
+	fixture.Must(t, errors.Join(os.Mkdir(outbox, 0o777), os.Mkdir(aside, 0o777)))
+	fixture.Must(t, os.WriteFile(filepath.Join(outbox, fmt.Sprintf("own.%x.ev", mac.Sum(nil)[:16])), record, 0o666))
+	const forged = 1000 // as many as a host's own spool sets aside
+	for i := range forged {
+		fixture.Must(t, os.WriteFile(filepath.Join(aside, fmt.Sprintf("%d.ev", i)), record, 0o666))
+	}
+	config.ExitWhenIdle = time.Millisecond
+	for _, key := range []string{"wrong", "right"} {
+		config.Key = []byte(key)
+		fixture.Must(t, agent.Run(t.Context(), config))
+	}
+	if shipped.Load() == 0 || fixture.Count(outbox) != 0 || fixture.Count(aside) != forged {
+		t.Errorf("%d shipped, %d left, %d set aside", shipped.Load(), fixture.Count(outbox), fixture.Count(aside))
+	}
 }
 
 func TestRecordsOutlastAnOutageAndThenTheAgentLeaves(t *testing.T) {

@@ -135,7 +135,7 @@ func listRecords(outbox string) ([]string, error) {
 
 // read returns a record, or false if it is gone, corrupt, or cannot be read for now.
 func (s *spool) read(name string) (run string, body []byte, ok bool) {
-	data, err := readAtMost(s.path(name), int64(headerBytes+api.MaxRecordBytes+1))
+	data, err := readRecordFile(s.path(name))
 	if err == nil {
 		run, body, err = decode(data)
 	}
@@ -153,13 +153,13 @@ func (s *spool) read(name string) (run string, body []byte, ok bool) {
 	return run, body, err == nil
 }
 
-func readAtMost(path string, limitBytes int64) ([]byte, error) {
+func readRecordFile(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	return io.ReadAll(io.LimitReader(file, limitBytes))
+	return io.ReadAll(io.LimitReader(file, int64(headerBytes+api.MaxRecordBytes+1)))
 }
 
 func (s *spool) remove(name string) {
@@ -170,7 +170,7 @@ func (s *spool) remove(name string) {
 
 // setAside moves a corrupt or rejected record out of the outbox, to where an operator can inspect it.
 func (s *spool) setAside(name, reason string) {
-	if s.countSetAside() >= maxSetAside {
+	if s.countSetAside() >= maxSetAside && !s.shared { // There it may be this agent that has the wrong credential.
 		s.log.Error("deleting a record, since too many are set aside", "record", name, "reason", reason, "folder", s.aside)
 		s.remove(name)
 		return

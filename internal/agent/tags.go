@@ -58,3 +58,20 @@ func (s *spool) checkTag(name string, contents []byte) error {
 	}
 	return fmt.Errorf("%w: it is on shared storage, and nothing shows that this host wrote it", errCorrupt)
 }
+
+// takeBack returns this host's records to a second spool's outbox. An agent with another credential sets them aside.
+func (s *spool) takeBack() {
+	if !s.shared || len(s.keys) == 0 {
+		return
+	}
+	names, _ := listRecords(s.aside)
+	for _, name := range names {
+		path := filepath.Join(s.aside, name)
+		if contents, err := readRecordFile(path); err == nil && s.checkTag(name, contents) == nil {
+			if err := os.Rename(path, s.path(name)); err != nil {
+				s.log.Warn("cannot take a record back", "error", err)
+			}
+		}
+	}
+	s.countSetAside()
+}
