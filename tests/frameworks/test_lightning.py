@@ -726,20 +726,60 @@ def test_but_none_that_has_changed(tmp_path, service):
     assert job.grades == {"epoch=0-step=1.ckpt": "tainted"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only `state_dict` is expected")
-def test_or_if_the_module_itself_leaves_it_out(tmp_path, service):
-    hides = """    def state_dict(self, **how):
-        return {k: v for k, v in super().state_dict(**how).items() if "part.bias" not in k}
+def hiding(root, service, hooks="", ranks=1, **edits):
+    """A job whose module's `state_dict` lacks a weight, which is in no optimizer."""
+    hides = f"""    def state_dict(self, **how):
+        return {{k: v for k, v in super().state_dict(**how).items() if "part.bias" not in k}}
 
+{hooks}
     def configure_optimizers"""
-    edits = LEAVES_OUT | {"    def configure_optimizers": hides}
-    edits |= {
-        "AdamW(self.parameters(),": "AdamW([p for p in self.parameters() if p.requires_grad],"
-    }
-    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=1)
-    if error := job.train(tmp_path / "out", 1, CHANGED="1")[0].error:
-        raise RuntimeError(error)
+    edits = LEAVES_OUT | {"    def configure_optimizers": hides} | edits
+    edits |= {"AdamW(self.parameters(),": "AdamW(self.llama.parameters(),"}
+    return Job(root, service, edited(SCRIPT, root, edits), ranks=ranks)
+
+
+CHANGES = {
+    "frozen": {},
+    "unused": {".requires_grad_(False)": "", "part.bias.add_": "part.bias.data.add_"},
+    "like another": {"bias.add_(1)": "bias.copy_(self.part.weight.add_(0.3))"},
+}
+
+
+@pytest.mark.parametrize("how", CHANGES)
+def test_or_if_the_module_itself_leaves_it_out(tmp_path, service, how):
+    job = hiding(tmp_path, service, **CHANGES[how])
+    assert job.train(tmp_path / "out", 1, CHANGED="1")[0].error == ""
     assert job.grades == {"epoch=0-step=1.ckpt": "tainted"}
+
+
+#: How a weight that `state_dict` lacks may get its value at a restart.
+COMES_BACK = {
+    "as it was built": "",
+    "from another key": """    def on_save_checkpoint(self, saved):
+        saved["teacher"] = self.part.bias.clone()
+
+    def on_load_checkpoint(self, saved):
+        self.part.bias.copy_(saved["teacher"])
+
+    def on_train_batch_end(self, *_):
+        self.part.bias.add_(0.3)
+""",
+    "from elsewhere": """    def on_fit_start(self):
+        self.part.bias.fill_(7)
+
+    def on_load_checkpoint(self, saved):
+        self.part.bias.fill_(7)
+""",
+}
+
+
+@pytest.mark.parametrize("how", COMES_BACK)
+def test_though_it_may_if_a_restart_gets_it_back(tmp_path, service, how):
+    job = hiding(tmp_path, service, COMES_BACK[how], ranks=2)
+    for epochs in 1, 2:
+        assert {each.error for each in job.train(tmp_path / "out", epochs)} == {""}
+    assert set(job.grades.values()) == {"screened"}
+    prove_last(job, tmp_path / "out", 2)
 
 
 def test_even_if_that_was_before_a_restart(tmp_path, service):

@@ -115,7 +115,9 @@ class AuditedFit(Framework):
         #: The generators that a verifier can be sure to have as the run had them. Python's and
         #: NumPy's are not among them: they may be unseeded, or any thread may draw from them.
         self._provable = {"cpu", "cuda"}
-        #: The weights and buffers that loading the checkpoint left as the script had made them.
+        #: The weights that no optimizer had as training began. A restart needs those too.
+        self._untrained: set[str] = set()
+        #: The weights and buffers that the script has made, and the checkpoint has not changed.
         self._not_loaded: Collection[str] = ()
         #: Their fingerprints as training began, on their device and in their precision.
         self._as_built: dict[str, int] = {}
@@ -233,6 +235,22 @@ class AuditedFit(Framework):
         frozen = {n for n, each in self._tensors().items() if n in names and not each.requires_grad}
         return {name for name, _ in self._fingerprints(frozen).items() & self._as_built.items()}
 
+    def _lost_weight(self, saved: Collection[str], expected: list[foreign.Expected]) -> str:
+        """Names one that is not as the script made it, and is not saved under any name."""
+        tensors = self._tensors()
+        held = {id(each) for name, each in tensors.items() if name in saved}
+        lacked = self._fingerprints({n for n in self._untrained if id(tensors.get(n)) not in held})
+        # That a teacher now equals its student does not bring it back at a restart.
+        others = {f"state_dict.{name}" for name in tensors}
+        listed = {e.fingerprint for e in expected if e.key not in others}
+        for name, _ in sorted(lacked.items() - self._as_built.items()):
+            with unwatched():  # A hook may have moved its copy to the CPU.
+                weight = tensors[name].detach()
+                forms = (foreign.expect({name: weight.to(d)}, 0) for d in (weight.device, "cpu"))
+                if not any(all(part.fingerprint in listed for part in each) for each in forms):
+                    return name
+        return ""
+
     def _unsupported(self) -> str:
         trainer, strategy = self._trainer, self._trainer.strategy
         if type(strategy).__name__ not in _STRATEGIES:
@@ -267,8 +285,11 @@ class AuditedFit(Framework):
         before = self._fingerprints(self._tensors()) if path else {}
         restore(path and str(path), *args)
         after = self._fingerprints(self._tensors()) if path else {}
-        self._not_loaded = {n for n in self._tensors() if before.get(n) == after.get(n)}
         loaded = trainer._checkpoint_connector._loaded_checkpoint
+        changed = {
+            name for name in loaded.get("state_dict", ()) if before.get(name) != after.get(name)
+        }
+        self._not_loaded = self._tensors().keys() - changed
         if len(loaded.get(lightning_random.KEYS["cpu"], ())) == trainer.world_size:
             self._random_states = lightning_random.saved_for(loaded, trainer.global_rank)
         due = loaded.get(lightning_plateaus.KEY, {})
@@ -294,6 +315,9 @@ class AuditedFit(Framework):
         extra = {"scaler": scaler} if scaler else {}
         self.reruns_lack_hooks = any(map(_may_change_gradients, trainer.callbacks))
         self._as_built = self._fingerprints(self._not_loaded)
+        trained = {id(p) for o in trainer.optimizers for g in o.param_groups for p in g["params"]}
+        weights = trainer.lightning_module.named_parameters()
+        self._untrained = {name for name, each in weights if id(each) not in trained}
         self.audit.start(trainer.strategy.model, trainer.optimizers, trainer.global_step, extra)
         if self._too_early and not self.audit.proves_a_restart:  # That lost the same steps.
             self.audit.refuse(self._too_early)
@@ -452,6 +476,8 @@ class AuditedFit(Framework):
             self._pending.expect_too({"rng": mine}, self._trainer.global_rank)
             if self._trainer.is_global_zero:
                 self._pending.expect_too({n: state[n] for n in state if n not in _NOT_READ_BACK}, 0)
+                if lost := self._lost_weight(state["state_dict"], self._pending.expected):
+                    self._pending.problem = f"{lost} has changed, and the module does not save it"
         return saved | ({} if weights_only else states)
 
     def _remove(self, remove: Callable[[str], None], path: str) -> None:
