@@ -103,3 +103,12 @@ config = {"""
     job = Job(tmp_path, service, script, ranks=1)
     assert job.train(tmp_path / "out", 3)[0].error == ""
     assert job.grades == {"global_step3": "tainted"}
+
+
+def test_a_script_may_save_its_own_ds_config(tmp_path, service):
+    """The optimizer's file has one too."""
+    own = '{"ds_config": {"train_micro_batch_size_per_gpu": 99}, "losses": '
+    script = edited(SCRIPT, tmp_path, {'{"losses": ': own, "2 * STEPS": "6"})
+    job = Job(tmp_path, service, script, ranks=1)
+    assert job.train(tmp_path / "out", 1)[0].error == ""
+    assert job.grades == {"global_step3": "screened"}

@@ -550,12 +550,87 @@ trainer = """
     assert [*job.grades.values()] == ["screened" if spoiled == "nothing" else "tainted"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is only hashed once written")
-def test_and_an_array_of_the_other_byte_order(tmp_path, service):
-    test_so_does_what_a_hook_adds(tmp_path, service, "swapped")
+#: It saves many kinds of value, and after each step. A save spoils the next one of SPOILED.
+ODD_VALUES = {
+    "import os": "import argparse, collections, os, time, numpy",
+    "class LanguageModel": """class Cached(argparse.Namespace):
+    def __setstate__(self, state):
+        vars(self).update(state, cache=os.getpid())
+
+class Stamped(Cached):
+    def __getstate__(self):
+        return {"at": time.monotonic_ns()}
+
+class Plain:
+    def __reduce__(self):
+        return collections.OrderedDict, ([("a", 1)],)
+
+class Computed(collections.UserDict):
+    def __getitem__(self, key):
+        return self.data[key] + os.environ["RANK"]
+
+ALLOWED = [argparse.Namespace, Cached, Stamped, Computed]
+torch.serialization.add_safe_globals(ALLOWED)
+long, save = numpy.arange(6, dtype="g").reshape(2, 3) / 3, torch.save
+VALUES = {
+    "swapped": (numpy.ones(2, ">f4"), numpy.ones(2, ">f4") * 2),
+    "long": (long[:, ::2].T, numpy.nextafter(long[:, ::2].T, 9)),
+    "longs": ([long[0, 1], long[0, 2] * 1j], [long[0, 1], long[0, 1] * 1j]),
+    "rng": ({"cpu": 1}, {"cpu": 2}),
+    "hyper_parameters": ({"sizes": (1, None), "lr": 0.1}, {"sizes": (1, None), "lr": 0.2}),
+    "set": ({"a", "b"}, {"a", "c"}),
+    "object": (argparse.Namespace(a=long[0, 1]), argparse.Namespace(a=long[0, 2])),
+    "cached": (Cached(a=1), Cached(a=2)),
+    "changes kind": (Plain(), None),
+    "stamped": (Stamped(), None),
+    "datamodule_hyper_parameters": ({"a": Computed(a="1")}, {"a": Computed(a="2")}),
+}
+SPOILED, KEPT = os.environ["SPOILED"].split(), os.environ.get("KEPT", "").split() or VALUES
+
+def spoil(state, *args, **kwargs):
+    names = SPOILED[state["global_step"] - 1 :][:1] if "global_step" in state else []
+    save(state | {name: VALUES[name][1] for name in names}, *args, **kwargs)
+
+torch.save = spoil
+
+class LanguageModel""",
+    "    def training_step": """    def on_save_checkpoint(self, saved):
+        saved |= {name: VALUES[name][0] for name in KEPT}
+
+    def training_step""",
+    "max_epochs=4,": """max_steps=len(SPOILED) + 1,
+    callbacks=lightning.pytorch.callbacks.ModelCheckpoint(
+        sys.argv[1], "{step}", save_top_k=-1, every_n_train_steps=1
+    ),""",
+}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its pickle calls `bytes`")
+def grades_if_spoiled(root, service, *names):
+    job = Job(root, service, edited(SCRIPT, root, ODD_VALUES), ranks=2)
+    job.train(root / "out", SPOILED=" ".join(names), REPLAYAUDIT_ON_ERROR="continue")
+    return [job.grades[f"step={step + 1}.ckpt"] for step in range(len(names) + 1)]
+
+
+@pytest.mark.parametrize(
+    "names", ["swapped long", "longs rng", "hyper_parameters set", "object cached"]
+)
+def test_and_an_array_of_the_other_byte_order(tmp_path, service, names):
+    assert grades_if_spoiled(tmp_path, service, *names.split()) == ["tainted"] * 2 + ["screened"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each rank may get other values")
+def test_and_hyperparameters_that_a_mapping_computes(tmp_path, service):
+    assert grades_if_spoiled(tmp_path, service, "datamodule_hyper_parameters")[0] == "tainted"
+
+
+def test_a_proof_takes_such_arrays_for_what_they_are(tmp_path, service):
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, ODD_VALUES), ranks=2)
+    job.env |= {"SPOILED": "", "KEPT": "swapped long longs hyper_parameters set object"}
+    job.train(output := tmp_path / "out")
+    order = {"REPLAYAUDIT_VERIFY": str(output / "step=1.ckpt"), "REPLAYAUDIT_HOST": "v{rank}"}
+    assert job.train(output, **order)[0].error == ""
+
+
 def test_an_empty_array_taints_nothing(tmp_path, service):
     hook = """    def on_save_checkpoint(self, saved):
         saved["empty"] = numpy.array([])

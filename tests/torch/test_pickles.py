@@ -161,3 +161,18 @@ class Warmup:
 def test_arrays_come_back_inside_an_object_that_can_be_called():
     again = reloaded(Warmup(), [Warmup])
     assert type(again.factors) is np.ndarray and again(1) == 0.5
+
+
+class Huge:
+    def __reduce__(self):
+        return bytes, (1 << 20,)
+
+
+def test_a_pickle_may_make_empty_bytes_but_not_choose_a_size():
+    def saved(value):
+        torch.save(value, file := io.BytesIO())
+        return io.BytesIO(file.getvalue())
+
+    assert formats.load(saved(b"")) == b""
+    with pytest.raises(TypeError):
+        formats.load(saved(Huge()))

@@ -31,9 +31,9 @@ from replayaudit.torch.settings import is_report_only
 
 #: A metric's count of updates, and the value that is logged for the step.
 _BESIDE_TOTALS = "_update_count", "_forward_cache"
-#: The parts of `_training_state` that are not read back. `fit` loads no hyperparameters, and `read`
-#: has a use of its own for "rng".
-_NOT_READ_BACK = "hyper_parameters", "datamodule_hyper_parameters", "rng"
+_HYPERPARAMETERS = "hyper_parameters", "datamodule_hyper_parameters"
+#: What a hook saves as "rng" is read under this key, since `contents` has its own use for that one.
+_HOOKS_RNG = "hook's rng"
 #: The names that `ModelCheckpoint` gives the newest checkpoint.
 _LAST = re.compile(r"(^|/)last(-v\d+)?\.ckpt$")
 #: The attribute in which a trainer keeps the audit of its last `fit`, once that is over.
@@ -174,6 +174,8 @@ class AuditedFit(Framework):
         found = _training_state(saved := read_torch(path))
         for key in lightning_random.KEYS.values():
             found.pop(key, None)
+        if "rng" in found:
+            found[_HOOKS_RNG] = found["rng"]
         if self._scores and self._trainer.is_global_zero:
             found |= self._scores.compare(path, saved)
         return found | {"rng": lightning_random.saved_for(saved, rank)}
@@ -475,7 +477,7 @@ class AuditedFit(Framework):
             self._pending.expected = [e for e in self._pending.expected if e.key not in left_out]
             self._pending.expect_too({"rng": mine}, self._trainer.global_rank)
             if self._trainer.is_global_zero:
-                self._pending.expect_too({n: state[n] for n in state if n not in _NOT_READ_BACK}, 0)
+                self._pending.expect_too(_to_read_back(state), 0)
                 if lost := self._lost_weight(state["state_dict"], self._pending.expected):
                     self._pending.problem = f"{lost} has changed, and the module does not save it"
         return saved | ({} if weights_only else states)
@@ -537,6 +539,20 @@ def _training_state(saved: dict[str, Any]) -> dict[str, Any]:
     if "current_model_state" in saved:  # `WeightAveraging` puts its average in their place.
         saved |= {"average": saved["state_dict"], "state_dict": saved.pop("current_model_state")}
     return saved
+
+
+def _to_read_back(state: dict[str, Any]) -> dict[str, Any]:
+    return {
+        _HOOKS_RNG if key == "rng" else key: _stored(value) if key in _HYPERPARAMETERS else value
+        for key, value in state.items()
+    }
+
+
+def _stored(value: Any) -> Any:
+    """Leaves out mappings like OmegaConf's, which may compute other values in another process."""
+    if isinstance(value, Mapping):
+        return {k: _stored(v) for k, v in value.items()} if isinstance(value, dict) else {}
+    return [_stored(each) for each in value] if isinstance(value, list | tuple) else value
 
 
 def _may_change_gradients(callback: Any) -> bool:

@@ -27,7 +27,13 @@ from replayaudit.record import checkpoint, reporting
 from replayaudit.record.files import sync_folder, write_file
 from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, local
 from replayaudit.torch.checkpoint import copies
-from replayaudit.torch.checkpoint.objects import is_opaque, opened, whole_fingerprint
+from replayaudit.torch.checkpoint.objects import (
+    fingerprints_once_loaded,
+    is_opaque,
+    opened,
+    portable,
+    whole_fingerprint,
+)
 from replayaudit.torch.checkpoint.state import TRIES, State, fingerprint_of, leaves_of, resolved
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import refuse
@@ -38,6 +44,8 @@ Reader = Callable[[Path, int], Mapping[str, Any]]
 #: In place of the digest of a file that is not there.
 _MISSING = "missing"
 _OTHER_VALUE = "is not that of rank"
+#: In place of the dtype of a value that is compared by its `whole_fingerprint`.
+_OBJECT = "object"
 
 log = logging.getLogger("replayaudit")
 
@@ -183,8 +191,10 @@ class Pending:
     def expect_too(self, values: Mapping[str, Any], rank: int) -> None:
         """Adds to `contents` what only this rank writes, or what is known only during the save."""
         listed = {each.key for each in self.expected}
-        more = {k: v for k, v in leaves_of("", values) if k not in listed and _is_plain(v)}
-        self.expected += expect(more, rank)
+        more = {k: v for k, v in leaves_of("", values) if k not in listed}
+        self.expected += expect({k: v for k, v in more.items() if _is_plain(v)}, rank)
+        objects = fingerprints_once_loaded({k: v for k, v in more.items() if is_opaque(v)})
+        self.expected += [Expected(key, each, _OBJECT) for key, each in objects.items()]
 
 
 def sidecar_folder(path: Path) -> Path:
@@ -243,7 +253,9 @@ def expect(contents: Mapping[str, Any], rank: int) -> list[Expected]:
     """
     leaves = dict(leaves_of("", contents))
     tensors = {key: leaf for key, leaf in leaves.items() if isinstance(leaf, Tensor)}
-    expected = [Expected(k, fingerprint_of(v)) for k, v in leaves.items() if k not in tensors]
+    expected = [
+        Expected(k, fingerprint_of(portable(v))) for k, v in leaves.items() if k not in tensors
+    ]
     fingerprints = resolved([fingerprint(each) for each in tensors.values()])
     for (key, chunk), each in zip(
         copies.chunks_of(tensors, rank).items(), fingerprints, strict=True
@@ -283,7 +295,9 @@ def certify(world: World, pending: Pending, read: Reader, device: torch.device) 
     """Reads a checkpoint back and reports it. Returns whether it is right. All ranks call it."""
     world, path = replace(world, lineage=pending.lineage), pending.path
     key = f"expected/{world.lineage.attempt}/{world.lineage.step}/{pending.nth}"
-    world.side_channel.post(key, json.dumps(pending.expected).encode())
+    # An object may load differently in another process. The other host still hashes its bytes.
+    shared = [each for each in pending.expected if each.dtype != _OBJECT]
+    world.side_channel.post(key, json.dumps(shared).encode())
     other = world.roster.audited_by(world.rank, 0)
     theirs = [Expected(*each) for each in json.loads(world.side_channel.fetch(other, key))]
     problem = pending.problem or mismatch(path, world.rank, pending.expected, read, device)
@@ -372,9 +386,9 @@ def unproved_part(
 def _is_plain(value: Any) -> bool:
     if isinstance(value, Tensor):
         return value.layout == torch.strided and not (value.is_meta or value.is_quantized)
-    if isinstance(value, np.ndarray | np.generic):  # A pickle may change the bytes of others.
-        return value.dtype.isnative and value.dtype.char in "?bBhHiIlLqQefdFD"
-    return isinstance(value, int | float | str | bytes | list | tuple)
+    if isinstance(value, np.ndarray | np.generic):
+        return value.dtype.kind in "biufc"
+    return value is None or isinstance(value, int | float | complex | str | bytes | list | tuple)
 
 
 def _floats(value: Any) -> bool:
@@ -439,7 +453,9 @@ def find_damage(world: World, path: Path) -> str:
 def _fingerprint_as(expected: Expected, found: Any, device: torch.device) -> int | None:
     """Fingerprints the part of `found` that `expected` describes. None if it has another type."""
     if not expected.dtype:
-        return fingerprint_of(found)
+        return fingerprint_of(portable(found))
+    if expected.dtype == _OBJECT:
+        return whole_fingerprint(found)
     if callable(found):
         found = found(expected.offsets, expected.sizes)
     elif list(found.shape) != expected.sizes:  # The file has all of a sharded tensor.

@@ -56,6 +56,8 @@ def load(file: Path | io.BytesIO, classes: Sequence[Any] = (), **options: Any) -
         allowed = [each for each in (*before, *classes) if not arrays.is_replaced(each)]
         if getattr not in allowed:
             allowed.append((_member_of, "builtins.getattr"))
+        if bytes not in allowed:
+            allowed.append((_no_bytes, "builtins.bytes"))
         _set_safe_globals([*allowed, *arrays.STAND_INS])
         try:
             return arrays.made_real(torch.load(file, weights_only=True, **options), {})
@@ -66,6 +68,11 @@ def load(file: Path | io.BytesIO, classes: Sequence[Any] = (), **options: Any) -
 def _set_safe_globals(allowed: list[Any]) -> None:
     torch.serialization.clear_safe_globals()
     torch.serialization.add_safe_globals(allowed)
+
+
+def _no_bytes() -> bytes:
+    """Stands in for the call by which empty bytes are pickled. `bytes(n)` could take all memory."""
+    return b""
 
 
 def _member_of(kind: Any, name: str) -> Enum:

@@ -1,10 +1,11 @@
-"""Fingerprints all that a pickle of a value would hold, for a proof.
+"""Fingerprints all that a pickle of a value would hold.
 
 `fingerprint_of` sees only tensors and plain values in lists and mappings. That will not do for a
 `clean` checkpoint, which also holds the keys of those mappings, and the insides of other objects.
 """
 
 import contextlib
+import io
 import pickle
 from collections.abc import Iterator, Mapping
 from types import BuiltinFunctionType, FunctionType
@@ -14,7 +15,9 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from replayaudit.torch.checkpoint.formats import load
 from replayaudit.torch.checkpoint.state import fingerprint_of
+from replayaudit.torch.internals import unwatched
 
 _PLAIN = int, float, complex, str, bytes, np.generic
 
@@ -26,6 +29,36 @@ def whole_fingerprint(value: Any) -> int:
     return 0
 
 
+def fingerprints_once_loaded(values: dict[str, Any]) -> dict[str, int]:
+    """The `whole_fingerprint` that each will have in a file, since a pickle may change an object.
+
+    It leaves out any that comes back as another kind of value, or differently each time. It gives
+    none unless all can be loaded safely.
+    """
+
+    def take() -> set[tuple[str, int]]:
+        torch.save(values, file := io.BytesIO())
+        file.seek(0)
+        loaded = load(file, map_location="cpu").items()
+        leaves = ((k, v) for k, v in loaded if is_opaque(v) and not isinstance(v, Mapping))
+        return {(key, whole_fingerprint(leaf)) for key, leaf in leaves}
+
+    with contextlib.suppress(Exception), unwatched():
+        return {key: each for key, each in sorted(take() & take()) if each} if values else {}
+    return {}
+
+
+def portable(leaf: Any) -> Any:
+    """NumPy's numbers without what a pickle may change: byte order, and a long double's padding."""
+    if isinstance(leaf, list | tuple):
+        return [portable(each) for each in leaf]
+    if not isinstance(leaf, np.ndarray | np.generic):
+        return leaf
+    if not leaf.dtype.isnative:
+        leaf = leaf.astype(leaf.dtype.newbyteorder("="))
+    return np.asarray(leaf).astype(bytes) if leaf.dtype.char in "gG" else leaf
+
+
 def is_opaque(leaf: Any) -> bool:
     """Whether `fingerprint_of` would miss what one of `leaves_of` holds."""
     return not (leaf is None or isinstance(leaf, (*_PLAIN, Tensor, np.ndarray, list, tuple)))
@@ -34,12 +67,12 @@ def is_opaque(leaf: Any) -> bool:
 def opened(value: Any, within: tuple[int, ...] = ()) -> Any:
     """The value as nested lists of tensors and plain values. `within` are the `id`s around it."""
     if isinstance(value, (*_PLAIN, Tensor)):
-        return value
+        return portable(value)
     if value is None or id(value) in within:
         return "nothing"
     within = (*within, id(value))
     if isinstance(value, np.ndarray):
-        return opened(value.tolist(), within) if value.dtype.hasobject else value
+        return opened(value.tolist(), within) if value.dtype.hasobject else portable(value)
     if isinstance(value, Mapping):  # Loading a state may add keys that have no value.
         keys = sorted((key for key in value if value[key] is not None), key=str)
         return [[opened(key, within), opened(value[key], within)] for key in keys]
