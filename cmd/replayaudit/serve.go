@@ -92,7 +92,14 @@ Start a node with the same flags every time, whatever state its disk is in.`,
 		}
 		defer l.Close()
 		slog.Info("listening", "address", listener.Addr().String())
-		if err := server.Serve(cmd.Context(), listener, l, config); err != nil {
+		err = server.Serve(cmd.Context(), listener, l, config)
+		for errors.Is(err, server.ErrEntriesLost) { // The ledger stays up, or the cluster could lose its quorum again.
+			slog.Warn("reading the ledger again from its start", "reason", err)
+			if listener, err = net.Listen("tcp", listener.Addr().String()); err == nil {
+				err = server.Serve(cmd.Context(), listener, l, config)
+			}
+		}
+		if err != nil {
 			return exitError{code: 1, err: err}
 		}
 		return nil

@@ -183,10 +183,13 @@ func (d *disk) replace(id raftID, write func(db string) (roster, error)) (r rost
 
 func (d *disk) writeLog(dir string, id raftID, r roster) error {
 	members, err := etcd.WriteLog(d.log, dir, uint64(id), r.ClusterID, r.firstTerm())
-	if err == nil && len(r.Voters) > 0 && !slices.Contains(members, uint64(id)) {
+	if err != nil || len(r.Voters) == 0 {
+		return err
+	}
+	if !slices.Contains(members, uint64(id)) {
 		return errors.New("this node is not a voter in the copy")
 	}
-	return err
+	return r.checkMembers(members)
 }
 
 // finishReplace completes or discards an interrupted replacement. The old copy is deleted only if the new one

@@ -22,12 +22,14 @@ type Ledger struct {
 	disk      *disk
 	net       peerNet
 	mux       *http.ServeMux
+	handlers  sync.Map // those of Handle, by pattern
 	client    *http.Client
 	stop      context.CancelFunc
 	done      chan struct{}
 	backups   chan struct{} // one token for each backup being sent
 	asked     atomic.Bool   // a peer has fetched our report since we last polled as the leader
 	justAsked chan struct{} // tells maintain of that
+	epochs    epochs        // only run's goroutine uses it
 
 	mu            sync.Mutex
 	changed       chan struct{}

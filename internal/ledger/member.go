@@ -34,12 +34,31 @@ type member struct {
 	net           peerNet
 	firstRevision Revision // keeps revisions growing across cold starts, which renumber etcd's
 	caughtUp      atomic.Bool
+	// These are for skips.go.
+	headsCheckedAt atomic.Uint64
+	noted          atomic.Pointer[readings]
 
 	ctx context.Context // ends with the member, and its cause says why
 	end context.CancelCauseFunc
 	// leaderCtx is cancelled when the leader changes. Pending requests then fail at once instead of timing
 	// out, because raft has probably dropped them.
 	leaderCtx atomic.Pointer[context.Context]
+}
+
+// epochs keeps one process's revisions growing. They begin a new epoch with each generation, and also whenever
+// the next copy may not be the last one's continuation: after damage, or after an override.
+type epochs struct {
+	last, ahead uint64 // the last epoch, and how far that is ahead of its generation
+	history     string
+	damaged     bool
+}
+
+func (e *epochs) begin(r roster) Revision {
+	if (e.damaged || e.history != "" && e.history != r.History) && r.Generation+e.ahead <= e.last {
+		e.ahead = e.last + 1 - r.Generation
+	}
+	e.last, e.history = r.Generation+e.ahead, r.History
+	return Revision(e.last << epochShift)
 }
 
 // serve runs etcd on the disk that admission has just written, and returns why it stopped.
@@ -51,7 +70,7 @@ func (l *Ledger) serve(ctx context.Context, r roster) error {
 	if err != nil {
 		return fmt.Errorf("could not start etcd: %w", err)
 	}
-	m := &member{etcd: node, net: l.net, firstRevision: Revision(r.Generation << 40)}
+	m := &member{etcd: node, net: l.net, firstRevision: l.epochs.begin(r)}
 	m.ctx, m.end = context.WithCancelCause(ctx)
 	m.leaderCtx.Store(&m.ctx)
 	l.update(func() {
@@ -69,6 +88,7 @@ func (l *Ledger) serve(ctx context.Context, r roster) error {
 		m.fail(errors.New("it was removed from the cluster"))
 	}
 	wg.Wait()
+	l.epochs.damaged = errors.Is(context.Cause(m.ctx), ErrDamaged)
 	l.notReady(context.Cause(m.ctx).Error())
 	l.update(func() { l.member, l.phase = nil, busy })
 	if ctx.Err() != nil { // On a planned stop, transfer leadership to spare the others an election.
@@ -124,6 +144,7 @@ func (m *member) scrub() {
 	releasedAtBytes := int64(0)
 	for last := time.Now(); m.ctx.Err() == nil; sleep(m.ctx, untilTick(runningPoll)) {
 		m.streams(m.ctx, math.MaxInt64)
+		m.noteProgress()
 		if time.Since(last) > scrubEvery {
 			m.walk(func(string, Entry) error { return nil })
 			last, releasedAtBytes = time.Now(), 0

@@ -34,6 +34,7 @@ type report struct {
 	DiskState *diskState `json:"holding,omitempty"`    // while waiting, once the disk has been read
 	ClusterID uint64     `json:"cluster_id,omitempty"` // while running
 	Voters    []voter    `json:"voters,omitempty"`     // while running
+	Progress  progress   `json:"progress,omitzero"`    // while running
 
 	OverrideBy credential.Key     `json:"override_by,omitzero"`
 	Revoked    credential.Revoked `json:"revoked,omitempty"` // while not ready, as the others may then know no better
@@ -119,7 +120,7 @@ func (l *Ledger) pollPeers(ctx context.Context, peers []Peer) reports {
 func (l *Ledger) ask(ctx context.Context, p Peer) (r report) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	body, err := call(ctx, l.client, http.MethodGet, l.PeerURL(p)+"/ledger/report?"+l.cfg.self().query())
+	body, err := call(ctx, l.client, http.MethodGet, l.PeerURL(p)+"/ledger/report?"+l.cfg.self().query()+"&progress="+l.runningMember().readings().most.String())
 	if err != nil {
 		return report{}
 	}
@@ -127,6 +128,7 @@ func (l *Ledger) ask(ctx context.Context, p Peer) (r report) {
 	if json.NewDecoder(io.LimitReader(body, 1<<20)).Decode(&r) != nil || r.Name != p.Name {
 		return report{}
 	}
+	l.runningMember().compareProgress(r.Progress)
 	return r
 }
 
@@ -166,7 +168,7 @@ func (l *Ledger) report() report {
 		r.Revoked = l.cfg.Credential.Revoked()
 	}
 	if l.member != nil {
-		r.ClusterID, r.Voters = l.member.etcd.ClusterID(), l.member.voters()
+		r.ClusterID, r.Voters, r.Progress = l.member.etcd.ClusterID(), l.member.voters(), l.member.readings().most
 	}
 	return r
 }

@@ -93,6 +93,19 @@ func (r roster) with(name string, in voter) (roster, error) {
 	return r, checkPeers(r.peers())
 }
 
+// checkMembers fails unless raft's members are the voters, but for the last change, which may be unfinished. No hash
+// covers etcd's list of them, and a shorter one would let a minority acknowledge entries.
+func (r roster) checkMembers(members []uint64) error {
+	missing := slices.ContainsFunc(r.Voters, func(v voter) bool { return v != r.In && !slices.Contains(members, uint64(v.RaftID)) })
+	foreign := slices.ContainsFunc(members, func(id uint64) bool {
+		return raftID(id) != r.Out.RaftID && !slices.ContainsFunc(r.Voters, func(v voter) bool { return v.RaftID == raftID(id) })
+	})
+	if missing || foreign {
+		return fmt.Errorf("%w: its list of raft's members differs from the roster", ErrDamaged)
+	}
+	return nil
+}
+
 // noting returns r with the command line that a node has reported.
 func (r roster) noting(node report) roster {
 	clusters := map[string][]Peer{}

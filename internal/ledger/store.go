@@ -42,6 +42,11 @@ func (m *member) append(ctx context.Context, stream string, after Head, entries 
 		return Head{}, unavailable(err)
 	}
 	if !held {
+		if now, err := m.head(ctx, stream); err != nil {
+			return Head{}, err
+		} else if now == after { // The others have applied it.
+			return Head{}, m.fail(errSkipped)
+		}
 		return Head{}, ErrConflict
 	}
 	return head, nil

@@ -36,6 +36,12 @@ const (
 // sometimes without one.
 type Revision int64
 
+const epochShift = 40
+
+// Epoch changes whenever entries may have been lost, as in an override, and at some other times. Streams lists
+// every stream for a revision of an earlier epoch.
+func (r Revision) Epoch() int64 { return int64(r >> epochShift) }
+
 // Append adds entries to the stream, all or none, provided that the stream still ends at after; otherwise it
 // returns ErrConflict. It returns the new head once a majority of the configured nodes has the entries on
 // disk. Any node may call it.
@@ -132,6 +138,9 @@ func (l *Ledger) Streams(ctx context.Context, since Revision) ([]Stream, Revisio
 // has reached it may answer linearizably. Concurrent calls share one round trip to a majority.
 func (l *Ledger) Barrier(ctx context.Context) (Revision, error) {
 	m, err := l.current(ctx)
+	if err == nil {
+		err = m.checkHeads(ctx)
+	}
 	if err != nil {
 		return 0, err
 	}

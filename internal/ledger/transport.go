@@ -78,7 +78,15 @@ func (s fromTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 // Handle serves pattern (as in http.ServeMux) on the peer port. Paths under /ledger/ and /raft are taken.
-func (l *Ledger) Handle(pattern string, h http.Handler) { l.mux.Handle(pattern, h) }
+// A later call for the same pattern replaces the handler.
+func (l *Ledger) Handle(pattern string, h http.Handler) {
+	if _, replaced := l.handlers.Swap(pattern, h); !replaced {
+		l.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+			now, _ := l.handlers.Load(pattern)
+			now.(http.Handler).ServeHTTP(w, r)
+		})
+	}
+}
 
 // PeerClient reaches other nodes' peer ports. It has no timeout: give each request a deadline.
 func (l *Ledger) PeerClient() *http.Client { return l.client }

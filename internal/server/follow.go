@@ -25,6 +25,10 @@ const (
 // stops the node.
 var errDiverged = errors.New("this node cannot follow the ledger")
 
+// ErrEntriesLost means that the node's memory has entries that the ledger has lost, as in an override. A new
+// call of Serve starts afresh.
+var ErrEntriesLost = fmt.Errorf("%w, which no longer holds all that it has read", errDiverged)
+
 // followed says how much of the ledger has been applied in memory. It is replaced, never modified.
 type followed struct {
 	revision ledger.Revision
@@ -62,6 +66,11 @@ func (s *server) catchUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if revision.Epoch() != old.revision.Epoch() {
+		if err := s.checkNoneLost(ctx, streams); err != nil {
+			return err
+		}
+	}
 	// Reads wait for this, so use the node's own copy and ask no majority. That copy holds only committed
 	// entries.
 	group, ctx := errgroup.WithContext(ctx)
@@ -94,6 +103,28 @@ func (s *server) catchUp(ctx context.Context) error {
 	}
 	s.followed.Store(&followed{revision: revision, caughtUp: true, replaced: make(chan struct{})})
 	close(old.replaced)
+	return nil
+}
+
+// checkNoneLost fails if memory has entries of a stream that the ledger lacks altogether, as after an override.
+// all must list every stream.
+func (s *server) checkNoneLost(ctx context.Context, all []ledger.Stream) error {
+	readers := map[string]func(context.Context, ledger.Head) error{
+		repairsStream: s.repairs.readUpTo, revocationsStream: s.revocations.readUpTo,
+	}
+	s.mu.RLock()
+	for name, r := range s.runs {
+		readers[runPrefix+name], readers[filesPrefix+name], readers[membersPrefix+name] = r.entries.readUpTo, r.files.checks.readUpTo, r.members.readUpTo
+	}
+	s.mu.RUnlock()
+	for _, listed := range all {
+		delete(readers, listed.Name)
+	}
+	for _, readUpTo := range readers {
+		if err := readUpTo(ctx, ledger.Head{}); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

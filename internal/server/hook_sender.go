@@ -12,6 +12,7 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/hook"
+	"github.com/replayaudit/replayaudit/internal/ledger"
 )
 
 const (
@@ -79,6 +80,9 @@ func (hs *hookSender) round(ctx context.Context) (failure error) {
 	head, err := hs.server.ledger.Head(reading, hs.sent.name)
 	if err == nil {
 		err = hs.sent.readUpTo(ctx, head)
+	}
+	if errors.Is(err, errDiverged) { // An override has lost some deliveries. Read the rest again.
+		hs.sent.head = ledger.Head{}
 	}
 	if err != nil {
 		return err

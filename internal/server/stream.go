@@ -113,7 +113,7 @@ func (s *stream[M]) readUpTo(ctx context.Context, target ledger.Head) error {
 		}
 	}
 	if head.Seq >= target.Seq && head != target {
-		return diverged(s.name, head.Seq, "the ledger no longer holds it")
+		return fmt.Errorf("%w: entry %d of %s", ErrEntriesLost, head.Seq, s.name)
 	}
 	return nil
 }

@@ -19,6 +19,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
@@ -208,6 +209,12 @@ func (n *Node) Barrier(ctx context.Context) error { return n.server.Linearizable
 // Revision returns the latest revision that this node has applied.
 func (n *Node) Revision() int64 { return n.server.KV().Rev() }
 
+// Applied returns the index of the last log entry that this node has finished applying.
+func (n *Node) Applied() uint64 { return n.server.AppliedIndex() }
+
+// Committed returns the index of the last log entry that this node may have begun to apply.
+func (n *Node) Committed() uint64 { return n.server.CommittedIndex() }
+
 // FileBytes returns the size of the database file.
 func (n *Node) FileBytes() int64 { return n.server.Backend().Size() }
 
@@ -249,6 +256,21 @@ func (n *Node) Range(ctx context.Context, key, end []byte) ([]Record, error) {
 		records[i] = Record{kv.Key, kv.Value, kv.ModRevision}
 	}
 	return records, nil
+}
+
+// Fences returns the values from key up to end as a Write's fence would find them. Range may instead get one from
+// a cache, which hides damage to the disk. Use it within Attach.
+func (n *Node) Fences(ctx context.Context, key, end []byte) (values [][]byte, err error) {
+	txn := n.server.KV().Read(mvcc.SharedBufReadTxMode, traceutil.TODO())
+	defer txn.End()
+	found, err := txn.Range(ctx, key, end, mvcc.RangeOptions{})
+	if err != nil {
+		return nil, err
+	}
+	for _, kv := range found.KVs {
+		values = append(values, kv.Value)
+	}
+	return values, nil
 }
 
 // Watch returns a channel that receives when a key from key up to end changes. etcd may drop the watch, so
