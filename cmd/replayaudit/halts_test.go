@@ -65,3 +65,23 @@ func TestAnOperatorLiftsAHaltOnTheRecord(t *testing.T) {
 	}
 	expect(t, "ledger verify"+as("operator-ana"), 0)
 }
+
+func TestWhatAnOperatorWentBackPastAtAHaltIsNotOfferedAgain(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.certify("run", 10, pb.Grade_clean)
+	c.certify("run", 40, pb.Grade_clean)
+	c.write(missedError("run", 50, 2)...)
+	c.drain()
+	c.certifyAt(2, 45, pb.Grade_clean, &pb.Point{Attempt: 1, Step: 40}) // A supervisor restarts it.
+	expect(t, "resume run"+c.service, 0, "step-40")
+
+	c.certifyAt(3, 20, pb.Grade_clean, &pb.Point{Attempt: 1, Step: 10})
+	expect(t, "resume run"+c.service, 0, "step-10")
+	expect(t, "lift-halt run --note back"+c.service, 0)
+	c.restartWith()
+	expect(t, "resume run"+c.service, 0, "step-10")
+	c.certifyAt(3, 30, pb.Grade_clean, &pb.Point{Attempt: 1, Step: 10})
+	expect(t, "resume run"+c.service, 0, "step 30 of attempt 3")
+	expect(t, "ledger verify"+c.service, 0)
+}

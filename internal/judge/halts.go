@@ -20,6 +20,8 @@ type halts struct {
 	// answeredUpTo has, for each chip, the last step that a lifted halt covers. It keeps old evidence, which
 	// agents may send again, from undoing the operator's decision.
 	answeredUpTo map[chipKey]point
+	// lastAttempt is the newest that the ledger knew of at the last halt, or 0.
+	lastAttempt uint32
 }
 
 // checksMissed reports whether a convicted claim shows an error that the exact self-check passed.
@@ -48,6 +50,23 @@ func (h *halts) lift(entry *pb.HaltLifted, at *timestamppb.Timestamp) {
 	entry = proto.CloneOf(entry)
 	entry.Time = at
 	h.standing, h.lifted = nil, append(h.lifted, entry)
+}
+
+// leftAtHalt returns a test for the checkpoints from before a halt that the job has not gone on from. An operator
+// went back past them since their checks may have missed an error, so they must not come back as the newest.
+func (j *Judge) leftAtHalt() func(*Checkpoint) bool {
+	for _, newest := range slices.Backward(j.checkpoints.all) {
+		if j.halts.lastAttempt == 0 || newest.Attempt <= j.halts.lastAttempt {
+			break
+		}
+		if newest.Grade != pb.Grade_pending {
+			steps := ancestry(newest)
+			return func(c *Checkpoint) bool {
+				return c.Attempt <= j.halts.lastAttempt && !mayDescend(steps, newest.GetFirstAttempt(), pointOf(c))
+			}
+		}
+	}
+	return func(*Checkpoint) bool { return false }
 }
 
 // Halt returns the halt that stops the run's certification, or nil if there is none.

@@ -190,6 +190,10 @@ func (j *Judge) Apply(e *pb.Entry) {
 	case *pb.Entry_Halt:
 		j.halts.standing = proto.CloneOf(body.Halt)
 		j.halts.standing.Time = e.Time
+		j.halts.lastAttempt = max(j.halts.lastAttempt, j.recordedUpTo.attempt)
+		for _, c := range body.Halt.Claims {
+			j.halts.lastAttempt = max(j.halts.lastAttempt, c.Work.GetAttempt())
+		}
 	case *pb.Entry_HaltLifted:
 		j.halts.lift(body.HaltLifted, e.Time)
 		j.inbox.reconsider()
