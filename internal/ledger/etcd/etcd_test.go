@@ -34,11 +34,11 @@ func TestWhatWeRelyOn(t *testing.T) {
 	_, err := WriteLog(log, dir, self.ID, 99, 5)
 	must(t, err)
 
-	// Its election timer is an hour, so only the signal can make it lead.
+	// Its election timer is an hour, so only the signal can make it lead. It shows no term until it has applied an entry.
 	n, err := Start(Config{Name: self.Name, Dir: dir, URL: self.URL, HeartbeatMs: 100, ElectionTicks: 36_000, Log: log})
 	must(t, err)
 	defer n.HardStop()
-	for deadline := time.Now().Add(time.Minute); n.Leader() != self.ID; time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); n.Leader() != self.ID || n.server.Term() == 0; time.Sleep(10 * time.Millisecond) {
 		if n.Tell(ctx, Campaign); time.Now().After(deadline) {
 			t.Fatal("raft no longer takes a signal")
 		}
