@@ -538,7 +538,6 @@ def test_a_repair_does_not_train_on_the_wrong_product_that_a_cache_kept(tmp_path
     assert got.named == {"h1"} and got.error and list(got.states) == [1, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the wrong run wrote it")
 def test_nor_on_one_that_a_running_maximum_kept(tmp_path):
     got = run(tmp_path, distils, True, "a maximum", on_error="repair")
     assert not got.first_difference(run(tmp_path, distils, False, "a maximum", audited=False))

@@ -132,6 +132,9 @@ class GradientAudit:
             same_sums = step > 1 or self._runner.sums_repeat
             same_step = gradient.repeatable and not (self.strays or gradient.used_its_results)
             # State that `rewind` does not put back would keep what the wrong run wrote there.
+            if same_step and self._settings.on_error == "repair":
+                with gradient.aside():
+                    gradient.hides_writes()
             same_step &= not world.tally.take(hidden=gradient.wrote_hidden)["hidden"]
             repairable = same_step and same_sums and intact()
             if not (redo and repairable):

@@ -47,14 +47,15 @@ class Gradient:
         step: int,
         sampled: bool = False,
         callbacks: Sequence[Any] = (),
+        may_repair: bool = False,
     ) -> None:
         """Only a step that is known to be `sampled` claims what it adds to sums over replicas.
 
         `callbacks` are the job's functions that the audit calls.
         """
-        self._callbacks = callbacks
-        #: In a step that is known to be sampled: the state that `rewind` does not put back, as it
-        #: was before the first run.
+        self._callbacks, self._may_repair = callbacks, may_repair
+        #: In a step that is known to be sampled, or that may be repaired: the state that `rewind`
+        #: does not put back, as it was before the first run.
         self._hidden: Reach | None = None
         #: Whether a run has written such state, and whether a rerun has moved what nothing can put
         #: back.
@@ -126,8 +127,9 @@ class Gradient:
         self.repeatable &= function is not None
         if function and not self._script:
             self._before = Snapshot(self._state, function)
-            if self.sampled:
+            if self.sampled or self._may_repair:
                 self._hidden = Reach.of(self._state, [function], self._callbacks)
+            if self.sampled and self._hidden:
                 self.leaves.add(self._hidden.leaves())
             others = (each for each in self._state.extra.values() if isinstance(each, nn.Module))
             weights = (w for each in others for w in each.parameters() if w.requires_grad)
