@@ -2,8 +2,10 @@
 
 import itertools
 import json
+import pickle
 import shutil
 import sys
+from copy import deepcopy
 from functools import cache, partial
 from importlib import import_module
 from pathlib import Path
@@ -528,9 +530,51 @@ def test_a_restart_goes_on_with_the_phase_that_the_job_was_in(tmp_path, way):
     assert on_ranks(1, restart_in_a_second_phase, tmp_path, way) == [True]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its state is in no checkpoint")
 def test_or_a_further_optimizer_for_it_is_refused(tmp_path):
-    assert on_ranks(1, restart_in_a_second_phase, tmp_path, "another optimizer") != [False]
+    [error] = on_ranks(1, restart_in_a_second_phase, tmp_path, "another optimizer")
+    assert "the audit was not given" in str(error)
+
+
+def restart_with_a_further_optimizer(rank, coordinator, root):
+    start_rank(rank, coordinator, root, ranks=1)
+
+    def train(way, resume):
+        torch.manual_seed(0)
+        model = nn.Sequential(base := nn.Linear(8, 8), head := nn.Linear(8, 8))
+        optimizer = torch.optim.AdamW(head.parameters())
+        kind = torch.optim.SGD if way == "no state" else torch.optim.AdamW
+        second = kind(weights := list(base.parameters()), 0.1)
+        routes = {
+            "itself": second,
+            "as bytes": SimpleNamespace(
+                state_dict=lambda: {"all": pickle.dumps(second.state_dict())},
+                load_state_dict=lambda saved: second.load_state_dict(pickle.loads(saved["all"])),
+            ),
+            "as copies": SimpleNamespace(
+                state_dict=lambda: {"all": deepcopy(list(second.state.values()))},
+                load_state_dict=lambda saved: second.state.update(
+                    zip(weights, saved["all"], strict=False)
+                ),
+            ),
+        }
+        extra = {"second": routes[way]} if way in routes else {}
+        how = {"run": "r", "folder": root / way, "checkpoint_every": 2, "resume": resume}
+        audit = Audit(model, optimizer, extra=extra, **how)
+        for _ in audit.steps(4):
+            audit.gradient(lambda batch: model(batch).square().sum().backward())(torch.eye(8))
+            if way == "new in each step":
+                second = kind(weights, 0.1)
+            optimizer.step()
+            second.step()
+            model.zero_grad()
+        return [each.tolist() for each in model.parameters()]
+
+    ways = "no state", "new in each step", "itself", "as bytes", "as copies"
+    return [w for w in ways if train(w, None) != train(w, root / w / "attempt-1-step-2")]
+
+
+def test_but_not_one_that_a_restart_gets_right(tmp_path):
+    assert on_ranks(1, restart_with_a_further_optimizer, tmp_path) == [[]]
 
 
 def restart_with_hooks_and_modes(rank, coordinator, root, way):

@@ -4,7 +4,9 @@ It adds two things to `StepAudit`: a loop, and checkpoints that it writes and re
 also what `replayaudit verify` drives, to run old steps again on other machines.
 """
 
+import contextlib
 import functools
+import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, ParamSpec, TypeVar
@@ -21,7 +23,7 @@ from replayaudit.torch import preflight
 from replayaudit.torch.check.fingerprint import local
 from replayaudit.torch.checkpoint import restart, saving
 from replayaudit.torch.checkpoint.objects import whole_fingerprint
-from replayaudit.torch.checkpoint.state import first_difference
+from replayaudit.torch.checkpoint.state import fingerprints_of, first_difference, leaves_of, resolved
 from replayaudit.torch.internals import StepWatcher
 from replayaudit.torch.replay.proof_folder import ProofFolder
 from replayaudit.torch.replay.verify import Proof
@@ -80,6 +82,11 @@ class Audit(StepAudit):
         #: For a proof that begins at step 0: the original run's `State.small_state()` there.
         self._first_small_state: dict[str, Any] = {}
         self._stepped_in_update: list[Optimizer] = []
+        #: Those that it was not given, and that have stepped the model's weights, with whether
+        #: `extra` is known to save their state.
+        self._further = weakref.WeakKeyDictionary[Optimizer, bool]()
+        #: Those of them that began this step with state which a restart would lose.
+        self._unsaved: list[Optimizer] = []
         #: The random state of the checkpoint that was loaded, if any.
         self._loaded_rng_state: dict[str, Any] = {}
         if not self.failure:
@@ -122,7 +129,8 @@ class Audit(StepAudit):
                     self._compare_starts(proof, self._first_small_state)
             self._checkpoint_if_due(self._first_step)
             for done in range(self._first_step, proof.lineage.step if proof else count):
-                self.begin_step()
+                with self._finding_unsaved_optimizers():
+                    self.begin_step()
                 yield done
                 if self._stage == "begun" and not self.failure:
                     raise RuntimeError("call the function marked with audit.gradient in every step")
@@ -172,19 +180,50 @@ class Audit(StepAudit):
         if self._watching and self._stage == "update" and not self._depth:
             self._stepped_in_update.append(optimizer)
 
+    @contextlib.contextmanager
+    def _finding_unsaved_optimizers(self) -> Iterator[None]:
+        """Within it the audit copies `extra`.
+
+        That saves an optimizer if it asks for its `state_dict`, or has any of its tensors' values.
+        """
+        with contextlib.ExitStack() as hooks:
+            for each in [each for each, saved in self._further.items() if not saved]:
+                hooks.enter_context(each.register_state_dict_pre_hook(self._note_saved))
+            yield
+        self._unsaved = []
+        for each in [each for each, saved in self._further.items() if not (saved or self.failure)]:
+            with self._auditing():
+                values = (value for _, value in leaves_of("", list(each.state.values())))
+                if own := [t for t in values if isinstance(t, torch.Tensor) and t.dim()]:
+                    held = fingerprints_of([self._stepper.small_state, self._state.tensors()])
+                    if set(resolved(held)).isdisjoint(resolved(fingerprints_of(own))):
+                        self._unsaved.append(each)
+                    else:
+                        self._note_saved(each)
+
+    def _note_saved(self, optimizer: Optimizer) -> None:
+        self._further[optimizer] = True
+
     def _refuse_another_optimizer(self) -> None:
-        """Its steps would pass for skipped updates, and no checkpoint would have its state."""
+        """Its steps would pass for skipped updates, or a restart would lose its state."""
         stepped, self._stepped_in_update = self._stepped_in_update, []
-        if self.failure or not self._state.pending:
+        given = set(map(id, self._state.optimizers if stepped else ()))
+        if self.failure or given.issuperset(map(id, stepped)):
             return
-        known, weights = set(map(id, self._state.holders())), self._state.parameters.values()
-        groups = (g for each in stepped if id(each) not in known for g in each.param_groups)
+        known = set(map(id, self._state.holders()))
+        weights = set(map(id, self._state.parameters.values()))
         with self._auditing():
-            if {id(each) for group in groups for each in group["params"]} & set(map(id, weights)):
-                raise preflight.SetupError(
-                    "an optimizer that the audit was not given has stepped the model's weights. "
-                    "Make all optimizers first, and give `Audit` a list of them"
-                )
+            for each in stepped:
+                trained = (id(weight) for group in each.param_groups for weight in group["params"])
+                if id(each) in known or weights.isdisjoint(trained):
+                    continue
+                if self._state.pending or each in self._unsaved:
+                    raise preflight.SetupError(
+                        "an optimizer that the audit was not given has stepped the model's "
+                        "weights. Make all optimizers first, and give `Audit` a list of them"
+                    )
+                if not self._proof:  # A proof that lacks its state finds that out.
+                    self._further.setdefault(each, False)
 
     def _load(self) -> Path | None:
         """Loads the checkpoint to resume from, or to begin a proof from, and returns its path."""
