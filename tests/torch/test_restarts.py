@@ -577,6 +577,10 @@ def test_but_not_one_that_a_restart_gets_right(tmp_path):
     assert on_ranks(1, restart_with_a_further_optimizer, tmp_path) == [[]]
 
 
+def count_in(buffer, *_):
+    buffer.add_(1)
+
+
 def restart_with_hooks_and_modes(rank, coordinator, root, way):
     start_rank(rank, coordinator, root, ranks=1)
 
@@ -591,6 +595,10 @@ def restart_with_hooks_and_modes(rank, coordinator, root, way):
             node = torch.autograd.graph.get_gradient_edge(net[1].weight).node
             source = own if way == "a hook with state" else None
             node.register_prehook(lambda given: (given[0] + torch.randn(8, generator=source),))
+            if way == "a later hook with a buffer":
+                net.register_buffer("count", torch.ones(()))
+                node.register_hook(partial(count_in, net.count))
+                net[1].bias.register_hook(lambda given: given / net.count)
         else:
             base.requires_grad_(False)
         model.train(way != "no wrapper later")
@@ -618,9 +626,13 @@ def test_a_restart_has_the_jobs_generators_and_modes(tmp_path, way):
     assert on_ranks(1, restart_with_hooks_and_modes, tmp_path, way) == [True]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pass of zeros runs that hook")
 def test_and_the_state_of_a_hook_on_a_weights_accumulator(tmp_path):
     assert on_ranks(1, restart_with_hooks_and_modes, tmp_path, "a hook with state") == [True]
+
+
+def test_also_if_it_runs_after_the_accumulator(tmp_path):
+    way = "a later hook with a buffer"
+    assert on_ranks(1, restart_with_hooks_and_modes, tmp_path, way) == [True]
 
 
 def calibrate_through_a_second_network(rank, coordinator, root):

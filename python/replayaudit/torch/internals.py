@@ -359,9 +359,17 @@ def learns_from_each_pass(ddp: DistributedDataParallel) -> bool:
 
 @contextmanager
 def without_hooks(weights: Sequence[Tensor]) -> Iterator[None]:
-    """Silences the hooks that were registered on those tensors. DDP's own are elsewhere."""
-    both = (each for w in weights for each in (w._backward_hooks, w._post_accumulate_grad_hooks))
-    tables = [(each, dict(each)) for each in both if each]
+    """Silences the hooks that were registered on those leaves or their accumulators, in Python.
+
+    DDP's own are in C++.
+    """
+    found = [each for w in weights for each in (w._backward_hooks, w._post_accumulate_grad_hooks)]
+    for weight in weights:
+        node = torch.autograd.graph.get_gradient_edge(weight).node
+        for register in node.register_prehook, node.register_hook:
+            with register(id) as handle:  # Only a new hook's handle leads to the node's table.
+                found.append(handle.hooks_dict_ref())
+    tables = [(each, dict(each)) for each in found if each]
     for table, _ in tables:
         table.clear()
     try:

@@ -46,7 +46,7 @@ def restore(world: World, state: State, only_if_recorded: bool) -> None:
     orders = json.loads(world.side_channel.all_reduce(text) or b"[]")
     if only_if_recorded and not orders:
         return
-    wrappers, generators = ddp_wrappers(state.models), state.rng_state()
+    wrappers = ddp_wrappers(state.models)
     for ddp, order in zip(wrappers, orders + [[]] * len(wrappers), strict=False):
         weights = list(ddp.parameters())
         trained = [place for place, weight in enumerate(weights) if weight.requires_grad]
@@ -57,7 +57,6 @@ def restore(world: World, state: State, only_if_recorded: bool) -> None:
                 _warm_up(ddp, [weights[place] for place in trained])
         elif sorted(order) == trained:
             _warm_up(ddp, [weights[place] for place in order])
-    state.set_rng_state(generators)  # A hook on a weight's accumulator may have drawn.
 
 
 def _warm_up(ddp: DistributedDataParallel, weights: list[torch.nn.Parameter]) -> None:
