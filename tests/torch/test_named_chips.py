@@ -467,7 +467,6 @@ def _late_second_model(rank, coordinator, root, hosts, options):
     return ""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it gets its later buckets too soon")
 def test_so_can_one_whose_second_model_joins_just_after_a_proved_checkpoint(tmp_path):
     def run(hosts, **options):
         return on_ranks(3, _late_second_model, tmp_path, hosts, options)[0]
@@ -475,3 +474,9 @@ def test_so_can_one_whose_second_model_joins_just_after_a_proved_checkpoint(tmp_
     if problem := run("h") or run("v", verify=tmp_path / "attempt-1-step-2"):
         raise RuntimeError(problem)
     assert run("v", verify=tmp_path / "attempt-1-step-4") == ""
+
+
+def test_a_sample_of_the_step_in_which_it_joins_stops_no_job(tmp_path):
+    assert on_ranks(3, _late_second_model, tmp_path, "h", {"replay_share": 1}) == [""] * 3
+    last = {"verify": tmp_path / "attempt-1-step-4"}
+    assert on_ranks(3, _late_second_model, tmp_path, "v", last) == [""] * 3

@@ -27,6 +27,7 @@ from replayaudit.torch.checkpoint import restart
 from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
 from tests.support.ranks import on_ranks, start_rank
 from tests.support.service import DOUBTFUL, spooled
+from tests.torch.small_jobs import NOW, mlp, run
 
 
 @pytest.fixture
@@ -633,6 +634,33 @@ def test_and_the_state_of_a_hook_on_a_weights_accumulator(tmp_path):
 def test_also_if_it_runs_after_the_accumulator(tmp_path):
     way = "a later hook with a buffer"
     assert on_ranks(1, restart_with_hooks_and_modes, tmp_path, way) == [True]
+
+
+def two_models(me, resume, second_trains_in, count=6):
+    models = nn.ModuleList(DistributedDataParallel(mlp()) for _ in range(2))
+
+    def gradient(rows):
+        used = models[: 1 + (NOW["step"] in second_trains_in)]
+        sum(each(rows).square().mean() for each in used).backward()
+
+    me.train(models, gradient, count, resume=resume, reruns=False)
+
+
+@pytest.mark.parametrize(
+    ("steps", "folder"), [((3, 4, 5, 6), "."), ((1, 2, 3, 4, 5, 6), "new"), ((3, 6), ".")]
+)
+def test_a_restart_has_the_order_of_each_ddps_buckets(tmp_path, steps, folder):
+    unbroken = run(tmp_path, two_models, None, steps)
+    (tmp_path / folder).mkdir(exist_ok=True)
+    got = run(tmp_path / folder, two_models, tmp_path / "run" / "attempt-1-step-4", steps)
+    assert list(got.states) == [5, 6] and not got.first_difference(unbroken)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DDP tells it in its second step")
+def test_also_of_one_that_had_trained_just_once(tmp_path):
+    run(tmp_path, two_models, None, (3, 6), 4)
+    got = run(tmp_path, two_models, tmp_path / "run" / "attempt-1-step-4", (3, 6))
+    assert not got.first_difference(run(tmp_path, two_models, None, (3, 6), audited=False))
 
 
 def calibrate_through_a_second_network(rank, coordinator, root):

@@ -23,7 +23,13 @@ from replayaudit.torch import preflight
 from replayaudit.torch.check.fingerprint import local
 from replayaudit.torch.checkpoint import restart, saving
 from replayaudit.torch.checkpoint.objects import whole_fingerprint
-from replayaudit.torch.checkpoint.state import fingerprints_of, first_difference, leaves_of, resolved
+from replayaudit.torch.checkpoint.state import (
+    ddp_wrappers,
+    fingerprints_of,
+    first_difference,
+    leaves_of,
+    resolved,
+)
 from replayaudit.torch.internals import StepWatcher
 from replayaudit.torch.replay.proof_folder import ProofFolder
 from replayaudit.torch.replay.verify import Proof
@@ -92,6 +98,7 @@ class Audit(StepAudit):
         if not self.failure:
             with self._auditing():
                 self._inspect(model, optimizer, extra)
+                self._state.buckets = [None for _ in ddp_wrappers(self._state.models)]
                 start = self._load()
                 if start and not self._first_small_state:
                     self._loaded_rng_state = self._state.rng_state()

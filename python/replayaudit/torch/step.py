@@ -37,7 +37,7 @@ from replayaudit.torch.check.fingerprint import (
 from replayaudit.torch.check.held import Held, Recheck, unchanged_among
 from replayaudit.torch.check.levels import Level
 from replayaudit.torch.check.update import UpdateCheck
-from replayaudit.torch.checkpoint import saving
+from replayaudit.torch.checkpoint import buckets, saving
 from replayaudit.torch.checkpoint.failures import Failures
 from replayaudit.torch.checkpoint.objects import whole_fingerprint
 from replayaudit.torch.checkpoint.shared import SharedValues
@@ -215,6 +215,7 @@ class Stepper:
             spoiled = False
         else:
             run, spoiled = self._gradients.check(gradient, run, changed, self._is_intact)
+        buckets.note(self._state)
         entry = Entry.of(gradient.digest(), run.about_me, runner.recomputation)
         if self._level.recomputation and not spoiled:
             runner.recomputation.learn(run.recorder.claim)
@@ -330,6 +331,7 @@ class Stepper:
             misuse = preflight.HOLDS_BACK
         unrepeatable = not gradient.repeatable or gradient.changed_weights
         unrepeatable |= runner.is_joined_by(gradient.leaves.known_weights())
+        unrepeatable |= gradient.step > 1 and buckets.has_a_newcomer(self._state)
         runner.count(
             run,
             partial(self.manager.tally_step, b""),

@@ -122,6 +122,8 @@ class StepAudit:
         self._steps_run = 0
         #: Whether every step so far could have been run again.
         self._steps_repeat = True
+        #: How many of the model's DDPs have a known order of buckets.
+        self._settled = 0
         StepAudit.active.append(self)
         with private_files.real_files(), self._auditing():
             self._group = group = GlooGroup(options.get("deadline_s", TorchSettings.deadline_s))
@@ -298,7 +300,9 @@ class StepAudit:
         if self._may_go_on("end_step", "update"):
             with self._auditing():
                 self._stepper.end_update()
-                if self._steps_run <= 2 and not self._proof:  # DDP settles in its second run.
+                # DDP settles in its second run.
+                before, self._settled = self._settled, sum(map(bool, self._state.buckets))
+                if (self._steps_run <= 2 or self._settled > before) and not self._proof:
                     buckets.record(self._world, self._state, self._steps_repeat)
                 self._stage = "between steps"
 

@@ -4,6 +4,7 @@ DDP uses other buckets in its first step than in later ones, and the buckets dec
 sums. So the first step after a restart would round differently from a job that never stopped. A
 backward pass of zeros, in the recorded order, makes DDP rebuild its earlier buckets. The first step
 is also run twice if it can be, which serves where no order was recorded, and for a second network.
+A DDP that had not yet trained at the checkpoint gets neither: its first step is still to come.
 
 With `gradient_as_bucket_view`, DDP also divides a gradient that lies in its bucket by the number of
 ranks, and multiplies any other by the reciprocal. Those round differently, and gradients that were
@@ -11,6 +12,7 @@ loaded lie in no bucket. Either way of running a first pass moves them there.
 """
 
 import contextlib
+import itertools
 import json
 
 import torch
@@ -24,25 +26,41 @@ from replayaudit.torch.checkpoint.state import State, ddp_wrappers
 _NAME = "ddp-buckets.json"
 
 
+def note(state: State) -> None:
+    """Keeps `State.buckets` up to date. Call it after each gradient."""
+    wrappers = ddp_wrappers(state.models)
+    takes_a_pass = not any(map(internals.learns_from_each_pass, wrappers))
+    for place, (ddp, was) in enumerate(zip(wrappers, state.buckets, strict=False)):
+        if not was and (order := _order_of(ddp) if takes_a_pass else []):
+            state.buckets[place] = order
+        elif was is None and _has_trained(ddp):
+            state.buckets[place] = []
+
+
+def has_a_newcomer(state: State) -> bool:
+    """Whether a DDP has just trained for the first time. A rerun would have other buckets."""
+    pairs = zip(ddp_wrappers(state.models), state.buckets, strict=False)
+    return any(was is None and _has_trained(ddp) for ddp, was in pairs)
+
+
 def record(world: World, state: State, reruns_repeat: bool) -> None:
     """Saves the order of the buckets, if DDP has rebuilt them and a restart should use that."""
-    wrappers, orders = ddp_wrappers(state.models), []
+    wrappers = ddp_wrappers(state.models)
     if reruns_repeat and any(map(internals.learns_from_each_pass, wrappers)):
         return
-    for ddp in wrappers:
-        places = {id(weight): place for place, weight in enumerate(ddp.parameters())}
-        buckets = internals.rebuilt_buckets(ddp)
-        orders.append([places[id(weight)] for each in buckets for weight in each.parameters()])
-    if world.rank == 0 and any(orders):
+    if any(orders := list(map(_order_of, wrappers))) and world.rank == 0:
         with contextlib.suppress(OSError):
             write_file(world.folder.path / _NAME, json.dumps(orders).encode())
 
 
 def restore(world: World, state: State, only_if_recorded: bool) -> None:
     """Call it on all ranks, before the first step after a restart."""
-    text = b""
+    orders: list[list[int]] = []
     with contextlib.suppress(OSError):
-        text = (world.folder.path / _NAME).read_bytes() if world.rank == 0 else b""
+        orders = json.loads((world.folder.path / _NAME).read_bytes()) if world.rank == 0 else []
+    pairs = itertools.zip_longest(state.buckets, orders, fillvalue=list[int]())
+    orders = [[] if saved is None else saved or recorded for saved, recorded in pairs]
+    text = json.dumps(orders).encode() if world.rank == 0 and any(orders) else b""
     orders = json.loads(world.side_channel.all_reduce(text) or b"[]")
     if only_if_recorded and not orders:
         return
@@ -57,6 +75,19 @@ def restore(world: World, state: State, only_if_recorded: bool) -> None:
                 _warm_up(ddp, [weights[place] for place in trained])
         elif sorted(order) == trained:
             _warm_up(ddp, [weights[place] for place in order])
+
+
+def _order_of(ddp: DistributedDataParallel) -> list[int]:
+    """Its weights' places in the order of its buckets, if it has rebuilt those."""
+    if not (buckets := internals.rebuilt_buckets(ddp)):
+        return []
+    places = {id(weight): place for place, weight in enumerate(ddp.parameters())}
+    return [places[id(weight)] for each in buckets for weight in each.parameters()]
+
+
+def _has_trained(ddp: DistributedDataParallel) -> bool:
+    gradients = (each.grad for each in ddp.parameters())
+    return any(each is not None for each in gradients) or bool(internals.rebuilt_buckets(ddp))
 
 
 def _warm_up(ddp: DistributedDataParallel, weights: list[torch.nn.Parameter]) -> None:

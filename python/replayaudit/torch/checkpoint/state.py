@@ -81,6 +81,9 @@ class State:
             raise ValueError("sparse weights are not supported; keep them dense, with a mask")
         self._frozen_at_first = [n for n, each in self.parameters.items() if not each.requires_grad]
         self._loaded_modes: dict[str, bool] = {}
+        #: For each DDP: None until it has trained, and then the order of its buckets, or [] if that
+        #: is not known. Is empty if a checkpoint does not say. See buckets.py.
+        self.buckets: list[list[int] | None] = []
         self._optimizers = Optimizers(optimizers, self.parameters)
         #: Those whose `step` ends an update. Wrappers that cannot take a hook are looked through.
         self.optimizers = self._optimizers.hookable
@@ -292,6 +295,7 @@ class State:
             "weights": {name: layouts.describe(weight) for name, weight in subclasses.items()},
             "optimizers": self._optimizers.layout(),
             "unfrozen": unfrozen,
+            "buckets": self.buckets,
             # A script that finds them unfrozen after a restart may skip its own `train` or `eval`.
             "modes": self._modes() if unfrozen else {},
         }
@@ -303,6 +307,7 @@ class State:
                 raise ValueError(f"its {name} is another kind of tensor")
         for name in layout.get("unfrozen", ()):
             self.parameters[name].requires_grad_(True)
+        self.buckets = layout.get("buckets", [])
         self._loaded_modes = layout.get("modes", {})
         self._optimizers.set_layout(layout["optimizers"])
 
