@@ -667,9 +667,55 @@ def awaited_in_the_next_step(me):
     handle.wait()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its step has been committed")
 def test_nor_is_one_that_is_awaited_only_in_the_next_step(tmp_path):
     assert run(tmp_path, awaited_in_the_next_step).recommended_if_doubtful < 4
+
+
+def awaited_late(me, steps=1, meanwhile=None):
+    """Each update waits for the broadcast that began so many `steps` before, and begins one.
+
+    Rank 1 damages step 2's, unless the job uses the buffer again `meanwhile`.
+    """
+
+    def spoil(tensors, *_):
+        if me.rank == 1 and tensors[0].shape == (7,) and once_in(2):
+            flip(tensors[0])
+
+    if not meanwhile:
+        override("c10d::broadcast_", spoil)
+    model, begun = DDP(mlp()), []
+    optimizer = torch.optim.SGD(model.parameters(), 0.01)
+    for rows in me.steps(model, optimizer, 4):
+        me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
+        if len(begun) == steps:
+            handle, scale = begun.pop(0)
+            if meanwhile:
+                scale.fill_(2) if meanwhile == "itself" else scale.numpy().fill(2)
+            if meanwhile == "in a collective":
+                dist.broadcast(scale, 1)
+            handle.wait()
+            model.module[0].bias.grad *= scale.mean()
+        begun.append((dist.broadcast(scale := torch.ones(7), 1, async_op=True), scale))
+        optimizer.step()
+        optimizer.zero_grad()
+    for handle, _ in begun:
+        handle.wait()
+
+
+def test_the_step_that_waits_for_it_is_not_committed(tmp_path):
+    got = run(tmp_path, awaited_late)
+    assert (got.strikes, got.named, got.recommended) == (1, set(), 2) and got.error
+
+
+@pytest.mark.parametrize("meanwhile", ["itself", "in a collective"])
+def test_a_job_that_has_used_its_buffer_again_by_then_is_not_stopped(tmp_path, meanwhile):
+    got = run(tmp_path, awaited_late, 1, meanwhile)
+    assert (got.error, got.recommended) == ("", 4)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is tallied for one more step")
+def test_nor_is_one_that_is_awaited_two_steps_later(tmp_path):
+    assert run(tmp_path, awaited_late, 2).error
 
 
 def receives_a_step_ahead(me):
@@ -734,6 +780,39 @@ def ring_with_a_receive_posted(me, place):
 def test_nor_does_one_that_is_begun_for_a_send_later_in_its_step(tmp_path, place):
     got = run(tmp_path, ring_with_a_receive_posted, place)
     assert (got.error, len(got.states), got.listed_suspects) == ("", 4, set())
+
+
+def ring_that_waits_between_steps(me):
+    """The receive that a gradient begins is for a send after the update."""
+
+    def post():
+        posted.append(dist.irecv(torch.empty(1), (me.rank - 1) % 3))
+
+    def send(value):
+        dist.send(torch.full((1,), value), (me.rank + 1) % 3)
+
+    def gradient(rows):
+        model(rows).square().mean().backward()
+        send(1.0)
+        post()
+
+    model, posted = DDP(mlp()), []
+    optimizer = torch.optim.SGD(model.parameters(), 0.5)
+    post()
+    for rows in me.steps(model, optimizer, 4, reruns=False):
+        me.gradient(gradient, rows)
+        optimizer.step()
+        optimizer.zero_grad()
+        posted.pop(0).wait()
+        send(2.0)
+        posted.pop(0).wait()
+        post()
+    send(1.0)
+    posted.pop().wait()
+
+
+def test_also_if_the_gradient_waits_for_nothing(tmp_path):
+    assert run(tmp_path, ring_that_waits_between_steps).error == ""
 
 
 def ring_that_passes_a_flag(me):

@@ -49,6 +49,7 @@ from replayaudit.torch.checkpoint.state import (
 )
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.record.claim import Entry as Kind
+from replayaudit.torch.record.collectives import names_single_messages
 from replayaudit.torch.record.evidence import Sampler
 from replayaudit.torch.replay.disputes import CallInquest
 from replayaudit.torch.replay.gradients import DEFAULT_SHARE, GradientAudit
@@ -144,6 +145,8 @@ class Stepper:
         #: The fingerprints of `state.tensors()` as the newest step began.
         self._began: list[Fingerprint] = []
         self._update: Update | None = None
+        #: The last step's exchanges, if they have a collective that it had not waited for.
+        self._unfinished: list[Exchange] = []
         #: Is open while a gradient or an update is being watched.
         self._watching = contextlib.ExitStack()
         self._has_updated, self._sampled_bytes, self._key = False, 0, world.folder.key()
@@ -458,7 +461,15 @@ class Stepper:
         tallies = [(update.late, runner.count_late(update.late, own))] if update.late else []
         tallies.append((own, runner.without_unfinished(own, sums)))
         self._coverages.missed_a_message |= any(e.left_out or s["misfit"] for e, s in tallies)
-        return next((exchange for exchange, each in tallies if exchange_failed(each)), None)
+        older = [(each, runner.count_older(each)) for each in self._unfinished]
+        self._unfinished = [
+            exchange
+            for exchange, each in tallies
+            if not (exchange_failed(each) or all(map(names_single_messages, exchange.left_out)))
+        ]
+        for exchange in self._unfinished:
+            exchange.is_old = True
+        return next((exchange for exchange, each in tallies + older if exchange_failed(each)), None)
 
     def _repaired(
         self, update: Update, inquest: UpdateInquest, finding: Finding, failed: Exchange | None

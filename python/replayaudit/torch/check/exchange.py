@@ -10,6 +10,7 @@ name, which is the same on all of its ranks, and they agree on which names to le
 
 import contextlib
 import threading
+import weakref
 from collections import Counter
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -22,6 +23,9 @@ from replayaudit.torch.check.fingerprint import Fingerprint, sure_fingerprint
 from replayaudit.torch.check.sums import Sums
 from replayaudit.torch.record import parcel
 from replayaudit.torch.record.collectives import OPERATORS, Collective, WatchedWork, call_at_return
+
+#: For each buffer, the `id` of the last collective that was launched to fill it.
+_fillers = weakref.WeakKeyDictionary[torch.UntypedStorage, int]()
 
 
 class Exchange:
@@ -54,6 +58,8 @@ class Exchange:
         #: For each wait for something that began before this exchange: whether that can be
         #: waited for again.
         self.earlier_waits = set[bool]()
+        #: Whether its step is over. A job that waits so late may have used a buffer again.
+        self.is_old = False
 
     def on_call(
         self, func: Any, run: Callable[..., Any], args: Sequence[Any], kwargs: dict[str, Any]
@@ -80,7 +86,7 @@ class Exchange:
 
         def arrived() -> None:
             # The job may have freed a buffer without ever reading it.
-            if all(map(parcel.has_memory, call.received)):
+            if all(map(parcel.has_memory, call.received)) and not (self.is_old and _is_gone(call)):
                 with self._lock:
                     self._arrived(call)
                     if negated:
@@ -101,6 +107,7 @@ class Exchange:
                 launch_twin, negated = call.negated()
             call.number = self._numbers[call.party]
             self._leaving(call, 1)
+            _fillers.update(dict.fromkeys(_buffers_of(call), id(call)))
         # Gloo's threads take a pointer to what is sent, which clears a held buffer's copy-on-write
         # flag (see held.py). Two that clear one flag at once crash, so this thread clears it first.
         for each in call.sent if call.pattern in ("gather", "broadcast") else ():
@@ -249,6 +256,19 @@ class Exchange:
         self.fingerprints += map(sure_fingerprint, tensors)
         self._sizes[name := call.name] += weight * sum(each.nbytes for each in tensors)
         self._weights += [(call.party, name, weight)] * len(tensors)
+
+
+def _buffers_of(call: Collective) -> list[torch.UntypedStorage]:
+    return [each.untyped_storage() for each in call.received if internals.is_plain(each)]
+
+
+def _is_gone(call: Collective) -> bool:
+    """Whether the job, or a later collective, may have written over its result.
+
+    A write that may have been the collective's own counts too, since a wrong guess stops the job.
+    """
+    refilled = any(_fillers.get(each) != id(call) for each in _buffers_of(call))
+    return refilled or call.result_was_written([])
 
 
 def _summands_of(

@@ -315,6 +315,13 @@ class Runner:
         self._paired |= untried
         return sums
 
+    def count_older(self, exchange: Exchange) -> dict[str, int]:
+        """Tallies one of the step before again, without its single messages."""
+        singles = set(filter(names_single_messages, exchange.left_out))
+        exchange.note_unfinished()
+        exchange.unfinished |= singles
+        return self.without_unfinished(exchange, self._tally_exchange(exchange, set()))
+
     def again(self, gradient: Gradient, shift: int = 0, trace: Trace | None = None) -> Run | None:
         """Runs the step again, each rank on the batch of the replica `shift` places after its own.
 
