@@ -6,10 +6,10 @@
 
 **Cause.** Every DDP restart now makes a backward pass of zeros, to get its earlier buckets. That silences only the hooks on the weights themselves.
 
-**Fix.** The generators are put back afterwards.
+**Fix.** The first put back the generators, but not a hook's own state. Now the hooks on the accumulators are silenced too.
+A node does not list its hooks, but the handle of a new one leads to the table of all that are in Python. DDP's own is in C++, and still runs.
+To load `extra` again after the pass was tried first, and passed the test. But it could load a data loader in the middle of an epoch.
 
-**Still open.** A hook's own state is not (`test_and_the_state_of_a_hook_on_a_weights_accumulator`). PyTorch cannot list or silence a node's hooks, and DDP's own is among them. We kept the pass, since the old bug gave other bits to commoner jobs. Left to try: load `extra` again after it.
+**Test.** `test_a_restart_has_the_jobs_generators_and_modes`, `test_and_the_state_of_a_hook_on_a_weights_accumulator` and `test_also_if_it_runs_after_the_accumulator` in `tests/torch/test_restarts.py`.
 
-**Test.** `test_a_restart_has_the_jobs_generators_and_modes` in `tests/torch/test_restarts.py`.
-
-**Cost.** None.
+**Cost.** After a restart, each accumulator keeps two empty tables of hooks.

@@ -13,4 +13,6 @@
 **Since.** An independent tester attacked that fix. Unfreezing at the load made a script skip its own switch to the next phase, and so its call of `train`. To unfreeze later undid another script's freezing, as a third tester showed. So a restart unfreezes at the load, and restores the modules' modes as its loop begins. A fourth showed that those must go by name, and both ways (`test_a_restart_has_the_jobs_generators_and_modes`).
 Before the first gradient it also adds weights that had joined an older group, and groups with named weights load (`test_a_restart_goes_on_with_the_phase_that_the_job_was_in`).
 
-**Still open.** A further optimizer beside the audited one is not refused (`test_or_a_further_optimizer_for_it_is_refused`). One that has no state, or that `extra` saves by any route, is harmless. Left to try: refuse one that has state which no checkpoint holds.
+**A further optimizer** beside the audited one lost its state in a restart. It is now refused as it steps the model's weights with state from an earlier step, unless `extra` saves that.
+`extra` counts as saving it if it asks for the optimizer's `state_dict`, or has the values of any of its tensors. One without state, or that is made anew in each step, is left alone, and `verify` refuses none.
+The tests are `test_or_a_further_optimizer_for_it_is_refused` and `test_but_not_one_that_a_restart_gets_right`. The cost: a script that saves such an optimizer in a file of its own is refused too, and so is an older run that has one. Those can begin a new run from their weights.
