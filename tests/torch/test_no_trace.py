@@ -543,6 +543,36 @@ def test_nor_on_one_that_a_running_maximum_kept(tmp_path):
     assert not got.first_difference(run(tmp_path, distils, False, "a maximum", audited=False))
 
 
+def keeps_the_largest_message(me, faulty, at_first):
+    """In step 3, rank 1 doubles a number that it broadcasts. A rerun gets it right."""
+    model, library = DDP(mlp()), UserDict(largest=at_first)
+
+    def spoil(tensors, *_):
+        due = faulty and (me.rank, NOW["step"], NOW["strikes"]) == (1, 3, 0)
+        if due and tensors[0].shape == (7,):
+            flip(tensors[0], 23)
+
+    def gradient(rows):
+        dist.broadcast(scale := torch.full((7,), 0.75), 1)
+        library["largest"] = max(library["largest"], scale.max().item())
+        (model(rows) / library["largest"]).square().mean().backward()
+
+    override("c10d::broadcast_", spoil)
+    me.train(model, gradient, count=4)
+
+
+def test_nor_does_a_step_that_is_redone_for_a_damaged_message(tmp_path):
+    got = run(tmp_path, keeps_the_largest_message, True, 0.0)
+    assert (got.strikes, list(got.states), got.named) == (1, [1, 2], set()) and got.error
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no sample has seen it written")
+def test_also_if_no_earlier_step_wrote_that_maximum(tmp_path):
+    got = run(tmp_path, keeps_the_largest_message, True, 1.0)
+    healthy = run(tmp_path, keeps_the_largest_message, False, 1.0, audited=False)
+    assert not got.first_difference(healthy)
+
+
 def restarts_short_of_memory(me, resume, runs):
     """Rank 0 is short of memory in those `runs` of step 5."""
     model, calls = DDP(mlp()), itertools.count(1)

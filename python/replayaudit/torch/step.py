@@ -170,8 +170,8 @@ class Stepper:
             self._verifier.compare_checkpoint(self.small_state)
         step = self._world.step
         sampled = bool(function) and self._gradients.is_due(step)
-        may_repair = self._settings.on_error == "repair"
-        self.current = Gradient(self._state, self.held, step, sampled, self._callbacks, may_repair)
+        wary = self._gradients.wary
+        self.current = Gradient(self._state, self.held, step, sampled, self._callbacks, wary)
         self.current.add(function, call)
         learned = self._verifier and self._verifier.recomputation()
         self._runner.recomputation = learned or self._runner.recomputation

@@ -83,6 +83,9 @@ class GradientAudit:
         self._prepaid = False
         #: Whether the script has ever made a rank's own rerun leave other gradients.
         self.strays = False
+        #: Whether every step is to look for writes that a redone step would not undo. That is slow,
+        #: so it is for a job that repairs, or in which a sample has seen such a write.
+        self.wary = settings.on_error == "repair"
         #: Claims about gradients that a crash left undecided.
         self.saved: list[Claim] = []
         #: If any rank's state has changed at rest: the fingerprints of what has not, on this one.
@@ -132,7 +135,7 @@ class GradientAudit:
             same_sums = step > 1 or self._runner.sums_repeat
             same_step = gradient.repeatable and not (self.strays or gradient.used_its_results)
             # State that `rewind` does not put back would keep what the wrong run wrote there.
-            if same_step and self._settings.on_error == "repair":
+            if same_step and gradient.wary:
                 with gradient.aside():
                     gradient.hides_writes()
             same_step &= not world.tally.take(hidden=gradient.wrote_hidden)["hidden"]
@@ -194,6 +197,7 @@ class GradientAudit:
             return Finding(), False
         run.note_outputs(gradient)
         with gradient.aside():
+            self.wary = self.wary or (gradient.sampled and gradient.has_changed_hidden())
             sample = Sample() if any(signs.values()) else self._sample(gradient, run, repairs)
             if not (reasons := reasons_in(signs | {"disputes": sample.failed})):
                 if sample.incomplete:

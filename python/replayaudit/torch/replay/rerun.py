@@ -47,15 +47,16 @@ class Gradient:
         step: int,
         sampled: bool = False,
         callbacks: Sequence[Any] = (),
-        may_repair: bool = False,
+        wary: bool = False,
     ) -> None:
         """Only a step that is known to be `sampled` claims what it adds to sums over replicas.
 
-        `callbacks` are the job's functions that the audit calls.
+        `callbacks` are the job's functions that the audit calls. A `wary` step can tell whether
+        its first run wrote state that `rewind` does not put back, even if it is not sampled.
         """
-        self._callbacks, self._may_repair = callbacks, may_repair
-        #: In a step that is known to be sampled, or that may be repaired: the state that `rewind`
-        #: does not put back, as it was before the first run.
+        self._callbacks, self.wary = callbacks, wary
+        #: In a step that is known to be sampled, or is wary: the state that `rewind` does not put
+        #: back, as it was before the first run.
         self._hidden: Reach | None = None
         #: Whether a run has written such state, and whether a rerun has moved what nothing can put
         #: back.
@@ -127,7 +128,7 @@ class Gradient:
         self.repeatable &= function is not None
         if function and not self._script:
             self._before = Snapshot(self._state, function)
-            if self.sampled or self._may_repair:
+            if self.sampled or self.wary:
                 self._hidden = Reach.of(self._state, [function], self._callbacks)
             if self.sampled and self._hidden:
                 self.leaves.add(self._hidden.leaves())
@@ -308,10 +309,14 @@ class Gradient:
             self.rewind()
             self.wrote_hidden |= hidden.has_changed() or hidden.places() != places
 
-    def hides_writes(self) -> bool:
+    def has_changed_hidden(self) -> bool:
         """Undoes the last run, and tells whether the step has changed what that leaves out."""
         self.rewind()
-        changed = bool(self._hidden and self._hidden.has_changed())
+        return bool(self._hidden and self._hidden.has_changed())
+
+    def hides_writes(self) -> bool:
+        """The same, and if it has, the step is never redone."""
+        changed = self.has_changed_hidden()
         self.wrote_hidden |= changed
         return changed
 
