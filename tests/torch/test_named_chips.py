@@ -40,6 +40,7 @@ def _rank(rank, coordinator, root, hosts, steps, options):
     torch.manual_seed(0)
     gloo.connect(coordinator, rank, 3)
     model = DistributedDataParallel(nn.Sequential(nn.Linear(64, 64), nn.SiLU(), nn.Linear(64, 64)))
+    model.module.name_or_path = options.pop("weights_of", "")  # as Hugging Face's models say it
     optimizer = torch.optim.SGD(model.parameters(), 0.01)
     injector, done = TorchInjector(root / "faults.json", f"{hosts}{rank}"), []
     try:
@@ -389,6 +390,20 @@ def test_a_larger_job_tells_of_the_chips_that_trained_on_one_host(tmp_path, plac
     assert launch.earlier.chips == RunFolder(tmp_path / "run").chip_ids([attempt]) != b""
     assert launch.earlier.first_attempt == attempt
     assert launch.earlier.began_s < began_s < launch.began_s
+
+
+def test_a_run_that_takes_only_its_weights_counts_from_that_start(tmp_path):
+    """Or a repair in between would answer for the chip. No attempt is left for an `earlier` one."""
+    (heir := tmp_path / "next").mkdir()
+    assert train(tmp_path, steps=2) == ("", [1, 2])
+    assert train(tmp_path, hosts="one", steps=4) == ("", [3, 4])
+    [alone], began_s = (tmp_path / "run").glob("attempt-*-step-4"), time.time()
+    options = {"weights_of": alone, "spool": tmp_path / "spools" / "all", "service": ""}
+    assert train(heir, hosts="new", steps=2, **options) == ("", [1, 2])
+    told = [e.launch for e in spooled(tmp_path / "spools") if e.HasField("launch")]
+    chips = RunFolder(tmp_path / "run").chip_ids([read_lineage(alone).attempt])
+    assert split_ids(chips) <= split_ids(told[0].chips)
+    assert all(each.began_s < began_s for each in told)
 
 
 def test_a_job_asks_its_own_service_about_no_other_run(tmp_path):

@@ -196,7 +196,10 @@ def _launch_of(world: World, attempt: int) -> Launch:
         first = points_of(world.lineage)[0] if world.lineage.step else (attempt, 1)
         origin.at.attempt, origin.at.step = first
         launch.origin.CopyFrom(origin)
-        if world.lineage.step and (theirs := world.folder.inherited().earlier).first_attempt:
+        theirs = world.folder.inherited().earlier
+        if not world.lineage.step:  # It has no earlier attempt for their start on one host.
+            launch.began_s = began_s = min(began_s, theirs.began_s or began_s)
+        elif theirs.first_attempt:
             earlier, theirs.first_attempt = theirs, origin.at.attempt
         if world.rank == 0:
             world.folder.note_heir_of(origin)

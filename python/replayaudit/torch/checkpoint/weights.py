@@ -92,6 +92,9 @@ def inherit(world: World, settings: TorchSettings, sources: Iterable[Path | str]
             inherited.chips = b"".join(sorted(split_ids(inherited.chips + noted.chips)))
             if noted.HasField("origin"):  # A launch has room for one.
                 inherited.origin.CopyFrom(noted.origin)
+            if noted.HasField("earlier"):
+                starts = (each.earlier for each in (inherited, noted) if each.HasField("earlier"))
+                inherited.earlier.began_s = min(each.began_s for each in starts)
             world.folder.note_inherited(inherited)
 
 
