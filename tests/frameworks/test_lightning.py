@@ -742,6 +742,30 @@ def test_unless_the_run_was_restarted_there(tmp_path, service):
         assert job.train(output, epochs, REPLAYAUDIT_HOST="v{rank}", **order)[0].error == ""
 
 
+@pytest.mark.parametrize(("resumed", "proved"), [("late", "early"), ("early", "late")])
+def test_a_proof_from_the_other_save_of_that_step_withdraws_nothing(
+    tmp_path, service, resumed, proved
+):
+    saves = """max_epochs=int(sys.argv[2]), limit_train_batches=3, callbacks=[
+        lightning.pytorch.callbacks.ModelCheckpoint(
+            sys.argv[1], "early{step}", save_top_k=-1, every_n_train_steps=3
+        ),
+        lightning.pytorch.callbacks.ModelCheckpoint(sys.argv[1], "late{step}", save_top_k=-1),
+    ],"""
+    edits = PLATEAU | {"        pass": '        self.log("v", 1.0)', "max_epochs=4,": saves}
+    job, output = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=2), tmp_path / "out"
+    job.env["ACCUMULATE"] = "1"
+    job.train(output, 1)
+    job.train(output, 2, REPLAYAUDIT_RESUME=str(output / f"{resumed}step=3.ckpt"))
+    job.env["REPLAYAUDIT_HOST"] = "v{rank}"
+    first, second = (
+        job.train(output, 2, REPLAYAUDIT_VERIFY=str(output / f"{name}.ckpt"))[0].error
+        for name in (f"{proved}step=3", "latestep=6")
+    )
+    assert first == ""
+    assert "Remove that copy" in second
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the validation is not made up")
 def test_a_restart_from_there_loses_no_step_of_the_scheduler(tmp_path, service):
     saves = """max_epochs=int(sys.argv[2]), limit_train_batches=2,

@@ -18,7 +18,7 @@ from replayaudit.group import rendezvous
 from replayaudit.job import PeerLostError
 from replayaudit.manager import StoppedError
 from replayaudit.record import checkpoint
-from replayaudit.record.files import same_place
+from replayaudit.record.files import same_place, write_file
 from replayaudit.record.folder import led_to
 from replayaudit.torch.check.fingerprint import local
 from replayaudit.torch.checkpoint import failures, foreign, restart
@@ -35,6 +35,8 @@ _SECOND_FIT = (
     "training. Give each model an output folder of its own, and set neither REPLAYAUDIT_RESUME nor "
     "REPLAYAUDIT_FOLDER. To go on with the same model, have the script ask for its checkpoint"
 )
+#: In a run's folder: an empty file for each restart that `note_inexact_start` was told of.
+_INEXACT_STARTS = "inexact-starts"
 
 log = logging.getLogger("replayaudit")
 
@@ -92,11 +94,6 @@ class FrameworkAudit(StepAudit):
     def verifying(self) -> bool:
         """Whether this job is run by `replayaudit verify`, and so must write no checkpoint."""
         return self._joined and bool(self._settings.verify)
-
-    @property
-    def proves_a_restart(self) -> bool:
-        """Whether this job is a proof that begins where the run itself was restarted."""
-        return bool(self._proof and self._proof.begins_at_a_restart)
 
     @property
     def newest_good(self) -> Path | None:
@@ -210,6 +207,36 @@ class FrameworkAudit(StepAudit):
                     differs = world.lineage.state != self._proof.step_logs[0].began
                     self._proof.compare_starts(world, "the weights" * differs, suspect=False)
                 refuse(world, self._proof.gap(world.lineage.state))
+
+    def note_inexact_start(self, lacks: str) -> None:
+        """Keeps a proof from going on otherwise than the run did. All ranks call it after `start`.
+
+        Args:
+            lacks: What the loaded checkpoint lacks that an unbroken job had, or "".
+
+        Raises:
+            SetupError: In a verifier, if either it or the run lacked something here, but not both.
+        """
+        if self.failure or not (lacks or self._proof):
+            return
+        notes, step = self._world.folder.path / _INEXACT_STARTS, self._first_step
+        if not self._proof:
+            with contextlib.suppress(OSError):
+                if self._world.rank == 0:
+                    notes.mkdir(exist_ok=True)
+                    write_file(notes / f"attempt-{self.lineage.attempt}-step-{step}", b"")
+            return
+        run, reason = self._proof.lineage, ""
+        if self._world.rank == 0:
+            attempts = run.attempt, *(each.attempt for each in run.ancestors)
+            with private_files.real_files():
+                inexact = any((notes / f"attempt-{a}-step-{step}").exists() for a in attempts)
+            if lacks and not inexact:
+                reason = f"{lacks}. Remove that copy, so that the proof begins earlier"
+            elif inexact and not lacks:
+                reason = f"the run was restarted from an earlier save of step {step} than "
+                reason += f"{self._resumed}. Remove that copy, and verify the earlier save"
+        self.refuse(reason)
 
     def begin_step(self) -> None:
         """As `StepAudit.begin_step`."""

@@ -111,7 +111,7 @@ class AuditedFit(Framework):
         #: Whether the run, at the loaded checkpoint, had made the iterator that a restart makes.
         self._has_iterator = False
         self._plateaus: dict[int, float] = {}
-        self._too_early = ""  # why a proof may not begin at the checkpoint that it has loaded
+        self._too_early = ""  # what the loaded checkpoint lacks that an unbroken job had
         #: The generators that a verifier can be sure to have as the run had them. Python's and
         #: NumPy's are not among them: they may be unseeded, or any thread may draw from them.
         self._provable = {"cpu", "cuda"}
@@ -298,9 +298,8 @@ class AuditedFit(Framework):
         self._plateaus = {index: score for index, score in due.items() if score is not None}
         if self._plateaus.keys() != due.keys():
             early = f"{path} was saved before ReduceLROnPlateau's score for its epoch was known"
-            if self.audit.verifying:
-                self._too_early = f"{early}. Remove that copy, so that the proof begins earlier"
-            elif trainer.is_global_zero:
+            self._too_early = early
+            if trainer.is_global_zero and not self.audit.verifying:
                 log.warning("replayaudit: %s, so this job's learning rate may differ", early)
         self._has_iterator = bool(loaded) and _goes_on_in_its_epoch(loaded["loops"]["fit_loop"])
         if self.audit.verifying:
@@ -321,8 +320,7 @@ class AuditedFit(Framework):
         weights = trainer.lightning_module.named_parameters()
         self._untrained = {name for name, each in weights if id(each) not in trained}
         self.audit.start(trainer.strategy.model, trainer.optimizers, trainer.global_step, extra)
-        if self._too_early and not self.audit.proves_a_restart:  # That lost the same steps.
-            self.audit.refuse(self._too_early)
+        self.audit.note_inexact_start(self._too_early)
         run()
         self.audit.finish()
 
