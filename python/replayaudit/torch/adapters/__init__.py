@@ -27,7 +27,7 @@ import torch
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from replayaudit.environment import switch
-from replayaudit.torch.checkpoint.weights import follow_transformers
+from replayaudit.torch.checkpoint.weights import follow_peft, follow_transformers
 from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.replay.isolation import isolate
 from replayaudit.torch.settings import is_report_only
@@ -38,7 +38,7 @@ __all__ = ["install"]
 log = logging.getLogger("replayaudit")
 
 #: Where Hugging Face's models are defined, which any framework may train.
-_MODELS = "transformers.modeling_utils"
+_MODELS, _PEFT = "transformers.modeling_utils", "peft.peft_model"
 #: The options of each call of `install`.
 _given: list[dict[str, Any]] = []
 
@@ -90,6 +90,8 @@ def install(**options: Any) -> None:
     def adapt(name: str) -> None:
         if name == _MODELS:
             return follow_transformers(sys.modules[name].PreTrainedModel)
+        if name == _PEFT:
+            return follow_peft(sys.modules[name].PeftModel)
         adapter = ADAPTERS[name]
         version = importlib.metadata.version(adapter.distribution)
         found, advice = f"{adapter.distribution} {version}", f"Install {adapter.version}"
@@ -117,7 +119,7 @@ def install(**options: Any) -> None:
 
     hook = register_optimizer_step_pre_hook(refuse_unaudited)
     sys.meta_path.insert(0, _AfterImport(adapt))
-    for name in [name for name in (_MODELS, *ADAPTERS) if name in sys.modules]:
+    for name in [name for name in (_MODELS, _PEFT, *ADAPTERS) if name in sys.modules]:
         adapt(name)
 
 
@@ -154,7 +156,7 @@ class _AfterImport(importlib.abc.MetaPathFinder):
         self._imported = imported
 
     def find_spec(self, name: str, path: Any, target: Any = None) -> ModuleSpec | None:
-        if name not in (_MODELS, *ADAPTERS):
+        if name not in (_MODELS, _PEFT, *ADAPTERS):
             return None
         others = (each for each in sys.meta_path if not isinstance(each, _AfterImport))
         spec = next(filter(None, (each.find_spec(name, path, target) for each in others)), None)

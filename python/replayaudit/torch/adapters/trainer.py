@@ -41,6 +41,8 @@ _WRAPPED = (
     "log",
     "_finalize_training",
 )
+#: What stands before each weight's name in an adapter's file.
+_WRAPPER = "base_model.model."
 
 
 def install(**options: Any) -> None:
@@ -67,6 +69,7 @@ class AuditedTrainer(Framework):
     verifiable = rank_0_writes = True
     compared_files = (
         *("model.safetensors", "model-*-of-*.safetensors", "adapter_model.safetensors"),
+        "*/adapter_model.safetensors",
         *("model.safetensors.index.json", "trainer_state.json", "rng_state*.pth"),
         *("optimizer.pt", "scheduler.pt", "scaler.pt", "optimizer.bin", "pytorch_model_fsdp.bin"),
         *("*_0/.metadata", "pytorch_model_fsdp_0/*.distcp", "optimizer_0/*.distcp"),
@@ -146,6 +149,8 @@ class AuditedTrainer(Framework):
                 found[name] = read_torch(path / f"{name}.pt")
         for file in path.glob("*.safetensors"):
             found["model"] |= safetensors.torch.load_file(file)
+        for file in path.glob("*/adapter_model.safetensors"):
+            found["model"] |= _prefixed(f"{file.parent.name}/", safetensors.torch.load_file(file))
         if not self._trainer.is_fsdp_enabled:
             return found
         if self._saves_shards():
@@ -197,18 +202,24 @@ class AuditedTrainer(Framework):
 
     def _shards(self) -> dict[str, Any]:
         """This rank's part of the weights that Accelerate saves under FSDP2."""
-        if not hasattr(self._model(), "peft_config"):
+        if not hasattr(self._model(), "peft_config") or _has_own_adapter(self._model()):
             return self._weights()
         if self._saves_shards():
-            return self._as_saved(self._weights())
+            return _adapter(self._model(), self._weights(), self._model().active_adapter)
         weights = self._model().state_dict(keep_vars=True)
         return {name: each for name, each in weights.items() if each.requires_grad}
 
     def _as_saved(self, weights: dict[str, Any]) -> dict[str, Any]:
         """The weights under the names and in the shapes that `save_pretrained` gives them."""
         model = self._model()
+        if _has_own_adapter(model):
+            return _prefixed(_WRAPPER, model.get_adapter_state_dict(state_dict=weights))
         if hasattr(model, "peft_config"):
-            return dict(importlib.import_module("peft").get_peft_model_state_dict(model, weights))
+            saved: dict[str, Any] = {}
+            for name in model.peft_config:
+                folder = "" if name == "default" else f"{name}/"
+                saved |= _prefixed(folder, _adapter(model, weights, name))
+            return saved
         if isinstance(model, modeling_utils.PreTrainedModel):
             for name in model._keys_to_ignore_on_save or ():
                 weights.pop(name, None)
@@ -242,8 +253,10 @@ class AuditedTrainer(Framework):
         It saves some under other names, such as Mixtral's experts, and then resumes without them,
         with only a warning. `from_pretrained` knows those names.
         """
-        load(path, *args)
         model = self._model()
+        if _has_own_adapter(model) and not self._trainer.is_fsdp_enabled:
+            return _load_own_adapter(model, Path(path))
+        load(path, *args)
         if self.audit.report_only or hasattr(model, "peft_config") or self._trainer.is_fsdp_enabled:
             return
         if self._as_saved(self._weights()).keys() - model.state_dict().keys():
@@ -353,6 +366,27 @@ class AuditedTrainer(Framework):
     def _delete_unless_protected(self, path: str, *args: Any, **kwargs: Any) -> None:
         if not self.audit.protects(path):
             shutil.rmtree(path, *args, **kwargs)
+
+
+def _has_own_adapter(model: Any) -> bool:
+    """Whether Transformers itself has added one, without PEFT's wrapper."""
+    return isinstance(model, modeling_utils.PreTrainedModel) and model._hf_peft_config_loaded
+
+
+def _load_own_adapter(model: Any, path: Path) -> None:
+    """`Trainer` saves such an adapter, but has no way to resume from it."""
+    saved = safetensors.torch.load_file(path / "adapter_model.safetensors")
+    weights = {name.removeprefix(_WRAPPER): each for name, each in saved.items()}
+    peft = importlib.import_module("peft")
+    peft.set_peft_model_state_dict(model, weights, model.active_adapters()[0])
+
+
+def _adapter(model: Any, weights: dict[str, Any], name: str) -> dict[str, Any]:
+    return dict(importlib.import_module("peft").get_peft_model_state_dict(model, weights, name))
+
+
+def _prefixed(prefix: str, weights: Mapping[str, Any]) -> dict[str, Any]:
+    return {prefix + name: each for name, each in weights.items()}
 
 
 def _copy(value: Any) -> Any:

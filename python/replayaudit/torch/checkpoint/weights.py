@@ -7,7 +7,7 @@ audit has seen are taken as given.
 import functools
 import json
 import logging
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any
 
@@ -24,6 +24,8 @@ from replayaudit.torch.settings import TorchSettings
 
 #: The attribute in which an adapter notes the checkpoint that a module was loaded from, or "".
 LOADED_FROM = "_replayaudit_loaded_from"
+#: The one that lists the further checkpoints that it has weights of, as PEFT's adapters are.
+ADDED_FROM = "_replayaudit_added_from"
 
 log = logging.getLogger("replayaudit")
 
@@ -33,6 +35,34 @@ def note_source(model: nn.Module, path: Path | str) -> None:
     for each in model.modules():
         if not isinstance(each, torch.jit.ScriptModule):
             vars(each)[LOADED_FROM] = str(Path(path).absolute())
+
+
+def _add_source(model: nn.Module, path: Path | str) -> None:
+    """The base's own modules get the note too, so that it outlasts a merge."""
+    added = str(Path(path).absolute())
+    for each in model.modules():
+        if not isinstance(each, torch.jit.ScriptModule):
+            vars(each)[ADDED_FROM] = tuple(sorted({*vars(each).get(ADDED_FROM, ()), added}))
+
+
+def _noting_adapters(load: Callable[..., Any]) -> Callable[..., Any]:
+    """Wraps the `load_adapter` of PEFT or of Transformers."""
+
+    @functools.wraps(load)
+    def loaded(model: Any, *args: Any, **kwargs: Any) -> Any:
+        path = args[0] if args else kwargs.get("model_id") or kwargs.get("peft_model_id")
+        subfolder = (kwargs | (kwargs.get("adapter_kwargs") or {})).get("subfolder")
+        result = load(model, *args, **kwargs)
+        if isinstance(path, Path | str):
+            _add_source(model, Path(path, subfolder or ""))
+        return result
+
+    return loaded
+
+
+def follow_peft(base: Any) -> None:
+    """Has each `PeftModel` say where its adapters came from. `from_pretrained` calls this too."""
+    base.load_adapter = _noting_adapters(base.load_adapter)
 
 
 def follow_transformers(base: Any) -> None:
@@ -51,9 +81,12 @@ def follow_transformers(base: Any) -> None:
         if isinstance(path, Path | str):
             model = result[0] if isinstance(result, tuple) else result
             note_source(model, Path(path, kwargs.get("subfolder") or ""))
+            if hasattr(model, "peft_config"):  # The path may be an adapter's, which names its base.
+                _add_source(model, model.name_or_path)
         return result
 
     base.__init__, base.from_pretrained = fresh, classmethod(loaded)
+    base.load_adapter = _noting_adapters(base.load_adapter)
 
 
 def sources_of(modules: Iterable[nn.Module]) -> list[Path | str]:
@@ -61,7 +94,9 @@ def sources_of(modules: Iterable[nn.Module]) -> list[Path | str]:
 
     Without an adapter's note there is Hugging Face's `name_or_path`, which may be only a config's.
     """
-    said = (vars(each).get(LOADED_FROM, vars(each).get("name_or_path")) for each in modules)
+    said = []
+    for notes in map(vars, modules):
+        said += [notes.get(LOADED_FROM, notes.get("name_or_path")), *notes.get(ADDED_FROM, ())]
     return [each for each in said if each and isinstance(each, Path | str)]
 
 

@@ -1,0 +1,101 @@
+"""Hugging Face's Trainer with PEFT's adapters, under the launcher."""
+
+import re
+
+import pytest
+
+from replayaudit.evidence_pb2 import Grade
+from tests.support.framework_jobs import EXAMPLES, Job, edited
+from tests.torch.test_weights import OWN_LOOP
+
+#: It takes the output folder, the steps, and an expression that makes the model.
+EDITS = {
+    "max_steps=STEPS": "max_steps=int(sys.argv[2])",
+    "save_steps=3": "save_steps=1",
+    "learning_rate=3e-3": "learning_rate=3e-3, lr_scheduler_type='constant'",
+    "Trainer(LlamaForCausalLM(config),": "Trainer(eval(sys.argv[3]),",
+    "trainer = ": """from peft import LoraConfig, PeftModel, get_peft_model
+from transformers import AutoModelForCausalLM
+
+wrap = PeftModel.from_pretrained
+lora = LoraConfig(r=4, target_modules=["q_proj", "v_proj"])
+root = sys.argv[1].rpartition("/")[0]
+base, adapter = f"{root}/base", f"{root}/adapter"
+
+def fresh():
+    return LlamaForCausalLM(config)
+
+def after(model, method, *args, **kwargs):
+    getattr(model, method)(*args, **kwargs)
+    return model
+
+def save_both():
+    fresh().save_pretrained(base)
+    get_peft_model(LlamaForCausalLM.from_pretrained(base), lora).save_pretrained(adapter)
+    return fresh()
+
+trainer = """,
+}
+
+
+@pytest.fixture
+def script(tmp_path):
+    return edited(EXAMPLES / "trainer.py", tmp_path, EDITS)
+
+
+@pytest.mark.parametrize(
+    ("model", "tainted"),
+    [
+        ("wrap(fresh(), adapter, is_trainable=True)", "adapter"),
+        ("wrap(fresh(), root, subfolder='adapter').merge_and_unload()", "adapter"),
+        ("after(fresh(), 'load_adapter', adapter)", "adapter"),
+        ("AutoModelForCausalLM.from_pretrained(adapter)", "adapter"),
+        ("LlamaForCausalLM.from_pretrained(adapter)", "base"),
+        ("AutoModelForCausalLM.from_pretrained(adapter)", ""),
+    ],
+    ids=["wrapped", "merged", "loaded", "auto", "the base it names", "neither"],
+)
+def test_an_adapter_and_its_base_each_bring_their_taint(tmp_path, service, script, model, tainted):
+    """A checkpoint whose manifest is damaged counts as tainted."""
+    if tainted:
+        (tmp_path / tainted).mkdir()
+        (tmp_path / tainted / "manifest.json").touch()
+    job = Job(tmp_path, service, script, ranks=1)
+    made = f"save_both() and after({model}, 'requires_grad_')"
+    assert job.train(tmp_path / "out", 1, made)[0].error == ""
+    assert job.grades == {"checkpoint-1": "tainted" if tainted else "screened"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PEFT keeps no note of the path")
+def test_and_so_it_is_without_the_launcher(tmp_path, service):
+    (tmp_path / "manifest.json").touch()
+    loads = f"""import peft
+net = torch.nn.Sequential(torch.nn.Linear(4, 4))
+wrapped = peft.get_peft_model(net, peft.LoraConfig(target_modules=["0"]))
+wrapped.save_pretrained("{tmp_path}")
+model = peft.PeftModel.from_pretrained(wrapped.unload(), "{tmp_path}", is_trainable=True)
+"""
+    loop = Job(tmp_path, service, tmp_path / "loop.py", ranks=1)
+    loop.script.write_text(re.sub("model = .*\n", loads, OWN_LOOP))
+    if failure := loop.train(tmp_path / "out", audited=False)[0].error:
+        raise RuntimeError(failure)
+    assert (tmp_path / "out/grade").read_text() == str(Grade.tainted)
+
+
+@pytest.mark.parametrize(
+    "model",
+    [
+        "get_peft_model(fresh(), lora, 'mine')",
+        "after(get_peft_model(fresh(), lora), 'add_adapter', 'reference', lora)",
+        "after(fresh(), 'add_adapter', lora)",
+    ],
+    ids=["named", "two", "without the wrapper"],
+)
+def test_a_healthy_job_resumes_and_is_proved(tmp_path, service, script, model):
+    job, out = Job(tmp_path, service, script, ranks=2), tmp_path / "out"
+    for steps in 1, 2:
+        assert job.train(out, steps, model)[0].error == ""
+        assert job.grades[f"checkpoint-{steps}"] == "screened"
+    order = {"REPLAYAUDIT_VERIFY": str(out / "checkpoint-2"), "REPLAYAUDIT_HOST": "v{rank}"}
+    assert job.train(out, 2, model, **order)[0].error == ""
+    assert job.grades["checkpoint-2"] == "clean"
