@@ -26,6 +26,7 @@ const (
 	maxLaunchChips   = 1 << 18
 	maxHeldLaunches  = 256
 	maxEarlierStarts = 128
+	maxLaunchOrigins = 32
 )
 
 // ChipID is a chip as a pb.Launch lists it.
@@ -96,11 +97,25 @@ func validateLaunch(ev *pb.Evidence) error {
 	if e := l.GetEarlier(); e != nil && !isEarlier(e, l) {
 		return errors.New("an earlier launch must have an earlier attempt, and list only whole chips")
 	}
-	return ValidateOrigin(l.GetOrigin())
+	origins := originsOf(l)
+	if len(origins) > maxLaunchOrigins {
+		return errors.New("a launch has too many origins")
+	}
+	for _, o := range origins {
+		if err := ValidateOrigin(o); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// originsOf returns all of a launch's origins. The first may be nil.
+func originsOf(l *pb.Launch) []*pb.Origin {
+	return append([]*pb.Origin{l.GetOrigin()}, l.GetFurtherOrigins()...)
 }
 
 func isEarlier(e, than *pb.Launch) bool {
-	return 0 < e.FirstAttempt && e.FirstAttempt < than.FirstAttempt && len(e.Chips)%chipIDBytes == 0 && e.Earlier == nil && e.Origin == nil
+	return 0 < e.FirstAttempt && e.FirstAttempt < than.FirstAttempt && len(e.Chips)%chipIDBytes == 0 && e.Earlier == nil && e.Origin == nil && e.FurtherOrigins == nil
 }
 
 // earlierStarts returns the starts that a launch tells of. If any is amiss they count as one, which only widens a doubt.
@@ -127,7 +142,7 @@ func (ls *launches) isNew(l *pb.Launch) bool {
 		return false
 	}
 	i, found := ls.find(l.FirstAttempt)
-	return !found || ls.isNewOrigin(l.Origin) || slices.ContainsFunc(earlierStarts(l), ls.isNew) ||
+	return !found || slices.ContainsFunc(originsOf(l), ls.isNewOrigin) || slices.ContainsFunc(earlierStarts(l), ls.isNew) ||
 		len(ls.all[i].chips) < maxLaunchChips && slices.ContainsFunc(idsIn(l), func(id ChipID) bool { return !ls.all[i].has(id) })
 }
 
@@ -167,8 +182,10 @@ func (ls *launches) apply(e *pb.Entry) {
 		}
 		ls.all = slices.Insert(ls.all, i, &launch{first: first, lastFirst: first, began: began})
 	}
-	if o := e.Launch.Origin; ls.isNewOrigin(o) {
-		ls.origins = append(ls.origins, origin{Origin: Essentials(o)})
+	for _, o := range originsOf(e.Launch) {
+		if ls.isNewOrigin(o) {
+			ls.origins = append(ls.origins, origin{Origin: Essentials(o)})
+		}
 	}
 	ls.all[i].add(ids)
 	ls.look(ls.all[i], ids)

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -31,6 +32,28 @@ func TestALookAtOriginsDoesNotCostTheirNumberForEachCheckpoint(t *testing.T) {
 	}
 	if allocations := testing.AllocsPerRun(1, func() { j.MarksOn(asked) }); allocations > 10*count {
 		t.Errorf("the marks on %d states take %v allocations", len(asked), allocations)
+	}
+}
+
+func TestALaunchMayHaveSeveralOriginsButNotWithoutBound(t *testing.T) {
+	from := func(run string) *pb.Origin {
+		return &pb.Origin{Run: run, Lineage: &pb.Lineage{Attempt: 1, Step: 1}, At: &pb.Point{Attempt: 1, Step: 1}}
+	}
+	j, l := newSession(t).judge, &pb.Launch{FirstAttempt: 1, Origin: from("a")}
+	for _, run := range []string{"b", "c"} {
+		if l.FurtherOrigins = append(l.FurtherOrigins, from(run)); !j.launches.isNew(l) {
+			t.Errorf("origin %s is no news", run)
+		}
+		j.Apply(&pb.Entry{Body: &pb.Entry_Facts{Facts: &pb.Facts{}}, Launch: l})
+	}
+	ev := &pb.Evidence{Launch: l, Body: &pb.Evidence_Report{Report: &pb.Report{Lineage: l.Origin.Lineage}}}
+	if err := validateLaunch(ev); err != nil || len(j.Origins()) != 3 {
+		t.Errorf("%d of 3 origins are kept: %v", len(j.Origins()), err)
+	}
+	for _, wrong := range [][]*pb.Origin{{{}}, slices.Repeat(l.FurtherOrigins[:1], maxLaunchOrigins)} {
+		if l.FurtherOrigins = wrong; validateLaunch(ev) == nil {
+			t.Errorf("%d further origins pass", len(wrong))
+		}
 	}
 }
 

@@ -392,9 +392,11 @@ type Launch struct {
 	// several hosts.
 	Earlier *Launch `protobuf:"bytes,5,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	// If `earlier` stands for several starts, it lists each here, up to 128. They then count in its place.
-	Starts        []*Launch `protobuf:"bytes,6,rep,name=starts,proto3" json:"starts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Starts []*Launch `protobuf:"bytes,6,rep,name=starts,proto3" json:"starts,omitempty"`
+	// A job may have weights of several checkpoints. These count as `origin` does. There are up to 31.
+	FurtherOrigins []*Origin `protobuf:"bytes,7,rep,name=further_origins,json=furtherOrigins,proto3" json:"further_origins,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Launch) Reset() {
@@ -465,6 +467,13 @@ func (x *Launch) GetEarlier() *Launch {
 func (x *Launch) GetStarts() []*Launch {
 	if x != nil {
 		return x.Starts
+	}
+	return nil
+}
+
+func (x *Launch) GetFurtherOrigins() []*Origin {
+	if x != nil {
+		return x.FurtherOrigins
 	}
 	return nil
 }
@@ -1919,14 +1928,15 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"membership\x12\x16\n" +
 	"\x06format\x18* \x01(\rR\x06format\x12+\n" +
 	"\x06launch\x18+ \x01(\v2\x13.replayaudit.LaunchR\x06launchB\x06\n" +
-	"\x04bodyJ\x04\b)\x10*\"\xe5\x01\n" +
+	"\x04bodyJ\x04\b)\x10*\"\xa3\x02\n" +
 	"\x06Launch\x12#\n" +
 	"\rfirst_attempt\x18\x01 \x01(\rR\ffirstAttempt\x12\x14\n" +
 	"\x05chips\x18\x02 \x01(\fR\x05chips\x12\x17\n" +
 	"\abegan_s\x18\x03 \x01(\x01R\x06beganS\x12+\n" +
 	"\x06origin\x18\x04 \x01(\v2\x13.replayaudit.OriginR\x06origin\x12-\n" +
 	"\aearlier\x18\x05 \x01(\v2\x13.replayaudit.LaunchR\aearlier\x12+\n" +
-	"\x06starts\x18\x06 \x03(\v2\x13.replayaudit.LaunchR\x06starts\"\xc7\x01\n" +
+	"\x06starts\x18\x06 \x03(\v2\x13.replayaudit.LaunchR\x06starts\x12<\n" +
+	"\x0ffurther_origins\x18\a \x03(\v2\x13.replayaudit.OriginR\x0efurtherOrigins\"\xc7\x01\n" +
 	"\x06Origin\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12.\n" +
 	"\alineage\x18\x02 \x01(\v2\x14.replayaudit.LineageR\alineage\x12\"\n" +
@@ -2119,48 +2129,49 @@ var file_replayaudit_evidence_proto_depIdxs = []int32{
 	5,  // 6: replayaudit.Launch.origin:type_name -> replayaudit.Origin
 	4,  // 7: replayaudit.Launch.earlier:type_name -> replayaudit.Launch
 	4,  // 8: replayaudit.Launch.starts:type_name -> replayaudit.Launch
-	15, // 9: replayaudit.Origin.lineage:type_name -> replayaudit.Lineage
-	17, // 10: replayaudit.Origin.at:type_name -> replayaudit.Point
-	5,  // 11: replayaudit.Origin.earlier:type_name -> replayaudit.Origin
-	1,  // 12: replayaudit.Work.kind:type_name -> replayaudit.Work.Kind
-	8,  // 13: replayaudit.Claim.work:type_name -> replayaudit.Work
-	7,  // 14: replayaudit.Claim.chip:type_name -> replayaudit.Chip
-	2,  // 15: replayaudit.Claim.checks:type_name -> replayaudit.Claim.Checks
-	8,  // 16: replayaudit.CaseFile.work:type_name -> replayaudit.Work
-	9,  // 17: replayaudit.CaseFile.claims:type_name -> replayaudit.Claim
-	7,  // 18: replayaudit.CaseFile.suspects:type_name -> replayaudit.Chip
-	13, // 19: replayaudit.CaseFile.links:type_name -> replayaudit.Link
-	11, // 20: replayaudit.CaseFile.doubts:type_name -> replayaudit.Doubt
-	7,  // 21: replayaudit.Doubt.chip:type_name -> replayaudit.Chip
-	17, // 22: replayaudit.Doubt.at:type_name -> replayaudit.Point
-	17, // 23: replayaudit.Doubt.last_passed_sample:type_name -> replayaudit.Point
-	12, // 24: replayaudit.Doubt.dissent:type_name -> replayaudit.Dissent
-	17, // 25: replayaudit.Dissent.since:type_name -> replayaudit.Point
-	7,  // 26: replayaudit.Dissent.suspects:type_name -> replayaudit.Chip
-	7,  // 27: replayaudit.Dissent.verifiers:type_name -> replayaudit.Chip
-	17, // 28: replayaudit.Link.at:type_name -> replayaudit.Point
-	7,  // 29: replayaudit.Link.sender:type_name -> replayaudit.Chip
-	7,  // 30: replayaudit.Link.receiver:type_name -> replayaudit.Chip
-	17, // 31: replayaudit.Link.receiver_chosen:type_name -> replayaudit.Point
-	17, // 32: replayaudit.Link.sender_chosen:type_name -> replayaudit.Point
-	15, // 33: replayaudit.Report.lineage:type_name -> replayaudit.Lineage
-	18, // 34: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
-	7,  // 35: replayaudit.Report.named:type_name -> replayaudit.Chip
-	17, // 36: replayaudit.Report.dissent:type_name -> replayaudit.Point
-	12, // 37: replayaudit.Report.dissent_details:type_name -> replayaudit.Dissent
-	11, // 38: replayaudit.Report.failed_sample:type_name -> replayaudit.Doubt
-	0,  // 39: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
-	17, // 40: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
-	17, // 41: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
-	16, // 42: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
-	17, // 43: replayaudit.Lineage.last_passed_sample:type_name -> replayaudit.Point
-	19, // 44: replayaudit.Checkpoint.files:type_name -> replayaudit.File
-	17, // 45: replayaudit.Feedback.certified:type_name -> replayaudit.Point
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	5,  // 9: replayaudit.Launch.further_origins:type_name -> replayaudit.Origin
+	15, // 10: replayaudit.Origin.lineage:type_name -> replayaudit.Lineage
+	17, // 11: replayaudit.Origin.at:type_name -> replayaudit.Point
+	5,  // 12: replayaudit.Origin.earlier:type_name -> replayaudit.Origin
+	1,  // 13: replayaudit.Work.kind:type_name -> replayaudit.Work.Kind
+	8,  // 14: replayaudit.Claim.work:type_name -> replayaudit.Work
+	7,  // 15: replayaudit.Claim.chip:type_name -> replayaudit.Chip
+	2,  // 16: replayaudit.Claim.checks:type_name -> replayaudit.Claim.Checks
+	8,  // 17: replayaudit.CaseFile.work:type_name -> replayaudit.Work
+	9,  // 18: replayaudit.CaseFile.claims:type_name -> replayaudit.Claim
+	7,  // 19: replayaudit.CaseFile.suspects:type_name -> replayaudit.Chip
+	13, // 20: replayaudit.CaseFile.links:type_name -> replayaudit.Link
+	11, // 21: replayaudit.CaseFile.doubts:type_name -> replayaudit.Doubt
+	7,  // 22: replayaudit.Doubt.chip:type_name -> replayaudit.Chip
+	17, // 23: replayaudit.Doubt.at:type_name -> replayaudit.Point
+	17, // 24: replayaudit.Doubt.last_passed_sample:type_name -> replayaudit.Point
+	12, // 25: replayaudit.Doubt.dissent:type_name -> replayaudit.Dissent
+	17, // 26: replayaudit.Dissent.since:type_name -> replayaudit.Point
+	7,  // 27: replayaudit.Dissent.suspects:type_name -> replayaudit.Chip
+	7,  // 28: replayaudit.Dissent.verifiers:type_name -> replayaudit.Chip
+	17, // 29: replayaudit.Link.at:type_name -> replayaudit.Point
+	7,  // 30: replayaudit.Link.sender:type_name -> replayaudit.Chip
+	7,  // 31: replayaudit.Link.receiver:type_name -> replayaudit.Chip
+	17, // 32: replayaudit.Link.receiver_chosen:type_name -> replayaudit.Point
+	17, // 33: replayaudit.Link.sender_chosen:type_name -> replayaudit.Point
+	15, // 34: replayaudit.Report.lineage:type_name -> replayaudit.Lineage
+	18, // 35: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
+	7,  // 36: replayaudit.Report.named:type_name -> replayaudit.Chip
+	17, // 37: replayaudit.Report.dissent:type_name -> replayaudit.Point
+	12, // 38: replayaudit.Report.dissent_details:type_name -> replayaudit.Dissent
+	11, // 39: replayaudit.Report.failed_sample:type_name -> replayaudit.Doubt
+	0,  // 40: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
+	17, // 41: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
+	17, // 42: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
+	16, // 43: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
+	17, // 44: replayaudit.Lineage.last_passed_sample:type_name -> replayaudit.Point
+	19, // 45: replayaudit.Checkpoint.files:type_name -> replayaudit.File
+	17, // 46: replayaudit.Feedback.certified:type_name -> replayaudit.Point
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_evidence_proto_init() }

@@ -45,20 +45,22 @@ class Evidence(_message.Message):
     def __init__(self, run: _Optional[str] = ..., sender: _Optional[_Union[Chip, _Mapping]] = ..., claim: _Optional[_Union[Claim, _Mapping]] = ..., case_file: _Optional[_Union[CaseFile, _Mapping]] = ..., report: _Optional[_Union[Report, _Mapping]] = ..., dropped: _Optional[int] = ..., relayed_for: _Optional[_Iterable[str]] = ..., membership: _Optional[_Union[Membership, _Mapping]] = ..., format: _Optional[int] = ..., launch: _Optional[_Union[Launch, _Mapping]] = ...) -> None: ...
 
 class Launch(_message.Message):
-    __slots__ = ("first_attempt", "chips", "began_s", "origin", "earlier", "starts")
+    __slots__ = ("first_attempt", "chips", "began_s", "origin", "earlier", "starts", "further_origins")
     FIRST_ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     CHIPS_FIELD_NUMBER: _ClassVar[int]
     BEGAN_S_FIELD_NUMBER: _ClassVar[int]
     ORIGIN_FIELD_NUMBER: _ClassVar[int]
     EARLIER_FIELD_NUMBER: _ClassVar[int]
     STARTS_FIELD_NUMBER: _ClassVar[int]
+    FURTHER_ORIGINS_FIELD_NUMBER: _ClassVar[int]
     first_attempt: int
     chips: bytes
     began_s: float
     origin: Origin
     earlier: Launch
     starts: _containers.RepeatedCompositeFieldContainer[Launch]
-    def __init__(self, first_attempt: _Optional[int] = ..., chips: _Optional[bytes] = ..., began_s: _Optional[float] = ..., origin: _Optional[_Union[Origin, _Mapping]] = ..., earlier: _Optional[_Union[Launch, _Mapping]] = ..., starts: _Optional[_Iterable[_Union[Launch, _Mapping]]] = ...) -> None: ...
+    further_origins: _containers.RepeatedCompositeFieldContainer[Origin]
+    def __init__(self, first_attempt: _Optional[int] = ..., chips: _Optional[bytes] = ..., began_s: _Optional[float] = ..., origin: _Optional[_Union[Origin, _Mapping]] = ..., earlier: _Optional[_Union[Launch, _Mapping]] = ..., starts: _Optional[_Iterable[_Union[Launch, _Mapping]]] = ..., further_origins: _Optional[_Iterable[_Union[Origin, _Mapping]]] = ...) -> None: ...
 
 class Origin(_message.Message):
     __slots__ = ("run", "lineage", "at", "folder", "key", "earlier")

@@ -7,6 +7,7 @@ import pytest
 
 from replayaudit.evidence_pb2 import Grade
 from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
+from tests.support.service import spooled
 
 FINE_TUNES = {
     "max_steps=STEPS": "max_steps=3",
@@ -70,6 +71,31 @@ def test_unproved_weights_are_not_proved_and_a_later_doubt_follows_them(runs, tm
     assert "which that run no longer trusts" in listed["checkpoints"][0]["doubt"]
     third = Job(tmp_path, first.service, first.script)
     assert "does not trust it" in error(third, "c", BASE=second.env["BASE"])
+
+
+def test_a_later_doubt_follows_each_of_several_sources(runs, tmp_path):
+    first, second = runs
+    other = Job(tmp_path, first.service, first.script)
+    assert error(first, "a") == error(other, "z", REPLAYAUDIT_HOST="z{rank}") == ""
+    (folder := tmp_path / "two").mkdir()
+    teacher = f'LlamaForCausalLM.from_pretrained("{tmp_path}/z/checkpoint-3").requires_grad_(False)'
+    edits = {"trainer = ": f"model.teacher = {teacher}.model.norm\ntrainer = "}
+    edits["max_steps=3"] = "max_steps=int(sys.argv[2])"
+    second.script = edited(first.script, folder, edits)
+    assert second.train(tmp_path / "b", 3)[0].error == ""
+    assert second.service.offer(second.run) == str(tmp_path / "b/checkpoint-3")
+
+    spools = tmp_path / "later"
+    elsewhere = {"REPLAYAUDIT_SPOOL": str(spools), "REPLAYAUDIT_SERVICE": ""}
+    elsewhere["REPLAYAUDIT_RESUME"] = str(tmp_path / "b/checkpoint-3")
+    assert second.train(tmp_path / "b", 4, **elsewhere)[0].error == ""
+    launch = next(e.launch for e in spooled(spools) if e.report.HasField("checkpoint"))
+    assert launch.origin.run and len(launch.further_origins) == 1, "a restart tells of both again"
+
+    order = {"REPLAYAUDIT_VERIFY": second.env["BASE"], "REPLAYAUDIT_HOST": "v{rank}"}
+    assert "are withdrawn" in error(first, "a", faults=[fault(2)], **order)
+    listed = json.loads(second.service.command("checkpoints", second.run, "--json").stdout)
+    assert "which that run no longer trusts" in listed["checkpoints"][0]["doubt"]
 
 
 @pytest.mark.parametrize(

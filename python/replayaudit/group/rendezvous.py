@@ -21,7 +21,7 @@ from replayaudit.group.tally import Tally
 from replayaudit.group.world import Observer, World
 from replayaudit.job import PeerLostError, Ranks
 from replayaudit.record import formats
-from replayaudit.record.folder import RunFolder, split_ids
+from replayaudit.record.folder import RunFolder, add_origins, origins_in, split_ids
 from replayaudit.record.marks import points_of
 from replayaudit.record.spool import Spool
 from replayaudit.settings import Settings
@@ -191,22 +191,24 @@ def _launch_of(world: World, attempt: int) -> Launch:
     launch = Launch(first_attempt=world.first_attempt, chips=_part(world, ids), began_s=began_s)
     earlier = world.folder.start_on_one_host(world.lineage)
     if (world.lineage.step or world.took_weights) and (
-        origin := world.folder.inherited().origin
-    ).run:
+        origins := origins_in(world.folder.inherited())
+    ):
         first = points_of(world.lineage)[0] if world.lineage.step else (attempt, 1)
-        origin.at.attempt, origin.at.step = first
-        launch.origin.CopyFrom(origin)
+        for origin in origins:
+            origin.at.attempt, origin.at.step = first
+        add_origins(launch, origins)
         theirs = world.folder.inherited().earlier
         if not world.lineage.step:  # It has no earlier attempt for their start on one host.
             launch.began_s = began_s = min(began_s, theirs.began_s or began_s)
         elif theirs.first_attempt:
-            earlier, theirs.first_attempt = theirs, origin.at.attempt
+            earlier, theirs.first_attempt = theirs, first[0]
         if world.rank == 0:
-            world.folder.note_heir_of(origin)
+            for origin in origins:
+                world.folder.note_heir_of(origin)
             if world.folder.inherited().chips:
                 world.folder.note_heirs_start(world.first_attempt, began_s)
-    elif world.lineage.step and (origin := world.folder.origin_of(world.lineage)).run:
-        launch.origin.CopyFrom(origin)  # The evidence of the start that told it may be lost.
+    elif world.lineage.step and (origins := world.folder.origins_of(world.lineage)):
+        add_origins(launch, origins)  # The evidence of the start that told them may be lost.
         if not earlier and (earlier := world.folder.heirs_start(world.lineage)):
             earlier.chips = _part(world, sorted(split_ids(earlier.chips)))
     if earlier and 0 < earlier.first_attempt < world.first_attempt:

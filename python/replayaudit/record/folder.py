@@ -69,6 +69,8 @@ from replayaudit.record.checkpoint import MANIFEST, MAX_SHARDS, read_lineage, re
 from replayaudit.record.files import same_place, write_file
 
 MAX_OPEN_CLAIMS = 1024
+#: The service takes no launch with more.
+MAX_ORIGINS = 32
 _ID_DIGITS = 24
 _CHIP_ID_BYTES = 16
 
@@ -340,14 +342,15 @@ class RunFolder:
         began_s = float(_read_checked(self._launches / f"{first}.heir") or 0)
         return Inherited(first_attempt=first, chips=self.chip_ids([first]), began_s=began_s)
 
-    def origin_of(self, lineage: Lineage) -> Origin:
-        """The last of the other runs' checkpoints that led to a state. It is empty if none did."""
+    def origins_of(self, lineage: Lineage) -> list[Origin]:
+        """The other runs' checkpoints that led to a state, as of the last start that had any."""
         origins = []
-        for path in self.path.glob("origins/*.origin"):
+        for path in sorted(self.path.glob("origins/*.origin")):
             with contextlib.suppress(OSError, DecodeError):
                 origins.append(Origin.FromString(path.read_bytes()))
-        led = (each for each in origins if led_to(each.at, lineage))
-        return max(led, key=lambda each: (each.at.attempt, each.at.step), default=Origin())
+        led = [each for each in origins if led_to(each.at, lineage)]
+        last = max((each.at for each in led), key=lambda at: (at.attempt, at.step), default=None)
+        return [each for each in led if each.at == last]
 
     def full_name(self) -> str:
         """That of the run which `identify` last found here, or ""."""
@@ -764,6 +767,16 @@ def written_on_one_host(path: Path) -> bool:
 
 def _joined(serials: Iterable[str]) -> bytes:
     return "\0".join(["", *serials, ""]).encode()
+
+
+def origins_in(launch: Inherited) -> list[Origin]:
+    return [each for each in (launch.origin, *launch.further_origins) if each.run]
+
+
+def add_origins(launch: Inherited, origins: Iterable[Origin]) -> None:
+    for each in origins:
+        if each.run and each not in (known := origins_in(launch)) and len(known) < MAX_ORIGINS:
+            (launch.further_origins.add() if known else launch.origin).CopyFrom(each)
 
 
 def split_ids(ids: bytes) -> set[bytes]:

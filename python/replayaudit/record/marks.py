@@ -15,7 +15,7 @@ from replayaudit.environment import switch
 from replayaudit.evidence_pb2 import Grade, Launch, Lineage, Origin
 from replayaudit.record import checkpoint
 from replayaudit.record.files import same_place
-from replayaudit.record.folder import RunFolder
+from replayaudit.record.folder import RunFolder, add_origins
 from replayaudit.record.spool import find_command
 from replayaudit.settings import ACCEPT_DOUBTFUL
 
@@ -78,17 +78,19 @@ def _look_up(notes: Path, own: RunFolder, service: str) -> tuple[str, Launch]:
     if not is_own and folder.key() == own.key():  # The other may be a backup, with fewer notes.
         mark = mark or noted_doubt(own, lineage, listed)
     unproved = [attempt for attempt, _ in _unproved(lineage, listed)]
-    origin = Origin(run=run or folder.full_name(), lineage=lineage)
+    origin, origins = Origin(run=run or folder.full_name(), lineage=lineage), []
     if place := folder.original(lineage.attempt) or (None if is_own else folder.path):
         origin.folder, origin.key = str(place), folder.key().hex()
     elif all(each.get("attempt") != lineage.attempt for each in answers[-1 if service else 0]):
-        # The run was moved, and its present service may never have heard of its own origin.
-        before = folder.origin_of(lineage)
-        if before.lineage.grade == Grade.clean or before.at.attempt in unproved:
-            origin.earlier.CopyFrom(before.earlier if before.HasField("earlier") else before)
+        # The run was moved, and its present service may never have heard of its own origins.
+        for before in folder.origins_of(lineage):
+            if before.lineage.grade == Grade.clean or before.at.attempt in unproved:
+                first = before.earlier if before.HasField("earlier") else before
+                origins.append(Origin(run=origin.run, lineage=lineage, earlier=first))
     chips = folder.chip_ids(unproved)
-    earlier = folder.start_on_one_host(lineage) if chips else None
-    return mark, Launch(chips=chips, origin=origin if origin.run else None, earlier=earlier)
+    launch = Launch(chips=chips, earlier=folder.start_on_one_host(lineage) if chips else None)
+    add_origins(launch, origins or [origin])
+    return mark, launch
 
 
 def points_of(lineage: Lineage) -> list[tuple[int, int]]:

@@ -17,7 +17,7 @@ from torch import nn
 from replayaudit.evidence_pb2 import Grade, Launch
 from replayaudit.group.world import World
 from replayaudit.record import checkpoint
-from replayaudit.record.folder import split_ids
+from replayaudit.record.folder import MAX_ORIGINS, add_origins, origins_in, split_ids
 from replayaudit.torch.checkpoint import foreign, keeping, restart
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.settings import TorchSettings
@@ -108,6 +108,8 @@ def inherit(world: World, settings: TorchSettings, sources: Iterable[Path | str]
     """
     mine = [str(Path(each).resolve()) for each in set(sources) if _is_audited(Path(each))]
     paths = json.loads(world.side_channel.all_reduce(json.dumps(mine).encode(), _union))
+    too_many = f"the job has weights of over {MAX_ORIGINS} audited checkpoints, too many to follow"
+    refuse(world, too_many, when=len(paths) > MAX_ORIGINS)
     inherited = Launch()
     for path in map(Path, paths):
         grade = foreign.earlier_grade(world, path)
@@ -125,8 +127,7 @@ def inherit(world: World, settings: TorchSettings, sources: Iterable[Path | str]
             log.warning("replayaudit: the job has weights of %s: %s", path, Grade.Name(grade))
             noted = world.folder.inherited()
             inherited.chips = b"".join(sorted(split_ids(inherited.chips + noted.chips)))
-            if noted.HasField("origin"):  # A launch has room for one.
-                inherited.origin.CopyFrom(noted.origin)
+            add_origins(inherited, origins_in(noted))
             if noted.HasField("earlier"):
                 starts = (each.earlier for each in (inherited, noted) if each.HasField("earlier"))
                 inherited.earlier.began_s = min(each.began_s for each in starts)
