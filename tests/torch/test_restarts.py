@@ -22,7 +22,8 @@ from replayaudit.record.folder import RunFolder
 from replayaudit.record.marks import taints
 from replayaudit.record.spool import Spool
 from replayaudit.replay.doubts import doubts_about
-from replayaudit.torch import Audit, FrameworkAudit, SetupError
+from replayaudit.standin.torch_injector import TorchInjector
+from replayaudit.torch import Audit, FrameworkAudit, SetupError, StoppedError
 from replayaudit.torch.checkpoint import restart
 from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
 from tests.support.ranks import on_ranks, start_rank
@@ -477,6 +478,40 @@ def change_the_optimizer(rank, coordinator, root, adds_a_group):
         return train(None) == train(root / "run" / "attempt-1-step-2")
     except SetupError as error:
         return str(error)
+
+
+def fail_as_the_phase_changes(rank, coordinator, root, way, resume):
+    start_rank(rank, coordinator, root, host="new{rank}" if resume else "h{rank}")
+    torch.manual_seed(0)
+    base = nn.Sequential(nn.Linear(32, 32), nn.Dropout())
+    net = nn.Sequential(base, head := nn.Linear(32, 32))
+    model = DistributedDataParallel(net, find_unused_parameters=True)
+    base.requires_grad_(False).eval()
+    optimizer = torch.optim.AdamW((head if way == "a group" else net).parameters())
+    chip = TorchInjector(root / "faults.json", f"h{rank}").working
+    audit = Audit(model, optimizer, run="r", folder=root / "run", resume=resume, inner_mode=chip)
+    if resume:
+        groups = len(optimizer.param_groups)
+        return next(audit.steps(4)), groups, base[0].weight.requires_grad, base.training
+    with pytest.raises(StoppedError):
+        for step in audit.steps(4):
+            if step == 2:
+                base.requires_grad_().train()
+            if step == 2 and way == "a group":
+                optimizer.add_param_group({"params": base.parameters()})
+            audit.gradient(lambda x: model(x).square().sum().backward())(torch.randn(8, 32))
+            optimizer.step()
+            optimizer.zero_grad()
+    return None
+
+
+@pytest.mark.parametrize("way", ["a group", "unfreezing"])
+def test_a_rescue_has_nothing_of_the_phase_that_the_failed_step_began(tmp_path, way):
+    (tmp_path / "faults.json").write_text(json.dumps({"corruptions": [fault(3)]}))
+    on_ranks(3, fail_as_the_phase_changes, tmp_path, way, None)
+    rescue = tmp_path / "run" / "attempt-1-step-2"
+    restarted = on_ranks(3, fail_as_the_phase_changes, tmp_path, way, rescue)
+    assert restarted == [(2, 1, False, False)] * 3
 
 
 def test_a_group_that_was_added_is_there_after_a_restart(tmp_path):

@@ -159,7 +159,8 @@ class _Unaudited:
         worker, state = self._worker, self._state
         path = self._folder.checkpoint_path(attempt, self._done)
         path.mkdir(exist_ok=True)
-        saved = attempt, self._done, dict(state.small_state()), state.layout(), self._tensors()
+        rest = state.small_state()
+        saved = attempt, self._done, dict(rest), state.layout(rest), self._tensors()
         torch.save(saved, path / f"{worker.rank}.pt")
         dist.barrier()
         worker.tell("checkpoint", {"step": self._done, "path": str(path), "rescue": False})

@@ -132,11 +132,15 @@ class Optimizers:
     def layout(self) -> dict[str, Any]:
         """The attributes and the states, with each tensor replaced by its description."""
         names = {id(tensor): name for name, tensor in (self._weights | self.masters()).items()}
-        groups = [[[names[id(t)] for t in g["params"]] for g in _groups(each)] for each in self.all]
         attributes = [_describe(_collections(each, names), names) for each in self._attributes()]
         names = {id(t): name for name, t in self._attribute_tensors(names).items()} | names
         states = {index: _describe(state, names) for index, state in self._states().items()}
-        return {"attributes": attributes, "states": states, "groups": groups}
+        return {"attributes": attributes, "states": states}
+
+    def groups(self) -> list[list[list[str]]]:
+        """The names of the tensors in each optimizer's groups."""
+        names = self._weight_names | {id(tensor): name for name, tensor in self.masters().items()}
+        return [[[names[id(t)] for t in g["params"]] for g in _groups(each)] for each in self.all]
 
     def extend_groups(self) -> None:
         """Adds the weights that had joined a group when the loaded checkpoint was saved."""

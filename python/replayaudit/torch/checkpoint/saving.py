@@ -227,7 +227,7 @@ def _pack(
     """
     blob, problem, faithful = io.BytesIO(), "", False
     try:
-        torch.save([dict(small_state), json.dumps(sources), state.layout()], blob)
+        torch.save([dict(small_state), json.dumps(sources), state.layout(small_state)], blob)
         again = _unpack(blob.getvalue(), state.device)[0]
         faithful = any(state.is_true_copy(again, of=small_state) for _ in range(TRIES))
     except (*_UNREADABLE, pickle.PicklingError, TypeError, AttributeError) as error:

@@ -48,6 +48,8 @@ class SmallState(dict[str, Any]):
 
     #: The fingerprints of the values that it was copied from.
     originals: list[Fingerprint]
+    #: The groups, the unfrozen weights and the modes at that time, for `State.layout`.
+    phase: dict[str, Any]
 
 
 class State:
@@ -224,7 +226,7 @@ class State:
         """A copy of what a restart needs besides `tensors`, such as buffers and random state."""
         live = self._live_small_state()
         copied = SmallState(live)
-        copied.originals = fingerprints_of(live)
+        copied.originals, copied.phase = fingerprints_of(live), self._phase()
         copied["buffers"] = {name: each.clone() for name, each in live["buffers"].items()}
         for name in "settings", "helpers", "modules", "extra":
             copied[name] = copy.deepcopy(live[name])
@@ -287,15 +289,25 @@ class State:
             elif value is not None:
                 buffer.data = value.clone()
 
-    def layout(self) -> dict[str, Any]:
-        """What `set_layout` needs to give a new job the same `tensors`, before they are loaded."""
+    def layout(self, as_of: SmallState) -> dict[str, Any]:
+        """What `set_layout` needs to give a new job the same `tensors`, before they are loaded.
+
+        A rescue is written in a failed step, for which the script may have begun a new phase.
+        """
         subclasses = {n: p for n, p in self.parameters.items() if not layouts.is_plain(p)}
-        unfrozen = [n for n in self._frozen_at_first if self.parameters[n].requires_grad]
+        phase = dict(as_of.phase)
         return {
             "weights": {name: layouts.describe(weight) for name, weight in subclasses.items()},
-            "optimizers": self._optimizers.layout(),
+            "optimizers": self._optimizers.layout() | {"groups": phase.pop("groups")},
+            **phase,
+        }
+
+    def _phase(self) -> dict[str, Any]:
+        unfrozen = [n for n in self._frozen_at_first if self.parameters[n].requires_grad]
+        return {
+            "groups": self._optimizers.groups(),
             "unfrozen": unfrozen,
-            "buckets": self.buckets,
+            "buckets": list(self.buckets),
             # A script that finds them unfrozen after a restart may skip its own `train` or `eval`.
             "modes": self._modes() if unfrozen else {},
         }
