@@ -4,5 +4,9 @@
 set -a
 . "${REPLAYAUDIT_ENV:-/etc/replayaudit/env}"
 PATH=$PATH:/usr/local/bin
-replayaudit check "$SLURMD_NODENAME" --host --timeout 2s >&2
-test $? -ne 1
+answer=$(replayaudit check "$SLURMD_NODENAME" --host --timeout 2s)
+code=$?
+echo "$answer" >&2
+# A naming counts even in an answer that may be out of date, whose code is 5.
+case $answer in "$SLURMD_NODENAME is named"*) exit 1 ;; esac
+test $code -ne 1

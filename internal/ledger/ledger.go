@@ -111,7 +111,7 @@ func Open(ctx context.Context, cfg Config) (*Ledger, error) {
 	}
 	l.routePeerPort()
 	server := &http.Server{
-		Handler:           cfg.Credential.Require(peerRoles, checksum.Handler(l.mux, maxPeerRequestBytes)),
+		Handler:           l.hideForbidden(cfg.Credential.Require(peerRoles, checksum.Handler(l.mux, maxPeerRequestBytes))),
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
 		ConnState: cfg.Credential.Track, ErrorLog: slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
 	}

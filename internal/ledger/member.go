@@ -228,12 +228,21 @@ func (l *Ledger) serveRaft(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, l.Status().Reason, http.StatusServiceUnavailable)
 		return
 	}
-	// etcd answers 403 to a message addressed to our previous raft ID. A sender that gets a 403 concludes
-	// that it has itself been removed, and stops. So hide that status unless the sender really was removed.
-	if from, _ := strconv.ParseUint(r.Header.Get("X-Server-From"), 16, 64); r.Method == http.MethodPost && !m.etcd.WasRemoved(from) {
-		w = neverForbidden{w}
-	}
 	m.etcd.Handler.ServeHTTP(w, r)
+}
+
+// hideForbidden keeps the status 403 from the sender of a raft message, unless that really was removed: it would
+// conclude so, and stop. etcd answers 403 to a message for our previous raft ID, and so does the check of a
+// credential, by a list of revocations that may be old.
+func (l *Ledger) hideForbidden(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if from, err := strconv.ParseUint(r.Header.Get("X-Server-From"), 16, 64); err == nil && r.Method == http.MethodPost {
+			if m := l.runningMember(); m == nil || !m.etcd.WasRemoved(from) {
+				w = neverForbidden{w}
+			}
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 // neverForbidden turns the status 403 into 404.
@@ -245,3 +254,5 @@ func (w neverForbidden) WriteHeader(code int) {
 	}
 	w.ResponseWriter.WriteHeader(code)
 }
+
+func (w neverForbidden) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -1,0 +1,29 @@
+package main
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/replayaudit/replayaudit/internal/fixture"
+)
+
+func TestThePrologRefusesANamedHostEvenWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	c, bin := startCluster(t, 3), t.TempDir()
+	c.write(fixture.Inquest("run", 25, 2)...)
+	c.awaitVerdict(0, "run")
+	self := command()
+	fixture.Must(t, os.Symlink(self.Path, filepath.Join(bin, "replayaudit")))
+	kill(c.nodes[1])
+	kill(c.nodes[2])
+	for host, wanted := range map[string]int{"h2": 1, "h1": 0} {
+		prolog := exec.Command(inRepository(t, "deploy/hooks/slurm-prolog.sh"))
+		prolog.Env = append(self.Env, "PATH="+bin, "REPLAYAUDIT_ENV=/dev/null", "REPLAYAUDIT_SERVICE="+c.addresses[0], "SLURMD_NODENAME="+host)
+		said, _ := prolog.CombinedOutput()
+		if code := prolog.ProcessState.ExitCode(); code != wanted {
+			t.Errorf("for %s it exits with %d: %s", host, code, said)
+		}
+	}
+}
