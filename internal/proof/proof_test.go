@@ -182,3 +182,21 @@ func TestAPrunedCopyProvesToOtherRunsWhatItDidBefore(t *testing.T) {
 		}
 	}
 }
+
+func TestSoDoesOneThatIsDeletedByHand(t *testing.T) {
+	r := &Run{Folder: t.TempDir()}
+	fixture.Must(t, os.WriteFile(filepath.Join(r.Folder, "key"), []byte{1}, 0o666))
+	f, err := r.Begin(1, 4)
+	fixture.Must(t, err)
+	for _, name := range []string{reported, "manifest.json"} {
+		fixture.Must(t, os.WriteFile(filepath.Join(f.Path, name), nil, 0o666))
+	}
+	f.GiveBack()
+	f.End()
+	fixture.Must(t, os.RemoveAll(f.Path))
+	for step, wanted := range map[uint32]bool{2: false, 4: false, 6: true} {
+		if unproved, _, _ := folders.Read(r.Folder, "01").Against(&pb.Lineage{Attempt: 1, Step: step}); unproved != wanted {
+			t.Errorf("step %d is unproved: %v", step, unproved)
+		}
+	}
+}

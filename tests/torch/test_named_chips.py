@@ -443,7 +443,6 @@ def test_a_run_that_moves_to_a_shared_service_tells_it_of_its_origin(tmp_path, s
     assert moved.inherited().origin.earlier.run == RunFolder(tmp_path / "first/run").full_name()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks only in its own folder")
 def test_a_run_that_began_from_anothers_clean_copy_can_be_proved(tmp_path):
     (first := tmp_path / "first").mkdir()
     train(first, steps=2)

@@ -381,6 +381,7 @@ class StepAudit:
             weights.inherit(world, self._settings, sources)
         parts = world, self._state, self._settings, self._level, self._inner_mode
         since = StepLog(checkpoint, world.lineage.state, chip, self._setup)
+        since.found_buckets = buckets.are_recorded(world)
         self._stepper = Stepper(*parts, since, self._proof)
         self._position = restart.DataPosition(world, self._settings, checkpoint)
         self._stepper.tally_state()
@@ -418,7 +419,8 @@ class StepAudit:
                 if self._stage == "begun" and self._steps_run == 0 and self.lineage.step:
                     self._state.extend_groups()
                     reruns = bool(function and self._settings.reruns)
-                    buckets.restore(self._world, self._state, only_if_recorded=reruns)
+                    heeds_record = not (self._proof and self._proof.had_no_buckets)
+                    buckets.restore(self._world, self._state, reruns, heeds_record)
                 self._stage = "gradient"
                 self._stepper.begin_micro_batch(function if self._settings.reruns else None, call)
 

@@ -53,11 +53,16 @@ def record(world: World, state: State, reruns_repeat: bool) -> None:
             write_file(world.folder.path / _NAME, json.dumps(orders).encode())
 
 
-def restore(world: World, state: State, only_if_recorded: bool) -> None:
+def are_recorded(world: World) -> bool:
+    return (world.folder.path / _NAME).exists()
+
+
+def restore(world: World, state: State, only_if_recorded: bool, heeds_record: bool) -> None:
     """Call it on all ranks, before the first step after a restart."""
     orders: list[list[int]] = []
     with contextlib.suppress(OSError):
-        orders = json.loads((world.folder.path / _NAME).read_bytes()) if world.rank == 0 else []
+        if world.rank == 0 and heeds_record:
+            orders = json.loads((world.folder.path / _NAME).read_bytes())
     pairs = itertools.zip_longest(state.buckets, orders, fillvalue=list[int]())
     orders = [[] if saved is None else saved or recorded for saved, recorded in pairs]
     text = json.dumps(orders).encode() if world.rank == 0 and any(orders) else b""

@@ -70,6 +70,8 @@ class StepLog:
     lineage: Lineage = field(default_factory=Lineage)
     small_state: int = 0
     serials: list[str] = field(default_factory=list)  #: of all chips, in rank 0's log only
+    #: Whether the launch found DDP's buckets recorded in its folder. None if the log does not say.
+    found_buckets: bool | None = None
 
     def add(self, entry: Entry) -> None:
         last = next(filter(None, (each.recomputation for each in reversed(self.entries))), None)
@@ -86,6 +88,7 @@ class StepLog:
             setup=self.setup,
             entries=[vars(entry) for entry in self.entries],
             small_state=small_state,
+            found_buckets=self.found_buckets,
             serials=[chip.serial for chip in world.roster.chips] if world.rank == 0 else [],
         )
         folder = world.folder.path / "trails" / name
@@ -113,8 +116,9 @@ class StepLog:
         chip = Chip(**kept["chip"])
         # If the job resumed from a proved copy that is gone by now, a proof can begin earlier.
         start = original_of(kept["previous"]), kept["began"]
-        small_state = kept.get("small_state", 0)
-        return cls(*start, chip, kept["setup"], entries, lineage, small_state, kept["serials"])
+        small_state, found = kept.get("small_state", 0), kept.get("found_buckets")
+        setup, serials = kept["setup"], kept["serials"]
+        return cls(*start, chip, setup, entries, lineage, small_state, serials, found)
 
 
 def unproved(

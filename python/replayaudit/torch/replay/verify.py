@@ -4,7 +4,9 @@ The job's own script is started on other machines, from the last proved checkpoi
 match the original run's step log bit for bit. If all do, the checkpoint becomes `clean`.
 """
 
+from collections.abc import Container
 from dataclasses import replace
+from pathlib import Path
 from typing import NoReturn
 
 from replayaudit.digest import draw
@@ -19,10 +21,10 @@ from replayaudit.torch.checkpoint.objects import whole_fingerprint
 from replayaudit.torch.checkpoint.state import SmallState
 from replayaudit.torch.record.claim import Entry as Kind
 from replayaudit.torch.replay.gradients import GradientAudit
-from replayaudit.torch.replay.proof_folder import ProofFolder
+from replayaudit.torch.replay.proof_folder import ProofFolder, finished_copies, original_of
 from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.runner import Run
-from replayaudit.torch.replay.step_log import Entry, StepLog, unproved
+from replayaudit.torch.replay.step_log import FRAMEWORK, Entry, StepLog, unproved
 
 #: The most that a dissent lists. internal/judge has the same limit.
 MAX_SUSPECTS = 64
@@ -33,14 +35,25 @@ class Proof:
 
     def __init__(self, world: World, folder: ProofFolder, setup: dict[str, str]) -> None:
         self.folder, self.target, problem, self.step_logs = folder, folder.target, "", []
+        origins: dict[str, Path] = {}
         try:
-            logs = unproved(world.folder.path, self.target.name, world.rank, folder.starts)
+            origins = _clean_origin(world, self.target.name, folder.starts)
+            logs = unproved(
+                world.folder.path, self.target.name, world.rank, folder.starts | origins
+            )
             self.step_logs = [step_log for _, step_log in logs][::-1]
             problem = self._objection(world, setup)
+            if origins and self.step_logs and self.step_logs[0].previous in origins:
+                older = "an older version began this run from another's copy, and it has no proof"
+                problem = problem or older * (self.step_logs[0].found_buckets is None)
         except ValueError as error:
             problem = str(error)
         preflight.refuse(world, problem)
-        copy = folder.starts.get(self.step_logs[0].previous)
+        first = self.step_logs[0]
+        copy = origins.get(first.previous) or folder.starts.get(first.previous)
+        #: Whether it begins in another run's copy, and the run took its first step from there with
+        #: no record of DDP's buckets. The record that it made later would round otherwise.
+        self.had_no_buckets = first.previous in origins and not first.found_buckets
         #: The clean copy that it begins at, or None for step 0.
         self.start = world.folder.path / copy if copy else None
         self.lineage = self.step_logs[-1].lineage
@@ -155,6 +168,20 @@ class Proof:
             if differs := preflight.difference(setup, step_log.setup, "the original run"):
                 return differs
         return "it has been named; leave it out" if world.chip.serial in world.named else ""
+
+
+def _clean_origin(world: World, target: str, own: Container[str]) -> dict[str, Path]:
+    """Another run's clean copy, by its original's name, if a loop's `target` descends from that."""
+    if target in own or target != original_of(target):
+        return {}
+    step_log = StepLog.read(world.folder.path, target, world.rank)
+    origin = world.folder.origin_of(step_log.lineage)
+    name = f"attempt-{origin.lineage.attempt}-step-{origin.lineage.step}"
+    is_own = name in own or (world.folder.path / "trails" / name).exists()
+    if is_own or FRAMEWORK in step_log.setup or origin.lineage.grade != Grade.clean:
+        return {}
+    copy = finished_copies(Path(origin.folder)).get(name) if origin.folder else None
+    return {name: Path(origin.folder, copy)} if copy else {}
 
 
 class Verifier:
