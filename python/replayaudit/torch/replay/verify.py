@@ -175,13 +175,17 @@ def _clean_origin(world: World, target: str, own: Container[str]) -> dict[str, P
     if target in own or target != original_of(target):
         return {}
     step_log = StepLog.read(world.folder.path, target, world.rank)
-    origin = world.folder.origin_of(step_log.lineage)
-    name = f"attempt-{origin.lineage.attempt}-step-{origin.lineage.step}"
-    is_own = name in own or (world.folder.path / "trails" / name).exists()
-    if is_own or FRAMEWORK in step_log.setup or origin.lineage.grade != Grade.clean:
+    if FRAMEWORK in step_log.setup:
         return {}
-    copy = finished_copies(Path(origin.folder)).get(name) if origin.folder else None
-    return {name: Path(origin.folder, copy)} if copy else {}
+    for origin in world.folder.origins_of(step_log.lineage):
+        saved = origin.lineage
+        name = f"attempt-{saved.attempt}-step-{saved.step}"
+        is_own = name in own or (world.folder.path / "trails" / name).exists()
+        is_resumed = origin.at.step == saved.step  # It did not take only the weights.
+        if is_resumed and not is_own and origin.folder and saved.grade == Grade.clean:
+            copy = finished_copies(Path(origin.folder)).get(name)
+            return {name: Path(origin.folder, copy)} if copy else {}
+    return {}
 
 
 class Verifier:
