@@ -573,6 +573,32 @@ def test_also_if_no_earlier_step_wrote_that_maximum(tmp_path):
     assert not got.first_difference(healthy)
 
 
+def waits_for_its_batch(me, root):
+    """Step 3's batch leaves rank 0 only once the others are in the marked function."""
+    model, group, late = DDP(mlp()), dist.new_group(), Outside()
+
+    def gradient(rows):
+        (root / f"{NOW['step']}-{me.rank}").touch()
+        late["handle"].wait()
+        model(rows).square().mean().backward()
+
+    optimizer = torch.optim.SGD(model.parameters(), 0.5)
+    for rows in me.steps(model, optimizer, 4, replay_share=1):
+        while (me.rank, NOW["step"]) == (0, 3) and len(list(root.glob("3-*"))) < 2:
+            time.sleep(0.01)
+        late["handle"] = dist.broadcast(rows, 0, group, async_op=True)
+        if NOW["step"] != 3:
+            late["handle"].wait()
+        me.gradient(gradient, rows)
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+def test_a_step_whose_batch_was_still_on_its_way_is_not_run_again(tmp_path):
+    got = run(tmp_path, waits_for_its_batch, tmp_path)
+    assert (got.error, got.recommended, got.listed_suspects) == ("", 4, set())
+
+
 def restarts_short_of_memory(me, resume, runs):
     """Rank 0 is short of memory in those `runs` of step 5."""
     model, calls = DDP(mlp()), itertools.count(1)

@@ -335,6 +335,8 @@ class Stepper:
         unrepeatable = not gradient.repeatable or gradient.changed_weights
         unrepeatable |= runner.is_joined_by(gradient.leaves.known_weights())
         unrepeatable |= gradient.step > 1 and buckets.has_a_newcomer(self._state)
+        # The batch may have been on its way as it was copied, and no rerun's wait would bring it.
+        unrepeatable |= bool(recorder.exchange.earlier_waits) and gradient.changed_arguments
         runner.count(
             run,
             partial(self.manager.tally_step, b""),

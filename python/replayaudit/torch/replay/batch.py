@@ -59,6 +59,16 @@ class Batch:
         plain = (local(array) for array, _ in self._kept if isinstance(array, Tensor))
         return [each for each in plain if not is_wrapper(type(each))]
 
+    def has_changed(self) -> bool:
+        """Whether an array differs from its copy."""
+        with unwatched():
+            return not all(
+                torch.equal(_bytes(array), _bytes(was))
+                if isinstance(array, Tensor)
+                else array.tobytes() == was.tobytes()
+                for array, was in self._kept
+            )
+
     def now(self) -> "Batch":
         """A new copy, with the values that the last run left in the arrays."""
         return Batch(self._call, self._audited)

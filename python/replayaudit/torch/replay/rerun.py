@@ -106,6 +106,10 @@ class Gradient:
         """Whether the run has written a weight, as `max_norm` does. Then it cannot be undone."""
         return self._versions != self._weight_versions()
 
+    @property
+    def changed_arguments(self) -> bool:
+        return any(batch.has_changed() for batch in self._batches)
+
     def digest(self) -> int:
         """A hash of all that the micro-batches were given, random state included."""
         resolve(self.fingerprints)
