@@ -12,4 +12,6 @@ An independent tester found that this missed ZeRO 3 and `subfolder=`, and took a
 
 **Cost.** Such a checkpoint is hashed at the start. `verify` refuses the run unless its script loads a `clean` copy. Without the launcher or `adapters.install`, as in a loop of one's own, only `name_or_path` is known: it lacks a `subfolder`, and may be a config's. Of several such checkpoints, the service follows all the chips but only the last one's later marks. The audit cannot see a script's own `torch.load`.
 
-**Still open.** `test_so_does_a_subfolder_in_a_loop_of_ones_own` shows that gap. The model is loaded before `Audit` is made, and Transformers keeps no record of the subfolder, so only a patch at import could see it.
+**Since.** If `name_or_path` is a folder that holds no model itself, the weights came from a subfolder. A lone one is taken for the source. Of several, if any is an audited checkpoint, the job is refused until it gives the whole path (`test_so_does_a_subfolder_in_a_loop_of_ones_own` and the two after it).
+
+**Still open.** A folder that holds a model looks the same whether that or a subfolder was loaded, and to refuse it would stop every job that loads a finished run's result. `test_a_subfolder_of_a_model_brings_its_taint_too` shows that gap. The model is loaded before `Audit` is made, and Transformers keeps no record of the subfolder, so only a patch at import could see it.

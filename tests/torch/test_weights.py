@@ -121,17 +121,33 @@ def test_what_counts_is_where_the_weights_came_from(tmp_path, service, model, gr
     assert job.grades == {"checkpoint-1": grade}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only `name_or_path` is known there")
-def test_so_does_a_subfolder_in_a_loop_of_ones_own(tmp_path, service):
-    (tmp_path / "base").mkdir()
-    (tmp_path / "base/manifest.json").touch()
+def from_a_subfolder(root, service, *models, audited="base"):
+    """The grade or the error of a loop that has no launcher, if all `models` hold a model."""
+    (root / "models" / audited).mkdir(parents=True)
+    (root / "models" / audited / "manifest.json").touch()
     loads = f"""sizes = {{"hidden_size": 32, "intermediate_size": 32, "num_attention_heads": 2}}
 config = transformers.LlamaConfig(vocab_size=16, num_hidden_layers=1, **sizes)
-transformers.LlamaForCausalLM(config).save_pretrained("{tmp_path}/base")
-model = transformers.LlamaForCausalLM.from_pretrained("{tmp_path}", subfolder="base")
+for name in {models}:
+    transformers.LlamaForCausalLM(config).save_pretrained("{root}/models/" + name)
+model = transformers.LlamaForCausalLM.from_pretrained("{root}/models", subfolder="base")
 """
-    loop = Job(tmp_path, service, tmp_path / "loop.py", ranks=1)
+    loop = Job(root, service, root / "loop.py", ranks=1)
     loop.script.write_text(re.sub("model = .*\n", loads, OWN_LOOP))
-    if failure := error(loop, "c", audited=False):  # without the launcher
-        raise RuntimeError(failure)
-    assert (tmp_path / "c/grade").read_text() == str(Grade.tainted)
+    return error(loop, "c", audited=False) or Grade.Name(int((root / "c/grade").read_text()))
+
+
+def test_so_does_a_subfolder_in_a_loop_of_ones_own(tmp_path, service):
+    assert from_a_subfolder(tmp_path, service, "base") == "tainted"
+
+
+def test_one_of_several_is_refused_there(tmp_path, service):
+    assert "no subfolder" in from_a_subfolder(tmp_path, service, "base", "other")
+
+
+def test_unless_none_is_a_checkpoint(tmp_path, service):
+    assert from_a_subfolder(tmp_path, service, "base", "other", audited="no model") == "screened"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only `name_or_path` is known there")
+def test_a_subfolder_of_a_model_brings_its_taint_too(tmp_path, service):
+    assert from_a_subfolder(tmp_path, service, "base", ".") != "screened"

@@ -4,6 +4,7 @@ It inherits that checkpoint's grade and marks, as if it had resumed from there. 
 audit has seen are taken as given.
 """
 
+import contextlib
 import functools
 import json
 import logging
@@ -26,6 +27,12 @@ from replayaudit.torch.settings import TorchSettings
 LOADED_FROM = "_replayaudit_loaded_from"
 #: The one that lists the further checkpoints that it has weights of, as PEFT's adapters are.
 ADDED_FROM = "_replayaudit_added_from"
+#: A folder that has none of these files holds no model itself.
+_OF_A_MODEL = "config.json", "*.safetensors", "*.bin", "*.gguf", ".metadata"
+_WHICH_SUBFOLDER = (
+    "the model does not say which checkpoint in {} it was loaded from. Give from_pretrained the "
+    "whole path, and no subfolder"
+)
 
 log = logging.getLogger("replayaudit")
 
@@ -106,7 +113,10 @@ def inherit(world: World, settings: TorchSettings, sources: Iterable[Path | str]
     Raises SetupError if one has changed, if its run no longer trusts it, or if a verifier would
     prove steps that follow unproved ones.
     """
-    mine = [str(Path(each).resolve()) for each in set(sources) if _is_audited(Path(each))]
+    meant = {Path(each): _with_subfolder(Path(each)) for each in set(sources)}
+    unclear = (f for f, could in meant.items() if len(could) > 1 and any(map(_is_audited, could)))
+    refuse(world, next((_WHICH_SUBFOLDER.format(each) for each in unclear), ""))
+    mine = [str(each.resolve()) for could in meant.values() for each in could if _is_audited(each)]
     paths = json.loads(world.side_channel.all_reduce(json.dumps(mine).encode(), _union))
     too_many = f"the job has weights of over {MAX_ORIGINS} audited checkpoints, too many to follow"
     refuse(world, too_many, when=len(paths) > MAX_ORIGINS)
@@ -132,6 +142,14 @@ def inherit(world: World, settings: TorchSettings, sources: Iterable[Path | str]
                 starts = (each.earlier for each in (inherited, noted) if each.HasField("earlier"))
                 inherited.earlier.began_s = min(each.began_s for each in starts)
             world.folder.note_inherited(inherited)
+
+
+def _with_subfolder(path: Path) -> list[Path]:
+    """What a source may stand for. `name_or_path` lacks the `subfolder` of `from_pretrained`."""
+    with contextlib.suppress(OSError):
+        if not (_is_audited(path) or any(any(path.glob(each)) for each in _OF_A_MODEL)):
+            return [each.parent for each in path.glob("*/config.json")]
+    return [path]
 
 
 def _is_audited(path: Path) -> bool:
