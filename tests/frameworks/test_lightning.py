@@ -409,9 +409,22 @@ def test_but_a_score_that_only_one_rank_would_keep_need_not_be_there(tmp_path, s
     assert scored_run(tmp_path, service, KEEPS="1", OWN="1")("anystep=9") == ""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only rank 0's scores are saved")
 def test_though_one_that_all_ranks_would_keep_should_be(tmp_path, service):
     assert scored_run(tmp_path, service, KEEPS="1", OWN="0.001", ERRS="6", BY="5")("anystep=9")
+
+
+def test_and_is_in_a_healthy_run(tmp_path, service):
+    verify = scored_run(tmp_path, service, KEEPS="1", OWN="0.001")
+    assert verify("anystep=6") == verify("anystep=9") == ""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each rank drops another checkpoint")
+def test_or_among_the_best_two(tmp_path, service):
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, SCORED | {"epochs=3": "epochs=4"}))
+    job.env |= {"KEEPS": "2", "OWN": "0.001"}
+    job.train(output := tmp_path / "out", ERRS="9", BY="5")
+    order = {"REPLAYAUDIT_VERIFY": str(output / "anystep=12.ckpt"), "REPLAYAUDIT_HOST": "v{rank}"}
+    assert job.train(output, **order)[0].error
 
 
 def test_an_infinite_best_score_is_compared_too(tmp_path, service):

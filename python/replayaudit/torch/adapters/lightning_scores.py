@@ -34,6 +34,9 @@ class _Score(NamedTuple):
     value: float
     #: Whether the run must have kept it, if it kept a worse one.
     ranked: bool = False
+    #: Each rank's, if the saver keeps only the best. The run must have kept it if it beats that one
+    #: on all ranks.
+    by_rank: tuple[float, ...] = ()
 
 
 class Scores:
@@ -47,7 +50,8 @@ class Scores:
         if start:
             with contextlib.suppress(OSError, ValueError):
                 noted = json.loads((sidecar_folder(start) / _FILE).read_text())
-                self._got.update(_Score(*each) for each in noted)
+                for saver, step, value, ranked, *more in noted:  # Older notes have no `by_rank`.
+                    self._got.add(_Score(saver, step, value, ranked, tuple(*more)))
 
     @contextlib.contextmanager
     def watching(self) -> Iterator[None]:
@@ -65,7 +69,7 @@ class Scores:
     def keep(self, copy: Path) -> None:
         """Leaves what the next proof needs with this one's copy. Call it at the end of the step."""
         newest = {each.saver: each.step for each in sorted(self._got)}
-        needed = sorted(s for s in self._got if s.ranked or s.step == newest[s.saver])
+        needed = sorted(s for s in self._got if s.ranked or s.by_rank or s.step == newest[s.saver])
         write_file(sidecar_folder(copy) / _FILE, json.dumps(needed).encode())
 
     def compare(self, path: Path, saved: dict[str, Any]) -> dict[str, Any]:
@@ -91,13 +95,14 @@ class Scores:
         value, strategy = float(metrics.get(saver.monitor, math.nan)), trainer.strategy
         mine = torch.tensor(value, dtype=torch.float64, device=strategy.root_device)
         # Ranks that have scores of their own keep one only if it is better on all of them.
-        shared = bool((strategy.all_gather(mine) == mine).all())
+        scores = tuple(strategy.all_gather(mine).flatten().tolist())
+        shared, by_rank = set(scores) == {value}, scores if saver.save_top_k == 1 else ()
         # A saver that goes by steps or time may take an old score, which a restart does not have.
         timely = not (saver._every_n_train_steps or saver._train_time_interval)
         overwrites_best = saver.save_top_k != 1 and not saver._enable_version_counter
         is_new = trainer.global_step > self._first_step
-        if math.isfinite(value) and shared and timely and is_new and not overwrites_best:
-            self._got.add(_Score(saver.state_key, trainer.global_step, value, ranked=True))
+        if all(map(math.isfinite, scores)) and timely and is_new and not overwrites_best:
+            self._got.add(_Score(saver.state_key, trainer.global_step, value, shared, by_rank))
         rank(trainer, metrics)
 
     def _wrong(self, key: str, saved: dict[str, Any], resumed_at: int) -> list[int]:
@@ -113,6 +118,12 @@ class Scores:
         due = (s for s in got if s.ranked and s.step > resumed_at and sign * s.value < worst)
         unknown = self._held(saved, key).difference(each.value for each in got)
         lacked = [each.step for each in due if each.value not in kept]
+        own = [each for each in got if each.by_rank]
+        for value in kept:
+            best = [each for each in own if each.value == value]  # Rank 0 may have had it twice.
+            if best and min(each.step for each in best) > resumed_at:
+                since = (each for each in own if each.step > resumed_at)
+                lacked += [s.step for s in since if all(_beats(s, b, sign) for b in best)]
         return lacked + [self._step_of(kept[value]) if value in kept else 0 for value in unknown]
 
     def _sign(self, key: str) -> int:
@@ -130,6 +141,12 @@ class Scores:
             step = checkpoint.read_lineage(sidecar_folder(Path(name))).step
             return step if step <= self._trainer.global_step else 0  # Names are used again.
         return 0
+
+
+def _beats(score: _Score, other: _Score, sign: int) -> bool:
+    """Whether it is of another step, and better on every rank."""
+    pairs = zip(score.by_rank, other.by_rank, strict=False)
+    return score.step != other.step and all(sign * a < sign * b for a, b in pairs)
 
 
 def _ranking(saved: dict[str, Any], key: str) -> dict[str, Any]:
