@@ -24,7 +24,7 @@ from replayaudit.standin import gloo
 from replayaudit.standin.torch_injector import TorchInjector
 from replayaudit.torch import Audit, SetupError, StoppedError
 from tests.support.framework_jobs import EXAMPLES, Job, fault
-from tests.support.ranks import on_ranks
+from tests.support.ranks import on_ranks, start_rank
 from tests.support.service import BINARY, spooled
 
 #: From step 3 on the chip gets SiLU wrong, and alike each time. Only another chip can see that.
@@ -352,6 +352,30 @@ def test_it_reaches_their_heirs_too_until_the_first_run_is_proved(tmp_path):
     assert "no longer trusts" in refusal and not done
     assert not train(first, hosts="v", verify=origin)[0]
     assert ask("resume", third)["step"] == 8
+
+
+def _heir_of_weights(rank, coordinator, root, source, steps, resume):
+    start_rank(rank, coordinator, root, host="a{rank}")
+    del os.environ["REPLAYAUDIT_SPOOL"]
+    torch.manual_seed(0)
+    model = DistributedDataParallel(nn.Linear(8, 8))
+    model.module.name_or_path = source
+    optimizer = torch.optim.SGD(model.parameters(), 0.01)
+    audit = Audit(model, optimizer, run="r", folder=root / "run", checkpoint_every=2, resume=resume)
+    for _ in audit.steps(steps):
+        audit.gradient(lambda batch: model(batch).square().mean().backward())(torch.ones(4, 8))
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+def test_a_second_attempt_from_step_0_keeps_the_origin_of_its_weights(tmp_path):
+    (first := tmp_path / "first").mkdir()
+    train(first, steps=2)
+    on_ranks(3, _heir_of_weights, tmp_path, ask("resume", first)["path"], 1, None)
+    on_ranks(3, _heir_of_weights, tmp_path, "", 2, tmp_path / "run/attempt-1-step-0")
+    assert ask("resume", tmp_path)["step"] == 2
+    assert "h1" in train(first, fault(3))[0]
+    assert "no longer trusts" in ask("checkpoints", tmp_path)["checkpoints"][0].get("doubt", "")
 
 
 def test_an_unproved_origin_is_in_doubt_while_its_folder_is_gone(tmp_path):

@@ -4,6 +4,7 @@ It also starts attempts. An attempt is one stretch of training without a rollbac
 used again after a restart or a repair, so work is identified by its attempt and its step.
 """
 
+import copy
 import hashlib
 import json
 import logging
@@ -159,6 +160,8 @@ def begin_attempt(world: World, reserved: int = 0) -> None:
     if world.rank in world.roster.reporters:
         world.spool.note_attempt(attempt)
         world.launch = world.launch or _launch_of(world, attempt)
+        if lineage.attempt and not lineage.step:
+            world.launch = _with_first_weights(world, world.launch, attempt)
     before = lineage.attempt or None
     if before:
         lineage.ancestors.append(Point(attempt=before, step=lineage.step))
@@ -214,6 +217,24 @@ def _launch_of(world: World, attempt: int) -> Launch:
     if earlier and 0 < earlier.first_attempt < world.first_attempt:
         launch.earlier.CopyFrom(earlier)
     return launch
+
+
+def _with_first_weights(world: World, launch: Launch, attempt: int) -> Launch:
+    """Hands the origins of a run's first weights on to another attempt that begins at step 0.
+
+    They count from step 1 of an attempt, from which the next one does not descend.
+    """
+    before = Point(attempt=world.lineage.attempt, step=1)
+    origins = [each for each in world.folder.origins_of(world.lineage) if each.at == before]
+    for each in origins:
+        each.at.attempt = attempt
+        if world.rank == 0:
+            world.folder.note_heir_of(each)
+    new = copy.deepcopy(launch)  # The heartbeat's thread may be reading it.
+    new.ClearField("origin")
+    new.ClearField("further_origins")
+    add_origins(new, origins + [each for each in origins_in(launch) if each.at.attempt == attempt])
+    return new if origins else launch
 
 
 def _part(world: World, ids: list[bytes]) -> bytes:
