@@ -94,7 +94,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A batch at an odd address got a healthy chip named](bug-a-batch-at-an-odd-address-names-a-healthy-chip.md)
 - [A brief outage hid the proved checkpoint](bug-brief-outage-hides-the-proved-checkpoint.md)
 - [A caller with no credential could exhaust a node's memory](bug-no-credential-needed-to-exhaust-a-nodes-memory.md)
-- [A changed frozen weight that a Lightning module's `state_dict` leaves out is not missed](bug-a-weight-that-state-dict-leaves-out.md)
+- [A changed frozen weight that a Lightning module's `state_dict` leaves out was not missed](bug-a-weight-that-state-dict-leaves-out.md)
 - [A checkpoint could make the unpickler follow any pointer](bug-the-unpicklers-allow-list-is-not-memory-safe.md)
 - [A checkpoint of a folder with the same key destroyed earlier training](bug-a-folder-with-the-same-key-destroys-earlier-training.md)
 - [A checkpoint that verifiers had refuted stayed on offer](bug-refuted-checkpoint-stays-on-offer.md)
@@ -145,6 +145,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A kernel's own compiler flags got a healthy chip named](bug-a-kernels-own-flags-get-a-healthy-chip-named.md)
 - [A kill in the first checkpoint's read-back blocked every restart](bug-kill-in-the-first-read-back-blocks-restarts.md)
 - [A kill while a checkpoint was moved aside blocked restarts](bug-kill-while-moving-aside-blocks-restarts.md)
+- [A killed `verify` never passed on what its job had refuted, or given back](bug-a-killed-verify-keeps-what-it-refuted.md)
 - [A large checkpoint that had lost its files was recommended](bug-large-rotten-checkpoint-is-recommended.md)
 - [A later dissent, dispute or lone suspect did not reach the run that had gone on from the checkpoint](bug-a-later-dissent-does-not-reach-a-new-run.md)
 - [A later doubt did not reach a run with another service](bug-a-later-doubt-does-not-reach-another-service.md)
@@ -152,7 +153,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A library that set itself up in a replay was half put back](bug-library-sets-itself-up-in-a-replay.md)
 - [A lone DDP replica failed its first sample](bug-a-lone-ddp-replica-fails-its-first-sample.md)
 - [A lone suspect's later steps were recommended](bug-kept-suspects-steps-are-recommended.md)
-- [A loop that began from another run's `clean` copy cannot be proved](bug-an-heir-of-a-clean-copy-cannot-be-proved.md)
+- [A loop that began from another run's `clean` copy could not be proved](bug-an-heir-of-a-clean-copy-cannot-be-proved.md)
 - [A loop that changed its optimizer could not be resumed](bug-loop-new-group-cannot-resume.md)
 - [A mark that came later did not reach the run that had gone on from the checkpoint](bug-a-later-mark-does-not-reach-a-new-run.md)
 - [A meta tensor in a batch crashed the audit](bug-a-batch-without-memory-crashes.md)
@@ -162,13 +163,17 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A named witness hid another chip's error](bug-named-witness-hides-another-chips-error.md)
 - [A new run lost the mark on another run's checkpoint](bug-new-run-loses-another-runs-mark.md)
 - [A node that may not read a checkpoint called it lost](bug-node-that-may-not-read-calls-checkpoints-lost.md)
+- [A node that outlived an override answered from what was lost](bug-a-node-outlives-an-override.md)
+- [A node that sees no folders missed a doubt about a run's origin](bug-a-node-that-sees-no-folders-misses-an-origins-note.md)
 - [A node that was behind served revoked credentials, and took an override from one](bug-revoked-credential-is-served-by-a-node-that-is-behind.md)
+- [A node whose stream head had rotted skipped a verdict, and answered as if current](bug-a-rotten-head-skips-a-verdict.md)
 - [A note in the spool gave the agent's key away](bug-a-spools-note-gives-the-agents-key-away.md)
 - [A one-machine run could not begin from another's checkpoint](bug-a-one-machine-run-cannot-begin-from-another.md)
 - [A one-off error outside products goes unseen](bug-one-off-outside-products-goes-unseen.md)
 - [A product that only one rank computes stopped a healthy job](bug-one-ranks-extra-product-stops-a-healthy-job.md)
 - [A product that resized its `out` had no checksum](bug-a-product-that-resizes-its-out-has-no-checksum.md)
 - [A proof cleared another save of the same step and name](bug-a-proof-clears-another-save-of-the-same-name.md)
+- [A proof from the other save of a restart's step withdrew a healthy Lightning run](bug-proof-from-the-other-save-of-a-restart.md)
 - [A proof of an earlier checkpoint gave back a refuted one](bug-earlier-proof-gives-back-a-refuted-checkpoint.md)
 - [A query by root locked the owner out of a run](bug-a-query-by-root-locks-the-owner-out-of-a-run.md)
 - [A rare augmentation got a healthy chip named](bug-rare-augmentation-gets-a-healthy-chip-named.md)
@@ -179,6 +184,8 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A replaced machine answered for its successor, and a verdict was lost](bug-replaced-machine-answers-for-its-successor.md)
 - [A report-only job died in a replay](bug-report-only-job-dies-in-a-replay.md)
 - [A report-only job sometimes waited for a group that was closed](bug-report-only-job-waits-for-a-closed-group.md)
+- [A rerun got a batch that had not yet arrived](bug-a-rerun-gets-a-batch-that-had-not-arrived.md)
+- [A rescue checkpoint had the phase of the step that failed](bug-a-rescue-has-the-failed-steps-phase.md)
 - [A rescue deleted the checkpoint that the run began from](bug-rescue-deletes-the-checkpoint-that-the-run-began-from.md)
 - [A restart and a repair applied a gradient that the script never computes](bug-a-rerun-replaces-a-step-that-it-does-not-repeat.md)
 - [A restart asked before the service had heard of a failed sample](bug-restart-outruns-the-evidence.md)
@@ -197,11 +204,16 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A retry after running out of memory stopped a healthy job](bug-retry-after-out-of-memory-stops-a-healthy-job.md)
 - [A revoked node is still believed when another dials it](bug-a-revoked-node-is-still-believed-when-dialled.md)
 - [A ring that keeps a receive posted was stopped, or hung in a sample](bug-a-ring-with-a-receive-posted-is-stopped-or-hangs.md)
+- [A rotten list of members split the cluster](bug-a-rotten-member-list-splits-the-cluster.md)
 - [A run could begin from a rotten checkpoint, and certify it](bug-a-rotten-origin-is-certified.md)
+- [A run that began from a tainted PEFT adapter was certified clean](bug-a-peft-adapter-drops-its-taint.md)
 - [A run that began from a tainted checkpoint's weights was recommended](bug-initial-load-drops-taint.md)
+- [A run that changed its service lost what the other one knew](bug-a-change-of-service-loses-what-the-other-knew.md)
 - [A run that has saved nothing trains over unaudited checkpoints](bug-begun-run-trains-over-unaudited-checkpoints.md)
+- [A run that took weights forgot when one host had trained them](bug-weights-forget-when-one-host-trained-them.md)
 - [A run that was moved lost an origin that the service had never heard of](bug-a-moved-run-loses-an-unheard-origin.md)
 - [A run that was refused after one move was accepted after two](bug-a-second-move-loses-the-mark.md)
+- [A run with weights of two runs heard of only one](bug-only-one-of-several-sources-counts.md)
 - [A run's former own service hid what its shared one knew](bug-a-former-own-service-hides-a-doubt.md)
 - [A sample added its gradient to a sharded second network](bug-sample-adds-to-a-sharded-second-network.md)
 - [A sample added to counts behind hooks and caches](bug-sample-adds-to-counts-behind-hooks-and-caches.md)
@@ -213,6 +225,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A score that ranks shared by chance withdrew a healthy run](bug-score-shared-by-chance-withdraws-a-healthy-run.md)
 - [A script's second model was replaced by its first](bug-second-fit-takes-the-first-ones-weights.md)
 - [A second Lightning experiment went on from the first one's weights](bug-lightning-resumes-another-experiment.md)
+- [A second attempt from step 0 lost the origin of its weights](bug-a-second-attempt-at-step-0-loses-its-origin.md)
 - [A second network that joined in late stopped a healthy job](bug-a-second-network-that-joins-late-stops-a-job.md)
 - [A second proof said `clean`, but its copy was unusable](bug-second-proof-says-clean-but-is-unusable.md)
 - [A slower verifier destroyed the clean copy](bug-slower-verifier-destroys-the-clean-copy.md)
@@ -247,13 +260,15 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A wrong sum that the gradient only returned was seen, and applied](bug-a-wrong-sum-that-is-only-returned-is-applied.md)
 - [A wrong sum was seen and applied](bug-wrong-sum-is-seen-and-applied.md)
 - [After `ledger restore`, a run went back to step 0](bug-a-restore-goes-back-to-step-0.md)
+- [After a halt, `resume` gave the checkpoint that the operator had left](bug-a-halted-run-offers-what-was-left.md)
 - [After a restart of the service, a tainted run was shown as clean](bug-status-forgets-taint-after-restart.md)
 - [After a rollback, `verify --follow` proved one checkpoint and deleted its copy, for ever](bug-a-follower-proves-and-deletes-for-ever.md)
 - [After a stall, some ranks stopped and the rest waited an hour to rejoin them](bug-ranks-wait-to-rejoin-a-job-that-has-ended.md)
 - [After an outage, a run recommended what descended from another run's refuted checkpoint](bug-an-outage-cuts-a-run-off-from-its-origin.md)
 - [An agent that a verifier had started reported sound checkpoints as lost](bug-verifiers-agent-reports-sound-checkpoints-lost.md)
-- [An empty NumPy array taints a Lightning checkpoint](bug-an-empty-array-taints-a-checkpoint.md)
+- [An empty NumPy array tainted a Lightning checkpoint](bug-an-empty-array-taints-a-checkpoint.md)
 - [An error in a second network was taken for harmless](bug-an-error-in-a-second-network-is-excused.md)
+- [An exact run that began through a symbolic link skipped the other run's marks](bug-an-exact-run-through-a-link-skips-marks.md)
 - [An exact trainer that is given no path begins at step 0 beside its checkpoints](bug-exact-trainer-starts-over-without-a-path.md)
 - [An inquest left a healthy job's gradients in buckets that DDP had given up](bug-inquest-leaves-gradients-in-old-buckets.md)
 - [An inquest that ran out of memory excused a fault](bug-inquest-without-memory-excuses-a-fault.md)
@@ -267,6 +282,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [FSDP2 over tensor parallelism was refused on PyTorch 2.11](bug-fsdp2-over-tensor-parallelism-is-refused-on-pytorch-2-11.md)
 - [Faults from before its repair got a healthy chip named](bug-old-faults-name-a-repaired-chip.md)
 - [Generating kernels for witnesses could end a healthy job](bug-generating-kernels-ends-a-healthy-job.md)
+- [Healthy Trainer jobs with some adapters had no usable checkpoint](bug-healthy-jobs-with-adapters-have-no-checkpoint.md)
 - [Healthy jobs deadlocked now and then on PyTorch 2.11](bug-healthy-jobs-deadlock-on-pytorch-2-11.md)
 - [Hidden state that reruns agree on changed a job](bug-hidden-state-that-reruns-agree-on.md)
 - [Lightning deleted the newest certified checkpoint to make a link](bug-lightning-link-deletes-last.md)
@@ -287,8 +303,10 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Once a run was moved, nothing that was found there reached the runs that had begun from it](bug-a-moved-origin-is-refuted-unheard.md)
 - [One full disk blocked the cold start](bug-one-full-disk-blocks-the-cold-start.md)
 - [One host's credential could stall every node](bug-one-outsider-stalls-every-node-and-cannot-be-revoked.md)
+- [One node with an old list of revocations stopped the cluster](bug-an-old-list-of-revocations-stops-the-cluster.md)
 - [One old disk erased the other two](bug-one-old-disk-erases-the-other-two.md)
 - [One outsider can have its path given for another job's name](bug-one-outsider-has-its-path-given-for-anothers-run-name.md)
+- [One rotten bit under a running node cut a backup short](bug-a-rotten-key-cuts-a-backup-short.md)
 - [One run's folder could take a node's memory, and make `status` doubt other runs](bug-one-folder-takes-a-nodes-memory.md)
 - [Open: a bad switch port gets its host's chip named](bug-a-bad-switch-port-gets-its-hosts-chip-named.md)
 - [Open: a crafted call reaches a witness's other memory](bug-a-crafted-call-reaches-other-memory.md)
@@ -327,11 +345,14 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Who was named depended on when a witness's own naming arrived (narrowed, and still open)](bug-a-late-naming-lets-a-barred-witness-count.md)
 - [With `--insecure` beyond loopback, a web page could reach a node](bug-an-insecure-node-accepts-any-host-name.md)
 - [With an empty host name, nothing was certified and nothing said so](bug-an-empty-host-name-silently-certifies-nothing.md)
+- [Without a quorum the Slurm prolog passed a named host](bug-the-prolog-passes-a-named-host.md)
 - [Workers still barred a repaired chip as a witness](bug-workers-bar-a-repaired-witness.md)
 - [`Audit(verify=...)` got no private view of the files](bug-verify-as-an-option-gets-no-view.md)
 - [`REPLAYAUDIT_REPORT_ONLY=false` turned report-only mode on](bug-report-only-false-turns-report-only-on.md)
+- [`agent --shared` with the wrong credential threw a second spool out](bug-wrong-credential-discards-a-second-spool.md)
 - [`export` gave the vendor the run's paths](bug-export-gives-the-vendor-the-runs-paths.md)
 - [`export` ran code that a host had chosen](bug-export-runs-code-from-a-saved-call.md)
+- [`ledger members` missed an old address in a node's `--cluster`](bug-ledger-members-misses-an-old-address.md)
 - [`resume` gave step 0 for a job with convolutions](bug-resume-gives-step-0-for-a-convolutional-job.md)
 - [`resume` gave the training that was given up](bug-resume-gives-the-training-that-was-given-up.md)
 - [`supervise --verify` succeeded without a clean last checkpoint](bug-supervise-succeeds-without-a-clean-last-checkpoint.md)

@@ -72,6 +72,44 @@ func TestADissentWithdrawsThoughItsCommandIsKilled(t *testing.T) {
 	expect(t, "resume run"+c.service, 0, "Resume from step 30")
 }
 
+func TestADissentThatAnotherOfTheRunsServicesHeardStillWithdraws(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	folder := filepath.Dir(c.screenBetweenSamples()[50])
+	for _, name := range []string{"dissents/1-34-1-at-1-35", "service/spools", "launches/shared-service"} {
+		fixture.Must(t, os.MkdirAll(filepath.Join(folder, name), 0o700))
+	}
+	expect(t, "resume run"+c.service, 0, "Resume from step 30")
+}
+
+func TestAndStillReachesTheRunsHeirs(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.screenBetweenSamples()
+	if c.isStillOffered(c.job("run"), pb.Grade_screened, func() {
+		for _, name := range []string{"dissents/1-14-1-at-1-15", "service/spools", "launches/shared-service"} {
+			c.leave(name)
+		}
+	}) {
+		t.Error("the heir of a withdrawn checkpoint is offered")
+	}
+}
+
+func TestAProofWhoseCommandWasKilledIsGivenBackByTheNext(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	folder := filepath.Dir(c.certify("run", 10, pb.Grade_screened).Path)
+	saved := fixture.Checkpoint(t, filepath.Join(folder, "attempt-1-step-20-verified"), 20)
+	c.write(fixture.Reports("run", 20, pb.Grade_clean, saved)...)
+	c.drain()
+	note := filepath.Join(folder, "refuted", "1-20")
+	fixture.Must(t, os.MkdirAll(note, 0o700))
+	expect(t, "verify run --checkpoint="+saved.Path+c.service+" -- false", 0, "clean already")
+	if _, err := os.Stat(note); err == nil {
+		t.Error("other runs still doubt what was proved")
+	}
+}
+
 func TestAJobEndsWithItsCommandEvenIfItIsOnlyStarting(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)

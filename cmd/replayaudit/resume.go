@@ -12,6 +12,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/notes"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -103,6 +104,10 @@ func (q *query) resume(ctx context.Context, run string, accept pb.Grade, doubtfu
 		}
 		if problem := client.CheckStepZero(folder, answer, list); problem != nil {
 			answer = &api.NewestCleanResponse{Lost: answer.Lost, Problem: problem.Error()}
+		}
+		if q.ownService != "" && answer.Available && !doubtful && notes.LeftOwnService(folder, answer.Attempt) {
+			answer = &api.NewestCleanResponse{Problem: "the run has gone on under a shared service, and its own does not know what that " +
+				"has found; set REPLAYAUDIT_SERVICE, or give the job a checkpoint's path"}
 		}
 	}
 	return answer, verified, err

@@ -277,6 +277,7 @@ func (v verifier) prove(ctx context.Context, path string) (*api.CheckpointStatus
 	}
 	for _, c := range run.Usable() {
 		if c.Attempt == target.Attempt && c.Step == target.Step {
+			run.GiveBack(c) // The command that proved it may have been killed.
 			fmt.Fprintf(v.q.err, "The checkpoint at %s is clean already.\n", describeStep(c))
 			return c, nil
 		}

@@ -45,9 +45,13 @@ type Doubt struct {
 func Doubts(folder, kind string) (doubts []Doubt, err error) {
 	var dissents []string
 	if kind == "withdrawn" { // First, as they move from there to the others.
-		dissents = dissentsIn(folder)
+		dissents = leftInProofs(folder, "dissent")
 	}
 	names, err := list(folder, kind)
+	if kind == "withdrawn" && changedService(folder) {
+		heard, _ := list(folder, "dissents")
+		names = append(names, heard...)
+	}
 	for _, name := range append(dissents, names...) {
 		d := Doubt{After: &pb.Point{}, Dissent: strings.Contains(name, "-at-")}
 		if _, err := fmt.Sscanf(name, "%d-%d-%d", &d.After.Attempt, &d.After.Step, &d.LastAttempt); err == nil {
@@ -86,15 +90,28 @@ func NewestLaunch(folder string) (attempt, trainingBegan uint32) {
 	return attempt, trainingBegan
 }
 
-// dissentsIn returns the names of the notes that are still in the folders of internal/proof. 'replayaudit verify'
-// may be killed before it has passed one on.
-func dissentsIn(folder string) (names []string) {
+// changedService reports whether a run has had both its own service and a shared one. Neither knows what the other heard.
+func changedService(folder string) bool {
+	return exists(folder, "service", "spools") && exists(folder, "launches", "shared-service")
+}
+
+// LeftOwnService reports whether a run had its own service in an attempt, and has since begun under a shared one.
+func LeftOwnService(folder string, attempt uint32) bool {
+	text, _ := read(folder, "launches", "shared-service")
+	last, err := strconv.ParseUint(string(text), 10, 32)
+	newest, _ := NewestLaunch(folder)
+	return err == nil && attempt <= uint32(last) && uint32(last) < newest
+}
+
+// leftInProofs returns the names of the notes that are still in a file in the folders of internal/proof.
+// 'replayaudit verify' may be killed before it has passed them on.
+func leftInProofs(folder, file string) (names []string) {
 	all, _ := list(folder)
 	for _, each := range all {
 		if !strings.Contains(each, "-verified") {
 			continue
 		}
-		if name, err := read(folder, each, "dissent"); err == nil {
+		if name, err := read(folder, each, file); err == nil {
 			names = append(names, string(name))
 		}
 	}
@@ -135,14 +152,15 @@ func Read(folder, key string) *Folder {
 	doubtful, err1 := Doubts(folder, "doubtful")
 	withdrawn, err2 := Doubts(folder, "withdrawn")
 	heard, err3 := Doubts(folder, "dissents") // After those, as they move from there to here.
-	refuted, err4 := list(folder, "refuted")
+	refuted := strings.Fields(strings.Join(leftInProofs(folder, "refuted"), " "))
+	passedOn, err4 := list(folder, "refuted") // Likewise.
 	origins, err5 := originsIn(folder)
 	if errors.Join(err1, err2, err3, err4, err5) != nil {
 		return nil
 	}
 	own := exists(folder, "service", "spools") && !exists(folder, "launches", "shared-service")
 	label, _ := identity.ReadLabel(folder)
-	f := &Folder{label.Run, own, append(doubtful, withdrawn...), heard, refuted, proofsIn(folder), origins}
+	f := &Folder{label.Run, own, append(doubtful, withdrawn...), heard, append(refuted, passedOn...), proofsIn(folder), origins}
 	if f.Size() > MaxSize {
 		return nil
 	}

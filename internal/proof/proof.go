@@ -205,10 +205,18 @@ func (f *Folder) Heard(note string) {
 	_ = cmp.Or(os.MkdirAll(filepath.Dir(kept), 0o777), os.Rename(note, kept))
 }
 
+// GiveBack removes the notes of the dissents that a usable copy has answered.
+func (r Run) GiveBack(c *api.CheckpointStatus) { (&Folder{run: r, name: nameOf(c)}).GiveBack() }
+
 // GiveBack removes the notes of the dissents that this proof has answered. It also notes the proof, in case its
 // copy is deleted by hand.
 func (f *Folder) GiveBack() {
 	f.run.notePruned(f.name)
+	for _, n := range f.run.onDisk() {
+		if f.run.has(n, reported) { // Its command may have been killed, and its list counts while it is there.
+			f.run.noteRefuted(n)
+		}
+	}
 	_ = os.Remove(filepath.Join(f.run.Folder, refuted, fmt.Sprintf("%d-%d", f.name.attempt, f.name.step)))
 	all := map[string]string{}
 	for _, n := range f.run.onDisk() {

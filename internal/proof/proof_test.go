@@ -150,6 +150,23 @@ func TestOnlyItsOwnProofTakesBackTheNoteOfARefutedCheckpoint(t *testing.T) {
 	}
 }
 
+func TestWhatTheProofOfAKilledCommandRefutedCountsUntilItIsProved(t *testing.T) {
+	r := &Run{Folder: t.TempDir()}
+	fixture.Must(t, os.WriteFile(filepath.Join(r.Folder, "key"), []byte("k"), 0o666))
+	killed := begin(t, r, 6, taken, reported)
+	fixture.Must(t, os.WriteFile(filepath.Join(killed.Path, refuted), []byte("1-2\n1-4\n"), 0o666))
+	doubted := func(step uint32) bool {
+		_, found, _ := folders.Read(r.Folder, "6b").Against(&pb.Lineage{Attempt: 1, Step: step})
+		return found
+	}
+	if !doubted(2) || !doubted(4) {
+		t.Error("another run's service does not hear of it")
+	}
+	if begin(t, r, 4, taken, reported).GiveBack(); !doubted(2) || doubted(4) {
+		t.Error("the proof of step 4 must give back that checkpoint, and no other")
+	}
+}
+
 func TestAPrunedCopyProvesToOtherRunsWhatItDidBefore(t *testing.T) {
 	for _, c := range []struct {
 		file  string

@@ -118,6 +118,26 @@ def test_a_new_run_does_not_begin_from_a_checkpoint_that_another_has_withdrawn(t
         Run(tmp_path, resume=old / "r" / "attempt-1-step-4", workers_per_host=1, audit="replay")
 
 
+def test_nor_through_a_link_to_it(tmp_path):
+    Run(old := tmp_path / "old", steps=4, workers_per_host=1, audit="replay")
+    RunFolder(old / "r").note_withdrawn(Point(attempt=1, step=1), 1)
+    (tmp_path / "r").mkdir()
+    shutil.copy(old / "r" / "key", tmp_path / "r")
+    (tmp_path / "latest").symlink_to(old / "r" / "attempt-1-step-4")
+    with pytest.raises(ValueError, match="does not trust it"):
+        Run(tmp_path, resume=tmp_path / "latest", workers_per_host=1, audit="replay")
+
+
+@pytest.mark.parametrize("note", ["dissents/1-2-1-at-1-3", "refuted/1-4"])
+def test_nor_from_one_whose_dissent_only_another_service_has_heard(tmp_path, service, note):
+    Run(old := tmp_path / "old", steps=4, workers_per_host=1, audit="replay")
+    start, own = old / "r" / "attempt-1-step-4", RunFolder(tmp_path / "new")
+    assert not marks.taints(start, own, service.address)
+    (old / "r" / note).mkdir(parents=True)
+    with pytest.raises(ValueError, match="a verifier differs"):
+        marks.taints(start, own, service.address)
+
+
 def test_nor_from_one_that_only_the_shared_service_doubts_beside_a_former_own_one(
     tmp_path, service
 ):
@@ -337,6 +357,20 @@ def test_an_old_repair_does_not_answer_for_a_new_conviction(tmp_path):
     folder.note_convicted(["chip"])
     folder.note_repaired({"first verdict": "chip"})  # The service has not heard of it yet.
     assert (folder.convicted(), folder.repaired()) == ({"chip"}, set())
+
+
+@pytest.mark.parametrize("one_host", [True, False])
+def test_a_shared_service_is_told_of_the_starts_that_had_the_runs_own(tmp_path, one_host):
+    folder = RunFolder(tmp_path)
+    (tmp_path / "service" / "spools").mkdir(parents=True)
+    folder.note_launch(attempt := folder.new_attempt(confirmed=True), [], b"c" * 16)
+    if one_host:
+        folder.note_one_host(attempt)
+    state = Lineage(attempt=attempt, step=4, grade=Grade.screened)
+    assert folder.start_on_one_host(state) is None
+    folder.note_shared_service()
+    told = folder.start_on_one_host(state)
+    assert told and (told.first_attempt, told.chips) == (attempt, b"c" * 16) and told.began_s
 
 
 def test_the_starts_of_a_run_that_was_always_on_one_host_are_not_told_again(tmp_path):

@@ -159,6 +159,17 @@ def test_a_job_with_its_own_service_refuses_a_named_chip_until_it_is_repaired(tm
     assert train(tmp_path, accept_doubtful=True) == ("", [5, 6])
 
 
+def test_and_still_does_under_a_shared_service(tmp_path, service):
+    assert "h1" in train(tmp_path, fault(5))[0]
+    start = ask("resume", tmp_path, "--accept-doubtful")["path"]
+    shared = {"service": service.address, "spool": tmp_path / "spools", "resume": start}
+    refusal, done = train(tmp_path, **shared)
+    assert "named and not repaired: h1/cpu1" in refusal and not done
+    former = refusal.rpartition("--service ")[2]
+    assert command("repair", "h1/cpu1", "--service", former, "--note", "mended").returncode == 0
+    assert train(tmp_path, **shared) == ("", [5, 6])
+
+
 @pytest.mark.parametrize("choice", [{"on_error": "continue"}, {"report_only": True}], ids=str)
 def test_status_says_that_the_operator_went_on_with_a_named_chip(tmp_path, choice):
     assert "h1" in train(tmp_path, fault(5))[0]
@@ -455,15 +466,25 @@ def test_a_restart_tells_again_of_the_chips_that_its_run_inherited(tmp_path):
     assert theirs.isdisjoint(split_ids(launch.chips))  # They did none of this start's steps.
 
 
-def test_a_run_that_moves_to_a_shared_service_tells_it_of_its_origin(tmp_path, service):
-    """Only its own service has heard of that."""
+def test_a_runs_former_own_service_recommends_nothing_once_it_has_had_a_shared_one(tmp_path):
+    train(tmp_path, steps=2)
+    folder = RunFolder(tmp_path / "run")
+    folder.note_shared_service()
+    path = ask("resume", tmp_path)["path"]  # That start came to nothing.
+    folder.note_newest_launch(folder.new_attempt(confirmed=True), read_lineage(Path(path)))
+    assert "under a shared service" in ask("resume", tmp_path).get("problem", "")
+
+
+@pytest.mark.parametrize("at_once", [True, False])
+def test_a_run_that_moves_to_a_shared_service_tells_it_of_its_origin(tmp_path, service, at_once):
+    """Only its own service has heard of that. Later starts send what the move has noted."""
     for name in "first", "heir":
         (tmp_path / name).mkdir()
     train(tmp_path / "first", steps=2)
     origin = ask("resume", tmp_path / "first")["path"]
     assert train(tmp_path / "heir", hosts="a", steps=4, resume=origin) == ("", [3, 4])
     moved = RunFolder((tmp_path / "heir").rename(tmp_path / "moved") / "run")
-    marks.taints(next(moved.path.glob("attempt-*-step-4")), moved, service.address)
+    marks.taints(next(moved.path.glob("attempt-*-step-4")), moved, service.address * at_once)
     assert moved.inherited().origin.earlier.run == RunFolder(tmp_path / "first/run").full_name()
 
 

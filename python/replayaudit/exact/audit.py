@@ -79,7 +79,7 @@ class Audit:
             self._key, job.micro_batches, settings.replay_share, settings.checkpoint_every
         )
         self._from_scratch = str(resume or os.environ.get("REPLAYAUDIT_RESUME")) == FROM_SCRATCH
-        resume = None if self._from_scratch else resume
+        resume = Path(resume).resolve() if resume and not self._from_scratch else None
         self._origin = _LOADED if resume else _NEW
         self._from_one_host = False  # whether one host alone vouches for the state held here
         if resume:
@@ -90,9 +90,9 @@ class Audit:
                 raise
             if problem := folder.take_in(resume):
                 raise ValueError(problem)
-            if marks.taints(Path(resume), folder, admission.shared_service(settings, self._spool)):
+            if marks.taints(resume, folder, admission.shared_service(settings, self._spool)):
                 self._start.grade = Grade.tainted
-            self._from_one_host = written_on_one_host(Path(resume))
+            self._from_one_host = written_on_one_host(resume)
         else:
             self._start = Lineage(state=job.adopt().hex(), grade=Grade.clean)
         if not self._start.state:

@@ -102,7 +102,21 @@ def _look_up(world: World, settings: Settings) -> tuple[list[str], str]:
         return _in_job(world, standing.union(known)), remark
     repaired = {v["id"]: v["serial"] for v in verdicts if v["serial"] not in standing}
     world.folder.note_repaired(repaired)
+    if not own_service and (former := _named_by_former_service(world) - standing):
+        remark = f". The run's own service named it, so give repair --service {world.folder.path}/"
+        return _in_job(world, standing | former), remark
     return _in_job(world, standing), ""
+
+
+def _named_by_former_service(world: World) -> set[str]:
+    """A shared service knows nothing of the chips that a run convicted while it had its own."""
+    convicted, folder = set(_in_job(world, world.folder.convicted())), world.folder.path.absolute()
+    if not (convicted and embedded.spools_of(folder).exists()):
+        return set()
+    answer = _ask(str(folder))
+    verdicts = [v for each in answer.get("machines", []) for v in each["verdicts"]]
+    standing = {v["serial"] for v in verdicts if not v["repaired"]}
+    return convicted if answer.get("stale", True) else convicted & standing
 
 
 def shared_service(settings: Settings, spool: Spool) -> str:

@@ -4,7 +4,8 @@ attempt-A-step-S/   checkpoints
 attempts/           one file for each attempt, so that no number is used twice
 launches/           the chips of each start of the job, and the last sample that they passed
 launches/newest     the newest start's attempt, and the first one of the training it went on with
-launches/shared-service   is there if any start had a service that was not the run's own
+launches/shared-service   is there if any start had a service that was not the run's own,
+                    and has the last attempt before that if it had its own until then
 begun-from/         the name of each clean copy that another run began from, which is never pruned
 convicted           the chips that the run's inquests have convicted
 repairs             the verdicts whose chips the service has said are repaired
@@ -267,7 +268,8 @@ class RunFolder:
     def note_shared_service(self) -> None:
         """Such a service may hold doubts that the folder lacks. internal/notes reads this."""
         if not (note := self._launches / "shared-service").exists():
-            write_file(note, b"")
+            had_own = (self.path / "service" / "spools").exists()
+            write_file(note, b"%d" % max(self._taken(), default=0) if had_own else b"")
 
     def pin_clean_copy(self, path: Path) -> None:
         """Keeps `verify --follow` from deleting another run's copy, if this one begins at it.
@@ -295,13 +297,16 @@ class RunFolder:
     def start_on_one_host(self, lineage: Lineage) -> Inherited | None:
         """The newest attempts that led to an unproved state, if each had one host.
 
-        The service ignores those, unless the run had never had several.
+        The service ignores those, unless the run had never had several. And a shared service has
+        not heard of the attempts that the run had with its own.
         """
         attempts = [lineage.attempt, *(each.attempt for each in reversed(lineage.ancestors))]
-        alone = list(itertools.takewhile(self._had_one_host, attempts))
+        own = self._attempts_before_a_shared_service()
+        alone = list(itertools.takewhile(lambda n: n in own or self._had_one_host(n), attempts))
         if not (alone and lineage.step and lineage.grade != Grade.clean):
             return None
-        if all(self._had_one_host(each) for each in self._taken() if each < alone[0]):
+        before = (each for each in self._taken() if each < alone[0])
+        if own.isdisjoint(alone) and all(map(self._had_one_host, before)):
             return None
         starts = [self._start_of(attempt) for attempt in reversed(alone)]
         return Inherited(  # An older service heeds only the sum of the starts.
@@ -313,7 +318,8 @@ class RunFolder:
 
     def _start_of(self, attempt: int) -> Inherited:
         noted = self._attempts / f"{attempt}.one-host"
-        began_s = float(_read_checked(noted) or noted.stat().st_mtime)  # Older notes are empty.
+        dated = noted if noted.exists() else self._attempts / str(attempt)
+        began_s = float(_read_checked(noted) or dated.stat().st_mtime)  # Older notes are empty.
         return Inherited(first_attempt=attempt, chips=self.chip_ids([attempt]), began_s=began_s)
 
     def note_inherited(self, inherited: Inherited) -> None:
@@ -456,6 +462,11 @@ class RunFolder:
     def is_withdrawn(self, point: tuple[int, int], vetted: int = 0) -> bool:
         """Whether `note_withdrawn` covers the checkpoint of this attempt and step."""
         return self._is_noted("withdrawn", point, vetted)
+
+    def has_heard_dissent(self, point: tuple[int, int]) -> bool:
+        """Whether a verifier's dissent, that some service has heard of, covers a checkpoint."""
+        refuted = self.path / "refuted" / "{}-{}".format(*point)
+        return refuted.exists() or self._is_noted("dissents", point, 0)
 
     def note_doubtful(self, first_attempt: int, last_attempt: int) -> None:
         """Like `note_withdrawn`, for the attempts of a convicted chip or a lone suspect."""
@@ -717,6 +728,12 @@ class RunFolder:
                 write_file(path, os.urandom(size_bytes), replace=False, mode=mode)
         # Nothing checks these bytes later, and a rank with its own key would leave the others.
         return statistics.mode(path.read_bytes() for _ in range(3))
+
+    def _attempts_before_a_shared_service(self) -> set[int]:
+        with contextlib.suppress(OSError, ValueError):
+            last = int((self._launches / "shared-service").read_bytes())
+            return {each for each in self._taken() if each <= last}
+        return set()
 
     def _had_one_host(self, attempt: int) -> bool:
         return (self._attempts / f"{attempt}.one-host").exists()

@@ -77,12 +77,14 @@ def _look_up(notes: Path, own: RunFolder, service: str) -> tuple[str, Launch]:
     mark = mark or noted_doubt(folder, lineage, listed)
     if not is_own and folder.key() == own.key():  # The other may be a backup, with fewer notes.
         mark = mark or noted_doubt(own, lineage, listed)
+    unheard = all(each.get("attempt") != lineage.attempt for each in listed)
+    if unheard and lineage.grade != Grade.clean and folder.has_heard_dissent(points_of(lineage)[0]):
+        mark = mark or "a verifier differs from it"
     unproved = [attempt for attempt, _ in _unproved(lineage, listed)]
     origin, origins = Origin(run=run or folder.full_name(), lineage=lineage), []
     if place := folder.original(lineage.attempt) or (None if is_own else folder.path):
         origin.folder, origin.key = str(place), folder.key().hex()
-    elif all(each.get("attempt") != lineage.attempt for each in answers[-1 if service else 0]):
-        # The run was moved, and its present service may never have heard of its own origins.
+    else:  # The run was moved. Its service, or a later one, may never have heard of its origins.
         for before in folder.origins_of(lineage):
             if before.lineage.grade == Grade.clean or before.at.attempt in unproved:
                 first = before.earlier if before.HasField("earlier") else before

@@ -1,0 +1,24 @@
+# A run that changed its service lost what the other one knew
+
+**How it showed.** A run that had its own service went on under a shared one. Then `resume` recommended, in six ways, what it should not have:
+
+1. the descendants of a checkpoint that a verifier had withdrawn before the change;
+2. asked without `REPLAYAUDIT_SERVICE`, a checkpoint that was withdrawn after it;
+3. steps of a chip of the first start, which the shared service had since named;
+4. the descendants of another run's refuted checkpoint, if the folder had been moved before the change;
+5. the descendants of a withdrawn checkpoint, in a folder that was moved to another cluster;
+6. a run that began from a withdrawn checkpoint, once the other run had come to its service.
+
+A job also trained on a chip that its own service had named.
+
+**Found by** an independent tester of the core.
+
+**Cause.** Each service has only its own part of such a run. A dissent's note was no longer sent once one service had heard of it. The starts of a run that was always on one host were taken as known. And a moved run noted its origin's origin only if its service of that time did not know it. The third and fourth came with earlier fixes.
+
+**Fix.** In a folder that has had both kinds of service, the dissents that were heard count too, for the run and its heirs. So they do at a start from a checkpoint that no service lists. A job asks its former service about the chips that it has convicted. The folder notes the last attempt before the first shared service, and the next start sends those attempts' chips. The former own service then recommends none of them, and says which to ask. A moved run always notes both origins.
+
+**Test.** `TestADissentThatAnotherOfTheRunsServicesHeardStillWithdraws` and `TestAndStillReachesTheRunsHeirs` in cmd/replayaudit/dissents_test.go; `test_a_shared_service_is_told_of_the_starts_that_had_the_runs_own` and `test_nor_from_one_whose_dissent_only_another_service_has_heard` in tests/exact/test_restarts.py; `test_and_still_does_under_a_shared_service`, `test_a_runs_former_own_service_recommends_nothing_once_it_has_had_a_shared_one` and `test_a_run_that_moves_to_a_shared_service_tells_it_of_its_origin` in tests/torch/test_named_chips.py.
+
+**Still open.** A shared service does not know the former one's proofs, so a note of a named chip's steps puts in doubt even the descendants of their `clean` copy. That is a needless stop, and one more proof ends it. No fix was tried: it would have to take a proof on the folder's word. `TestKnownBugAProofOfARunsFormerServiceAnswersNoNote` shows it.
+
+**Cost.** To go back to its own service, a run needs a checkpoint's path. `launches/shared-service` may now hold a number.

@@ -1,0 +1,13 @@
+# An exact run that began through a symbolic link skipped the other run's marks
+
+**How it showed.** With `latest` linked to a doubtful checkpoint of another run, a job with that run's key began from it, and its checkpoints were recommended. By its real path it was refused.
+
+**Found by** an independent tester of the core.
+
+**Cause.** The other run's folder was looked for beside the link. PyTorch jobs resolved the path first, and exact ones did not.
+
+**Fix.** The exact audit resolves it too.
+
+**Test.** `test_nor_through_a_link_to_it` in tests/exact/test_restarts.py.
+
+**Cost.** None.
