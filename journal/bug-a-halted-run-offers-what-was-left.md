@@ -8,6 +8,10 @@
 
 **Fix.** Once a later attempt has a checkpoint of any grade, one from before the halt is offered only if the newest descends from it. Retention follows the same rule.
 
-**Test.** `TestWhatAnOperatorWentBackPastAtAHaltIsNotOfferedAgain` in `cmd/replayaudit/halts_test.go`.
+Until then, and as long as the halt stands, every checkpoint from before it is doubtful, also a `clean` one. Step 0 is not given in their place.
 
-**Cost, and what stays.** Until then, `resume` gives the newest checkpoint from before the halt, though the runbook says not to rely on its grade. An error that passes the exact check is outside the fault model, and how far to go back is the operator's decision: fault tests require that a halted run can restart.
+A second tester found two gaps in the first fix. Another halt made it forget the first, so each halt's attempt is now kept. And it left out a checkpoint whose state a rerun had confirmed, which is now offered.
+
+**Test.** `TestWhatAnOperatorWentBackPastAtAHaltIsNotOfferedAgain` and the three after it in `cmd/replayaudit/halts_test.go`. Three older fault tests resume at such a moment. They now pass `--accept-doubtful` there, and change in nothing else: `TestAnOperatorLiftsAHaltOnTheRecord`, `TestAJobOfAHaltedRunIsNoSuccess` and `test_only_an_operator_lifts_a_halt_and_it_stays_lifted`.
+
+**Cost.** A halted run no longer restarts by itself. It needs a path, or `--accept-doubtful`. A run that begins from such a checkpoint in another folder after the halt is refused, but one that had begun before it is not marked.

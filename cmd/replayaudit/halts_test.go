@@ -45,7 +45,7 @@ func TestAnOperatorLiftsAHaltOnTheRecord(t *testing.T) {
 	first := &api.LiftHaltRequest{Run: "run", Halt: status.Runs[0].HaltId, Note: "swapped"}
 	_, err = follower.LiftHalt(t.Context(), first)
 	fixture.Must(t, err)
-	expect(t, "resume run"+as("reader-bo"), 0, "step-10")
+	expect(t, "resume run --accept-doubtful"+as("reader-bo"), 0, "step-10")
 	c.certify("run", 30, pb.Grade_clean)
 	c.certify("run", 60, pb.Grade_clean) // It descends from the wrong step.
 	expect(t, "resume run"+as("reader-bo"), 0, "step-30")
@@ -74,14 +74,65 @@ func TestWhatAnOperatorWentBackPastAtAHaltIsNotOfferedAgain(t *testing.T) {
 	c.write(missedError("run", 50, 2)...)
 	c.drain()
 	c.certifyAt(2, 45, pb.Grade_clean, &pb.Point{Attempt: 1, Step: 40}) // A supervisor restarts it.
-	expect(t, "resume run"+c.service, 0, "step-40")
+	expect(t, "resume run --accept-doubtful"+c.service, 0, "step-40")
 
 	c.certifyAt(3, 20, pb.Grade_clean, &pb.Point{Attempt: 1, Step: 10})
-	expect(t, "resume run"+c.service, 0, "step-10")
+	expect(t, "resume run --accept-doubtful"+c.service, 0, "step-10")
 	expect(t, "lift-halt run --note back"+c.service, 0)
 	c.restartWith()
 	expect(t, "resume run"+c.service, 0, "step-10")
 	c.certifyAt(3, 30, pb.Grade_clean, &pb.Point{Attempt: 1, Step: 10})
 	expect(t, "resume run"+c.service, 0, "step 30 of attempt 3")
 	expect(t, "ledger verify"+c.service, 0)
+}
+
+// halted returns a run with clean checkpoints at steps 0, 10 and 40, and a halt at step 50.
+func halted(t *testing.T) *cluster {
+	c := startCluster(t, 1)
+	for _, step := range []uint32{0, 10, 40} {
+		c.certify("run", step, pb.Grade_clean)
+	}
+	c.write(missedError("run", 50, 2)...)
+	c.drain()
+	return c
+}
+
+func TestAHaltedRunRecommendsNothingUntilTheOperatorHasChosen(t *testing.T) {
+	t.Parallel()
+	c := halted(t)
+	expect(t, "resume run"+c.service, exitFinding, "before the run was halted", "lift-halt --help")
+	expect(t, "resume run --accept-doubtful"+c.service, 0, "step-40", "It is doubtful")
+	expect(t, "lift-halt run --note back"+c.service, 0)
+	c.restartWith()
+	expect(t, "resume run"+c.service, exitFinding, "before the run was halted")
+	c.certifyAt(2, 20, pb.Grade_clean, &pb.Point{Attempt: 1, Step: 10})
+	expect(t, "resume run"+c.service, 0, "step 20 of attempt 2")
+	expect(t, "status run"+c.service, exitFinding, "resume from step 20 of attempt 2") // The chip is still named.
+}
+
+func TestASecondHaltBringsBackNothingThatWasLeftAtTheFirst(t *testing.T) {
+	t.Parallel()
+	c := halted(t)
+	c.certifyAt(2, 20, pb.Grade_clean, &pb.Point{Attempt: 1, Step: 10})
+	expect(t, "lift-halt run --note back"+c.service, 0)
+	again := missedError("run", 15, 3)
+	again[0].GetCaseFile().Work.Attempt = 3 // All its claims share this.
+	c.write(again...)
+	c.drain()
+	expect(t, "resume run"+c.service, exitFinding, "before the run was halted")
+	expect(t, "resume run --accept-doubtful"+c.service, 0, "step-10")
+}
+
+func TestACheckpointIsOfferedAfterAHaltOnceItsStateIsReachedAgain(t *testing.T) {
+	t.Parallel()
+	for state, offer := range map[string]string{"state-40": "step 40 of attempt 1", "another": "step 10 of attempt 1"} {
+		c := halted(t)
+		reports := fixture.Reports("run", 40, pb.Grade_clean, fixture.Checkpoint(t, t.TempDir(), 40))
+		lineage := reports[0].GetReport().Lineage
+		lineage.Attempt, lineage.Ancestors, lineage.State = 2, []*pb.Point{{Attempt: 1, Step: 10}}, state
+		c.write(reports...)
+		c.drain()
+		expect(t, "lift-halt run --note rerun"+c.service, 0)
+		expect(t, "resume run"+c.service, 0, offer)
+	}
 }

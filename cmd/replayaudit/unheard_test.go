@@ -19,12 +19,12 @@ func (c *cluster) leave(name string) {
 }
 
 // superviseJob supervises a job that does only what train does, and checks how the supervisor ends.
-func (c *cluster) superviseJob(train func(), code int, text string) {
+func (c *cluster) superviseJob(train func(), code int, text string, env ...string) {
 	started, ended := filepath.Join(c.dir, "started"), filepath.Join(c.dir, "ended")
 	cmd := command("supervise", "run", "--hosts=h0", "--need=1", "--settle=0s", "--grace=0s", c.service[1:], "--",
 		"sh", "-c", `touch "$0"; until [ -e "$1" ]; do sleep 0.1; done`, started, ended)
 	var said strings.Builder
-	cmd.Stderr = &said
+	cmd.Stderr, cmd.Env = &said, append(cmd.Env, env...)
 	fixture.Must(c.t, cmd.Start())
 	defer kill(cmd)
 	defer os.WriteFile(ended, nil, 0o666)
@@ -125,7 +125,8 @@ func TestAJobOfAHaltedRunIsNoSuccess(t *testing.T) {
 	c.certify("run", 10, pb.Grade_clean)
 	c.write(missedError("run", 50, 2)...)
 	c.drain()
-	c.superviseJob(func() { c.certifyAt(2, 20, pb.Grade_clean, &pb.Point{Attempt: 1, Step: 10}) }, exitFinding, "lift-halt")
+	c.superviseJob(func() { c.certifyAt(2, 20, pb.Grade_clean, &pb.Point{Attempt: 1, Step: 10}) }, exitFinding, "lift-halt",
+		"REPLAYAUDIT_ACCEPT_DOUBTFUL=1")
 }
 
 func TestNorIsOneWhoseLastSaveIsTainted(t *testing.T) {

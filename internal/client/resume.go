@@ -20,6 +20,10 @@ const AcceptDoubtful = "REPLAYAUDIT_ACCEPT_DOUBTFUL"
 
 // WaysOn says how a run can go on from checkpoints that are in doubt.
 func WaysOn(d *api.Doubtful) string {
+	if d.Newest.GetGrade() == pb.Grade_clean { // Only a halt puts that in doubt.
+		return fmt.Sprintf("Give the job the path of a checkpoint from before the chip joined; see 'replayaudit lift-halt --help'.\n"+
+			"    Or go on at your own risk, with --accept-doubtful or %s=1.", AcceptDoubtful)
+	}
 	return fmt.Sprintf("A PyTorch job can prove its steps on other machines: %s\n"+
 		"    Or go on at your own risk, with --accept-doubtful or %s=1. The checkpoint and its descendants keep the mark.",
 		d.VerifyCommand, AcceptDoubtful)

@@ -504,7 +504,11 @@ type Doubtful struct {
 
 // Doubtful covers the checkpoints that would be offered but for a doubt.
 func (j *Judge) Doubtful(noted ...Note) (sum Doubtful) {
-	for c := range j.Tolerable(Tolerance{Withdrawn: true, Noted: noted}, pb.Grade_sampled, pb.Grade_clean) {
+	var beyondDoubt []pb.Grade
+	if j.doubtedBefore() == 0 {
+		beyondDoubt = append(beyondDoubt, pb.Grade_clean)
+	}
+	for c := range j.Tolerable(Tolerance{Withdrawn: true, Noted: noted}, pb.Grade_sampled, beyondDoubt...) {
 		if c.Doubt.Reason == "" || c.Doubt.overtaken {
 			continue
 		}

@@ -9,7 +9,10 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-const maxLiftedHaltsListed = 100
+const (
+	maxLiftedHaltsListed = 100
+	reasonHalted         = "it was certified before the run was halted, by checks that have since missed an error"
+)
 
 // halts is what the ledger says about errors that the exact self-check missed. Such an error puts every grade
 // in doubt, so the run gets no certificates until an operator lifts the halt.
@@ -20,8 +23,10 @@ type halts struct {
 	// answeredUpTo has, for each chip, the last step that a lifted halt covers. It keeps old evidence, which
 	// agents may send again, from undoing the operator's decision.
 	answeredUpTo map[chipKey]point
-	// lastAttempt is the newest that the ledger knew of at the last halt, or 0.
-	lastAttempt uint32
+	// attempts has, for each halt, the newest attempt that the ledger then knew of. It never decreases.
+	attempts []uint32
+	// seq is the number of the last halt's entry, or 0.
+	seq uint64
 }
 
 // checksMissed reports whether a convicted claim shows an error that the exact self-check passed.
@@ -52,21 +57,61 @@ func (h *halts) lift(entry *pb.HaltLifted, at *timestamppb.Timestamp) {
 	h.standing, h.lifted = nil, append(h.lifted, entry)
 }
 
-// leftAtHalt returns a test for the checkpoints from before a halt that the job has not gone on from. An operator
-// went back past them since their checks may have missed an error, so they must not come back as the newest.
-func (j *Judge) leftAtHalt() func(*Checkpoint) bool {
-	for _, newest := range slices.Backward(j.checkpoints.all) {
-		if j.halts.lastAttempt == 0 || newest.Attempt <= j.halts.lastAttempt {
+// note applies a Halt entry, given the newest attempt in the ledger.
+func (h *halts) note(e *pb.Entry, seq uint64, attempt uint32) {
+	h.standing, h.seq = proto.CloneOf(e.GetHalt()), seq
+	h.standing.Time = e.Time
+	for _, c := range h.standing.Claims {
+		attempt = max(attempt, c.Work.GetAttempt())
+	}
+	if n := len(h.attempts); n == 0 || h.attempts[n-1] < attempt {
+		h.attempts = append(h.attempts, attempt)
+	}
+}
+
+// afterHalt returns the newest checkpoint that has a grade, and the attempt of the last halt before its own attempt.
+// It returns nil if there is no such halt.
+func (j *Judge) afterHalt() (newest *Checkpoint, halted uint32) {
+	for _, c := range slices.Backward(j.checkpoints.all) {
+		before, _ := slices.BinarySearch(j.halts.attempts, c.Attempt)
+		if before == 0 {
 			break
 		}
-		if newest.Grade != pb.Grade_pending {
-			steps := ancestry(newest)
-			return func(c *Checkpoint) bool {
-				return c.Attempt <= j.halts.lastAttempt && !mayDescend(steps, newest.GetFirstAttempt(), pointOf(c))
-			}
+		if c.Grade != pb.Grade_pending {
+			return c, j.halts.attempts[before-1]
 		}
 	}
-	return func(*Checkpoint) bool { return false }
+	return nil, 0
+}
+
+// doubtedBefore returns the entry before which all certificates are in doubt, or 0. That is a halt's, until it is
+// lifted and a later checkpoint shows what the operator has gone on from.
+func (j *Judge) doubtedBefore() uint64 {
+	if newest, halted := j.afterHalt(); newest != nil && j.halts.standing == nil && halted == j.halts.attempts[len(j.halts.attempts)-1] {
+		return 0
+	}
+	return j.halts.seq
+}
+
+// leftAtHalt returns a test for the checkpoints from before a halt that the job has not gone on from. An operator
+// went back past them since their checks may have missed an error, so they must not come back as the newest,
+// unless the job has reached the same state again.
+func (j *Judge) leftAtHalt() func(*Checkpoint) bool {
+	newest, halted := j.afterHalt()
+	if newest == nil {
+		return func(*Checkpoint) bool { return false }
+	}
+	steps, reached := ancestry(newest), map[uint32]string{}
+	ledOn := func(c *Checkpoint) bool { return mayDescend(steps, newest.GetFirstAttempt(), pointOf(c)) }
+	for _, c := range j.checkpoints.all {
+		if c.Attempt > halted && c.Grade != pb.Grade_pending && ledOn(c) {
+			reached[c.Step] = c.State
+		}
+	}
+	return func(c *Checkpoint) bool {
+		state, isReached := reached[c.Step]
+		return c.Attempt <= halted && !ledOn(c) && (!isReached || state != c.State)
+	}
 }
 
 // Halt returns the halt that stops the run's certification, or nil if there is none.

@@ -188,12 +188,7 @@ func (j *Judge) Apply(e *pb.Entry) {
 	case *pb.Entry_Overwrite:
 		j.checkpoints.overwrite(body.Overwrite)
 	case *pb.Entry_Halt:
-		j.halts.standing = proto.CloneOf(body.Halt)
-		j.halts.standing.Time = e.Time
-		j.halts.lastAttempt = max(j.halts.lastAttempt, j.recordedUpTo.attempt)
-		for _, c := range body.Halt.Claims {
-			j.halts.lastAttempt = max(j.halts.lastAttempt, c.Work.GetAttempt())
-		}
+		j.halts.note(e, j.applied, j.recordedUpTo.attempt)
 	case *pb.Entry_HaltLifted:
 		j.halts.lift(body.HaltLifted, e.Time)
 		j.inbox.reconsider()

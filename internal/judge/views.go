@@ -176,7 +176,12 @@ func (j *Judge) Disputed() (latest iter.Seq[Checkpoint], total int) {
 
 func (j *Judge) selectCheckpoints(wanted func(*Checkpoint) bool) iter.Seq[Checkpoint] {
 	return func(yield func(Checkpoint) bool) {
+		doubtedBefore := j.doubtedBefore()
 		for _, stored := range slices.Backward(j.checkpoints.all) {
+			if stored.Seq < doubtedBefore && stored.Step > 0 && stored.Grade > pb.Grade_tainted && stored.Doubt.Reason == "" {
+				doubted := *stored
+				doubted.Doubt, stored = Doubt{Reason: reasonHalted}, &doubted
+			}
 			if suspension := j.suspension(stored); suspension != "" && stored.Dispute == "" {
 				suspended := *stored
 				suspended.Dispute, stored = suspension, &suspended

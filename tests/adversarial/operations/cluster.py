@@ -156,8 +156,8 @@ class Site(contextlib.ExitStack):
     def json(self, *words):
         return json.loads(self.ask(*words, "--json").stdout or "{}")
 
-    def resume(self, run):
-        return self.ask("resume", run, "--accept", "clean").stdout.strip()
+    def resume(self, run, *flags):
+        return self.ask("resume", run, "--accept", "clean", *flags).stdout.strip()
 
     def offers(self, run, step, within_s=30):
         return eventually(lambda: self.resume(run).endswith(f"-step-{step}"), within_s)
