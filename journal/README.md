@@ -214,6 +214,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A run that was moved lost an origin that the service had never heard of](bug-a-moved-run-loses-an-unheard-origin.md)
 - [A run that was refused after one move was accepted after two](bug-a-second-move-loses-the-mark.md)
 - [A run with weights of two runs heard of only one](bug-only-one-of-several-sources-counts.md)
+- [A run's checkpoint of step 0 hid a doubt about its weights](bug-step-0-hides-a-doubt-about-its-weights.md)
 - [A run's former own service hid what its shared one knew](bug-a-former-own-service-hides-a-doubt.md)
 - [A sample added its gradient to a sharded second network](bug-sample-adds-to-a-sharded-second-network.md)
 - [A sample added to counts behind hooks and caches](bug-sample-adds-to-counts-behind-hooks-and-caches.md)
@@ -323,6 +324,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Steps that one host trained alone became `clean`](bug-one-hosts-steps-become-clean.md)
 - [Sums after the optimizer's step kept their buffers](bug-sums-after-the-step-keep-their-buffers.md)
 - [The PyTorch audit costs more than 5% (open)](bug-the-pytorch-audit-costs-more-than-5-percent.md)
+- [The backup of an emptied ledger replaced a damaged one that had the verdicts](bug-a-damaged-backup-is-replaced.md)
 - [The backup of an emptied ledger replaced the good one](bug-backup-of-an-emptied-ledger-replaces-the-good-one.md)
 - [The best model was loaded from a tainted checkpoint](bug-best-model-is-loaded-from-a-tainted-checkpoint.md)
 - [The default spool could belong to another user](bug-default-spool-can-belong-to-another-user.md)

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_second_attempt_from_step_0_keeps_the_origin_of_its_weights` in `tests/torch/test_named_chips.py`.
 
-**Cost.** One more origin in the ledger and the folder for each such attempt. Checkpoint 0 itself is not marked, only what this run trains from it.
+**Cost.** One more origin in the ledger and the folder for each such attempt.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -75,8 +76,8 @@ instead, which may be behind the cluster; from a damaged disk it saves the entri
 	return cmd
 }
 
-// lastEntries returns the head of each stream of an earlier backup, as far as that is intact. A head's hash
-// covers all entries before it.
+// lastEntries returns the head of each stream of an earlier backup, which may be cut short. A head's hash
+// covers all entries before it. Other damage is an error, as it hides the entries that follow.
 func lastEntries(path string) (map[string]ledger.Head, error) {
 	backup, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -85,12 +86,23 @@ func lastEntries(path string) (map[string]ledger.Head, error) {
 		return nil, err
 	}
 	defer backup.Close()
-	heads := map[string]ledger.Head{}
-	err = ledger.ReadBackup(backup, func(stream string, e ledger.Entry) error { heads[stream] = e.Head; return nil })
+	heads, entries, lines := map[string]ledger.Head{}, 0, lineCount(0)
+	counted := io.TeeReader(backup, &lines)
+	err = ledger.ReadBackup(counted, func(stream string, e ledger.Entry) error { heads[stream] = e.Head; entries++; return nil })
 	if errors.Is(err, ledger.ErrDamaged) {
-		err = nil
+		if _, unread := io.Copy(io.Discard, counted); unread == nil && int(lines) <= entries {
+			err = nil
+		}
 	}
 	return heads, err
+}
+
+// lineCount counts the whole lines that are written to it.
+type lineCount int
+
+func (n *lineCount) Write(data []byte) (int, error) {
+	*n += lineCount(bytes.Count(data, []byte("\n")))
+	return len(data), nil
 }
 
 func renameDurably(from, to string) error {

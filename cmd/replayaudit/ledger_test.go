@@ -87,6 +87,18 @@ func TestABackupIsNotReplacedByOneThatLacksItsEntries(t *testing.T) {
 	expect(t, "ledger backup "+backup+c.service, exitUsage, "upgrade replayaudit", "left as it was")
 }
 
+func TestNorIsOneWhoseDamageHidesItsEntries(t *testing.T) {
+	t.Parallel()
+	c, backup := startCluster(t, 1), filepath.Join(t.TempDir(), "backup")
+	c.certify("run", 10, pb.Grade_clean)
+	expect(t, "ledger backup "+backup+c.service, 0, "Saved")
+	saved, err := os.ReadFile(backup)
+	fixture.Must(t, err)
+	saved[0] ^= 1
+	fixture.Must(t, os.WriteFile(backup, saved, 0o600))
+	expect(t, "ledger backup "+backup+startCluster(t, 1).service, exitFinding, "left as it was")
+}
+
 func TestAFullLedgerIsTrouble(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)

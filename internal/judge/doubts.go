@@ -361,6 +361,9 @@ func (j *Judge) updateDoubts(from point) {
 		if c.Doubt = worse(inherited, ds.about(steps, in)); !c.Doubt.Withdrawn {
 			c.Doubt = cmp.Or(ds.refutedOrigin(steps), ds.orUncompared(c.Doubt, c.Certificate, in))
 		}
+		if c.Step == 0 {
+			c.Doubt = cmp.Or(c.Doubt, j.launches.firstWeightsDoubt(c))
+		}
 		if !c.Doubt.Withdrawn && ds.isRefuted(c.Certificate) {
 			c.Doubt = Doubt{Reason: reasonRefuted, Withdrawn: true, Dissent: true, overtaken: true}
 		}

@@ -157,6 +157,21 @@ func (ls *launches) originsInDoubt() (steps spans) {
 	return steps
 }
 
+// firstWeightsDoubt is about a state of step 0, which has no step that a span could reach.
+func (ls *launches) firstWeightsDoubt(c descendant) Doubt {
+	for _, o := range ls.origins {
+		if o.mark.Doubted && o.gaveFirstWeights(c) {
+			return Doubt{Reason: o.reason()}
+		}
+	}
+	return Doubt{}
+}
+
+// gaveFirstWeights goes by the rule that weights which a run takes at step 0 count from step 1.
+func (o origin) gaveFirstWeights(c descendant) bool {
+	return c.GetStep() == 0 && pointOf(o.At) == point{c.GetAttempt(), 1}
+}
+
 // originsDispute says that a state descends from a disputed origin, or returns "".
 func (j *Judge) originsDispute(c descendant) string {
 	var steps []point
@@ -167,7 +182,7 @@ func (j *Judge) originsDispute(c descendant) string {
 		if steps == nil {
 			steps = ancestry(c)
 		}
-		if mayDescend(steps, c.GetFirstAttempt(), pointOf(o.At)) {
+		if mayDescend(steps, c.GetFirstAttempt(), pointOf(o.At)) || o.gaveFirstWeights(c) {
 			return o.reason()
 		}
 	}

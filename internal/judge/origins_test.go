@@ -57,6 +57,16 @@ func TestALaunchMayHaveSeveralOriginsButNotWithoutBound(t *testing.T) {
 	}
 }
 
+func TestADisputeOfARunsFirstWeightsReachesItsStepZero(t *testing.T) {
+	j := newSession(t).judge
+	j.beginFrom(&pb.Lineage{Attempt: 1, Step: 1, Grade: pb.Grade_clean})
+	j.Inherit([]Mark{{Disputed: true}})
+	marks := j.MarksOn([]*pb.Lineage{{Attempt: 1}, {Attempt: 2}})
+	if !marks[0].Disputed || marks[1].Disputed {
+		t.Errorf("that start and a fresh one have the marks %v", marks)
+	}
+}
+
 func TestAnOriginTakesLittleMemory(t *testing.T) {
 	j := newSession(t).judge
 	for range 2 {

@@ -389,6 +389,17 @@ def test_a_second_attempt_from_step_0_keeps_the_origin_of_its_weights(tmp_path):
     assert "no longer trusts" in ask("checkpoints", tmp_path)["checkpoints"][0].get("doubt", "")
 
 
+def test_the_checkpoint_of_step_0_hides_no_doubt_about_those_weights(tmp_path):
+    (first := tmp_path / "first").mkdir()
+    train(first, steps=2)
+    on_ranks(3, _heir_of_weights, tmp_path, ask("resume", first)["path"], 1, None)
+    start = Path(ask("resume", tmp_path)["path"])
+    with pytest.raises(ValueError, match="a third run's unproved weights"):
+        marks.taints(start, RunFolder(tmp_path / "third"), "")
+    assert "h1" in train(first, fault(3))[0]
+    assert not ask("resume", tmp_path).get("available")
+
+
 def test_an_unproved_origin_is_in_doubt_while_its_folder_is_gone(tmp_path):
     (first := tmp_path / "first").mkdir()
     train(first, steps=2)

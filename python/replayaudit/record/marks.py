@@ -60,11 +60,14 @@ def _look_up(notes: Path, own: RunFolder, service: str) -> tuple[str, Launch]:
         manifest, lineage = checkpoint.read_manifest(notes), checkpoint.read_lineage(notes)
     except ValueError:  # It was not audited, or loading it will fail.
         return "", Launch()
-    if lineage.grade == Grade.tainted or manifest.get("problem") or not lineage.step:
+    if lineage.grade == Grade.tainted or manifest.get("problem"):
         return "", Launch()  # Its manifest says all.
     if not (folder := _folder_of(notes, manifest, own)):
         return "", Launch()
     run, is_own = folder.former_run(lineage.attempt), same_place(folder.path, own.path)
+    if not lineage.step:
+        borrowed = not is_own and lineage.grade != Grade.clean and folder.origins_of(lineage)
+        return "it holds a third run's unproved weights" if borrowed else "", Launch()
     if is_own and not run:
         return "", Launch()  # The service knows what descends from it.
     if lineage.grade != Grade.clean and any(map(folder.is_withdrawn, points_of(lineage))):
