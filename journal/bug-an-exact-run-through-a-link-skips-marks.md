@@ -6,7 +6,7 @@
 
 **Cause.** The other run's folder was looked for beside the link. PyTorch jobs resolved the path first, and exact ones did not.
 
-**Fix.** The exact audit resolves it too.
+**Fix.** Both follow links, up to the checkpoint's place in its run's folder. To follow them all was the first fix, and another tester showed that it lost the marks of a checkpoint that was moved to another disk, with a link in its place.
 
 **Test.** `test_nor_through_a_link_to_it` in tests/exact/test_restarts.py.
 

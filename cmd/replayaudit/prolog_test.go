@@ -1,9 +1,12 @@
 package main
 
 import (
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"sync"
 	"testing"
 
 	"github.com/replayaudit/replayaudit/internal/fixture"
@@ -26,4 +29,29 @@ func TestThePrologRefusesANamedHostEvenWithoutAQuorum(t *testing.T) {
 			t.Errorf("for %s it exits with %d: %s", host, code, said)
 		}
 	}
+}
+
+func TestThePrologWaitsForANodeBehindThoseThatHang(t *testing.T) {
+	t.Parallel()
+	c, bin, self, hanging := startCluster(t, 1), t.TempDir(), command(), ""
+	c.write(fixture.Inquest("run", 25, 2)...)
+	c.awaitVerdict(0, "run")
+	fixture.Must(t, os.Symlink(self.Path, filepath.Join(bin, "replayaudit")))
+	for range 3 {
+		silent, err := net.Listen("tcp", "127.0.0.1:0")
+		fixture.Must(t, err)
+		defer silent.Close()
+		hanging += silent.Addr().String() + ","
+	}
+	var all sync.WaitGroup
+	for range 16 { // Each begins at a random node.
+		prolog := exec.Command(inRepository(t, "deploy/hooks/slurm-prolog.sh"))
+		prolog.Env = slices.Concat(self.Env, []string{"PATH=" + bin, "REPLAYAUDIT_ENV=/dev/null", "REPLAYAUDIT_SERVICE=" + hanging + c.addresses[0], "SLURMD_NODENAME=h2"})
+		all.Go(func() {
+			if said, err := prolog.CombinedOutput(); err == nil {
+				t.Errorf("it passes a named host: %s", said)
+			}
+		})
+	}
+	all.Wait()
 }

@@ -105,7 +105,7 @@ func (q *query) resume(ctx context.Context, run string, accept pb.Grade, doubtfu
 		if problem := client.CheckStepZero(folder, answer, list); problem != nil {
 			answer = &api.NewestCleanResponse{Lost: answer.Lost, Problem: problem.Error()}
 		}
-		if q.ownService != "" && answer.Available && !doubtful && notes.LeftOwnService(folder, answer.Attempt) {
+		if q.ownService != "" && answer.Available && !doubtful && notes.LeftOwnService(folder) {
 			answer = &api.NewestCleanResponse{Problem: "the run has gone on under a shared service, and its own does not know what that " +
 				"has found; set REPLAYAUDIT_SERVICE, or give the job a checkpoint's path"}
 		}

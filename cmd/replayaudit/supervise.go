@@ -47,7 +47,7 @@ The job has then ended well only once its last checkpoint is clean.
 
 Exit codes:
   0  the job ended well, its evidence reached the service, its last checkpoint is neither tainted nor in doubt,
-     the run is not halted, and none of its hosts is named
+     the run is not halted, and none of its hosts is named in this run
   1  a person is needed; the last line says why
   2  bad usage`,
 		Example: `  replayaudit supervise my-run --hosts h0,h1,h2,h3,h4,h5 --need 4 -- \

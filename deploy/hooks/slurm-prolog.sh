@@ -4,7 +4,7 @@
 set -a
 . "${REPLAYAUDIT_ENV:-/etc/replayaudit/env}"
 PATH=$PATH:/usr/local/bin
-answer=$(replayaudit check "$SLURMD_NODENAME" --host --timeout 2s)
+answer=$(replayaudit check "$SLURMD_NODENAME" --host --timeout 8s)
 code=$?
 echo "$answer" >&2
 # A naming counts even in an answer that may be out of date, whose code is 5.

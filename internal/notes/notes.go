@@ -95,12 +95,10 @@ func changedService(folder string) bool {
 	return exists(folder, "service", "spools") && exists(folder, "launches", "shared-service")
 }
 
-// LeftOwnService reports whether a run had its own service in an attempt, and has since begun under a shared one.
-func LeftOwnService(folder string, attempt uint32) bool {
-	text, _ := read(folder, "launches", "shared-service")
-	last, err := strconv.ParseUint(string(text), 10, 32)
+// LeftOwnService reports whether a run's newest start had a shared service.
+func LeftOwnService(folder string) bool {
 	newest, _ := NewestLaunch(folder)
-	return err == nil && attempt <= uint32(last) && uint32(last) < newest
+	return exists(folder, "attempts", fmt.Sprint(newest, ".shared"))
 }
 
 // leftInProofs returns the names of the notes that are still in a file in the folders of internal/proof.

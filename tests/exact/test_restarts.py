@@ -118,12 +118,15 @@ def test_a_new_run_does_not_begin_from_a_checkpoint_that_another_has_withdrawn(t
         Run(tmp_path, resume=old / "r" / "attempt-1-step-4", workers_per_host=1, audit="replay")
 
 
-def test_nor_through_a_link_to_it(tmp_path):
+@pytest.mark.parametrize("archived", [False, True])
+def test_nor_through_a_link_to_it(tmp_path, archived):
     Run(old := tmp_path / "old", steps=4, workers_per_host=1, audit="replay")
     RunFolder(old / "r").note_withdrawn(Point(attempt=1, step=1), 1)
     (tmp_path / "r").mkdir()
     shutil.copy(old / "r" / "key", tmp_path / "r")
-    (tmp_path / "latest").symlink_to(old / "r" / "attempt-1-step-4")
+    (tmp_path / "latest").symlink_to(saved := old / "r" / "attempt-1-step-4")
+    if archived:
+        saved.symlink_to(saved.rename(tmp_path / "archive"))
     with pytest.raises(ValueError, match="does not trust it"):
         Run(tmp_path, resume=tmp_path / "latest", workers_per_host=1, audit="replay")
 
@@ -136,6 +139,16 @@ def test_nor_from_one_whose_dissent_only_another_service_has_heard(tmp_path, ser
     (old / "r" / note).mkdir(parents=True)
     with pytest.raises(ValueError, match="a verifier differs"):
         marks.taints(start, own, service.address)
+
+
+def test_nor_does_its_own_run_go_on_from_it_under_another_service(tmp_path):
+    Run(tmp_path, steps=4, workers_per_host=1, audit="replay")
+    start, folder = tmp_path / "r" / "attempt-1-step-4", RunFolder(tmp_path / "r")
+    for name in "refuted/1-4", "service/spools":
+        (folder.path / name).mkdir(parents=True)
+    assert not marks.taints(start, folder, "")  # Its own service marks what descends from it.
+    with pytest.raises(ValueError, match="a verifier differs"):
+        marks.taints(start, folder, "shared:7300")
 
 
 def test_nor_from_one_that_only_the_shared_service_doubts_beside_a_former_own_one(
@@ -363,12 +376,14 @@ def test_an_old_repair_does_not_answer_for_a_new_conviction(tmp_path):
 def test_a_shared_service_is_told_of_the_starts_that_had_the_runs_own(tmp_path, one_host):
     folder = RunFolder(tmp_path)
     (tmp_path / "service" / "spools").mkdir(parents=True)
+    RunFolder(tmp_path).note_shared_service()  # That start was refused.
     folder.note_launch(attempt := folder.new_attempt(confirmed=True), [], b"c" * 16)
     if one_host:
         folder.note_one_host(attempt)
     state = Lineage(attempt=attempt, step=4, grade=Grade.screened)
     assert folder.start_on_one_host(state) is None
     folder.note_shared_service()
+    folder.new_attempt(confirmed=True)
     told = folder.start_on_one_host(state)
     assert told and (told.first_attempt, told.chips) == (attempt, b"c" * 16) and told.began_s
 

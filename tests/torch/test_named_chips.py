@@ -480,9 +480,12 @@ def test_a_restart_tells_again_of_the_chips_that_its_run_inherited(tmp_path):
 def test_a_runs_former_own_service_recommends_nothing_once_it_has_had_a_shared_one(tmp_path):
     train(tmp_path, steps=2)
     folder = RunFolder(tmp_path / "run")
+    resumed = read_lineage(Path(ask("resume", tmp_path)["path"]))
+    RunFolder(folder.path).note_shared_service()  # That start was refused.
+    folder.note_newest_launch(folder.new_attempt(confirmed=True), resumed)
+    assert ask("resume", tmp_path)["available"]
     folder.note_shared_service()
-    path = ask("resume", tmp_path)["path"]  # That start came to nothing.
-    folder.note_newest_launch(folder.new_attempt(confirmed=True), read_lineage(Path(path)))
+    folder.note_newest_launch(folder.new_attempt(confirmed=True), resumed)
     assert "under a shared service" in ask("resume", tmp_path).get("problem", "")
 
 

@@ -20,7 +20,7 @@ from replayaudit.group.world import Observer
 from replayaudit.job import Group, Job, PeerLostError
 from replayaudit.manager import StoppedError, admit
 from replayaudit.record import checkpoint, marks, reporting
-from replayaudit.record.folder import RunFolder, written_on_one_host
+from replayaudit.record.folder import RunFolder, where_saved, written_on_one_host
 from replayaudit.record.spool import Spool
 from replayaudit.replay.inquest import Finding
 from replayaudit.replay.links import AccusedLinks
@@ -79,7 +79,7 @@ class Audit:
             self._key, job.micro_batches, settings.replay_share, settings.checkpoint_every
         )
         self._from_scratch = str(resume or os.environ.get("REPLAYAUDIT_RESUME")) == FROM_SCRATCH
-        resume = Path(resume).resolve() if resume and not self._from_scratch else None
+        resume = where_saved(Path(resume)) if resume and not self._from_scratch else None
         self._origin = _LOADED if resume else _NEW
         self._from_one_host = False  # whether one host alone vouches for the state held here
         if resume:

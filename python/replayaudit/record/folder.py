@@ -4,8 +4,7 @@ attempt-A-step-S/   checkpoints
 attempts/           one file for each attempt, so that no number is used twice
 launches/           the chips of each start of the job, and the last sample that they passed
 launches/newest     the newest start's attempt, and the first one of the training it went on with
-launches/shared-service   is there if any start had a service that was not the run's own,
-                    and has the last attempt before that if it had its own until then
+launches/shared-service   is there if any start had a service that was not the run's own
 begun-from/         the name of each clean copy that another run began from, which is never pruned
 convicted           the chips that the run's inquests have convicted
 repairs             the verdicts whose chips the service has said are repaired
@@ -112,6 +111,7 @@ class RunFolder:
             each.mkdir(parents=True, exist_ok=True)
         #: False for a verifier, which must leave no case for a restart to reopen.
         self.keeps_claims = True
+        self._has_shared_service = False
 
     def key(self) -> bytes:
         """Reads the run's random key, making it on first use.
@@ -206,6 +206,8 @@ class RunFolder:
             write_file(self._attempts / str(attempt), data_order.encode(), replace=False)
         except FileExistsError:
             return self.new_attempt(data_order, after, confirmed=True)
+        if self._has_shared_service:  # internal/notes reads this too.
+            write_file(self._attempts / f"{attempt}.shared", b"")
         if noted != self._stamp():
             _write_checked(stamp, self._stamp())
         return attempt
@@ -268,8 +270,13 @@ class RunFolder:
     def note_shared_service(self) -> None:
         """Such a service may hold doubts that the folder lacks. internal/notes reads this."""
         if not (note := self._launches / "shared-service").exists():
-            had_own = (self.path / "service" / "spools").exists()
-            write_file(note, b"%d" % max(self._taken(), default=0) if had_own else b"")
+            write_file(note, b"")
+        self._has_shared_service = True
+
+    def had_other_service(self, attempt: int, shared: bool) -> bool:
+        """Whether an attempt had the run's own service, if this one is `shared`, or the reverse."""
+        had_shared = (self._attempts / f"{attempt}.shared").exists()
+        return had_shared != shared and (self.path / "service" / "spools").exists()
 
     def pin_clean_copy(self, path: Path) -> None:
         """Keeps `verify --follow` from deleting another run's copy, if this one begins at it.
@@ -301,7 +308,7 @@ class RunFolder:
         not heard of the attempts that the run had with its own.
         """
         attempts = [lineage.attempt, *(each.attempt for each in reversed(lineage.ancestors))]
-        own = self._attempts_before_a_shared_service()
+        own = self._unheard_by_a_shared_service()
         alone = list(itertools.takewhile(lambda n: n in own or self._had_one_host(n), attempts))
         if not (alone and lineage.step and lineage.grade != Grade.clean):
             return None
@@ -465,8 +472,10 @@ class RunFolder:
 
     def has_heard_dissent(self, point: tuple[int, int]) -> bool:
         """Whether a verifier's dissent, that some service has heard of, covers a checkpoint."""
-        refuted = self.path / "refuted" / "{}-{}".format(*point)
-        return refuted.exists() or self._is_noted("dissents", point, 0)
+        return self.is_refuted(point) or self._is_noted("dissents", point, 0)
+
+    def is_refuted(self, point: tuple[int, int]) -> bool:
+        return (self.path / "refuted" / "{}-{}".format(*point)).exists()
 
     def note_doubtful(self, first_attempt: int, last_attempt: int) -> None:
         """Like `note_withdrawn`, for the attempts of a convicted chip or a lone suspect."""
@@ -729,11 +738,12 @@ class RunFolder:
         # Nothing checks these bytes later, and a rank with its own key would leave the others.
         return statistics.mode(path.read_bytes() for _ in range(3))
 
-    def _attempts_before_a_shared_service(self) -> set[int]:
-        with contextlib.suppress(OSError, ValueError):
-            last = int((self._launches / "shared-service").read_bytes())
-            return {each for each in self._taken() if each <= last}
-        return set()
+    def _unheard_by_a_shared_service(self) -> set[int]:
+        """The attempts that had the run's own service, if the newest has a shared one."""
+        taken = self._taken()
+        if not self.had_other_service(max(taken, default=0), shared=False):
+            return set()
+        return {each for each in taken if self.had_other_service(each, shared=True)}
 
     def _had_one_host(self, attempt: int) -> bool:
         return (self._attempts / f"{attempt}.one-host").exists()
@@ -794,6 +804,17 @@ def add_origins(launch: Inherited, origins: Iterable[Origin]) -> None:
     for each in origins:
         if each.run and each not in (known := origins_in(launch)) and len(known) < MAX_ORIGINS:
             (launch.further_origins.add() if known else launch.origin).CopyFrom(each)
+
+
+def where_saved(path: Path) -> Path:
+    """Follows links to a checkpoint, but not one that its run's folder has in its place."""
+    for _ in range(40):  # as many as Linux follows
+        if not path.is_symlink():
+            break
+        if path.name.startswith("attempt-") and (path.parent / "run.json").exists():
+            return path.parent.resolve() / path.name
+        path = path.parent / path.readlink()
+    return path.resolve()
 
 
 def split_ids(ids: bytes) -> set[bytes]:

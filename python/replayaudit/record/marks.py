@@ -68,8 +68,10 @@ def _look_up(notes: Path, own: RunFolder, service: str) -> tuple[str, Launch]:
     if not lineage.step:
         borrowed = not is_own and lineage.grade != Grade.clean and folder.origins_of(lineage)
         return "it holds a third run's unproved weights" if borrowed else "", Launch()
-    if is_own and not run:
-        return "", Launch()  # The service knows what descends from it.
+    if is_own and not run:  # The service knows what descends from it, unless that has changed.
+        refuted = lineage.grade != Grade.clean and folder.is_refuted(points_of(lineage)[0])
+        unheard = refuted and folder.had_other_service(lineage.attempt, shared=bool(service))
+        return "a verifier differs from it" if unheard else "", Launch()
     if lineage.grade != Grade.clean and any(map(folder.is_withdrawn, points_of(lineage))):
         return "it is withdrawn, since a sample or a proof failed", Launch()
     # A run may have had its own service in some attempts, and a shared one in others.

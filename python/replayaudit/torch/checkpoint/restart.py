@@ -19,6 +19,7 @@ from replayaudit.group import admission
 from replayaudit.group.world import World
 from replayaudit.record import checkpoint, marks
 from replayaudit.record.files import write_file
+from replayaudit.record.folder import where_saved
 from replayaudit.record.spool import find_command
 from replayaudit.settings import ACCEPT_DOUBTFUL, FROM_SCRATCH, OFFERED, OFFERED_BY
 from replayaudit.torch.check.fingerprint import combine
@@ -67,7 +68,7 @@ def choose(
     """
     if is_ordered(settings):
         given = _given(settings)
-        return None if given == FROM_SCRATCH else Path(given).resolve()
+        return None if given == FROM_SCRATCH else where_saved(Path(given))
     if settings.report_only:
         return asked
     path = problem = ""
