@@ -9,8 +9,12 @@
 **Fix.** A read's barrier checks the heads whenever the log has grown. It reads them as a fence does: a first try used the ordinary read, and failed, because etcd's cache still had the sound value.
 For damage that passes, members tell each other their log index and revision, at least every two seconds. One that has fewer revisions for its index takes a new copy, and so does one whose own append fails on a fence that should have held.
 
-**Test.** `TestNoBarrierPassesASkippedAppend` and `TestAMemberThatHasSkippedAnAppendTakesANewCopy` in `internal/ledger/skips_test.go`.
+**Test.** `TestNoBarrierPassesASkippedAppend`, `TestAMemberThatHasSkippedAnAppendTakesANewCopy` and `TestMembersCompareTheirProgressWhenOneAsksAnother` in `internal/ledger/skips_test.go`.
 
 **Cost.** A read that follows an append checks every head once more. A node's report has a new field, `progress`, which older nodes ignore.
 
-**What is left.** If the bit is wrong for the append and right again before the next read, the node can answer without that append for about three seconds. Nothing on the node shows the skip, so only a comparison with another node at every read would close that.
+**Since.** If the bit was right again before the next read, the node still answered wrongly for about three seconds. So each append now has a tripwire: a member whose fence fails, though the stream's entries end just where the fence says, puts a value in the head that fails its checksum. Its revision grows, its answers are stale, and it takes a new copy. No sound member can meet that condition, whatever the proposer believes (`TestASkipLeavesAMarkThatOutlastsTheDamage`, `TestEveryAppendCarriesThatTripwire`). It costs one local read and about 300 bytes of log for each append. It is in the branch of etcd's transaction that older nodes apply but do not decode.
+
+Another tester found that every waiting reader checked all heads by itself. With 12,000 streams and 512 readers, two thirds of the answers were stale. Readers now share one check (`TestReadersThatComeTogetherShareOneCheckOfTheHeads`).
+
+**What is left.** If the head and the last entry are both misread, or an older node made the append, there is no mark. Damage that passes is then found only by the comparison.

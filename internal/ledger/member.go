@@ -35,6 +35,7 @@ type member struct {
 	firstRevision Revision // keeps revisions growing across cold starts, which renumber etcd's
 	caughtUp      atomic.Bool
 	// These are for skips.go.
+	checkingHeads  sync.Mutex
 	headsCheckedAt atomic.Uint64
 	noted          atomic.Pointer[readings]
 

@@ -3,6 +3,9 @@ package ledger
 import (
 	"context"
 	"fmt"
+	"slices"
+
+	"github.com/replayaudit/replayaudit/internal/ledger/etcd"
 )
 
 // Each member holds an append's fence against its own disk. One that reads a damaged head then skips an append that
@@ -10,12 +13,34 @@ import (
 
 var errSkipped = fmt.Errorf("%w: this copy has skipped an append that the log holds", ErrDamaged)
 
-// checkHeads finds the damage behind a skip, unless that has passed. It looks only if the log has grown.
+// tripwire makes a member that skips an append put a value in the stream's head that fails its checksum. It tells
+// a skip from a conflict by the stream's entries: where those end at after, a sound fence holds.
+func (m *member) tripwire(ctx context.Context, stream string, after Head) (*etcd.Tripwire, error) {
+	if after.Seq == 0 { // That fence reads no disk.
+		return nil, nil
+	}
+	key := entryKey(stream, after.Seq)
+	last, err := m.get(ctx, key, nil)
+	if err != nil || len(last) == 0 || len(last[0].Value) < len(after.Hash) {
+		return nil, err
+	}
+	hashes := slices.Concat(last[0].Value[:len(after.Hash)], after.Hash[:24]) // Eight bytes of it must follow.
+	return &etcd.Tripwire{Begins: etcd.Record{Key: key, Value: hashes}, Absent: entryKey(stream, after.Seq+1), Mark: []byte("skipped")}, nil
+}
+
+// checkHeads finds lasting damage behind a skip that left no mark. It looks only if the log has grown, and
+// callers that come together share one look.
 func (m *member) checkHeads(ctx context.Context) error {
-	applied := m.etcd.Applied()
-	if m.headsCheckedAt.Load() == applied {
+	needed := m.etcd.Applied()
+	if m.headsCheckedAt.Load() >= needed {
 		return nil
 	}
+	m.checkingHeads.Lock()
+	defer m.checkingHeads.Unlock()
+	if m.headsCheckedAt.Load() >= needed {
+		return nil
+	}
+	applied := m.etcd.Applied()
 	err := m.withStorage(func() error {
 		heads, err := m.etcd.Fences(ctx, []byte(headPrefix), []byte(headsEnd))
 		for _, head := range heads {

@@ -2,14 +2,20 @@ package ledger
 
 import (
 	"bytes"
+	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.uber.org/zap"
 
+	"github.com/replayaudit/replayaudit/internal/checksum"
 	"github.com/replayaudit/replayaudit/internal/ledger/etcd"
 )
 
@@ -70,6 +76,10 @@ func TestAMemberThatHasSkippedAnAppendTakesANewCopy(t *testing.T) {
 		after, err := l.Barrier(t.Context())
 		return err == nil && after.Epoch() > before.Epoch()
 	})
+	l.stop() // A lone node begins a generation too, so its epoch alone does not show that damage begins one.
+	if <-l.done; int64(l.epochs.last) <= before.Epoch() {
+		t.Errorf("its revisions do not come from its epochs, %+v", l.epochs)
+	}
 }
 
 func TestACopyThatMayNotContinueTheLastBeginsAnEpoch(t *testing.T) {
@@ -105,6 +115,102 @@ func TestACopyWhoseMembersAreNotTheRostersIsRefused(t *testing.T) {
 		})
 		if d.close(); (err == nil) != each.sound || err != nil && !errors.Is(err, ErrDamaged) {
 			t.Errorf("with the members %v: %v", each.members, err)
+		}
+	}
+}
+
+func TestASkipLeavesAMarkThatOutlastsTheDamage(t *testing.T) {
+	t.Parallel()
+	l := openReady(t, Config{Dir: t.TempDir()})
+	head, m := fill(t, l, 30, 1)["s0"], l.runningMember()
+	// As another node's append. A fence that is one bit off stands for a head that is read so just once.
+	skip := func(after Head) int64 {
+		tripwire, err := m.tripwire(t.Context(), "s0", after)
+		must(err)
+		fence, before := etcd.Record{Key: []byte(headPrefix + "s0"), Value: after.fence()}, m.etcd.Revision()
+		fence.Value[0] ^= 1
+		_, _ = m.etcd.Write(t.Context(), etcd.Write{Fence: fence, Tripwire: tripwire})
+		return m.etcd.Revision() - before
+	}
+	earlier, err := l.Read(t.Context(), "s0", head.Seq-1, 1)
+	must(err)
+	for _, conflict := range []Head{earlier[0].Head, {head.Seq, earlier[0].Hash}, {head.Seq + 1, head.Hash}} {
+		if _, err := l.Append(t.Context(), "s0", conflict, nil); skip(conflict) != 0 || !errors.Is(err, ErrConflict) {
+			t.Fatalf("an append after %v is no plain conflict: %v", conflict, err)
+		}
+	}
+	skip(head)
+	if revision, err := l.Barrier(t.Context()); err == nil {
+		t.Errorf("revision %d passes for current", revision)
+	}
+}
+
+func TestReadersThatComeTogetherShareOneCheckOfTheHeads(t *testing.T) {
+	t.Parallel()
+	l := openReady(t, Config{Dir: t.TempDir()})
+	fill(t, l, 3, 1)
+	m := l.runningMember()
+	m.checkingHeads.Lock() // Another reader is at it.
+	done := make(chan error, 1)
+	go func() { done <- m.checkHeads(t.Context()) }()
+	select {
+	case <-done:
+		t.Fatal("it did not wait for the check that is under way")
+	case <-time.After(100 * time.Millisecond):
+	}
+	const beyond = 1 << 30
+	m.headsCheckedAt.Store(beyond)
+	m.checkingHeads.Unlock()
+	if err := <-done; err != nil || m.headsCheckedAt.Load() != beyond {
+		t.Errorf("it has checked them again: %v", err)
+	}
+}
+
+func TestEveryAppendCarriesThatTripwire(t *testing.T) {
+	t.Parallel()
+	l := openReady(t, Config{Dir: t.TempDir()})
+	head, m := fill(t, l, 30, 1)["s0"], l.runningMember()
+	_, err := l.Head(t.Context(), "s0") // As above, only the fence will see the damage.
+	must(err)
+	flip(l, head.encode())
+	before := m.etcd.Revision()
+	if _, err := m.append(t.Context(), "s0", head, nil); err == nil {
+		t.Fatal("the fence held")
+	}
+	if errors.Is(context.Cause(m.ctx), errSkipped) && m.etcd.Revision() == before {
+		t.Error("the skip has left no mark")
+	}
+}
+
+func TestMembersCompareTheirProgressWhenOneAsksAnother(t *testing.T) {
+	t.Parallel()
+	for _, asks := range []bool{true, false} {
+		l := openReady(t, Config{Dir: t.TempDir()})
+		m := l.runningMember()
+		eventually(t, "a reading", func() bool { return m.readings().earlier.ClusterID != 0 })
+		own := m.readings().earlier
+		ahead := progress{own.ClusterID, own.Index + 100, own.Revision + 110}
+		if asks {
+			other := httptest.NewServer(checksum.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if parseProgress(r.FormValue("progress")).ClusterID != own.ClusterID {
+					t.Error("it did not tell its own progress")
+				}
+				theirs := report{Progress: ahead}
+				theirs.Name = "other"
+				must(json.NewEncoder(w).Encode(theirs))
+			}), maxPeerRequestBytes))
+			eventually(t, "an answer", func() bool {
+				return l.ask(t.Context(), Peer{"other", other.Listener.Addr().String()}).Name != ""
+			})
+			other.Close()
+		} else {
+			if l.report().Progress.ClusterID != own.ClusterID {
+				t.Error("its report lacks its progress")
+			}
+			l.mux.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/ledger/report?progress="+ahead.String(), nil))
+		}
+		if !errors.Is(context.Cause(m.ctx), errSkipped) {
+			t.Errorf("it goes on, having asked: %v", asks)
 		}
 	}
 }

@@ -26,8 +26,12 @@ func (m *member) append(ctx context.Context, stream string, after Head, entries 
 	if err := m.checkReached(ctx, stream, after); err != nil {
 		return Head{}, err
 	}
+	tripwire, err := m.tripwire(ctx, stream, after)
+	if err != nil {
+		return Head{}, err
+	}
 	key, head := []byte(headPrefix+stream), after
-	write := etcd.Write{Fence: etcd.Record{Key: key, Value: after.fence()}}
+	write := etcd.Write{Fence: etcd.Record{Key: key, Value: after.fence()}, Tripwire: tripwire}
 	for _, data := range entries {
 		e := Entry{Head: head.Next(stream, data), Data: data}
 		write.Puts = append(write.Puts, etcd.Record{Key: entryKey(stream, e.Seq), Value: encodeEntry(head, e)})

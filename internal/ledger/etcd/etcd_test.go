@@ -52,7 +52,7 @@ func TestWhatWeRelyOn(t *testing.T) {
 	for i, head := 1, want[0].Value; i <= 90; i++ {
 		w := Write{Record{Key: []byte("head"), Value: head}, []Record{
 			{Key: fmt.Appendf(nil, "entry-%d", i), Value: bytes.Repeat([]byte{byte(i)}, 100*i)}, {Key: []byte("head"), Value: fmt.Append(nil, i)},
-		}}
+		}, nil}
 		if i%3 == 0 {
 			w.Fence.Value = nil
 		}

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 	_ "unsafe" // for go:linkname
 
@@ -73,6 +74,28 @@ type Record struct {
 type Write struct {
 	Fence Record
 	Puts  []Record
+	// Tripwire is optional, and WriteIn leaves it out.
+	Tripwire *Tripwire
+}
+
+// Tripwire says when a fence should have held: if the value of one key begins as given, and another key is absent.
+// A member on which it fails all the same puts Mark in the fence's key.
+type Tripwire struct {
+	Begins       Record
+	Absent, Mark []byte
+}
+
+func (t *Tripwire) request(fence []byte) *pb.RequestOp {
+	value := func(is pb.Compare_CompareResult, than []byte) *pb.Compare {
+		return &pb.Compare{Key: t.Begins.Key, Result: is, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: than}}
+	}
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{
+		Compare: []*pb.Compare{
+			{Key: t.Absent, Target: pb.Compare_VERSION, TargetUnion: &pb.Compare_Version{}},
+			value(pb.Compare_GREATER, t.Begins.Value), value(pb.Compare_LESS, slices.Concat(t.Begins.Value, bytes.Repeat([]byte{0xff}, 8))),
+		},
+		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: fence, Value: t.Mark}}}},
+	}}}
 }
 
 // Config describes a node whose Dir was made by Seed and WriteLog.
@@ -234,6 +257,9 @@ func (n *Node) Write(ctx context.Context, w Write) (bool, error) {
 	txn := &pb.TxnRequest{Compare: []*pb.Compare{fence}}
 	for _, put := range w.Puts {
 		txn.Success = append(txn.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: put.Key, Value: put.Value}}})
+	}
+	if w.Tripwire != nil {
+		txn.Failure = []*pb.RequestOp{w.Tripwire.request(w.Fence.Key)}
 	}
 	response, err := n.server.Txn(ctx, txn)
 	if errors.Is(err, etcderrors.ErrTooManyRequests) {
