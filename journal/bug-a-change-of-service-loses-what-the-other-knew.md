@@ -21,6 +21,8 @@ A job also trained on a chip that its own service had named.
 
 **The first fix** noted only the last attempt before the first shared service. Another tester showed that one refused start then stopped a healthy run and hid its later chips, that a run which went back and forth hid them too, and that a refuted checkpoint still got through. `test_nor_does_its_own_run_go_on_from_it_under_another_service` shows the last.
 
+**Since.** A new run under a shared service that began from such a run's checkpoint was recommended though a chip of those steps had been named and repaired in between, since it dated them by its own start. It now sends their starts too (`test_and_of_those_of_another_run_that_a_job_begins_from` in tests/exact/test_restarts.py).
+
 **Still open.** A shared service does not know the former one's proofs, so a note of a named chip's steps puts in doubt even the descendants of their `clean` copy. That is a needless stop, and one more proof ends it. No fix was tried: it would have to take a proof on the folder's word. `TestKnownBugAProofOfARunsFormerServiceAnswersNoNote` shows it.
 
 **Cost.** To go back to its own service, a run needs a checkpoint's path. `attempts/` has a further file for each attempt with a shared service.

@@ -388,6 +388,17 @@ def test_a_shared_service_is_told_of_the_starts_that_had_the_runs_own(tmp_path, 
     assert told and (told.first_attempt, told.chips) == (attempt, b"c" * 16) and told.began_s
 
 
+def test_and_of_those_of_another_run_that_a_job_begins_from(tmp_path, service):
+    """Their time decides whether a chip that was repaired since had worked on the checkpoint."""
+    Run(old := tmp_path / "old", steps=4, audit="replay")
+    start, own = old / "r" / "attempt-1-step-4", RunFolder(tmp_path / "new")
+    marks.taints(start, own, service.address)
+    assert not own.inherited().HasField("earlier")
+    (old / "r" / "service" / "spools").mkdir(parents=True)
+    marks.taints(start, own, service.address)
+    assert own.inherited().earlier.began_s and own.inherited().earlier.chips
+
+
 def test_the_starts_of_a_run_that_was_always_on_one_host_are_not_told_again(tmp_path):
     """The service has heard of each, with its own chips and time."""
     folder = RunFolder(tmp_path)

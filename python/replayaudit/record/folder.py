@@ -301,14 +301,17 @@ class RunFolder:
         ids = (split_ids(_read_checked(self._launches / f"{first}.ids")) for first in firsts)
         return b"".join(sorted(set().union(*ids)))
 
-    def start_on_one_host(self, lineage: Lineage) -> Inherited | None:
+    def start_on_one_host(self, lineage: Lineage, *, shared: bool = False) -> Inherited | None:
         """The newest attempts that led to an unproved state, if each had one host.
 
         The service ignores those, unless the run had never had several. And a shared service has
-        not heard of the attempts that the run had with its own.
+        not heard of the attempts that the run had with its own. `shared` says that the job which
+        asks has one, though this run may never have had.
         """
         attempts = [lineage.attempt, *(each.attempt for each in reversed(lineage.ancestors))]
         own = self._unheard_by_a_shared_service()
+        if shared:
+            own = {each for each in self._taken() if self.had_other_service(each, shared)}
         alone = list(itertools.takewhile(lambda n: n in own or self._had_one_host(n), attempts))
         if not (alone and lineage.step and lineage.grade != Grade.clean):
             return None

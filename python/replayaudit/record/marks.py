@@ -95,7 +95,8 @@ def _look_up(notes: Path, own: RunFolder, service: str) -> tuple[str, Launch]:
                 first = before.earlier if before.HasField("earlier") else before
                 origins.append(Origin(run=origin.run, lineage=lineage, earlier=first))
     chips = folder.chip_ids(unproved)
-    launch = Launch(chips=chips, earlier=folder.start_on_one_host(lineage) if chips else None)
+    earlier = folder.start_on_one_host(lineage, shared=bool(service)) if chips else None
+    launch = Launch(chips=chips, earlier=earlier)
     add_origins(launch, origins or [origin])
     return mark, launch
 
