@@ -130,6 +130,18 @@ def test_a_script_that_asks_for_a_tainted_checkpoint_gets_the_last_good_one(
     assert error.startswith("SetupError") and "the script must resume" in error
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the script can call `load`")
+def test_a_job_restarts_though_its_script_has_no_record_of_a_save(tmp_path, service):
+    """As after a kill between its first save and its write of `latest`."""
+    job = Megatron(tmp_path, service, ranks=2)
+    job.errors()
+    (job.output / "latest").unlink()
+    [error] = job.errors()
+    if error and "its own record of the latest" not in error:
+        pytest.fail(f"it does not say how to go on: {error}")
+    assert not error
+
+
 def test_a_sample_catches_what_the_alarms_missed_and_leaves_no_trace(tmp_path, service):
     """The first step is sampled. Attention's dropout has a generator of Megatron's own."""
     dropout = {"TransformerConfig": {"hidden_dropout": 0.1, "attention_dropout": 0.1}}

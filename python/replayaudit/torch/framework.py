@@ -173,7 +173,12 @@ class FrameworkAudit(StepAudit):
         """
         if not self._has_chosen:
             missed = self.resume_point()
-            self.refuse(f"the script must resume, from {missed}. {restart.HOW}" if missed else "")
+            problem = (
+                f"the script must resume, from {missed}, but it has loaded nothing. Have it load, "
+                "as by naming that checkpoint in its own record of the latest. Or set "
+                "REPLAYAUDIT_RESUME to from-scratch to start again"
+            )
+            self.refuse(problem if missed else "")
         if not self._may_go_on("start", "not started"):
             return
         with self._auditing():
