@@ -70,6 +70,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 One file for each: how it showed, its cause, the fix, the test and the cost. [The README](../README.md#known-issues) lists those that are open.
 
 - [A DDP job whose steps cannot be run again restarted with other bits](bug-job-without-reruns-restarts-with-other-bits.md)
+- [A DDP whose gradients were dropped counted as not yet trained](bug-a-ddp-with-dropped-gradients-looks-untrained.md)
 - [A DeepSpeed checkpoint with a wrongly written buffer was certified](bug-deepspeed-buffers-not-read-back.md)
 - [A DeepSpeed job got an earlier experiment's weights](bug-deepspeed-resumes-another-experiment.md)
 - [A DeepSpeed script that loaded nothing started over, and overwrote earlier training](bug-deepspeed-starts-over.md)
@@ -82,6 +83,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A Lightning restart lost a step of `ReduceLROnPlateau`](bug-lightning-restart-loses-a-plateau-step.md)
 - [A Lightning restart lost all random state but PyTorch's on the CPU](bug-lightning-restart-loses-numpy-state.md)
 - [A Megatron-Core run that fine-tuned could resume from none of its checkpoints](bug-megatron-fine-tuning-cannot-resume.md)
+- [A PEFT adapter with a name of its own lost its checkpoint's marks](bug-a-named-adapter-drops-its-taint.md)
 - [A `clean` copy held a best metric that nothing had proved](bug-clean-copy-has-an-unproved-best-metric.md)
 - [A `clean` copy held a file that nothing had proved](bug-clean-copy-has-an-unproved-file.md)
 - [A `clean` copy held a wrong, infinite best score](bug-infinite-best-score-is-clean.md)
@@ -98,6 +100,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A checkpoint could make the unpickler follow any pointer](bug-the-unpicklers-allow-list-is-not-memory-safe.md)
 - [A checkpoint of a folder with the same key destroyed earlier training](bug-a-folder-with-the-same-key-destroys-earlier-training.md)
 - [A checkpoint that verifiers had refuted stayed on offer](bug-refuted-checkpoint-stays-on-offer.md)
+- [A checkpoint with an adapter was certified though it lacked trained weights](bug-an-adapters-checkpoint-lacks-trained-weights.md)
 - [A chip that always got one total's checksum wrong was never named](bug-repeatable-checksum-error-blocks-the-job.md)
 - [A chip that damaged messages both ways was named late](bug-chip-that-damages-both-ways-is-not-named.md)
 - [A chip that damages messages at random was named too late (narrowed, and still open)](bug-random-message-faults-miss-the-deadline.md)
@@ -126,8 +129,10 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A flip in the audit's copy of the state gave a corrupt `clean` checkpoint](bug-a-state-is-adopted-unchecked.md)
 - [A folder that was rolled back in place reused an attempt's number (narrowed, and still open)](bug-folder-rolled-back-in-place-reuses-an-attempt.md)
 - [A framework's proof gave back a checkpoint that it passed without comparing](bug-frameworks-proof-gives-back-what-it-passes.md)
+- [A frozen network that was built in `on_fit_start` tainted a healthy Lightning job](bug-a-late-frozen-network-taints.md)
 - [A full ledger said that all was well](bug-full-ledger-says-all-is-well.md)
 - [A function that reads its summed gradient had other bits after a restart](bug-a-restart-keeps-a-run-with-other-buckets.md)
+- [A further optimizer whose state began as zeros passed for a saved one](bug-zeros-pass-for-a-saved-optimizer.md)
 - [A grown cluster became two ledgers after a disk swap](bug-grown-cluster-splits-after-a-disk-swap.md)
 - [A healthy pipeline was suspected on an older PyTorch](bug-healthy-pipeline-is-suspected-on-old-pytorch.md)
 - [A healthy run lost its checkpoints when its origin's proof was pruned](bug-pruned-proof-doubts-the-heir.md)
@@ -256,6 +261,8 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A verifier's dissent did not reach a run with another service](bug-a-dissent-does-not-reach-another-service.md)
 - [A verifier's job outlived its command](bug-a-verifiers-job-outlives-its-command.md)
 - [A verifier's script could write in the audit's folder](bug-verifier-writes-in-the-audits-folder.md)
+- [A wait for any earlier message costs a step that changes its batch its reruns](bug-any-earlier-wait-costs-a-changed-batch-its-reruns.md)
+- [A write that moves no version stops a job which waits in the next step](bug-a-write-without-a-version-stops-a-late-wait.md)
 - [A wrong fingerprint stopped or tainted a sound job](bug-wrong-fingerprint-stops-or-taints-a-sound-job.md)
 - [A wrong product in a compiled graph only made a suspect](bug-compiled-products-buffer-hides-the-faulty-chip.md)
 - [A wrong sum that the gradient only returned was seen, and applied](bug-a-wrong-sum-that-is-only-returned-is-applied.md)
@@ -273,6 +280,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [An exact trainer that is given no path begins at step 0 beside its checkpoints](bug-exact-trainer-starts-over-without-a-path.md)
 - [An inquest left a healthy job's gradients in buckets that DDP had given up](bug-inquest-leaves-gradients-in-old-buckets.md)
 - [An inquest that ran out of memory excused a fault](bug-inquest-without-memory-excuses-a-fault.md)
+- [An older version's Lightning run could not be proved past a restart](bug-an-older-lightning-restart-cannot-be-proved.md)
 - [An outage at a run's first start lost the chips that it inherits](bug-an-outage-loses-inherited-chips.md)
 - [An outage could lose the list of a start's chips](bug-an-outage-loses-a-starts-chips.md)
 - [An outage of the storage lost checkpoints for good](bug-storage-outage-loses-checkpoints-for-good.md)
@@ -280,6 +288,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Another folder's checkpoint destroyed earlier training](bug-another-folders-checkpoint-destroys-earlier-training.md)
 - [Any host could stall a node with the origins of its own runs](bug-origins-can-stall-a-node.md)
 - [Any user of the machine controlled a job's own service](bug-another-user-controls-a-jobs-own-service.md)
+- [Checkpoints kept an order of buckets that no longer fitted](bug-a-stale-order-of-buckets.md)
 - [FSDP2 over tensor parallelism was refused on PyTorch 2.11](bug-fsdp2-over-tensor-parallelism-is-refused-on-pytorch-2-11.md)
 - [Faults from before its repair got a healthy chip named](bug-old-faults-name-a-repaired-chip.md)
 - [Generating kernels for witnesses could end a healthy job](bug-generating-kernels-ends-a-healthy-job.md)
@@ -309,6 +318,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [One outsider can have its path given for another job's name](bug-one-outsider-has-its-path-given-for-anothers-run-name.md)
 - [One rotten bit under a running node cut a backup short](bug-a-rotten-key-cuts-a-backup-short.md)
 - [One run's folder could take a node's memory, and make `status` doubt other runs](bug-one-folder-takes-a-nodes-memory.md)
+- [Open: a Megatron job that is killed just after its first save does not restart by itself](bug-megatron-killed-after-its-first-save.md)
 - [Open: a bad switch port gets its host's chip named](bug-a-bad-switch-port-gets-its-hosts-chip-named.md)
 - [Open: a crafted call reaches a witness's other memory](bug-a-crafted-call-reaches-other-memory.md)
 - [Open: a fault in a kernel that witnesses cannot generate names nobody](bug-a-fault-in-a-kernel-that-witnesses-cannot-generate-names-nobody.md)

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_proof_from_the_other_save_of_that_step_withdraws_nothing` in `tests/frameworks/test_lightning.py`.
 
-**Cost.** An empty file for each such restart. No proof begins at one that left no note.
+**Cost.** An empty file for each such restart. For one that left no note, see [a later bug](bug-an-older-lightning-restart-cannot-be-proved.md).

@@ -743,7 +743,8 @@ def test_no_proof_begins_before_that_score_is_known(tmp_path, service):
     assert "before ReduceLROnPlateau's score" in verify()
 
 
-def test_unless_the_run_was_restarted_there(tmp_path, service):
+@pytest.mark.parametrize("left_a_note", [True, False])
+def test_unless_the_run_was_restarted_there(tmp_path, service, left_a_note):
     saves = """max_epochs=int(sys.argv[2]), callbacks=lightning.pytorch.callbacks.ModelCheckpoint(
         sys.argv[1], "{step}", save_top_k=-1, every_n_train_steps=3
     ),"""
@@ -751,13 +752,30 @@ def test_unless_the_run_was_restarted_there(tmp_path, service):
     job, output = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits)), tmp_path / "out"
     for epochs in 1, 2:
         job.train(output, epochs)
+        if not left_a_note:
+            as_an_older_version(output)
         order = {"REPLAYAUDIT_VERIFY": job.service.offer(job.run)}
         assert job.train(output, epochs, REPLAYAUDIT_HOST="v{rank}", **order)[0].error == ""
 
 
-@pytest.mark.parametrize(("resumed", "proved"), [("late", "early"), ("early", "late")])
+def as_an_older_version(output):
+    for note in list(output.glob("**/inexact-starts/*")):
+        note.unlink()
+
+
+UNKNOWN_SAVE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no note says which")
+
+
+@pytest.mark.parametrize(
+    ("resumed", "proved", "left_a_note"),
+    [
+        ("late", "early", True),
+        ("early", "late", True),
+        pytest.param("late", "early", False, marks=UNKNOWN_SAVE),
+    ],
+)
 def test_a_proof_from_the_other_save_of_that_step_withdraws_nothing(
-    tmp_path, service, resumed, proved
+    tmp_path, service, resumed, proved, left_a_note
 ):
     saves = """max_epochs=int(sys.argv[2]), limit_train_batches=3, callbacks=[
         lightning.pytorch.callbacks.ModelCheckpoint(
@@ -770,6 +788,8 @@ def test_a_proof_from_the_other_save_of_that_step_withdraws_nothing(
     job.env["ACCUMULATE"] = "1"
     job.train(output, 1)
     job.train(output, 2, REPLAYAUDIT_RESUME=str(output / f"{resumed}step=3.ckpt"))
+    if not left_a_note:
+        as_an_older_version(output)
     job.env["REPLAYAUDIT_HOST"] = "v{rank}"
     first, second = (
         job.train(output, 2, REPLAYAUDIT_VERIFY=str(output / f"{name}.ckpt"))[0].error
@@ -875,6 +895,9 @@ COMES_BACK = {
 
     def on_train_batch_end(self, *_):
         self.part.bias.add_(0.3)
+""",
+    "built late": """    def on_fit_start(self):
+        self.late_part = torch.nn.ParameterDict({"bias": torch.ones(2)}).requires_grad_(False)
 """,
     "from elsewhere": """    def on_fit_start(self):
         self.part.bias.fill_(7)

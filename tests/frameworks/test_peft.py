@@ -29,6 +29,23 @@ def after(model, method, *args, **kwargs):
     getattr(model, method)(*args, **kwargs)
     return model
 
+def trainable(model):
+    adapters = [each for name, each in model.named_parameters() if "lora" in name]
+    for each in adapters or model.parameters():
+        each.requires_grad_()
+    return model
+
+def with_head(model):
+    model.lm_head.requires_grad_()
+    return model
+
+def with_an_optimizer_for_all(model):
+    import torch
+    make = Trainer.__init__
+    optimizers = torch.optim.AdamW(model.parameters()), None
+    Trainer.__init__ = lambda *args, **kwargs: make(*args, optimizers=optimizers, **kwargs)
+    return model
+
 def save_both():
     fresh().save_pretrained(base)
     get_peft_model(LlamaForCausalLM.from_pretrained(base), lora).save_pretrained(adapter)
@@ -61,9 +78,38 @@ def test_an_adapter_and_its_base_each_bring_their_taint(tmp_path, service, scrip
         (tmp_path / tainted).mkdir()
         (tmp_path / tainted / "manifest.json").touch()
     job = Job(tmp_path, service, script, ranks=1)
-    made = f"save_both() and after({model}, 'requires_grad_')"
+    made = f"save_both() and trainable({model})"
     assert job.train(tmp_path / "out", 1, made)[0].error == ""
     assert job.grades == {"checkpoint-1": "tainted" if tainted else "screened"}
+
+
+@pytest.mark.parametrize(("beside", "grade"), [("trainer_state", "tainted"), ("other", "screened")])
+def test_also_an_adapter_with_a_name_of_its_own(tmp_path, service, script, beside, grade):
+    """Only in a checkpoint does a manifest that cannot be read count as a damaged one."""
+    (tmp_path / "adapter").mkdir()
+    for name in "manifest", beside:
+        (tmp_path / f"adapter/{name}.json").touch()
+    saves = "after(get_peft_model(fresh(), lora, 'mine'), 'save_pretrained', adapter)"
+    made = f"{saves} and wrap(fresh(), adapter + '/mine', is_trainable=True)"
+    job = Job(tmp_path, service, script, ranks=1)
+    assert job.train(tmp_path / "out", 1, made)[0].error == ""
+    assert job.grades == {"checkpoint-1": grade}
+
+
+@pytest.mark.parametrize(
+    ("model", "grade"),
+    [
+        ("with_head(get_peft_model(fresh(), lora))", "tainted"),
+        ("with_head(after(fresh(), 'add_adapter', lora))", "tainted"),
+        ("get_peft_model(fresh(), LoraConfig(modules_to_save=['lm_head']))", "screened"),
+        ("with_an_optimizer_for_all(get_peft_model(fresh(), lora))", "screened"),
+    ],
+    ids=["wrapped", "without the wrapper", "saved", "frozen"],
+)
+def test_a_trained_weight_of_the_base_must_be_saved(tmp_path, service, script, model, grade):
+    job = Job(tmp_path, service, script, ranks=1)
+    assert job.train(tmp_path / "out", 1, model)[0].error == ""
+    assert job.grades == {"checkpoint-1": grade}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="PEFT keeps no note of the path")

@@ -690,6 +690,7 @@ def awaited_late(me, steps=1, meanwhile=None):
         if len(begun) == steps:
             handle, scale = begun.pop(0)
             if meanwhile:
+                dist.barrier()  # The broadcast may still be reading or filling the buffer.
                 scale.fill_(2) if meanwhile == "itself" else scale.numpy().fill(2)
             if meanwhile == "in a collective":
                 dist.broadcast(scale, 1)
@@ -711,6 +712,36 @@ def test_the_step_that_waits_for_it_is_not_committed(tmp_path):
 def test_a_job_that_has_used_its_buffer_again_by_then_is_not_stopped(tmp_path, meanwhile):
     got = run(tmp_path, awaited_late, 1, meanwhile)
     assert (got.error, got.recommended) == ("", 4)
+
+
+def written_after_a_barrier(me, fused):
+    """A barrier has shown that the broadcast is over. Neither kind of write moves a version."""
+    model, group, begun = DDP(mlp()), dist.new_group(), []
+    optimizer = torch.optim.SGD(model.parameters(), 0.01)
+    with torch.inference_mode(not fused):
+        scale = torch.ones(5)
+    further = torch.optim.AdamW([scale], fused=fused)
+    for rows in me.steps(model, optimizer, 4):
+        me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
+        with torch.inference_mode(not fused):
+            if begun:
+                dist.barrier(group)
+                scale.grad = torch.ones(5) if fused else None
+                further.step() if fused else scale.mul_(2)
+                begun.pop().wait()
+            begun.append(dist.broadcast(scale, 0, group, async_op=True))
+        optimizer.step()
+        optimizer.zero_grad()
+    begun.pop().wait()
+
+
+def test_nor_if_that_buffer_is_an_inference_tensor(tmp_path):
+    assert run(tmp_path, written_after_a_barrier, False).error == ""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its write moves no version")
+def test_nor_if_a_fused_optimizer_wrote_it(tmp_path):
+    assert run(tmp_path, written_after_a_barrier, True).error == ""
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is tallied for one more step")

@@ -573,6 +573,31 @@ def test_also_if_no_earlier_step_wrote_that_maximum(tmp_path):
     assert not got.first_difference(healthy)
 
 
+def waits_for_a_count_and_clamps_its_batch(me):
+    model, group, late = DDP(mlp()), dist.new_group(), Outside()
+
+    def gradient(rows):
+        late["handle"].wait()
+        model(rows.clamp_(-1, 1)).square().mean().backward()
+
+    def spoil(result):
+        if (me.rank, NOW["step"], NOW["strikes"]) == (1, 3, 0):
+            flip(result, 27)
+
+    override("aten::addmm", after=spoil)
+    optimizer = torch.optim.SGD(model.parameters(), 0.5)
+    for rows in me.steps(model, optimizer, 4, on_error="repair"):
+        late["handle"] = dist.all_reduce(torch.ones(1).long(), group=group, async_op=True)
+        me.gradient(gradient, rows)
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the wait may have brought its batch")
+def test_a_wait_for_something_else_than_the_batch_costs_no_repair(tmp_path):
+    assert run(tmp_path, waits_for_a_count_and_clamps_its_batch).error == ""
+
+
 def waits_for_its_batch(me, root):
     """Step 3's batch leaves rank 0 only once the others are in the marked function."""
     model, group, late = DDP(mlp()), dist.new_group(), Outside()

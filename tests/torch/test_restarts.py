@@ -571,6 +571,21 @@ def test_or_a_further_optimizer_for_it_is_refused(tmp_path):
     assert "the audit was not given" in str(error)
 
 
+def a_last_layer_of_zeros(me, saved):
+    nn.init.zeros_((model := mlp())[4].weight)
+    both = [torch.optim.AdamW(each.parameters()) for each in (model[2:], model[0])]
+    copies = SimpleNamespace(
+        state_dict=lambda: {"all": deepcopy(list(both[1].state.values()))}, load_state_dict=id
+    )
+    me.train(model, count=4, optimizers=both, extra={"second": copies} if saved else {})
+
+
+@pytest.mark.parametrize("saved", [False, True])
+def test_even_if_its_state_begins_as_zeros(tmp_path, saved):
+    error = run(tmp_path, a_last_layer_of_zeros, saved, ranks=1).error
+    assert error == "" if saved else "the audit was not given" in error
+
+
 def restart_with_a_further_optimizer(rank, coordinator, root):
     start_rank(rank, coordinator, root, ranks=1)
 
@@ -696,6 +711,38 @@ def test_also_of_one_that_had_trained_just_once(tmp_path):
     run(tmp_path, two_models, None, (3, 6), 4)
     got = run(tmp_path, two_models, tmp_path / "run" / "attempt-1-step-4", (3, 6))
     assert not got.first_difference(run(tmp_path, two_models, None, (3, 6), audited=False))
+
+
+def a_critic_whose_gradients_are_dropped(me, resume):
+    models = nn.ModuleList(DistributedDataParallel(mlp()) for _ in range(2))
+
+    def gradient(rows):
+        made = models[0](rows)
+        (models[1](made) if NOW["step"] > 1 else made).square().mean().backward()
+        if NOW["step"] == 2:
+            models[1].zero_grad()
+
+    me.train(models, gradient, 4, resume=resume)
+
+
+def test_a_ddp_has_trained_even_if_its_gradients_were_dropped(tmp_path):
+    job = a_critic_whose_gradients_are_dropped
+    unbroken = run(tmp_path, job, None)
+    got = run(tmp_path, job, tmp_path / "run" / "attempt-1-step-2")
+    assert list(got.states) == [3, 4] and not got.first_difference(unbroken)
+
+
+def finetune(me, resume, count, frozen=False):
+    model = mlp()
+    model[0].requires_grad_(not frozen)
+    me.train(DistributedDataParallel(model), count=count, resume=resume, reruns=False)
+
+
+def test_a_restart_that_trains_other_weights_saves_their_order(tmp_path):
+    run(tmp_path, finetune, None, 2, True)
+    unbroken = run(tmp_path, finetune, tmp_path / "run" / "attempt-1-step-2", 6)
+    got = run(tmp_path, finetune, tmp_path / "run" / "attempt-2-step-4", 6)
+    assert list(got.states) == [5, 6] and not got.first_difference(unbroken)
 
 
 def calibrate_through_a_second_network(rank, coordinator, root):

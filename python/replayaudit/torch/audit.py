@@ -21,7 +21,7 @@ from replayaudit.manager import StoppedError
 from replayaudit.replay.inquest import Finding
 from replayaudit.torch import preflight
 from replayaudit.torch.check.fingerprint import local
-from replayaudit.torch.checkpoint import restart, saving
+from replayaudit.torch.checkpoint import layouts, restart, saving
 from replayaudit.torch.checkpoint.objects import whole_fingerprint
 from replayaudit.torch.checkpoint.state import (
     ddp_wrappers,
@@ -192,6 +192,7 @@ class Audit(StepAudit):
         """Within it the audit copies `extra`.
 
         That saves an optimizer if it asks for its `state_dict`, or has any of its tensors' values.
+        A tensor that is all one value, as zeros are, may be held by chance, and settles nothing.
         """
         with contextlib.ExitStack() as hooks:
             for each in [each for each, saved in self._further.items() if not saved]:
@@ -203,9 +204,10 @@ class Audit(StepAudit):
                 values = (value for _, value in leaves_of("", list(each.state.values())))
                 if own := [t for t in values if isinstance(t, torch.Tensor) and t.dim()]:
                     held = fingerprints_of([self._stepper.small_state, self._state.tensors()])
-                    if set(resolved(held)).isdisjoint(resolved(fingerprints_of(own))):
+                    telling = [t for t in own if not _is_one_value(t)]
+                    if set(resolved(held)).isdisjoint(resolved(fingerprints_of(telling or own))):
                         self._unsaved.append(each)
-                    else:
+                    elif telling:
                         self._note_saved(each)
 
     def _note_saved(self, optimizer: Optimizer) -> None:
@@ -314,3 +316,10 @@ class Audit(StepAudit):
             reason = f"{path} was written wrongly; verify again, on other machines"
             raise StoppedError(Finding(unresolved=reason))
         proof.folder.note_proved(proof.lineage)
+
+
+def _is_one_value(tensor: torch.Tensor) -> bool:
+    if tensor.layout != torch.strided:
+        return False
+    parts = (local(each).flatten() for each in layouts.plain_parts({"a tensor": tensor}).values())
+    return all(bool((each == each[:1]).all()) for each in parts)

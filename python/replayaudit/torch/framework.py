@@ -35,8 +35,9 @@ _SECOND_FIT = (
     "training. Give each model an output folder of its own, and set neither REPLAYAUDIT_RESUME nor "
     "REPLAYAUDIT_FOLDER. To go on with the same model, have the script ask for its checkpoint"
 )
-#: In a run's folder: an empty file for each restart that `note_inexact_start` was told of.
-_INEXACT_STARTS = "inexact-starts"
+#: In a run's folder: an empty file for each restart that `note_inexact_start` was told of. Its
+#: name has the suffix if nothing was lacking.
+_INEXACT_STARTS, _EXACT = "inexact-starts", ".exact"
 
 log = logging.getLogger("replayaudit")
 
@@ -222,22 +223,29 @@ class FrameworkAudit(StepAudit):
         Raises:
             SetupError: In a verifier, if either it or the run lacked something here, but not both.
         """
-        if self.failure or not (lacks or self._proof):
+        if self.failure or not (lacks or self._first_step):
             return
         notes, step = self._world.folder.path / _INEXACT_STARTS, self._first_step
         if not self._proof:
             with contextlib.suppress(OSError):
                 if self._world.rank == 0:
                     notes.mkdir(exist_ok=True)
-                    write_file(notes / f"attempt-{self.lineage.attempt}-step-{step}", b"")
+                    name = f"attempt-{self.lineage.attempt}-step-{step}"
+                    write_file(notes / (name if lacks else name + _EXACT), b"")
             return
         run, reason = self._proof.lineage, ""
         if self._world.rank == 0:
             attempts = run.attempt, *(each.attempt for each in run.ancestors)
+            names = [f"attempt-{each}-step-{step}" for each in attempts]
             with private_files.real_files():
-                inexact = any((notes / f"attempt-{a}-step-{step}").exists() for a in attempts)
+                inexact = any((notes / each).exists() for each in names)
+                exact = any((notes / (each + _EXACT)).exists() for each in names)
             if lacks and not inexact:
-                reason = f"{lacks}. Remove that copy, so that the proof begins earlier"
+                if not self._proof.begins_at_a_restart:
+                    reason = f"{lacks}. Remove that copy, so that the proof begins earlier"
+                elif exact:  # An older version left no note, and most steps have only one save.
+                    reason = f"{lacks}. Remove that copy, and verify the save that the run was "
+                    reason += "restarted from"
             elif inexact and not lacks:
                 reason = f"the run was restarted from an earlier save of step {step} than "
                 reason += f"{self._resumed}. Remove that copy, and verify the earlier save"

@@ -341,6 +341,11 @@ def rebuilt_buckets(ddp: DistributedDataParallel) -> list[Any]:
     return ddp.reducer._get_zeros_like_grad_buckets() if ddp._has_rebuilt_buckets else []
 
 
+def has_reduced(ddp: DistributedDataParallel) -> bool:
+    """Whether a backward pass has reached DDP, which notes how long each gradient took."""
+    return any(ddp.reducer.get_backward_stats())
+
+
 def is_for_a_single_message(work: Any) -> bool:
     """Whether a handle is a send's or a receive's. An older PyTorch can tell only the latter."""
     if hasattr(work, "_get_op_type"):

@@ -7,6 +7,7 @@ import importlib
 import logging
 import re
 import shutil
+import weakref
 from collections import OrderedDict
 from collections.abc import Callable, Collection, Iterator, Mapping
 from dataclasses import dataclass
@@ -115,8 +116,11 @@ class AuditedFit(Framework):
         #: The generators that a verifier can be sure to have as the run had them. Python's and
         #: NumPy's are not among them: they may be unseeded, or any thread may draw from them.
         self._provable = {"cpu", "cuda"}
-        #: The weights that no optimizer had as training began. A restart needs those too.
-        self._untrained: set[str] = set()
+        #: The weights that no optimizer had as training began. A restart needs those too. Each
+        #: has the fingerprint that the script gave it, or None if the checkpoint had changed it.
+        self._untrained: dict[str, int | None] = {}
+        #: The tensors that the checkpoint has changed. `torch.compile` may rename them since.
+        self._loaded: dict[str, weakref.ref[torch.Tensor]] = {}
         #: The weights and buffers that the script has made, and the checkpoint has not changed.
         self._not_loaded: Collection[str] = ()
         #: Their fingerprints as training began, on their device and in their precision.
@@ -245,7 +249,7 @@ class AuditedFit(Framework):
         # That a teacher now equals its student does not bring it back at a restart.
         others = {f"state_dict.{name}" for name in tensors}
         listed = {e.fingerprint for e in expected if e.key not in others}
-        for name, _ in sorted(lacked.items() - self._as_built.items()):
+        for name, _ in sorted(lacked.items() - self._untrained.items()):
             with unwatched():  # A hook may have moved its copy to the CPU.
                 weight = tensors[name].detach()
                 forms = (foreign.expect({name: weight.to(d)}, 0) for d in (weight.device, "cpu"))
@@ -292,6 +296,7 @@ class AuditedFit(Framework):
             name for name in loaded.get("state_dict", ()) if before.get(name) != after.get(name)
         }
         self._not_loaded = self._tensors().keys() - changed
+        self._loaded = {n: weakref.ref(each) for n, each in self._tensors().items() if n in changed}
         if len(loaded.get(lightning_random.KEYS["cpu"], ())) == trainer.world_size:
             self._random_states = lightning_random.saved_for(loaded, trainer.global_rank)
         due = loaded.get(lightning_plateaus.KEY, {})
@@ -318,7 +323,10 @@ class AuditedFit(Framework):
         self._as_built = self._fingerprints(self._not_loaded)
         trained = {id(p) for o in trainer.optimizers for g in o.param_groups for p in g["params"]}
         weights = trainer.lightning_module.named_parameters()
-        self._untrained = {name for name, each in weights if id(each) not in trained}
+        untrained = {name: id(each) for name, each in weights if id(each) not in trained}
+        loaded = {id(each()) for each in self._loaded.values()}
+        built = {name for name, each in untrained.items() if each not in loaded} - {*self._loaded}
+        self._untrained = dict.fromkeys(untrained) | self._fingerprints(built)
         self.audit.start(trainer.strategy.model, trainer.optimizers, trainer.global_step, extra)
         self.audit.note_inexact_start(self._too_early)
         run()

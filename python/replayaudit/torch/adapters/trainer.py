@@ -175,8 +175,18 @@ class AuditedTrainer(Framework):
         self._trainer._save_checkpoint(self._trainer.model_wrapped, None)
 
     def derived(self, name: str) -> bool:
-        """`save_pretrained` may split, join or transpose weights, and `contents` does the same."""
-        return name.startswith("model.") or not self._lists_the_model()
+        """`save_pretrained` may split, join or transpose weights, and `contents` does the same.
+
+        With adapters it saves little else, so a trained weight of their base must be found.
+        """
+        if not self._lists_the_model():
+            return True
+        model, weight = self._model(), name.removeprefix("model.")
+        adapters = getattr(model, "peft_config", ())
+        if adapters and weight != name and set(weight.split(".")).isdisjoint(adapters):
+            with contextlib.suppress(AttributeError):  # An optimizer may have frozen weights too.
+                return not model.get_parameter(weight).requires_grad
+        return weight != name
 
     def _lists_the_model(self) -> bool:
         """Whether this rank checks the saved weights.

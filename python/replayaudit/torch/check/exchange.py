@@ -268,7 +268,8 @@ def _is_gone(call: Collective) -> bool:
     A write that may have been the collective's own counts too, since a wrong guess stops the job.
     """
     refilled = any(_fillers.get(each) != id(call) for each in _buffers_of(call))
-    return refilled or call.result_was_written([])
+    has_no_version = any(each.is_inference() for each in call.received)
+    return refilled or has_no_version or call.result_was_written([])
 
 
 def _summands_of(

@@ -70,9 +70,12 @@ def restore(world: World, state: State, only_if_recorded: bool, heeds_record: bo
     if only_if_recorded and not orders:
         return
     wrappers = ddp_wrappers(state.models)
-    for ddp, order in zip(wrappers, orders + [[]] * len(wrappers), strict=False):
+    orders += [[]] * len(wrappers)
+    for index, (ddp, order) in enumerate(zip(wrappers, orders, strict=False)):
         weights = list(ddp.parameters())
         trained = [place for place, weight in enumerate(weights) if weight.requires_grad]
+        if sorted(order) != trained and any(state.buckets[index : index + 1]):
+            state.buckets[index] = []  # It trains other weights now, and will find a new order.
         if internals.rebuilt_buckets(ddp):
             continue
         if ddp.find_unused_parameters:  # It never rebuilds its buckets.
@@ -91,8 +94,7 @@ def _order_of(ddp: DistributedDataParallel) -> list[int]:
 
 
 def _has_trained(ddp: DistributedDataParallel) -> bool:
-    gradients = (each.grad for each in ddp.parameters())
-    return any(each is not None for each in gradients) or bool(internals.rebuilt_buckets(ddp))
+    return internals.has_reduced(ddp) or any(each.grad is not None for each in ddp.parameters())
 
 
 def _warm_up(ddp: DistributedDataParallel, weights: list[torch.nn.Parameter]) -> None:

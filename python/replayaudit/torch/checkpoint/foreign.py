@@ -280,7 +280,7 @@ def unsaved(
         # `expected` can be trusted only if the state has not changed since it was verified.
         if all(resolved([fingerprint(tensor)]) != [voted] for _ in range(TRIES)):
             return f"{name} changed after it was verified"
-        if not (voted in listed or derived(name) or name in frozen) and local(tensor).numel():
+        if not (voted in listed or name in frozen or derived(name)) and local(tensor).numel():
             return f"the framework does not save {name}"
     for name, buffer in state.buffers().items():
         was = buffers.get(name, buffer)

@@ -113,7 +113,7 @@ def inherit(world: World, settings: TorchSettings, sources: Iterable[Path | str]
     Raises SetupError if one has changed, if its run no longer trusts it, or if a verifier would
     prove steps that follow unproved ones.
     """
-    meant = {Path(each): _with_subfolder(Path(each)) for each in set(sources)}
+    meant = {Path(each): _with_subfolder(_checkpoint_of(Path(each))) for each in set(sources)}
     unclear = (f for f, could in meant.items() if len(could) > 1 and any(map(_is_audited, could)))
     refuse(world, next((_WHICH_SUBFOLDER.format(each) for each in unclear), ""))
     mine = [str(each.resolve()) for could in meant.values() for each in could if _is_audited(each)]
@@ -142,6 +142,16 @@ def inherit(world: World, settings: TorchSettings, sources: Iterable[Path | str]
                 starts = (each.earlier for each in (inherited, noted) if each.HasField("earlier"))
                 inherited.earlier.began_s = min(each.began_s for each in starts)
             world.folder.note_inherited(inherited)
+
+
+def _checkpoint_of(path: Path) -> Path:
+    """Trainer saves an adapter that has a name of its own in a subfolder of its checkpoint."""
+    with contextlib.suppress(OSError, ValueError):
+        if path.is_dir() and not _is_audited(path) and _is_audited(above := path.resolve().parent):
+            if not (above / "trainer_state.json").exists():
+                checkpoint.read_manifest(above)  # Raises if another tool's file has that name.
+            return above
+    return path
 
 
 def _with_subfolder(path: Path) -> list[Path]:

@@ -61,6 +61,11 @@ class Proof:
             (step_log, entry) for step_log in self.step_logs for entry in step_log.entries
         ]
         self.first_step = self.lineage.step - len(self._steps)
+        #: Whether the run itself was restarted where this proof begins.
+        self.begins_at_a_restart = any(
+            not step_log.previous.startswith(f"attempt-{entry.attempt}-")
+            for step_log, entry in self._steps[:1]
+        )
         #: The checkpoints on the way that hold something which this verifier did not have there.
         self.refuted: list[Point] = []
         #: Whether `start` may lack the position in the data, or the random state that follows it.
