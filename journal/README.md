@@ -234,6 +234,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A second attempt from step 0 lost the origin of its weights](bug-a-second-attempt-at-step-0-loses-its-origin.md)
 - [A second network that joined in late stopped a healthy job](bug-a-second-network-that-joins-late-stops-a-job.md)
 - [A second proof said `clean`, but its copy was unusable](bug-second-proof-says-clean-but-is-unusable.md)
+- [A set of objects now and then tainted a healthy checkpoint](bug-a-set-of-objects-taints-now-and-then.md)
 - [A slower verifier destroyed the clean copy](bug-slower-verifier-destroys-the-clean-copy.md)
 - [A small error in a sum was never seen](bug-small-error-in-a-sum-is-never-seen.md)
 - [A sparse, nested or quantized batch crashed the job](bug-an-unusual-batch-crashes-the-job.md)

@@ -6,8 +6,10 @@
 
 **Cause.** Every missing weight was excused, since `save_pretrained` may convert weights.
 
-**Fix.** If the model has adapters, a trained weight that is not theirs must be in the checkpoint. Otherwise that is tainted, with a warning that names the weight.
+**Fix.** If the model has adapters, a trainable weight that has changed since the job began must be in the checkpoint, under its name or with its values. Otherwise that is tainted, with a warning that names the weight. PEFT's own weights are taken as saved under FSDP2, where it gathers them, and so is a cartridge's.
 
-**Test.** `test_a_trained_weight_of_the_base_must_be_saved` in `tests/frameworks/test_peft.py`. The jobs of `test_an_adapter_and_its_base_each_bring_their_taint` had this bug, and now train only their adapters.
+A first fix went by names alone. It missed P-tuning, of which PEFT saves only the result, and tainted a job with a trainable weight that no step uses.
 
-**Cost.** None.
+**Test.** `test_a_trained_weight_of_the_base_must_be_saved` and `test_a_trained_weight_must_be_saved_under_fsdp_too` in `tests/frameworks/test_peft.py`. The jobs of `test_an_adapter_and_its_base_each_bring_their_taint` had this bug, and now train only their adapters.
+
+**Cost.** The trainable weights are fingerprinted at the start, and once more in each save. A weight that the script saves in a file of its own taints too, since nothing reads that back.

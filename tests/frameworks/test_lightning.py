@@ -636,6 +636,19 @@ def test_and_hyperparameters_that_a_mapping_computes(tmp_path, service):
     assert grades_if_spoiled(tmp_path, service, "datamodule_hyper_parameters")[0] == "tainted"
 
 
+def test_objects_as_keys_of_hyperparameters_taint_nothing(tmp_path, service):
+    hook = """    def on_save_checkpoint(self, saved):
+        saved["hyper_parameters"] = {"weights": {Op(): 0.5}}
+
+    def training_step"""
+    allowed = "class Op: ...\ntorch.serialization.add_safe_globals([Op])\nclass LanguageModel"
+    edits = {"class LanguageModel": allowed, "    def training_step": hook}
+    script = edited(SCRIPT, tmp_path, edits | {"max_epochs=4": "max_steps=1"})
+    job = Job(tmp_path, service, script, ranks=2)
+    assert job.train(tmp_path / "out")[0].error == ""
+    assert [*job.grades.values()] == ["screened"]
+
+
 def test_a_proof_takes_such_arrays_for_what_they_are(tmp_path, service):
     job = Job(tmp_path, service, edited(SCRIPT, tmp_path, ODD_VALUES), ranks=2)
     job.env |= {"SPOILED": "", "KEPT": "swapped long longs hyper_parameters set object"}

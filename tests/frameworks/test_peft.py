@@ -1,10 +1,12 @@
 """Hugging Face's Trainer with PEFT's adapters, under the launcher."""
 
 import re
+from functools import partial
 
 import pytest
 
 from replayaudit.evidence_pb2 import Grade
+from tests.frameworks.test_trainer_fsdp import use_fsdp
 from tests.support.framework_jobs import EXAMPLES, Job, edited
 from tests.torch.test_weights import OWN_LOOP
 
@@ -14,7 +16,7 @@ EDITS = {
     "save_steps=3": "save_steps=1",
     "learning_rate=3e-3": "learning_rate=3e-3, lr_scheduler_type='constant'",
     "Trainer(LlamaForCausalLM(config),": "Trainer(eval(sys.argv[3]),",
-    "trainer = ": """from peft import LoraConfig, PeftModel, get_peft_model
+    "trainer = ": """from peft import LoraConfig, PeftModel, PromptEncoderConfig, get_peft_model
 from transformers import AutoModelForCausalLM
 
 wrap = PeftModel.from_pretrained
@@ -38,6 +40,19 @@ def trainable(model):
 def with_head(model):
     model.lm_head.requires_grad_()
     return model
+
+def with_norm(model):
+    model.base_model.model.model.norm.requires_grad_()
+    return model
+
+def with_unused(model):
+    import torch
+    model.unused = torch.nn.Linear(2, 2)
+    return model
+
+def with_p_tuning(model):
+    sizes = {"num_virtual_tokens": 2, "encoder_hidden_size": 4}
+    return get_peft_model(model, PromptEncoderConfig(task_type="CAUSAL_LM", **sizes))
 
 def with_an_optimizer_for_all(model):
     import torch
@@ -103,8 +118,10 @@ def test_also_an_adapter_with_a_name_of_its_own(tmp_path, service, script, besid
         ("with_head(after(fresh(), 'add_adapter', lora))", "tainted"),
         ("get_peft_model(fresh(), LoraConfig(modules_to_save=['lm_head']))", "screened"),
         ("with_an_optimizer_for_all(get_peft_model(fresh(), lora))", "screened"),
+        ("with_unused(get_peft_model(fresh(), lora))", "screened"),
+        ("with_p_tuning(fresh())", "tainted"),
     ],
-    ids=["wrapped", "without the wrapper", "saved", "frozen"],
+    ids=["wrapped", "without the wrapper", "saved", "frozen", "unused", "P-tuning"],
 )
 def test_a_trained_weight_of_the_base_must_be_saved(tmp_path, service, script, model, grade):
     job = Job(tmp_path, service, script, ranks=1)
@@ -145,3 +162,21 @@ def test_a_healthy_job_resumes_and_is_proved(tmp_path, service, script, model):
     order = {"REPLAYAUDIT_VERIFY": str(out / "checkpoint-2"), "REPLAYAUDIT_HOST": "v{rank}"}
     assert job.train(out, 2, model, **order)[0].error == ""
     assert job.grades["checkpoint-2"] == "clean"
+
+
+@pytest.mark.parametrize(
+    ("model", "saves", "grade"),
+    [
+        ("with_norm(get_peft_model(fresh(), lora))", "SHARDED", "tainted"),
+        ("with_norm(get_peft_model(fresh(), lora))", "FULL", "screened"),
+        ("get_peft_model(fresh(), LoraConfig(modules_to_save=['norm']))", "SHARDED", "screened"),
+    ],
+    ids=["left out", "saved by Accelerate", "saved by PEFT"],
+)
+def test_a_trained_weight_must_be_saved_under_fsdp_too(
+    tmp_path, service, script, model, saves, grade
+):
+    sharding = partial(use_fsdp, {"state_dict_type": f"{saves}_STATE_DICT"})
+    job = Job(tmp_path, service, script, sharding, ranks=2)
+    assert job.train(tmp_path / "out", 1, model)[0].error == ""
+    assert job.grades == {"checkpoint-1": grade}

@@ -1,5 +1,6 @@
 """A verifier changes none of the run's files, and its `clean` copy holds only what it proved."""
 
+import collections
 import dataclasses
 import json
 import os
@@ -178,6 +179,21 @@ def test_all_of_a_value_is_fingerprinted_or_none_of_it():
     values = {1: 5}, {2: 5}, [None, 1], [1, None], torch.int32, torch.int64, Average(torch.ones(1))
     assert len({0, *map(whole_fingerprint, values)}) == len(values) + 1
     assert whole_fingerprint({"generator": (each for each in values)}) == 0
+
+
+class Op:
+    def __init__(self, size):
+        self.size = size
+
+
+@pytest.mark.parametrize("kind", [set, collections.Counter])
+def test_where_objects_lie_in_memory_does_not_count(kind):
+    first, second = members = [Op(1), Op(2)]
+    before = whole_fingerprint(kind(members))
+    first.__dict__, second.__dict__ = second.__dict__, first.__dict__
+    assert whole_fingerprint(kind(members)) == before
+    first.__dict__ = second.__dict__
+    assert whole_fingerprint(kind(members)) != before
 
 
 def test_a_frameworks_proof_writes_and_copies_only_what_it_should(tmp_path, service):

@@ -23,6 +23,7 @@ from replayaudit.torch.adapters.lightning_scores import AGREE, Scores
 from replayaudit.torch.checkpoint import foreign
 from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.checkpoint.formats import read_torch
+from replayaudit.torch.checkpoint.objects import ADDRESS
 from replayaudit.torch.checkpoint.state import fingerprint_of
 from replayaudit.torch.checkpoint.weights import note_source
 from replayaudit.torch.framework import FrameworkAudit
@@ -555,9 +556,13 @@ def _to_read_back(state: dict[str, Any]) -> dict[str, Any]:
 
 
 def _stored(value: Any) -> Any:
-    """Leaves out mappings like OmegaConf's, which may compute other values in another process."""
+    """Leaves out mappings like OmegaConf's, which may compute other values in another process.
+
+    It also leaves out keys that are known only by their address, which no reader would find.
+    """
     if isinstance(value, Mapping):
-        return {k: _stored(v) for k, v in value.items()} if isinstance(value, dict) else {}
+        items = value.items() if isinstance(value, dict) else ()
+        return {k: _stored(v) for k, v in items if not ADDRESS.search(str(k))}
     return [_stored(each) for each in value] if isinstance(value, list | tuple) else value
 
 

@@ -24,10 +24,12 @@ from transformers import modeling_utils, trainer_utils
 from transformers.trainer_callback import ExportableState
 
 from replayaudit.torch import adapters
+from replayaudit.torch.check.fingerprint import local
 from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.checkpoint.formats import read_distributed, read_torch
-from replayaudit.torch.checkpoint.state import first_difference
+from replayaudit.torch.checkpoint.state import fingerprint_of, first_difference
 from replayaudit.torch.framework import FrameworkAudit
+from replayaudit.torch.internals import WRAPPED, unwatched
 from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.replay.script import is_the_scripts
 
@@ -43,6 +45,8 @@ _WRAPPED = (
 )
 #: What stands before each weight's name in an adapter's file.
 _WRAPPER = "base_model.model."
+#: The weight of a PEFT cartridge, which is saved as one tensor with its frozen rows.
+_JOINED = ".trainable_embedding"
 
 
 def install(**options: Any) -> None:
@@ -89,6 +93,10 @@ class AuditedTrainer(Framework):
         self.audit = FrameworkAudit(self, self._args.device, **options)
         self._started = self._in_step = self._replayed = False
         self._loss_before: Any = None
+        #: With an adapter: the trainable weights' fingerprints as this job began, and the names of
+        #: those that the checkpoint which is being written must hold as they are.
+        self._at_start: dict[str, int] = {}
+        self._needed: set[str] = set()
         # What it writes in the trainer is undone both before and after each rerun of a micro-batch.
         self.reruns_lack_hooks = is_the_scripts(getattr(trainer.training_step, "__module__", None))
 
@@ -131,6 +139,7 @@ class AuditedTrainer(Framework):
             weights, moments = self._shards(), get_optimizer_state_dict(self._model(), optimizer)
         else:
             weights, moments = self._as_saved(self._weights()), trainer.optimizer.state_dict()
+        self._needed = self._changed_beside(weights)
         return mine | {
             "model": weights,
             "optimizer": moments,
@@ -177,16 +186,30 @@ class AuditedTrainer(Framework):
     def derived(self, name: str) -> bool:
         """`save_pretrained` may split, join or transpose weights, and `contents` does the same.
 
-        With adapters it saves little else, so a trained weight of their base must be found.
+        But with an adapter it drops the base's weights, even those that the script trains.
         """
-        if not self._lists_the_model():
-            return True
-        model, weight = self._model(), name.removeprefix("model.")
-        adapters = getattr(model, "peft_config", ())
-        if adapters and weight != name and set(weight.split(".")).isdisjoint(adapters):
-            with contextlib.suppress(AttributeError):  # An optimizer may have frozen weights too.
-                return not model.get_parameter(weight).requires_grad
-        return weight != name
+        if name.startswith("model."):
+            return name.removeprefix("model.") not in self._needed
+        return not self._lists_the_model()
+
+    def _trainable(self) -> dict[str, int]:
+        """Fingerprints this rank's part of each such weight, if the model has an adapter."""
+        model, found = self._model(), {}
+        for name, each in model.named_parameters() if hasattr(model, "peft_config") else ():
+            if each.requires_grad and not name.endswith(_JOINED):
+                bare = ".".join(part for part in name.split(".") if part not in WRAPPED)
+                with unwatched():
+                    found[bare] = fingerprint_of(local(each))
+        return found
+
+    def _changed_beside(self, saved: Mapping[str, Any]) -> set[str]:
+        """The weights that training has changed, and that only their values can show as saved."""
+        changed = {name for name, _ in self._trainable().items() - self._at_start.items()}
+        changed -= saved.keys()
+        if changed and self._trainer.is_fsdp_enabled:  # PEFT gathers its own, so they differ.
+            own = self._model().peft_config.keys()
+            return {name for name in changed if own.isdisjoint(name.split("."))}
+        return changed
 
     def _lists_the_model(self) -> bool:
         """Whether this rank checks the saved weights.
@@ -278,6 +301,7 @@ class AuditedTrainer(Framework):
         for each in trainer.model_wrapped.modules():
             if isinstance(each, FSDPModule):  # An evaluation may have left its weights gathered.
                 each.reshard()
+        self._at_start = self._trainable()
         self.audit.start(trainer.model_wrapped, trainer.optimizer, trainer.state.global_step)
 
     def _run_epoch(self, run_epoch: Callable[..., None], *args: Any, **kwargs: Any) -> None:

@@ -7,6 +7,7 @@
 import contextlib
 import io
 import pickle
+import re
 from collections.abc import Iterator, Mapping
 from types import BuiltinFunctionType, FunctionType
 from typing import Any
@@ -20,6 +21,8 @@ from replayaudit.torch.checkpoint.state import fingerprint_of
 from replayaudit.torch.internals import unwatched
 
 _PLAIN = int, float, complex, str, bytes, np.generic
+#: What Python shows of an object that has no text of its own. It differs in every copy.
+ADDRESS = re.compile(" at 0x[0-9a-f]+(?=>)")
 
 
 def whole_fingerprint(value: Any) -> int:
@@ -74,10 +77,10 @@ def opened(value: Any, within: tuple[int, ...] = ()) -> Any:
     if isinstance(value, np.ndarray):
         return opened(value.tolist(), within) if value.dtype.hasobject else portable(value)
     if isinstance(value, Mapping):  # Loading a state may add keys that have no value.
-        keys = sorted((key for key in value if value[key] is not None), key=str)
-        return [[opened(key, within), opened(value[key], within)] for key in keys]
+        keys = (key for key in value if value[key] is not None)
+        return _in_order([(str(k), [opened(k, within), opened(value[k], within)]) for k in keys])
     if isinstance(value, set | frozenset):
-        return opened(sorted(value, key=repr), within)
+        return _in_order([(repr(each), opened(each, within)) for each in value])
     if isinstance(value, list | tuple):
         return [opened(each, within) for each in value]
     if isinstance(value, torch.device):  # Its index differs between hosts.
@@ -87,3 +90,13 @@ def opened(value: Any, within: tuple[int, ...] = ()) -> Any:
     if isinstance(parts := value.__reduce_ex__(pickle.DEFAULT_PROTOCOL), str):
         return parts
     return [opened(list(p) if isinstance(p, Iterator) else p, within) for p in parts[1:]]
+
+
+def _in_order(members: list[tuple[str, Any]]) -> list[Any]:
+    """Sorts opened members by their text, and by what they hold where that has an address."""
+
+    def place(member: tuple[str, Any]) -> tuple[str, int]:
+        text, addresses = ADDRESS.subn("", member[0])
+        return text, fingerprint_of(member[1]) if addresses else 0
+
+    return [each for _, each in sorted(members, key=place)]
