@@ -26,9 +26,27 @@ So a new fix here should first be tried on healthy jobs.
 
 **Changed tests.** The testers read every older test that a fix changed, and found none weaker. Two cases that expected a Lightning proof to be refused now expect it to succeed, and the test of a report-only restart that is short of memory covers each rerun.
 
-The last fixes, of what those testers found, have had no attack of their own.
+The last fixes, of what those testers found, were attacked only in the second attack.
 
 After those fixes, the check broke only promise 4 again, with seeds 6173 (3 nodes) and 2894 (5 nodes).
+
+## The second attack, at e35fd74
+
+| part | reports | what held |
+|---|---|---|
+| The core | 4, one of them with nine cases of a run that changes its service | 39 exact runs with faults of nodes, agents and workers |
+| The clients and frameworks | 7, one of them a wrong `clean` from a PEFT adapter | A Megatron pipeline that was killed six times around its saves; generators in `extra` |
+| The operator's tools | 8, one of them a verdict that was lost to an aimed bit flip | 300 verdicts and 115,000 fresh answers on 3 and 5 nodes, under kills, pauses, wipes, power cuts and random rot |
+| The promises | 1 | 36 jobs with 140 faults of nodes. Of the 100 rows, 84 held, 12 were not checked, and 4 broke: 4 and 7 as known, 10 and 79 by this find |
+
+`make check-promises` broke only promise 4, with seeds 5737 (3 nodes) and 8164 (5 nodes).
+
+Four new testers attacked the fixes, and wrote 15 more reports. Again most were of something that a fix had broken. Rolling upgrades from e35fd74 under load and faults lost none of 7,400 verdicts.
+Two regressions were kept with no attempt to mend them, as they only stop a job and the old bugs gave wrong answers: [a fused optimizer's write](bug-a-write-without-a-version-stops-a-late-wait.md), and a changed batch after an unrelated wait.
+
+**Changed tests.** Testers read them all. Four tests of halts now pass `--accept-doubtful`, since what came before a halt is doubtful; a new one checks the refusal. The others are as strict or stricter.
+
+**The long checks** pass: `chaos` (1,724 faults), `campaign` (17,338 injections), `bitflips` (20,077 flips) and `simulate` (100,000 schedules) at e35fd74; `test-oldest` at f90fec0; `ledger-faults` at d3b46ac.
 
 ## One start that hung
 
@@ -38,7 +56,7 @@ The same start then ran 1,217 times under load without a hang. The test now show
 
 ## Not tried
 
-- Hooks under faults, `agent --shared`, lifting a real halt, Slurm and Helm.
-- Megatron-Core under kills, PEFT's adapters, weights from several runs, generators in `extra`, and Lightning's random state on a GPU.
-- Partitions and five nodes under the testers' own loads; rot under a running node.
+- Slurm and Helm; partitions under the testers' own loads; retention, or a second chip's miss, during a halt; links planted in a second spool.
+- Megatron-Core with tensor parallelism under kills; late collectives into views of one buffer; Lightning's random state on a GPU.
+- After a change of service, older copies may be pruned without a note; attempts' numbers may clash in an heir's folder that has no checkpoints.
 - From reading only: a later proof may clear, for a moved run's heirs, a checkpoint whose own contents were refuted; a case that is reopened after a move writes a note that may be ignored; a fault that changes every rank's claim may be excused in a Lightning proof; `settle` may rewrite the note of the newest start.

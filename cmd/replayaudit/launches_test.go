@@ -315,6 +315,9 @@ func TestResumeReadsAnOriginsNotesForANodeThatSeesNoFolders(t *testing.T) {
 		both(0)
 		note("1-15-1")
 		both(exitFinding, "no longer trusts")
+		if said, _ := command("checkpoints", "heir", c.service[1:]).Output(); !blind && !strings.Contains(string(said), "no longer trusts") {
+			t.Errorf("a node that sees the folder does not read it: %s", said)
+		}
 		expect(t, "resume --accept-doubtful heir"+c.service, 0, "It is doubtful")
 
 		fixture.Must(t, os.WriteFile(filepath.Join(folder, "key"), []byte("another run's"), 0o600))

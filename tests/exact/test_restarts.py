@@ -9,6 +9,7 @@ import socket
 import struct
 import sys
 import threading
+import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 
@@ -413,6 +414,7 @@ def test_ignored_starts_on_one_host_each_keep_their_own_time(tmp_path):
     for attempt in (folder.new_attempt(confirmed=True) for _ in range(3)):
         folder.note_launch(attempt, [], bytes([attempt]) * 16)
         if attempt > 1:
+            time.sleep(0.001)
             folder.note_one_host(attempt)
     ancestors = [Point(attempt=1, step=2), Point(attempt=2, step=4)]
     state = Lineage(attempt=3, step=6, grade=Grade.screened, ancestors=ancestors)
@@ -420,5 +422,5 @@ def test_ignored_starts_on_one_host_each_keep_their_own_time(tmp_path):
     second, third = told.starts
     assert (second.first_attempt, second.chips) == (2, bytes([2] * 16))
     assert (third.first_attempt, third.chips) == (3, bytes([3] * 16))
-    assert told.began_s == second.began_s <= third.began_s
+    assert told.began_s == second.began_s < third.began_s
     assert (told.first_attempt, told.chips) == (2, second.chips + third.chips)  # for older nodes
