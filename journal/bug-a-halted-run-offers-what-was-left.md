@@ -14,4 +14,11 @@ A second tester found two gaps in the first fix. Another halt made it forget the
 
 **Test.** `TestWhatAnOperatorWentBackPastAtAHaltIsNotOfferedAgain` and the three after it in `cmd/replayaudit/halts_test.go`. Three older fault tests resume at such a moment. They now pass `--accept-doubtful` there, and change in nothing else: `TestAnOperatorLiftsAHaltOnTheRecord`, `TestAJobOfAHaltedRunIsNoSuccess` and `test_only_an_operator_lifts_a_halt_and_it_stays_lifted`.
 
-**Cost.** A halted run no longer restarts by itself. It needs a path, or `--accept-doubtful`. A run that begins from such a checkpoint in another folder after the halt is refused, but one that had begun before it is not marked.
+**Cost.** A halted run no longer restarts by itself. It needs a path, or `--accept-doubtful`. A run that begins from such a checkpoint in another folder after the halt is refused.
+
+**Still open.** A run that had begun from one before the halt is not marked, and `resume` gives its checkpoints as `clean`. `TestKnownBugAHaltDoesNotReachARunThatBeganBeforeIt` shows it. We tried both marks that `markOn` can give, and undid each:
+
+- *Doubted* reached a `screened` descendant, but not a `clean` one, since a doubt is only about unproved steps. The descendants of an exact run are `clean`, so the bug stayed.
+- *Disputed* reached both, but left that run nothing to resume from, even with `--accept-doubtful`. That is harsher than the halt is on the halted run itself, whose checkpoints may well be sound.
+
+A fix needs a third kind of mark, which puts `clean` checkpoints in doubt, and a way for the descendant's operator to end it. We have not built that.

@@ -17,4 +17,6 @@ For damage that passes, members tell each other their log index and revision, at
 
 Another tester found that every waiting reader checked all heads by itself. With 12,000 streams and 512 readers, two thirds of the answers were stale. Readers now share one check (`TestReadersThatComeTogetherShareOneCheckOfTheHeads`).
 
-**What is left.** If the head and the last entry are both misread, or an older node made the append, there is no mark. Damage that passes is then found only by the comparison.
+**What is left.** If the head and the last entry are both misread, or an older node made the append, there is no mark. Damage that passes is then found only by the comparison, after about three seconds. `TestKnownBugASkipThatLeavesNoMarkPassesForCurrent` shows that a read's barrier passes in both cases. A fence and a tripwire that are one bit off stand in for the wrong reads.
+
+We tried a tripwire that asks only whether the last entry exists and the next does not. It marked the double misread. But it also took a plain conflict, an append after the right number with another hash, for damage on a sound node, so we undid it. An older node's append has no tripwire at all, and its failed fence looks like a conflict. That case ends once every node is upgraded.

@@ -136,3 +136,16 @@ func TestACheckpointIsOfferedAfterAHaltOnceItsStateIsReachedAgain(t *testing.T) 
 		expect(t, "resume run"+c.service, 0, offer)
 	}
 }
+
+func TestKnownBugAHaltDoesNotReachARunThatBeganBeforeIt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.certify("first", 20, pb.Grade_clean)
+	c.certifyHeir("heir", "first", lineageAt(20, pb.Grade_clean), pb.Grade_clean)
+	c.write(missedError("first", 50, 2)...)
+	c.drain()
+	expect(t, "resume first"+c.service, exitFinding, "before the run was halted")
+	if command("resume", "heir", c.service[1:]).Run() != nil {
+		t.Error("the bug is gone: delete this test, and its line in the README's known issues")
+	}
+}

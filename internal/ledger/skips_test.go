@@ -214,3 +214,27 @@ func TestMembersCompareTheirProgressWhenOneAsksAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownBugASkipThatLeavesNoMarkPassesForCurrent(t *testing.T) {
+	t.Parallel()
+	for _, older := range []bool{false, true} {
+		l := openReady(t, Config{Dir: t.TempDir()})
+		head, m := fill(t, l, 30, 1)["s0"], l.runningMember()
+		tripwire, err := m.tripwire(t.Context(), "s0", head)
+		must(err)
+		// As another node's append. What is one bit off here stands for what the disk gives so just once.
+		fence := etcd.Record{Key: []byte(headPrefix + "s0"), Value: head.fence()}
+		fence.Value[0] ^= 1
+		tripwire.Begins.Value[0] ^= 1
+		if older {
+			tripwire = nil
+		}
+		held, err := m.etcd.Write(t.Context(), etcd.Write{Fence: fence, Tripwire: tripwire})
+		if held {
+			t.Fatal("the fence held")
+		}
+		if _, stale := l.Barrier(t.Context()); err != nil || stale != nil {
+			t.Errorf("%v, %v. If the bug is gone, delete this test, and its line in the README's known issues", err, stale)
+		}
+	}
+}
