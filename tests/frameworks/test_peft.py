@@ -17,6 +17,7 @@ EDITS = {
     "learning_rate=3e-3": "learning_rate=3e-3, lr_scheduler_type='constant'",
     "Trainer(LlamaForCausalLM(config),": "Trainer(eval(sys.argv[3]),",
     "trainer = ": """from peft import LoraConfig, PeftModel, PromptEncoderConfig, get_peft_model
+from peft import PromptTuningConfig
 from transformers import AutoModelForCausalLM
 
 wrap = PeftModel.from_pretrained
@@ -53,6 +54,9 @@ def with_unused(model):
 def with_p_tuning(model):
     sizes = {"num_virtual_tokens": 2, "encoder_hidden_size": 4}
     return get_peft_model(model, PromptEncoderConfig(task_type="CAUSAL_LM", **sizes))
+
+def with_a_prompt(model):
+    return get_peft_model(model, PromptTuningConfig(task_type="CAUSAL_LM", num_virtual_tokens=2))
 
 def with_an_optimizer_for_all(model):
     import torch
@@ -177,6 +181,23 @@ def test_a_trained_weight_must_be_saved_under_fsdp_too(
     tmp_path, service, script, model, saves, grade
 ):
     sharding = partial(use_fsdp, {"state_dict_type": f"{saves}_STATE_DICT"})
+    job = Job(tmp_path, service, script, sharding, ranks=2)
+    assert job.train(tmp_path / "out", 1, model)[0].error == ""
+    assert job.grades == {"checkpoint-1": grade}
+
+
+@pytest.mark.parametrize(
+    ("model", "encoder", "grade"),
+    [
+        ("with_p_tuning(fresh())", "PromptEncoder", "tainted"),
+        ("with_a_prompt(fresh())", "PromptEmbedding", "screened"),
+    ],
+    ids=["P-tuning", "a plain prompt"],
+)
+def test_so_must_the_network_behind_a_prompt(tmp_path, service, script, model, encoder, grade):
+    """PEFT can save a prompt only if its encoder is sharded by itself."""
+    units = {"transformer_layer_cls_to_wrap": ["LlamaDecoderLayer", encoder]}
+    sharding = partial(use_fsdp, units | {"state_dict_type": "SHARDED_STATE_DICT"})
     job = Job(tmp_path, service, script, sharding, ranks=2)
     assert job.train(tmp_path / "out", 1, model)[0].error == ""
     assert job.grades == {"checkpoint-1": grade}

@@ -7,6 +7,7 @@ import importlib
 import json
 import logging
 import random
+import re
 import shutil
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
@@ -47,6 +48,8 @@ _WRAPPED = (
 _WRAPPER = "base_model.model."
 #: The weight of a PEFT cartridge, which is saved as one tensor with its frozen rows.
 _JOINED = ".trainable_embedding"
+#: The network behind P-tuning's prompt, or a projected prefix. PEFT saves only its result.
+_ENCODER = re.compile(r"prompt_encoder\.[^.]+\.(mlp_head|transform)\.")
 
 
 def install(**options: Any) -> None:
@@ -208,7 +211,7 @@ class AuditedTrainer(Framework):
         changed -= saved.keys()
         if changed and self._trainer.is_fsdp_enabled:  # PEFT gathers its own, so they differ.
             own = self._model().peft_config.keys()
-            return {name for name in changed if own.isdisjoint(name.split("."))}
+            return {n for n in changed if own.isdisjoint(n.split(".")) or _ENCODER.match(n)}
         return changed
 
     def _lists_the_model(self) -> bool:
