@@ -69,6 +69,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 
 One file for each: how it showed, its cause, the fix, the test and the cost. [The README](../README.md#known-issues) lists those that are open.
 
+- [A DDP job that made a backward pass before its `Audit` crashed at every restart](bug-a-dry-run-crashes-every-restart.md)
 - [A DDP job whose steps cannot be run again restarted with other bits](bug-job-without-reruns-restarts-with-other-bits.md)
 - [A DDP whose gradients were dropped counted as not yet trained](bug-a-ddp-with-dropped-gradients-looks-untrained.md)
 - [A DeepSpeed checkpoint with a wrongly written buffer was certified](bug-deepspeed-buffers-not-read-back.md)

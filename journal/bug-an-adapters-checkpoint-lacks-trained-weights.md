@@ -15,3 +15,5 @@ The second still certified P-tuning with sharded saves, as a reading of the code
 **Test.** `test_a_trained_weight_of_the_base_must_be_saved`, `test_so_must_the_network_behind_a_prompt` and `test_a_trained_weight_must_be_saved_under_fsdp_too` in `tests/frameworks/test_peft.py`. The jobs of `test_an_adapter_and_its_base_each_bring_their_taint` had this bug, and now train only their adapters.
 
 **Cost.** The trainable weights are fingerprinted at the start, and once more in each save. A weight that the script saves in a file of its own taints too, since nothing reads that back.
+
+**Frozen again.** Another tester froze the trained head before the save, and got a `clean` checkpoint without it. A weight that was trainable at the start now stays watched: the case "frozen again" of `test_a_trained_weight_of_the_base_must_be_saved`.

@@ -10,4 +10,4 @@
 
 **Test.** `test_the_checkpoint_of_step_0_hides_no_doubt_about_those_weights` in tests/torch/test_named_chips.py, and `TestADisputeOfARunsFirstWeightsReachesItsStepZero` in internal/judge.
 
-**Cost.** Such a third run must begin from the first one's checkpoint.
+**Cost.** Such a third run must begin from the first one's checkpoint, even if that is `clean`, as a tester pointed out: a later dispute of it would not reach the third.

@@ -20,7 +20,7 @@ from replayaudit.evidence_pb2 import Grade, Lineage, Point
 from replayaudit.group import rendezvous
 from replayaudit.group.side_channel import SideChannel
 from replayaudit.record import marks
-from replayaudit.record.folder import RunFolder
+from replayaudit.record.folder import RunFolder, where_saved
 from replayaudit.standin import links
 from replayaudit.standin.exchange import Butterfly
 from replayaudit.standin.local import free_address, train
@@ -117,6 +117,18 @@ def test_a_new_run_does_not_begin_from_a_checkpoint_that_another_has_withdrawn(t
     shutil.copy(old / "r" / "key", tmp_path / "r")
     with pytest.raises(ValueError, match="does not trust it"):
         Run(tmp_path, resume=old / "r" / "attempt-1-step-4", workers_per_host=1, audit="replay")
+
+
+@pytest.mark.parametrize("archived", [False, True])
+def test_a_link_in_another_runs_folder_is_followed(tmp_path, archived):
+    for name in "old", "new":
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "run.json").touch()
+    (saved := tmp_path / "old" / "attempt-1-step-4").mkdir()
+    (link := tmp_path / "new" / saved.name).symlink_to(saved)
+    if archived:
+        saved.symlink_to(saved.rename(tmp_path / "archive"))
+    assert where_saved(link) == saved
 
 
 @pytest.mark.parametrize("archived", [False, True])

@@ -42,6 +42,12 @@ def with_head(model):
     model.lm_head.requires_grad_()
     return model
 
+def frozen_after_a_step(model):
+    from transformers import DefaultFlowCallback as Flow
+    end = Flow.on_step_end
+    Flow.on_step_end = lambda *args, **kw: model.lm_head.requires_grad_(False) and end(*args, **kw)
+    return model
+
 def with_norm(model):
     model.base_model.model.model.norm.requires_grad_()
     return model
@@ -124,8 +130,9 @@ def test_also_an_adapter_with_a_name_of_its_own(tmp_path, service, script, besid
         ("with_an_optimizer_for_all(get_peft_model(fresh(), lora))", "screened"),
         ("with_unused(get_peft_model(fresh(), lora))", "screened"),
         ("with_p_tuning(fresh())", "tainted"),
+        ("frozen_after_a_step(with_head(get_peft_model(fresh(), lora)))", "tainted"),
     ],
-    ids=["wrapped", "without the wrapper", "saved", "frozen", "unused", "P-tuning"],
+    ids=["wrapped", "without the wrapper", "saved", "frozen", "unused", "P-tuning", "frozen again"],
 )
 def test_a_trained_weight_of_the_base_must_be_saved(tmp_path, service, script, model, grade):
     job = Job(tmp_path, service, script, ranks=1)

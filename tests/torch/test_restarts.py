@@ -732,6 +732,19 @@ def test_a_ddp_has_trained_even_if_its_gradients_were_dropped(tmp_path):
     assert list(got.states) == [3, 4] and not got.first_difference(unbroken)
 
 
+def with_a_dry_run(me, resume):
+    model = DistributedDataParallel(mlp())
+    model(torch.ones(2, model.module[0].in_features)).sum().backward()
+    model.zero_grad()
+    me.train(model, count=4, resume=resume)
+
+
+def test_a_job_that_makes_a_dry_run_first_restarts_bit_for_bit(tmp_path):
+    unbroken = run(tmp_path, with_a_dry_run, None)
+    got = run(tmp_path, with_a_dry_run, tmp_path / "run" / "attempt-1-step-2")
+    assert list(got.states) == [3, 4] and not got.first_difference(unbroken)
+
+
 def finetune(me, resume, count, frozen=False):
     model = mlp()
     model[0].requires_grad_(not frozen)

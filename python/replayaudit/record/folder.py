@@ -810,14 +810,15 @@ def add_origins(launch: Inherited, origins: Iterable[Origin]) -> None:
 
 
 def where_saved(path: Path) -> Path:
-    """Follows links to a checkpoint, but not one that its run's folder has in its place."""
-    for _ in range(40):  # as many as Linux follows
-        if not path.is_symlink():
-            break
-        if path.name.startswith("attempt-") and (path.parent / "run.json").exists():
-            return path.parent.resolve() / path.name
-        path = path.parent / path.readlink()
-    return path.resolve()
+    """Follows links to a checkpoint. For one that has left its run's folder, it stops there."""
+    target, way = path.resolve(), [path]
+    while way[-1].is_symlink() and len(way) <= 40:  # as many as Linux follows
+        way.append(way[-1].parent / way[-1].readlink())
+    if not any((each / "run.json").exists() for each in target.parents[:2]):
+        for link in reversed(way[:-1]):
+            if link.name.startswith("attempt-") and (link.parent / "run.json").exists():
+                return link.parent.resolve() / link.name
+    return target
 
 
 def split_ids(ids: bytes) -> set[bytes]:

@@ -67,7 +67,7 @@ def _look_up(notes: Path, own: RunFolder, service: str) -> tuple[str, Launch]:
     run, is_own = folder.former_run(lineage.attempt), same_place(folder.path, own.path)
     if not lineage.step:
         borrowed = not is_own and lineage.grade != Grade.clean and folder.origins_of(lineage)
-        return "it holds a third run's unproved weights" if borrowed else "", Launch()
+        return "it holds a third run's weights, and is not proved" if borrowed else "", Launch()
     if is_own and not run:  # The service knows what descends from it, unless that has changed.
         refuted = lineage.grade != Grade.clean and folder.is_refuted(points_of(lineage)[0])
         unheard = refuted and folder.had_other_service(lineage.attempt, shared=bool(service))

@@ -199,8 +199,8 @@ class AuditedTrainer(Framework):
         """Fingerprints this rank's part of each such weight, if the model has an adapter."""
         model, found = self._model(), {}
         for name, each in model.named_parameters() if hasattr(model, "peft_config") else ():
-            if each.requires_grad and not name.endswith(_JOINED):
-                bare = ".".join(part for part in name.split(".") if part not in WRAPPED)
+            bare = ".".join(part for part in name.split(".") if part not in WRAPPED)
+            if (each.requires_grad or bare in self._at_start) and not name.endswith(_JOINED):
                 with unwatched():
                     found[bare] = fingerprint_of(local(each))
         return found

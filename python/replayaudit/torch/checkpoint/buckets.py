@@ -81,7 +81,7 @@ def restore(world: World, state: State, only_if_recorded: bool, heeds_record: bo
         if ddp.find_unused_parameters:  # It never rebuilds its buckets.
             if ddp.gradient_as_bucket_view and any(each.grad is not None for each in weights):
                 _warm_up(ddp, [weights[place] for place in trained])
-        elif sorted(order) == trained:
+        elif sorted(order) == trained and not internals.has_reduced(ddp):  # as after a dry run
             _warm_up(ddp, [weights[place] for place in order])
 
 
