@@ -83,6 +83,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A Lightning restart gave `ReduceLROnPlateau` a stale score](bug-lightning-plateau-stale-score.md)
 - [A Lightning restart lost a step of `ReduceLROnPlateau`](bug-lightning-restart-loses-a-plateau-step.md)
 - [A Lightning restart lost all random state but PyTorch's on the CPU](bug-lightning-restart-loses-numpy-state.md)
+- [A Lightning run with an object as a key of its hyperparameters cannot be proved (open)](bug-an-object-as-a-key-cannot-be-proved.md)
 - [A Megatron-Core run that fine-tuned could resume from none of its checkpoints](bug-megatron-fine-tuning-cannot-resume.md)
 - [A PEFT adapter with a name of its own lost its checkpoint's marks](bug-a-named-adapter-drops-its-taint.md)
 - [A `clean` copy held a best metric that nothing had proved](bug-clean-copy-has-an-unproved-best-metric.md)

@@ -636,7 +636,7 @@ def test_and_hyperparameters_that_a_mapping_computes(tmp_path, service):
     assert grades_if_spoiled(tmp_path, service, "datamodule_hyper_parameters")[0] == "tainted"
 
 
-def test_objects_as_keys_of_hyperparameters_taint_nothing(tmp_path, service):
+def with_an_object_as_a_key(tmp_path, service):
     hook = """    def on_save_checkpoint(self, saved):
         saved["hyper_parameters"] = {"weights": {Op(): 0.5}}
 
@@ -644,9 +644,21 @@ def test_objects_as_keys_of_hyperparameters_taint_nothing(tmp_path, service):
     allowed = "class Op: ...\ntorch.serialization.add_safe_globals([Op])\nclass LanguageModel"
     edits = {"class LanguageModel": allowed, "    def training_step": hook}
     script = edited(SCRIPT, tmp_path, edits | {"max_epochs=4": "max_steps=1"})
-    job = Job(tmp_path, service, script, ranks=2)
+    return Job(tmp_path, service, script, ranks=2)
+
+
+def test_objects_as_keys_of_hyperparameters_taint_nothing(tmp_path, service):
+    job = with_an_object_as_a_key(tmp_path, service)
     assert job.train(tmp_path / "out")[0].error == ""
     assert [*job.grades.values()] == ["screened"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the key has another text in a copy")
+def test_and_such_a_run_can_be_proved(tmp_path, service):
+    job = with_an_object_as_a_key(tmp_path, service)
+    job.train(output := tmp_path / "out")
+    order = {"REPLAYAUDIT_VERIFY": str(next(output.rglob("*.ckpt"))), "REPLAYAUDIT_HOST": "v{rank}"}
+    assert "which nothing proves" not in job.train(output, **order)[0].error
 
 
 def test_a_proof_takes_such_arrays_for_what_they_are(tmp_path, service):
