@@ -45,6 +45,7 @@ Four new testers attacked the fixes, and wrote 15 more reports. Again most were 
 Two regressions were kept with no attempt to mend them, as they only stop a job and the old bugs gave wrong answers: [a fused optimizer's write](bug-a-write-without-a-version-stops-a-late-wait.md), and a changed batch after an unrelated wait.
 
 Two more testers attacked those repairs, and wrote 5 reports: two regressions, a hole in a fix, and two older bugs. Then, at d667afa, the check broke only promise 4 again, with seeds 9311 (3 nodes) and 6052 (5 nodes).
+A last tester attacked the repairs of those, and found one more regression, for a checkpoint that was moved to a subfolder. Its fix is the tester's own line, and nobody attacked it.
 One drill, `ledger-grows-under-faults`, was void in a run of the tests beside all of those, as its generator fell behind.
 
 **Changed tests.** Testers read them all. Four tests of halts now pass `--accept-doubtful`, since what came before a halt is doubtful; a new one checks the refusal. The others are as strict or stricter.
@@ -61,6 +62,7 @@ The same start then ran 1,217 times under load without a hang. The test now show
 
 - Slurm and Helm; partitions under the testers' own loads; retention, or a second chip's miss, during a halt; links planted in a second spool.
 - Megatron-Core with tensor parallelism under kills; late collectives into views of one buffer; Lightning's random state on a GPU.
+- A weight beside an adapter that is frozen at the start, trained, and frozen again before the save may be left out unnoticed.
 - During a halt, `supervise --accept-doubtful` may take the newest checkpoint, and an attempt that a job begins by itself may count as the operator's choice.
 - After a change of service, older copies may be pruned without a note; attempts' numbers may clash in an heir's folder that has no checkpoints.
 - From reading only: a later proof may clear, for a moved run's heirs, a checkpoint whose own contents were refuted; a case that is reopened after a move writes a note that may be ignored; a fault that changes every rank's claim may be excused in a Lightning proof; `settle` may rewrite the note of the newest start.

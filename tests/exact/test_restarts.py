@@ -119,7 +119,7 @@ def test_a_new_run_does_not_begin_from_a_checkpoint_that_another_has_withdrawn(t
         Run(tmp_path, resume=old / "r" / "attempt-1-step-4", workers_per_host=1, audit="replay")
 
 
-@pytest.mark.parametrize("archived", [False, True])
+@pytest.mark.parametrize("archived", ["", "archive", "old/archive"])
 def test_a_link_in_another_runs_folder_is_followed(tmp_path, archived):
     for name in "old", "new":
         (tmp_path / name).mkdir()
@@ -127,7 +127,8 @@ def test_a_link_in_another_runs_folder_is_followed(tmp_path, archived):
     (saved := tmp_path / "old" / "attempt-1-step-4").mkdir()
     (link := tmp_path / "new" / saved.name).symlink_to(saved)
     if archived:
-        saved.symlink_to(saved.rename(tmp_path / "archive"))
+        (tmp_path / archived).mkdir()
+        saved.symlink_to(saved.rename(tmp_path / archived / saved.name))
     assert where_saved(link) == saved
 
 

@@ -814,7 +814,7 @@ def where_saved(path: Path) -> Path:
     target, way = path.resolve(), [path]
     while way[-1].is_symlink() and len(way) <= 40:  # as many as Linux follows
         way.append(way[-1].parent / way[-1].readlink())
-    if not any((each / "run.json").exists() for each in target.parents[:2]):
+    if not (target.parent / "run.json").exists():
         for link in reversed(way[:-1]):
             if link.name.startswith("attempt-") and (link.parent / "run.json").exists():
                 return link.parent.resolve() / link.name
