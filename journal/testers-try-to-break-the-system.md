@@ -63,6 +63,7 @@ The same start then ran 1,217 times under load without a hang. The test now show
 - Slurm and Helm; partitions under the testers' own loads; retention, or a second chip's miss, during a halt; links planted in a second spool.
 - Megatron-Core with tensor parallelism under kills; late collectives into views of one buffer; Lightning's random state on a GPU.
 - A weight beside an adapter that is frozen at the start, trained, and frozen again before the save may be left out unnoticed.
+- Without root, a verifier's script cannot write beneath a folder of another group, as the overlay cannot copy that (`EOVERFLOW`). The proof then fails. It showed in a run of the tests whose temporary folder had root's group, and has no test of its own.
 - During a halt, `supervise --accept-doubtful` may take the newest checkpoint, and an attempt that a job begins by itself may count as the operator's choice.
 - After a change of service, older copies may be pruned without a note; attempts' numbers may clash in an heir's folder that has no checkpoints.
 - From reading only: a later proof may clear, for a moved run's heirs, a checkpoint whose own contents were refuted; a case that is reopened after a move writes a note that may be ignored; a fault that changes every rank's claim may be excused in a Lightning proof; `settle` may rewrite the note of the newest start.
