@@ -21,7 +21,10 @@ func init() {
 	// used 38.8 and 36.6 CPU seconds in 79 s with it, and 27.4 and 30.3 without. See journal/who-belongs-to-a-run.md.
 	dir := root.PersistentFlags().String("credential", os.Getenv("REPLAYAUDIT_CREDENTIAL"),
 		"a folder made by 'replayaudit credentials'; turns on TLS; also read from $REPLAYAUDIT_CREDENTIAL")
-	root.PersistentPreRunE = func(*cobra.Command, []string) (err error) {
+	root.PersistentPreRunE = func(cmd *cobra.Command, args []string) (err error) {
+		if err := checkTyped(cmd, args); err != nil {
+			return err
+		}
 		ownCredential, err = credential.Load(*dir)
 		return err
 	}

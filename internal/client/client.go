@@ -23,6 +23,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/checksum"
 	"github.com/replayaudit/replayaudit/internal/credential"
+	"github.com/replayaudit/replayaudit/internal/typed"
 )
 
 // hedgeDelay is how long a call waits for one node before it asks the next as well. A paused node neither
@@ -90,9 +91,9 @@ func New(service string) (*Client, error) { return NewAs(nil, service) }
 func NewAs(own *credential.Credential, service string) (*Client, error) {
 	c := &Client{own: own}
 	for address := range strings.SplitSeq(service, ",") {
-		address = strings.TrimPrefix(strings.TrimSpace(address), "http://")
-		if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
-			return nil, fmt.Errorf("the service's address %q is not HOST:PORT; give the nodes as A:7300,B:7300,C:7300", address)
+		address, err := typed.Address(address)
+		if err != nil {
+			return nil, fmt.Errorf("the service's address %w; give the nodes as A:7300,B:7300,C:7300", err)
 		}
 		c.addresses = append(c.addresses, address)
 		c.nodes = append(c.nodes, NodeAs(own, address))

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/replayaudit/replayaudit/internal/credential"
+	"github.com/replayaudit/replayaudit/internal/typed"
 )
 
 // Config describes one node. It is the same at every start, whatever state the disk is in.
@@ -45,7 +46,11 @@ func ParseCluster(list string) ([]Peer, error) {
 	var peers []Peer
 	for item := range strings.SplitSeq(list, ",") {
 		name, addr, _ := strings.Cut(strings.TrimSpace(item), "=")
-		peers = append(peers, Peer{Name: name, Addr: strings.TrimPrefix(addr, "http://")})
+		addr, err := typed.Address(addr)
+		if err != nil {
+			return nil, fmt.Errorf("%w: write each node as NAME=HOST:PORT, not %q", ErrInvalid, item)
+		}
+		peers = append(peers, Peer{Name: strings.TrimSpace(name), Addr: addr})
 	}
 	return peers, checkPeers(peers)
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/replayaudit/replayaudit/internal/credential"
+	"github.com/replayaudit/replayaudit/internal/typed"
 )
 
 // silenceLimit bounds each wait for a node, because a paused one must not hang a script.
@@ -26,13 +27,17 @@ type Remote struct {
 // NewRemote returns a handle on the node at addr (HOST:PORT). own is the operator's credential, or nil
 // without TLS.
 func NewRemote(addr string, own *credential.Credential) (*Remote, error) {
+	addr, err := typed.Address(addr)
+	if err != nil {
+		return nil, fmt.Errorf("the node's address %w", err)
+	}
 	net := peerNet{own}
 	client, err := net.client("operator")
 	if err != nil {
 		return nil, err
 	}
 	client.Transport.(fromTransport).ResponseHeaderTimeout = silenceLimit
-	return &Remote{base: net.url(strings.TrimPrefix(addr, "http://")) + "/ledger/", client: client}, nil
+	return &Remote{base: net.url(addr) + "/ledger/", client: client}, nil
 }
 
 // Members lists the configured nodes, each with the status that it reports.

@@ -5,6 +5,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
+from replayaudit.paths import refuse_urls
+
 #: Variables that `supervise` sets: the checkpoint that it chose at the launch, which may be none,
 #: and the service that it asked.
 OFFERED, OFFERED_BY = "REPLAYAUDIT_OFFERED", "REPLAYAUDIT_OFFERED_BY"
@@ -46,7 +48,7 @@ class Settings:
             be well over the time of a step.
 
     Raises:
-        ValueError: If a value is out of range.
+        ValueError: If a value is out of range, or a URL stands in place of a path.
     """
 
     run: str
@@ -73,6 +75,9 @@ class Settings:
     deadline_s: float = 300.0
 
     def __post_init__(self) -> None:
+        refuse_urls(folder=self.folder, spool=self.spool)
+        for name in "folder", "spool":  # Either may be given as a string.
+            object.__setattr__(self, name, Path(getattr(self, name)))
         if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}", self.run):
             raise ValueError(f"run {self.run!r}: use up to 128 letters, digits, '.', '_' and '-'")
         if not 0 <= self.replay_share <= 1:

@@ -19,6 +19,7 @@ from replayaudit.group.side_channel import SideChannel
 from replayaudit.group.world import Observer
 from replayaudit.job import Group, Job, PeerLostError
 from replayaudit.manager import StoppedError, admit
+from replayaudit.paths import refuse_urls
 from replayaudit.record import checkpoint, marks, reporting
 from replayaudit.record.folder import RunFolder, where_saved, written_on_one_host
 from replayaudit.record.spool import Spool
@@ -71,6 +72,7 @@ class Audit:
         observer: Observer = lambda _kind, _fields: None,
     ) -> None:
         self._job, self._chip, self._settings, self._observer = job, chip, settings, observer
+        refuse_urls(resume=resume)
         folder = RunFolder(settings.folder)
         self._key, self._secret = folder.key(), folder.secret()
         check_set_up(settings, chip)

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field, fields
 from typing import Any
 
 from replayaudit.exact import MAX_OPERAND_SIDE
+from replayaudit.paths import refuse_urls
 
 FEATURES = ("momentum", "dropout", "grad_clip", "uneven_batches")
 ANOMALIES = ("overflow", "loss_spike", "zero_grad", "denormal")
@@ -107,6 +108,7 @@ class Config:
         for name in "id", "folder", "fleet":
             value = getattr(self, name)
             self._need(name, isinstance(value, str) and value != "", "a string that is not empty")
+        refuse_urls(folder=self.folder)
         for name in "rescue", "compile", "recompute":
             self._need(name, isinstance(getattr(self, name), bool), "true or false")
         self._need(

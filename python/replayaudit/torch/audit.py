@@ -6,6 +6,7 @@ also what `replayaudit verify` drives, to run old steps again on other machines.
 
 import contextlib
 import functools
+import os
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
@@ -18,6 +19,7 @@ from torch.optim.optimizer import register_optimizer_step_pre_hook
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Grade
 from replayaudit.manager import StoppedError
+from replayaudit.paths import url_among
 from replayaudit.replay.inquest import Finding
 from replayaudit.torch import preflight
 from replayaudit.torch.check.fingerprint import local
@@ -82,6 +84,10 @@ class Audit(StepAudit):
         extra: Mapping[str, Any] | None = None,
         **options: Any,
     ) -> None:
+        # Even with `report_only`, or the job would begin at step 0 and write no checkpoint.
+        resume = options.get("resume", os.environ.get("REPLAYAUDIT_RESUME"))
+        if problem := url_among(folder=folder, resume=resume):
+            raise preflight.SetupError(problem)
         devices = (local(weight).device for each in as_list(model) for weight in each.parameters())
         super().__init__(next(devices, torch.device("cpu")), folder=folder, **options)
         self._first_step = 0

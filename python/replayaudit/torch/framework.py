@@ -17,6 +17,7 @@ from replayaudit.evidence_pb2 import Grade, Lineage
 from replayaudit.group import rendezvous
 from replayaudit.job import PeerLostError
 from replayaudit.manager import StoppedError
+from replayaudit.paths import url_among
 from replayaudit.record import checkpoint
 from replayaudit.record.files import same_place, write_file
 from replayaudit.record.folder import led_to
@@ -25,7 +26,7 @@ from replayaudit.torch.checkpoint import failures, foreign, restart
 from replayaudit.torch.checkpoint.foreign import Framework, Pending
 from replayaudit.torch.checkpoint.keeping import Keeper
 from replayaudit.torch.internals import unwatched
-from replayaudit.torch.preflight import refuse
+from replayaudit.torch.preflight import SetupError, refuse
 from replayaudit.torch.replay import private_files, step_log
 from replayaudit.torch.replay.framework_proof import CopyToProve, folder_for
 from replayaudit.torch.step_audit import Models, StepAudit
@@ -131,6 +132,7 @@ class FrameworkAudit(StepAudit):
             SetupError: If the run has begun before, but has no checkpoint that can be trusted.
         """
         self._has_chosen = True
+        self._refuse_url(asked)
         self._resumed = asked = Path(asked).resolve() if asked else None
         if not self._may_go_on("resume_point", "not started"):
             return asked
@@ -283,8 +285,10 @@ class FrameworkAudit(StepAudit):
 
         Raises:
             StoppedError: On every rank, if the last update was wrong. Nothing is written then.
+            SetupError: If `path` is a URL.
             SystemExit: Under `replayaudit verify`, once the checkpoint is proved.
         """
+        self._refuse_url(path)
         path = _place_to_write(path)
         pending = Pending(path, Lineage(), [], self._rescuing)
         if self.verifying:
@@ -334,9 +338,9 @@ class FrameworkAudit(StepAudit):
             OSError: If the checkpoint cannot be moved, or too few hosts make this call. With
                 `report_only` the framework may write all the same.
         """
-        path = _place_to_write(path)
-        if self.verifying:
+        if self.verifying or url_among(path=path):  # No audited checkpoint lies at a URL.
             return
+        path = _place_to_write(path)
         try:
             if self._joined:
                 self._keeper.make_room(path, together=False)
@@ -443,6 +447,12 @@ class FrameworkAudit(StepAudit):
                 self._resumed,
             )
         super()._shut_down()
+
+    def _refuse_url(self, path: Path | str | None) -> None:
+        """It uses no collective, since one rank alone may save as it handles an error."""
+        if not (self.failure or self._finished) and (problem := url_among(checkpoint=path)):
+            with self._auditing():
+                raise SetupError(problem)
 
     def _choose(self, asked: Path | None, newest: bool) -> Path | None:
         settings = self._settings

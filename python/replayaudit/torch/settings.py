@@ -14,6 +14,7 @@ from replayaudit import embedded
 from replayaudit.environment import switch
 from replayaudit.evidence_pb2 import Chip
 from replayaudit.job import Ranks
+from replayaudit.paths import refuse_urls
 from replayaudit.settings import ACCEPT_DOUBTFUL, OFFERED_BY, Settings
 from replayaudit.torch.check.levels import DEFAULT_LEVEL, Level
 from replayaudit.torch.record.compiled import COMPILE_FOREIGN
@@ -93,6 +94,7 @@ class TorchSettings(Settings):
 
     def __post_init__(self) -> None:
         super().__post_init__()
+        refuse_urls(resume=self.resume, verify=self.verify)
         if self.accept not in ("best", "clean", "screened", "sampled"):
             raise ValueError(f"accept {self.accept!r}: give best, clean, screened or sampled")
         if self.accept_doubtful not in (True, False):
@@ -113,6 +115,7 @@ class TorchSettings(Settings):
         if os.environ.get("REPLAYAUDIT_SPOOL") == "":
             raise ValueError("REPLAYAUDIT_SPOOL is empty: give a folder, or unset it")
         spools = os.environ.get("REPLAYAUDIT_SPOOL", DEFAULT_SPOOLS)
+        refuse_urls(folder=folder, REPLAYAUDIT_SPOOL=spools)
         standing = "REPLAYAUDIT_SPOOL" in os.environ and (Path(spools) / "agent.lock").exists()
         defaults: dict[str, Any] = {
             "spool": Path(spools) if standing else Path(spools) / chip.host,

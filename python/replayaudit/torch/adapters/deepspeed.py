@@ -16,6 +16,7 @@ from typing import Any
 import torch
 from torch import nn
 
+from replayaudit.paths import url_among
 from replayaudit.record.files import write_file
 from replayaudit.torch import adapters
 from replayaudit.torch.checkpoint.foreign import Framework
@@ -177,6 +178,7 @@ class AuditedEngine(Framework):
         if self._started:
             raise SetupError("load the checkpoint once, before the first step")
         self._make_audit(load_dir)
+        self.audit.refuse(url_among(load_dir=load_dir))
         if not adapters.chosen_folder(self._options):
             self._home = Path(load_dir).resolve()
             mixed = (self._folder / _SAVED_ELSEWHERE).exists() and not self.audit.verifying

@@ -4,6 +4,7 @@ import contextlib
 import copy
 import functools
 import importlib
+import inspect
 import logging
 import re
 import shutil
@@ -17,6 +18,7 @@ from unittest import mock
 
 import torch
 
+from replayaudit.paths import url_among
 from replayaudit.torch import adapters
 from replayaudit.torch.adapters import lightning_plateaus, lightning_random
 from replayaudit.torch.adapters.lightning_scores import AGREE, Scores
@@ -55,10 +57,16 @@ def install(**options: Any) -> None:
     def audited(trainer: Any, *args: Any, **kwargs: Any) -> Any:
         strategy = trainer.strategy
         vars(trainer).pop(_LAST_AUDIT, None)
+        call = inspect.signature(fit).bind(trainer, *args, **kwargs).arguments
+        folder = adapters.with_defaults(options, trainer.default_root_dir)["folder"]
+        problem = _saves_at_a_url(trainer) or url_among(ckpt_path=call.get("ckpt_path"))
+        problem = problem or url_among(folder=folder)
         if strategy.launcher and not strategy.cluster_environment.creates_processes_externally:
+            problem = "start Lightning's processes with torchrun or Slurm"
+        if problem:
             if is_report_only(options):
                 return fit(trainer, *args, **kwargs)  # Its first update says that it is unaudited.
-            raise SetupError("start Lightning's processes with torchrun or Slurm")
+            raise SetupError(problem)
         adapter = AuditedFit(trainer, options)
         try:
             with adapter.wrapping():
@@ -269,7 +277,7 @@ class AuditedFit(Framework):
             return "no job can resume from a checkpoint with ModelPruning as it was; take it out"
         if type(strategy.checkpoint_io).__name__ != "TorchCheckpointIO":
             return "only checkpoints that Lightning's TorchCheckpointIO writes can be certified"
-        return ""
+        return _saves_at_a_url(trainer)  # The module may have added callbacks since `fit` began.
 
     def _select(self, select: Callable[..., Any], stage: Any, asked: Any, **kwargs: Any) -> Any:
         self._asked_for_newest = asked in (None, "last", "hpc") or bool(_LAST.search(str(asked)))
@@ -505,6 +513,14 @@ class AuditedFit(Framework):
         if metrics and self._trainer.training:
             metrics = metrics | self.audit.metrics()
         log(metrics, *args, **kw)
+
+
+def _saves_at_a_url(trainer: Any) -> str:
+    """Says so if it does. Without a `dirpath`, Lightning saves beside its first logger's files."""
+    default = (trainer.logger and trainer.logger.save_dir) or trainer.default_root_dir
+    savers = (each for each in trainer.checkpoint_callbacks if hasattr(each, "dirpath"))
+    problems = (url_among(dirpath=each.dirpath or default) for each in savers)
+    return next(filter(None, problems), "")
 
 
 def _leave_finished_epoch(loop: Any) -> None:

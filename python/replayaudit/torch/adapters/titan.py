@@ -14,6 +14,7 @@ from torchtitan.tools import filesystem
 from torchtitan.trainer import Trainer
 from torchtitan.training_engine import TrainingEngine
 
+from replayaudit.paths import url_among
 from replayaudit.torch import adapters
 from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.checkpoint.formats import read_distributed
@@ -131,13 +132,15 @@ class AuditedTitan(Framework):
         if checkpointer and (
             type(checkpointer) is not CheckpointManager
             or checkpointer.async_mode == "async_with_pinned_mem"
-            or filesystem.is_remote(checkpointer.folder)
         ):
             return (
                 "only the default CheckpointManager's checkpoints can be certified, "
-                "on a file system, with async_mode 'disabled' or 'async'"
+                "with async_mode 'disabled' or 'async'"
             )
-        return ""
+        if not checkpointer:
+            return ""
+        whole = not checkpointer.initial_load_model_only and checkpointer.initial_load_path
+        return url_among(folder=checkpointer.folder, initial_load_path=whole)
 
     def _path(self, step: int) -> Path:
         return Path(self._checkpointer._create_checkpoint_id(step))

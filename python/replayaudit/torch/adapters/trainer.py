@@ -24,6 +24,7 @@ from torch.distributed.fsdp import FSDPModule
 from transformers import modeling_utils, trainer_utils
 from transformers.trainer_callback import ExportableState
 
+from replayaudit.paths import url_among
 from replayaudit.torch import adapters
 from replayaudit.torch.check.fingerprint import local
 from replayaudit.torch.checkpoint.foreign import Framework
@@ -281,7 +282,7 @@ class AuditedTrainer(Framework):
             return "auto_find_batch_size and hyperparameter searches begin training more than once"
         if args.save_only_model:
             return "no job can resume from a checkpoint with save_only_model; turn it off"
-        return ""
+        return url_among(output_dir=args.output_dir)
 
     def _load_from_checkpoint(self, load: Callable[..., None], path: str, *args: Any) -> None:
         """Also loads the weights that `Trainer` itself would skip.

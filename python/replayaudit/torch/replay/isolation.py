@@ -4,6 +4,7 @@ import os
 import re
 from pathlib import Path
 
+from replayaudit.paths import refuse_urls
 from replayaudit.record import checkpoint
 from replayaudit.torch.checkpoint import foreign
 from replayaudit.torch.preflight import SetupError
@@ -31,6 +32,7 @@ def isolate(given: Path | str | None = None, may_restart: bool = False) -> str:
         return ""
     if os.environ.get("REPLAYAUDIT_RESUME") == VERIFY_ONLY:
         os.environ["REPLAYAUDIT_RESUME"] = ""  # The script may take it for a path.
+    refuse_urls(verify=order)
     target = Path(order).resolve()
     is_own = bool(re.fullmatch(r"attempt-\d+-step-\d+", target.name))
     if private_files.is_on() or (is_own and private_files.inherited()):
