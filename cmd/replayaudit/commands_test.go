@@ -76,7 +76,8 @@ func TestWhatAnOperatorSees(t *testing.T) {
 	c.write(fixture.Reports("lax", 10, pb.Grade_sampled, fixture.Checkpoint(t, c.dir, 10))...)
 	fixture.Eventually(t, "it is certified", func() bool { return command("checkpoints", "lax", c.service[1:]).Run() == nil })
 	expect(t, "resume lax --accept clean"+c.service, exitFinding, "only sampled")
-	expect(t, "resume lax"+c.service, 0, "sampled, with")
+	expect(t, "resume lax"+c.service, exitFinding, "sampled, with", "--accept sampled")
+	expect(t, "resume lax --accept best"+c.service, 0, "sampled, with")
 	said, err := command("resume", "lax", "--accept", "sampled", c.service[1:]).CombinedOutput()
 	if err != nil || !strings.Contains(string(said), "95%") || strings.Contains(string(said), "clean") {
 		t.Errorf("%s, %v", said, err)

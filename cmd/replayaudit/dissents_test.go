@@ -30,7 +30,7 @@ func TestADissentShowsItsSuspectAndNamesNobody(t *testing.T) {
 	c.dissent(0, "a")
 	c.dissent(0, "a")
 	c.dissent(1, "b")
-	expect(t, "resume run"+c.service, 0, "Resume from step 30", "gives it back. Nobody is named for that (1 suspect: h2w0)")
+	expect(t, "resume --accept screened run"+c.service, 0, "Resume from step 30", "gives it back. Nobody is named for that (1 suspect: h2w0)")
 	c.dissent(3, "a")
 
 	kill(c.nodes[0])
@@ -69,7 +69,7 @@ func TestADissentWithdrawsThoughItsCommandIsKilled(t *testing.T) {
 	paths := c.screenBetweenSamples()
 	script := `printf 1-34-1-at-1-35 > "$0"/attempt-1-step-50-verified/dissent; kill -9 $PPID`
 	_ = command("verify", "run", c.service[1:], "--checkpoint="+paths[50], "--", "sh", "-c", script, filepath.Dir(paths[50])).Run()
-	expect(t, "resume run"+c.service, 0, "Resume from step 30")
+	expect(t, "resume --accept screened run"+c.service, 0, "Resume from step 30")
 }
 
 func TestADissentThatAnotherOfTheRunsServicesHeardStillWithdraws(t *testing.T) {
@@ -79,7 +79,7 @@ func TestADissentThatAnotherOfTheRunsServicesHeardStillWithdraws(t *testing.T) {
 	for _, name := range []string{"dissents/1-34-1-at-1-35", "service/spools", "launches/shared-service"} {
 		fixture.Must(t, os.MkdirAll(filepath.Join(folder, name), 0o700))
 	}
-	expect(t, "resume run"+c.service, 0, "Resume from step 30")
+	expect(t, "resume --accept screened run"+c.service, 0, "Resume from step 30")
 }
 
 func TestAndStillReachesTheRunsHeirs(t *testing.T) {
@@ -144,7 +144,7 @@ func TestADissentReachesARunOfAnotherServiceThoughItsOwnHasHeardOfIt(t *testing.
 	target, folder := first.screenBetweenSamples()[20], first.job("run").Membership.Folder
 	if other.isStillOffered(first.job("run"), pb.Grade_screened, func() {
 		fixture.Must(t, os.MkdirAll(filepath.Join(folder, "service", "spools"), 0o700))
-		expect(t, "resume heir"+other.service, 0)
+		expect(t, "resume --accept screened heir"+other.service, 0)
 		script := `printf 1-14-1-at-1-15 > "$0"/attempt-1-step-20-verified/dissent; until [ -e "$0"/attempt-1-step-20-verified/go ]; do sleep 0.1; done; exit 1`
 		verify := command("verify", "run", first.service[1:], "--checkpoint="+target, "--", "sh", "-c", script, folder)
 		fixture.Must(t, verify.Start())

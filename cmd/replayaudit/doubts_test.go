@@ -45,7 +45,7 @@ func TestWhatTheChecksDoNotSeeIsShownWithTheCertificate(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	c.screenBetweenSamples()
-	for _, command := range []string{"status run", "status run --json", "checkpoints run", "checkpoints run --json", "resume run"} {
+	for _, command := range []string{"status run", "status run --json", "checkpoints run", "checkpoints run --json", "resume run --accept screened"} {
 		expect(t, command+c.service, 0, "errors in attention", "errors in norms")
 	}
 }
@@ -85,7 +85,7 @@ func TestNoUnprovedStepOfAFaultyChipIsRecommendedWithoutAnOrder(t *testing.T) {
 			accuse(c)
 			c.drain()
 			supervise := "supervise run --hosts h0 --need 1 --grace 0s --settle 0s" + c.service
-			for _, line := range []string{"resume run" + c.service, supervise + " -- echo started"} {
+			for _, line := range []string{"resume run" + c.service, "resume run --accept screened" + c.service, supervise + " -- echo started"} {
 				if printed := expect(t, line, exitFinding, "replayaudit verify", "--accept-doubtful"); printed != "" {
 					t.Errorf("%s printed %s", line, printed)
 				}
@@ -115,7 +115,7 @@ func TestAWithdrawnCheckpointIsTheLastThatIsAcceptedAndATaintedOneNever(t *testi
 	})
 	fixture.Must(t, os.RemoveAll(paths[10]))
 	fixture.Must(t, os.RemoveAll(paths[20]))
-	expect(t, "resume run"+c.service, exitFinding, "after step 0")
+	expect(t, "resume --accept screened run"+c.service, exitFinding, "after step 0")
 	expect(t, "resume run --accept-doubtful"+c.service, 0, paths[50]+"\n", "It is WITHDRAWN")
 	c.write(untraced("run", 35, 1)...)
 	c.drain()
@@ -136,7 +136,7 @@ func TestTheCheckpointThatIsToBeProvedStaysPinnedAsTheJobGoesOn(t *testing.T) {
 	}
 	c.write(reports...)
 	c.drain()
-	expect(t, "resume run"+c.service, exitFinding, "--checkpoint "+paths[50])
+	expect(t, "resume --accept screened run"+c.service, exitFinding, "--checkpoint "+paths[50])
 	fixture.Eventually(t, "steps 50 and 60 are pinned", func() bool {
 		feedback, _ := os.ReadFile(filepath.Join(c.spool("h0"), "runs", c.job("run").Run+".json"))
 		return strings.Contains(string(feedback), paths[50]) && strings.Contains(string(feedback), saved.Path)
@@ -215,7 +215,7 @@ func TestTrainingOfManyAttemptsIsStillToldFromEarlierTraining(t *testing.T) {
 	}
 	c.write(reports...)
 	c.drain()
-	expect(t, "resume run"+c.service, 0, saved.Path)
+	expect(t, "resume --accept screened run"+c.service, 0, saved.Path)
 }
 
 func TestEarlierTrainingIsNotRecommendedAfterAStartAtStep0(t *testing.T) {
@@ -232,21 +232,21 @@ func TestEarlierTrainingIsNotRecommendedAfterAStartAtStep0(t *testing.T) {
 	}
 	earlier := certify(1, 50, pb.Grade_clean)
 	again := certify(2, 10, pb.Grade_screened)
-	expect(t, "resume run"+c.service, 0, again)
+	expect(t, "resume --accept best run"+c.service, 0, again)
 	expect(t, "resume run --accept clean"+c.service, exitFinding)
 
 	inquest := fixture.Inquest("run", 15, 2)
 	inquest[0].GetClaim().Work.Attempt = 2
 	c.write(inquest...)
 	c.awaitVerdict(0, "run")
-	expect(t, "resume run"+c.service, exitFinding)
+	expect(t, "resume --accept best run"+c.service, exitFinding)
 	expect(t, "resume run --accept-doubtful"+c.service, 0, again)
 
 	// As the runbook has it: the job goes on from the earlier training, or the unwanted one is deleted.
 	back := certify(3, 60, pb.Grade_screened, &pb.Point{Attempt: 1, Step: 50})
-	expect(t, "resume run"+c.service, 0, earlier)
+	expect(t, "resume --accept best run"+c.service, 0, earlier)
 	fixture.Must(t, errors.Join(os.RemoveAll(back), os.RemoveAll(again)))
-	expect(t, "resume run"+c.service, 0, earlier)
+	expect(t, "resume --accept best run"+c.service, 0, earlier)
 }
 
 func TestACleanStep0IsNotGivenInPlaceOfWhatAnotherRunsNamingPutsInDoubt(t *testing.T) {

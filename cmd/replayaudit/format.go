@@ -53,6 +53,16 @@ func describeDoubtful(d *api.Doubtful) string {
 		count(int(d.Checkpoints), "unproved checkpoint"), which, fate, d.Newest.Doubt, suspects, client.WaysOn(d))
 }
 
+// describeUnproved says how to prove a checkpoint that is not recommended, or to take it as it is.
+func describeUnproved(u *api.Unproved) string {
+	c, ways := u.Checkpoint, "To"
+	if u.VerifyCommand != "" {
+		ways = fmt.Sprintf("A PyTorch job can prove it on other machines: %s\n    Or, to", u.VerifyCommand)
+	}
+	return fmt.Sprintf("UNPROVED, so not recommended: %s: %s\n    %s\n    %s go on from it unproved, give 'replayaudit resume' --accept %s.",
+		describeStep(c), explainGrade(c), c.Path, ways, c.Grade)
+}
+
 // printDoubtful does nothing if no checkpoint is doubtful.
 func printDoubtful(out io.Writer, d *api.Doubtful) {
 	if d != nil {

@@ -67,7 +67,7 @@ func TestEveryNodeDoubtsTheStepsOfAChipThatAnotherRunNames(t *testing.T) {
 	expect(t, "repair h2 --note swapped"+c.service, 0)
 	c.certifyOn("late", 1, before, faulty)
 	c.certifyOn("repaired", 1, time.Now(), faulty)
-	expect(t, "resume renamed"+c.service, 0, moved)
+	expect(t, "resume --accept screened renamed"+c.service, 0, moved)
 	for node := range c.nodes { // They read the runs and the repair again, in any order.
 		kill(c.nodes[node])
 		c.start(node)
@@ -93,12 +93,12 @@ func TestOutsidersCannotPutARunInDoubtByNamingItsChips(t *testing.T) {
 		fixture.Must(t, err)
 	}
 	fixture.Eventually(t, "x2 is named", func() bool { return command(strings.Fields("check x2"+reader)...).Run() != nil })
-	expect(t, "resume "+c.job("run").Run+reader, 0, saved)
+	expect(t, "resume --accept screened "+c.job("run").Run+reader, 0, saved)
 
 	c.write(fixture.Inquest("other", 25, 2)...)
 	c.drain()
 	c.awaitVerdict(0, "other")
-	expect(t, "resume "+c.job("run").Run+reader, exitFinding)
+	expect(t, "resume --accept screened "+c.job("run").Run+reader, exitFinding)
 }
 
 // certifyHeir has a run certify its first checkpoint, ten steps after the one of another run that it began from.
@@ -129,23 +129,23 @@ func TestALaterDissentReachesTheRunsThatBeganFromTheCheckpoint(t *testing.T) {
 	second := c.certifyHeir("second", "first", lineageAt(20, pb.Grade_screened), pb.Grade_screened)
 	third := c.certifyHeir("third", "second", second, pb.Grade_screened)
 	c.certifyHeir("second", "third", third, pb.Grade_screened) // a circle of runs
-	expect(t, "resume third"+c.service, 0)
+	expect(t, "resume --accept screened third"+c.service, 0)
 
 	dissent := fixture.Reports("first", 15, pb.Grade_screened, nil)[0]
 	dissent.GetReport().Dissent = &pb.Point{Attempt: 1, Step: 15}
 	c.write(dissent)
 	c.drain()
-	expect(t, "resume third"+c.service, exitFinding, "no longer trusts")
+	expect(t, "resume --accept screened third"+c.service, exitFinding, "no longer trusts")
 	kill(c.nodes[0])
 	c.start(0)
 	for _, run := range []string{"third", "second", "unlisted"} {
-		expect(t, "resume "+run+c.service, exitFinding, "no longer trusts")
+		expect(t, "resume --accept screened "+run+c.service, exitFinding, "no longer trusts")
 		expect(t, "resume --accept-doubtful "+run+c.service, 0)
 	}
-	expect(t, "resume early"+c.service, 0)
+	expect(t, "resume --accept screened early"+c.service, 0)
 
 	c.certify("first", 30, pb.Grade_clean)
-	expect(t, "resume third"+c.service, 0)
+	expect(t, "resume --accept screened third"+c.service, 0)
 	expect(t, "ledger verify"+c.service, 0)
 }
 
@@ -220,9 +220,9 @@ func TestAFormerOwnServiceDoesNotSpeakForARunThatHasHadASharedOne(t *testing.T) 
 	}
 	c.write(reports...)
 	c.drain()
-	expect(t, "resume heir"+c.service, 0)
+	expect(t, "resume --accept screened heir"+c.service, 0)
 	fixture.Must(t, os.MkdirAll(filepath.Join(folder, "launches", "shared-service"), 0o700))
-	expect(t, "resume heir"+c.service, exitFinding, "cannot follow")
+	expect(t, "resume --accept screened heir"+c.service, exitFinding, "cannot follow")
 }
 
 func TestAnOriginOfAnotherServiceIsFollowedByItsFolderOrElseInDoubt(t *testing.T) {
@@ -242,30 +242,30 @@ func TestAnOriginOfAnotherServiceIsFollowedByItsFolderOrElseInDoubt(t *testing.T
 		c.write(reports...)
 	}
 	c.drain()
-	expect(t, "resume of-clean"+c.service, 0)
-	expect(t, "resume heir"+c.service, exitFinding, "no longer seen")
+	expect(t, "resume --accept screened of-clean"+c.service, 0)
+	expect(t, "resume --accept screened heir"+c.service, exitFinding, "no longer seen")
 	write("key")
-	expect(t, "resume heir"+c.service, exitFinding, "cannot follow")
+	expect(t, "resume --accept screened heir"+c.service, exitFinding, "cannot follow")
 	write("service/spools/h0")
 	write("withdrawn/1-20-1") // about later steps
-	expect(t, "resume heir"+c.service, 0)
+	expect(t, "resume --accept screened heir"+c.service, 0)
 	write("withdrawn/1-19-1")
 	write("attempt-1-step-10-verified/proved")
 	write("attempt-1-step-20-verified/taken")
 	write("attempt-1-step-25-verified/proved") // a framework's, which only passes step 20
-	expect(t, "resume heir"+c.service, exitFinding, "no longer trusts")
+	expect(t, "resume --accept screened heir"+c.service, exitFinding, "no longer trusts")
 	write("attempt-1-step-20-verified-2/proved")
-	expect(t, "resume heir"+c.service, 0)
+	expect(t, "resume --accept screened heir"+c.service, 0)
 	write("refuted/1-10")
-	expect(t, "resume heir"+c.service, 0)
+	expect(t, "resume --accept screened heir"+c.service, 0)
 	write("refuted/1-20")
-	expect(t, "resume heir"+c.service, exitFinding, "no longer trusts")
+	expect(t, "resume --accept screened heir"+c.service, exitFinding, "no longer trusts")
 	fixture.Must(t, os.RemoveAll(filepath.Join(folder, "refuted")))
 	fixture.Must(t, os.RemoveAll(filepath.Join(folder, "service")))
-	expect(t, "resume heir"+c.service, 0)
+	expect(t, "resume --accept screened heir"+c.service, 0)
 }
 
-// isStillOffered has a run begin from step 20 of another, and asks for its resume point once harm has come to that.
+// isStillOffered has a run begin from step 20 of another, and asks for its resume point, at its own grade, once harm has come to that.
 func (c *cluster) isStillOffered(of fixture.Job, grade pb.Grade, harm func()) bool {
 	fixture.Must(c.t, os.WriteFile(filepath.Join(of.Membership.Folder, "key"), []byte("k"), 0o600))
 	reports := fixture.Reports("heir", 30, grade, fixture.Checkpoint(c.t, c.job("heir").Membership.Folder, 30))
@@ -278,7 +278,7 @@ func (c *cluster) isStillOffered(of fixture.Job, grade pb.Grade, harm func()) bo
 	c.write(reports...)
 	c.drain()
 	harm()
-	return command("resume", "heir", c.service[1:]).Run() == nil
+	return command("resume", "heir", "--accept", grade.String(), c.service[1:]).Run() == nil
 }
 
 func TestKnownBugADisputeDoesNotReachAnotherService(t *testing.T) {
@@ -303,8 +303,8 @@ func TestResumeReadsAnOriginsNotesForANodeThatSeesNoFolders(t *testing.T) {
 		note := func(name string) { fixture.Must(t, os.MkdirAll(filepath.Join(folder, "withdrawn", name), 0o700)) }
 		both := func(code int, wanted ...string) {
 			t.Helper()
-			expect(t, "resume heir"+c.service, code, wanted...)
-			expect(t, "resume third"+c.service, code, wanted...)
+			expect(t, "resume --accept screened heir"+c.service, code, wanted...)
+			expect(t, "resume --accept screened third"+c.service, code, wanted...)
 		}
 		c.certify("first", 20, pb.Grade_screened)
 		c.isStillOffered(c.job("first"), pb.Grade_screened, func() {})
@@ -329,17 +329,16 @@ func TestResumeReadsAnOriginsNotesForANodeThatSeesNoFolders(t *testing.T) {
 	}
 }
 
-func TestKnownBugAnOriginsNoteIsMissedIfNobodySeesItsFolder(t *testing.T) {
+func TestAnHeirIsNotRecommendedThoughNobodySeesItsOriginsNote(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	c.certify("first", 20, pb.Grade_screened)
-	if !c.isStillOffered(c.job("first"), pb.Grade_screened, func() {
+	c.isStillOffered(c.job("first"), pb.Grade_screened, func() {
 		folder := c.job("first").Membership.Folder
 		fixture.Must(t, os.MkdirAll(filepath.Join(folder, "withdrawn", "1-15-1"), 0o700))
 		fixture.Must(t, os.Rename(folder, filepath.Join(t.TempDir(), "unseen")))
-	}) {
-		t.Error("the bug is gone: delete this test, and its line in the README's known issues")
-	}
+	})
+	expect(t, "resume heir"+c.service, exitFinding, "replayaudit verify")
 }
 
 func TestAnEarlierLaunchAnswersForItsOwnChipsAndTime(t *testing.T) {
@@ -362,8 +361,8 @@ func TestAnEarlierLaunchAnswersForItsOwnChipsAndTime(t *testing.T) {
 		c.write(reports...)
 	}
 	c.drain()
-	expect(t, "resume had-it-before"+c.service, exitFinding, "is named")
-	expect(t, "resume has-it-now"+c.service, 0)
+	expect(t, "resume --accept screened had-it-before"+c.service, exitFinding, "is named")
+	expect(t, "resume --accept screened has-it-now"+c.service, 0)
 }
 
 func TestSoDoesEachOfSeveralEarlierStarts(t *testing.T) {
@@ -390,9 +389,9 @@ func TestSoDoesEachOfSeveralEarlierStarts(t *testing.T) {
 		c.write(reports...)
 	}
 	c.drain()
-	expect(t, "resume after-repair"+c.service, 0)
+	expect(t, "resume --accept screened after-repair"+c.service, 0)
 	for _, run := range []string{"first-before", "second-before", "amiss"} {
-		expect(t, "resume "+run+c.service, exitFinding, "is named")
+		expect(t, "resume --accept screened "+run+c.service, exitFinding, "is named")
 	}
 	expect(t, "ledger verify"+c.service, 0)
 }
@@ -431,17 +430,17 @@ func TestWhatIsFoundInAMovedRunReachesThoseThatBeganFromItBefore(t *testing.T) {
 		} else if how != "claimed" {
 			fixture.Must(t, os.RemoveAll(old))
 		}
-		expect(t, "resume heir"+c.service, 0)
+		expect(t, "resume --accept screened heir"+c.service, 0)
 
 		dissent := fixture.Reports("next", 15, pb.Grade_screened, nil)[0]
 		dissent.GetReport().Dissent = &pb.Point{Attempt: 1, Step: 15}
 		c.write(dissent)
 		c.drain()
 		if how == "moved" || how == "renamed" {
-			expect(t, "resume heir"+c.service, exitFinding, "no longer trusts")
+			expect(t, "resume --accept screened heir"+c.service, exitFinding, "no longer trusts")
 			c.certify("next", 20, pb.Grade_clean)
 		}
-		expect(t, "resume heir"+c.service, 0)
+		expect(t, "resume --accept screened heir"+c.service, 0)
 	}
 }
 
@@ -463,7 +462,7 @@ func TestButNotAFaultyChipThatOnlyTheMovedRunHad(t *testing.T) {
 		c.write(append(inquest, filed...)...)
 		c.awaitVerdict(0, "next")
 		c.drain()
-		expect(t, "resume next"+c.service, exitFinding)
+		expect(t, "resume --accept screened next"+c.service, exitFinding)
 	}) {
 		t.Error("the heir is doubted for a chip that did none of its steps")
 	}
@@ -483,11 +482,11 @@ func (c *cluster) isOfferedAfterADissentInNext(change func(firstFolder string)) 
 	})
 }
 
-func TestKnownBugADissentInACopyDoesNotReachTheOriginalsHeirs(t *testing.T) {
+func TestAnHeirIsNotRecommendedThoughADissentInACopyDoesNotReachIt(t *testing.T) {
 	t.Parallel()
-	if !startCluster(t, 1).isOfferedAfterADissentInNext(func(string) {}) {
-		t.Error("the bug is gone: delete this test, and its line in the README's known issues")
-	}
+	c := startCluster(t, 1)
+	c.isOfferedAfterADissentInNext(func(string) {})
+	expect(t, "resume heir"+c.service, exitFinding, "replayaudit verify")
 }
 
 // The other run has nothing of the first but its key, which is no secret.

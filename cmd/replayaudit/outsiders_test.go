@@ -27,9 +27,9 @@ func TestOneOutsidersPathIsNotGivenForABareName(t *testing.T) {
 	alone.GetReport().Hosts = 1
 	_, err := c.submitAs("x0", theirs, alone)
 	fixture.Must(t, err)
-	expect(t, "resume "+theirs.Run+c.as("reader-bo"), 0, planted.Path)
+	expect(t, "resume --accept screened "+theirs.Run+c.as("reader-bo"), 0, planted.Path)
 
-	expect(t, "resume "+theirs.Membership.Folder+c.as("reader-bo"), 0, planted.Path)
+	expect(t, "resume --accept screened "+theirs.Membership.Folder+c.as("reader-bo"), 0, planted.Path)
 	expect(t, "resume llama"+c.as("reader-bo"), exitUsage, "only one host backs")
 	supervise := "supervise llama --hosts h0,h1,h2 --need 3 --settle 0s" + c.as("operator-ana") + " -- printenv"
 	if said := expect(t, supervise, exitFinding, "only one host backs"); strings.Contains(said, planted.Path) {

@@ -20,10 +20,12 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "resume RUN",
 		Short: "Print the path of the checkpoint to resume from",
-		Long: `Print the path of the newest checkpoint whose files are intact, and nothing else. By default
-it has the best grade that the run has earned: clean if there is one, else screened, else sampled.
+		Long: `Print the path of the newest clean checkpoint whose files are intact, and nothing else.
+A PyTorch job has none until 'replayaudit verify' has proved its steps. A newer screened or sampled checkpoint is
+shown as unproved, and --accept screened or --accept sampled gives its path, at your own risk.
 It holds no unproved step of a chip that is named or the lone suspect, unless you give --accept-doubtful.
-A checkpoint of step 0 is given only if there is no other, not even a doubtful one.
+A doubtful checkpoint is unproved too, so without --accept that flag implies --accept best.
+A checkpoint of step 0 is recommended only if there is no other, not even an unproved or doubtful one.
 Its grade and other explanations go to standard error. If this machine can see the files, it reads them once more,
 also those that the service takes for lost.
 Of a checkpoint over 1 GiB it reads only the manifest, and checks the others' sizes: the ranks hash them as they load it, and
@@ -33,10 +35,12 @@ Exit codes:
   0  a path was printed
   1  there is no usable checkpoint of that grade that is not in doubt, or the folder has checkpoints that the service does not know`,
 		Example: `  path=$(replayaudit resume my-run) && train.py --resume "$path"
-  replayaudit resume my-run --accept clean --json`,
+  replayaudit resume my-run --accept screened --json`,
 		Args: oneRun,
 	}
-	accept, acceptDoubtful := acceptFlag(cmd), acceptDoubtfulFlag(cmd)
+	// A lesser grade saves the wait for a proof, which takes as long as the unproved steps did. Off, as every screen
+	// misses some errors. Give it to go on after a crash. See journal/only-clean-is-recommended.md.
+	accept, acceptDoubtful := acceptFlag(cmd, "clean"), acceptDoubtfulFlag(cmd)
 	addQuery(cmd, func(ctx context.Context, q *query, args []string) error {
 		grade, err := accept()
 		if err != nil {
@@ -45,6 +49,9 @@ Exit codes:
 		doubtful, err := acceptDoubtful()
 		if err != nil {
 			return err
+		}
+		if doubtful && !cmd.Flags().Changed("accept") {
+			grade = client.Best
 		}
 		answer, verified, err := q.resume(ctx, args[0], grade, doubtful)
 		if err != nil {
@@ -56,11 +63,17 @@ Exit codes:
 		if answer.Doubtful != nil {
 			fmt.Fprintln(q.err, describeDoubtful(answer.Doubtful))
 		}
+		if answer.Unproved != nil {
+			fmt.Fprintln(q.err, describeUnproved(answer.Unproved))
+		}
 		if !answer.Available {
 			fmt.Fprintf(q.err, "Nothing to resume from: %s. 'replayaudit checkpoints %s' lists them all.\n", answer.Problem, args[0])
 			return q.print(answer, func() {}, findingIf(true))
 		}
 		fmt.Fprintf(q.err, "Resume from %s: %s.\n", describeStep(answer), explainGrade(answer))
+		if answer.Grade != pb.Grade_clean {
+			fmt.Fprintln(q.err, "That is going on, unproved: it may hold an error that no check saw.")
+		}
 		printUnseen(q.err, "Its checks do not see:", answer.Screening)
 		if answer.Withdrawn {
 			fmt.Fprintf(q.err, "It is WITHDRAWN, and may well hold an error: %s.\n", answer.Doubt)
@@ -118,10 +131,8 @@ func explainRival(c *api.CheckpointStatus) string {
 }
 
 // acceptFlag adds --accept to cmd. The function that it returns parses the grade.
-func acceptFlag(cmd *cobra.Command) func() (pb.Grade, error) {
-	// "clean" takes only proved checkpoints. It is not the default, as a PyTorch job has none without a verifier. Ask
-	// for it if you would rather lose steps than keep unproved ones. Gain not measured; no journal entry.
-	accept := cmd.Flags().String("accept", "best", "the lowest grade to take: clean, screened, sampled, or the best that the run has")
+func acceptFlag(cmd *cobra.Command, byDefault string) func() (pb.Grade, error) {
+	accept := cmd.Flags().String("accept", byDefault, "the lowest grade to take: clean, screened, sampled, or the best that the run has")
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("accept", cobra.FixedCompletions([]string{"best", "clean", "screened", "sampled"}, cobra.ShellCompDirectiveNoFileComp)))
 	return func() (pb.Grade, error) {
 		if *accept == "best" {

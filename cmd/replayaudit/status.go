@@ -75,11 +75,14 @@ func printStatus(out io.Writer, status *api.StatusResponse, folder string) {
 		fmt.Fprintf(out, "\n%s: %s, %s on %s%s\n", r.Run, describeStep(r), count(int(r.Chips), "chip"), count(int(r.Hosts), "host"), ended)
 		if c := r.Resume; c != nil {
 			fmt.Fprintf(out, "  resume from %s: %s\n    %s\n", describeStep(c), explainGrade(c), c.Path)
-			printUnseen(out, "  its checks do not see:", c.Screening)
-		} else if r.Doubtful != nil {
+		} else if r.Doubtful != nil || r.Unproved != nil {
 			fmt.Fprintln(out, "  no checkpoint is recommended")
 		} else {
 			fmt.Fprintln(out, "  no certified checkpoint is usable")
+		}
+		if u := r.Unproved; u != nil {
+			fmt.Fprintln(out, " ", describeUnproved(u))
+			printUnseen(out, "  its checks do not see:", u.Checkpoint.Screening)
 		}
 		if r.Named > r.Unrepaired {
 			fmt.Fprintf(out, "  %s named and since repaired\n", count(int(r.Named-r.Unrepaired), "chip"))

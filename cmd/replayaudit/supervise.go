@@ -22,10 +22,12 @@ func init() {
 	var config supervisor.Config
 	cmd := &cobra.Command{
 		Use:   "supervise RUN --hosts A,B,... --need N -- COMMAND...",
-		Short: "Run a job; when a chip is named, restart it without that host from the newest clean checkpoint",
+		Short: "Run a job; when a chip is named, restart it without that host from the newest checkpoint that is not in doubt",
 		Long: `Run a job. When a chip is named, stop the job, leave that host out, and start it again from the
-newest clean checkpoint. A job whose training turns out to be tainted is stopped and restarted too, and
-so is one that fails for another reason, up to twice from one place.
+newest checkpoint that is not in doubt. A job whose training turns out to be tainted is stopped and restarted
+too, and so is one that fails for another reason, up to twice from one place.
+That checkpoint may be screened or sampled, since it holds what an unbroken job would hold. The log then says
+"going on, unproved". Give --accept clean to restart only from a proved one.
 If an unresolved case suspects one host alone, that host is left out without a verdict, while spares last.
 If every checkpoint after step 0 holds unproved steps of such a chip, it stops: run 'replayaudit verify',
 or give --accept-doubtful.
@@ -53,7 +55,9 @@ Exit codes:
 		Example: `  replayaudit supervise my-run --hosts h0,h1,h2,h3,h4,h5 --need 4 -- \
       sh -c 'exec srun --nodelist "$REPLAYAUDIT_HOSTS" train.py --resume "$REPLAYAUDIT_RESUME"'`,
 	}
-	addresses, accept, flags := serviceAddresses(cmd), acceptFlag(cmd), cmd.Flags()
+	// "clean" takes only proved checkpoints. It is not the default, as an unproved one holds what an unbroken job would
+	// hold. Ask for it if you would rather lose steps than keep unproved ones. See journal/only-clean-is-recommended.md.
+	addresses, accept, flags := serviceAddresses(cmd), acceptFlag(cmd, "best"), cmd.Flags()
 	acceptDoubtful := acceptDoubtfulFlag(cmd)
 	flags.StringSliceVar(&config.Hosts, "hosts", nil, "the hosts that the job may use, spares last, named as their workers name them")
 	// Tells this job from others of its name. Off, as only COMMAND knows the folder. Give it wherever a name may be

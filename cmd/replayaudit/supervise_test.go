@@ -163,9 +163,9 @@ func TestTheGradeOfStepZeroIsNotTheRuns(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	start := c.certify("run", 0, pb.Grade_screened)
-	expect(t, "resume run"+c.service, 0, start.Path)
+	expect(t, "resume run --accept best"+c.service, 0, start.Path)
 	newest := c.certify("run", 20, pb.Grade_sampled)
-	expect(t, "resume run"+c.service, 0, newest.Path)
+	expect(t, "resume run --accept best"+c.service, 0, newest.Path)
 	expect(t, "status run"+c.service, 0, "step 20 of attempt 1")
 	expect(t, "resume run --accept screened"+c.service, 0, start.Path)
 }
@@ -175,7 +175,7 @@ func TestWhatTheJobHasWithdrawnIsNotOfferedBeforeTheServiceHearsOfIt(t *testing.
 	c := startCluster(t, 1)
 	paths := c.screenBetweenSamples()
 	fixture.Must(t, os.MkdirAll(filepath.Join(c.job("run").Membership.Folder, "withdrawn", "1-25-1"), 0o777))
-	expect(t, "resume run"+c.service, 0, paths[20]+"\n")
+	expect(t, "resume run --accept screened"+c.service, 0, paths[20]+"\n")
 	expect(t, "supervise run --hosts h0 --need 1 --settle 0s"+c.service+" -- printenv REPLAYAUDIT_RESUME", 0, paths[20]+"\n")
 }
 

@@ -99,11 +99,11 @@ func TestKnownBugAProofOfARunsFormerServiceAnswersNoNote(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	c.certifyAt(2, 6, pb.Grade_screened, &pb.Point{Attempt: 1, Step: 4})
-	expect(t, "resume run"+c.service, 0)
+	expect(t, "resume run --accept screened"+c.service, 0)
 	for _, name := range []string{"service/spools", "launches/shared-service", "doubtful/1-0-1", "attempt-1-step-4-verified/proved"} {
 		c.leave(name)
 	}
-	if said, _ := command("resume", "run", c.service[1:]).CombinedOutput(); !strings.Contains(string(said), "DOUBTFUL") {
+	if said, _ := command("resume", "run", "--accept=screened", c.service[1:]).CombinedOutput(); !strings.Contains(string(said), "DOUBTFUL") {
 		t.Error("the bug is gone: delete this test, and its line in the README's known issues")
 	}
 }

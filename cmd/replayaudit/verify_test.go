@@ -70,7 +70,7 @@ func TestAFollowerFirstProvesTheCheckpointOfARestart(t *testing.T) {
 	c.save(8, pb.Grade_screened, func(r *pb.Report) {
 		r.Lineage.Attempt, r.Lineage.Ancestors = 2, []*pb.Point{{Attempt: 1, Step: 4}}
 	})
-	expect(t, "resume run"+c.service, 0, "step 8")
+	expect(t, "resume run --accept screened"+c.service, 0, "step 8")
 	follower := command("verify", "run", c.service[1:], "--follow", "--", "sh", "-c", `echo "asked for $REPLAYAUDIT_VERIFY"; exit 1`)
 	output, err := follower.StderrPipe()
 	fixture.Must(t, cmp.Or(err, follower.Start()))

@@ -127,7 +127,7 @@ func (x MachineHistory_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MachineHistory_State.Descriptor instead.
 func (MachineHistory_State) EnumDescriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{22, 0}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{23, 0}
 }
 
 type SubmitRequest struct {
@@ -864,7 +864,9 @@ type NewestCleanResponse struct {
 	Unhashed bool `protobuf:"varint,70,opt,name=unhashed,proto3" json:"unhashed,omitempty"`
 	// The folders and lineages of other runs' unproved checkpoints that this run descends from, at most 64. The node
 	// may not see those folders, so a caller that finds a doubt there should ask again with `origin_notes`.
-	Origins       []*pb.Origin `protobuf:"bytes,71,rep,name=origins,proto3" json:"origins,omitempty"`
+	Origins []*pb.Origin `protobuf:"bytes,71,rep,name=origins,proto3" json:"origins,omitempty"`
+	// Only if `clean` was asked for. A clean checkpoint of step 0 is not given in place of unproved work.
+	Unproved      *Unproved `protobuf:"bytes,72,opt,name=unproved,proto3" json:"unproved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1039,6 +1041,68 @@ func (x *NewestCleanResponse) GetOrigins() []*pb.Origin {
 	return nil
 }
 
+func (x *NewestCleanResponse) GetUnproved() *Unproved {
+	if x != nil {
+		return x.Unproved
+	}
+	return nil
+}
+
+// Unproved is the newest usable `screened` checkpoint, or else `sampled` one, if it is in no doubt and
+// newer than the recommended one. It is not recommended: it may hold an error that no check saw.
+type Unproved struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Checkpoint *CheckpointStatus      `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// As in Doubtful. Empty for step 0, which has no steps to prove.
+	VerifyCommand string `protobuf:"bytes,2,opt,name=verify_command,json=verifyCommand,proto3" json:"verify_command,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unproved) Reset() {
+	*x = Unproved{}
+	mi := &file_replayaudit_api_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unproved) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unproved) ProtoMessage() {}
+
+func (x *Unproved) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unproved.ProtoReflect.Descriptor instead.
+func (*Unproved) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Unproved) GetCheckpoint() *CheckpointStatus {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *Unproved) GetVerifyCommand() string {
+	if x != nil {
+		return x.VerifyCommand
+	}
+	return ""
+}
+
 type CheckpointStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Attempt uint32                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -1071,7 +1135,7 @@ type CheckpointStatus struct {
 
 func (x *CheckpointStatus) Reset() {
 	*x = CheckpointStatus{}
-	mi := &file_replayaudit_api_proto_msgTypes[10]
+	mi := &file_replayaudit_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1147,7 @@ func (x *CheckpointStatus) String() string {
 func (*CheckpointStatus) ProtoMessage() {}
 
 func (x *CheckpointStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[10]
+	mi := &file_replayaudit_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1160,7 @@ func (x *CheckpointStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointStatus.ProtoReflect.Descriptor instead.
 func (*CheckpointStatus) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{10}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CheckpointStatus) GetAttempt() uint32 {
@@ -1239,7 +1303,7 @@ type Doubtful struct {
 
 func (x *Doubtful) Reset() {
 	*x = Doubtful{}
-	mi := &file_replayaudit_api_proto_msgTypes[11]
+	mi := &file_replayaudit_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1315,7 @@ func (x *Doubtful) String() string {
 func (*Doubtful) ProtoMessage() {}
 
 func (x *Doubtful) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[11]
+	mi := &file_replayaudit_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1328,7 @@ func (x *Doubtful) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubtful.ProtoReflect.Descriptor instead.
 func (*Doubtful) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{11}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Doubtful) GetCheckpoints() uint32 {
@@ -1342,7 +1406,7 @@ type VerdictsRequest struct {
 
 func (x *VerdictsRequest) Reset() {
 	*x = VerdictsRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[12]
+	mi := &file_replayaudit_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1418,7 @@ func (x *VerdictsRequest) String() string {
 func (*VerdictsRequest) ProtoMessage() {}
 
 func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[12]
+	mi := &file_replayaudit_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1431,7 @@ func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsRequest.ProtoReflect.Descriptor instead.
 func (*VerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{12}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VerdictsRequest) GetRun() string {
@@ -1405,7 +1469,7 @@ type VerdictsResponse struct {
 
 func (x *VerdictsResponse) Reset() {
 	*x = VerdictsResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[13]
+	mi := &file_replayaudit_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1481,7 @@ func (x *VerdictsResponse) String() string {
 func (*VerdictsResponse) ProtoMessage() {}
 
 func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[13]
+	mi := &file_replayaudit_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1494,7 @@ func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsResponse.ProtoReflect.Descriptor instead.
 func (*VerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{13}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VerdictsResponse) GetStale() bool {
@@ -1491,7 +1555,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_replayaudit_api_proto_msgTypes[14]
+	mi := &file_replayaudit_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1567,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[14]
+	mi := &file_replayaudit_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1580,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{14}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Verdict) GetId() string {
@@ -1635,7 +1699,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_replayaudit_api_proto_msgTypes[15]
+	mi := &file_replayaudit_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1711,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[15]
+	mi := &file_replayaudit_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1724,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{15}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Witness) GetHost() string {
@@ -1696,7 +1760,7 @@ type CheckpointsRequest struct {
 
 func (x *CheckpointsRequest) Reset() {
 	*x = CheckpointsRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[16]
+	mi := &file_replayaudit_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1708,7 +1772,7 @@ func (x *CheckpointsRequest) String() string {
 func (*CheckpointsRequest) ProtoMessage() {}
 
 func (x *CheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[16]
+	mi := &file_replayaudit_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1785,7 @@ func (x *CheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{16}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckpointsRequest) GetRun() string {
@@ -1757,7 +1821,7 @@ type CheckpointsResponse struct {
 
 func (x *CheckpointsResponse) Reset() {
 	*x = CheckpointsResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[17]
+	mi := &file_replayaudit_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1833,7 @@ func (x *CheckpointsResponse) String() string {
 func (*CheckpointsResponse) ProtoMessage() {}
 
 func (x *CheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[17]
+	mi := &file_replayaudit_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1846,7 @@ func (x *CheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{17}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckpointsResponse) GetStale() bool {
@@ -1829,7 +1893,7 @@ type MachineRequest struct {
 
 func (x *MachineRequest) Reset() {
 	*x = MachineRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[18]
+	mi := &file_replayaudit_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1905,7 @@ func (x *MachineRequest) String() string {
 func (*MachineRequest) ProtoMessage() {}
 
 func (x *MachineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[18]
+	mi := &file_replayaudit_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1918,7 @@ func (x *MachineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineRequest.ProtoReflect.Descriptor instead.
 func (*MachineRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{18}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MachineRequest) GetMachine() string {
@@ -1896,7 +1960,7 @@ type MachineResponse struct {
 
 func (x *MachineResponse) Reset() {
 	*x = MachineResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[19]
+	mi := &file_replayaudit_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +1972,7 @@ func (x *MachineResponse) String() string {
 func (*MachineResponse) ProtoMessage() {}
 
 func (x *MachineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[19]
+	mi := &file_replayaudit_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +1985,7 @@ func (x *MachineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineResponse.ProtoReflect.Descriptor instead.
 func (*MachineResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{19}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MachineResponse) GetStale() bool {
@@ -1969,7 +2033,7 @@ type MachinesRequest struct {
 
 func (x *MachinesRequest) Reset() {
 	*x = MachinesRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[20]
+	mi := &file_replayaudit_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2045,7 @@ func (x *MachinesRequest) String() string {
 func (*MachinesRequest) ProtoMessage() {}
 
 func (x *MachinesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[20]
+	mi := &file_replayaudit_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2058,7 @@ func (x *MachinesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachinesRequest.ProtoReflect.Descriptor instead.
 func (*MachinesRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{20}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MachinesRequest) GetHost() string {
@@ -2016,7 +2080,7 @@ type MachinesResponse struct {
 
 func (x *MachinesResponse) Reset() {
 	*x = MachinesResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[21]
+	mi := &file_replayaudit_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2092,7 @@ func (x *MachinesResponse) String() string {
 func (*MachinesResponse) ProtoMessage() {}
 
 func (x *MachinesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[21]
+	mi := &file_replayaudit_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2105,7 @@ func (x *MachinesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachinesResponse.ProtoReflect.Descriptor instead.
 func (*MachinesResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{21}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MachinesResponse) GetStale() bool {
@@ -2080,7 +2144,7 @@ type MachineHistory struct {
 
 func (x *MachineHistory) Reset() {
 	*x = MachineHistory{}
-	mi := &file_replayaudit_api_proto_msgTypes[22]
+	mi := &file_replayaudit_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2156,7 @@ func (x *MachineHistory) String() string {
 func (*MachineHistory) ProtoMessage() {}
 
 func (x *MachineHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[22]
+	mi := &file_replayaudit_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2169,7 @@ func (x *MachineHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineHistory.ProtoReflect.Descriptor instead.
 func (*MachineHistory) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{22}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MachineHistory) GetHost() string {
@@ -2165,7 +2229,7 @@ type Suspicion struct {
 
 func (x *Suspicion) Reset() {
 	*x = Suspicion{}
-	mi := &file_replayaudit_api_proto_msgTypes[23]
+	mi := &file_replayaudit_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2177,7 +2241,7 @@ func (x *Suspicion) String() string {
 func (*Suspicion) ProtoMessage() {}
 
 func (x *Suspicion) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[23]
+	mi := &file_replayaudit_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2190,7 +2254,7 @@ func (x *Suspicion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspicion.ProtoReflect.Descriptor instead.
 func (*Suspicion) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{23}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Suspicion) GetRun() string {
@@ -2237,7 +2301,7 @@ type VerdictRequest struct {
 
 func (x *VerdictRequest) Reset() {
 	*x = VerdictRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[24]
+	mi := &file_replayaudit_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2313,7 @@ func (x *VerdictRequest) String() string {
 func (*VerdictRequest) ProtoMessage() {}
 
 func (x *VerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[24]
+	mi := &file_replayaudit_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2326,7 @@ func (x *VerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictRequest.ProtoReflect.Descriptor instead.
 func (*VerdictRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{24}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *VerdictRequest) GetId() string {
@@ -2288,7 +2352,7 @@ type VerdictResponse struct {
 
 func (x *VerdictResponse) Reset() {
 	*x = VerdictResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[25]
+	mi := &file_replayaudit_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2300,7 +2364,7 @@ func (x *VerdictResponse) String() string {
 func (*VerdictResponse) ProtoMessage() {}
 
 func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[25]
+	mi := &file_replayaudit_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2313,7 +2377,7 @@ func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictResponse.ProtoReflect.Descriptor instead.
 func (*VerdictResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{25}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *VerdictResponse) GetStale() bool {
@@ -2359,7 +2423,7 @@ type HelloRequest struct {
 
 func (x *HelloRequest) Reset() {
 	*x = HelloRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[26]
+	mi := &file_replayaudit_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2371,7 +2435,7 @@ func (x *HelloRequest) String() string {
 func (*HelloRequest) ProtoMessage() {}
 
 func (x *HelloRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[26]
+	mi := &file_replayaudit_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2384,7 +2448,7 @@ func (x *HelloRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HelloRequest.ProtoReflect.Descriptor instead.
 func (*HelloRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{26}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{27}
 }
 
 type HelloResponse struct {
@@ -2401,7 +2465,7 @@ type HelloResponse struct {
 
 func (x *HelloResponse) Reset() {
 	*x = HelloResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[27]
+	mi := &file_replayaudit_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2477,7 @@ func (x *HelloResponse) String() string {
 func (*HelloResponse) ProtoMessage() {}
 
 func (x *HelloResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[27]
+	mi := &file_replayaudit_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2490,7 @@ func (x *HelloResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HelloResponse.ProtoReflect.Descriptor instead.
 func (*HelloResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{27}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HelloResponse) GetNode() string {
@@ -2472,7 +2536,7 @@ type RepairRequest struct {
 
 func (x *RepairRequest) Reset() {
 	*x = RepairRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[28]
+	mi := &file_replayaudit_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2484,7 +2548,7 @@ func (x *RepairRequest) String() string {
 func (*RepairRequest) ProtoMessage() {}
 
 func (x *RepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[28]
+	mi := &file_replayaudit_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2497,7 +2561,7 @@ func (x *RepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairRequest.ProtoReflect.Descriptor instead.
 func (*RepairRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{28}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RepairRequest) GetMachine() string {
@@ -2536,7 +2600,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_replayaudit_api_proto_msgTypes[29]
+	mi := &file_replayaudit_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2548,7 +2612,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[29]
+	mi := &file_replayaudit_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2561,7 +2625,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{29}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Repair) GetMachine() string {
@@ -2612,7 +2676,7 @@ type LiftHaltRequest struct {
 
 func (x *LiftHaltRequest) Reset() {
 	*x = LiftHaltRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[30]
+	mi := &file_replayaudit_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2624,7 +2688,7 @@ func (x *LiftHaltRequest) String() string {
 func (*LiftHaltRequest) ProtoMessage() {}
 
 func (x *LiftHaltRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[30]
+	mi := &file_replayaudit_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2637,7 +2701,7 @@ func (x *LiftHaltRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftHaltRequest.ProtoReflect.Descriptor instead.
 func (*LiftHaltRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{30}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LiftHaltRequest) GetRun() string {
@@ -2676,7 +2740,7 @@ type LiftedHalt struct {
 
 func (x *LiftedHalt) Reset() {
 	*x = LiftedHalt{}
-	mi := &file_replayaudit_api_proto_msgTypes[31]
+	mi := &file_replayaudit_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2752,7 @@ func (x *LiftedHalt) String() string {
 func (*LiftedHalt) ProtoMessage() {}
 
 func (x *LiftedHalt) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[31]
+	mi := &file_replayaudit_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2765,7 @@ func (x *LiftedHalt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftedHalt.ProtoReflect.Descriptor instead.
 func (*LiftedHalt) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{31}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LiftedHalt) GetHalt() string {
@@ -2753,7 +2817,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[32]
+	mi := &file_replayaudit_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2765,7 +2829,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[32]
+	mi := &file_replayaudit_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2778,7 +2842,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{32}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RevokeRequest) GetHolder() string {
@@ -2812,7 +2876,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[33]
+	mi := &file_replayaudit_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +2888,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[33]
+	mi := &file_replayaudit_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +2901,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{33}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RevokeResponse) GetUnconfirmed() []string {
@@ -2862,7 +2926,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_replayaudit_api_proto_msgTypes[34]
+	mi := &file_replayaudit_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2874,7 +2938,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[34]
+	mi := &file_replayaudit_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2887,7 +2951,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{34}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Revocation) GetHolder() string {
@@ -2933,7 +2997,7 @@ type RevocationsRequest struct {
 
 func (x *RevocationsRequest) Reset() {
 	*x = RevocationsRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[35]
+	mi := &file_replayaudit_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2945,7 +3009,7 @@ func (x *RevocationsRequest) String() string {
 func (*RevocationsRequest) ProtoMessage() {}
 
 func (x *RevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[35]
+	mi := &file_replayaudit_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2958,7 +3022,7 @@ func (x *RevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationsRequest.ProtoReflect.Descriptor instead.
 func (*RevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{35}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{36}
 }
 
 type RevocationsResponse struct {
@@ -2971,7 +3035,7 @@ type RevocationsResponse struct {
 
 func (x *RevocationsResponse) Reset() {
 	*x = RevocationsResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[36]
+	mi := &file_replayaudit_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2983,7 +3047,7 @@ func (x *RevocationsResponse) String() string {
 func (*RevocationsResponse) ProtoMessage() {}
 
 func (x *RevocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[36]
+	mi := &file_replayaudit_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2996,7 +3060,7 @@ func (x *RevocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationsResponse.ProtoReflect.Descriptor instead.
 func (*RevocationsResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{36}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RevocationsResponse) GetStale() bool {
@@ -3026,7 +3090,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_replayaudit_api_proto_msgTypes[37]
+	mi := &file_replayaudit_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3038,7 +3102,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[37]
+	mi := &file_replayaudit_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3051,7 +3115,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{37}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Delivery) GetVerdict() string {
@@ -3091,7 +3155,7 @@ type EndRequest struct {
 
 func (x *EndRequest) Reset() {
 	*x = EndRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[38]
+	mi := &file_replayaudit_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3167,7 @@ func (x *EndRequest) String() string {
 func (*EndRequest) ProtoMessage() {}
 
 func (x *EndRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[38]
+	mi := &file_replayaudit_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3180,7 @@ func (x *EndRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRequest.ProtoReflect.Descriptor instead.
 func (*EndRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{38}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *EndRequest) GetRun() string {
@@ -3137,7 +3201,7 @@ type EndResponse struct {
 
 func (x *EndResponse) Reset() {
 	*x = EndResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[39]
+	mi := &file_replayaudit_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3149,7 +3213,7 @@ func (x *EndResponse) String() string {
 func (*EndResponse) ProtoMessage() {}
 
 func (x *EndResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[39]
+	mi := &file_replayaudit_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3162,7 +3226,7 @@ func (x *EndResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndResponse.ProtoReflect.Descriptor instead.
 func (*EndResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{39}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *EndResponse) GetStale() bool {
@@ -3192,7 +3256,7 @@ type HostsRequest struct {
 
 func (x *HostsRequest) Reset() {
 	*x = HostsRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[40]
+	mi := &file_replayaudit_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3204,7 +3268,7 @@ func (x *HostsRequest) String() string {
 func (*HostsRequest) ProtoMessage() {}
 
 func (x *HostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[40]
+	mi := &file_replayaudit_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3217,7 +3281,7 @@ func (x *HostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostsRequest.ProtoReflect.Descriptor instead.
 func (*HostsRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{40}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *HostsRequest) GetRun() string {
@@ -3254,7 +3318,7 @@ type HostsResponse struct {
 
 func (x *HostsResponse) Reset() {
 	*x = HostsResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[41]
+	mi := &file_replayaudit_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3266,7 +3330,7 @@ func (x *HostsResponse) String() string {
 func (*HostsResponse) ProtoMessage() {}
 
 func (x *HostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[41]
+	mi := &file_replayaudit_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3279,7 +3343,7 @@ func (x *HostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostsResponse.ProtoReflect.Descriptor instead.
 func (*HostsResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{41}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *HostsResponse) GetStale() bool {
@@ -3321,7 +3385,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_replayaudit_api_proto_msgTypes[42]
+	mi := &file_replayaudit_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3333,7 +3397,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[42]
+	mi := &file_replayaudit_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3346,7 +3410,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{42}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Host) GetName() string {
@@ -3412,7 +3476,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[43]
+	mi := &file_replayaudit_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3424,7 +3488,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[43]
+	mi := &file_replayaudit_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3437,7 +3501,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{43}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *StatusRequest) GetRun() string {
@@ -3474,7 +3538,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[44]
+	mi := &file_replayaudit_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3486,7 +3550,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[44]
+	mi := &file_replayaudit_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3499,7 +3563,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{44}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *StatusResponse) GetStale() bool {
@@ -3572,7 +3636,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_replayaudit_api_proto_msgTypes[45]
+	mi := &file_replayaudit_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3584,7 +3648,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[45]
+	mi := &file_replayaudit_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3597,7 +3661,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{45}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Member) GetName() string {
@@ -3640,8 +3704,9 @@ type RunStatus struct {
 	Step    uint32 `protobuf:"varint,3,opt,name=step,proto3" json:"step,omitempty"`
 	Hosts   uint32 `protobuf:"varint,4,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	Chips   uint32 `protobuf:"varint,5,opt,name=chips,proto3" json:"chips,omitempty"`
-	// The newest usable checkpoint of the best grade that has one.
-	Resume *CheckpointStatus `protobuf:"bytes,6,opt,name=resume,proto3" json:"resume,omitempty"`
+	// The recommended checkpoint: the newest usable one that is clean.
+	Resume   *CheckpointStatus `protobuf:"bytes,6,opt,name=resume,proto3" json:"resume,omitempty"`
+	Unproved *Unproved         `protobuf:"bytes,72,opt,name=unproved,proto3" json:"unproved,omitempty"`
 	// How many chips are named.
 	Named uint32 `protobuf:"varint,7,opt,name=named,proto3" json:"named,omitempty"`
 	// How many of those have not been repaired since.
@@ -3665,7 +3730,7 @@ type RunStatus struct {
 	SetAside uint32 `protobuf:"varint,13,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	// The first step that the job applied though it was wrong or unresolved, whether it knows so or not.
 	FirstBad *pb.Point `protobuf:"bytes,14,opt,name=first_bad,json=firstBad,proto3" json:"first_bad,omitempty"`
-	// Newer certified checkpoints than `resume` whose files are not usable, as in NewestCleanResponse.
+	// Checkpoints whose files are not usable, and that would otherwise be `resume` or `unproved`; at most 16.
 	Lost []*CheckpointStatus `protobuf:"bytes,15,rep,name=lost,proto3" json:"lost,omitempty"`
 	// The grade that the steps so far have earned, and the share of micro-batches that are replayed
 	// (0 until the judging node has had a report). Both come from a single host's report.
@@ -3685,7 +3750,7 @@ type RunStatus struct {
 
 func (x *RunStatus) Reset() {
 	*x = RunStatus{}
-	mi := &file_replayaudit_api_proto_msgTypes[46]
+	mi := &file_replayaudit_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3697,7 +3762,7 @@ func (x *RunStatus) String() string {
 func (*RunStatus) ProtoMessage() {}
 
 func (x *RunStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[46]
+	mi := &file_replayaudit_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3710,7 +3775,7 @@ func (x *RunStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunStatus.ProtoReflect.Descriptor instead.
 func (*RunStatus) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{46}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RunStatus) GetRun() string {
@@ -3765,6 +3830,13 @@ func (x *RunStatus) GetChips() uint32 {
 func (x *RunStatus) GetResume() *CheckpointStatus {
 	if x != nil {
 		return x.Resume
+	}
+	return nil
+}
+
+func (x *RunStatus) GetUnproved() *Unproved {
+	if x != nil {
+		return x.Unproved
 	}
 	return nil
 }
@@ -3922,7 +3994,7 @@ type Case struct {
 
 func (x *Case) Reset() {
 	*x = Case{}
-	mi := &file_replayaudit_api_proto_msgTypes[47]
+	mi := &file_replayaudit_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3934,7 +4006,7 @@ func (x *Case) String() string {
 func (*Case) ProtoMessage() {}
 
 func (x *Case) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[47]
+	mi := &file_replayaudit_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3947,7 +4019,7 @@ func (x *Case) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Case.ProtoReflect.Descriptor instead.
 func (*Case) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{47}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Case) GetWork() *pb.Work {
@@ -3989,7 +4061,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[48]
+	mi := &file_replayaudit_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4001,7 +4073,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[48]
+	mi := &file_replayaudit_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4014,7 +4086,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{48}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *WatchRequest) GetRun() string {
@@ -4050,7 +4122,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[49]
+	mi := &file_replayaudit_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4062,7 +4134,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[49]
+	mi := &file_replayaudit_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4075,7 +4147,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{49}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *WatchResponse) GetCursor() uint32 {
@@ -4239,7 +4311,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"NotedDoubt\x12(\n" +
 	"\x05after\x18\x01 \x01(\v2\x12.replayaudit.PointR\x05after\x12!\n" +
 	"\flast_attempt\x18\x02 \x01(\rR\vlastAttempt\x12\x1c\n" +
-	"\twithdrawn\x18\x03 \x01(\bR\twithdrawn\"\xdd\x05\n" +
+	"\twithdrawn\x18\x03 \x01(\bR\twithdrawn\"\x94\x06\n" +
 	"\x13NewestCleanResponse\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12(\n" +
@@ -4262,7 +4334,13 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\twithdrawn\x18> \x01(\bR\twithdrawn\x125\n" +
 	"\bdoubtful\x18= \x01(\v2\x19.replayaudit.api.DoubtfulR\bdoubtful\x12\x1a\n" +
 	"\bunhashed\x18F \x01(\bR\bunhashed\x12-\n" +
-	"\aorigins\x18G \x03(\v2\x13.replayaudit.OriginR\aoriginsJ\x04\b\x1e\x10\x1f\"\x92\x04\n" +
+	"\aorigins\x18G \x03(\v2\x13.replayaudit.OriginR\aorigins\x125\n" +
+	"\bunproved\x18H \x01(\v2\x19.replayaudit.api.UnprovedR\bunprovedJ\x04\b\x1e\x10\x1f\"t\n" +
+	"\bUnproved\x12A\n" +
+	"\n" +
+	"checkpoint\x18\x01 \x01(\v2!.replayaudit.api.CheckpointStatusR\n" +
+	"checkpoint\x12%\n" +
+	"\x0everify_command\x18\x02 \x01(\tR\rverifyCommand\"\x92\x04\n" +
 	"\x10CheckpointStatus\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12(\n" +
@@ -4464,7 +4542,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x18\n" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12\x18\n" +
-	"\arelease\x18\x04 \x01(\tR\arelease\"\xcc\b\n" +
+	"\arelease\x18\x04 \x01(\tR\arelease\"\x83\t\n" +
 	"\tRunStatus\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1b\n" +
 	"\tfull_name\x18( \x01(\tR\bfullName\x12\x16\n" +
@@ -4473,7 +4551,8 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x04step\x18\x03 \x01(\rR\x04step\x12\x14\n" +
 	"\x05hosts\x18\x04 \x01(\rR\x05hosts\x12\x14\n" +
 	"\x05chips\x18\x05 \x01(\rR\x05chips\x129\n" +
-	"\x06resume\x18\x06 \x01(\v2!.replayaudit.api.CheckpointStatusR\x06resume\x12\x14\n" +
+	"\x06resume\x18\x06 \x01(\v2!.replayaudit.api.CheckpointStatusR\x06resume\x125\n" +
+	"\bunproved\x18H \x01(\v2\x19.replayaudit.api.UnprovedR\bunproved\x12\x14\n" +
 	"\x05named\x18\a \x01(\rR\x05named\x12\x1e\n" +
 	"\n" +
 	"unrepaired\x182 \x01(\rR\n" +
@@ -4554,7 +4633,7 @@ func file_replayaudit_api_proto_rawDescGZIP() []byte {
 }
 
 var file_replayaudit_api_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_replayaudit_api_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_replayaudit_api_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_replayaudit_api_proto_goTypes = []any{
 	(Receipt_Outcome)(0),          // 0: replayaudit.api.Receipt.Outcome
 	(MachineHistory_State)(0),     // 1: replayaudit.api.MachineHistory.State
@@ -4568,175 +4647,179 @@ var file_replayaudit_api_proto_goTypes = []any{
 	(*OriginNotes)(nil),           // 9: replayaudit.api.OriginNotes
 	(*NotedDoubt)(nil),            // 10: replayaudit.api.NotedDoubt
 	(*NewestCleanResponse)(nil),   // 11: replayaudit.api.NewestCleanResponse
-	(*CheckpointStatus)(nil),      // 12: replayaudit.api.CheckpointStatus
-	(*Doubtful)(nil),              // 13: replayaudit.api.Doubtful
-	(*VerdictsRequest)(nil),       // 14: replayaudit.api.VerdictsRequest
-	(*VerdictsResponse)(nil),      // 15: replayaudit.api.VerdictsResponse
-	(*Verdict)(nil),               // 16: replayaudit.api.Verdict
-	(*Witness)(nil),               // 17: replayaudit.api.Witness
-	(*CheckpointsRequest)(nil),    // 18: replayaudit.api.CheckpointsRequest
-	(*CheckpointsResponse)(nil),   // 19: replayaudit.api.CheckpointsResponse
-	(*MachineRequest)(nil),        // 20: replayaudit.api.MachineRequest
-	(*MachineResponse)(nil),       // 21: replayaudit.api.MachineResponse
-	(*MachinesRequest)(nil),       // 22: replayaudit.api.MachinesRequest
-	(*MachinesResponse)(nil),      // 23: replayaudit.api.MachinesResponse
-	(*MachineHistory)(nil),        // 24: replayaudit.api.MachineHistory
-	(*Suspicion)(nil),             // 25: replayaudit.api.Suspicion
-	(*VerdictRequest)(nil),        // 26: replayaudit.api.VerdictRequest
-	(*VerdictResponse)(nil),       // 27: replayaudit.api.VerdictResponse
-	(*HelloRequest)(nil),          // 28: replayaudit.api.HelloRequest
-	(*HelloResponse)(nil),         // 29: replayaudit.api.HelloResponse
-	(*RepairRequest)(nil),         // 30: replayaudit.api.RepairRequest
-	(*Repair)(nil),                // 31: replayaudit.api.Repair
-	(*LiftHaltRequest)(nil),       // 32: replayaudit.api.LiftHaltRequest
-	(*LiftedHalt)(nil),            // 33: replayaudit.api.LiftedHalt
-	(*RevokeRequest)(nil),         // 34: replayaudit.api.RevokeRequest
-	(*RevokeResponse)(nil),        // 35: replayaudit.api.RevokeResponse
-	(*Revocation)(nil),            // 36: replayaudit.api.Revocation
-	(*RevocationsRequest)(nil),    // 37: replayaudit.api.RevocationsRequest
-	(*RevocationsResponse)(nil),   // 38: replayaudit.api.RevocationsResponse
-	(*Delivery)(nil),              // 39: replayaudit.api.Delivery
-	(*EndRequest)(nil),            // 40: replayaudit.api.EndRequest
-	(*EndResponse)(nil),           // 41: replayaudit.api.EndResponse
-	(*HostsRequest)(nil),          // 42: replayaudit.api.HostsRequest
-	(*HostsResponse)(nil),         // 43: replayaudit.api.HostsResponse
-	(*Host)(nil),                  // 44: replayaudit.api.Host
-	(*StatusRequest)(nil),         // 45: replayaudit.api.StatusRequest
-	(*StatusResponse)(nil),        // 46: replayaudit.api.StatusResponse
-	(*Member)(nil),                // 47: replayaudit.api.Member
-	(*RunStatus)(nil),             // 48: replayaudit.api.RunStatus
-	(*Case)(nil),                  // 49: replayaudit.api.Case
-	(*WatchRequest)(nil),          // 50: replayaudit.api.WatchRequest
-	(*WatchResponse)(nil),         // 51: replayaudit.api.WatchResponse
-	(*pb.Membership)(nil),         // 52: replayaudit.Membership
-	(*pb.Feedback)(nil),           // 53: replayaudit.Feedback
-	(*pb.Checkpoint)(nil),         // 54: replayaudit.Checkpoint
-	(pb.Grade)(0),                 // 55: replayaudit.Grade
-	(*pb.Point)(nil),              // 56: replayaudit.Point
-	(*pb.File)(nil),               // 57: replayaudit.File
-	(*timestamppb.Timestamp)(nil), // 58: google.protobuf.Timestamp
-	(*pb.Screening)(nil),          // 59: replayaudit.Screening
-	(*pb.Origin)(nil),             // 60: replayaudit.Origin
-	(*pb.Chip)(nil),               // 61: replayaudit.Chip
-	(*pb.Work)(nil),               // 62: replayaudit.Work
-	(pb.Claim_Checks)(0),          // 63: replayaudit.Claim.Checks
-	(*pb.Claim)(nil),              // 64: replayaudit.Claim
-	(*pb.Activity)(nil),           // 65: replayaudit.Activity
+	(*Unproved)(nil),              // 12: replayaudit.api.Unproved
+	(*CheckpointStatus)(nil),      // 13: replayaudit.api.CheckpointStatus
+	(*Doubtful)(nil),              // 14: replayaudit.api.Doubtful
+	(*VerdictsRequest)(nil),       // 15: replayaudit.api.VerdictsRequest
+	(*VerdictsResponse)(nil),      // 16: replayaudit.api.VerdictsResponse
+	(*Verdict)(nil),               // 17: replayaudit.api.Verdict
+	(*Witness)(nil),               // 18: replayaudit.api.Witness
+	(*CheckpointsRequest)(nil),    // 19: replayaudit.api.CheckpointsRequest
+	(*CheckpointsResponse)(nil),   // 20: replayaudit.api.CheckpointsResponse
+	(*MachineRequest)(nil),        // 21: replayaudit.api.MachineRequest
+	(*MachineResponse)(nil),       // 22: replayaudit.api.MachineResponse
+	(*MachinesRequest)(nil),       // 23: replayaudit.api.MachinesRequest
+	(*MachinesResponse)(nil),      // 24: replayaudit.api.MachinesResponse
+	(*MachineHistory)(nil),        // 25: replayaudit.api.MachineHistory
+	(*Suspicion)(nil),             // 26: replayaudit.api.Suspicion
+	(*VerdictRequest)(nil),        // 27: replayaudit.api.VerdictRequest
+	(*VerdictResponse)(nil),       // 28: replayaudit.api.VerdictResponse
+	(*HelloRequest)(nil),          // 29: replayaudit.api.HelloRequest
+	(*HelloResponse)(nil),         // 30: replayaudit.api.HelloResponse
+	(*RepairRequest)(nil),         // 31: replayaudit.api.RepairRequest
+	(*Repair)(nil),                // 32: replayaudit.api.Repair
+	(*LiftHaltRequest)(nil),       // 33: replayaudit.api.LiftHaltRequest
+	(*LiftedHalt)(nil),            // 34: replayaudit.api.LiftedHalt
+	(*RevokeRequest)(nil),         // 35: replayaudit.api.RevokeRequest
+	(*RevokeResponse)(nil),        // 36: replayaudit.api.RevokeResponse
+	(*Revocation)(nil),            // 37: replayaudit.api.Revocation
+	(*RevocationsRequest)(nil),    // 38: replayaudit.api.RevocationsRequest
+	(*RevocationsResponse)(nil),   // 39: replayaudit.api.RevocationsResponse
+	(*Delivery)(nil),              // 40: replayaudit.api.Delivery
+	(*EndRequest)(nil),            // 41: replayaudit.api.EndRequest
+	(*EndResponse)(nil),           // 42: replayaudit.api.EndResponse
+	(*HostsRequest)(nil),          // 43: replayaudit.api.HostsRequest
+	(*HostsResponse)(nil),         // 44: replayaudit.api.HostsResponse
+	(*Host)(nil),                  // 45: replayaudit.api.Host
+	(*StatusRequest)(nil),         // 46: replayaudit.api.StatusRequest
+	(*StatusResponse)(nil),        // 47: replayaudit.api.StatusResponse
+	(*Member)(nil),                // 48: replayaudit.api.Member
+	(*RunStatus)(nil),             // 49: replayaudit.api.RunStatus
+	(*Case)(nil),                  // 50: replayaudit.api.Case
+	(*WatchRequest)(nil),          // 51: replayaudit.api.WatchRequest
+	(*WatchResponse)(nil),         // 52: replayaudit.api.WatchResponse
+	(*pb.Membership)(nil),         // 53: replayaudit.Membership
+	(*pb.Feedback)(nil),           // 54: replayaudit.Feedback
+	(*pb.Checkpoint)(nil),         // 55: replayaudit.Checkpoint
+	(pb.Grade)(0),                 // 56: replayaudit.Grade
+	(*pb.Point)(nil),              // 57: replayaudit.Point
+	(*pb.File)(nil),               // 58: replayaudit.File
+	(*timestamppb.Timestamp)(nil), // 59: google.protobuf.Timestamp
+	(*pb.Screening)(nil),          // 60: replayaudit.Screening
+	(*pb.Origin)(nil),             // 61: replayaudit.Origin
+	(*pb.Chip)(nil),               // 62: replayaudit.Chip
+	(*pb.Work)(nil),               // 63: replayaudit.Work
+	(pb.Claim_Checks)(0),          // 64: replayaudit.Claim.Checks
+	(*pb.Claim)(nil),              // 65: replayaudit.Claim
+	(*pb.Activity)(nil),           // 66: replayaudit.Activity
 }
 var file_replayaudit_api_proto_depIdxs = []int32{
 	7,  // 0: replayaudit.api.SubmitRequest.checked:type_name -> replayaudit.api.FileCheck
-	52, // 1: replayaudit.api.SubmitRequest.membership:type_name -> replayaudit.Membership
+	53, // 1: replayaudit.api.SubmitRequest.membership:type_name -> replayaudit.Membership
 	6,  // 2: replayaudit.api.SubmitResponse.receipts:type_name -> replayaudit.api.Receipt
-	53, // 3: replayaudit.api.SubmitResponse.feedback:type_name -> replayaudit.Feedback
-	54, // 4: replayaudit.api.SubmitResponse.check:type_name -> replayaudit.Checkpoint
+	54, // 3: replayaudit.api.SubmitResponse.feedback:type_name -> replayaudit.Feedback
+	55, // 4: replayaudit.api.SubmitResponse.check:type_name -> replayaudit.Checkpoint
 	0,  // 5: replayaudit.api.Receipt.outcome:type_name -> replayaudit.api.Receipt.Outcome
-	55, // 6: replayaudit.api.NewestCleanRequest.accept:type_name -> replayaudit.Grade
+	56, // 6: replayaudit.api.NewestCleanRequest.accept:type_name -> replayaudit.Grade
 	7,  // 7: replayaudit.api.NewestCleanRequest.unusable:type_name -> replayaudit.api.FileCheck
 	10, // 8: replayaudit.api.NewestCleanRequest.noted:type_name -> replayaudit.api.NotedDoubt
 	9,  // 9: replayaudit.api.NewestCleanRequest.origin_notes:type_name -> replayaudit.api.OriginNotes
 	10, // 10: replayaudit.api.OriginNotes.noted:type_name -> replayaudit.api.NotedDoubt
-	56, // 11: replayaudit.api.NotedDoubt.after:type_name -> replayaudit.Point
-	55, // 12: replayaudit.api.NewestCleanResponse.grade:type_name -> replayaudit.Grade
-	12, // 13: replayaudit.api.NewestCleanResponse.lost:type_name -> replayaudit.api.CheckpointStatus
-	57, // 14: replayaudit.api.NewestCleanResponse.files:type_name -> replayaudit.File
-	58, // 15: replayaudit.api.NewestCleanResponse.time:type_name -> google.protobuf.Timestamp
-	59, // 16: replayaudit.api.NewestCleanResponse.screening:type_name -> replayaudit.Screening
-	12, // 17: replayaudit.api.NewestCleanResponse.rival:type_name -> replayaudit.api.CheckpointStatus
-	13, // 18: replayaudit.api.NewestCleanResponse.doubtful:type_name -> replayaudit.api.Doubtful
-	60, // 19: replayaudit.api.NewestCleanResponse.origins:type_name -> replayaudit.Origin
-	55, // 20: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
-	58, // 21: replayaudit.api.CheckpointStatus.time:type_name -> google.protobuf.Timestamp
-	56, // 22: replayaudit.api.CheckpointStatus.resumed_from:type_name -> replayaudit.Point
-	59, // 23: replayaudit.api.CheckpointStatus.screening:type_name -> replayaudit.Screening
-	12, // 24: replayaudit.api.Doubtful.oldest:type_name -> replayaudit.api.CheckpointStatus
-	12, // 25: replayaudit.api.Doubtful.newest:type_name -> replayaudit.api.CheckpointStatus
-	61, // 26: replayaudit.api.Doubtful.suspects:type_name -> replayaudit.Chip
-	16, // 27: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
-	13, // 28: replayaudit.api.VerdictsResponse.doubtful:type_name -> replayaudit.api.Doubtful
-	17, // 29: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
-	62, // 30: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
-	63, // 31: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
-	58, // 32: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
-	12, // 33: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
-	13, // 34: replayaudit.api.CheckpointsResponse.doubtful:type_name -> replayaudit.api.Doubtful
-	16, // 35: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
-	31, // 36: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
-	24, // 37: replayaudit.api.MachinesResponse.machines:type_name -> replayaudit.api.MachineHistory
-	1,  // 38: replayaudit.api.MachineHistory.state:type_name -> replayaudit.api.MachineHistory.State
-	58, // 39: replayaudit.api.MachineHistory.since:type_name -> google.protobuf.Timestamp
-	16, // 40: replayaudit.api.MachineHistory.verdicts:type_name -> replayaudit.api.Verdict
-	31, // 41: replayaudit.api.MachineHistory.repairs:type_name -> replayaudit.api.Repair
-	25, // 42: replayaudit.api.MachineHistory.suspicions:type_name -> replayaudit.api.Suspicion
-	62, // 43: replayaudit.api.Suspicion.work:type_name -> replayaudit.Work
-	58, // 44: replayaudit.api.Suspicion.time:type_name -> google.protobuf.Timestamp
-	16, // 45: replayaudit.api.VerdictResponse.verdict:type_name -> replayaudit.api.Verdict
-	64, // 46: replayaudit.api.VerdictResponse.claims:type_name -> replayaudit.Claim
-	13, // 47: replayaudit.api.VerdictResponse.doubtful:type_name -> replayaudit.api.Doubtful
-	58, // 48: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
-	58, // 49: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
-	58, // 50: replayaudit.api.Revocation.time:type_name -> google.protobuf.Timestamp
-	36, // 51: replayaudit.api.RevocationsResponse.revocations:type_name -> replayaudit.api.Revocation
-	58, // 52: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
-	65, // 53: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
-	44, // 54: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
-	47, // 55: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
-	48, // 56: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
-	12, // 57: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
-	12, // 58: replayaudit.api.RunStatus.rival:type_name -> replayaudit.api.CheckpointStatus
-	49, // 59: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
-	49, // 60: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
-	33, // 61: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
-	56, // 62: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
-	12, // 63: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
-	55, // 64: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
-	12, // 65: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
-	65, // 66: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
-	13, // 67: replayaudit.api.RunStatus.doubtful:type_name -> replayaudit.api.Doubtful
-	61, // 68: replayaudit.api.RunStatus.training_on_named:type_name -> replayaudit.Chip
-	62, // 69: replayaudit.api.Case.work:type_name -> replayaudit.Work
-	61, // 70: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
-	16, // 71: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
-	12, // 72: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
-	49, // 73: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
-	12, // 74: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
-	65, // 75: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
-	2,  // 76: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
-	8,  // 77: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
-	14, // 78: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
-	18, // 79: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
-	20, // 80: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
-	22, // 81: replayaudit.api.Audit.Machines:input_type -> replayaudit.api.MachinesRequest
-	26, // 82: replayaudit.api.Audit.Verdict:input_type -> replayaudit.api.VerdictRequest
-	28, // 83: replayaudit.api.Audit.Hello:input_type -> replayaudit.api.HelloRequest
-	30, // 84: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
-	32, // 85: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
-	40, // 86: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
-	34, // 87: replayaudit.api.Audit.Revoke:input_type -> replayaudit.api.RevokeRequest
-	37, // 88: replayaudit.api.Audit.Revocations:input_type -> replayaudit.api.RevocationsRequest
-	42, // 89: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
-	45, // 90: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
-	50, // 91: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
-	5,  // 92: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
-	11, // 93: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
-	15, // 94: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
-	19, // 95: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
-	21, // 96: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
-	23, // 97: replayaudit.api.Audit.Machines:output_type -> replayaudit.api.MachinesResponse
-	27, // 98: replayaudit.api.Audit.Verdict:output_type -> replayaudit.api.VerdictResponse
-	29, // 99: replayaudit.api.Audit.Hello:output_type -> replayaudit.api.HelloResponse
-	21, // 100: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
-	33, // 101: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
-	41, // 102: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
-	35, // 103: replayaudit.api.Audit.Revoke:output_type -> replayaudit.api.RevokeResponse
-	38, // 104: replayaudit.api.Audit.Revocations:output_type -> replayaudit.api.RevocationsResponse
-	43, // 105: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
-	46, // 106: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
-	51, // 107: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
-	92, // [92:108] is the sub-list for method output_type
-	76, // [76:92] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	57, // 11: replayaudit.api.NotedDoubt.after:type_name -> replayaudit.Point
+	56, // 12: replayaudit.api.NewestCleanResponse.grade:type_name -> replayaudit.Grade
+	13, // 13: replayaudit.api.NewestCleanResponse.lost:type_name -> replayaudit.api.CheckpointStatus
+	58, // 14: replayaudit.api.NewestCleanResponse.files:type_name -> replayaudit.File
+	59, // 15: replayaudit.api.NewestCleanResponse.time:type_name -> google.protobuf.Timestamp
+	60, // 16: replayaudit.api.NewestCleanResponse.screening:type_name -> replayaudit.Screening
+	13, // 17: replayaudit.api.NewestCleanResponse.rival:type_name -> replayaudit.api.CheckpointStatus
+	14, // 18: replayaudit.api.NewestCleanResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	61, // 19: replayaudit.api.NewestCleanResponse.origins:type_name -> replayaudit.Origin
+	12, // 20: replayaudit.api.NewestCleanResponse.unproved:type_name -> replayaudit.api.Unproved
+	13, // 21: replayaudit.api.Unproved.checkpoint:type_name -> replayaudit.api.CheckpointStatus
+	56, // 22: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
+	59, // 23: replayaudit.api.CheckpointStatus.time:type_name -> google.protobuf.Timestamp
+	57, // 24: replayaudit.api.CheckpointStatus.resumed_from:type_name -> replayaudit.Point
+	60, // 25: replayaudit.api.CheckpointStatus.screening:type_name -> replayaudit.Screening
+	13, // 26: replayaudit.api.Doubtful.oldest:type_name -> replayaudit.api.CheckpointStatus
+	13, // 27: replayaudit.api.Doubtful.newest:type_name -> replayaudit.api.CheckpointStatus
+	62, // 28: replayaudit.api.Doubtful.suspects:type_name -> replayaudit.Chip
+	17, // 29: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
+	14, // 30: replayaudit.api.VerdictsResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	18, // 31: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
+	63, // 32: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
+	64, // 33: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
+	59, // 34: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
+	13, // 35: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
+	14, // 36: replayaudit.api.CheckpointsResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	17, // 37: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
+	32, // 38: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
+	25, // 39: replayaudit.api.MachinesResponse.machines:type_name -> replayaudit.api.MachineHistory
+	1,  // 40: replayaudit.api.MachineHistory.state:type_name -> replayaudit.api.MachineHistory.State
+	59, // 41: replayaudit.api.MachineHistory.since:type_name -> google.protobuf.Timestamp
+	17, // 42: replayaudit.api.MachineHistory.verdicts:type_name -> replayaudit.api.Verdict
+	32, // 43: replayaudit.api.MachineHistory.repairs:type_name -> replayaudit.api.Repair
+	26, // 44: replayaudit.api.MachineHistory.suspicions:type_name -> replayaudit.api.Suspicion
+	63, // 45: replayaudit.api.Suspicion.work:type_name -> replayaudit.Work
+	59, // 46: replayaudit.api.Suspicion.time:type_name -> google.protobuf.Timestamp
+	17, // 47: replayaudit.api.VerdictResponse.verdict:type_name -> replayaudit.api.Verdict
+	65, // 48: replayaudit.api.VerdictResponse.claims:type_name -> replayaudit.Claim
+	14, // 49: replayaudit.api.VerdictResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	59, // 50: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
+	59, // 51: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
+	59, // 52: replayaudit.api.Revocation.time:type_name -> google.protobuf.Timestamp
+	37, // 53: replayaudit.api.RevocationsResponse.revocations:type_name -> replayaudit.api.Revocation
+	59, // 54: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
+	66, // 55: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
+	45, // 56: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
+	48, // 57: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
+	49, // 58: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
+	13, // 59: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
+	12, // 60: replayaudit.api.RunStatus.unproved:type_name -> replayaudit.api.Unproved
+	13, // 61: replayaudit.api.RunStatus.rival:type_name -> replayaudit.api.CheckpointStatus
+	50, // 62: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
+	50, // 63: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
+	34, // 64: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
+	57, // 65: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
+	13, // 66: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
+	56, // 67: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
+	13, // 68: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
+	66, // 69: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
+	14, // 70: replayaudit.api.RunStatus.doubtful:type_name -> replayaudit.api.Doubtful
+	62, // 71: replayaudit.api.RunStatus.training_on_named:type_name -> replayaudit.Chip
+	63, // 72: replayaudit.api.Case.work:type_name -> replayaudit.Work
+	62, // 73: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
+	17, // 74: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
+	13, // 75: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
+	50, // 76: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
+	13, // 77: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
+	66, // 78: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
+	2,  // 79: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
+	8,  // 80: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
+	15, // 81: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
+	19, // 82: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
+	21, // 83: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
+	23, // 84: replayaudit.api.Audit.Machines:input_type -> replayaudit.api.MachinesRequest
+	27, // 85: replayaudit.api.Audit.Verdict:input_type -> replayaudit.api.VerdictRequest
+	29, // 86: replayaudit.api.Audit.Hello:input_type -> replayaudit.api.HelloRequest
+	31, // 87: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
+	33, // 88: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
+	41, // 89: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
+	35, // 90: replayaudit.api.Audit.Revoke:input_type -> replayaudit.api.RevokeRequest
+	38, // 91: replayaudit.api.Audit.Revocations:input_type -> replayaudit.api.RevocationsRequest
+	43, // 92: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
+	46, // 93: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
+	51, // 94: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
+	5,  // 95: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
+	11, // 96: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
+	16, // 97: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
+	20, // 98: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
+	22, // 99: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
+	24, // 100: replayaudit.api.Audit.Machines:output_type -> replayaudit.api.MachinesResponse
+	28, // 101: replayaudit.api.Audit.Verdict:output_type -> replayaudit.api.VerdictResponse
+	30, // 102: replayaudit.api.Audit.Hello:output_type -> replayaudit.api.HelloResponse
+	22, // 103: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
+	34, // 104: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
+	42, // 105: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
+	36, // 106: replayaudit.api.Audit.Revoke:output_type -> replayaudit.api.RevokeResponse
+	39, // 107: replayaudit.api.Audit.Revocations:output_type -> replayaudit.api.RevocationsResponse
+	44, // 108: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
+	47, // 109: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
+	52, // 110: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
+	95, // [95:111] is the sub-list for method output_type
+	79, // [79:95] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_api_proto_init() }
@@ -4744,7 +4827,7 @@ func file_replayaudit_api_proto_init() {
 	if File_replayaudit_api_proto != nil {
 		return
 	}
-	file_replayaudit_api_proto_msgTypes[49].OneofWrappers = []any{
+	file_replayaudit_api_proto_msgTypes[50].OneofWrappers = []any{
 		(*WatchResponse_Verdict)(nil),
 		(*WatchResponse_Checkpoint)(nil),
 		(*WatchResponse_Unresolved)(nil),
@@ -4757,7 +4840,7 @@ func file_replayaudit_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replayaudit_api_proto_rawDesc), len(file_replayaudit_api_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   50,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -34,7 +34,7 @@ func RunIn(folder string, status func(*api.StatusRequest) (*api.StatusResponse, 
 	if len(old.GetRuns()) == 0 || identity.Look(old.Runs[0].Folder).Run != run {
 		return run, nil
 	}
-	if own, _ := status(&api.StatusRequest{Run: run}); len(own.GetRuns()) > 0 && own.Runs[0].Resume != nil {
+	if own, _ := status(&api.StatusRequest{Run: run}); len(own.GetRuns()) > 0 && (own.Runs[0].Resume != nil || own.Runs[0].Unproved != nil) {
 		return run, nil
 	}
 	return old.Runs[0].FullName, nil

@@ -33,12 +33,10 @@ func (r *run) doubtful(noted ...judge.Note) *api.Doubtful {
 	if sum.Checkpoints == 0 {
 		return nil
 	}
-	// The folder also leads to a run that has its own service.
-	run := cmp.Or(r.describe().Folder, identity.Exact(r.name))
 	shown := &api.Doubtful{
 		Checkpoints: sum.Checkpoints, Withdrawn: sum.Withdrawn, Dissent: sum.Newest.Doubt.Dissent,
 		Oldest: showWithDoubt(sum.Oldest, withdrawal(sum.Oldest)), Newest: showWithDoubt(sum.Newest, withdrawal(sum.Newest)),
-		VerifyCommand: fmt.Sprintf("replayaudit verify %s --checkpoint %s -- YOUR TORCHRUN COMMAND", shellWord(run), shellWord(sum.ToProve.Path)),
+		VerifyCommand: r.verifyCommand(sum.ToProve.Path),
 	}
 	for _, d := range slices.Backward(dissents) {
 		for _, chip := range d.Suspects {
@@ -52,6 +50,13 @@ func (r *run) doubtful(noted ...judge.Note) *api.Doubtful {
 		}
 	}
 	return shown
+}
+
+// verifyCommand returns the command that proves a checkpoint.
+func (r *run) verifyCommand(path string) string {
+	// The folder also leads to a run that has its own service.
+	run := cmp.Or(r.describe().Folder, identity.Exact(r.name))
+	return fmt.Sprintf("replayaudit verify %s --checkpoint %s -- YOUR TORCHRUN COMMAND", shellWord(run), shellWord(path))
 }
 
 // inDoubt is doubtful, in the judge's terms.

@@ -69,8 +69,13 @@ func (s metrics) Collect(out chan<- prometheus.Metric) {
 		run.flag("run_halted", "The run is certified no more, or is not deterministic.", r.Halted != "" || r.NotDeterministic)
 		if c := r.Resume; c != nil {
 			resume := gauges{out, prometheus.Labels{"run": r.Run, "grade": c.Grade.String()}}
-			resume.set("resume_step", "The step of the checkpoint to resume from.", float64(c.Step))
+			resume.set("resume_step", "The step of the recommended checkpoint, which is the newest clean one.", float64(c.Step))
 			resume.set("resume_timestamp_seconds", "When that checkpoint was certified.", float64(c.Time.GetSeconds()))
+		}
+		if c := r.Unproved.GetCheckpoint(); c != nil {
+			unproved := gauges{out, prometheus.Labels{"run": r.Run, "grade": c.Grade.String()}}
+			unproved.set("unproved_step", "The step of a newer checkpoint that is certified but unproved, and so not recommended.", float64(c.Step))
+			unproved.set("unproved_timestamp_seconds", "When that checkpoint was certified.", float64(c.Time.GetSeconds()))
 		}
 	}
 }

@@ -49,8 +49,11 @@ func (s *server) NewestClean(ctx context.Context, request *api.NewestCleanReques
 	}
 	origins, noted := s.heedOrigins(r, request.OriginNotes)
 	noted = append(noted, asNotes(request.Noted)...)
-	response := r.newest(ctx, accept, request, noted...)
-	response.Origins = origins
+	t := judge.Tolerance{Doubtful: request.AcceptDoubtful, Noted: noted, FirstAttempt: r.presentTraining(ctx, request)}
+	response := r.newest(ctx, t, accept, request)
+	if response.Origins = origins; accept == pb.Grade_clean {
+		response.Unproved = r.showUnproved(r.unprovedAfter(ctx, response, t, request.Unusable...))
+	}
 	if err := s.checkBacked(request.Run); err != nil { // Only now, or a certificate could slip in between.
 		return nil, err
 	}
@@ -70,10 +73,13 @@ func (s *server) mayMissEvidence() bool { return s.ledger.Status().MayRefuse() }
 // newest decides where a run resumes, for every kind of job and every command.
 //
 // A checkpoint in doubt is given only if the request accepts that, and a withdrawn one only as the last resort.
-// Otherwise step 0 is not given in their place, because discarding a run's work is for a person to decide.
-func (r *run) newest(ctx context.Context, accept pb.Grade, request *api.NewestCleanRequest, noted ...judge.Note) *api.NewestCleanResponse {
-	t := judge.Tolerance{Doubtful: request.GetAcceptDoubtful(), Noted: noted, FirstAttempt: r.presentTraining(ctx, request)}
+// Step 0 is not given in their place, nor as clean in place of unproved work, because discarding a run's work is
+// for a person to decide.
+func (r *run) newest(ctx context.Context, t judge.Tolerance, accept pb.Grade, request *api.NewestCleanRequest) *api.NewestCleanResponse {
 	response := r.newestOf(ctx, t, accept, request)
+	if accept == pb.Grade_clean && response.Available && response.Step == 0 && r.hasUnproved(t, response) {
+		return &api.NewestCleanResponse{Stale: response.Stale, Lost: response.Lost, Problem: "no checkpoint after step 0 is clean and usable"}
+	}
 	if response.Available && response.Step > 0 || t.Doubtful && !request.AcceptWithdrawn {
 		return response
 	}

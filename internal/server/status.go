@@ -11,6 +11,7 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/identity"
+	"github.com/replayaudit/replayaudit/internal/judge"
 	"github.com/replayaudit/replayaudit/internal/ledger"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
@@ -97,7 +98,7 @@ func (s *server) statusHere(ctx context.Context, request *api.StatusRequest) (*a
 		status := r.status(&s.machines)
 		status.FullName, status.Folder = identity.Exact(r.name), r.describe().Folder
 		status.Run = cmp.Or(labels[r.name], status.FullName)
-		s.addBestResume(ctx, r, status)
+		s.addResume(ctx, r, status)
 		status.Doubtful = r.doubtful()
 		response.Runs = append(response.Runs, status)
 	}
@@ -164,27 +165,21 @@ func (r *run) status(fleet *machines) *api.RunStatus {
 	return status
 }
 
-// addBestResume adds to status the newest usable checkpoint of the best grade that has one. As in
-// client.Resume, that of step 0 counts only if there is no other.
-func (s *server) addBestResume(ctx context.Context, r *run, status *api.RunStatus) {
+// addResume adds to status the recommended checkpoint, and the unproved one beside it.
+func (s *server) addResume(ctx context.Context, r *run, status *api.RunStatus) {
 	request := &api.NewestCleanRequest{}
 	request.NotedAttempt, request.NotedTraining = s.newestLaunch(r)
-	for _, grade := range []pb.Grade{pb.Grade_clean, pb.Grade_screened, pb.Grade_sampled} {
-		c := r.newest(ctx, grade, request)
-		if status.Resume != nil && (!c.Available || c.Step == 0) {
-			continue
-		}
-		if status.Lost, status.Rival = c.Lost, c.Rival; c.Available {
-			status.Resume = &api.CheckpointStatus{
-				Attempt: c.Attempt, Step: c.Step, Grade: c.Grade, Path: c.Path, Available: true, State: c.State, MissChance: c.MissChance,
-				Screening: c.Screening, Time: c.Time,
-			}
-			if c.Step > 0 {
-				return
-			}
-		}
-	}
-	if status.Resume == nil { // The run may yet go on from a doubtful one, so its loss matters too.
+	t := judge.Tolerance{FirstAttempt: r.presentTraining(ctx, request)}
+	clean := r.newest(ctx, t, pb.Grade_clean, request)
+	unproved := r.unprovedAfter(ctx, clean, t)
+	status.Resume, status.Unproved = showOffer(clean), r.showUnproved(unproved)
+	status.Lost, status.Rival = slices.Concat(unproved.Lost, clean.Lost), clean.Rival
+	status.Lost = status.Lost[:min(len(status.Lost), maxLostListed)]
+	switch {
+	case clean.Available:
+	case unproved.Available:
+		status.Rival = unproved.Rival
+	default: // The run may yet go on from a doubtful one, so its loss matters too.
 		c := r.newestOf(ctx, notWithdrawn, pb.Grade_sampled, nil)
 		status.Lost, status.Rival = c.Lost, c.Rival
 	}

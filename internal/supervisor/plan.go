@@ -166,6 +166,9 @@ func (c Config) plan(ctx context.Context) (s start, err error) {
 		if s.withdrawn = offer.GetWithdrawn(); offer.GetDoubt() != "" {
 			c.Log.Warn("accepting a checkpoint in doubt", "path", offer.Path, "withdrawn", offer.Withdrawn, "doubt", offer.Doubt)
 		}
+		if offer.GetAvailable() && offer.Grade != pb.Grade_clean {
+			c.Log.Warn("going on, unproved", "path", offer.Path, "grade", offer.Grade)
+		}
 		if s.resume, s.step, s.accept = offer.GetPath(), offer.GetStep(), c.Accept; s.step > 0 && c.Accept == client.Best {
 			s.accept = offer.Grade
 		}
@@ -258,6 +261,11 @@ func (c Config) resumePoint(ctx context.Context) (*api.NewestCleanResponse, erro
 			return ask(ctx, c, apiconnect.AuditClient.NewestClean, request)
 		})
 		answer, _, err := client.Resume(run, c.Accept, newest)
+		// Steps since the last proof are what an unbroken job would hold, so a restart does not give them up. But with
+		// AcceptDoubtful that grade could give a doubtful checkpoint, for which there is no need.
+		if u := answer.GetUnproved(); u != nil && c.Accept == client.Best && (answer.Doubtful == nil || !c.AcceptDoubtful) {
+			answer, _, err = client.Resume(run, u.Checkpoint.Grade, newest)
+		}
 		if err == nil && answer.Path != "" && c.Folder == "" {
 			// The run was found by its bare name, which the service refuses if any host could have taken it.
 			_, err = ask(ctx, c, apiconnect.AuditClient.NewestClean, &api.NewestCleanRequest{Run: c.Run})
@@ -280,6 +288,9 @@ func (c Config) resumePoint(ctx context.Context) (*api.NewestCleanResponse, erro
 			}
 			if d := answer.Doubtful; d != nil && !c.AcceptDoubtful {
 				return nil, fmt.Errorf("there is nowhere to resume from: %s. Of the newest: %s.\n    %s", problem, d.Newest.Doubt, client.WaysOn(d))
+			}
+			if prove := answer.Unproved.GetVerifyCommand(); prove != "" {
+				return nil, fmt.Errorf("there is nowhere to resume from: %s. A PyTorch job can prove its steps on other machines: %s", problem, prove)
 			}
 			return nil, fmt.Errorf("there is nowhere to resume from: %s; see 'replayaudit checkpoints %s', and --accept", problem, c.Run)
 		}

@@ -1,6 +1,6 @@
 // Package supervisor restarts a job without its faulty hosts. It runs the job, stops it when a chip is named
-// or its training turns out to be tainted, and starts it again on healthy hosts from the recommended
-// checkpoint. It keeps no state on disk: who is named and where to resume come from the ledger.
+// or its training turns out to be tainted, and starts it again on healthy hosts from its newest
+// checkpoint that is not in doubt. It keeps no state on disk: who is named and where to resume come from the ledger.
 //
 // supervisor.go is the loop, plan.go asks the service what to do, and job.go controls the job's processes.
 package supervisor

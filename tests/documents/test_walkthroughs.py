@@ -52,7 +52,8 @@ def test_the_readme_audits_a_trainer_script(shell):
     training, status = map(shell, commands("README.md", "out/first"))
     assert training.returncode == 0, training.stderr
     assert status.returncode == 0, status.stdout
-    assert "resume from step 12 of attempt 1: screened" in status.stdout
+    assert "no checkpoint is recommended" in status.stdout
+    assert "UNPROVED, so not recommended: step 12 of attempt 1: screened" in status.stdout
 
 
 def test_the_readme_gets_a_chip_named_and_shows_what_is_printed(shell, tmp_path):

@@ -28,6 +28,10 @@ class Service:
         line = [BINARY, verb, "--service", self.address, *map(str, args)]
         return subprocess.run(line, capture_output=True, text=True, **options)
 
+    def resume(self, run, *options):
+        """Runs `resume` at the job's own grade. By default it refuses all that is unproved."""
+        return self.command("resume", run, "--accept", "best", *options)
+
     def offer(self, run, grade="screened"):
         """The path that `resume --accept-doubtful` prints, or "" if that is a withdrawn one."""
         said = self.command("resume", run, "--accept", grade, "--accept-doubtful")

@@ -100,7 +100,7 @@ class Ending:
 
     @property
     def recommended(self):
-        """The step of the checkpoint that a plain `resume` gives, or 0."""
+        """The step of the checkpoint that `resume` gives at the job's own grade, or 0."""
         found = re.search(r"step-(\d+)", self._command("resume"))
         return int(found[1]) if found else 0
 
@@ -111,6 +111,8 @@ class Ending:
         return offer["step"] if offer["available"] and not offer["withdrawn"] else 0
 
     def _command(self, verb, *more):
+        if verb == "resume":  # By default it refuses all that is unproved, whatever the job did.
+            more = "--accept", "best", *more
         return subprocess.run(
             [BINARY, verb, self.folder, *more], capture_output=True
         ).stdout.decode()

@@ -66,8 +66,8 @@ def test_an_example_survives_a_crash_and_is_verified(tmp_path, service, name):
     service.catch_up(spools)
     written = "attempt-1-step-0", "attempt-1-step-5", "attempt-2-step-10"
     assert service.grades(name) == dict.fromkeys(written, "screened")
-    assert service.command("resume", name, "--accept", "clean").returncode == 1
-    assert "step 10 of attempt 2: screened" in service.command("resume", name).stderr
+    assert service.command("resume", name).returncode == 1
+    assert "Resume from step 10 of attempt 2: screened" in service.resume(name).stderr
 
     def verify(hosts):
         others = os.environ | env | {"REPLAYAUDIT_HOST": hosts}

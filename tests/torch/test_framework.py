@@ -146,11 +146,13 @@ def test_a_first_run_needs_no_set_up_and_a_second_resumes_it(tmp_path):
     said = run(*launch).stderr
     assert "deterministic algorithms are on" in said and "it takes three to name" in said
     newest = tmp_path / "out" / "checkpoint-12"
-    offer = run(Path(sys.executable).with_name("replayaudit"), "resume", "out/replayaudit")
+    command = Path(sys.executable).with_name("replayaudit")
+    offer = run(command, "resume", "out/replayaudit", "--accept", "screened")
     assert offer.stdout == f"{newest}\n" and "screened" in offer.stderr
 
     weights = (tmp_path / "out" / "model.safetensors").read_bytes()
     (newest / "optimizer.pt").write_bytes(b"rot")
-    assert "Resume from step 9 of attempt 1: screened" in run(*launch).stderr
+    said = run(*launch).stderr
+    assert "Resume from step 9 of attempt 1: screened" in said and "going on, unproved" in said
     assert (tmp_path / "out" / "model.safetensors").read_bytes() == weights
     assert "NO STEP WAS TRAINED" in run(*launch).stderr

@@ -143,7 +143,7 @@ def test_moving_an_earlier_attempts_checkpoint_is_no_sign_of_a_second_job(tmp_pa
     moves = {"audit.finish()\n": "audit.finish()\naudit.make_room(output / 'step-4')\n"}
     job.script = edited(SCRIPT, tmp_path, moves)
     train(job, 2, REPLAYAUDIT_RESUME="from-scratch")
-    said = service.command("resume", job.run).stderr
+    said = service.resume(job.run).stderr
     assert "step 2 of attempt 2" in said and "TWO JOBS" not in said
 
 
@@ -230,7 +230,7 @@ def test_a_large_checkpoint_that_has_lost_a_file_is_not_offered(tmp_path, servic
     next(tmp_path.glob("out/step-6/*.distcp")).unlink()
     next(tmp_path.glob("out/step-4/*.distcp")).write_bytes(b"torn")
     assert offer(job) == str(tmp_path / "out" / "step-2")
-    assert "not all hashed" in service.command("resume", job.run).stderr
+    assert "not all hashed" in service.resume(job.run).stderr
 
 
 def test_a_certificate_spells_its_path_as_verify_does(tmp_path, service):

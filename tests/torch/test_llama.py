@@ -499,7 +499,7 @@ def test_a_faulty_verifier_gets_nobody_named_and_nothing_certified(tmp_path, ser
     assert job.train(wrong, verify="attempt-1-step-2").codes == {STOPPED}
     assert (job.named, set(job.grades.values())) == ([], {"screened"})
     assert job.dissent_suspects == ["h1w0"]
-    offer = service.command("resume", job.run)
+    offer = service.resume(job.run)
     assert not offer.stdout and "no checkpoint after step 0" in offer.stderr
     assert not service.offer(job.run)
     assert job.train(verify="attempt-1-step-2").codes == {FINISHED}

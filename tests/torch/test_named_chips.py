@@ -71,6 +71,8 @@ def command(*args):
 
 
 def ask(verb, root, *options):
+    if verb == "resume":  # At the job's own grade, unless the options give another.
+        options = "--accept", "best", *options
     return json.loads(command(verb, root / "run", "--json", *options).stdout)
 
 
@@ -203,9 +205,7 @@ def start(tmp_path, service):
 @pytest.fixture
 def offer(tmp_path, service):
     def offer(name, *options):
-        return json.loads(
-            service.command("resume", tmp_path / name / "run", "--json", *options).stdout
-        )
+        return json.loads(service.resume(tmp_path / name / "run", "--json", *options).stdout)
 
     return offer
 

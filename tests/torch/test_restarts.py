@@ -300,7 +300,7 @@ def test_nor_one_that_comes_after_it_has_begun(job, tmp_path):
     assert (begins_at(job, 4), begins_at(other, 6, REPLAYAUDIT_RESUME=origin)) == (0, 4)
     assert begins_at(other, 8) == 6
     dissent(job, job.root / "out" / "replayaudit", 3)
-    offer = job.service.command("resume", other.run)
+    offer = job.service.resume(other.run)
     assert not offer.stdout and "no longer trusts" in offer.stderr
     assert begins_at(other, 9, **DOUBTFUL) == 8
 

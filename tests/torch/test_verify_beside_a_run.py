@@ -92,7 +92,7 @@ def test_a_verifier_with_other_arguments_withdraws_only_until_a_proof(tmp_path, 
 
     for hosts in "u{rank}", "v{rank}":
         assert "are withdrawn" in verify(hosts, 1e-3)
-    assert not (service.command("resume", job.run).stdout or job.named)
+    assert not (service.resume(job.run).stdout or job.named)
     assert service.dissent_suspects(job.run) == ["h0/cpu0", "h1/cpu1", "h2/cpu2"]
     before, command = files_in(output), [*TORCHRUN, script, output, "3e-3"]
     forgotten = service.command("verify", job.run, "--wait=0s", "--", *command)
@@ -345,4 +345,4 @@ def test_matching_steps_do_not_prove_a_checkpoint_that_holds_something_else(tmp_
     [error] = {each.error for each in job.train(output, **verifier)}
     assert "all steps match, but not the checkpoint" in error and ".lr" in error
     assert job.grades["checkpoint-12"] == "screened"
-    assert "checkpoint-12" not in service.command("resume", job.run).stdout
+    assert "checkpoint-12" not in service.resume(job.run).stdout

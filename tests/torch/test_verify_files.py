@@ -114,7 +114,7 @@ def verify_command(tmp_path, service, hosts, step, wait):
 
 def test_a_dissent_withdraws_before_the_service_has_heard_of_it(tmp_path, service, run):
     assert verify_command(tmp_path, service, "v", 2, wait="0s") == 1
-    assert "no checkpoint after step 0" in service.command("resume", tmp_path.name).stderr
+    assert "no checkpoint after step 0" in service.resume(tmp_path.name).stderr
     assert verify_command(tmp_path, service, "w", 2, wait="1m") == 0
     offer = service.command("resume", tmp_path.name, "--accept", "screened").stdout
     assert offer.endswith("-step-4\n")
@@ -127,7 +127,7 @@ def test_a_later_proof_does_not_give_back_a_checkpoint_that_it_differs_from(tmp_
         service.catch_up(tmp_path / "spools")
     for name in "attempt-1-step-4", "attempt-1-step-4-verified":
         shutil.rmtree(tmp_path / "run" / name)
-    assert not service.command("resume", tmp_path.name).stdout.endswith("-step-2\n")
+    assert not service.resume(tmp_path.name).stdout.endswith("-step-2\n")
 
 
 def test_a_proof_withdraws_a_checkpoint_on_its_way_that_differs(tmp_path, service):
@@ -153,7 +153,7 @@ def test_the_folder_says_so_to_other_runs_services_until_its_own_proof(tmp_path)
 def test_a_hand_started_verifiers_dissent_withdraws_at_once(tmp_path, service, run):
     order = {"REPLAYAUDIT_VERIFY": str(tmp_path / "run/attempt-1-step-2")}
     on_ranks(3, script, tmp_path, "v", order)  # No agent ships its evidence.
-    assert "no checkpoint after step 0" in service.command("resume", tmp_path.name).stderr
+    assert "no checkpoint after step 0" in service.resume(tmp_path.name).stderr
     assert run("w", 2) == "proved"
     offer = service.command("resume", tmp_path.name, "--accept", "screened").stdout
     assert offer.endswith("-step-4\n")

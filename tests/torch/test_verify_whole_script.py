@@ -110,7 +110,7 @@ def test_one_wrong_operator_anywhere_keeps_a_checkpoint_from_being_proved(tmp_pa
     [end], clean = train_and_verify(tmp_path, service, fault, 4)
     assert end != "proved"
     assert not clean
-    offer = service.command("resume", tmp_path.name)
+    offer = service.resume(tmp_path.name)
     if FAULTS[fault] > 1:
         assert offer.stdout.endswith(f"-step-{FAULTS[fault] - 1}\n")
     else:
@@ -133,14 +133,14 @@ def test_a_wrong_table_that_a_sample_sees_stops_the_job_in_its_first_step(tmp_pa
 def test_a_proof_of_an_earlier_checkpoint_does_not_give_back_a_refuted_one(tmp_path, service):
     ends, clean = train_and_verify(tmp_path, service, "last mean", 4, 2)
     assert "all steps match, but not" in ends[0] and clean == ["attempt-1-step-2-verified"]
-    assert service.command("resume", tmp_path.name).stdout.endswith("-step-2-verified\n")
+    assert service.resume(tmp_path.name).stdout.endswith("-step-2-verified\n")
     assert service.dissent_suspects(tmp_path.name) == [f"h1.{tmp_path.name}/cpu1"]
 
 
 def test_a_checkpoint_is_withdrawn_if_its_wrong_extra_shows_only_later(tmp_path, service):
     [end], _ = train_and_verify(tmp_path, service, "saved mean", 4)
     assert "step 3 differs" in end
-    assert "no checkpoint after step 0" in service.command("resume", tmp_path.name).stderr
+    assert "no checkpoint after step 0" in service.resume(tmp_path.name).stderr
 
 
 def test_the_same_script_is_proved_if_no_chip_errs(tmp_path, service):

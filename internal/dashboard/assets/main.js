@@ -41,7 +41,7 @@ let details = {};
 
 /** Returns a run's verdicts and checkpoints, from the last fetch if the run's status is unchanged. */
 async function fetchDetails(run) {
-  const key = JSON.stringify([run.run, run.attempt, run.named, run.unrepaired, run.resume, run.lost, run.first_bad, run.unresolved.length, run.disputes, run.doubtful, run.activity]);
+  const key = JSON.stringify([run.run, run.attempt, run.named, run.unrepaired, run.resume, run.unproved, run.lost, run.first_bad, run.unresolved.length, run.disputes, run.doubtful, run.activity]);
   if (key === details.key && !details.stale && Date.now() - details.time < DETAILS_FRESH_MS) return details;
   const [named, graded] = await Promise.all([
     allVerdicts(run.run), call("Checkpoints", { run: run.run, page_size: CHECKPOINTS_SHOWN }), drawHosts(),

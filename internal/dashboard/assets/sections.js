@@ -77,26 +77,39 @@ export const doubtful = (d) => d && [
   h("p", "Or go on at your own risk, with ", h("code", "--accept-doubtful"), " or ", h("code", "REPLAYAUDIT_ACCEPT_DOUBTFUL=1"), "."),
 ];
 
-/** The checkpoint to resume from, and newer ones that cannot be used. */
+/** The newest checkpoint of a lesser grade than clean, and the commands that prove it or take it as it is. */
+function unproved(run) {
+  if (!run.unproved) return null;
+  const { checkpoint: c, verify_command: verify } = run.unproved;
+  return [
+    h("p.warn", `⚠ Step ${number(c.step)} is only ${c.grade}: unproved, so not recommended.`),
+    h("p", `Attempt ${c.attempt}. `, c.grade === "sampled" && `A corrupted micro-batch had a ${(100 * c.miss_chance).toPrecision(3)}% chance of going unseen. `,
+      c.screening && `${(100 * c.screening.coverage * (c.screening.arithmetic ?? 0)).toFixed(1)}% of the matrix products were checked, to a relative error of ${+c.screening.tolerance.toPrecision(2)}. `,
+      h("code", c.path)),
+    c.screening?.unseen.length > 0 && h("p", `Its checks do not see: ${c.screening.unseen.join("; ")}.`),
+    verify ? [h("p", "A PyTorch job can prove it on other machines:"), command(verify)] : null,
+    h("p", "To go on from it unproved:"),
+    command(`replayaudit resume ${quote(run.run)} --accept ${c.grade}`),
+  ];
+}
+
+/** The recommended checkpoint, and newer ones that are unproved or cannot be used. */
 export function resume(run) {
   const c = run.resume;
   const lost = run.lost.slice(0, 2).map((l) => h("p.warn", `⚠ The ${l.grade} checkpoint at ${at(l)} cannot be used: ${l.problem}`))
     .concat(run.disputed.slice(0, 1).map((d) => h("p.bad", `✖ The ${d.grade} checkpoint at ${at(d)} is disputed: ${d.problem}`)));
   if (!c) {
-    return [h("h2", "Resume point"), run.doubtful ? h("p.headline.warn", "⚠ No checkpoint is recommended")
+    return [h("h2", "Resume point"), run.doubtful || run.unproved ? h("p.headline.warn", "⚠ No checkpoint is recommended")
       : lost.length ? h("p.headline.bad", "✖ No checkpoint is usable") : h("p.headline.warn", "○ No checkpoint is certified"),
-      lost, command(`replayaudit checkpoints ${quote(run.run)}`), doubtful(run.doubtful)];
+      lost, unproved(run) ?? command(`replayaudit checkpoints ${quote(run.run)}`), doubtful(run.doubtful)];
   }
-  const clean = c.grade === "clean";
   return [
     h("h2", "Resume point"),
-    h(`p.headline.${clean ? "good" : "warn"}`, `${clean ? "✔" : "⚠"} Step ${number(c.step)} is ${clean ? "" : "only "}${c.grade}`),
-    h("p", `Attempt ${c.attempt}. `, c.grade === "sampled" && `A corrupted micro-batch had a ${(100 * c.miss_chance).toPrecision(3)}% chance of going unseen. `,
-      c.screening && `${(100 * c.screening.coverage * (c.screening.arithmetic ?? 0)).toFixed(1)}% of the matrix products were checked, to a relative error of ${+c.screening.tolerance.toPrecision(2)}. `,
-      h("code", c.path)),
-    c.screening?.unseen.length > 0 && h("p", `Its checks do not see: ${c.screening.unseen.join("; ")}.`),
-    command(`replayaudit resume ${quote(run.run)}${clean ? "" : ` --accept ${c.grade}`}`),
+    h("p.headline.good", `✔ Step ${number(c.step)} is ${c.grade}`),
+    h("p", `Attempt ${c.attempt}. `, h("code", c.path)),
+    command(`replayaudit resume ${quote(run.run)}`),
     lost,
+    unproved(run),
     doubtful(run.doubtful),
   ];
 }
@@ -107,7 +120,7 @@ export function figures(run) {
   return [
     figure("Progress", `Step ${number(run.step)}`, `${count(run.chips, "chip")} on ${count(run.hosts, "host")}${ACTIVITY[run.activity?.state] ?? ""}`),
     c ? figure(`Newest ${c.grade} checkpoint`, `${age(c.time)} old`, `${count(Math.max(0, run.step - c.step), "step")} reported since`)
-      : figure("Newest clean checkpoint", "None", "nothing to resume from"),
+      : figure("Newest clean checkpoint", "None", run.unproved ? `step ${number(run.unproved.checkpoint.step)} is unproved` : "nothing to resume from"),
     figure("Coverage", ...COVERAGE[run.grade]),
   ];
 }
