@@ -23,6 +23,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [A checksum on every call](a-checksum-on-every-call.md) |
 | | [A judge that any node can take over](a-judge-that-any-node-can-take-over.md) |
 | | [No node trusts its disk](no-node-trusts-its-disk.md) |
+| | [A ledger node that cannot know does not act](a-node-that-cannot-know-does-not-act.md) |
 | | [Are the files still there?](are-the-files-still-there.md) |
 | | [Evidence that comes late, or never](late-and-missing-evidence.md) |
 | | [What a naming says of earlier checkpoints](doubting-earlier-steps.md) |

@@ -29,3 +29,5 @@ So the documents promise no such safety: a job's hosts must trust each other.
 `test_a_call_reaches_no_other_memory_of_a_witness` is expected to fail.
 
 **Cost.** A reproducer of any other operator, such as attention, needs `--compile` for both commands.
+
+**Now listed under [security](../docs/security.md#limits),** with its test. It is an attack by one of the job's own hosts, which is outside the fault model.

@@ -20,3 +20,5 @@ Another tester found that every waiting reader checked all heads by itself. With
 **What is left.** If the head and the last entry are both misread, or an older node made the append, there is no mark. Damage that passes is then found only by the comparison, after about three seconds. `TestKnownBugASkipThatLeavesNoMarkPassesForCurrent` shows that a read's barrier passes in both cases. A fence and a tripwire that are one bit off stand in for the wrong reads.
 
 We tried a tripwire that asks only whether the last entry exists and the next does not. It marked the double misread. But it also took a plain conflict, an append after the right number with another hash, for damage on a sound node, so we undid it. An older node's append has no tripwire at all, and its failed fence looks like a conflict. That case ends once every node is upgraded.
+
+**Closed** by [a later rule](a-node-that-cannot-know-does-not-act.md): that tripwire is back, with the check that it lacked, and a node holds its heads against the log.

@@ -19,3 +19,5 @@ A waiting node's report has a new field, `former`. The node with the best disk d
 
 **Still open.** With one disk lost and another taken back to before the replacement, the old machine completes a cold start, where its successor would have saved every entry (`TestKnownBugAReplacedMachineCountsIfNoDiskRemembersItsSuccessor`).
 The three then hold just what they would if the replacement had never happened, and that cluster must start, so no rule can tell. We tried to get there with one bad disk, by replacing a running node while another was down: `ledger add` refuses that.
+
+**Now a limit,** since it needs a majority of bad disks. The test stays; see [a later rule](a-node-that-cannot-know-does-not-act.md).

@@ -14,3 +14,5 @@ A node that has not read the ledger's list refuses the clients on the others' to
 
 **What no fix can do.** If every node that answers has lost the list, nothing is left to know a revocation by (`TestKnownBugARevokedOperatorIsServedIfEveryNodeThatAnswersHasLostTheList`).
 Such a node could refuse everybody. But then nobody could ask why it waits, or give the override that is the only way to start without the silent nodes.
+
+**Closed** by [a later rule](a-node-that-cannot-know-does-not-act.md): such a node now does refuse everybody, and takes an override in its data folder.

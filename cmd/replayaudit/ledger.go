@@ -49,6 +49,7 @@ func ledgerDir(data string) string { return filepath.Join(data, "ledger") }
 func anyNodeFlag(cmd *cobra.Command) func(try func(*ledger.Remote) error) error {
 	service := serviceAddresses(cmd)
 	return func(try func(*ledger.Remote) error) (err error) {
+		var all []error // Under TLS a node that waits for the others says only why.
 		for address := range strings.SplitSeq(service(), ",") {
 			var node *ledger.Remote
 			if node, err = ledger.NewRemote(strings.TrimSpace(address), ownCredential); err == nil {
@@ -57,8 +58,9 @@ func anyNodeFlag(cmd *cobra.Command) func(try func(*ledger.Remote) error) error 
 			if !errors.Is(err, ledger.ErrUnavailable) {
 				return err
 			}
+			all = append(all, fmt.Errorf("%s: %w", address, err))
 		}
-		return fmt.Errorf("%w; are the addresses in --service right?", err)
+		return fmt.Errorf("no node in --service can answer:\n%w", errors.Join(all...))
 	}
 }
 
@@ -181,18 +183,28 @@ func overrideCommand() *cobra.Command {
 
 A cluster with no quorum waits until it can compare every node's disk. With an override it starts from
 the best disk that answers. Verdicts and certificates that only the other disks held are then lost, and
-could be contradicted. Bring the missing nodes back instead if you can; if not, make sure that they are off.`,
-		Example: "  replayaudit ledger override --peer n0:7301 --accept-loss",
+could be contradicted. Bring the missing nodes back instead if you can; if not, make sure that they are off.
+
+Run it on the machine of a running node. A node that waits cannot know whose credential is revoked, so it
+takes an override only from someone who can write in its data folder.`,
+		Example: "  replayaudit ledger override --data /var/lib/replayaudit --accept-loss",
 		Args:    cobra.NoArgs,
 	}
 	// Starts a cluster that waits for a disk. Off, as verdicts and certificates that only that disk held are lost.
 	// Give it only if the missing nodes cannot come back, and are off. Gain not measured. See
 	// journal/no-node-trusts-its-disk.md.
 	accepted := cmd.Flags().Bool("accept-loss", false, "confirm that acknowledged entries may be lost")
-	return onPeerPort(cmd, func(node *ledger.Remote, _ []string) (string, error) {
+	data := cmd.Flags().String("data", "", "the --data of a node that runs on this machine")
+	cobra.CheckErr(cmd.MarkFlagRequired("data"))
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if !*accepted {
-			return "", errors.New("this may lose acknowledged verdicts; read 'replayaudit ledger override --help', and confirm with --accept-loss")
+			return errors.New("this may lose acknowledged verdicts; read 'replayaudit ledger override --help', and confirm with --accept-loss")
 		}
-		return "The override holds for a minute; see 'replayaudit ledger members'.", node.Override(cmd.Context())
-	})
+		err := ledger.Override(cmd.Context(), ledgerDir(*data))
+		if err == nil {
+			fmt.Fprintln(cmd.OutOrStdout(), "The override holds for a minute; see 'replayaudit ledger members'.")
+		}
+		return err
+	}
+	return cmd
 }

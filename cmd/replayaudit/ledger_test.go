@@ -32,7 +32,9 @@ func TestBackUpVerifyAndRestore(t *testing.T) {
 	peer := " --peer " + c.args[0][slices.Index(c.args[0], "--peer-listen")+1]
 	expect(t, "ledger remove n9"+peer, exitUsage, "not a member")
 	expect(t, "ledger add n3=127.0.0.1:1"+peer, exitUsage, "start it first")
-	expect(t, "ledger override"+peer, exitUsage, "--accept-loss")
+	expect(t, "ledger override --data "+c.data(0), exitUsage, "--accept-loss")
+	expect(t, "ledger override --accept-loss --data "+c.data(0), exitUsage, "has a quorum")
+	expect(t, "ledger override --accept-loss --data "+c.dir, exitUsage, "no node has used")
 
 	kill(c.nodes[0])
 	expect(t, "ledger members"+c.service, exitFinding, "no answer")

@@ -33,7 +33,7 @@ func TestANodeThatOutlivesAnOverrideDoesNotAnswerFromWhatWasLost(t *testing.T) {
 		c.start(node)
 	}
 	c.awaitProblem(0, "no answer from n2:")
-	expect(t, "ledger override --accept-loss --peer "+c.peerAddresses[0], 0)
+	expect(t, "ledger override --accept-loss --data "+c.data(0), 0)
 	c.leader(0)
 	c.signal(2, syscall.SIGCONT)
 	c.leader(2)

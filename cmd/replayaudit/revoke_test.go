@@ -15,6 +15,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/fixture"
 	"github.com/replayaudit/replayaudit/internal/pb"
@@ -28,16 +29,7 @@ func TestARevokedCredentialIsRefusedEverywhereAtOnce(t *testing.T) {
 	expect(t, "revoke host-h3 --note x"+c.as("host-h0"), exitUsage, "role operator")
 	expect(t, "revoke node-n1 --note x"+c.as("operator-ana"), exitUsage, "ledger remove")
 	expect(t, "revoke operator-ana --note x"+c.as("operator-ana"), exitUsage, "shut you out")
-	status := func(holder, address, path string) int {
-		transport := &http.Transport{TLSClientConfig: c.load(t, holder).Client()}
-		defer transport.CloseIdleConnections()
-		response, err := (&http.Client{Transport: transport}).Get("https://" + address + path)
-		if err != nil {
-			return 0
-		}
-		response.Body.Close()
-		return response.StatusCode
-	}
+	status := func(holder, address, path string) int { return c.statusAs(holder, http.MethodGet, address, path) }
 
 	for _, holder := range []string{"host-h3", "reader-eve", "operator-mal", "node-n9"} {
 		watch, err := client.NodeAs(c.load(t, holder), c.addresses[1]).Watch(t.Context(), &api.WatchRequest{Run: "run"})
@@ -96,8 +88,8 @@ func TestARevokedCredentialIsRefusedEverywhereAtOnce(t *testing.T) {
 }
 
 // withAForgetfulNode revokes operator-eve, and stops every node. Then n0 returns on an empty disk.
-func withAForgetfulNode(t *testing.T) (c *cluster, override func(holder string) string) {
-	c = startSecureCluster(t, 3)
+func withAForgetfulNode(t *testing.T) *cluster {
+	c := startSecureCluster(t, 3)
 	expect(t, "credentials --operator eve "+c.secrets, 0)
 	c.leader(0)
 	expect(t, "revoke operator-eve --note stolen --service="+c.addresses[1]+" --credential="+filepath.Join(c.secrets, "operator-ana"), 0)
@@ -110,39 +102,71 @@ func withAForgetfulNode(t *testing.T) (c *cluster, override func(holder string) 
 	fixture.Must(t, os.RemoveAll(c.data(0)))
 	c.start(0)
 	c.awaitProblem(0, "no answer from n1, n2")
-	return c, func(holder string) string {
-		return "ledger override --accept-loss --peer " + c.peerAddresses[0] + " --credential=" + filepath.Join(c.secrets, holder)
-	}
+	return c
 }
 
 func (c *cluster) awaitProblem(node int, part string) {
 	ask := client.NodeAs(c.load(c.t, "reader-bo"), c.addresses[node])
 	fixture.Eventually(c.t, fmt.Sprintf("n%d says %s", node, part), func() bool {
-		status, _ := ask.Status(c.t.Context(), &api.StatusRequest{})
-		return strings.Contains(status.GetProblem(), part)
+		status, err := ask.Status(c.t.Context(), &api.StatusRequest{})
+		return strings.Contains(fmt.Sprint(status.GetProblem(), err), part)
 	})
 }
 
-func TestANodeThatLostItsDiskRefusesWhomAnotherKnowsAsRevoked(t *testing.T) {
+// statusAs returns the HTTP status of a node's answer, or 0 if there is none.
+func (c *cluster) statusAs(holder, method, address, path string) int {
+	transport := &http.Transport{TLSClientConfig: c.load(c.t, holder).Client(), DisableKeepAlives: true}
+	request, err := http.NewRequest(method, "https://"+address+path, nil)
+	fixture.Must(c.t, err)
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return 0
+	}
+	response.Body.Close()
+	return response.StatusCode
+}
+
+// expectUnserved checks that n0 serves a holder nothing on either port, and so takes no override from them.
+func (c *cluster) expectUnserved(holder string) {
+	c.t.Helper()
+	for address, requests := range map[string][]string{
+		c.addresses[0]: {
+			"GET /metrics", "GET /ledger/members", "GET /ledger/backup",
+			"POST " + apiconnect.AuditStatusProcedure, "POST " + apiconnect.AuditHelloProcedure,
+		},
+		c.peerAddresses[0]: {"POST /ledger/override", "GET /ledger/members", "GET /ledger/report", "GET /ledger/copy", "POST /ledger/remove?name=n2"},
+	} {
+		for _, request := range requests {
+			method, path, _ := strings.Cut(request, " ")
+			if got := c.statusAs(holder, method, address, path); got != http.StatusServiceUnavailable {
+				c.t.Errorf("%s got %d for %s", holder, got, request)
+			}
+		}
+	}
+}
+
+func TestANodeThatLostItsDiskServesNobodyUntilItHasReadTheLedger(t *testing.T) {
 	t.Parallel()
-	c, override := withAForgetfulNode(t)
+	c := withAForgetfulNode(t)
+	c.expectUnserved("operator-eve") // No node that answers has the list.
+	c.expectUnserved("operator-ana")
+	if got := c.statusAs("operator-eve", http.MethodGet, c.addresses[0], "/healthz"); got != http.StatusOK {
+		t.Errorf("/healthz gives %d", got)
+	}
+	expect(t, "ledger members"+c.as("operator-ana"), exitUnreachable, "no answer from n1, n2")
 	c.start(1)
+	c.awaitProblem(1, "no answer from n2:") // Her try at an override has started nothing.
 	c.awaitProblem(0, "no answer from n2:")
-	expect(t, override("operator-eve"), exitUsage, "revoked")
+	c.expectUnserved("operator-eve")
+
+	expect(t, "ledger override --accept-loss --data "+c.data(0), 0)
+	c.leader(0)
 	if _, err := client.NodeAs(c.load(t, "operator-eve"), c.addresses[0]).Status(t.Context(), &api.StatusRequest{}); connect.CodeOf(err) != connect.CodePermissionDenied {
 		t.Errorf("her status: %v", err)
 	}
-	expect(t, override("operator-ana"), 0)
-	c.leader(0)
-}
-
-func TestAnOverrideIsVoidOnceANodeKnowsItsGiverAsRevoked(t *testing.T) {
-	t.Parallel()
-	c, override := withAForgetfulNode(t)
-	expect(t, override("operator-eve"), 0) // n0 cannot know yet
-	c.start(1)
-	c.awaitProblem(1, "no answer from n2:")
-	c.awaitProblem(0, "no answer from n2:")
+	if got := c.statusAs("operator-ana", http.MethodPost, c.peerAddresses[0], "/ledger/override"); got != http.StatusForbidden {
+		t.Errorf("an override over the network gets %d", got)
+	}
 }
 
 func TestACallIsRefusedIfItsTokenIsRevokedBeforeItsRead(t *testing.T) {
@@ -198,12 +222,4 @@ func TestARestoreNeedNotShutOutCredentialsThatAreNewerThanItsBackup(t *testing.T
 	expect(t, "revoke reader-bo --note x"+c.as("operator-ana"), 0)
 	expect(t, "revoke"+c.as("old-operator-ana"), exitUsage, "revoked")
 	expect(t, "ledger verify"+c.as("operator-ana"), 0)
-}
-
-func TestKnownBugARevokedOperatorIsServedIfEveryNodeThatAnswersHasLostTheList(t *testing.T) {
-	t.Parallel()
-	c, _ := withAForgetfulNode(t)
-	if _, err := client.NodeAs(c.load(t, "operator-eve"), c.addresses[0]).Status(t.Context(), &api.StatusRequest{}); err != nil {
-		t.Errorf("%v. If the bug is gone, delete this test, and its line in the README's known issues", err)
-	}
 }

@@ -79,7 +79,7 @@ Start a node with the same flags every time, whatever state its disk is in.`,
 		}
 		node.Dir, node.QuotaBytes, config.Log = ledgerDir(data), int64(quotaGiB*(1<<30)), slog.Default()
 		if err := ownCredential.KeepRevocationsIn(filepath.Join(data, "revoked.json")); err != nil {
-			slog.Warn("this node will accept revoked credentials until it has read the ledger", "error", err)
+			slog.Warn("this node will accept revoked nodes until it has read the ledger", "error", err)
 		}
 		listener, err := net.Listen("tcp", listen)
 		if err != nil {

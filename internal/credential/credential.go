@@ -214,14 +214,6 @@ func Caller(ctx context.Context) (Identity, bool) {
 	return Identity{}, false
 }
 
-// CallersKey returns the credential of a request that passed Require. It is zero without TLS.
-func CallersKey(ctx context.Context) Key {
-	if certificate, known := ctx.Value(callerKey{}).(*x509.Certificate); known {
-		return keyOf(certificate)
-	}
-	return Key{}
-}
-
 // CheckCaller returns an error if this node now knows the sender of a request as revoked.
 func (c *Credential) CheckCaller(ctx context.Context) error {
 	if certificate, known := ctx.Value(callerKey{}).(*x509.Certificate); known && c.isRevoked(certificate) {

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 )
 
 // String gives the name of the holder's folder, such as host-h2.
@@ -38,77 +39,47 @@ func fingerprint(certificate *x509.Certificate) string {
 	return hex.EncodeToString(sum[:])
 }
 
-// A Key tells one credential from all others.
-type Key struct {
-	Holder      string `json:"holder"` // ROLE-NAME
-	Fingerprint string `json:"fingerprint"`
-}
-
-func keyOf(certificate *x509.Certificate) Key {
-	return Key{identityOf(certificate).String(), fingerprint(certificate)}
-}
-
-// Revoked has each revoked holder, with the fingerprint of the one credential that is still good, or "".
-type Revoked map[string]string
-
-// Has reports whether the list refuses a credential.
-func (r Revoked) Has(key Key) bool {
-	kept, revoked := r[key.Holder]
-	return revoked && kept != key.Fingerprint
-}
-
 // revocations holds the revoked holders, and the open connections that a revocation may have to close.
 type revocations struct {
-	mu   sync.RWMutex
-	kept Revoked
-	// heard has the other nodes' lists, by their names, until kept is fromLedger.
-	heard      map[string]Revoked
-	fromLedger bool
-	file       string
+	mu sync.RWMutex
+	// kept has each revoked holder, with the fingerprint of the one credential that is still good, or "".
+	kept map[string]string
+	// unconfirmed says that kept has only come from file, which may have been lost or rolled back with its disk.
+	unconfirmed atomic.Bool
+	file        string
 	// callers has the certificate, if any, of each connection that has made a request.
 	callers map[net.Conn]*x509.Certificate
 }
 
 func (r *revocations) refuses(certificate *x509.Certificate) bool {
-	if certificate == nil || len(r.kept)+len(r.heard) == 0 {
+	if certificate == nil || len(r.kept) == 0 {
 		return false
 	}
-	key := keyOf(certificate)
-	for _, list := range r.heard {
-		// An old list could name a node that is back, and must not keep the others from starting with it.
-		if list.Has(key) && identityOf(certificate).Role != Node {
-			return true
-		}
-	}
-	return r.kept.Has(key)
+	kept, revoked := r.kept[identityOf(certificate).String()]
+	return revoked && kept != fingerprint(certificate)
 }
 
-// Revoked returns this node's own list. Do not modify it.
-func (c *Credential) Revoked() Revoked {
+// AwaitRevocations goes behind Require. From KeepRevocationsIn until ConfirmRevocations this node cannot know who is
+// revoked, so it serves no holder of a credential, except in the given roles. It tells them why it waits, as /readyz
+// tells anybody.
+func (c *Credential) AwaitRevocations(why func() string, next http.Handler, except ...Role) http.Handler {
 	if c == nil {
-		return nil
+		return next
 	}
-	c.revoked.mu.RLock()
-	defer c.revoked.mu.RUnlock()
-	return c.revoked.kept
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if caller, known := Caller(r.Context()); known && c.revoked.unconfirmed.Load() && !slices.Contains(except, caller.Role) {
+			refuse(w, http.StatusServiceUnavailable, "unavailable", "this node is not ready: "+why())
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
-// HearRevoked has this node refuse those on another node's list too, until it has read the ledger's. Its own
-// copy may have been lost or rolled back with its disk.
-func (c *Credential) HearRevoked(node string, list Revoked) {
-	if c == nil || len(list) == 0 {
-		return
+// ConfirmRevocations says that this node has read the ledger, and has given SetRevoked any list in it.
+func (c *Credential) ConfirmRevocations() {
+	if c != nil {
+		c.revoked.unconfirmed.Store(false)
 	}
-	r := &c.revoked
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.fromLedger {
-		return
-	}
-	if r.heard == nil {
-		r.heard = map[string]Revoked{}
-	}
-	r.heard[node] = list
 }
 
 func (c *Credential) isRevoked(certificate *x509.Certificate) bool {
@@ -131,13 +102,14 @@ func (c *Credential) CheckDialled(state tls.ConnectionState) error {
 }
 
 // KeepRevocationsIn loads this node's copy of the revocations from file, and has SetRevoked keep that file up
-// to date. The ledger has the original, but a node that restarts must refuse revoked callers before it can
+// to date. The ledger has the original, but a node that restarts must refuse revoked nodes before it can
 // read the ledger.
 func (c *Credential) KeepRevocationsIn(file string) error {
 	if c == nil {
 		return nil
 	}
 	c.revoked.file = file
+	c.revoked.unconfirmed.Store(true)
 	data, err := os.ReadFile(file)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -157,7 +129,7 @@ func (c *Credential) SetRevoked(kept map[string]string) error {
 	r := &c.revoked
 	r.mu.Lock()
 	unchanged := maps.Equal(r.kept, kept)
-	r.kept, r.heard, r.fromLedger = kept, nil, true
+	r.kept = kept
 	for conn, certificate := range r.callers {
 		if r.refuses(certificate) {
 			conn.(*tls.Conn).NetConn().Close() // Closing the TLS connection would wait for the caller.

@@ -129,6 +129,8 @@ func (c Config) checkNode(ctx context.Context, address string) Finding {
 		return say(Warning, "is not ready: %s", hello.Problem)
 	case err == nil:
 		return say(OK, "is ready: node %s, release %s", hello.Node, hello.Release)
+	case code == connect.CodeUnavailable && connect.IsWireError(err):
+		return say(Warning, "answers that %s", client.Message(err))
 	case code == connect.CodeUnimplemented:
 		return say(Warning, "runs a release from before this check; upgrade the service before the hosts")
 	case code == connect.CodePermissionDenied:

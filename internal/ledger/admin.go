@@ -10,8 +10,6 @@ import (
 	"strings"
 	"sync"
 	"time"
-
-	"github.com/replayaudit/replayaudit/internal/credential"
 )
 
 const (
@@ -21,9 +19,6 @@ const (
 	backupTimeout = 30 * time.Minute
 	// stallTimeout ends a copy that has stopped moving.
 	stallTimeout = 5 * time.Second
-	// overrideFor is how long an override stays in force, so that a forgotten one cannot apply to a later
-	// outage.
-	overrideFor = time.Minute
 	// changeTimeout is how long a membership change is retried. It leaves time for the last try to end before
 	// Remote gives up.
 	changeTimeout = 2 * requestTimeout
@@ -69,7 +64,6 @@ func (l *Ledger) routePeerPort() {
 	l.mux.Handle("GET /ledger/copy", handler(l.serveCopy))
 	l.mux.Handle("POST /ledger/add", handler(l.serveAdd))
 	l.mux.Handle("POST /ledger/remove", handler(l.serveRemove))
-	l.mux.Handle("POST /ledger/override", handler(l.serveOverride))
 }
 
 // handler is an HTTP handler that returns an error. ErrInvalid becomes 400, and any other 503.
@@ -294,17 +288,4 @@ func regrowsByTwo(past []roster, nodes []Peer) bool {
 		}
 	}
 	return false
-}
-
-func (l *Ledger) serveOverride(_ http.ResponseWriter, r *http.Request) error {
-	rs, giver := l.pollPeers(r.Context(), l.Status().Members), credential.CallersKey(r.Context())
-	if rs.revoked(giver) {
-		return fmt.Errorf("%w: another node knows this credential of %s as revoked", ErrInvalid, giver.Holder)
-	}
-	if rs.any(func(r report) bool { return r.Status.Ready }) {
-		return fmt.Errorf("%w: the cluster has a quorum, and needs no override", ErrInvalid)
-	}
-	l.cfg.Log.Warn("ledger: an operator allows a start that may lose acknowledged entries", "from", r.RemoteAddr)
-	l.update(func() { l.overrideUntil, l.overrideBy = time.Now().Add(overrideFor), giver })
-	return nil
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -149,7 +150,7 @@ func TestTwoEmptyDisksWaitForAnOverride(t *testing.T) {
 	c := startCluster(t, 3)
 	kept, lost := c.nodes[2], c.nodes[:2]
 	kept.write("first")
-	if kept.remote().Override(t.Context()) == nil {
+	if Override(t.Context(), kept.Dir) == nil {
 		t.Error("a healthy cluster took an override")
 	}
 	c.kill(lost...)
@@ -163,7 +164,7 @@ func TestTwoEmptyDisksWaitForAnOverride(t *testing.T) {
 	kept.awaitReason("a majority of the disks is lost")
 	c.refuse(afterFirst, c.nodes...)
 
-	must(lost[0].remote().Override(t.Context()))
+	must(Override(t.Context(), lost[0].Dir))
 	c.expect("first", c.nodes...)
 }
 
@@ -176,7 +177,7 @@ func TestOverrideSetsAsideTheDiskThatItLeftOut(t *testing.T) {
 	c.start(restarted)
 	restarted.awaitReason("ledger override")
 	survivor.awaitReason("without a leader")
-	must(restarted.remote().Override(t.Context()))
+	must(Override(t.Context(), restarted.Dir))
 	restarted.write("second")
 	c.start(absent)
 	c.expect("first second", c.nodes...)
@@ -246,5 +247,15 @@ func TestQuorumNeverShrinksBelowAMajorityOfTheNodes(t *testing.T) {
 				t.Errorf("%d voters after %d changes", voters, len(changed))
 			}
 		})
+	}
+}
+
+func TestAnOverrideThatWasAskedOfAnEarlierProcessIsVoid(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	must(os.WriteFile(filepath.Join(dir, overrideAsked), nil, 0o600))
+	openReady(t, Config{Dir: dir})
+	if left, _ := filepath.Glob(filepath.Join(dir, "override-*")); len(left) > 0 {
+		t.Errorf("it was kept or answered: %v", left)
 	}
 }

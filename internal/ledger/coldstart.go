@@ -42,7 +42,7 @@ type bootstrapPlan struct {
 	roster roster
 }
 
-const overrideHint = "if that cannot be mended, `replayaudit ledger override` starts from the best disk that answers, and may lose acknowledged entries"
+const overrideHint = "if that cannot be mended, `replayaudit ledger override` on a node's machine starts from the best disk that answers, and may lose acknowledged entries"
 
 // planBootstrap decides how a cluster without a quorum starts again, or returns an error that says why it
 // must wait. Nodes that see the same reports choose the same source. configured is the list on the command

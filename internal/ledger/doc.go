@@ -16,7 +16,7 @@
 //   - disk.go and seed.go write etcd's files, and scan.go reads them back without trusting them.
 //     holdings.go keeps what an old copy holds and its replacement lacks.
 //   - admin.go serves operators' requests and remote.go sends them. backup.go is the format of a backup, and
-//     transfer.go sends backups and copies of the database.
+//     transfer.go sends backups and copies of the database. override.go takes an operator's override.
 //
 // All use of etcd itself goes through the subpackage etcd.
 package ledger

@@ -1,11 +1,13 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,7 +41,6 @@ type Ledger struct {
 	diskState     *diskState
 	member        *member
 	overrideUntil time.Time
-	overrideBy    credential.Key
 	callers       map[Peer]time.Time // when each last fetched our report
 }
 
@@ -110,8 +111,10 @@ func Open(ctx context.Context, cfg Config) (*Ledger, error) {
 		return nil, err
 	}
 	l.routePeerPort()
+	// Nodes must talk before they can read the ledger.
+	routes := cfg.Credential.AwaitRevocations(func() string { return cmp.Or(l.Status().Reason, "reading the ledger") }, l.mux, credential.Node)
 	server := &http.Server{
-		Handler:           l.hideForbidden(cfg.Credential.Require(peerRoles, checksum.Handler(l.mux, maxPeerRequestBytes))),
+		Handler:           l.hideForbidden(cfg.Credential.Require(peerRoles, checksum.Handler(routes, maxPeerRequestBytes))),
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
 		ConnState: cfg.Credential.Track, ErrorLog: slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
 	}
@@ -129,9 +132,13 @@ func Open(ctx context.Context, cfg Config) (*Ledger, error) {
 		go server.Serve(cfg.Credential.Secure(listener))
 	}
 	ctx, l.stop = context.WithCancel(ctx)
+	os.Remove(l.disk.path(overrideAsked)) // That was asked of an earlier process, or came with an old disk.
 	go func() {
 		defer close(l.done)
+		var overrides sync.WaitGroup
+		overrides.Go(func() { l.takeOverrides(ctx) })
 		l.run(ctx)
+		overrides.Wait()
 		server.Close()
 		l.disk.close()
 	}()

@@ -37,6 +37,8 @@ type member struct {
 	// These are for skips.go.
 	checkingHeads  sync.Mutex
 	headsCheckedAt atomic.Uint64
+	unreadUpTo     atomic.Uint64 // entries up to here may hold a skip that only a comparison can find
+	comparedAt     atomic.Uint64
 	noted          atomic.Pointer[readings]
 
 	ctx context.Context // ends with the member, and its cause says why
@@ -145,6 +147,7 @@ func (m *member) scrub() {
 	releasedAtBytes := int64(0)
 	for last := time.Now(); m.ctx.Err() == nil; sleep(m.ctx, untilTick(runningPoll)) {
 		m.streams(m.ctx, math.MaxInt64)
+		m.checkHeads(m.ctx) // while raft still has the newest entries in memory
 		m.noteProgress()
 		if time.Since(last) > scrubEvery {
 			m.walk(func(string, Entry) error { return nil })

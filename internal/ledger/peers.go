@@ -9,8 +9,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/replayaudit/replayaudit/internal/credential"
 )
 
 // Outside raft, nodes never send each other commands. Each publishes a report, polls the others' reports, and
@@ -35,9 +33,6 @@ type report struct {
 	ClusterID uint64     `json:"cluster_id,omitempty"` // while running
 	Voters    []voter    `json:"voters,omitempty"`     // while running
 	Progress  progress   `json:"progress,omitzero"`    // while running
-
-	OverrideBy credential.Key     `json:"override_by,omitzero"`
-	Revoked    credential.Revoked `json:"revoked,omitempty"` // while not ready, as the others may then know no better
 }
 
 // hasVoter reports whether the node's running member counts id as a voter.
@@ -58,11 +53,6 @@ func (rs reports) any(is func(report) bool) bool {
 }
 
 func (rs reports) overridden() bool { return rs.any(func(r report) bool { return r.Override }) }
-
-// revoked reports whether any of the nodes knows a credential as revoked.
-func (rs reports) revoked(key credential.Key) bool {
-	return rs.any(func(r report) bool { return r.Revoked.Has(key) })
-}
 
 // latestRoster returns the roster on the disk whose log ends last, of those that have been read.
 func (rs reports) latestRoster() roster {
@@ -106,12 +96,7 @@ func (l *Ledger) pollPeers(ctx context.Context, peers []Peer) reports {
 	for _, r := range answers {
 		if _, seen := rs[r.Name]; !seen && r.Name != "" {
 			rs[r.Name] = r
-			l.cfg.Credential.HearRevoked(r.Name, r.Revoked)
 		}
-	}
-	for name, r := range rs {
-		r.Override = r.Override && !rs.revoked(r.OverrideBy) // the node that took it may have forgotten
-		rs[name] = r
 	}
 	return rs
 }
@@ -162,10 +147,7 @@ func (l *Ledger) report() report {
 	defer l.mu.Unlock()
 	r := report{
 		voter: voter{l.cfg.self(), l.raftID}, Phase: l.phase, Status: l.status, DiskState: l.diskState,
-		Override: time.Now().Before(l.overrideUntil), OverrideBy: l.overrideBy,
-	}
-	if !l.status.Ready {
-		r.Revoked = l.cfg.Credential.Revoked()
+		Override: time.Now().Before(l.overrideUntil),
 	}
 	if l.member != nil {
 		r.ClusterID, r.Voters, r.Progress = l.member.etcd.ClusterID(), l.member.voters(), l.member.readings().most

@@ -96,10 +96,6 @@ func (r *Remote) Remove(ctx context.Context, name string) error {
 	return r.post(ctx, "remove?"+url.Values{"name": {name}}.Encode())
 }
 
-// Override lets a cluster without a quorum start from the best disk that answers within the next
-// minute. Entries that were acknowledged only by the other disks are lost.
-func (r *Remote) Override(ctx context.Context) error { return r.post(ctx, "override") }
-
 func (r *Remote) post(ctx context.Context, path string) error {
 	body, err := call(ctx, r.client, http.MethodPost, r.base+path)
 	if err != nil {

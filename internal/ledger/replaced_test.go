@@ -93,7 +93,7 @@ func TestKnownBugAReplacedMachineCountsIfNoDiskRemembersItsSuccessor(t *testing.
 	members[1].wipe()
 	must(os.CopyFS(members[1].Dir, os.DirFS(old.Dir))) // as it was before the replacement
 	c.start(members[0], members[1], old)
-	// If this fails, the bug is gone: delete this test, and its line in the README's known issues.
+	// If this fails, the bug is gone: delete this test, and its line in docs/limits.md.
 	c.expect("first", members[0], members[1], old)
 }
 

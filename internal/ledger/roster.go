@@ -21,8 +21,11 @@ type raftID uint64
 func newRaftID() raftID {
 	var b [8]byte
 	rand.Read(b[:])
-	return raftID(binary.BigEndian.Uint64(b[:])>>2 | 1<<62) // never 0, nor one of raft's reserved IDs
+	return raftID(binary.BigEndian.Uint64(b[:])>>3 | 1<<61) // never 0, nor one of raft's reserved IDs
 }
+
+// ofOlderRelease reports whether the member's appends may lack today's tripwire. Such releases choose IDs from 1<<62 up.
+func (id raftID) ofOlderRelease() bool { return id >= 1<<62 }
 
 // clashes reports whether etcd could confuse two members' requests: it tags them with 16 bits of the ID.
 func (id raftID) clashes(other raftID) bool { return uint16(id) == uint16(other) }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -13,47 +14,56 @@ import (
 
 var errSkipped = fmt.Errorf("%w: this copy has skipped an append that the log holds", ErrDamaged)
 
-// tripwire makes a member that skips an append put a value in the stream's head that fails its checksum. It tells
-// a skip from a conflict by the stream's entries: where those end at after, a sound fence holds.
-func (m *member) tripwire(ctx context.Context, stream string, after Head) (*etcd.Tripwire, error) {
-	if after.Seq == 0 { // That fence reads no disk.
-		return nil, nil
-	}
-	key := entryKey(stream, after.Seq)
-	last, err := m.get(ctx, key, nil)
-	if err != nil || len(last) == 0 || len(last[0].Value) < len(after.Hash) {
-		return nil, err
-	}
-	hashes := slices.Concat(last[0].Value[:len(after.Hash)], after.Hash[:24]) // Eight bytes of it must follow.
-	return &etcd.Tripwire{Begins: etcd.Record{Key: key, Value: hashes}, Absent: entryKey(stream, after.Seq+1), Mark: []byte("skipped")}, nil
+// tripwire makes a member that skips an append put a value in the stream's head that fails its checksum, so that every
+// copy of its database shows the skip too. after was once the head, so only a next entry can make a sound fence fail.
+func tripwire(stream string, after Head) *etcd.Tripwire {
+	return &etcd.Tripwire{Absent: entryKey(stream, after.Seq+1), Mark: []byte("skipped")}
 }
 
-// checkHeads finds lasting damage behind a skip that left no mark. It looks only if the log has grown, and
+// checkHeads fails if this member has skipped an append, or cannot tell. It looks only if the log has grown, and
 // callers that come together share one look.
-func (m *member) checkHeads(ctx context.Context) error {
-	needed := m.etcd.Applied()
-	if m.headsCheckedAt.Load() >= needed {
-		return nil
-	}
-	m.checkingHeads.Lock()
-	defer m.checkingHeads.Unlock()
-	if m.headsCheckedAt.Load() >= needed {
-		return nil
-	}
-	applied := m.etcd.Applied()
-	err := m.withStorage(func() error {
-		heads, err := m.etcd.Fences(ctx, []byte(headPrefix), []byte(headsEnd))
-		for _, head := range heads {
-			if _, err := decodeHead(head); err != nil {
-				return err
-			}
+func (m *member) checkHeads(ctx context.Context) (err error) {
+	if needed := m.etcd.Applied(); m.headsCheckedAt.Load() < needed {
+		m.checkingHeads.Lock()
+		defer m.checkingHeads.Unlock()
+		if m.headsCheckedAt.Load() < needed {
+			err = m.withStorage(func() error { return m.checkNewWrites(ctx) })
 		}
-		return unavailable(err)
-	})
-	if err == nil {
-		m.headsCheckedAt.Store(applied)
+	}
+	if err == nil && m.unreadUpTo.Load() > m.comparedAt.Load() {
+		return fmt.Errorf("%w: this copy has yet to be compared with another, as a member has an older release", ErrUnavailable)
 	}
 	return err
+}
+
+// checkNewWrites holds the heads against the writes that were applied since the last check. That finds a skip without a
+// mark too, as of an append by an older release: whether it held or met a conflict, a fence is never the head again.
+func (m *member) checkNewWrites(ctx context.Context) error {
+	ctx, cancel := m.requestContext(ctx)
+	defer cancel()
+	writes, err := m.etcd.AppliedAfter(ctx, m.headsCheckedAt.Load())
+	if err != nil {
+		return unavailable(err)
+	}
+	heads, err := m.etcd.Fences(ctx, []byte(headPrefix), []byte(headsEnd))
+	if err != nil {
+		return unavailable(err)
+	}
+	for _, head := range heads {
+		if _, err := decodeHead(head); err != nil {
+			return err
+		}
+	}
+	for _, fence := range writes.Fences {
+		if _, err := decodeHead(fence.Value); err != nil && fence.Value != nil || bytes.Equal(fence.Value, heads[string(fence.Key)]) {
+			return errSkipped
+		}
+	}
+	if writes.Gap && slices.ContainsFunc(m.voters(), func(v voter) bool { return v.RaftID.ofOlderRelease() }) {
+		m.unreadUpTo.Store(writes.UpTo)
+	}
+	m.headsCheckedAt.Store(writes.UpTo)
+	return nil
 }
 
 // progress is how far a member has come. Each log entry adds one revision or none, the same on every member. So
@@ -96,8 +106,13 @@ func (m *member) readings() readings {
 // compareProgress stops a member that has skipped an append.
 func (m *member) compareProgress(theirs progress) {
 	own := m.readings().earlier
-	if own.ClusterID != 0 && own.ClusterID == theirs.ClusterID && own.Index <= theirs.Index && own.withoutEffect() > theirs.withoutEffect() {
+	if own.ClusterID == 0 || own.ClusterID != theirs.ClusterID || own.Index > theirs.Index {
+		return
+	}
+	if own.withoutEffect() > theirs.withoutEffect() {
 		m.fail(errSkipped)
+	} else {
+		m.comparedAt.Store(own.Index)
 	}
 }
 

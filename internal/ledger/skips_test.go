@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
@@ -124,22 +125,31 @@ func TestASkipLeavesAMarkThatOutlastsTheDamage(t *testing.T) {
 	l := openReady(t, Config{Dir: t.TempDir()})
 	head, m := fill(t, l, 30, 1)["s0"], l.runningMember()
 	// As another node's append. A fence that is one bit off stands for a head that is read so just once.
-	skip := func(after Head) int64 {
-		tripwire, err := m.tripwire(t.Context(), "s0", after)
-		must(err)
-		fence, before := etcd.Record{Key: []byte(headPrefix + "s0"), Value: after.fence()}, m.etcd.Revision()
-		fence.Value[0] ^= 1
-		_, _ = m.etcd.Write(t.Context(), etcd.Write{Fence: fence, Tripwire: tripwire})
+	write := func(fence []byte, after Head) int64 {
+		before := m.etcd.Revision()
+		_, _ = m.etcd.Write(t.Context(), etcd.Write{Fence: etcd.Record{Key: []byte(headPrefix + "s0"), Value: fence}, Tripwire: tripwire("s0", after)})
 		return m.etcd.Revision() - before
 	}
 	earlier, err := l.Read(t.Context(), "s0", head.Seq-1, 1)
 	must(err)
-	for _, conflict := range []Head{earlier[0].Head, {head.Seq, earlier[0].Hash}, {head.Seq + 1, head.Hash}} {
-		if _, err := l.Append(t.Context(), "s0", conflict, nil); skip(conflict) != 0 || !errors.Is(err, ErrConflict) {
-			t.Fatalf("an append after %v is no plain conflict: %v", conflict, err)
+	for _, conflict := range []Head{{}, earlier[0].Head, {head.Seq, earlier[0].Hash}, {head.Seq + 1, head.Hash}} {
+		logged := m.etcd.Applied()
+		if _, err := l.Append(t.Context(), "s0", conflict, nil); !errors.Is(err, ErrConflict) || m.etcd.Applied() != logged {
+			t.Fatalf("an append after %v is no plain conflict, or has reached the log: %v", conflict, err)
 		}
 	}
-	skip(head)
+	for _, overtaken := range []Head{{}, earlier[0].Head} { // Its proposer had not seen the next entry.
+		if write(overtaken.fence(), overtaken) != 0 {
+			t.Fatalf("a conflict after %v has left a mark", overtaken)
+		}
+	}
+	if _, err := l.Barrier(t.Context()); err != nil {
+		t.Fatalf("a conflict is taken for a skip: %v", err)
+	}
+	misread := head.fence()
+	if misread[0] ^= 1; write(misread, head) != 1 {
+		t.Error("the skip has left no mark")
+	}
 	if revision, err := l.Barrier(t.Context()); err == nil {
 		t.Errorf("revision %d passes for current", revision)
 	}
@@ -215,26 +225,84 @@ func TestMembersCompareTheirProgressWhenOneAsksAnother(t *testing.T) {
 	}
 }
 
-func TestKnownBugASkipThatLeavesNoMarkPassesForCurrent(t *testing.T) {
+// withoutChecks runs f while the member cannot look at its heads, as if f were too brief for that.
+func withoutChecks(m *member, f func()) {
+	m.checkingHeads.Lock()
+	defer m.checkingHeads.Unlock()
+	f()
+}
+
+func TestASkipIsSeenThoughTheDiskReadsRightAgain(t *testing.T) {
+	t.Parallel()
+	for _, older := range []bool{false, true} { // An older release's append has no tripwire.
+		for _, misread := range []string{"the fence", "the head and the last entry"} {
+			l := openReady(t, Config{Dir: t.TempDir()})
+			head, m := fill(t, l, 30, 1)["s0"], l.runningMember()
+			next := Entry{Head: head.Next("s0", nil)}
+			write := etcd.Write{Fence: etcd.Record{Key: []byte(headPrefix + "s0"), Value: head.fence()}, Tripwire: tripwire("s0", head)}
+			write.Puts = []etcd.Record{{Key: entryKey("s0", next.Seq), Value: encodeEntry(head, next)}, {Key: write.Fence.Key, Value: next.encode()}}
+			if older {
+				write.Tripwire = nil
+			}
+			withoutChecks(m, func() {
+				if misread == "the fence" {
+					write.Fence.Value[0] ^= 1
+				} else {
+					_, err := l.Head(t.Context(), "s0") // Reads then find it in a cache, which the fence does not use.
+					must(err)
+					wrong := head.Hash
+					wrong[0] ^= 1
+					flip(l, head.Hash[:])
+					defer flip(l, wrong[:])
+				}
+				if held, _ := m.etcd.Write(t.Context(), write); held {
+					t.Fatal("the fence held")
+				}
+			})
+			if revision, err := l.Barrier(t.Context()); err == nil {
+				t.Errorf("after a misread of %s, with older %v, revision %d passes for current", misread, older, revision)
+			}
+		}
+	}
+}
+
+func TestBesideAnOlderReleaseUnreadEntriesAreStaleUntilTheCopyIsCompared(t *testing.T) {
 	t.Parallel()
 	for _, older := range []bool{false, true} {
-		l := openReady(t, Config{Dir: t.TempDir()})
-		head, m := fill(t, l, 30, 1)["s0"], l.runningMember()
-		tripwire, err := m.tripwire(t.Context(), "s0", head)
-		must(err)
-		// As another node's append. What is one bit off here stands for what the disk gives so just once.
-		fence := etcd.Record{Key: []byte(headPrefix + "s0"), Value: head.fence()}
-		fence.Value[0] ^= 1
-		tripwire.Begins.Value[0] ^= 1
+		id := newRaftID()
 		if older {
-			tripwire = nil
+			id |= 1 << 62
 		}
-		held, err := m.etcd.Write(t.Context(), etcd.Write{Fence: fence, Tripwire: tripwire})
-		if held {
-			t.Fatal("the fence held")
+		d, err := openDisk(t.TempDir(), peerNet{}, zap.NewNop())
+		must(err)
+		defer d.close()
+		self := voter{Peer{"n0", "127.0.0.1:1"}, id}
+		must(d.bootstrap(id, roster{History: "a", Generation: 1, ClusterID: 1, Voters: []voter{self}}, position{}))
+		node, err := etcd.Start(etcd.Config{Name: "n0", Dir: d.path(currentDir), URL: "http://" + self.Addr, HeartbeatMs: 10, ElectionTicks: 5, Log: d.log})
+		must(err)
+		defer node.HardStop()
+		m := &member{etcd: node}
+		m.ctx, m.end = context.WithCancelCause(t.Context())
+		m.leaderCtx.Store(&m.ctx)
+		m.catchUp()
+
+		var writers sync.WaitGroup
+		for stream := range 100 { // More entries than raft keeps in memory.
+			writers.Go(func() {
+				for head := (Head{}); head.Seq < 13; {
+					next, err := m.append(t.Context(), fmt.Sprint("s", stream), head, nil)
+					must(err)
+					head = next
+				}
+			})
 		}
-		if _, stale := l.Barrier(t.Context()); err != nil || stale != nil {
-			t.Errorf("%v, %v. If the bug is gone, delete this test, and its line in the README's known issues", err, stale)
+		writers.Wait()
+		if err := m.checkHeads(t.Context()); errors.Is(err, ErrUnavailable) != older {
+			t.Errorf("with older %v, before a comparison: %v", older, err)
 		}
+		m.noteProgress()
+		m.noteProgress()
+		m.compareProgress(m.readings().most)
+		must(m.checkHeads(t.Context()))
 	}
 }

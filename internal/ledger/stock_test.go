@@ -71,8 +71,11 @@ func startStock(t *testing.T, i int, dir string, addrs []string) stock {
 	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(etcd.Logger(onlyErrors).WithOptions(zap.IncreaseLevel(zap.FatalLevel)))
 	// etcd's Close may return before its listener has closed.
 	eventually(t, "the last etcd to give up its address", func() bool {
-		l, err := net.Listen("tcp", addrs[i])
-		return err == nil && l.Close() == nil
+		conn, err := net.Dial("tcp", addrs[i]) // A trial listener could live on in a process being forked.
+		if err == nil {
+			conn.Close()
+		}
+		return err != nil
 	})
 	e, err := embed.StartEtcd(cfg)
 	must(err)

@@ -23,15 +23,11 @@ func (m *member) revision() Revision {
 // append is the only kind of write that the ledger makes. chainVerifier.replay must interpret it the same
 // way.
 func (m *member) append(ctx context.Context, stream string, after Head, entries ...[]byte) (Head, error) {
-	if err := m.checkReached(ctx, stream, after); err != nil {
-		return Head{}, err
-	}
-	tripwire, err := m.tripwire(ctx, stream, after)
-	if err != nil {
+	if err := m.checkEndsAt(ctx, stream, after); err != nil {
 		return Head{}, err
 	}
 	key, head := []byte(headPrefix+stream), after
-	write := etcd.Write{Fence: etcd.Record{Key: key, Value: after.fence()}, Tripwire: tripwire}
+	write := etcd.Write{Fence: etcd.Record{Key: key, Value: after.fence()}, Tripwire: tripwire(stream, after)}
 	for _, data := range entries {
 		e := Entry{Head: head.Next(stream, data), Data: data}
 		write.Puts = append(write.Puts, etcd.Record{Key: entryKey(stream, e.Seq), Value: encodeEntry(head, e)})
@@ -56,17 +52,16 @@ func (m *member) append(ctx context.Context, stream string, after Head, entries 
 	return head, nil
 }
 
-// checkReached fails if the stream has not yet reached the head after. An append fenced on a future head must
-// stay out of raft's log, because a scan could not tell it from an append that the database has lost.
-func (m *member) checkReached(ctx context.Context, stream string, after Head) error {
+// checkEndsAt returns ErrConflict unless the stream ends at after in this member's copy. So every fence in raft's log
+// was once its stream's head. A scan and the tripwire both rely on that, to tell a conflict from a lost append.
+func (m *member) checkEndsAt(ctx context.Context, stream string, after Head) error {
 	head, err := m.head(ctx, stream)
-	if err != nil || head.Seq >= after.Seq {
-		return err
+	if err == nil && head.Seq < after.Seq { // This copy may be behind.
+		if err = m.barrier(ctx); err == nil {
+			head, err = m.head(ctx, stream)
+		}
 	}
-	if err := m.barrier(ctx); err != nil {
-		return err
-	}
-	if head, err = m.head(ctx, stream); err == nil && head.Seq < after.Seq {
+	if err == nil && head != after {
 		return ErrConflict
 	}
 	return err

@@ -99,6 +99,7 @@ func (s *server) catchUp(ctx context.Context) error {
 	}
 	s.passOnNamings()
 	if !old.caughtUp {
+		s.Credential.ConfirmRevocations()
 		s.Log.Info("caught up with the ledger; answering")
 	}
 	s.followed.Store(&followed{revision: revision, caughtUp: true, replaced: make(chan struct{})})

@@ -103,7 +103,7 @@ func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config 
 	mux.Handle("GET /metrics", s.metricsHandler())
 	mux.Handle("/ledger/", l.AdminHandler())
 	connections := newConnections()
-	guarded := s.Credential.Require(rolesFor, checksum.Handler(mux, api.MaxMessageBytes))
+	guarded := s.Credential.Require(rolesFor, checksum.Handler(s.Credential.AwaitRevocations(s.problem, mux), api.MaxMessageBytes))
 	own := []string{s.Listen}
 	for _, peer := range l.Status().Cluster {
 		own = append(own, peer.Addr)

@@ -3,8 +3,8 @@
 // It uses parts of etcd that promise no compatibility, because the ledger must read and write a stopped
 // node's files. etcd_test.go states what it relies on, and fails if an upgrade of etcd changes that.
 //
-// node.go controls a running etcd, files.go reads and writes a stopped one's files, pages.go reads a database
-// that may be damaged, and log.go adapts etcd's logger.
+// node.go controls a running etcd and applied.go reads its log. files.go reads and writes a stopped one's files,
+// pages.go reads a database that may be damaged, and log.go adapts etcd's logger.
 package etcd
 
 import (
@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"time"
 	_ "unsafe" // for go:linkname
 
@@ -78,22 +77,15 @@ type Write struct {
 	Tripwire *Tripwire
 }
 
-// Tripwire says when a fence should have held: if the value of one key begins as given, and another key is absent.
-// A member on which it fails all the same puts Mark in the fence's key.
+// Tripwire says when a fence should have held: if the key Absent does not exist. etcd knows that without reading its
+// disk. A member on which the fence fails all the same puts Mark in the fence's key.
 type Tripwire struct {
-	Begins       Record
 	Absent, Mark []byte
 }
 
 func (t *Tripwire) request(fence []byte) *pb.RequestOp {
-	value := func(is pb.Compare_CompareResult, than []byte) *pb.Compare {
-		return &pb.Compare{Key: t.Begins.Key, Result: is, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: than}}
-	}
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{
-		Compare: []*pb.Compare{
-			{Key: t.Absent, Target: pb.Compare_VERSION, TargetUnion: &pb.Compare_Version{}},
-			value(pb.Compare_GREATER, t.Begins.Value), value(pb.Compare_LESS, slices.Concat(t.Begins.Value, bytes.Repeat([]byte{0xff}, 8))),
-		},
+		Compare: []*pb.Compare{{Key: t.Absent, Target: pb.Compare_VERSION, TargetUnion: &pb.Compare_Version{}}},
 		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: fence, Value: t.Mark}}}},
 	}}}
 }
@@ -109,7 +101,9 @@ type Config struct {
 
 // Node is a running etcd. It has no client port.
 type Node struct {
-	server *etcdserver.EtcdServer
+	server     *etcdserver.EtcdServer
+	log        *raft.MemoryStorage
+	firstIndex uint64 // the first entry after the database that it started on
 	// Handler serves raft's messages.
 	Handler http.Handler
 }
@@ -139,7 +133,8 @@ func Start(c Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{server: server, Handler: etcdhttp.NewPeerHandler(c.Log, server)}
+	n := &Node{server: server, log: memoryLog(server), Handler: etcdhttp.NewPeerHandler(c.Log, server)}
+	n.firstIndex, _ = n.log.FirstIndex()
 	server.Start()
 	return n, nil
 }
@@ -284,17 +279,18 @@ func (n *Node) Range(ctx context.Context, key, end []byte) ([]Record, error) {
 	return records, nil
 }
 
-// Fences returns the values from key up to end as a Write's fence would find them. Range may instead get one from
+// Fences returns the values of the keys from key up to end, as a Write's fence would find them. Range may instead get one from
 // a cache, which hides damage to the disk. Use it within Attach.
-func (n *Node) Fences(ctx context.Context, key, end []byte) (values [][]byte, err error) {
+func (n *Node) Fences(ctx context.Context, key, end []byte) (map[string][]byte, error) {
 	txn := n.server.KV().Read(mvcc.SharedBufReadTxMode, traceutil.TODO())
 	defer txn.End()
 	found, err := txn.Range(ctx, key, end, mvcc.RangeOptions{})
 	if err != nil {
 		return nil, err
 	}
+	values := make(map[string][]byte, len(found.KVs))
 	for _, kv := range found.KVs {
-		values = append(values, kv.Value)
+		values[string(kv.Key)] = kv.Value
 	}
 	return values, nil
 }
