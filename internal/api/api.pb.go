@@ -2669,7 +2669,10 @@ type LiftHaltRequest struct {
 	// `halt_id` from Status. A request that arrives late or twice therefore cannot lift a newer halt.
 	Halt string `protobuf:"bytes,2,opt,name=halt,proto3" json:"halt,omitempty"`
 	// Why certification may go on, in at most 1,024 bytes.
-	Note          string `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
+	Note string `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
+	// The path of the newest checkpoint that the operator trusts, as Checkpoints lists it. Steps from before the halt
+	// that did not lead to it stay in doubt. It may also be given, or changed, once the newest halt has been lifted.
+	Trusted       string `protobuf:"bytes,4,opt,name=trusted,proto3" json:"trusted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2725,6 +2728,13 @@ func (x *LiftHaltRequest) GetNote() string {
 	return ""
 }
 
+func (x *LiftHaltRequest) GetTrusted() string {
+	if x != nil {
+		return x.Trusted
+	}
+	return ""
+}
+
 type LiftedHalt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Halt  string                 `protobuf:"bytes,1,opt,name=halt,proto3" json:"halt,omitempty"`
@@ -2732,8 +2742,10 @@ type LiftedHalt struct {
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	Note   string `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
 	// The name in the operator's credential. Empty without TLS.
-	Operator      string                 `protobuf:"bytes,4,opt,name=operator,proto3" json:"operator,omitempty"`
-	Time          *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
+	Operator string                 `protobuf:"bytes,4,opt,name=operator,proto3" json:"operator,omitempty"`
+	Time     *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
+	// The path of the checkpoint that the operator trusts, if any.
+	Trusted       string `protobuf:"bytes,6,opt,name=trusted,proto3" json:"trusted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2801,6 +2813,13 @@ func (x *LiftedHalt) GetTime() *timestamppb.Timestamp {
 		return x.Time
 	}
 	return nil
+}
+
+func (x *LiftedHalt) GetTrusted() string {
+	if x != nil {
+		return x.Trusted
+	}
+	return ""
 }
 
 type RevokeRequest struct {
@@ -4469,18 +4488,20 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\bverdicts\x18\x02 \x03(\tR\bverdicts\x12\x12\n" +
 	"\x04note\x18\x03 \x01(\tR\x04note\x12\x1a\n" +
 	"\boperator\x18\x04 \x01(\tR\boperator\x12.\n" +
-	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"K\n" +
+	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"e\n" +
 	"\x0fLiftHaltRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x12\n" +
 	"\x04halt\x18\x02 \x01(\tR\x04halt\x12\x12\n" +
-	"\x04note\x18\x03 \x01(\tR\x04note\"\x98\x01\n" +
+	"\x04note\x18\x03 \x01(\tR\x04note\x12\x18\n" +
+	"\atrusted\x18\x04 \x01(\tR\atrusted\"\xb2\x01\n" +
 	"\n" +
 	"LiftedHalt\x12\x12\n" +
 	"\x04halt\x18\x01 \x01(\tR\x04halt\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +
 	"\x04note\x18\x03 \x01(\tR\x04note\x12\x1a\n" +
 	"\boperator\x18\x04 \x01(\tR\boperator\x12.\n" +
-	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"O\n" +
+	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x18\n" +
+	"\atrusted\x18\x06 \x01(\tR\atrusted\"O\n" +
 	"\rRevokeRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x12\n" +
 	"\x04keep\x18\x02 \x01(\tR\x04keep\x12\x12\n" +

@@ -1478,7 +1478,11 @@ type HaltLifted struct {
 	Operator string                 `protobuf:"bytes,4,opt,name=operator,proto3" json:"operator,omitempty"`
 	Time     *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
 	// The halt's reason, repeated for readers.
-	Reason        string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The checkpoint that the operator trusts, if any: its path, and the last step of each attempt that led to it.
+	// A later entry about the same halt replaces these.
+	Trusted       string   `protobuf:"bytes,7,opt,name=trusted,proto3" json:"trusted,omitempty"`
+	TrustedSteps  []*Point `protobuf:"bytes,8,rep,name=trusted_steps,json=trustedSteps,proto3" json:"trusted_steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1553,6 +1557,20 @@ func (x *HaltLifted) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *HaltLifted) GetTrusted() string {
+	if x != nil {
+		return x.Trusted
+	}
+	return ""
+}
+
+func (x *HaltLifted) GetTrustedSteps() []*Point {
+	if x != nil {
+		return x.TrustedSteps
+	}
+	return nil
 }
 
 // Facts describes the run. It is written at the first report, and when the job is found not to be
@@ -1742,7 +1760,7 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\x04Halt\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12*\n" +
 	"\x06claims\x18\x02 \x03(\v2\x12.replayaudit.ClaimR\x06claims\x12.\n" +
-	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xc2\x01\n" +
+	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\x95\x02\n" +
 	"\n" +
 	"HaltLifted\x12\x12\n" +
 	"\x04halt\x18\x01 \x01(\tR\x04halt\x12(\n" +
@@ -1750,7 +1768,9 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\x04note\x18\x03 \x01(\tR\x04note\x12\x1a\n" +
 	"\boperator\x18\x04 \x01(\tR\boperator\x12.\n" +
 	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\tR\x06reason\"o\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x18\n" +
+	"\atrusted\x18\a \x01(\tR\atrusted\x127\n" +
+	"\rtrusted_steps\x18\b \x03(\v2\x12.replayaudit.PointR\ftrustedSteps\"o\n" +
 	"\x05Facts\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x14\n" +
 	"\x05chips\x18\x02 \x01(\rR\x05chips\x12:\n" +
@@ -1847,11 +1867,12 @@ var file_replayaudit_ledger_proto_depIdxs = []int32{
 	16, // 43: replayaudit.Halt.time:type_name -> google.protobuf.Timestamp
 	22, // 44: replayaudit.HaltLifted.after:type_name -> replayaudit.Point
 	16, // 45: replayaudit.HaltLifted.time:type_name -> google.protobuf.Timestamp
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	22, // 46: replayaudit.HaltLifted.trusted_steps:type_name -> replayaudit.Point
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_ledger_proto_init() }
