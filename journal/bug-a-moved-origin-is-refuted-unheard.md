@@ -14,3 +14,5 @@ A proof there gives the heirs back. Doubting every heir whose origin's folder is
 Heeding copies, or folders that the nodes cannot see, would let it do so to any run, so those stay unheard: `TestKnownBugADissentInACopyDoesNotReachTheOriginalsHeirs`.
 We tried that: the service heeded any run that names the origin and has its key in its own folder. The copy's dissent then arrived, but so did an outsider's against a run that had not moved, and `TestWhatIsFoundInAMovedRunReachesThoseThatBeganFromItBefore` failed. We undid it.
 Both need the new run to prove that it has the former's secret, which the protocol cannot yet say. That was not tried.
+
+**Since then** [only a clean checkpoint is recommended](only-clean-is-recommended.md). A dissent in a copy is still unheard, but the heir is unproved, and so not recommended (`TestAnHeirIsNotRecommendedThoughADissentInACopyDoesNotReachIt`).

@@ -14,3 +14,5 @@ The service judges those as it does the notes that it reads itself, so a proof t
 **Cost.** `NewestClean` has two new fields, which older nodes and commands ignore. A caller lists a few more folders, and waits three seconds for one that hangs. It follows the newest 64 origins. As with a run's own notes, what it reads counts only in its own answer.
 
 **Still open.** If neither the nodes nor the caller can see the folder, nobody has the doubt (`TestKnownBugAnOriginsNoteIsMissedIfNobodySeesItsFolder`). No fix can tell that from a healthy origin whose folder was deleted.
+
+**Since then** [only a clean checkpoint is recommended](only-clean-is-recommended.md). The heir is unproved, so the missed note gives no wrong answer (`TestAnHeirIsNotRecommendedThoughNobodySeesItsOriginsNote`).

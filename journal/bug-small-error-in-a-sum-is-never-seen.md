@@ -19,3 +19,5 @@ and each sample one of every shape. A functional sum's input is compared with th
 `test_the_lowest_bits_of_a_sum_are_not_applied` in `tests/torch/test_llama.py`; the story `small_error_in_a_sum`.
 
 **Cost.** Twice the traffic of sums, a copy of each buffer while it is on its way, and a short sum for each group and type in each step. A sample repeats each shape of sum once, and a lone replica's has one more run.
+
+**Since then** [only a clean checkpoint is recommended](only-clean-is-recommended.md), so an error that repeats in one sum between samples is still applied, but never recommended or proved (`tests/torch/test_unproved.py`).

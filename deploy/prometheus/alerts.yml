@@ -57,15 +57,17 @@ groups:
           action: "replayaudit status {{ $labels.run }} says which"
 
       # A run that has ended stops stepping, and so stops counting. Set the hour to about three of
-      # your checkpoint intervals.
+      # your checkpoint intervals. A run with no clean checkpoint is judged by its newest unproved one.
       - alert: CleanPointAgeing
         expr: |
           max by (run) (replayaudit_run_step) != max by (run) (replayaudit_run_step offset 1h)
-          unless time() - max by (run) (replayaudit_resume_timestamp_seconds) < 3600
+          unless time() - (
+            max by (run) (replayaudit_resume_timestamp_seconds) or max by (run) (replayaudit_unproved_timestamp_seconds)
+          ) < 3600
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "Run {{ $labels.run }} has trained for an hour without a newer resume point"
+          summary: "Run {{ $labels.run }} has trained for an hour without a newer clean checkpoint or, if it has none, a newer certified one"
           action: "replayaudit checkpoints {{ $labels.run }} says what the newer ones wait for"
 
       - alert: CleanCheckpointAtRisk
@@ -76,7 +78,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The newest certified checkpoint of run {{ $labels.run }} is missing or damaged"
-          action: "Stop whatever deletes checkpoints, and copy the one from: replayaudit resume {{ $labels.run }}"
+          action: "Stop whatever deletes checkpoints, and copy those in: replayaudit status {{ $labels.run }}"
 
       - alert: NoQuorum
         expr: absent(replayaudit_ready == 1)

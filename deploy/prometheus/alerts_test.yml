@@ -9,6 +9,11 @@ tests:
       - { series: 'replayaudit_ledger_nodes{instance="n0"}', values: 2x120 }
       - { series: 'replayaudit_run_step{run="well"}', values: 0+10x120 }
       - { series: 'replayaudit_resume_timestamp_seconds{run="well"}', values: 0+60x120 }
+      - { series: 'replayaudit_run_step{run="never-verified"}', values: 0+10x120 }
+      - { series: 'replayaudit_unproved_timestamp_seconds{run="never-verified"}', values: 0+60x120 }
+      - { series: 'replayaudit_run_step{run="verifier-stuck"}', values: 0+10x120 }
+      - { series: 'replayaudit_resume_timestamp_seconds{run="verifier-stuck"}', values: 0x120 }
+      - { series: 'replayaudit_unproved_timestamp_seconds{run="verifier-stuck"}', values: 0+60x120 }
       - { series: 'replayaudit_run_step{run="ended"}', values: 7x120 }
       - { series: 'replayaudit_resume_timestamp_seconds{run="ended"}', values: 0x120 }
       - { series: 'replayaudit_run_step{run="ill"}', values: 0+10x120 }
@@ -41,6 +46,7 @@ tests:
         expr: count by (alertname, run) (ALERTS{alertstate="firing"})
         exp_samples:
           - { labels: '{alertname="CleanPointAgeing", run="ill"}', value: 1 }
+          - { labels: '{alertname="CleanPointAgeing", run="verifier-stuck"}', value: 1 }
           - { labels: '{alertname="NoQuorum"}', value: 1 }
           - { labels: '{alertname="RunSilent", run="killed"}', value: 1 }
           - { labels: '{alertname="CertificateDisputed", run="ill"}', value: 1 }

@@ -9,6 +9,7 @@
 # Submit it from the folder that holds job.json. Each node runs its own agent, outside the job.
 set -u
 
+# The stand-in's checkpoints are clean. A PyTorch job's are unproved: add --accept screened to go on from those.
 resume=$(replayaudit resume ./checkpoints --timeout 10m)
 answer=$?
 # 4 says that the service does not know the run. It has not begun only if its folder has no checkpoint either.

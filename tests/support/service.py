@@ -6,6 +6,7 @@ import subprocess
 import sys
 import time
 from pathlib import Path
+from urllib.request import ProxyHandler, Request, build_opener
 
 from replayaudit.evidence_pb2 import Evidence
 from replayaudit.standin.local import free_address
@@ -27,6 +28,13 @@ class Service:
     def command(self, verb, *args, **options):
         line = [BINARY, verb, "--service", self.address, *map(str, args)]
         return subprocess.run(line, capture_output=True, text=True, **options)
+
+    def call(self, method, **request):
+        """The API's answer."""
+        url = f"http://{self.address}/replayaudit.api.Audit/{method}"
+        question = Request(url, json.dumps(request).encode(), {"Content-Type": "application/json"})
+        with build_opener(ProxyHandler({})).open(question) as answer:
+            return json.load(answer)
 
     def resume(self, run, *options):
         """Runs `resume` at the job's own grade. By default it refuses all that is unproved."""

@@ -45,7 +45,7 @@ class Audit(StepAudit):
     """Audits a training loop of your own, writes its checkpoints, and resumes it.
 
     Construct it on every rank, after the model has been wrapped or sharded and has its optimizer.
-    If the run has checkpoints, that loads the one that the service recommends.
+    If the run has checkpoints, that loads the newest one that is in no doubt, even if unproved.
 
         audit = Audit(model, optimizer, run="llama", folder="/shared/llama")
 

@@ -38,11 +38,12 @@ class TorchSettings(Settings):
         reruns: Whether the audit may run a step's gradient again. Turn it off for a job with state
             that no replay can put back. The job keeps its alarms, but its gradients are neither
             sampled nor repaired, and its certificates say so.
-        resume: Where to start. "recommended" asks the service for a checkpoint if the run has begun
-            before, a path gives one, and None or "from-scratch" starts at step 0. An empty path is
-            refused if the run has checkpoints.
-        accept: The lowest grade that a recommended checkpoint may have: "clean", "screened" or
-            "sampled". "best" is the highest that this job can earn.
+        resume: Where to start. "recommended" asks the service for a checkpoint of the grade in
+            `accept` if the run has begun before, a path gives one, and None or "from-scratch"
+            starts at step 0. An empty path is refused if the run has checkpoints.
+        accept: The lowest grade that a restart goes on from: "clean", "screened" or "sampled".
+            "best" is the highest that this job can earn. Only "clean" is proved, but a lesser
+            checkpoint holds what an unbroken job would hold. The log then says "unproved".
         accept_doubtful: Also resume from a checkpoint that holds unproved steps of a chip that is
             named or the lone suspect, or failing that from a withdrawn one. It may hold an error,
             and it and its descendants keep the mark until `replayaudit verify` proves them.
@@ -69,8 +70,8 @@ class TorchSettings(Settings):
     reruns: bool = True
     resume: str | Path | None = "recommended"
     # "clean" takes only proved checkpoints. It is not the default, as a job has none without a
-    # verifier. Ask for it if you would rather lose steps than keep unproved ones. Gain not
-    # measured; no journal entry.
+    # verifier. Ask for it if you would rather lose steps than keep unproved ones. See
+    # journal/only-clean-is-recommended.md.
     accept: str = "best"
     # Saves the wait for a proof, which takes as long as the unproved steps did. Off, as the
     # checkpoint may hold an error. Turn it on if you cannot verify first, and can bear that risk.

@@ -120,14 +120,23 @@ class Run:
     def offered(self):
         """Where the service would have the job resume, at the lowest grade, doubtful or not.
 
-        Rather than take a withdrawn checkpoint, it goes back to step 0.
+        Where `resume` can only give a withdrawn checkpoint, it must refuse unless it is ordered to.
+        The answer is then the API's, which can be asked for one that is not withdrawn.
         """
-        self.grades()
-        ask = "resume", self.name, "--accept", "sampled", "--accept-doubtful"
-        said = Service(self.service).command(*ask)
+        grades, service = self.grades(), Service(self.service)
+        recommended = service.command("resume", self.name).stdout.strip()
+        assert not recommended or grades[Path(recommended).name] == "clean"
+        lowest = "resume", self.name, "--accept", "sampled"
+        said = service.command(*lowest, "--accept-doubtful")
         path = said.stdout.strip()
         if "It is WITHDRAWN" in said.stderr:
-            path = str(max(self.root.glob("run/attempt-*-step-0")))
+            refusal = service.command(*lowest)
+            assert (refusal.returncode, refusal.stdout, recommended) == (1, "", "")
+            offer = service.call(
+                "NewestClean", run=self.name, accept="sampled", accept_doubtful=True
+            )
+            assert offer["available"] and not offer["withdrawn"], offer
+            path = offer["path"]
         self.note(f"offered {Path(path).name}")
         return path
 

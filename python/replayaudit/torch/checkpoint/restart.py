@@ -204,6 +204,8 @@ def newest(world: World) -> Path | None:
         each = folder.checkpoint_path(*point)
         if (each / checkpoint.MANIFEST).exists() and not (each / checkpoint.DAMAGED).exists():
             path = str(each)
+    if path:
+        log.warning("replayaudit: going on, unproved, from %s", path)
     path = world.side_channel.all_reduce(path.encode()).decode()
     return Path(path) if path else None
 
@@ -311,7 +313,7 @@ def _acceptable(settings: TorchSettings, last: StepLog) -> tuple[str, ...]:
 
 
 def _ask(world: World, settings: TorchSettings, grades: tuple[str, ...]) -> tuple[str, str]:
-    """Returns the recommended path and "", or "" and why there is none."""
+    """Returns the path on offer and "", or "" and why there is none. Logs if it is unproved."""
     said, doubtful = "", f"--accept-doubtful={bool(settings.accept_doubtful)}"
     for grade in grades:
         asked = _run(world, settings, "resume", "--accept", grade, doubtful)
