@@ -26,6 +26,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [A ledger node that cannot know does not act](a-node-that-cannot-know-does-not-act.md) |
 | | [Are the files still there?](are-the-files-still-there.md) |
 | | [Evidence that comes late, or never](late-and-missing-evidence.md) |
+| | [Only a clean checkpoint is recommended](only-clean-is-recommended.md) |
 | | [What a naming says of earlier checkpoints](doubting-earlier-steps.md) |
 | | [Keeping a job off a named chip](keeping-off-named-chips.md), also without the service |
 | | [From a verdict to a resumed run](the-operators-side.md) |
