@@ -92,10 +92,12 @@ def test_a_run_that_counts_from_0_after_loading_a_base_can_resume(tmp_path, serv
     assert job.grades["iter_8"] == "screened"
 
 
-def test_report_only_taints_just_what_a_fault_has_changed(tmp_path, service, unaudited):
-    """One fault may strike only the audit's own arithmetic, and then training is unharmed."""
+@pytest.mark.parametrize("output", ["weight_grad", "activation"])
+def test_report_only_taints_just_what_a_fault_has_changed(tmp_path, service, unaudited, output):
+    """A low bit may be rounded away, or strike only the audit's own arithmetic, and then training
+    is unharmed. Which it is depends on the processor."""
     job = Megatron(tmp_path, service)
-    faults = [fault(5, output="weight_grad", bits=[10])]
+    faults = [fault(5, output=output, bits=[10])]
     assert job.errors(faults=faults, REPLAYAUDIT_REPORT_ONLY="1") == {""}
     assert job.named == [("h1/cpu1", 5)]
     last = "screened" if job.outcome() == unaudited else "tainted"
@@ -105,8 +107,10 @@ def test_report_only_taints_just_what_a_fault_has_changed(tmp_path, service, una
 def test_a_script_that_asks_for_a_tainted_checkpoint_gets_the_last_good_one(
     tmp_path, service, unaudited
 ):
+    """The fault must reach the weights whether it strikes a product or its float32 sums, so it
+    flips a bit that bfloat16 keeps, in more values than later sums can all round away."""
     job = Megatron(tmp_path, service)
-    faults = [fault(5, bits=[10])]
+    faults = [fault(5, bits=[17], elements=16)]
     assert job.errors(faults=faults, REPLAYAUDIT_REPORT_ONLY="1") == {""}
     assert job.named == [("h1/cpu1", 5)]
     assert job.outcome() != unaudited
