@@ -218,7 +218,7 @@ def overhead(_rank: int, coordinator: Any, root: Path) -> dict[str, Any]:
             optimizer.step()
             model.zero_grad()
         figures = {"ms": round(statistics.median(times[3:]), 1), "GB": round(peak_bytes / 1e9, 1)}
-        return figures | ({"checked": audit.report.arithmetic} if level else {})
+        return figures | ({"checked": audit.report.checked} if level else {})
 
     set_up(deterministic=False)
     found["unaudited"] = timed()

@@ -118,6 +118,17 @@ def test_the_full_level_catches_the_lowest_bit_of_attention(dtype):
     assert recorded(work, Fault(0)).alarm()
 
 
+@pytest.mark.parametrize("name", ["addmm_", "baddbmm_", "addbmm", "addbmm_", "_addmm_activation"])
+def test_a_product_without_a_checksum_is_run_twice(name):
+    a, b = random(2, 2, 16, 16) if "bmm" in name else random(2, 16, 16)
+    total, product = random(*a.shape if "badd" in name else (16, 16)), getattr(torch.ops.aten, name)
+    expected = product(total.clone(), a, b)
+    results = []
+    assert not recorded(lambda: results.append(product(total, a, b))).alarm()
+    assert torch.equal(results[0], expected)
+    assert "two results" in recorded(partial(product, total, a, b), Fault(0)).alarm()
+
+
 def test_activation_checkpointing_exposes_the_lowest_bit_of_a_product():
     x, weight = (random(128, 128, dtype=torch.float32).requires_grad_() for _ in range(2))
 

@@ -337,7 +337,7 @@ class StepAudit:
             return {"audit_coverage": 0.0}
         feedback = self._world.spool.feedback()
         return {
-            "audit_coverage": self.report.arithmetic,
+            "audit_coverage": self.report.checked,
             "audit_certified_step": feedback.certified.step if feedback.pinned else -1,
         }
 

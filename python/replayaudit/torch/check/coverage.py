@@ -8,7 +8,6 @@ from dataclasses import dataclass
 from replayaudit.evidence_pb2 import Grade, Screening
 from replayaudit.group.world import World
 from replayaudit.record.screening import weakest
-from replayaudit.torch.check.exchange import Exchange
 from replayaudit.torch.check.levels import Level
 from replayaudit.torch.check.recomputation import Recomputation
 from replayaudit.torch.record.recorder import Recorder
@@ -26,9 +25,9 @@ class Coverage:
     """What the alarms covered in one rank's step. `Audit.report` gives one.
 
     Attributes:
-        arithmetic: The share of the arithmetic in matrix products that was checked.
-        weights: The share of the trained matrices whose products the audit saw. Those of another
-            library's kernels, and convolutions, go round it.
+        arithmetic: The share that was checked of the arithmetic in the products that the audit saw.
+        weights: The share of the model's matrices whose products the audit saw. Those of another
+            library's kernels, and convolutions, go round it. An idle frozen one counts as unseen.
         tolerance: The largest error that could pass the median checksum, as a share of a typical
             value in that product.
         unseen: What these checks do not see, in plain words.
@@ -39,6 +38,11 @@ class Coverage:
     tolerance: float
     unseen: tuple[str, ...]
 
+    @property
+    def checked(self) -> float:
+        """The share of all matrix products that was checked, with unseen ones weighed by size."""
+        return self.arithmetic * self.weights
+
     def describe(self) -> str:
         """Summarises it for a log.
 
@@ -46,7 +50,7 @@ class Coverage:
             A phrase that says what was checked, and what was not.
         """
         unseen = "; ".join(self.unseen)
-        return f"checked {self.arithmetic:.0%} of the matrix products, and does not see: {unseen}"
+        return f"checked {self.checked:.0%} of the matrix products, and does not see: {unseen}"
 
 
 class Coverages:
@@ -65,7 +69,7 @@ class Coverages:
         self.lacks_hooks = False
 
     def falls_short(self, recorder: Recorder) -> bool:
-        return recorder.seen_share() < MIN_SEEN_SHARE
+        return recorder.matrices.shares_seen()[0] < MIN_SEEN_SHARE
 
     def add(
         self, recorder: Recorder, learned: Recomputation, samples: bool
@@ -75,17 +79,19 @@ class Coverages:
         `samples` says whether replicas replay each other.
         """
         level, world = self._level, self._world
-        shares = recorder.checked_share(), recorder.seen_share(), recorder.tolerance()
-        unseen = self._unseen(bool(learned.trusted), samples, recorder.exchange)
-        self._steps.append(Coverage(*shares, tuple(unseen)))
+        trained, weights = recorder.matrices.shares_seen()
+        unseen = tuple(self._unseen(recorder, weights, bool(learned.trusted), samples))
+        self._steps.append(
+            Coverage(recorder.checked_share(), weights, recorder.tolerance(), unseen)
+        )
         if self._samples_every_step and not self.repeatable:
             self._missed = self._steps[-1].unseen
         screened = bool(level.checksums) and not self.short
-        if self.falls_short(recorder) and world.lineage.grade == Grade.screened:
+        if trained < MIN_SEEN_SHARE and world.lineage.grade == Grade.screened:
             log.warning(
                 "replayaudit: %s: %.0f%% of the weights are in convolutions or other libraries' "
                 "kernels, which have no checksums. From step %d on, checkpoints are only `sampled`",
-                *(world.chip.name, 100 - 100 * shares[1], world.step),
+                *(world.chip.name, 100 - 100 * trained, world.step),
             )
         return self._steps[-1], Grade.screened if screened else Grade.sampled
 
@@ -107,8 +113,10 @@ class Coverages:
             )
             lineage.screening.CopyFrom(Screening.FromString(worst))
 
-    def _unseen(self, recomputes: bool, samples: bool, exchange: Exchange) -> Iterable[str]:
-        level = self._level
+    def _unseen(
+        self, recorder: Recorder, weights: float, recomputes: bool, samples: bool
+    ) -> Iterable[str]:
+        exchange = recorder.exchange
         if exchange.left_out:
             yield UNCHECKED_MESSAGE
         if self.foreign_code:
@@ -125,18 +133,23 @@ class Coverages:
             yield "a small error in a sum over ranks that the chip always repeats"
             yield "errors in what the script computes outside the gradient and the update"
             return
-        if not level.checksums or self.short:
+        if not self._level.checksums or self.short:
             yield "a one-off error in most matrix products"
         else:
             yield "an error in a matrix product that is smaller than the tolerance"
-        but = "" if level.everything else "attention, "
+            if weights < 1:
+                yield "a one-off error in a convolution, or in another library's matrix product"
+        # Other kinds of attention go round the overrides, so nothing shows whether a job has any.
+        but = "attention, "
+        if recorder.attention_twice == {True}:
+            but = "attention (other than scaled_dot_product_attention), "
         if not recomputes:
             yield f"a one-off error in {but}norms and activations: no activation checkpointing"
         else:
             yield "a one-off error outside products, where no recomputed product follows it"
         yield f"a one-off error in the backward pass of {but}norms and activations, unless huge"
         yield "a one-off error in code that is not PyTorch's own, such as NumPy's"
-        yield "until the next sample, an error outside products that the chip always repeats"
+        yield "until the next sample, an error that the chip always repeats, outside checksums"
         repeated = " that the chip always repeats" if exchange.sums_twice else ""
         yield f"a small error in a sum over ranks{repeated}"
         yield "errors in what the script computes outside the gradient and the update"

@@ -21,6 +21,7 @@ from replayaudit.torch.check import products
 from replayaudit.torch.check.exchange import Exchange
 from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, local, resolve
 from replayaudit.torch.check.levels import Level
+from replayaudit.torch.check.matrices import Matrices
 from replayaudit.torch.check.recomputation import Recomputation
 from replayaudit.torch.checkpoint.layouts import plain_parts
 from replayaudit.torch.record import collectives
@@ -89,9 +90,9 @@ class Recorder:
         # For the coverage: arithmetic that had no checksum, by its place in the claim or else -1.
         self._arithmetic, self._unchecked = 0, Counter[int]()
         self._tolerances: list[Any] = []
-        #: The elements of matrices that products read forward, and wrote backward, by their size.
-        self._matrices = Counter[int](), Counter[int]()
-        self._trained: dict[int, torch.Size] = {}
+        self.matrices = Matrices()
+        #: For each call of attention, whether it ran twice.
+        self.attention_twice = set[bool]()
         KERNELS.seen = set()
         KERNELS.ran = number_for(kernel_switches(device.type == "cpu"))
 
@@ -118,7 +119,7 @@ class Recorder:
         """Is given each weight's gradient, before it is added to any other."""
         self._seen.clear()
         if is_matrix:
-            self._trained[weight] = local(gradient).shape
+            self.matrices.note_gradient(weight, local(gradient).shape)
         with internals.unwatched():
             for part in map(local, plain_parts({"": internals.arrived(gradient)}).values()):
                 self._add(Entry.GRADIENT, weight, part := internals.arrived(part))
@@ -189,18 +190,6 @@ class Recorder:
         unmatched = self._recomputation.unmatched(self.claim) | {-1}
         return 1 - sum(self._unchecked[place] for place in unmatched) / max(1, self._arithmetic)
 
-    def seen_share(self) -> float:
-        """The share of the trained matrices whose products came through here, both ways."""
-        trained, needed, (forward, backward) = Counter[int](), Counter[int](), self._matrices
-        for shape in filter(torch.Size.numel, self._trained.values()):
-            size = shape[-2] * shape[-1]
-            trained[size] += shape.numel()
-            needed[size] += size  # One of a stack is enough, since an expert may get no token.
-        seen = needed & forward & backward
-        return (
-            sum(trained[s] * seen[s] / needed[s] for s in seen) / trained.total() if trained else 1
-        )
-
     def tolerance(self) -> float:
         return float(statistics.median_low(self._tolerances or [0]))
 
@@ -230,8 +219,10 @@ class Recorder:
             result, checked = self._checked(call) if call.checksum else (self._run(call)[0], False)
         if not backward or form in self._operators:
             place = self._add_result(call, form, backward, [result], operands)
-        matrix = result if backward else b
-        self._matrices[backward][matrix.shape[-2] * matrix.shape[-1]] += matrix.numel()
+        if backward:
+            self.matrices.note_backward(a, result)
+        else:
+            self.matrices.note_forward(b)
         self._arithmetic += (arithmetic := products.arithmetic(func, call.args))
         if not (checked or (backward and twice)):
             self._unchecked[-1 if backward else place] += arithmetic
@@ -245,7 +236,8 @@ class Recorder:
         if self.doubles:
             result = self._doubled(call)
         else:
-            result = self._twice(call)[0] if twice else self._run(call)[0]
+            result, twice = self._twice(call) if twice else (self._run(call)[0], False)
+        self.attention_twice.add(twice)
         if forward:  # The second output is the log-sum-exp, which feeds no product.
             self._add_result(call, form, internals.in_backward(), result[:2], operands)
         return result

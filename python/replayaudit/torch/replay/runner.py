@@ -130,6 +130,8 @@ class Runner:
         self._unhooked = _weights_that_autograd_sees(state)
         tables = (each for each in state.modules if hasattr(each, "num_embeddings"))
         self._lookups = {id(getattr(each, "weight", None)) for each in tables}
+        #: The shapes of the matrices that have never trained, by name.
+        self._frozen: dict[str, torch.Size] = {}
         self._is_first_step = True
         #: Whether the job's backward pass is not deterministic, and so is left out of claims.
         self.forward_only = False
@@ -208,6 +210,7 @@ class Runner:
         # DDP has other buckets in its first step than in a replay of it.
         recorder.all_reduces_compare = gradient.began_empty and not self._is_first_step
         self._hook_weights()
+        recorder.matrices.frozen = self._frozen.values()
         run, self._recorder, self._stale = Run(recorder, shift), recorder, gradient.stale
         recorder.doubles = (
             not trace and gradient.repeatable and gradient.step <= self._doubles_until
@@ -435,11 +438,16 @@ class Runner:
 
     def _hook_weights(self) -> None:
         for name, (weight, whole) in list(self._unhooked.items()):
-            if (leaf := whole()) is not None and leaf.requires_grad:
-                is_matrix = leaf.dim() > 1 and id(weight) not in self._lookups
+            if (leaf := whole()) is None:
+                continue
+            is_matrix = leaf.dim() > 1 and id(weight) not in self._lookups
+            if leaf.requires_grad:
                 hook = partial(self._on_gradient, number := number_for(name), is_matrix)
                 self._hooks[number] = leaf.register_hook(hook)
                 del self._unhooked[name]
+                self._frozen.pop(name, None)
+            elif is_matrix and name not in self._frozen:
+                self._frozen[name] = internals.local(leaf).shape
 
     @internals.hidden_from_dynamo
     def _on_gradient(self, weight: int, is_matrix: bool, gradient: Tensor | None) -> None:

@@ -7,11 +7,14 @@ import torch
 from torch import Tensor
 
 aten = torch.ops.aten
-_NAMES = "mm addmm bmm baddbmm _int_mm _grouped_mm _scaled_mm _scaled_mm_v2 _scaled_grouped_mm"
+_NAMES = (
+    "mm addmm addmm_ _addmm_activation bmm baddbmm baddbmm_ addbmm addbmm_ _int_mm _grouped_mm "
+    "_scaled_mm _scaled_mm_v2 _scaled_addmm _scaled_addmm_ _scaled_grouped_mm _scaled_grouped_mm_v2"
+)
 
 #: For every overload of a product, its operator and the place of its left operand.
 OPERATORS: dict[Any, tuple[Any, int]] = {
-    getattr(packet, overload): (packet, int(name in ("addmm", "baddbmm")))
+    getattr(packet, overload): (packet, int("add" in name))
     for name in _NAMES.split()
     if (packet := getattr(aten, name, None))
     for overload in packet.overloads()
