@@ -256,7 +256,8 @@ def small_error_in_a_sum(me, where):
 
 
 @pytest.mark.parametrize(
-    ("where", "share", "steps"), [("once", 0, 6), ("always", 0, 3), ("in long sums", 1, 3)]
+    ("where", "share", "steps"),
+    [("once", 0, 3), ("once", 1, 6), ("always", 0, 3), ("in long sums", 1, 3)],
 )
 def test_no_small_error_in_a_sum_is_applied(tmp_path, where, share, steps):
     got = run(tmp_path, small_error_in_a_sum, where, replay_share=share)
@@ -555,8 +556,17 @@ def with_a_count(me, late, faulty):
 
 @pytest.mark.parametrize("level", ["light", "standard"])
 @pytest.mark.parametrize("late", ["", "the sum"])
-def test_a_wrong_sum_that_the_gradient_only_returns_is_made_again(tmp_path, late, level):
-    got = run(tmp_path, with_a_count, late, "allreduce_", screen=level)
+def test_a_wrong_sum_that_the_gradient_only_returns_stops_the_job(tmp_path, late, level):
+    """Nothing shows what else that step wrote. The rescue checkpoint loses no finished step."""
+    got = run(tmp_path, with_a_count, late, "allreduce_", screen=level, checkpoint_every=9)
+    assert (got.strikes, list(got.states), got.named) == (1, [1, 2], set())
+    assert got.error.startswith("StoppedError") and got.recommended == 2
+
+
+@pytest.mark.parametrize("level", ["light", "standard"])
+@pytest.mark.parametrize("late", ["", "the sum"])
+def test_a_job_that_repairs_makes_that_wrong_sum_again(tmp_path, late, level):
+    got = run(tmp_path, with_a_count, late, "allreduce_", screen=level, on_error="repair")
     assert (got.strikes, got.error, got.named) == (1, "", set())
     assert got.states == run(tmp_path, with_a_count, late, "", audited=False).states
 

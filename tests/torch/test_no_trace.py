@@ -561,16 +561,17 @@ def keeps_the_largest_message(me, faulty, at_first):
     me.train(model, gradient, count=4)
 
 
-def test_nor_does_a_step_that_is_redone_for_a_damaged_message(tmp_path):
+def test_a_step_that_kept_a_damaged_message_in_a_library_is_not_redone(tmp_path):
     got = run(tmp_path, keeps_the_largest_message, True, 0.0)
     assert (got.strikes, list(got.states), got.named) == (1, [1, 2], set()) and got.error
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no sample has seen it written")
-def test_also_if_no_earlier_step_wrote_that_maximum(tmp_path):
+def test_a_step_is_not_redone_without_a_picture_from_before_it(tmp_path):
+    """No earlier step wrote that maximum, so no sample has seen it written."""
     got = run(tmp_path, keeps_the_largest_message, True, 1.0)
     healthy = run(tmp_path, keeps_the_largest_message, False, 1.0, audited=False)
     assert not got.first_difference(healthy)
+    assert (got.strikes, list(got.states)) == (1, [1, 2]) and got.error.startswith("StoppedError")
 
 
 def waits_for_a_count_and_clamps_its_batch(me):
@@ -1216,9 +1217,26 @@ def first_runs_that_never_repeat(me):
     me.train(model, gradient, count=4, replay_share=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no rerun shows what was right")
-def test_nor_does_a_script_whose_first_runs_never_repeat(tmp_path):
-    assert 3 not in run(tmp_path, first_runs_that_never_repeat).states
+def test_a_script_whose_first_runs_never_repeat_is_refused(tmp_path):
+    got = run(tmp_path, first_runs_that_never_repeat)
+    assert got.error.startswith("SetupError: on most replicas") and not got.states
+
+
+def tries_itself_out_once(me):
+    """Its very first run begins with a forward pass of its own, which no rerun makes."""
+    model, hidden = DDP(mlp()), Outside(tried=False)
+
+    def gradient(rows):
+        if not hidden["tried"]:
+            with torch.no_grad():
+                hidden["tried"] = bool(model.module(rows + 1).isfinite().all())
+        model(rows).square().mean().backward()
+
+    me.train(model, gradient, count=3)
+
+
+def test_a_first_run_that_differs_and_leaves_the_same_gradients_is_excused(tmp_path):
+    assert not keeps_its_bits(tmp_path, tries_itself_out_once).listed_suspects
 
 
 def counts_in_a_file(me, path):

@@ -123,8 +123,8 @@ def test_one_wrong_operator_anywhere_keeps_a_checkpoint_from_being_proved(tmp_pa
 
 
 def test_a_wrong_table_that_a_sample_sees_stops_the_job_in_its_first_step(tmp_path, service):
-    with pytest.raises(AssertionError, match=r"SetupError: h1\..*keep differing"):
-        on_ranks(RANKS, script, tmp_path, SEEN_BY_A_SAMPLE)
+    for end in on_ranks(RANKS, script, tmp_path, SEEN_BY_A_SAMPLE):
+        assert f"h1.{tmp_path.name}/cpu1" in end and "h0." not in end and "h2." not in end
     service.catch_up(tmp_path / "spools")
     assert not service.named(tmp_path.name)
     assert [each.name for each in tmp_path.glob("run/attempt-*")] == ["attempt-1-step-0"]

@@ -36,6 +36,11 @@ _KNOWN = (
     *(Tensor, NoneType, bool, int, float, complex, str),
     *(torch.dtype, torch.layout, torch.device, torch.memory_format),
 )
+#: Copies that write all of their `out`. Any other operator may leave a part as it was.
+_FILLING = {
+    *("fsdp.split_with_sizes_copy.default", "aten.split_with_sizes_copy.out"),
+    *("fsdp.chunk_cat.default", "aten._chunk_cat.out", "aten.cat.out"),
+}
 
 
 def _autocasts() -> list[Any]:
@@ -69,8 +74,9 @@ class Call:
         return self._tensors
 
     def inputs(self) -> list[Tensor]:
-        """Without a product's `out`, which in a compiled graph holds whatever it last did."""
-        if "out" in self.kwargs and self.operator.func in products.OPERATORS:
+        """Without an `out` that it fills, which holds whatever that memory last did."""
+        fills = self.operator.func in products.OPERATORS or self.operator.name in _FILLING
+        if "out" in self.kwargs and fills:
             return tensors_in([*self.args, *(self.kwargs | {"out": None}).values()])
         return self.tensors()
 

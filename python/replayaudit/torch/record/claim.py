@@ -103,9 +103,12 @@ class StepClaim:
 
     def is_other_step(self, other: "StepClaim") -> bool:
         """Whether two runs computed other values. A first run may just have done more."""
-        gradients = (sorted(each._only((Entry.GRADIENT,))) for each in (self, other))
         values_differ = self.portable().compare(other.portable()) is Difference.VALUE
-        return values_differ or next(gradients) != next(gradients)
+        return values_differ or self.gradients() != other.gradients()
+
+    def gradients(self) -> list[tuple[int, int, Fingerprint]]:
+        """Its entries for this rank's own gradients, in an order that does not vary."""
+        return sorted(self._only((Entry.GRADIENT,)))
 
     def is_refuted_by(self, other: "StepClaim") -> bool:
         """Whether the two first differ in the result of a call that had the very same inputs."""

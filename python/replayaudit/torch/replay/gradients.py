@@ -135,10 +135,12 @@ class GradientAudit:
             same_sums = step > 1 or self._runner.sums_repeat
             same_step = gradient.repeatable and not (self.strays or gradient.used_its_results)
             # State that `rewind` does not put back would keep what the wrong run wrote there.
-            if same_step and gradient.wary:
+            # Only a picture from before that run shows that it wrote none.
+            if same_step and gradient.is_pictured:
                 with gradient.aside():
                     gradient.hides_writes()
-            same_step &= not world.tally.take(hidden=gradient.wrote_hidden)["hidden"]
+            hides = gradient.wrote_hidden or not gradient.is_pictured
+            same_step &= not world.tally.take(hidden=hides)["hidden"]
             repairable = same_step and same_sums and intact()
             if not (redo and repairable):
                 self._response.to(finding, repairable)
@@ -230,7 +232,7 @@ class GradientAudit:
             if misprinted := misprinted and can_tell:
                 calls.by_sample = False  # The checks have missed no wrong value.
                 calls.note = calls.note and MISPRINTED
-            if gradient.step == 1 and policy == "stop":
+            if gradient.step == 1 and policy == "stop" and not inquest.points_at_one_host:
                 calls.set_up_in_doubt |= inquest.untraceable and not calls.convicted
             finding = self._response.close(calls, inquest.refusal)
             matters = policy == "continue" or (policy == "stop" and not finding.convicted)

@@ -35,15 +35,16 @@ FIRST_RUN = "its first run of the step"
 NO_RERUNS = "give the audit reruns=False, or set REPLAYAUDIT_RERUNS=0"
 DRIFTS = (
     "reruns of the gradient differ from each other{}: it has state that the audit cannot put back, "
-    f"so samples would change the job. Pass that state as an argument, or {NO_RERUNS}"
+    "so samples would change the job. Pass that state as an argument"
 )
 NOT_THE_SAME_STEP = (
     "on most replicas, reruns of the gradient differ from its first run: it reads state that the "
     f"audit cannot put back. Pass that state as an argument, or {NO_RERUNS}"
 )
+#: It does not advise against reruns, since a faulty host would then go unseen.
 UNEXPLAINED = (
     "replays of a micro-batch keep differing, and no single call shows why. If the gradient "
-    f"depends on the rank, pass that as an argument, or {NO_RERUNS}"
+    "depends on the rank, pass that as an argument. Otherwise run the job on other hosts"
 )
 NO_MEMORY = "runs of a micro-batch differed or raised an alarm, and the inquest ran out of memory"
 OTHER_SHARD = "it gave other values to an all-gather than in a second try"
@@ -92,6 +93,15 @@ class StepInquest:
         self.rerun_strays = False
         #: Whether the first run differs only for state that it changed, and that reruns kept.
         self.first_run_stands = False
+        #: The hosts that were suspected for their claims.
+        self._odd_hosts: set[str] = set()
+        #: The host that had a part in every batch whose traces differed, if there is just one.
+        self._common_host = ""
+
+    @property
+    def points_at_one_host(self) -> bool:
+        """Whether one host differs from two or more that agree. It may be faulty from the start."""
+        return len(self._odd_hosts) == 1 and self._world.roster.host_count > 2
 
     def examine(self, first: Run, samples: Sequence[Run], saved: Sequence[Claim] = ()) -> None:
         """`first` was made for training. `saved` are claims that a crash left open in this step."""
@@ -285,10 +295,11 @@ class StepInquest:
         reason = DRIFTS.format(self._where and f", first in {self._where}")
         one_of_many = calls.on_one_host(causes) and self._world.roster.host_count > 1
         if (self._on_most_replicas(causes) and not one_of_many) or self._world.group.size == 1:
-            self.refusal = reason
+            self.refusal = f"{reason}, or {NO_RERUNS}"
         elif not calls.note:
             fed = not calls.anyone(causes) and difference is Difference.FED
-            calls.suspect(f"it is faulty, or {reason}", when=causes or fed)
+            suspects = calls.suspect(f"it is faulty, or {reason}", when=causes or fed)
+            self._odd_hosts.update(chip.host for chip in suspects)
 
     def _is_repeated_from_the_start(self, first: Run) -> bool:
         """Whether the first run comes again, bit for bit, once state that it hid is put back."""
@@ -340,13 +351,22 @@ class StepInquest:
         if self._on_most_replicas(mine in wrong and odd and not counts):
             # One error can reach all replicas through a sum over them.
             mixed = calls.anyone(odd and _follows_a_sum(first, self._second_try))
-            if harmless or not (mixed or self._runner.has_passed):
+            if harmless or self._gave_the_same_summands(first):
                 self.unrepeatable = self.unrepeatable or FIRST_RUN
             elif not (mixed or self.unrepeatable or calls.convicted):
                 self.refusal = NOT_THE_SAME_STEP
         if self.unrepeatable or harmless:
             return [s for s in wrong if (counts if s is mine else not self.unrepeatable)]
         return wrong
+
+    def _gave_the_same_summands(self, first: Run) -> bool:
+        """Shows a first run to be harmless in DDP's first step, whose sums no rerun repeats."""
+        runner, again = self._runner, self._second_try
+        assert again
+        if runner.sums_repeat or runner.forward_only:
+            return False
+        same = first.about_me.gradients() == again.about_me.gradients()
+        return not self._calls.anyone(not same or first.had_other_summands(again))
 
     def _sent_another_shard(self, first: Run) -> bool:
         again = self._second_try
@@ -365,7 +385,7 @@ class StepInquest:
     def _dissent(self) -> tuple[list[Statement], list[Statement]]:
         """The statements that agree, and those of chips that must answer for differing."""
         open_ = self._heard()
-        right = agreed(open_[::-1] or self._statements)
+        right = agreed(open_[::-1] or self._statements, self._common_host)
         if open_ and self._statements[0] not in open_:  # Training would go on from that one.
             open_.append(self._statements[0])
         return right, [each for each in open_ if each.claim.compare(right[0].claim) in ANSWERABLE]
@@ -395,6 +415,7 @@ class StepInquest:
     def _suspect(self, chips: list[Chip], reason: str) -> None:
         """If they are all on one host, they run their operators twice from now on."""
         suspects = self._calls.suspect(self._excuse or reason, chips, when=chips)
+        self._odd_hosts.update(chip.host for chip in suspects)
         second, traced = self._second_try, self._traced_run
         if len({chip.host for chip in suspects}) == 1 and second and traced:
             # That takes a dispatch mode, under which autograd has other formulas for a few calls.
@@ -437,7 +458,7 @@ class StepInquest:
             where = trace.differing.call.operator.name if trace.differing else trace.parted_at
             self._where = world.side_channel.all_reduce(where.encode(), max).decode()
             if calls.anyone(trace.differing):
-                if self._call_is_the_scripts(trace):
+                if self._call_is_the_scripts(trace, witness):
                     self._blame_the_script(trace)
                 else:
                     calls.examine_calls(list(filter(None, [trace.differing])), by_sample=by_sample)
@@ -452,18 +473,20 @@ class StepInquest:
                 other_call = any([mine, *(runner.swap(mine, each) for each in partners)])
                 expected_to = not runner.has_passed or _follows_a_sum(ours, theirs)
                 everywhere = self._on_most_replicas(differs and expected_to, 2 * self._width())
-                if everywhere or not calls.anyone(differs and not other_call):
+                common = self._common_hosts(differs, witness)
+                if (everywhere and not common) or not calls.anyone(differs and not other_call):
                     self._blame_the_script(trace)
                 else:  # It may come from work that no trace can compare, such as a collective's.
                     self._reruns_in_doubt = self.untraceable = True
+                    self._common_host = common[0] if len(common) == 1 else ""
                 return
 
-    def _call_is_the_scripts(self, trace: Trace) -> bool:
+    def _call_is_the_scripts(self, trace: Trace, witness: int) -> bool:
         """Whether the call that differs does so on too many replicas, and from the first sample on.
 
         One chip's error shows in two batches: its own, and the one that it witnesses.
         """
-        if self._runner.has_passed:
+        if self._runner.has_passed or self._common_hosts(trace.differing, witness):
             return False
         foreign = bool(trace.differing and not trace.differing.call.operator.own)
         wavers, everyone = self._wavers(trace), self._runner.pairing.count - 1
@@ -472,6 +495,19 @@ class StepInquest:
             or self._on_most_replicas(wavers and foreign)
             or self._on_most_replicas(wavers, everyone)
         )
+
+    def _common_hosts(self, differs: object, witness: int) -> list[str]:
+        """The hosts that had a part in every batch that differs, as its owner or its witness.
+
+        A fault of a whole host shows in twice as many batches as it has ranks. With two hosts that
+        is all of them, and says nothing.
+        """
+        world = self._world
+        mine = {world.chip.host, world.roster.chips[witness].host}
+        common = world.side_channel.all_reduce(
+            json.dumps(list(mine) if differs else None).encode(), _intersection
+        )
+        return (json.loads(common) or []) if world.roster.host_count > 2 else []
 
     def _blame_the_script(self, trace: Trace) -> None:
         self.unrepeatable = self._where or "an unknown place"
@@ -539,13 +575,19 @@ class StepInquest:
         return Statement(chip, run.about_me, run.alarmed, shift=run.shift)
 
 
-def agreed(statements: Sequence[Statement]) -> list[Statement]:
-    """Those with the claim that the most hosts made, or else that was made most often."""
+def agreed(statements: Sequence[Statement], odd_host: str = "") -> list[Statement]:
+    """Those with the claim that most hosts made, but for `odd_host`, or else the commonest."""
     groups = [
         [other for other in statements if each.claim.compare(other.claim) is Difference.NONE]
         for each in statements
     ]
-    return max(groups, key=lambda group: (len({each.chip.host for each in group}), len(group)))
+    return max(groups, key=lambda g: (len({each.chip.host for each in g} - {odd_host}), len(g)))
+
+
+def _intersection(items: list[bytes]) -> bytes:
+    """Of lists in JSON. It leaves out those that are null."""
+    sets = [set(each) for each in map(json.loads, items) if each is not None]
+    return json.dumps(list(set.intersection(*sets)) if sets else None).encode()
 
 
 def _follows_a_sum(run: Run, other: Run) -> bool:

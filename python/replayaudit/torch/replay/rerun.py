@@ -54,7 +54,7 @@ class Gradient:
         `callbacks` are the job's functions that the audit calls. A `wary` step can tell whether
         its first run wrote state that `rewind` does not put back, even if it is not sampled.
         """
-        self._callbacks, self.wary = callbacks, wary
+        self._callbacks, self._wary = callbacks, wary
         #: In a step that is known to be sampled, or is wary: the state that `rewind` does not put
         #: back, as it was before the first run.
         self._hidden: Reach | None = None
@@ -92,6 +92,11 @@ class Gradient:
     @property
     def began_empty(self) -> bool:
         return not any(self._gradients)
+
+    @property
+    def is_pictured(self) -> bool:
+        """Whether it knows how all that the function reaches was before the first run."""
+        return self._hidden is not None
 
     @property
     def used_its_results(self) -> bool:
@@ -132,7 +137,7 @@ class Gradient:
         self.repeatable &= function is not None
         if function and not self._script:
             self._before = Snapshot(self._state, function)
-            if self.sampled or self.wary:
+            if self.sampled or self._wary:
                 self._hidden = Reach.of(self._state, [function], self._callbacks)
             if self.sampled and self._hidden:
                 self.leaves.add(self._hidden.leaves())
