@@ -30,7 +30,7 @@ from replayaudit.standin.plan import OUTPUTS
 
 HOSTS, CHIPS, STEPS = 4, 2, 6
 HARMLESS = ("evidence", "tally", "checkpoint", "checker")
-#: One of these accuses a link, and it takes three to name a chip.
+#: One of these accuses a link, and it takes three to make its host's network path the lone suspect.
 MESSAGES = ("sent", "received")
 BIT_RANGES = [(0, 0), (1, 7), (8, 15), (16, 22), (23, 30), (31, 31)]
 
@@ -59,10 +59,13 @@ class Trial:
     def to_be_named(self) -> set[str]:
         """A key that is damaged after the last step's gradient has no claim left to fail."""
         keys = [h for h in self.injected if h["output"] == "checker" and h["step"] < STEPS]
-        hits = [
-            h for h in self.in_training if h["output"] not in MESSAGES or len(self.injected) > 2
-        ]
+        hits = [h for h in self.in_training if h["output"] not in MESSAGES]
         return {hit["chip"] for hit in hits + keys}
+
+    @property
+    def to_be_suspected(self) -> set[str]:
+        hits = [h for h in self.in_training if h["output"] in MESSAGES]
+        return {hit["chip"] for hit in hits if len(self.injected) > 2}
 
     def unchecked(self, step: int) -> bool:
         """Under `continue`, a step is applied even if its checks ran with damaged keys."""
@@ -113,7 +116,7 @@ def inject(root: Path, seed: int, outputs: list[str], written: int, number: int)
         fault["peers"] = rng.choice([1, 1, 2, 3, 7]) if output == "sent" else 1
     record = resumed = train(job, root / "spools", [fault], seed=number)
     for _ in range(2 if output in MESSAGES else 0):
-        if all(stop["convicted"] for stop in resumed.of("stopped")):
+        if not resumed.of("stopped"):
             break
         rescue = Path(record.of("checkpoint")[-1]["path"])
         resumed = train(job, root / "spools", [fault], seed=number, resume=rescue)
@@ -152,9 +155,13 @@ def problems(trial: Trial, service: str) -> list[str]:
     named = {v["chip"] for v in ask(service, "Verdicts", trial.run).get("verdicts", [])}
     graded = ask(service, "Checkpoints", trial.run).get("checkpoints", [])
     clean = {(c["attempt"], c.get("step", 0)) for c in graded if c.get("grade") == "clean"}
+    unresolved = ask(service, "Status", trial.run)["runs"][0].get("unresolved", [])
+    lone = [c for c in unresolved if c.get("lone_suspect") and c["work"].get("kind") == "message"]
     found = {
+        "wrong paths suspected": {c["suspects"][0]["name"] for c in lone} != trial.to_be_suspected,
         "missed": trial.to_be_named - named,
-        "innocent named": named - {hit["chip"] for hit in trial.injected},
+        "innocent named": named
+        - {h["chip"] for h in trial.injected if h["output"] not in MESSAGES},
         "tainted but clean": any(trial.tainted(*point) for point in clean),
         "sound but not clean": any(
             not (trial.tainted(attempt, step) or trial.unchecked(step))

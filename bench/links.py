@@ -1,4 +1,4 @@
-"""How often damaged messages get a faulty chip named in time, and a healthy one by mistake.
+"""How often damaged messages single out a faulty chip in time, and a healthy one by mistake.
 
 It runs the workers' own rules, relays and routes, with one chip on each host. Only the faults are
 simulated: each byte that a faulty sender or network carries is as likely to be struck as any other.
@@ -13,7 +13,7 @@ from multiprocessing import Pool
 from types import SimpleNamespace
 
 from replayaudit import Relays
-from replayaudit.evidence_pb2 import CaseFile, Chip, Lineage
+from replayaudit.evidence_pb2 import Chip, Lineage
 from replayaudit.group.roster import Roster, greeting
 from replayaudit.replay import links
 from replayaudit.standin.exchange import teams_of
@@ -52,19 +52,19 @@ def traffic(hosts, relays, senders):
     return carried
 
 
-def is_named(seed, hosts, probes, senders, steps_per_fault, steps):
-    """Runs one job. Returns whether all faulty senders are named, or without them, any chip."""
+def is_singled_out(seed, hosts, probes, senders, steps_per_fault, steps):
+    """Runs one job. Returns whether all faulty senders are singled out, or without them, any chip."""
     rng, lineage = random.Random(seed), Lineage(attempt=1)
     chips = [Chip(host=f"h{r}", name=f"h{r}w0", serial=str(r)) for r in range(hosts)]
     roster = Roster([greeting(chip, ("", 0), "") for chip in chips])
     world = SimpleNamespace(roster=roster, lineage=lineage, named=set(), rank=1, group=None)
     world.folder = SimpleNamespace(keep_accused_links=lambda _: None)
-    accused, step = links.AccusedLinks([]), 1
+    accused, step, suspects = links.AccusedLinks([]), 1, set()
     usual = traffic(hosts, Relays({}, {}), senders).total()
     while step <= steps:
         lineage.digest = rng.randbytes(8).hex()
         accused.arrange_relays(world, step)
-        carried = traffic(hosts, accused.routes(world, step), senders)
+        carried = traffic(hosts, accused.relays, senders)
         exchanges = 1 + probes * (step < accused.probed_until_step)
         rate = exchanges * carried.total() / usual / steps_per_fault
         change = min(accused._choose_at_step, steps + 1)
@@ -72,13 +72,12 @@ def is_named(seed, hosts, probes, senders, steps_per_fault, steps):
         if step < change:
             [(sender, world.rank)] = rng.choices(list(carried), carried.values())
             world.step, world.chip = step, chips[world.rank]
-            link = accused.link(world, sender, b"sent", b"arrived", rng.randrange(exchanges) > 0)
+            link = accused.link(world, sender, b"sent", b"arrived")
             accused.accuse(world, [link])
-            if chip := accused.blamed(
-                world, CaseFile(links=accused.evidence_for(link, world.named))
-            ):
-                world.named.add(chip.serial)
-                if world.named >= set(map(str, senders)):
+            if chip := links.singled_out(accused.evidence_for(link)):
+                accused.drop(world, chip)
+                suspects.add(chip.serial)
+                if suspects >= set(map(str, senders)):
                     return True
     return False
 
@@ -88,7 +87,7 @@ def main():
     parser.add_argument("--jobs", type=int, default=1000, help="for each figure")
     parser.add_argument("--hosts", type=int, nargs="+", default=[4, 8, 16])
     args = parser.parse_args()
-    print("The share of jobs in which chips are named: without probes, and with them.\n")
+    print("The share of jobs with lone suspects: without probes, and with them.\n")
     print("| faulty | steps for each fault | steps |", *(f"{n} hosts |" for n in args.hosts))
     print("|---" * (3 + len(args.hosts)) + "|")
     with Pool() as pool:
@@ -98,7 +97,7 @@ def main():
                 shares = []
                 for probes in 0, links.PROBES:
                     jobs = [(seed, hosts, probes, *case) for seed in range(args.jobs)]
-                    shares.append(f"{sum(pool.starmap(is_named, jobs)) / args.jobs:.1%}")
+                    shares.append(f"{sum(pool.starmap(is_singled_out, jobs)) / args.jobs:.1%}")
                 print("", ", ".join(shares), end=" |", flush=True)
             print()
 

@@ -23,6 +23,7 @@ import (
 // the fault-free state, and its last checkpoint is clean.
 type want struct {
 	named, unnamed string
+	suspectedPaths string
 	resumePoint    int    // If it is not the last checkpoint.
 	grade          string // If it is not "clean".
 	resumedFrom    []int  // Checked unless nil.
@@ -45,7 +46,7 @@ var checks = map[string]want{
 	"bad-replica":    {named: "h0w0 h2w0 h3w0", resumedFrom: []int{}},
 	"bad-checkpoint": {named: "h0w0", resumedFrom: []int{}},
 	"continue":       {named: "h2w0", resumePoint: 129, state: "other"},
-	"bad-links":      {named: "h0w0 h2w0", resumedFrom: []int{59, 84, 109, 179, 204, 229}},
+	"bad-links":      {suspectedPaths: "h0w0 h2w0", unresolved: true, resumedFrom: []int{59, 84, 109, 179, 204, 229}},
 	"odd-data":       {state: "other", also: noAlarm},
 	"not-deterministic": {named: "h1w0", also: func(t *testing.T, s *drill.Summary, _ *history.History) {
 		if noisy := s.Runs[0]; !noisy.NotDeterministic || len(noisy.Named) > 0 || noisy.NewestClean.Step >= 60 {
@@ -131,6 +132,7 @@ func (w want) check(t *testing.T, s *scenario.Scenario) {
 	}
 	sorted := func(chips []string) string { return strings.Join(slices.Sorted(slices.Values(chips)), " ") }
 	expect(sorted(got.Named) == w.named, "named %v, want %q", got.Named, w.named)
+	expect(sorted(got.SuspectedPaths) == w.suspectedPaths, "suspected the paths of %v, want %q", got.SuspectedPaths, w.suspectedPaths)
 	expect(sorted(got.Unnamed) == w.unnamed, "left %v unnamed, want %q", got.Unnamed, w.unnamed)
 	expect((got.Unresolved > 0) == w.unresolved && got.Open == 0, "%d cases are unresolved and %d open", got.Unresolved, got.Open)
 	expect(w.resumedFrom == nil || slices.Equal(got.Resumed, w.resumedFrom), "resumed from %v, want %v", got.Resumed, w.resumedFrom)

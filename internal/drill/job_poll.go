@@ -14,6 +14,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/drill/history"
 	"github.com/replayaudit/replayaudit/internal/drill/process"
 	"github.com/replayaudit/replayaudit/internal/drill/readers"
+	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
 const (
@@ -155,8 +156,16 @@ func (j *job) readFinalAnswers(ctx context.Context) {
 		})
 	}
 	all.Wait()
+	status := locked(j, func() *api.RunStatus { return j.status })
+	for _, c := range slices.Backward(status.GetUnresolved()) {
+		if c.LoneSuspect != "" && c.Work.Kind == pb.Work_message {
+			j.drill.history.Add(history.Record{
+				Kind: "path_suspected", Run: j.ID, Attempt: int(c.Work.Attempt), Step: int(c.Work.Step), Chip: c.Suspects[0].Name,
+			})
+		}
+	}
 	// A wrong certificate may have been disputed before any reader saw it. It was still wrong.
-	for _, c := range locked(j, func() *api.RunStatus { return j.status }).GetDisputed() {
+	for _, c := range status.GetDisputed() {
 		j.drill.history.Add(history.Record{
 			Kind: "disputed", Run: j.ID, Attempt: int(c.Attempt), Step: int(c.Step), Path: c.Path, Grade: c.Grade.String(), Reason: c.Problem,
 		})

@@ -58,8 +58,10 @@ type RunSummary struct {
 	Injected int    `json:"injected"`
 	// WallS is from the first step to the last, as rank 0 has seen them since it last started.
 	WallS float64 `json:"wall_s"`
-	// Named are the chips with a verdict, and Unnamed those that corrupted training and have none.
+	// Named are the chips with a verdict, and SuspectedPaths those that three damaged links singled out. Unnamed are
+	// the others that corrupted training.
 	Named            []string `json:"named"`
+	SuspectedPaths   []string `json:"suspected_paths"`
 	Unnamed          []string `json:"unnamed"`
 	Unstruck         []string `json:"unstruck"` // Corruptions whose chips never did the work that they name.
 	Unresolved       int      `json:"unresolved"`
@@ -118,9 +120,10 @@ func (j *job) summarize(r *history.Run) RunSummary {
 	s := RunSummary{
 		ID: j.ID, Exact: j.Exact(), Ended: j.ended, SHA256: last.SHA256, WallS: last.WallS,
 		Attempts: len(r.Attempts), Injected: len(r.Injected), Unnamed: r.Unnamed(), Waits: history.SpreadOf(r.Waits()),
-		Named:      each(r.Namings(), func(n history.Naming) string { return n.Chip }),
-		Resumed:    each(r.Resumed, func(r history.Record) int { return r.Step }),
-		Unresolved: len(j.status.GetUnresolved()), Open: len(j.status.GetOpen()),
+		Named:          each(r.Namings(), func(n history.Naming) string { return n.Chip }),
+		SuspectedPaths: slices.Compact(slices.Sorted(slices.Values(each(r.SuspectedPaths, func(r history.Record) string { return r.Chip })))),
+		Resumed:        each(r.Resumed, func(r history.Record) int { return r.Step }),
+		Unresolved:     len(j.status.GetUnresolved()), Open: len(j.status.GetOpen()),
 		NotDeterministic: j.status.GetNotDeterministic(), Halted: j.status.GetHalted(),
 	}
 	for _, c := range j.plan {
@@ -223,6 +226,7 @@ func (r RunSummary) String() string {
 	}
 	add(true, "named %s", cmp.Or(brief(r.Named), "nobody"))
 	add(r.Waits.Count > 1, "all within %.2f s", r.Waits.Max)
+	add(len(r.SuspectedPaths) > 0, "suspected the network paths of %s", brief(r.SuspectedPaths))
 	add(len(r.Unnamed) > 0, "NOT named: %s", brief(r.Unnamed))
 	add(len(r.Unstruck) > 0, "corruptions that never struck: %s", brief(r.Unstruck))
 	add(r.Unresolved > 0, "unresolved cases: %d", r.Unresolved)

@@ -38,8 +38,8 @@ func TestSyntheticLinks(t *testing.T) {
 		t.Fatal(err)
 	}
 	summary, _ := play(t, s)
-	if got := summary.Runs[0]; !slices.Equal(got.Named, []string{"h2w0", "h9w0"}) || got.Unresolved != 2 || got.NewestClean.Step != 40 {
-		t.Errorf("%+v; want h2w0 and h9w0 named, two links accused, and checkpoint 40 clean", got)
+	if got := summary.Runs[0]; len(got.Named) > 0 || !slices.Equal(got.SuspectedPaths, []string{"h2w0", "h9w0"}) || got.Unresolved != 2+2 || got.NewestClean.Step != 40 {
+		t.Errorf("%+v; want nobody named, the paths of h2w0 and h9w0 suspected, two more links accused, and checkpoint 40 clean", got)
 	}
 }
 

@@ -51,16 +51,18 @@ func (j *Judge) caseFileSettled(file *pb.CaseFile) bool {
 	if key.compare(j.recordedUpTo) > 0 && slices.ContainsFunc(chipsIn(file.Claims, file.Links), func(c *pb.Chip) bool { return j.named[keyOfChip(c)] != nil }) {
 		return false
 	}
-	// The work is spoiled whatever this case file says, so it matters only if it would name someone.
+	// The work is spoiled whatever this case file says, so it matters only if it would name someone, or
+	// single out a new suspect.
 	ifClosed := merge(c, &pb.Case{Work: file.Work, Heard: file.Claims, Links: file.Links})
-	return len(ifClosed.Heard) > 2*maxCaseFileClaims || len(j.decide(ifClosed)) == 0
+	return len(ifClosed.Heard) > 2*maxCaseFileClaims || len(j.decide(ifClosed)) == 0 && !j.isNewPathSuspect(ifClosed)
 }
 
 // decide applies the voting rules to a case and sets its outcome. It returns the verdicts and the halt that
 // follow from the case and are not yet in the ledger.
 func (j *Judge) decide(c *pb.Case) (findings []*pb.Entry) {
 	if c.Work.Kind == pb.Work_message {
-		return j.decideLink(c)
+		j.decideLink(c)
+		return nil
 	}
 	votes := newVote(c)
 	namedNow := map[chipKey]bool{}
@@ -136,13 +138,14 @@ func (j *Judge) review(b *bundle, hasBudget bool) (entries []*pb.Entry, summary 
 	}
 	contested := c.Outcome == pb.Case_open && !j.cases.alarmed[key] && inTraining(key.kind) && b.contested()
 	switch {
-	case old == nil && (!hasBudget || j.cases.skippable(key)) && agreed == "" && len(entries) == 0:
+	case old == nil && (!hasBudget || j.cases.skippable(key)) && agreed == "" && len(entries) == 0 && !j.isNewPathSuspect(c):
 		if len(c.ClosedBy) > 0 {
 			summary = &pb.Case{Work: c.Work, Outcome: c.Outcome, Agreed: c.Agreed, ClosedBy: c.ClosedBy}
 		}
 	case old == nil || agreed != "" || contested || len(update.Unheard) > 0 || len(update.ClosedBy) > 0:
 		// The Case entry goes last, because it lets agents delete the records. If only a prefix of the
 		// entries is appended, the verdicts can then still be derived again.
+		update.Suspects = c.Suspects
 		update = merge(nil, update)
 		update.Outcome, update.Agreed, update.Reason, update.Contested = c.Outcome, c.Agreed, c.Reason, contested
 		entries = append(entries, &pb.Entry{Body: &pb.Entry_Case{Case: update}})

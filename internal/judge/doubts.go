@@ -183,15 +183,10 @@ func suspectSpan(chip string, firstAttempt, lastAttempt uint32) span {
 	return s
 }
 
-// OnOneHost reports whether there are suspects, and all have the same host. Each is then a lone suspect.
-func OnOneHost(suspects []*pb.Chip) bool {
-	return len(suspects) > 0 && !slices.ContainsFunc(suspects, func(chip *pb.Chip) bool { return chip.Host != suspects[0].Host })
-}
-
-// suspect takes note of a case's lone suspects, and reports whether that is news. The ends of a
-// damaged link do not count, nor does the writer of a wrong checkpoint, whose storage may be at fault.
+// suspect takes note of a case's lone suspects, and reports whether that is news. The writer of a wrong
+// checkpoint does not count, since its storage may be at fault.
 func (ds *doubts) suspect(c *pb.Case) (news bool) {
-	if c.GetOutcome() != pb.Case_unresolved || len(c.Links) > 0 || !inTraining(c.Work.Kind) || !OnOneHost(c.Suspects) {
+	if c.GetOutcome() != pb.Case_unresolved || !inTraining(c.Work.Kind) || LoneSuspect(c) == "" {
 		return false
 	}
 	for _, chip := range c.Suspects {
@@ -204,21 +199,6 @@ func (ds *doubts) suspect(c *pb.Case) (news bool) {
 		}
 	}
 	return news
-}
-
-// suspectedHosts returns the hosts that had a lone suspect, each with an attempt in which it did, the oldest known.
-func (j *Judge) suspectedHosts() map[string]uint32 {
-	since := map[string]uint32{}
-	note := func(host string, attempt uint32) { since[host] = min(attempt, cmp.Or(since[host], attempt)) }
-	for chip, attempt := range j.doubts.suspected {
-		note(chip.host, attempt)
-	}
-	for _, d := range j.Dissents() {
-		if d.Confirmed && OnOneHost(d.Suspects) {
-			note(d.Suspects[0].Host, d.At.Attempt)
-		}
-	}
-	return since
 }
 
 // doubtsIn returns a case file's doubts, a report's failed sample, or its dissent as a doubt without a chip.
@@ -297,7 +277,8 @@ func (j *Judge) applyToDoubts(e *pb.Entry) {
 			from.step, ds.knowingly = 0, ds.knowingly.with(namedSpan(c.Named[0].Name, c.Attempt, c.Attempt))
 		}
 	case e.GetCase() != nil:
-		if !ds.suspect(j.cases.byWork[keyOfWork(e.GetCase().Work)]) {
+		mayClearSuspect := e.GetCase().Outcome == pb.Case_convicted && len(ds.suspected) > 0
+		if !ds.suspect(j.cases.byWork[keyOfWork(e.GetCase().Work)]) && !mayClearSuspect {
 			return
 		}
 	case e.Launch != nil:
@@ -391,11 +372,11 @@ func (j *Judge) stepsOfFaultyChips() spans {
 		all = all.with(suspectSpan(chip.name, first, ds.suspected[chip]))
 	}
 	for _, d := range j.Dissents() {
-		if d.Confirmed && OnOneHost(d.Suspects) {
+		if d.Confirmed && onOneHost(d.Suspects) {
 			all = all.with(suspectSpan(d.Suspects[0].Name, 0, d.At.Attempt))
 		}
 	}
-	return slices.Concat(all, j.launches.inDoubt(), j.launches.onSuspects(j.suspectedHosts()))
+	return slices.Concat(all, j.launches.inDoubt(), j.stepsOnSuspects())
 }
 
 // heeding yields the checkpoints with the doubt that they would have if the ledger had the notes.

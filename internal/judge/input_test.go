@@ -1,11 +1,14 @@
 package judge
 
 import (
+	"cmp"
 	"math"
+	"os"
 	"slices"
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/replayaudit/replayaudit/internal/pb"
@@ -76,9 +79,12 @@ func TestRederiveRefusesDoctoredVerdicts(t *testing.T) {
 	}
 }
 
-func TestRederiveRefusesDoctoredVerdictsOnLinks(t *testing.T) {
-	s := newSession(t)
-	s.send(relayed(parseLinks("h2w1 h3w0 1/9 receiver 1/7\nh2w1 h4w0 1/7 receiver 1/5\nh2w1 h0w0 1/5", []string{"h0w0", "h1w0"}), "h0", "h1")...)
+func TestRederiveAcceptsAnOldVerdictOnLinksAndRefusesDoctoredOnes(t *testing.T) {
+	old := &pb.Verdict{}
+	text, err := os.ReadFile("testdata/verdict-on-links.txtpb")
+	if err := cmp.Or(err, prototext.Unmarshal(text, old), Rederive(old)); err != nil {
+		t.Fatal(err)
+	}
 	for name, doctor := range map[string]func(*pb.Verdict){
 		"the other end":               func(v *pb.Verdict) { v.Claims[0].Chip, v.Chip, v.Host = v.Links[0].Receiver, "h3w0", "h3" },
 		"no links":                    func(v *pb.Verdict) { v.Links = nil },
@@ -91,7 +97,7 @@ func TestRederiveRefusesDoctoredVerdictsOnLinks(t *testing.T) {
 		"a claim that did not arrive": func(v *pb.Verdict) { v.Claimed, v.Claims[0].Fingerprint = "ODD", "ODD" },
 		"never closed":                func(v *pb.Verdict) { v.ClosedBy = nil },
 	} {
-		v := proto.CloneOf(s.judge.Verdicts()[0])
+		v := proto.CloneOf(old)
 		if doctor(v); Rederive(v) == nil {
 			t.Errorf("a verdict with %s passes", name)
 		}

@@ -32,6 +32,7 @@ type Judge struct {
 	cases        caseIndex
 	checkpoints  checkpointIndex
 	doubts       doubts
+	suspicions   suspicions
 	launches     launches
 	halts        halts
 	facts        *pb.Facts
@@ -63,6 +64,7 @@ func New(run string, namedElsewhere func(serial string) bool) *Judge {
 		namings:        map[string][]*namedChip{},
 		cases:          newCaseIndex(),
 		doubts:         newDoubts(),
+		suspicions:     suspicions{singledOutAt: map[chipKey]point{}},
 		corroboration:  corroboration{notDeterministic: newBoundedMap[uint32, string](maxAncestors)},
 		checkpoints:    checkpointIndex{byKey: map[checkpointKey]*Checkpoint{}},
 		inbox:          inbox{byWork: map[workKey]*bundle{}},
@@ -161,6 +163,7 @@ func (j *Judge) Apply(e *pb.Entry) {
 	case *pb.Entry_Case:
 		j.recordedUpTo = later(j.recordedUpTo, pointOf(body.Case.Work))
 		j.cases.record(body.Case, e.Time)
+		j.noteSuspicion(j.cases.byWork[keyOfWork(body.Case.Work)])
 		j.inbox.touch(keyOfWork(body.Case.Work))
 	case *pb.Entry_Summary:
 		for _, c := range body.Summary.Cases {

@@ -17,7 +17,7 @@ import (
 )
 
 // A chip that is named in any run puts in doubt each launch that had it before its repair, and a lone suspect
-// each later one that had its host. So a job's reports list its chips, and the ledger has them ahead of the
+// each later one that had its host before its repair. So a job's reports list its chips, and the ledger has them ahead of the
 // certificate. One host's word is enough, since it errs on the safe side.
 
 const (
@@ -233,31 +233,6 @@ func (ls *launches) inDoubt() (steps spans) {
 	for i, l := range ls.all {
 		if l.faulty != "" {
 			steps = append(steps, namedSpan(l.faulty, l.first, ls.lastAttempt(i)))
-		}
-	}
-	return steps
-}
-
-// onSuspects returns the steps that hosts took part in after the attempt in which each was a lone suspect.
-func (ls *launches) onSuspects(suspectedIn map[string]uint32) (steps spans) {
-	if len(suspectedIn) == 0 {
-		return nil
-	}
-	names := map[uint64]string{}
-	for host := range suspectedIn {
-		names[IDOf(host, "").Host] = host
-	}
-	for i, l := range ls.all {
-		earliest := ""
-		for _, id := range l.chips {
-			if host := names[id.Host]; host != "" && (earliest == "" || suspectedIn[host] < suspectedIn[earliest]) {
-				earliest = host
-			}
-		}
-		if last := ls.lastAttempt(i); earliest != "" && suspectedIn[earliest] < last {
-			s := namedSpan("", max(l.first, suspectedIn[earliest]+1), last)
-			s.reason = "host " + earliest + " worked on it, and was the only suspect of an earlier error"
-			steps = append(steps, s)
 		}
 	}
 	return steps

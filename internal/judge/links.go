@@ -10,7 +10,8 @@ import (
 
 // A message that arrived different from how it was sent accuses a link: either end may be faulty. The workers
 // then route that end's messages through a relay, a chip on another host, and after its next fault through
-// another. A fault on that third link shows which end it is. See "Links" in docs/protocol.md.
+// another. A fault on that third link makes the end the lone suspect. It is never named: a bad cable, port or
+// card leaves the same records as a bad chip, and no replay can tell them apart. See "Links" in docs/protocol.md.
 //
 // A link's case file lists that link first, and then all other accused links. So the case needs no
 // earlier record, and it does not matter in what order case files arrive, whether an earlier one was lost, or
@@ -101,70 +102,67 @@ func (e end) firstAccusation(links []*pb.Link) (first *pb.Link) {
 	return first
 }
 
-// linkConviction is what convicts one end of a link.
-type linkConviction struct {
-	// accused is the claim attributed to that end: the fingerprint of what arrived.
-	accused   *pb.Claim
-	witnesses []*pb.Claim
-	// first is the earliest of the three links.
-	first *pb.Link
-	// links are the case's links, except those that another named chip explains.
-	links []*pb.Link
-}
-
-// convictEnd applies the link rule to a closed case. It returns nil if neither end can be named.
-func convictEnd(c *pb.Case, named func(*pb.Chip) bool, disqualified func(*pb.Claim) bool) *linkConviction {
-	link := c.Links[0]
-	for _, chip := range endsOf(c.Links[:1]) {
+// singledOut returns the end of links[0] that three links single out, and the first of the three, or nil.
+// A link to another chip that is named is explained by that, and does not count.
+func singledOut(all []*pb.Link, named func(*pb.Chip) bool) (*pb.Chip, *pb.Link) {
+	for _, chip := range endsOf(all[:1]) {
 		explains := func(other *pb.Chip) bool { return keyOfChip(other) != keyOfChip(chip) && named(other) }
-		links := slices.DeleteFunc(slices.Clone(c.Links), func(l *pb.Link) bool { return explains(l.Sender) || explains(l.Receiver) })
-		if len(links) == 0 || links[0] != link || !twoHostsExplain(chip.Host, links) {
+		links := slices.DeleteFunc(slices.Clone(all), func(l *pb.Link) bool { return explains(l.Sender) || explains(l.Receiver) })
+		if len(links) == 0 || links[0] != all[0] || !twoHostsExplain(chip.Host, links) {
 			continue
 		}
-		accused := &pb.Claim{Work: c.Work, Chip: chip, Fingerprint: link.Arrived}
-		first, witnesses := endOf(chip).firstAccusation(links), newVote(c).outvote(accused, c.Heard, disqualified)
-		if first != nil && witnesses != nil && witnesses[0].Fingerprint == link.Sent {
-			return &linkConviction{accused, witnesses, first, links}
+		if first := endOf(chip).firstAccusation(links); first != nil {
+			return chip, first
 		}
 	}
-	return nil
+	return nil, nil
 }
 
-// decideLink is decide for a damaged message.
-func (j *Judge) decideLink(c *pb.Case) (findings []*pb.Entry) {
-	if len(c.Links) == 0 {
-		return nil // Its case file is still to come.
+// decideLink is decide for a damaged message. It works out the suspects itself, whomever the workers list.
+func (j *Judge) decideLink(c *pb.Case) {
+	if len(c.Links) == 0 || c.Outcome == pb.Case_convicted {
+		return // Its case file is still to come, or an earlier release has named a chip for it.
 	}
-	found := convictEnd(c, func(chip *pb.Chip) bool { return j.namedBefore(chip, pointOf(c.Work)) }, j.disqualified)
-	if found == nil {
-		if link := c.Links[0]; c.Outcome == pb.Case_open {
-			c.Outcome, c.Reason = pb.Case_unresolved, fmt.Sprintf(
-				"a message from %s reached %s damaged; it takes faults on three links to tell which is faulty",
-				link.Sender.Name, link.Receiver.Name)
-		}
+	link := c.Links[0]
+	c.Outcome, c.Suspects, c.Reason = pb.Case_unresolved, endsOf(c.Links[:1]), fmt.Sprintf(
+		"a message from %s reached %s damaged; it takes faults on three links to tell which end to suspect",
+		link.Sender.Name, link.Receiver.Name)
+	chip, first := singledOut(c.Links, func(chip *pb.Chip) bool { return j.namedBefore(chip, pointOf(c.Work)) })
+	if chip == nil {
+		return
+	}
+	// All three faults must be later than any repair of the chip. So test the first.
+	if _, counts := j.mayName(&pb.Claim{Chip: chip, Work: &pb.Work{Attempt: first.At.Attempt, Step: first.At.Step}}); counts {
+		c.Suspects, c.Reason = []*pb.Chip{chip}, fmt.Sprintf(
+			"three links of %s damaged messages; they share only the network path of host %s: its card, cable or switch port, or the chip",
+			chip.Name, chip.Host)
+	}
+}
+
+// rejudgeLink is rejudge for a damaged message. Releases up to 0.3 named the end that three links singled out, if
+// two other hosts had the message sent again and got it whole. Their ledgers must still verify.
+func rejudgeLink(v *pb.Verdict, disqualified func(*pb.Claim) bool) *pb.Verdict {
+	chip, _ := singledOut(v.Links, func(*pb.Chip) bool { return false })
+	if chip == nil {
 		return nil
 	}
-	c.Outcome, c.Reason = pb.Case_convicted, ""
-	// To name a repaired chip again, all three faults must be later than the repair. So test the first.
-	firstFault := &pb.Claim{Chip: found.accused.Chip, Work: &pb.Work{Attempt: found.first.At.Attempt, Step: found.first.At.Step}}
-	if follows, ok := j.mayName(firstFault); ok {
-		findings = append(findings, &pb.Entry{Body: &pb.Entry_Verdict{Verdict: found.verdict(j.run, follows, c)}})
+	accused, heard := &pb.Claim{Work: v.Claims[0].Work, Chip: chip, Fingerprint: v.Links[0].Arrived}, v.Claims[1:]
+	witnesses := newVote(&pb.Case{Heard: heard}).outvote(accused, heard, disqualified)
+	if witnesses == nil || witnesses[0].Fingerprint != v.Links[0].Sent {
+		return nil
 	}
-	return findings
+	derived := newVerdict(v.Run, v.Follows, accused, witnesses, heard, v.ClosedBy)
+	derived.Links = v.Links
+	return derived
 }
 
-func (found *linkConviction) verdict(run, follows string, c *pb.Case) *pb.Verdict {
-	v := newVerdict(run, follows, found.accused, found.witnesses, c.Heard, c.ClosedBy)
-	v.Links = found.links
-	return v
-}
-
-// cleared reports whether an unresolved case is about a link that a verdict of this run explains, because one
-// of its ends was named.
+// cleared reports whether an unresolved case suspects both ends of a link that this run has since explained:
+// one end was named, or later links have singled it out.
 func (j *Judge) cleared(c *pb.Case) bool {
-	return c.Outcome == pb.Case_unresolved && len(c.Links) > 0 && slices.ContainsFunc(endsOf(c.Links[:1]), func(end *pb.Chip) bool {
+	return c.Outcome == pb.Case_unresolved && len(c.Links) > 0 && LoneSuspect(c) == "" && slices.ContainsFunc(endsOf(c.Links[:1]), func(end *pb.Chip) bool {
 		n := j.named[keyOfChip(end)]
-		return n != nil && (!n.repaired || pointOf(c.Work).compare(j.lastBeforeRepair(n)) <= 0)
+		return n != nil && (!n.repaired || pointOf(c.Work).compare(j.lastBeforeRepair(n)) <= 0) ||
+			pointOf(c.Work).compare(j.suspicions.singledOutAt[keyOfChip(end)]) <= 0
 	})
 }
 

@@ -7,6 +7,8 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
+var endOfTime = time.Unix(1<<40, 0)
+
 // namedChip is the newest verdict against a chip. The chip can be named again only after a repair, so a
 // faulty chip that stays in the job adds one verdict to the ledger, however often it errs.
 type namedChip struct {
@@ -48,7 +50,7 @@ func (j *Judge) repairedSince(c *pb.Claim) bool {
 	if !ok || c.Replay || faultyAt == nil {
 		return false
 	}
-	id, endOfTime := IDOf(c.Chip.Host, c.Chip.Serial), time.Unix(1<<40, 0)
+	id := IDOf(c.Chip.Host, c.Chip.Serial)
 	return faultyAt(id, opened) != "" && faultyAt(id, endOfTime) == ""
 }
 

@@ -93,22 +93,24 @@ func (w *world) surviving(records []*pb.Evidence) int {
 	return senders(slices.DeleteFunc(slices.Clone(records), func(ev *pb.Evidence) bool { return w.lost[ev] }))
 }
 
-// onlyCaseFile returns the dispute's claims as they were heard, if there was just one case file and
-// two hosts' copies of it have survived.
-func (w *world) onlyCaseFile(d *dispute) (claims []*pb.Claim) {
+// onlyCaseFile returns the claims of onlyFile.
+func (w *world) onlyCaseFile(d *dispute) []*pb.Claim { return w.onlyFile(d).GetClaims() }
+
+// onlyFile returns the dispute's case file, if there was just one and two hosts' copies of it have survived.
+func (w *world) onlyFile(d *dispute) (file *pb.CaseFile) {
 	pairs := 0
 	for _, copies := range d.caseFiles {
 		if senders(copies) > 1 {
 			pairs++
 		}
 		if w.surviving(copies) > 1 {
-			claims = copies[0].GetCaseFile().Claims
+			file = copies[0].GetCaseFile()
 		}
 	}
 	if pairs > 1 {
 		return nil
 	}
-	return claims
+	return file
 }
 
 // checkEntry holds each entry to the promises as it is appended. told lists the disputes that its
@@ -125,6 +127,9 @@ func (w *world) checkEntry(e *pb.Entry, told []*dispute) {
 		w.checkCertificate(body.Certificate, told)
 	case *pb.Entry_Case:
 		w.tally["case: "+body.Case.Outcome.String()]++
+		if body.Case.Work.Kind == pb.Work_message && LoneSuspect(body.Case) != "" {
+			w.checkPathSuspect(body.Case)
+		}
 		w.newestCase = later(w.newestCase, pointOf(body.Case.Work))
 	case *pb.Entry_Halt:
 		w.require(w.checksMissed, "liveness: halted, though the self-check missed nothing")
@@ -151,9 +156,8 @@ func (w *world) checkVerdict(v *pb.Verdict) {
 		hosts[witness.Host] = true
 	}
 	w.require(len(hosts) >= 3, "promise 1: %s is named without replays from two other hosts", v.Chip)
-	if d.link != nil {
-		w.checkLinkVerdict(v, d)
-	} else if !w.chipOf(v.Chip).faulty() {
+	w.require(d.link == nil, "promise 1: %s is named for a damaged message", v.Chip)
+	if !w.chipOf(v.Chip).faulty() {
 		// No rule can save a chip if, in some case file, all other hosts' sound replays were wrong.
 		alone := false
 		for _, copies := range d.caseFiles {
@@ -301,6 +305,8 @@ func (w *world) checkViews() {
 	want := slices.Collect(reader.Checkpoints())
 	for _, n := range w.nodes {
 		w.catchUp(n, len(w.ledger))
+		w.require(slices.EqualFunc(n.Suspicions(), reader.Suspicions(), func(a, b Suspicion) bool { return a.ID == b.ID }),
+			"promise 4: two nodes give different suspects from one ledger")
 		w.require(slices.EqualFunc(n.Verdicts(), reader.Verdicts(), func(a, b *pb.Verdict) bool { return proto.Equal(a, b) }) &&
 			slices.EqualFunc(slices.Collect(n.Checkpoints()), want, func(a, b Checkpoint) bool {
 				return proto.Equal(a.Certificate, b.Certificate) && a.Overwritten == b.Overwritten && a.Dispute == b.Dispute

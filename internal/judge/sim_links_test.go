@@ -11,9 +11,10 @@ import (
 )
 
 // TestSimulationOfLinks has chips damage messages. Its workers are careless: they pick any chip as a
-// relay or a witness, often use no relay, and list links in any order.
+// relay or a witness, often use no relay, and list links in any order. Like those of release 0.3,
+// they have witnesses fetch the message again, which must name nobody.
 func TestSimulationOfLinks(t *testing.T) {
-	runSchedules(t, (*world).playFaultyLinks, "entry: verdict", "case: unresolved", "named again", "due: a naming by links", "node: crashed")
+	runSchedules(t, (*world).playFaultyLinks, "case: a path is the lone suspect", "case: unresolved", "due: a suspect by links", "node: crashed")
 }
 
 func (w *world) playFaultyLinks() {
@@ -30,8 +31,8 @@ func (w *world) playFaultyLinks() {
 	}
 	w.drain()
 	faulty := slices.DeleteFunc(slices.Clone(w.chips), func(c *chip) bool { return !c.faulty() })
-	if len(faulty) == 1 && w.repairChance == 0 {
-		w.checkNamedByLinks(faulty[0], accused)
+	if len(faulty) == 1 {
+		w.checkSuspectedByLinks(faulty[0], accused)
 	}
 	w.checkViews()
 }
@@ -115,13 +116,16 @@ func isThirdLink(third *pb.Link, chip string, all []*pb.Link) bool {
 	})
 }
 
-func (w *world) checkLinkVerdict(v *pb.Verdict, d *dispute) {
+func (w *world) checkPathSuspect(c *pb.Case) {
+	w.tally["case: a path is the lone suspect"]++
+	chip := c.Suspects[0].Name
+	d := w.disputes[slices.IndexFunc(w.disputes, func(d *dispute) bool { return proto.Equal(d.work, c.Work) })]
 	var all []*pb.Link
 	for _, other := range w.disputes {
 		all = append(all, other.link)
 	}
-	w.require(isThirdLink(d.link, v.Chip, all), "promise 1: %s is named without two more links, to hosts that were chosen after its first", v.Chip)
-	if !w.chipOf(v.Chip).faulty() {
+	w.require(isThirdLink(d.link, chip, all), "promise 1: %s is the lone suspect without two more links, to hosts that were chosen after its first", chip)
+	if !w.chipOf(chip).faulty() {
 		// Three links are all that the rule asks for, so faulty chips on three hosts can frame a fourth.
 		hosts := map[string]bool{}
 		for _, c := range w.chips {
@@ -129,18 +133,22 @@ func (w *world) checkLinkVerdict(v *pb.Verdict, d *dispute) {
 				hosts[c.Host] = true
 			}
 		}
-		w.require(len(hosts) > 2, "promise 1: the healthy %s is named for the messages of %d faulty hosts", v.Chip, len(hosts))
-		w.tally["healthy chip named: both its relays were faulty too"]++
+		w.require(len(hosts) > 2, "promise 1: the healthy %s is the lone suspect for the messages of %d faulty hosts", chip, len(hosts))
+		w.tally["healthy chip suspected: both its relays were faulty too"]++
 	}
 }
 
-// checkNamedByLinks is for a job with one faulty chip.
-func (w *world) checkNamedByLinks(c *chip, all []*pb.Link) {
+// checkSuspectedByLinks is for a job with one faulty chip.
+func (w *world) checkSuspectedByLinks(c *chip, all []*pb.Link) {
+	reader := w.newNode()
+	for _, e := range w.ledger {
+		reader.Apply(e)
+	}
 	for _, d := range w.disputes {
-		healthy := func(claim *pb.Claim) bool { return claim.Chip.Name != c.Name }
-		if isThirdLink(d.link, c.Name, all) && hostsWith(w.onlyCaseFile(d), c.Host, healthy) >= 2 {
-			w.tally["due: a naming by links"]++
-			w.require(w.namings[c.Name] != nil, "promise 3: %s was never named for %s", c.Name, pointOf(d.work))
+		if isThirdLink(d.link, c.Name, all) && w.onlyFile(d) != nil {
+			w.tally["due: a suspect by links"]++
+			w.require(slices.ContainsFunc(reader.Suspicions(), func(s Suspicion) bool { return s.Host == c.Host }),
+				"promise 3: the host of %s was never the lone suspect for %s", c.Name, pointOf(d.work))
 		}
 	}
 }

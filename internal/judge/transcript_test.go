@@ -124,11 +124,6 @@ func (s *session) play(t *testing.T, d *datadriven.TestData) string {
 		return out.String() + "verify " + cmp.Or(s.judge.Doubtful().ToProve.GetPath(), "nothing")
 	case "link":
 		entries = s.send(relayed(parseLinks(d.Input, args["replays"]), args["from"]...)...)
-		for _, v := range s.judge.Verdicts() {
-			if err := Rederive(v); err != nil {
-				t.Error(err)
-			}
-		}
 	case "suspects":
 		var names []string
 		for _, c := range s.judge.Cases() {
@@ -216,6 +211,9 @@ func describe(e *pb.Entry) string {
 		text := fmt.Sprintf("case %d/%d %s%s", c.Work.Attempt, c.Work.Step, c.Outcome, because(c.Reason))
 		for _, suspect := range c.Suspects {
 			text += "\n  suspect " + suspect.Name
+		}
+		if c.Work.Kind == pb.Work_message && LoneSuspect(c) != "" {
+			text += "\n  LONE SUSPECT " + LoneSuspect(c)
 		}
 		return text
 	case *pb.Entry_Certificate:

@@ -68,11 +68,10 @@ func rejudge(v *pb.Verdict) *pb.Verdict {
 	}
 	closed := len(v.ClosedBy) == 2 && v.ClosedBy[0] != v.ClosedBy[1]
 	if v.Claims[0].Work.Kind == pb.Work_message {
-		c := &pb.Case{Work: v.Claims[0].Work, Heard: v.Claims[1:], Links: v.Links, ClosedBy: v.ClosedBy}
-		if found := convictEnd(c, func(*pb.Chip) bool { return false }, disqualified); found != nil && closed {
-			return found.verdict(v.Run, v.Follows, c)
+		if !closed {
+			return nil
 		}
-		return nil
+		return rejudgeLink(v, disqualified)
 	}
 	c := &pb.Case{Unheard: v.Claims}
 	if closed {

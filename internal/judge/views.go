@@ -107,7 +107,7 @@ func (j *Judge) Verdicts() []*pb.Verdict { return slices.Clip(j.verdicts) }
 func (j *Judge) Named() int { return len(j.named) }
 
 // Cases returns the latest cases that were recorded with their claims, oldest first. It leaves out
-// an accused link once either end is named, as the other end is then no suspect.
+// an accused link once either end is named or singled out, as the other end is then no suspect.
 func (j *Judge) Cases() []*pb.Case {
 	cases := make([]*pb.Case, len(j.cases.order))
 	for i, key := range j.cases.order {

@@ -85,11 +85,11 @@ func TestARelayThatIsNamedForALaterStepStillCountsInALinksCaseThatComesLate(t *t
 		}
 	}
 	work := &pb.Work{Attempt: 1, Step: 6, Kind: pb.Work_message, Inputs: "GOOD"}
-	claims := parseClaims(work, "h4w0 replayed GOOD\nh5w0 replayed GOOD")
-	file := &pb.CaseFile{Work: work, Claims: claims, Links: []*pb.Link{link(6, "h3"), link(4, "h2"), link(2, "h1")}}
+	file := &pb.CaseFile{Work: work, Links: []*pb.Link{link(6, "h3"), link(4, "h2"), link(2, "h1")}}
 	s := newSession(t)
 	s.hear(905, "h2w0", "h4w0", "h5w0")
-	if s.send(relayed(file, "h6", "h7")...); !s.hasNamed("h0w0") {
-		t.Error("h0w0 is not named")
+	s.send(relayed(file, "h6", "h7")...)
+	if suspects := s.judge.Suspicions(); len(suspects) != 1 || suspects[0].Host != "h0" || s.hasNamed("h0w0") {
+		t.Errorf("h0 must be the lone suspect, and not named; the suspects are %v", suspects)
 	}
 }

@@ -42,16 +42,11 @@ func showCheckpoint(c *pb.Certificate, problem error) *api.CheckpointStatus {
 }
 
 func showCase(c *pb.Case) *api.Case {
-	shown, listed := &api.Case{Work: c.Work, Reason: c.Reason}, map[string]bool{}
+	shown, listed := &api.Case{Work: c.Work, Reason: c.Reason, LoneSuspect: judge.LoneSuspect(c)}, map[string]bool{}
 	for _, chip := range c.Suspects {
 		if !listed[chip.Name] {
 			listed[chip.Name], shown.Suspects = true, append(shown.Suspects, chip)
 		}
-	}
-	// The ends of a damaged link are never a lone suspect, even if they share a host. They must stay in the
-	// job so that later faults can name one of them.
-	if len(c.Links) == 0 && judge.OnOneHost(c.Suspects) {
-		shown.LoneSuspect = c.Suspects[0].Host
 	}
 	return shown
 }

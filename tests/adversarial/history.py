@@ -12,6 +12,7 @@ FIELDS = {
     "attempt": "run attempt from_attempt from_step",
     "injected": "run attempt step chip output during",
     "replayed": "run attempt step chip of",
+    "path_suspected": "run attempt step chip",
     "checkpoint": "run attempt step path",
     "finished": "run attempt step sha256",
     "event": "event target",
@@ -83,8 +84,8 @@ class Run:
                 first.setdefault(verdict["id"], (answer["t"], verdict))
         return first
 
-    def damaged_steps(self, chip, output):
-        return {point(i) for i in self.injected if (i["chip"], i["output"]) == (chip, output)}
+    def damaged_steps(self, chip, outputs):
+        return {point(i) for i in self.injected if i["chip"] == chip and i["output"] in outputs}
 
     def naming(self):
         replays = {(*point(r), r["chip"]) for r in self.lines["replayed"]}
@@ -96,9 +97,7 @@ class Run:
                 yield f"{who} was not wrong in that step"
             outputs = {i["output"] for i in self.injected if i["chip"] == v["chip"]}
             if outputs and outputs <= MESSAGES:
-                struck = {p for output in outputs for p in self.damaged_steps(v["chip"], output)}
-                if point(v) in sorted(struck)[:2]:
-                    yield f"{who} before its third damaged message"
+                yield f"{who} did nothing but damage messages"
             if len({w["host"] for w in v["witnesses"]} - {v["host"]}) < 2:
                 yield f"{who} without two other hosts"
             prints = {w["fingerprint"] for w in v["witnesses"]}
@@ -107,6 +106,11 @@ class Run:
             steps = {(step, chip) for _, step, chip in replays}
             if not all((v["step"], w["chip"]) in steps for w in v["witnesses"]):
                 yield f"{who} by a witness that replayed nothing"
+
+    def suspicion(self):
+        for each in self.lines["path_suspected"]:
+            if point(each) not in sorted(self.damaged_steps(each["chip"], MESSAGES))[2:]:
+                yield f"P1: {each['chip']} singled out at {point(each)}, without a third message"
 
     def cleanliness(self):
         written = {(*point(c), c["path"]) for c in self.lines["checkpoint"]}
@@ -162,17 +166,27 @@ class Run:
 
     def safety(self):
         yield from self.naming()
+        yield from self.suspicion()
         yield from self.cleanliness()
         yield from self.durability()
 
     def culprits_named(self):
-        """One damaged message accuses only a link. The chip's third must name it, given 4 hosts."""
         named = {v["chip"] for _, v in self.verdicts().values()}
         for i in self.tainting:
-            if i["output"] in MESSAGES and len(self.damaged_steps(i["chip"], i["output"])) < 3:
-                continue
-            if i["chip"] not in named:
+            if i["output"] not in MESSAGES and i["chip"] not in named:
                 yield f"P3: {i['chip']} corrupted its {i['output']} and was never named"
+
+    def paths_suspected(self, cut_short=0):
+        """A chip's third damaged message must make its path the lone suspect, given 4 hosts.
+
+        `cut_short` is how many of them a kill may have kept off the record.
+        """
+        known = {line["chip"] for line in self.lines["path_suspected"]}
+        known |= {v["chip"] for _, v in self.verdicts().values()}  # for other work
+        for i in self.tainting:
+            steps = self.damaged_steps(i["chip"], MESSAGES & {i["output"]})
+            if len(steps) >= 3 + cut_short and i["chip"] not in known:
+                yield f"P3: {i['chip']} corrupted its {i['output']} and was never the lone suspect"
 
     def sound_checkpoints(self):
         """Those of the last attempt's lineage that are neither tainted nor damaged."""

@@ -1,10 +1,12 @@
-"""Faults in the messages between chips: a link is accused, and the third names one end."""
+"""Faults in the messages between chips, which name nobody.
+
+Each accuses a link, and the third makes the network path of one end the lone suspect.
+"""
 
 import itertools
 import json
 import random
 import threading
-from collections import Counter
 from pathlib import Path
 
 import numpy as np
@@ -19,21 +21,40 @@ from replayaudit.standin.exchange import Butterfly
 from replayaudit.standin.worker import FINISHED, STOPPED
 from tests.exact.runs import Run, fault
 from tests.library.test_exchange import on_all
+from tests.support.suspects import suspected_paths
 
 NAMES = itertools.count()
 
 
-def judged(tmp_path, service, *faults, **job):
-    """Runs a job to its end, resuming whenever it stops. Returns it, and whom the judge named."""
+def finished(tmp_path, service, *faults, **job):
+    """Runs a job, resuming it until it ends or stops on a culprit, and has it judged."""
     job, resume = {"id": f"links-{next(NAMES)}", "steps": 12, **job}, None
     for _ in range(5):
         run = Run(tmp_path, *faults, resume=resume, **job)
-        if run.record.codes != {STOPPED} or run.record.of("stopped")[0]["convicted"]:
+        if run.record.codes != {STOPPED}:
+            break
+        stop = run.record.of("stopped")[0]
+        if stop["convicted"] or "network path" in stop["reason"]:
             break
         resume = Path(run.record.of("checkpoint")[-1]["path"])
     service.catch_up(run.spools)
     run.name = job["id"]
-    return run, service.named(job["id"])
+    return run
+
+
+def judged(tmp_path, service, *faults, **job):
+    """Returns the job, and whom the judge named. No path may be the lone suspect."""
+    run = finished(tmp_path, service, *faults, **job)
+    assert suspected_paths(service, run.name) == []
+    return run, service.named(run.name)
+
+
+def traced(tmp_path, service, *faults, **job):
+    """Returns the job, and each chip that links singled out, with the step. None may be named."""
+    run = finished(tmp_path, service, *faults, **job)
+    assert service.named(run.name) == []
+    assert not any(line["convicted"] for line in run.record.of("stopped"))
+    return run, suspected_paths(service, run.name)
 
 
 def accused(run):
@@ -60,19 +81,17 @@ def damage_in_transit(monkeypatch, chooses):
     monkeypatch.setattr(Butterfly, "_swap", faulty)
 
 
-def test_a_sender_that_damages_three_peers_is_named_and_they_are_not(
-    tmp_path, service, monkeypatch
-):
+def test_a_sender_that_damages_three_peers_is_the_lone_suspect(tmp_path, service, monkeypatch):
     def three_copies_of_its_sum(group, outgoing, _):
         one_sum = len({id(each) for each in outgoing.values()}) == 1
         return list(outgoing)[: 3 * (one_sum and group.rank == 5 and group._step in (3, 6, 9))], ()
 
     damage_in_transit(monkeypatch, three_copies_of_its_sum)
     job = {"hosts": 8, "workers_per_host": 1, "on_named": "continue"}
-    assert judged(tmp_path, service, **job)[1] == [("h5w0", 9)]
+    assert traced(tmp_path, service, **job)[1] == [("h5w0", 9)]
 
 
-def test_a_bad_receive_buffer_is_named(tmp_path, service, monkeypatch):
+def test_a_bad_receive_buffer_is_the_lone_suspect(tmp_path, service, monkeypatch):
     struck = set()
 
     def first_arrival(group, _, incoming):
@@ -82,31 +101,33 @@ def test_a_bad_receive_buffer_is_named(tmp_path, service, monkeypatch):
         return (), [struck.add(group._step) or min(incoming)] if due else ()
 
     damage_in_transit(monkeypatch, first_arrival)
-    assert judged(tmp_path, service, on_named="continue")[1] == [("h2w1", 9)]
+    assert traced(tmp_path, service, on_named="continue")[1] == [("h2w1", 9)]
 
 
 @pytest.mark.parametrize("policy", ["continue", "repair", "replace_and_resume"])
 @pytest.mark.parametrize(("output", "peers"), [("received", 1), ("sent", 1), ("sent", 7)])
-def test_the_third_fault_names_the_chip(tmp_path, service, fault_free, output, peers, policy):
+def test_the_third_fault_makes_a_lone_suspect(tmp_path, service, fault_free, output, peers, policy):
     thrice = fault(output, steps=[6, 8, 9], peers=peers)
-    run, named = judged(tmp_path, service, thrice, on_named=policy)
-    assert named == [("h2w1", 9)]
+    run, suspects = traced(tmp_path, service, thrice, on_named=policy)
+    assert suspects == [("h2w1", 9)]
     assert len(accused(run)) == peers + 2
     clean = [name for name, grade in service.grades(run.name).items() if grade == "clean"]
     newest = max(int(name.rpartition("-")[2]) for name in clean)
     assert newest == {"continue": 5, "repair": 12, "replace_and_resume": 8}[policy]
     assert policy != "repair" or run.sha256 == fault_free
-    assert "suspect" not in service.command("status", run.name).stdout
+    status = service.command("status", run.name).stdout
+    assert status.count("unresolved at") == 1  # Its peers are no longer suspects.
+    assert "(1 suspect: h2w1); host h2 is not named, but is best left out" in status
 
 
 @pytest.mark.parametrize("output", ["received", "sent"])
 def test_one_fault_names_nobody_and_lists_both_ends(tmp_path, service, fault_free, output):
-    run, named = judged(tmp_path, service, fault(output), on_named="repair")
+    run, suspects = traced(tmp_path, service, fault(output), on_named="repair")
     [(_, *ends)] = accused(run)
     [case] = json.loads(service.command("status", run.name, "--json").stdout)["runs"][0][
         "unresolved"
     ]
-    assert not named
+    assert not suspects
     assert "h2w1" in ends == [chip["name"] for chip in case["suspects"]]
     assert run.sha256 == fault_free
 
@@ -125,27 +146,27 @@ def expect_suspects(service, run):
 @pytest.mark.parametrize(("output", "peers"), [("received", 1), ("sent", 1), ("sent", 7)])
 def test_two_faults_name_nobody_and_list_the_suspects(tmp_path, service, output, peers):
     twice = fault(output, steps=[6, 9], peers=peers)
-    run, named = judged(tmp_path, service, twice, on_named="repair")
-    assert not named
+    run, suspects = traced(tmp_path, service, twice, on_named="repair")
+    assert not suspects
     assert len(accused(run)) == peers + 1
     assert "h2w1" in expect_suspects(service, run)
 
 
 @pytest.mark.parametrize("output", ["received", "sent"])
 @pytest.mark.parametrize(("hosts", "chips"), [(4, 1), (4, 8), (16, 1)])
-def test_it_is_named_in_jobs_of_every_shape(tmp_path, service, output, hosts, chips):
+def test_a_chip_is_singled_out_in_jobs_of_every_shape(tmp_path, service, output, hosts, chips):
     job = {"hosts": hosts, "workers_per_host": chips, "steps": 4, "on_named": "repair"}
-    run, named = judged(tmp_path, service, fault(output, ["h1w0"], steps=[2, 3, 4]), **job)
-    assert named == [("h1w0", 4)]
+    run, suspects = traced(tmp_path, service, fault(output, ["h1w0"], steps=[2, 3, 4]), **job)
+    assert suspects == [("h1w0", 4)]
     assert run.record.codes == {FINISHED}
 
 
 @pytest.mark.parametrize("output", ["received", "sent"])
 @pytest.mark.parametrize("chips", [1, 8])
-def test_three_hosts_are_too_few_to_name_it(tmp_path, service, output, chips):
+def test_three_hosts_are_too_few_to_single_out_a_chip(tmp_path, service, output, chips):
     job = {"hosts": 3, "workers_per_host": chips, "steps": 6, "on_named": "repair"}
-    run, named = judged(tmp_path, service, fault(output, ["h1w0"], steps=[2, 3, 4, 5, 6]), **job)
-    assert not named
+    run, suspects = traced(tmp_path, service, fault(output, ["h1w0"], steps=[2, 3, 4, 5, 6]), **job)
+    assert not suspects
     assert "too few hosts for three links" in expect_suspects(service, run)
     assert run.record.codes == {FINISHED}
 
@@ -160,8 +181,8 @@ def test_a_chip_that_was_moved_to_another_host_counts_once():
         )
 
     earlier = [link(2, "b", "second"), link(1, "a", "first")]
-    assert links.singled_out([link(3, "c", "third"), *earlier], ()).serial == "healthy"
-    assert links.singled_out([link(3, "c", "first"), *earlier], ()) is None
+    assert links.singled_out([link(3, "c", "third"), *earlier]).serial == "healthy"
+    assert links.singled_out([link(3, "c", "first"), *earlier]) is None
 
 
 def switch_that_strikes(monkeypatch, senders):
@@ -177,19 +198,19 @@ def switch_that_strikes(monkeypatch, senders):
     damage_in_transit(monkeypatch, chooses)
 
 
-def test_a_faulty_switch_gets_no_chip_named_once_two_hosts_cannot_explain_it(
+def test_a_faulty_switch_makes_no_lone_suspect_once_two_hosts_cannot_explain_it(
     tmp_path, service, monkeypatch
 ):
     switch_that_strikes(monkeypatch, {1: 0, 2: 2, 3: 4, 5: 0, 7: 0, 9: 0})
-    run, named = judged(tmp_path, service, hosts=8, workers_per_host=1, on_named="repair")
+    run, suspects = traced(tmp_path, service, hosts=8, workers_per_host=1, on_named="repair")
     assert len({receiver for _, sender, receiver in accused(run) if sender == "h0w0"}) >= 3
-    assert not named
+    assert not suspects
     assert not any(line["convicted"] for line in run.record.of("stopped"))
 
 
-@pytest.mark.parametrize(("remembered", "named"), [(100_000, []), (8, [("h0w0", 16)])])
+@pytest.mark.parametrize(("remembered", "suspects"), [(100_000, []), (8, [("h0w0", 16)])])
 def test_a_switch_that_has_shown_itself_is_remembered_for_longer_than_a_link(
-    tmp_path, service, monkeypatch, remembered, named
+    tmp_path, service, monkeypatch, remembered, suspects
 ):
     monkeypatch.setattr(links, "REMEMBERED_STEPS", 5)
     monkeypatch.setattr(links, "NETWORK_REMEMBERED_STEPS", remembered)
@@ -202,36 +223,34 @@ def test_a_switch_that_has_shown_itself_is_remembered_for_longer_than_a_link(
 
     monkeypatch.setattr(Butterfly, "reroute", watch)
     job = {"hosts": 8, "workers_per_host": 1, "steps": 16, "on_named": "repair"}
-    assert judged(tmp_path, service, **job)[1] == named
+    assert traced(tmp_path, service, **job)[1] == suspects
     assert not relayed[9]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a faulty chip leaves these records")
 def test_a_faulty_switch_whose_first_faults_strike_one_chip_gets_nobody_named(
     tmp_path, service, monkeypatch
 ):
     switch_that_strikes(monkeypatch, {1: 0, 3: 0, 5: 0})
-    assert not judged(tmp_path, service, hosts=6, workers_per_host=1, on_named="repair")[1]
+    _, suspects = traced(tmp_path, service, hosts=6, workers_per_host=1, on_named="repair")
+    assert suspects == [("h0w0", 5)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a faulty chip leaves these records")
-def test_nor_do_three_bad_cables_of_one_host_or_its_switch_port(tmp_path, service, monkeypatch):
+def test_three_bad_cables_or_a_bad_switch_port_get_nobody_named(tmp_path, service, monkeypatch):
     """Only one host's messages are damaged. The first three faults are on three cables."""
     switch_that_strikes(monkeypatch, dict.fromkeys(range(1, 12, 2), 0))
-    run, named = judged(tmp_path, service, hosts=6, workers_per_host=1, on_named="repair")
-    if not accused(run):
-        pytest.fail("the faults did not fire")
-    assert not named
+    run, suspects = traced(tmp_path, service, hosts=6, workers_per_host=1, on_named="repair")
+    assert len(accused(run)) == 6
+    assert suspects == [("h0w0", 5), ("h0w0", 11)]
 
 
-def test_a_chip_that_damages_both_ways_is_named_by_its_fourth_fault(tmp_path, service):
+def test_a_chip_that_damages_both_ways_is_singled_out_by_four_faults(tmp_path, service):
     both = fault("sent", steps=[3, 7]), fault("received", steps=[5, 9])
-    _, named = judged(tmp_path, service, *both, hosts=6, on_named="repair")
-    assert [chip for chip, _ in named] == ["h2w1"]
+    _, suspects = traced(tmp_path, service, *both, hosts=6, on_named="repair")
+    assert [chip for chip, _ in suspects] == ["h2w1"]
 
 
-def named_by_traffic(tmp_path, service, monkeypatch, due):
-    """Who is named in 20 steps, if rank 2 errs once it has sent each of `due` steps' traffic."""
+def traced_by_traffic(tmp_path, service, monkeypatch, due):
+    """Who is singled out in 20 steps, if rank 2 errs once it has sent each of `due` steps' traffic."""
     sent, due = [0, 0], list(due)  # bytes in step 1 and in all
 
     def by_traffic(group, outgoing, _):
@@ -246,33 +265,32 @@ def named_by_traffic(tmp_path, service, monkeypatch, due):
         return (), ()
 
     damage_in_transit(monkeypatch, by_traffic)
-    run, named = judged(tmp_path, service, workers_per_host=1, steps=20, on_named="repair")
+    run, suspects = traced(tmp_path, service, workers_per_host=1, steps=20, on_named="repair")
     if len(accused(run)) < 2:
         pytest.fail("the faults did not fire")
-    return [chip for chip, _ in named]
+    return [chip for chip, _ in suspects]
 
 
-def test_a_chip_whose_faults_follow_its_traffic_is_named_in_time(tmp_path, service, monkeypatch):
+def test_faults_that_follow_the_traffic_are_traced_in_time(tmp_path, service, monkeypatch):
     """Promise 3 in small: 20 steps' ordinary traffic brings two faults, and three more are near."""
-    assert named_by_traffic(tmp_path, service, monkeypatch, [3, 12, 23, 26, 33]) == ["h2w0"]
+    assert traced_by_traffic(tmp_path, service, monkeypatch, [3, 12, 23, 26, 33]) == ["h2w0"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="after a damaged probe it takes five")
 @pytest.mark.parametrize("due", [(3, 7, 11), (3, 12, 23, 26)], ids=["three", "four"])
-def test_three_damaged_messages_name_a_chip_though_some_were_probes(
+def test_three_damaged_messages_single_out_a_chip_though_some_were_probes(
     tmp_path, service, monkeypatch, due
 ):
-    assert named_by_traffic(tmp_path, service, monkeypatch, due) == ["h2w0"]
+    assert traced_by_traffic(tmp_path, service, monkeypatch, due) == ["h2w0"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two links name nobody")
-def test_a_chip_whose_rare_faults_ignore_its_traffic_is_named_in_time(tmp_path, service):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two links single out nobody")
+def test_rare_faults_that_ignore_the_traffic_are_traced_in_time(tmp_path, service):
     """The same in small, but its faults follow the steps, so no probe brings the third sooner."""
     rare = fault("sent", ["h2w0"], steps=[3, 12, 23, 26])
-    run, named = judged(tmp_path, service, rare, workers_per_host=1, steps=20, on_named="repair")
+    run, suspects = traced(tmp_path, service, rare, workers_per_host=1, steps=20, on_named="repair")
     if len(accused(run)) != 2:
         pytest.fail("the faults did not fire")
-    assert named
+    assert suspects
 
 
 def damage_probes(monkeypatch, steps, spares=lambda step, peer: False):
@@ -300,35 +318,34 @@ def damage_probes(monkeypatch, steps, spares=lambda step, peer: False):
 
 
 @pytest.mark.parametrize("policy", ["repair", "replace_and_resume"])
-def test_a_damaged_probe_names_its_chip_and_spoils_nothing(
+def test_a_damaged_probe_singles_out_its_chip_and_spoils_nothing(
     tmp_path, service, fault_free, monkeypatch, policy
 ):
     damage_probes(monkeypatch, [5, 6, 8, 9])
-    run, named = judged(tmp_path, service, on_named=policy)
-    assert named == [("h1w0", 10)]
+    run, suspects = traced(tmp_path, service, on_named=policy)
+    assert suspects == [("h1w0", 7)]
     assert set(service.grades(run.name).values()) == {"clean"}
     if policy == "repair":
         assert run.sha256 == fault_free
-    else:  # It stops only once the chip is convicted, and loses no step.
-        assert {line["step"] for line in run.record.of("stopped")} == {10}
-        assert max(run.grades) == 9
+    else:  # It stops only once the chip is singled out, and loses no step.
+        assert {line["step"] for line in run.record.of("stopped")} == {7}
+        assert max(run.grades) == 6
 
 
-def test_probes_that_draw_a_networks_faults_to_one_chip_get_it_named_no_sooner(
+def test_probes_that_draw_a_networks_faults_to_one_chip_get_nobody_named(
     tmp_path, service, monkeypatch
 ):
-    """Without probes this job would have had one fault. With them it has four, on three links."""
+    """Without probes this job would have had one fault. They end at the third, on a third link."""
     damage_probes(monkeypatch, [4, 6, 8])
-    run, named = judged(tmp_path, service, workers_per_host=1, on_named="repair")
-    assert len({receiver for _, _, receiver in accused(run)}) == 3
-    assert len(accused(run)) == 4
-    assert not named
+    run, suspects = traced(tmp_path, service, workers_per_host=1, on_named="repair")
+    assert len({receiver for _, _, receiver in accused(run)}) == len(accused(run)) == 3
+    assert suspects == [("h2w0", 7)]
 
 
 @pytest.mark.parametrize(
-    ("hosts", "faults", "last"), [(4, [], 6), (4, [3, 4, 5, 6], 6), (3, [], 0)]
+    ("hosts", "faults", "last"), [(4, [], 6), (4, [3, 4, 5, 6], 4), (3, [], 0)]
 )
-def test_probes_end_when_they_find_nothing_or_can_name_nobody(
+def test_probes_end_when_they_find_nothing_or_can_tell_no_more(
     tmp_path, monkeypatch, hosts, faults, last
 ):
     monkeypatch.setattr(links, "PROBED_STEPS", 5)
@@ -337,88 +354,45 @@ def test_probes_end_when_they_find_nothing_or_can_name_nobody(
     assert {step for step in exchanged if exchanged.count(step) > 1} == set(range(3, last + 1))
 
 
-@pytest.mark.parametrize(("steps", "named"), [(11, []), (16, [("h2w0", 14)])])
-def test_after_a_damaged_probe_nobody_is_named_while_a_fault_elsewhere_is_remembered(
-    tmp_path, service, monkeypatch, steps, named
+@pytest.mark.parametrize("steps", [11, 16])
+def test_one_stray_fault_elsewhere_does_not_shield_a_chip_that_damages_probes(
+    tmp_path, service, monkeypatch, steps
 ):
-    """A faulty network leaves such records much more often than two faulty hosts do."""
     monkeypatch.setattr(links, "REMEMBERED_STEPS", 11)
     damage_probes(monkeypatch, [4, 6, 8, 10, 13])
     elsewhere = fault("sent", ["h6w0"], steps=[1])
     job = {"hosts": 8, "workers_per_host": 1, "steps": steps, "on_named": "repair"}
-    run, found = judged(tmp_path, service, elsewhere, **job)
+    run, found = traced(tmp_path, service, elsewhere, **job)
     assert any("h2w0" not in ends for _, *ends in accused(run))
-    assert found == named
+    assert found == [("h2w0", 7)]
 
 
 @pytest.mark.parametrize("hosts", [4, 8])
-def test_but_ten_faults_in_a_row_name_a_chip_beside_a_bad_cable(
-    tmp_path, service, monkeypatch, hosts
-):
+def test_a_chip_beside_a_bad_cable_is_singled_out(tmp_path, service, monkeypatch, hosts):
     switch_that_strikes(monkeypatch, {1: 0})
     damage_probes(monkeypatch, range(3, 12))
-    run, named = judged(tmp_path, service, hosts=hosts, workers_per_host=1, on_named="repair")
+    run, suspects = traced(tmp_path, service, hosts=hosts, workers_per_host=1, on_named="repair")
     assert (1, "h0w0", "h1w0") in accused(run)
-    assert named == [("h2w0", 12)]
+    assert suspects == [("h2w0", 6), ("h2w0", 10)]
 
 
-def test_a_bad_cable_to_a_relay_does_not_bring_those_ten(tmp_path, service, monkeypatch):
-    """No chip is faulty. The network errs six times, and then only one cable does."""
+def test_a_bad_cable_to_a_relay_gets_nobody_named(tmp_path, service, monkeypatch):
+    """No chip is faulty. The network errs, thrice on one host's links, and then one cable does."""
     switch_that_strikes(monkeypatch, {1: 0})
     damage_probes(monkeypatch, range(3, 12), spares=lambda step, peer: step > 6 and peer != 3)
-    run, named = judged(tmp_path, service, workers_per_host=1, on_named="repair")
-    assert not named
-    assert {step for step, _, _ in accused(run)} >= {1, 2, 4, 5, 6, 7}
-
-
-@pytest.mark.parametrize(("peers", "named"), [("ababababacb", None), ("ababababcac", "x")])
-def test_nor_do_two_bad_cables_and_one_stray_fault(peers, named):
-    def link(step, sender, receiver):
-        return Link(
-            at=Point(step=step),
-            sender=Chip(host=sender, serial=sender),
-            receiver=Chip(host=receiver, serial=receiver),
-            receiver_chosen=Point(step=step - 1),
-            in_probe=True,
-        )
-
-    records = [link(1, "a", "d"), *(link(2 + n, "x", peer) for n, peer in enumerate(peers))][::-1]
-    assert links.singled_out(records, ()).serial == "x"
-    assert getattr(links.stands_out(records, ()), "serial", None) == named
+    run, suspects = traced(tmp_path, service, workers_per_host=1, on_named="repair")
+    assert suspects == [("h2w0", 6)]
+    assert {step for step, _, _ in accused(run)} >= {1, 2, 4, 5, 6}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a faulty network looks the same")
-def test_a_chip_is_named_in_spite_of_two_stray_faults_elsewhere(tmp_path, service, monkeypatch):
+def test_a_chip_is_singled_out_despite_two_stray_faults_elsewhere(tmp_path, service, monkeypatch):
     switch_that_strikes(monkeypatch, {1: 4, 2: 6})
     chip = fault("sent", ["h2w0"], steps=[3, 5, 7, 9, 11])
-    run, named = judged(tmp_path, service, chip, hosts=8, workers_per_host=1, on_named="repair")
+    run, suspects = traced(tmp_path, service, chip, hosts=8, workers_per_host=1, on_named="repair")
     if len(accused(run)) != 7:
         pytest.fail("the faults did not fire")
-    assert named
-
-
-def test_a_damaged_probe_brings_more_traffic_to_the_links_that_avoid_the_suspects(
-    tmp_path, monkeypatch
-):
-    swap, sent = Butterfly._swap, Counter()
-
-    def counting(group, phase, outgoing, incoming):
-        for peer, values in outgoing.items():
-            if values.dtype == np.int32:
-                sent[group._step, group.rank, peer] += 1
-        swap(group, phase, outgoing, incoming)
-
-    monkeypatch.setattr(Butterfly, "_swap", counting)
-    exchanged = damage_probes(monkeypatch, [3])
-    Run(tmp_path, hosts=8, workers_per_host=1, steps=6, on_named="repair")
-
-    def share_of_suspect(step):
-        counts = {key: n for key, n in dict(sent).items() if key[0] == step}
-        return sum(n for (_, sender, _), n in counts.items() if sender == 2) / sum(counts.values())
-
-    assert exchanged.count(5) == 1 + links.PROBES
-    assert share_of_suspect(3) <= share_of_suspect(1)
-    assert share_of_suspect(5) < share_of_suspect(1) / 2
+    assert suspects
 
 
 def test_two_bad_senders_never_frame_a_receiver(tmp_path, service, monkeypatch):
@@ -437,9 +411,9 @@ def test_two_bad_senders_never_frame_a_receiver(tmp_path, service, monkeypatch):
     monkeypatch.setattr(Butterfly, "reroute", watch)
     damage_in_transit(monkeypatch, to_lowest_rank)
     job = {"hosts": 8, "workers_per_host": 1, "steps": 20}
-    run, named = judged(tmp_path, service, on_named="repair", **job)
+    run, suspects = traced(tmp_path, service, on_named="repair", **job)
     assert accused(run) >= {(3, "h3w0", "h0w0"), (5, f"h{senders[1]}w0", "h0w0")}
-    assert {chip for chip, _ in named} == {f"h{rank}w0" for rank in senders}
+    assert {chip for chip, _ in suspects} == {f"h{rank}w0" for rank in senders}
 
 
 def test_a_faulty_relay_can_supply_the_third_link_only_of_a_faulty_chip(
@@ -463,12 +437,11 @@ def test_a_faulty_relay_can_supply_the_third_link_only_of_a_faulty_chip(
 
     monkeypatch.setattr(Butterfly, "reroute", watch)
     damage_in_transit(monkeypatch, strike)
-    _, named = judged(tmp_path, service, hosts=8, workers_per_host=1, on_named="repair")
-    assert (struck, named) == ({3, 6, 9}, [("h3w0", 9)])
+    _, suspects = traced(tmp_path, service, hosts=8, workers_per_host=1, on_named="repair")
+    assert (struck, suspects) == ({3, 6, 9}, [("h3w0", 9)])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bad receiver looks the same")
-def test_three_bad_senders_never_frame_a_receiver(tmp_path, service, monkeypatch):
+def test_three_bad_senders_never_get_a_receiver_named(tmp_path, service, monkeypatch):
     """Each damages one message to rank 0. The second and third are the relays that it is given."""
     relay_of_0, reroute, senders = {}, Butterfly.reroute, {}
 
@@ -486,38 +459,37 @@ def test_three_bad_senders_never_frame_a_receiver(tmp_path, service, monkeypatch
 
     monkeypatch.setattr(Butterfly, "reroute", watch)
     damage_in_transit(monkeypatch, strike)
-    _, named = judged(tmp_path, service, hosts=8, workers_per_host=1, on_named="repair")
-    if len(set(senders.values())) != 3:
-        pytest.fail("the faults did not fire")
-    assert {chip for chip, _ in named} <= set(senders.values())
+    _, suspects = traced(tmp_path, service, hosts=8, workers_per_host=1, on_named="repair")
+    assert len(set(senders.values())) == 3
+    assert suspects == [("h0w0", 9)]  # A bad receiver leaves the same records.
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither has three healthy peers")
-def test_two_bad_senders_among_four_hosts_are_named(tmp_path, service):
+def test_two_bad_senders_among_four_hosts_are_singled_out(tmp_path, service):
     first = fault("sent", ["h0w0"], steps=[1, 3, 5, 7, 9, 11], id="a")
     second = fault("sent", ["h1w0"], steps=[2, 4, 6, 8, 10, 12], id="b")
-    run, named = judged(tmp_path, service, first, second, workers_per_host=1, on_named="repair")
+    run, suspects = traced(tmp_path, service, first, second, workers_per_host=1, on_named="repair")
     if len(accused(run)) != 12:
         pytest.fail("the faults did not fire")
-    assert {chip for chip, _ in named} == {"h0w0", "h1w0"}
+    assert {chip for chip, _ in suspects} == {"h0w0", "h1w0"}
 
 
-def test_a_second_link_that_was_not_chosen_names_nobody(tmp_path, service, monkeypatch):
+def test_a_second_link_that_was_not_chosen_does_not_count(tmp_path, service, monkeypatch):
     def to_lowest_rank(group, outgoing, _):
         due = group.rank in (3, 5) and group._step in (3, 7, 11, 12)
         return [min(outgoing)] if due and outgoing else (), ()
 
     damage_in_transit(monkeypatch, to_lowest_rank)
-    run, named = judged(tmp_path, service, hosts=8, workers_per_host=1, on_named="repair")
+    run, suspects = traced(tmp_path, service, hosts=8, workers_per_host=1, on_named="repair")
     assert accused(run) >= {(3, "h3w0", "h0w0"), (3, "h5w0", "h0w0")}
-    assert {chip for chip, _ in named} == {"h3w0", "h5w0"}
+    assert {chip for chip, _ in suspects} == {"h3w0", "h5w0"}
 
 
 @pytest.mark.parametrize("output", ["received", "sent"])
-def test_every_chip_of_a_bad_host_is_named(tmp_path, service, output):
+def test_every_chip_of_a_bad_host_is_singled_out(tmp_path, service, output):
     both = fault(output, ["h2w0", "h2w1"], steps=[3, 5, 7, 9])
-    _, named = judged(tmp_path, service, both, on_named="repair")
-    assert {chip for chip, _ in named} == {"h2w0", "h2w1"}
+    _, suspects = traced(tmp_path, service, both, on_named="repair")
+    assert {chip for chip, _ in suspects} == {"h2w0", "h2w1"}
 
 
 def test_a_relay_that_damages_what_it_holds_is_named_and_frames_nobody(
@@ -586,7 +558,6 @@ def test_a_copy_that_changes_after_arriving_is_named_though_its_source_is_wrong_
         ("weight_grad", "gradient/"),  # a witness's result, for a repair
         ("reduction_sum", "hop/6/0"),  # a hop's inputs, for its witnesses
         ("weights", "next/"),  # the majority's next state, for a dissenter
-        ("sent", "message/9/"),  # a message, for its witnesses
     ],
 )
 def test_values_that_go_bad_after_the_side_channel_has_verified_them_do_no_harm(
@@ -602,8 +573,7 @@ def test_values_that_go_bad_after_the_side_channel_has_verified_them_do_no_harm(
         return raw
 
     monkeypatch.setattr(SideChannel, "fetch", faulty)
-    steps = [6, 8, 9] if output == "sent" else [6, 9]
-    run, named = judged(tmp_path, service, fault(output, steps=steps), on_named="repair")
+    run, named = judged(tmp_path, service, fault(output, steps=[6, 9]), on_named="repair")
     assert struck
     assert {chip for chip, _ in named} == {"h2w1"}
     if run.record.codes == {STOPPED}:  # a repair that does not add up is not applied
@@ -672,8 +642,8 @@ def test_a_case_needs_no_earlier_one_to_show_which_chips_were_convicted(tmp_path
 
 def test_a_link_is_forgotten_when_its_fault_stays_away(tmp_path, service, monkeypatch):
     monkeypatch.setattr(links, "REMEMBERED_STEPS", 3)
-    run, named = judged(tmp_path, service, fault("sent", steps=[3, 7, 11]), on_named="repair")
-    assert not named
+    run, suspects = traced(tmp_path, service, fault("sent", steps=[3, 7, 11]), on_named="repair")
+    assert not suspects
     assert [len(h.links) for h in run.case_files] == [1] * len(run.case_files)
 
 

@@ -13,6 +13,7 @@ from replayaudit.replay.sampling import Sampling
 from replayaudit.standin.local import free_address
 from replayaudit.standin.worker import FINISHED, STOPPED
 from tests.support.service import BINARY, Service
+from tests.support.suspects import suspected_paths
 
 HOSTS = "h0", "h1", "h2"
 FLIP = {"chips": ["h1w0"], "output": "weight_grad", "bits": [30], "steps": [6]}
@@ -253,7 +254,7 @@ def test_messages_from_before_a_repair_do_not_count_against_a_chip(
     codes, said = job.train(sent | {"steps": [10]}, hosts=four, **options)
     job.catch_up()
     assert codes == {FINISHED} and '"injected"' in said
-    assert service.named("r") == []
+    assert service.named("r") == suspected_paths(service, "r") == []
     assert not (service_answers and RunFolder(job.folder).convicted())
 
 

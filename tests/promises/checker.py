@@ -156,6 +156,8 @@ class Run:
             if want.get("ends") and end not in ((steps, want["ends"]), (steps, "clean")):
                 yield each["promise"], f"step {steps} is not `{want['ends']}`; the offer is {end}"
             status = each["status"].get("runs", [{}])[0]
+            if host := want.get("suspected_path"):
+                yield from self.path_suspected(each["promise"], host, status, named)
             troubled = status.get("unresolved") or status.get("disputes") or status.get("first_bad")
             if offer.get("lost") and not (troubled or status.get("doubtful")):
                 yield 41, "the files of the newest certified checkpoint are gone"
@@ -170,6 +172,19 @@ class Run:
                 yield 19, f"`{name}` exits with {each['code']}, which its answer contradicts"
             if each["code"] == "hung":
                 yield 19, f"`{name}` hangs"
+
+    def path_suspected(self, promise, host, status, named):
+        """Damaged messages make their host the lone suspect in time, and name nobody."""
+        cases = [each for each in status.get("unresolved", ()) if each.get("lone_suspect")]
+        if (suspects := {each["lone_suspect"] for each in cases}) != {host}:
+            yield promise, f"the lone suspects are {sorted(suspects)}, and not {host}"
+        elif min(each["work"]["step"] for each in cases) > self.of["struck"][0]["step"] + 20_000:
+            yield promise, f"{host} is the lone suspect only after more than 20,000 steps"
+        if named:
+            yield 1, f"{min(named)} is named, though only messages were damaged"
+        hooked = self.whole["end"][0].get("hooked")
+        if hooked is not None and f"suspect:{host}" not in hooked:
+            yield 22, f"the hook never heard of {host}"
 
     def supervision(self):
         """`since` is a time before the supervisor can have begun to plan that start."""

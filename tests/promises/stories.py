@@ -89,7 +89,7 @@ def damaged_messages(make, draws, spec, steps, promise):
     job = make(ExactJob, spec, on_named="repair")
     job.fault = {"host": draws.choice(job.hosts), "messages": [6 * step for step in steps]}
     job.train(33, FINISHED)  # A chip sends six messages a step.
-    job.settle(promise, named=[job.fault["host"]], ends="clean")
+    job.settle(promise, suspected_path=job.fault["host"], ends="clean")
 
 
 def vanished_host(make, draws):

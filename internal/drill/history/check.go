@@ -109,12 +109,12 @@ func hostOf(chip string) string {
 	return host
 }
 
-// guilty reports whether the injector corrupted the named chip's work. It allows for a replay being made in a
+// guilty reports whether the injector corrupted the named chip's work, which its messages are not. It allows for a replay being made in a
 // later attempt than its work, and for damage to a chip's own state showing only in a later step.
 func (c *checker) guilty(n Naming) bool {
 	led := c.ancestryOf(n.Point)
 	return slices.ContainsFunc(c.Injected, func(in Record) bool {
-		return in.Chip == n.Chip && (led.includes(in.Point()) || in.Step == n.Step && in.During == "replay")
+		return in.Chip == n.Chip && !in.OnLink() && (led.includes(in.Point()) || in.Step == n.Step && in.During == "replay")
 	})
 }
 
@@ -248,6 +248,12 @@ func (c *checker) rareFaultsAreNamed() {
 		return // Promise 1 comes first: without two sound witnesses nobody may be named.
 	}
 	namings := c.Namings()
+	// A chip that damages only messages must be the lone suspect instead.
+	for _, s := range c.SuspectedPaths {
+		if !slices.ContainsFunc(c.Injected, func(in Record) bool { return in.Chip == s.Chip && in.Taints() && !in.OnLink() }) {
+			namings = append(namings, Naming{Verdict: Verdict{Chip: s.Chip, Point: s.Point()}})
+		}
+	}
 	for chip, steps := range corrupted {
 		slices.Sort(steps)
 		steps = slices.Compact(steps)

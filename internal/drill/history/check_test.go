@@ -56,6 +56,10 @@ func rareFault(chip string, everySteps int) (lines string) {
 	return lines + `{"t":21,"kind":"finished","attempt":2,"step":30000}`
 }
 
+var rareMessages = strings.ReplaceAll(rareFault("h1w1", rareSteps), `"input"`, `"sent"`)
+
+const pathSuspected = `{"t":22,"kind":"path_suspected","attempt":2,"step":10100,"chip":"h1w1"}`
+
 func TestDoctoredHistoriesFail(t *testing.T) {
 	swap := func(old, new string) string {
 		if !strings.Contains(sound, old) {
@@ -73,6 +77,7 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 	}{
 		"an innocent chip":             {1, swap(`"step":30,"chip":"h2w0"`, `"step":30,"chip":"h3w1"`)},
 		"named before its fault":       {1, swap(`"step":30,"chip":"h2w0"`, `"step":31,"chip":"h2w0"`)},
+		"named for a message":          {1, swap(`"step":30,"chip":"h2w0","output":"weight_grad`, `"step":30,"chip":"h2w0","output":"sent`)},
 		"one witness":                  {1, swap(","+secondWitness, "")},
 		"two witnesses on one host":    {1, swap(secondWitness, `{"host":"h1","chip":"h0w1","fingerprint":"good"}`)},
 		"a witness on the accused's":   {1, swap(secondWitness, `{"host":"h2","chip":"h2w1","fingerprint":"good"}`)},
@@ -87,6 +92,8 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		"clean withdrawn":              {2, later("newest_clean", `"body":{"attempt":1,"step":20,"path":"a20","grade":"clean"}`)},
 		"usable long after deletion":   {2, sound + `{"t":1,"kind":"event","event":"checkpoint_delete","attempt":2,"step":40,"path":"b40"}`},
 		"a rare fault never named":     {3, sound + rareFault("h1w1", rareSteps)},
+		"a rare fault only suspected":  {3, sound + rareFault("h1w1", rareSteps) + pathSuspected},
+		"rare messages never traced":   {3, sound + rareMessages},
 		"a verdict lost":               {4, later("verdicts", `"body":{}`)},
 		"a verdict lost with its run":  {4, later("verdicts", `"error":"not_found: no such run"`)},
 		"lost, in a body left out":     {4, later("verdicts", `"final":false`)},
@@ -108,6 +115,7 @@ func TestOnlyThePromisesMadeAreChecked(t *testing.T) {
 		"sampling may miss":              {lucky + rareFault("h1w1", rareSteps), Job{Hosts: 4}, 0},
 		"an exact job may not":           {lucky, exact, 1},
 		"sampling is never clean":        {sound, Job{Hosts: 4}, 2},
+		"messages make a suspect":        {sound + rareMessages + pathSuspected, exact, 0},
 		"two hosts cannot name":          {sound + rareFault("h1w1", rareSteps), Job{Hosts: 2, Exact: true}, 0},
 		"a rarer fault need not be seen": {sound + rareFault("h1w1", 2*rareSteps), exact, 0},
 	} {

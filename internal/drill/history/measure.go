@@ -52,14 +52,15 @@ func (r *Run) CleanWaits(fromStep int) (waits []float64) {
 	return waits
 }
 
-// Unnamed lists the chips that corrupted training and were never named.
+// Unnamed lists the chips that corrupted training and were never named, nor singled out by their links.
 func (r *Run) Unnamed() []string {
 	known, chips := map[string]bool{}, []string{}
 	for _, n := range r.Namings() {
 		known[n.Chip] = true
 	}
 	for _, in := range r.Injected {
-		if in.Taints() && !known[in.Chip] {
+		suspected := in.OnLink() && slices.ContainsFunc(r.SuspectedPaths, func(s Record) bool { return s.Chip == in.Chip })
+		if in.Taints() && !known[in.Chip] && !suspected {
 			known[in.Chip], chips = true, append(chips, in.Chip)
 		}
 	}

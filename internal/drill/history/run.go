@@ -18,6 +18,7 @@ type History struct {
 // Run is all that was recorded about one run, in the order of time.
 type Run struct {
 	Attempts, Injected, Replayed, Checkpoints, Resumed, Disputed []Record
+	SuspectedPaths                                               []Record
 	Finished                                                     *Record
 	Answers                                                      []Answer
 
@@ -78,6 +79,9 @@ func (r Record) Taints() bool {
 	return r.During != "replay" && !slices.Contains([]string{"evidence", "tally", "checkpoint", "checker"}, r.Output)
 }
 
+// OnLink reports whether an injection damaged a message on its way, which can name nobody.
+func (r Record) OnLink() bool { return r.Output == "sent" || r.Output == "received" }
+
 // Run returns the records of one run, which may be none.
 func (h *History) Run(id string) *Run {
 	if h.runs[id] == nil {
@@ -111,6 +115,8 @@ func (h *History) add(r Record, bodies map[[4]string]*Body) error {
 		run.Resumed = append(run.Resumed, r)
 	case "disputed":
 		run.Disputed = append(run.Disputed, r)
+	case "path_suspected":
+		run.SuspectedPaths = append(run.SuspectedPaths, r)
 	case "finished":
 		run.Finished = &r
 	case "answer":

@@ -147,7 +147,7 @@ func (j *Job) spoolClaim(c chip, claim *pb.Claim) {
 
 // chooseWitnesses picks healthy chips, each on a different host.
 func (j *Job) chooseWitnesses(file *caseFile, accused map[chip]bool) (chosen []chip) {
-	if len(file.accused) == 0 { // The first accusation of a link needs no replay.
+	if len(file.accused) == 0 { // A link's case has no replays.
 		return nil
 	}
 	wanted := witnesses
@@ -185,11 +185,8 @@ func (j *Job) closeCase(file *caseFile) {
 	j.emitReplays("replayed", file)
 	for _, w := range file.witnesses {
 		claim := j.claim(file, w, !file.replicated())
-		if file.Claims = append(file.Claims, claim); len(file.Links) > 0 {
-			claim.Fingerprint = file.Links[0].Sent
-		} else {
-			j.spoolClaim(w, claim)
-		}
+		file.Claims = append(file.Claims, claim)
+		j.spoolClaim(w, claim)
 	}
 	if len(file.witnesses) < 2 && len(file.accused) > 0 {
 		file.Note, file.Suspects = "too few hosts to be witnesses", []*pb.Chip{file.accused[0].of(j.ID)}

@@ -92,7 +92,7 @@ class ExactInquest(Inquest):
         world, group = self._world, self._world.group
         transfers = group.transfers() if isinstance(group, TracedGroup) else []
         messages = Messages(world, world.links, transfers, f"probe/{world.step}")
-        for case in messages.accuse_links(own_fault=bool(messages.changed), in_probe=True):
+        for case in messages.accuse_links(own_fault=bool(messages.changed)):
             self.record_link(case, world.links)
 
     def preserve(self, gradient: Gradient) -> None:

@@ -141,7 +141,7 @@ class Stepper:
         """Repeats the last step's exchange, which was sound, to bring a link's next fault sooner.
 
         It repeats all of it. More traffic on the suspects' links alone would draw a faulty
-        network's errors to them, and get a healthy chip named.
+        network's errors to them, and make a healthy host the lone suspect.
         """
         world, probe, self._to_probe_with = self.world, self._to_probe_with, None
         if probe is None:
@@ -155,8 +155,8 @@ class Stepper:
             return
         if inquest := self._open_inquest("probe"):
             inquest.examine_probe()
-            if inquest.finding.convicted:
-                self.manager.respond(Finding(inquest.finding.convicted), repairable=True)
+            if inquest.finding.singled_out:
+                self.manager.respond(inquest.finding, repairable=True)
                 self.save_again_if_spoilt()  # the rescue
             # A case spoils its step. Training came to no harm, so it goes on in another attempt.
             if inquest.finding.spoiled:

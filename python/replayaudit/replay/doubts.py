@@ -32,7 +32,8 @@ def doubts_about(world: World, work: Work, chips: Sequence[Chip], by_sample: boo
 def doubt_faulty(world: World, case: CaseFile, convicted: Sequence[Chip]) -> None:
     """Puts in doubt the steps of a case's convicted chips or lone suspects. All ranks call it."""
     lone = len({chip.host for chip in case.suspects}) == 1
-    lone &= not case.links and case.work.kind != Work.shard  # as in the judge
+    both_ends = bool(case.links) and len(case.suspects) > 1
+    lone &= not both_ends and case.work.kind != Work.shard  # as in the judge
     faulty = [*convicted, *(case.suspects if lone else ())]
     known = {doubt.chip.serial for doubt in case.doubts}
     others = [chip for chip in faulty if chip.serial not in known][: MAX_DOUBTS - len(case.doubts)]

@@ -12,7 +12,7 @@ from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Grade, Work
 from replayaudit.group.world import REPLICATED, World
 from replayaudit.replay.doubts import doubt_faulty, doubts_about
-from replayaudit.replay.links import HOSTS_TO_NAME, AccusedLinks
+from replayaudit.replay.links import HOSTS_TO_SINGLE_OUT, AccusedLinks
 from replayaudit.replay.ruling import Ruling, rule
 from replayaudit.replay.witnesses import WitnessPool, cases_of
 
@@ -47,6 +47,7 @@ class Finding:
     unresolved: str = ""  #: why the error could not be traced to a chip
     suspects: set[str] = field(default_factory=set)  #: the names of the chips that it may be
     damaged_link: str = ""  #: describes a link that damaged a message, which a repair can avoid
+    singled_out: bool = False  #: three such links have made a host's network path the lone suspect
     witnesses_disagree: bool = False
 
 
@@ -72,24 +73,27 @@ class Inquest:
         """Closes the case of a damaged message, and adds it to the finding."""
         world, finding, link = self._world, self.finding, case.links[0]
         finding.spoiled = True
-        finding.damaged_link = (
-            f"a message from {link.sender.name} reached {link.receiver.name} damaged"
-        )
+        if lone := len(case.suspects) == 1:
+            chip, finding.singled_out = case.suspects[0], True
+            finding.damaged_link = (
+                f"three links of {chip.name} damaged messages; nobody is named, but suspect the "
+                f"network path of host {chip.host}: its card, cable or switch port, or the chip"
+            )
+        elif not finding.singled_out:
+            finding.damaged_link = (
+                f"a message from {link.sender.name} reached {link.receiver.name} damaged"
+            )
         if world.roster.host_count < 3:
             finding.unresolved = case.note = "too few hosts to be witnesses"
-        elif world.roster.host_count < HOSTS_TO_NAME:
+        elif world.roster.host_count < HOSTS_TO_SINGLE_OUT:
             case.note = "this job has too few hosts for three links"
         if any(already_convicted(world, [end]) for end in (link.sender, link.receiver)):
             return
-        if chip := links.blamed(world, case):
-            arrived = Claim(work=case.work, chip=chip, fingerprint=link.arrived)
-            ruling = rule([arrived, *case.claims], world.named)
-            if arrived in ruling.convicted and ruling.right[0].fingerprint == link.sent:
-                finding.convicted[chip.serial] = chip
-                doubt_faulty(world, case, [chip])
-        if not finding.convicted:
-            finding.suspects.update((link.sender.name, link.receiver.name))
+        finding.suspects.update(chip.name for chip in case.suspects)
+        doubt_faulty(world, case, ())
         self._witness_pool.close(case)
+        if lone:
+            links.drop(world, case.suspects[0])
 
     def _cases(self, mine: Iterable[Claim]) -> list[CaseFile]:
         """Gathers all ranks' disputed claims into cases, except those of convicted chips."""

@@ -1,10 +1,11 @@
-"""Remembers the links that damaged a message, and works out which end of each is faulty.
+"""Remembers the links that damaged a message, and works out which end of each to suspect.
 
 A *link* is a sender and a receiver. When a message leaves as one thing and arrives as another,
 either of them may be at fault, and that one message cannot say which. So each end is given a
 *relay* on another host, through which all its traffic then passes. The faulty end's next error
-falls on the link to its relay. So does an error of a faulty relay, and therefore the suspect gets a
-second relay, and is named only when that link fails too. See docs/protocol.md.
+falls on the link to its relay. So does an error of a faulty relay, and therefore the end gets a
+second relay. If that link fails too, its host's network path is the lone suspect. Nobody is named,
+since a bad cable, port or card leaves the same records as a bad chip. See docs/protocol.md.
 """
 
 from collections import Counter, defaultdict
@@ -17,7 +18,7 @@ from replayaudit.group.world import World
 from replayaudit.job import Relays, TracedGroup
 
 #: A link is forgotten after this many steps without a fault, since relays slow every exchange. So
-#: rare a fault is beyond what we promise to name.
+#: rare a fault is beyond what we promise to trace.
 REMEMBERED_STEPS = 20_000
 #: Links that look like a faulty network's are kept for this long, though without relays. Each time
 #: that they are forgotten, its next faults have a new chance to strike one healthy chip.
@@ -26,19 +27,12 @@ NETWORK_REMEMBERED_STEPS = 100_000
 #: nothing. So a fault that follows the traffic comes again sooner.
 PROBED_STEPS = 5_000
 PROBES = 3
-#: Probes bring a faulty network's errors sooner too. So once one is damaged, naming takes this many
-#: faults. With fewer, probes would get more healthy chips named than a job without them.
-FAULTS_WITH_PROBES = 5
-#: And this many since the last fault elsewhere, which a faulty network hardly ever gives one chip.
-FAULTS_IN_A_ROW = 10
-#: See `AccusedLinks.routes`. In a larger job, few of a network's faults strike one chip anyway.
-MAX_DETOURS = 64
 MAX_LINKS = 4096
 #: The judge takes no more in one case file.
 MAX_LINKS_IN_CASE = 512
 CANDIDATES = 64
 #: A suspect's own host, and one for each of its three links.
-HOSTS_TO_NAME = 4
+HOSTS_TO_SINGLE_OUT = 4
 
 SENDER, RECEIVER = range(2)
 
@@ -117,33 +111,25 @@ def _scattered(links: Iterable[Link]) -> bool:
     return len(explaining) - max(counts.values(), default=0) >= 2
 
 
-def singled_out(links: Sequence[Link], named: Collection[str]) -> Chip | None:
-    """Returns the end of `links[0]` that is to blame, or None. The judge applies the same rule.
+def singled_out(links: Sequence[Link]) -> Chip | None:
+    """Returns the end of `links[0]` to suspect alone, or None. The judge applies the same rule.
 
-    A chip is to blame only if it has three links, in either direction, such that:
+    That takes three links of one chip, in either direction, such that:
 
     - Their other ends are three chips on three hosts.
     - The second, and then this link's, were its relays, each chosen after the fault before.
     - Each of the three is accused from fewer hosts than the chip is. Otherwise it might be faulty.
     - Its host and one other explain all links. Otherwise the network itself may be faulty, and it
       would strike three links of some healthy chip sooner or later.
-
-    A link to a chip that is already named is explained by that, and counts against nobody else.
     """
-    third = links[0]
-    for chip in third.sender, third.receiver:
-        unexplained = [
-            each
-            for each in links
-            if all(end == chip or end.serial not in named for end in (each.sender, each.receiver))
-        ]
-        if not _two_hosts_explain(chip.host, unexplained):
+    third, far = links[0], _far_hosts(links)
+    for chip in _ends(third):
+        if not _two_hosts_explain(chip.host, links):
             continue
-        far = _far_hosts(unexplained)
         against = [
             each
-            for each in unexplained
-            if chip in (each.sender, each.receiver)
+            for each in links
+            if chip in _ends(each)
             and len(far[chip.serial]) > len(far[_far_end(each, chip.serial).serial])
         ]
         if third in against and any(
@@ -157,36 +143,10 @@ def singled_out(links: Sequence[Link], named: Collection[str]) -> Chip | None:
     return None
 
 
-def _many_and_spread(chip: Chip, links: Iterable[Link]) -> bool:
-    """Whether a chip's faults are many, and two bad cables would leave two of them unexplained."""
-    hosts = {_order(link.at): _far_end(link, chip.serial).host for link in links}
-    on_two_cables = sum(count for _, count in Counter(hosts.values()).most_common(2))
-    return len(hosts) >= max(FAULTS_IN_A_ROW, on_two_cables + 2)
-
-
-def stands_out(links: Sequence[Link], named: Collection[str]) -> Chip | None:
-    """Like `singled_out`, but stricter once a probe has been damaged.
-
-    The faults then follow the traffic, as a faulty network's do, and more will come soon. So it
-    waits for more of them. And faults elsewhere are put down to a second faulty host only if the
-    newest singles out a chip too, or this chip has had many since.
-    """
-    chip, open_links = singled_out(links, named), _unexplained(links, named)
-    if not (chip and any(link.in_probe for link in open_links)):
-        return chip
-    own = [x for x in open_links if chip in _ends(x)]
-    if len({_order(x.at) for x in own}) < FAULTS_WITH_PROBES:
-        return None
-    elsewhere = [x for x in open_links if all(end.host != chip.host for end in _ends(x))]
-    newest = max(elsewhere, key=lambda link: _order(link.at), default=None)
-    if newest is None or singled_out([newest, *links], named):
-        return chip
-    since = [x for x in own if _order(x.at) > _order(newest.at)]
-    return chip if _many_and_spread(chip, since) else None
-
-
 class AccusedLinks:
     """The links that have damaged a message, and the relays that are in use for them.
+
+    A link is dropped once it is explained: one of its ends is named, or has been singled out.
 
     Every rank has an equal copy, and makes the same calls. They are also saved in the run's folder.
     """
@@ -211,46 +171,23 @@ class AccusedLinks:
         if step < self._choose_at_step and len(world.named) == self._named_count:
             return
         spans = REMEMBERED_STEPS, NETWORK_REMEMBERED_STEPS
-        recent, older = ([x for x in self._links if step <= x.at.step + span] for span in spans)
-        self._keep(world, older if _scattered(_unexplained(older, world.named)) else recent)
+        links = _unexplained(self._links, world.named)
+        recent, older = ([x for x in links if step <= x.at.step + span] for span in spans)
+        self._keep(world, older if _scattered(older) else recent)
         expiries = (link.at.step + span for link in self._links for span in spans)
         expiry = min((each for each in expiries if each >= step), default=step + REMEMBERED_STEPS)
         self._named_count, self._choose_at_step = len(world.named), expiry + 1
         self.relays = self._choose_relays(world, recent)
-        self.probed_until_step = self._last_step_to_probe(world.named)
+        self.probed_until_step = self._last_step_to_probe()
         if step < self.probed_until_step:
             self._choose_at_step = min(self._choose_at_step, self.probed_until_step)
         # A step may be run again within its attempt, after a link was accused in it.
         before = Point(attempt=world.lineage.attempt, step=step - 1)
         self._chosen = max([before, *(link.at for link in self._links)], key=_order)
         if isinstance(world.group, TracedGroup):
-            world.group.reroute(self.routes(world, step))
+            world.group.reroute(self.relays)
 
-    def routes(self, world: World, step: int) -> Relays:
-        """The suspects' relays and, while damaged probes are followed up, detours for other chips.
-
-        The detours triple the traffic that avoids the suspects. A faulty network then shows itself
-        there, before it can strike a suspect's link again.
-        """
-        links, relays = _unexplained(self._links, world.named), self.relays
-        if step >= self.probed_until_step or not any(link.in_probe for link in links):
-            return relays
-        chips = world.roster.chips
-        others = [
-            rank
-            for rank in world.roster.interleaved[:MAX_DETOURS]
-            if rank not in relays.outgoing
-            and rank not in relays.incoming
-            and chips[rank].serial not in world.named
-        ]
-        if len(others) < 2:
-            return relays
-        ring = list(zip(others, others[1:] + others[:1], strict=True))
-        return Relays(
-            {**dict(ring), **relays.outgoing}, {**{b: a for a, b in ring}, **relays.incoming}
-        )
-
-    def link(self, world: World, sender: int, sent: bytes, arrived: bytes, in_probe: bool) -> Link:
+    def link(self, world: World, sender: int, sent: bytes, arrived: bytes) -> Link:
         """The record of a message that has just reached this worker damaged."""
         relays = self.relays
         return Link(
@@ -259,85 +196,67 @@ class AccusedLinks:
             receiver=world.chip,
             sent=sent.hex(),
             arrived=arrived.hex(),
-            in_probe=in_probe,
             receiver_chosen=self._chosen if relays.outgoing.get(sender) == world.rank else None,
             sender_chosen=self._chosen if relays.incoming.get(world.rank) == sender else None,
         )
 
     def accuse(self, world: World, links: Sequence[Link]) -> None:
-        """Adds newly damaged links.
-
-        It keeps each link's newest record, or as many as `stands_out` counts once a probe has been
-        damaged, and few of a named chip's.
-        """
-        every = [*self._links, *links]
-        probed = any(link.in_probe for link in _unexplained(every, world.named))
-        kept: list[Link] = []
-        records, counts = Counter[tuple[str, str]](), Counter[str]()
-        for age, link in enumerate(reversed(every)):
-            pair = link.sender.serial, link.receiver.serial
-            if age >= len(links):
-                counts.update(serial for serial in pair if serial in world.named)
-            if records[pair] < (FAULTS_IN_A_ROW if probed else 1) and all(
-                counts[serial] <= 2 for serial in pair
-            ):
-                records[pair] += 1
-                kept.append(link)
-        self._keep(world, kept[:MAX_LINKS][::-1])
+        """Adds newly damaged links. It keeps only the newest record of each."""
+        newest: dict[tuple[str, str], Link] = {}
+        for link in reversed(_unexplained([*self._links, *links], world.named)):
+            newest.setdefault((link.sender.serial, link.receiver.serial), link)
+        self._keep(world, list(newest.values())[:MAX_LINKS][::-1])
         self._choose_at_step = 0
 
-    def evidence_for(self, link: Link, named: Collection[str]) -> list[Link]:
-        """`link`, and all other accused links, but for those that another named chip explains.
+    def evidence_for(self, link: Link) -> list[Link]:
+        """`link`, and all other accused links.
 
-        The judge would drop those too, but only once it has heard the case against that chip.
-        If `link` is not to a relay, or the others are too many, `link` alone. That names nobody.
+        It is `link` alone, which singles out nobody, if that is explained or is not to a relay, or
+        if the others are too many.
         """
-        explaining = set(named) - {end.serial for end in _ends(link)}
-        others = _unexplained(self._links, explaining) if is_on_relay(link) else []
-        others = [each for each in others if each != link]
-        return [link, *others] if len(others) < MAX_LINKS_IN_CASE else [link]
+        if link in self._links and is_on_relay(link) and len(self._links) <= MAX_LINKS_IN_CASE:
+            return [link, *(each for each in self._links if each != link)]
+        return [link]
 
-    def blamed(self, world: World, case: CaseFile) -> Chip | None:
-        """The end of a case's link that the links point to, if either.
+    def drop(self, world: World, chip: Chip) -> None:
+        """Forgets the links of a chip that was singled out, once that case is on disk.
 
-        Witnesses must confirm it.
+        So they count against nobody else, and after a repair it takes three new faults.
         """
-        return stands_out(case.links, world.named)
+        self._keep(world, _unexplained(self._links, {chip.serial}))
+        self._choose_at_step = 0
 
     def _keep(self, world: World, links: list[Link]) -> None:
         if world.rank == 0 and links != self._links:
             world.folder.keep_accused_links(links)
         self._links = links
 
-    def _last_step_to_probe(self, named: Collection[str]) -> int:
-        """It is 0 unless more faults could name a chip."""
-        links = _unexplained(self._links, named)
-        if not (links and (self.relays.outgoing or self.relays.incoming)):
+    def _last_step_to_probe(self) -> int:
+        """It is 0 unless more faults could single out a chip."""
+        links = self._links
+        if not (self.relays.outgoing or self.relays.incoming):
             return 0
         if not any(_two_hosts_explain(end.host, links) for end in _ends(links[0])):
             return 0
         return links[-1].at.step + PROBED_STEPS
 
-    def _suspects(self, links: Iterable[Link], named: Collection[str]) -> list[tuple[str, int]]:
+    def _suspects(self, links: Iterable[Link]) -> list[tuple[str, int]]:
         """The serial and role of each link's more often accused end, or of both ends in a tie."""
-        far = _far_hosts(_unexplained(self._links, named))
-        suspects = []
+        far, suspects = _far_hosts(self._links), []
         for link in links:
             ends = [(_end(link, role).serial, role) for role in (SENDER, RECEIVER)]
-            # A named chip that stays in the job keeps a relay, in case the service missed its case.
             most = max(len(far[serial]) for serial, _ in ends)
-            likelier = [end for end in ends if len(far[end[0]]) == most]
-            suspects += [end for end in ends if end[0] in named] or likelier
+            suspects += [end for end in ends if len(far[end[0]]) == most]
         return list(dict.fromkeys(suspects))
 
     def _choose_relays(self, world: World, links: Sequence[Link]) -> Relays:
-        """Prefers chips that are not suspects, since a faulty relay could get its suspect named."""
+        """Prefers chips that are not suspects, since a faulty relay could frame its suspect."""
         roster, chosen = world.roster, (dict[int, int](), dict[int, int]())
-        if not links or roster.host_count < HOSTS_TO_NAME:
+        if not links or roster.host_count < HOSTS_TO_SINGLE_OUT:
             return Relays(*chosen)
         far, load = _far_hosts(self._links), Counter[int]()
         accused_hosts = {end.host for x in self._links for end in (x.sender, x.receiver)}
-        for serial, role in self._suspects(links, world.named):
+        for serial, role in self._suspects(links):
             if (suspect := roster.rank_of.get(serial)) is None:
                 continue
             # Hosts take turns, or one bad cable to a relay could bring all the faults that count.

@@ -8,20 +8,14 @@ from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from replayaudit.digest import digest, draw
-from replayaudit.evidence_pb2 import CaseFile, Claim, Link, Work
+from replayaudit.digest import digest
+from replayaudit.evidence_pb2 import CaseFile, Link, Work
 from replayaudit.group.world import World
-from replayaudit.job import Array, PeerLostError, Transfer
-from replayaudit.replay.links import AccusedLinks, is_on_relay
-from replayaudit.replay.witnesses import (
-    CANDIDATES,
-    MAX_MERGED_BYTES,
-    WITNESSES,
-    announce_replay,
-    merge_up_to,
-)
+from replayaudit.job import Array, Transfer
+from replayaudit.replay.links import AccusedLinks, is_on_relay, singled_out
+from replayaudit.replay.witnesses import MAX_MERGED_BYTES, merge_up_to
 
-#: Accused links that get a case of their own in one step, beside those that may name a chip.
+#: Accused links that get a case of their own in one step, beside those to a relay.
 MAX_CASES = 64
 
 _DIGEST_BYTES = 16
@@ -72,29 +66,30 @@ class Messages:
             arrival.sender, self._key(self._world.rank, arrival.number)
         )
 
-    def accuse_links(self, own_fault: bool, in_probe: bool = False) -> list[CaseFile]:
+    def accuse_links(self, own_fault: bool) -> list[CaseFile]:
         """Returns a case for each link that damaged a message. All ranks call it, and get the same.
 
         A rank that has found a fault in its own buffers passes `own_fault`. Its account of what it
         sent and received is then ignored, so that it cannot implicate a healthy peer.
         """
         world = self._world
-        mine = CaseFile(links=self._damaged(own_fault, in_probe)).SerializeToString()
+        mine = CaseFile(links=self._damaged(own_fault)).SerializeToString()
         found = CaseFile.FromString(
             world.side_channel.all_reduce(mine, merge_up_to(MAX_MERGED_BYTES))
         )
         if not found.links:
             return []
         self._links.accuse(world, found.links)
-        on_relays = [self._case(link) for link in found.links if is_on_relay(link)]
+        on_relays = [link for link in found.links if is_on_relay(link)]
         others = [link for link in found.links if not is_on_relay(link)]
         # If some links were dropped for lack of room, they may show that a relay is the faulty one.
-        # So none may name a chip.
-        if telling := [c for c in on_relays if not found.note and self._links.blamed(world, c)]:
-            self._replay(telling)
-        return on_relays + [self._case(link) for link in others[:MAX_CASES]]
+        # So none may single out a chip.
+        return [
+            self._case([link] if found.note else self._links.evidence_for(link))
+            for link in on_relays + others[:MAX_CASES]
+        ]
 
-    def _damaged(self, own_fault: bool, in_probe: bool) -> list[Link]:
+    def _damaged(self, own_fault: bool) -> list[Link]:
         world, links = self._world, []
         for peer, fingerprints in self._sent.items():
             world.side_channel.post(
@@ -104,55 +99,16 @@ class Messages:
             sent = self._fingerprints(peer, world.rank)
             pairs = zip(sent, (each.fingerprint for each in arrivals), strict=False)
             if wrong := next((pair for pair in pairs if pair[0] != pair[1]), None):
-                links.append(self._links.link(world, peer, *wrong, in_probe))
+                links.append(self._links.link(world, peer, *wrong))
         return links
 
-    def _case(self, link: Link) -> CaseFile:
-        world, ends = self._world, [link.sender, link.receiver]
+    def _case(self, links: Sequence[Link]) -> CaseFile:
+        world, link = self._world, links[0]
+        ends = link.sender, link.receiver
         sender, receiver = (world.roster.rank_of[end.serial] for end in ends)
         work = world.work(Work.message, bytes.fromhex(link.sent), sender, receiver)
-        return CaseFile(work=work, links=self._links.evidence_for(link, world.named), suspects=ends)
-
-    def _replay(self, cases: Sequence[CaseFile]) -> None:
-        """Has witnesses fetch each message from its sender again, and claim what reached them."""
-        world, mine = self._world, []
-        for case in cases:
-            if world.rank in self._witnesses(case.links[0]):
-                work, ends = case.work, case.suspects
-                world.notify("replay_started", of=ends[0].name)
-                sent = self._fingerprints(work.rank, work.part)
-                if (wanted := bytes.fromhex(work.inputs)) not in sent:
-                    raise PeerLostError(f"rank {work.rank} sent no such message as is in dispute")
-                again = world.side_channel.fetch(
-                    work.rank, self._key(work.part, sent.index(wanted))
-                )
-                found = digest(again).hex()
-                mine.append(Claim(work=work, chip=world.chip, replay=True, fingerprint=found))
-                mine[-1].barred = world.chip in world.trains_on
-                announce_replay(world, work, ends)
-        item = CaseFile(claims=mine).SerializeToString()
-        claims = CaseFile.FromString(world.side_channel.all_reduce(item)).claims
-        for case in cases:
-            case.claims.extend(claim for claim in claims if claim.work == case.work)
-
-    def _witnesses(self, link: Link) -> list[int]:
-        """One rank from each of a few hosts.
-
-        The link's own hosts are used only if others are few.
-        """
-        roster, named = self._world.roster, self._world.named
-        start, ends = draw(link.sent), (link.sender, link.receiver)
-
-        def objections(rank: int) -> tuple[bool, ...]:
-            chip = roster.chips[rank]
-            return chip.serial in named, any(chip.host == end.host for end in ends), chip in ends
-
-        places = range(start, start + min(CANDIDATES, len(roster.interleaved)))
-        drawn = (roster.interleaved[place % len(roster.interleaved)] for place in places)
-        by_host: dict[str, int] = {}
-        for rank in sorted(drawn, key=objections):
-            by_host.setdefault(roster.chips[rank].host, rank)
-        return list(by_host.values())[:WITNESSES]
+        lone = singled_out(links)
+        return CaseFile(work=work, links=links, suspects=[lone] if lone else ends)
 
     def _fingerprints(self, sender: int, receiver: int) -> list[bytes]:
         raw = self._world.side_channel.fetch(sender, self._key(receiver, "all"))

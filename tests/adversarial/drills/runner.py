@@ -80,8 +80,10 @@ def run_findings(folder, scenario, spec, events, run):
     if not any(e["kind"].startswith(("checkpoint_", "rollback")) for e in events):
         yield from run.freshness()
     # A chip that is killed as it errs has had no time to put anything on record.
-    if not any(e.get("on") == "injected" and e["kind"] in FATAL for e in events):
+    cut_short = sum(e.get("on") == "injected" and e["kind"] in FATAL for e in events)
+    if not cut_short:
         yield from run.culprits_named()
+    yield from run.paths_suspected(cut_short)
     yield from run.ends_clean()
     if not run.lines["finished"]:
         yield "live: the job did not finish"

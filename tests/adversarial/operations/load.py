@@ -22,6 +22,8 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
+from tests.support.suspects import paths_in
+
 HOSTS, CHIPS, STEPS_PER_S, STEPS, DRAIN_S = 6, 3, 8, 320, 25
 CALLS = {"newest_clean": "NewestClean", "verdicts": "Verdicts"}
 folder, service, seconds = Path(sys.argv[1]).resolve(), sys.argv[2], float(sys.argv[3])
@@ -42,7 +44,7 @@ def note(line):
 
 def ask(node, query, run, **more):
     line = {"kind": "answer", "sent": time.time(), "node": node, "query": query, "run": run}
-    url = f"http{'s' * bool(tls)}://{node}/replayaudit.api.Audit/{CALLS[query]}"
+    url = f"http{'s' * bool(tls)}://{node}/replayaudit.api.Audit/{CALLS.get(query, query)}"
     body = json.dumps({"run": run}).encode()
     request = urllib.request.Request(url, body, {"Content-Type": "application/json"})
     try:
@@ -53,6 +55,7 @@ def ask(node, query, run, **more):
     except (OSError, http.client.HTTPException) as error:
         line["error"] = str(error)
     note(line | more)
+    return line.get("body", {})
 
 
 def read(node, query):
@@ -131,3 +134,8 @@ for run in runs:
     for node in nodes:
         for query in CALLS:
             ask(node, query, run, final=True)
+        for status in ask(node, "Status", run, final=True).get("runs", ()):
+            for case in paths_in(status):
+                at = {key: case["work"][key] for key in ("attempt", "step")}
+                chip = case["suspects"][0]["name"]
+                note({"kind": "path_suspected", "run": run, "chip": chip, **at})

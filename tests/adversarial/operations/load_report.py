@@ -17,12 +17,13 @@ found, waits, certified, states = [], [], [], set()
 for name in sorted({line["run"] for line in history}):
     run = Run(history, name)
     checks = [run.safety(), run.freshness(), run.culprits_named(), run.ends_clean()]
+    checks.append(run.paths_suspected())
     found += [f"{name}: {finding}" for findings in checks for finding in dict.fromkeys(findings)]
     if not run.lines["finished"]:
         found.append(f"{name}: did not finish")
     states |= {end["sha256"] for end in run.lines["finished"] if not run.taint(*point(end))}
     named = {verdict["chip"]: t for t, verdict in run.verdicts().values()}
-    last = {i["chip"]: i["t"] for i in run.injected}  # a link's first fault names nobody
+    last = {i["chip"]: i["t"] for i in run.injected}
     waits += [(t, named[chip] - t) for chip, t in last.items() if chip in named]
     written = {point(c): c["t"] for c in run.lines["checkpoint"]}
     offers = [a for a in run.answers("newest_clean") if a["body"].get("available")]

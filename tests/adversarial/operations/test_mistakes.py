@@ -4,6 +4,7 @@ Each test has a service of its own, with three nodes and TLS. Those with a full 
 one, for which `make adversarial-long` starts them under `unshare -rm`.
 """
 
+import json
 import shutil
 import signal
 import subprocess
@@ -17,6 +18,7 @@ from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Work
 from replayaudit.record.spool import Spool
 from tests.adversarial.operations.cluster import HOSTS, Job, Site, eventually
 from tests.support.service import BINARY
+from tests.support.suspects import paths_in
 
 #: What the documents allow before silence is trouble, and a margin.
 SILENCE_S = 20 + 8
@@ -52,6 +54,15 @@ def expect_offer(site, run, job, step, within_s=30):
 
 def expect_named(site, run, *chips):
     assert eventually(lambda: site.named(run) == set(chips), 15), site.named(run)
+
+
+def expect_suspected_path(site, run, chip):
+    def suspects():
+        [status] = json.loads(site.ask("status", run, "--json").stdout)["runs"]
+        return {case["suspects"][0]["name"] for case in paths_in(status)}
+
+    assert eventually(lambda: suspects() == {chip}, 15), suspects()
+    expect_named(site, run)
 
 
 def repair_once_named(site, chip):
@@ -366,15 +377,15 @@ def test_only_an_operator_lifts_a_halt_and_it_stays_lifted(site):
     expect_offer(site, "job", job, 200)
 
 
-def test_a_faulty_sender_is_named(site):
+def test_a_faulty_sender_is_the_lone_suspect(site):
     job = Job(
         site, broken={"h5": at("send", 30, 60, 90, peers=3)}, hosts=8, on_named="repair"
     ).wait()
-    expect_named(site, "job", "h5w0")
+    expect_suspected_path(site, "job", "h5w0")
     expect_offer(site, "job", job, 200)
 
 
-def test_a_faulty_receiver_is_named_across_restarts(site):
+def test_a_faulty_receiver_is_the_lone_suspect_across_restarts(site):
     broken = {"h2": at("receive", 30)}
     job = Job(site, broken=broken).wait()
     expect_offer(site, "job", job, 29)
@@ -384,10 +395,10 @@ def test_a_faulty_receiver_is_named_across_restarts(site):
     expect_offer(site, "job", job, 59)
     expect_named(site, "job")
     Job(site, site.resume("job"), {"h2": at("receive", 90)}, on=others[::-1]).wait()
-    expect_named(site, "job", "h2w0")
+    expect_suspected_path(site, "job", "h2w0")
 
 
-def test_a_faulty_network_card_is_named(site):
+def test_a_faulty_network_card_is_the_lone_suspect(site):
     """It damages everything: the rendezvous, headers, tallies and the side channel too."""
     keys, resume = {"steps": 600, "on_named": "repair", "on_worker_loss": "rejoin"}, None
     for seed in range(6):
@@ -399,5 +410,5 @@ def test_a_faulty_network_card_is_named(site):
         if job.step == keys["steps"]:
             break
         resume = site.resume("job") or "from-scratch"
-    expect_named(site, "job", "h2w0")
+    expect_suspected_path(site, "job", "h2w0")
     expect_offer(site, "job", job, 600)

@@ -1,0 +1,143 @@
+package judge
+
+import (
+	"slices"
+	"time"
+
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// Where no replay can prove a fault, the evidence may still point to one host. That host is the lone suspect. It
+// is not named, since its software or its network could leave the same records. But it is best left out until an
+// operator records a repair.
+
+// Suspicion is a case with a lone suspect.
+type Suspicion struct {
+	*pb.Case // Without its claims and links.
+	// ID is the same on every node, and never changes.
+	ID, Host string
+}
+
+// RepairedAt returns when an operator answered a suspicion with a repair. It is zero while the suspicion stands.
+type RepairedAt func(Suspicion) time.Time
+
+type suspicions struct {
+	// all are in the order of the ledger. Readers share the slice, so it is appended to or replaced.
+	all        []Suspicion
+	repairedAt RepairedAt
+	// singledOutAt has the newest step at which three links singled out each chip.
+	singledOutAt map[chipKey]point
+}
+
+// isRepairedBefore reports whether a suspicion had been answered by a time.
+func (ss *suspicions) isRepairedBefore(s Suspicion, t time.Time) bool {
+	if ss.repairedAt == nil {
+		return false
+	}
+	at := ss.repairedAt(s)
+	return !at.IsZero() && at.Before(t)
+}
+
+func onOneHost(suspects []*pb.Chip) bool {
+	return len(suspects) > 0 && !slices.ContainsFunc(suspects, func(chip *pb.Chip) bool { return chip.Host != suspects[0].Host })
+}
+
+// LoneSuspect returns the host of a case's suspects if they all have the same, or else "". The two ends of a damaged
+// link do not count even then, since they must stay in the job for later faults to tell them apart.
+func LoneSuspect(c *pb.Case) string {
+	if !onOneHost(c.Suspects) || c.Work.GetKind() == pb.Work_message && len(c.Suspects) > 1 {
+		return ""
+	}
+	return c.Suspects[0].Host
+}
+
+func (j *Judge) suspicionOf(c *pb.Case) Suspicion {
+	w, host := c.Work, LoneSuspect(c)
+	return Suspicion{
+		Case: &pb.Case{Work: w, Outcome: c.Outcome, Reason: c.Reason, Suspects: c.Suspects, Time: c.Time},
+		ID:   id("suspicion", j.run, host, w.Attempt, w.Step, int32(w.Kind), w.Rank, w.Part, w.Inputs), Host: host,
+	}
+}
+
+// noteSuspicion takes in a case as its newest entry has left it. That may be nil.
+func (j *Judge) noteSuspicion(c *pb.Case) {
+	ss := &j.suspicions
+	ofCase := func(s Suspicion) bool { return keyOfWork(s.Work) == keyOfWork(c.Work) }
+	switch {
+	case c.GetOutcome() == pb.Case_convicted && slices.ContainsFunc(ss.all, ofCase):
+		ss.all = slices.DeleteFunc(slices.Clone(ss.all), ofCase) // Later replays have shown whose error it was.
+	case c.GetOutcome() == pb.Case_unresolved && LoneSuspect(c) != "":
+		s := j.suspicionOf(c)
+		if !slices.ContainsFunc(ss.all, func(known Suspicion) bool { return known.ID == s.ID }) {
+			ss.all = append(ss.all, s)
+		}
+		if chip := keyOfChip(c.Suspects[0]); c.Work.Kind == pb.Work_message {
+			ss.singledOutAt[chip] = later(ss.singledOutAt[chip], pointOf(c.Work))
+		}
+	}
+}
+
+// isNewPathSuspect reports whether a decided case of a damaged message singles out a host against which no
+// suspicion stands. Like a verdict, that is recorded even in a flood of cases.
+func (j *Judge) isNewPathSuspect(c *pb.Case) bool {
+	host := LoneSuspect(c)
+	return host != "" && c.Work.Kind == pb.Work_message && !slices.ContainsFunc(j.suspicions.all, func(s Suspicion) bool {
+		return s.Host == host && (pointOf(s.Work).compare(pointOf(c.Work)) >= 0 || !j.suspicions.isRepairedBefore(s, endOfTime))
+	})
+}
+
+// Suspicions returns the run's lone suspects, repaired or not: those of its cases, and then each host that two
+// verifiers agree against in steps that are still unproved.
+func (j *Judge) Suspicions() []Suspicion {
+	all := slices.Clip(j.suspicions.all)
+	for _, d := range j.Dissents() {
+		if d.Confirmed && onOneHost(d.Suspects) {
+			all = append(all, j.suspicionOf(&pb.Case{
+				Work: &pb.Work{Attempt: d.At.Attempt, Step: d.At.Step}, Outcome: pb.Case_unresolved, Suspects: d.Suspects, Time: d.Time,
+				Reason: "two verifiers agree on another result, though both may have had a changed job",
+			}))
+		}
+	}
+	return all
+}
+
+// HeedRepairs tells a new judge where to learn of the repairs of suspects. Call ReconsiderSuspects whenever an
+// answer changes.
+func (j *Judge) HeedRepairs(repairedAt RepairedAt) { j.suspicions.repairedAt = repairedAt }
+
+// ReconsiderSuspects updates the checkpoints' Doubt after a repair.
+func (j *Judge) ReconsiderSuspects() {
+	if len(j.Suspicions()) > 0 {
+		j.updateDoubts(point{})
+	}
+}
+
+// stepsOnSuspects returns the steps that hosts took part in after the attempt in which each was a lone suspect,
+// unless the launch began after its repair.
+func (j *Judge) stepsOnSuspects() (steps spans) {
+	byHost := map[uint64][]Suspicion{}
+	for _, s := range j.Suspicions() {
+		if host := IDOf(s.Host, "").Host; inTraining(s.Work.Kind) {
+			byHost[host] = append(byHost[host], s)
+		}
+	}
+	if len(byHost) == 0 {
+		return nil
+	}
+	for i, l := range j.launches.all {
+		var earliest Suspicion
+		for _, id := range l.chips {
+			for _, s := range byHost[id.Host] {
+				if (earliest.Case == nil || s.Work.Attempt < earliest.Work.Attempt) && !j.suspicions.isRepairedBefore(s, l.began) {
+					earliest = s
+				}
+			}
+		}
+		if last := j.launches.lastAttempt(i); earliest.Case != nil && earliest.Work.Attempt < last {
+			s := namedSpan("", max(l.first, earliest.Work.Attempt+1), last)
+			s.reason = "host " + earliest.Host + " worked on it, and was the only suspect of an earlier error"
+			steps = append(steps, s)
+		}
+	}
+	return steps
+}
