@@ -157,11 +157,11 @@ def problems(trial: Trial, service: str) -> list[str]:
     clean = {(c["attempt"], c.get("step", 0)) for c in graded if c.get("grade") == "clean"}
     unresolved = ask(service, "Status", trial.run)["runs"][0].get("unresolved", [])
     lone = [c for c in unresolved if c.get("lone_suspect") and c["work"].get("kind") == "message"]
+    faulty = {hit["chip"] for hit in trial.injected if hit["output"] not in MESSAGES}
     found = {
         "wrong paths suspected": {c["suspects"][0]["name"] for c in lone} != trial.to_be_suspected,
         "missed": trial.to_be_named - named,
-        "innocent named": named
-        - {h["chip"] for h in trial.injected if h["output"] not in MESSAGES},
+        "innocent named": named - faulty,
         "tainted but clean": any(trial.tainted(*point) for point in clean),
         "sound but not clean": any(
             not (trial.tainted(attempt, step) or trial.unchecked(step))

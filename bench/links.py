@@ -53,7 +53,7 @@ def traffic(hosts, relays, senders):
 
 
 def is_singled_out(seed, hosts, probes, senders, steps_per_fault, steps):
-    """Runs one job. Returns whether all faulty senders are singled out, or without them, any chip."""
+    """Whether one job singles out all faulty senders, or without them, any chip."""
     rng, lineage = random.Random(seed), Lineage(attempt=1)
     chips = [Chip(host=f"h{r}", name=f"h{r}w0", serial=str(r)) for r in range(hosts)]
     roster = Roster([greeting(chip, ("", 0), "") for chip in chips])

@@ -250,7 +250,7 @@ def test_a_chip_that_damages_both_ways_is_singled_out_by_four_faults(tmp_path, s
 
 
 def traced_by_traffic(tmp_path, service, monkeypatch, due):
-    """Who is singled out in 20 steps, if rank 2 errs once it has sent each of `due` steps' traffic."""
+    """The suspects of 20 steps, if rank 2 errs once it has sent each of `due` steps' traffic."""
     sent, due = [0, 0], list(due)  # bytes in step 1 and in all
 
     def by_traffic(group, outgoing, _):
@@ -354,9 +354,9 @@ def test_probes_end_when_they_find_nothing_or_can_tell_no_more(
     assert {step for step in exchanged if exchanged.count(step) > 1} == set(range(3, last + 1))
 
 
-@pytest.mark.parametrize("steps", [11, 16])
+@pytest.mark.parametrize(("steps", "suspected_at"), [(11, [7]), (16, [7, 14])])
 def test_one_stray_fault_elsewhere_does_not_shield_a_chip_that_damages_probes(
-    tmp_path, service, monkeypatch, steps
+    tmp_path, service, monkeypatch, steps, suspected_at
 ):
     monkeypatch.setattr(links, "REMEMBERED_STEPS", 11)
     damage_probes(monkeypatch, [4, 6, 8, 10, 13])
@@ -364,7 +364,7 @@ def test_one_stray_fault_elsewhere_does_not_shield_a_chip_that_damages_probes(
     job = {"hosts": 8, "workers_per_host": 1, "steps": steps, "on_named": "repair"}
     run, found = traced(tmp_path, service, elsewhere, **job)
     assert any("h2w0" not in ends for _, *ends in accused(run))
-    assert found == [("h2w0", 7)]
+    assert found == [("h2w0", step) for step in suspected_at]
 
 
 @pytest.mark.parametrize("hosts", [4, 8])
