@@ -82,6 +82,16 @@ def interpreted():
     assert torch.equal(z, expected)
     assert (theirs.work(), theirs.replay()[0]) == (work, result_of([x, z]))
 
+    # Each host times the launch configurations for itself. They count only for a kernel with sums.
+    def name_with(launcher, heuristic):
+        built = internals.compile_kernel(*source)
+        built.launchers = [SimpleNamespace(config=launcher)]
+        code = GENERATED.replace("heuristics.pointwise", f"heuristics.{heuristic}")
+        return KERNELS._describe([*source[:2], code], built, None).name
+
+    assert name_with("XBLOCK: 128", "pointwise") == name_with("XBLOCK: 256", "pointwise")
+    assert name_with("R0_BLOCK: 128", "reduction") != name_with("R0_BLOCK: 256", "reduction")
+
 
 def compiled():
     """Every form that a kernel is launched in. A misaligned load would be several times slower."""

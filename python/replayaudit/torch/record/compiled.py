@@ -23,6 +23,7 @@ from replayaudit.torch.record.operator import Operator
 
 #: A Triton kernel's source names its GPU's index, which is no part of what it computes.
 _DEVICE = re.compile(r"(DeviceProperties\(type='cuda', index=)\d+")
+_ELEMENTWISE = re.compile(r"^@triton_heuristics\.(pointwise|foreach)\(", re.MULTILINE)
 # With this on, a witness can replay a CPU kernel that it cannot generate, where it would abstain.
 # Off, as any host of the job could then run code on the others. Turn it on if witnesses abstain for
 # that reason, and you trust every host. Gain not measured. See
@@ -117,10 +118,12 @@ class Kernels:
     def _describe(self, source: list[Any], kernel: Any, graph: Any = None) -> Operator:
         own, build = True, internals.build_of(kernel)
         if source[0] == "triton":
-            # Inductor chooses a launch configuration by timing, and so perhaps not as on other
-            # hosts.
+            # A launch configuration sets the order of a kernel's sums, so it is part of the name.
+            # An elementwise kernel has no sums. Each host chooses its configuration by timing, even
+            # in deterministic mode, and another name would make a fault pass for other code.
             code = _DEVICE.sub(r"\g<1>0", source[2])
-            name = digest(code, *(str(each.config) for each in kernel.launchers))
+            launchers = () if _ELEMENTWISE.search(code) else kernel.launchers
+            name = digest(code, *(str(each.config) for each in launchers))
             own = "triton_heuristics.user_autotune" not in code
             arguments = enumerate(kernel.fn.arg_names)
             mutated = kernel.inductor_meta.get("mutated_arg_names", ())

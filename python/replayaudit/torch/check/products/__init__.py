@@ -130,6 +130,10 @@ def _choose(
     # The CPU's float8 kernel calls `matmul`, which autocast then makes less precise.
     if terms.row_scales is not None and terms.a.is_cpu and torch.is_autocast_enabled("cpu"):
         return "again"
+    # Those sums are cut towards zero. Their error grows with the inner size and with the terms'
+    # likeness in sign, beyond any limit that would be of use.
+    if terms.fast_sums and not terms.a.is_cpu:
+        return "again"
     out = kwargs.get("out")
     if out is not None and (out.shape, out.dtype, out.stride(-1)) != (terms.shape, terms.dtype, 1):
         return "again"

@@ -50,7 +50,7 @@ class Checksums:
     def __init__(
         self, terms: Terms, sums: Tensor, result: Tensor, first_row: int = 0, isa: str = ""
     ) -> None:
-        a, b, _, bias, alpha, beta, row_scales, column_scales = terms
+        a, b, _, bias, alpha, beta, row_scales, column_scales, _ = terms
         shape, inner = sums.shape, a.shape[-1]
         width, size, limit = _sizes(shape, inner, a.dtype, sums.dtype)
         scratch = buffer("checksums", (size,))

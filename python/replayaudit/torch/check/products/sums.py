@@ -123,7 +123,12 @@ def _probe(func: Any, args: Sequence[Any], kwargs: dict[str, Any]) -> bool:
     assert terms
     for _, panel, part in panels(terms, own):
         sums = torch.empty_like(part, dtype=torch.float32, memory_format=torch.contiguous_format)
-        unrounded(func, args, panel, sums)
+        try:
+            unrounded(func, args, panel, sums)
+        except (RuntimeError, ValueError) as error:
+            if internals.is_device_failure(error):  # Other chips would not decide alike.
+                raise
+            return False  # It has no float32 form, as float8 with scales by row often has not.
         differ = sums.to(own.dtype).view(torch.int16) != part.view(torch.int16)
         # With a denormal sum, `multiply` gives way to PyTorch's kernel anyway.
         odd = sums[differ].abs()

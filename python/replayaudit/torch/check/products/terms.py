@@ -34,6 +34,8 @@ class Terms(NamedTuple):
     beta: float = 1
     row_scales: Tensor | None = None
     column_scales: Tensor | None = None
+    #: Whether a GPU may keep float8's running sums in its tensor cores, in about 14 bits.
+    fast_sums: bool = False
 
     @property
     def shape(self) -> tuple[int, ...]:
@@ -85,7 +87,7 @@ def _scaled(
     eight = all("float8" in str(each.dtype) for each in (a, b))
     if not eight or out_dtype not in FLOATS or scale_result is not None:
         return None
-    return Terms(a, b, out_dtype, bias, 1, 1, scale_a, scale_b)
+    return Terms(a, b, out_dtype, bias, 1, 1, scale_a, scale_b, use_fast_accum)
 
 
 def arithmetic(func: Any, args: Sequence[Any]) -> int:
