@@ -269,6 +269,48 @@ def precisions(on_cpu: bool) -> tuple[object, ...]:
     )
 
 
+def cublas_settings() -> dict[str, object]:
+    """Those that steer its choice of kernel, besides `precisions`. Older versions lack some."""
+    cuda, carveout = torch.backends.cuda, torch._C._get_sm_carveout_experimental()
+    switches = [f"allow_{each}_reduced_precision_reduction_split_k" for each in ("fp16", "bf16")]
+    switches.append("prefer_cublaslt_grouped_gemm")
+    sizes = "cublas_workspace_size", "cublaslt_workspace_size"
+    return {
+        "SM carve-out": carveout,
+        **{name: getattr(cuda.matmul, name, None) for name in switches},
+        **{name: getattr(cuda, name)() for name in sizes if hasattr(cuda, name)},
+    }
+
+
+def is_device_failure(error: Exception) -> bool:
+    """Whether a kernel's error is about this device's state, and no refusal of its arguments."""
+    return isinstance(error, torch.OutOfMemoryError | torch.AcceleratorError)
+
+
+@functools.cache
+def before_cuda_graphs(note: Callable[[], None], with_inductor: bool) -> None:
+    """From now on, calls `note` before any CUDA graph is captured or replayed.
+
+    Inductor first warms a graph up in that graph's pool of memory, where the audit's own tensors
+    must not land. So that counts too.
+    """
+    methods: list[Any] = [(torch.cuda.CUDAGraph, name) for name in ("capture_begin", "replay")]
+    if with_inductor:
+        trees = importlib.import_module("torch._inductor.cudagraph_trees")
+        methods.append((trees.CUDAGraphTreeManager, "run"))
+
+    def noted(method: Any) -> Any:
+        @functools.wraps(method)
+        def noting(*args: Any, **kwargs: Any) -> Any:
+            note()
+            return method(*args, **kwargs)
+
+        return noting
+
+    for kind, name in methods:
+        setattr(kind, name, hidden_from_dynamo(noted(getattr(kind, name))))
+
+
 def lacks_memory(tensor: Tensor) -> bool:
     return tensor.is_meta or tensor._is_zerotensor()
 

@@ -5,7 +5,6 @@ healthy chip named. Such a job is refused, with a message that says what to chan
 """
 
 import importlib.metadata
-import os
 import platform
 import re
 import sys
@@ -23,32 +22,27 @@ from replayaudit.digest import digest
 from replayaudit.group.world import World
 from replayaudit.torch import internals
 from replayaudit.torch.check.fingerprint import fingerprint
+from replayaudit.torch.check.variables import variables
 from replayaudit.torch.checkpoint.state import State, resolved
 from replayaudit.torch.record.operator import kernel_switches
 
 HOLDS_BACK = "FSDP2 must reduce its gradients in the function's last backward pass"
+CUDA_GRAPHS = (
+    "the step uses a CUDA graph, whose kernels cannot be checked. Turn graphs off; for "
+    'torch.compile, use neither mode="reduce-overhead" nor "max-autotune"'
+)
 SECOND_RESUME = (
     "the script replaced the weights after the audit had resumed from a checkpoint. Remove its own "
     "code for resuming. If it changes the weights in every step, do so right after the update"
 )
 
-#: Environment variables that change which kernels run, or the order in which they add.
-_VARIABLES = (
-    "ATEN_CPU_CAPABILITY",
-    "ONEDNN_MAX_CPU_ISA",
-    "DNNL_MAX_CPU_ISA",
-    "MKL_CBWR",
-    "MKL_ENABLE_INSTRUCTIONS",
-    "CUBLAS_WORKSPACE_CONFIG",
-    "NVIDIA_TF32_OVERRIDE",
-    "TRITON_DEFAULT_FP_FUSION",
-    "TRITON_PTXAS_PATH",
-    "TRITON_LIBDEVICE_PATH",
-)
 _VECTOR_UNITS = ("avx", "amx", "fma", "sve", "bf16", "asimd", "i8mm", "sme")
-_LIBRARY = re.compile(
+_MATHS = re.compile(
     r"/\S*/lib(?:torch_c(?:pu|uda)|m|mvec|mkl_core|arm_compute|cublas|cublasLt)[.-]\S*"
 )
+_NCCL = re.compile(r"/\S*/libnccl\.so\S*")
+#: These bring kernels of their own.
+_GPU_PACKAGES = "transformer_engine", "flash_attn", "flash_attn_3", "flash_attn_4"
 #: The start of a shared library has its build ID and its symbols, so hashing this much identifies
 #: it.
 _HEAD_BYTES = 1 << 16
@@ -141,17 +135,20 @@ def environment(device: torch.device) -> dict[str, str]:
     facts: dict[str, object] = {
         "the version of torch": torch.__version__,
         "the type of device": device.type,
-        **{name: os.environ.get(name) for name in _VARIABLES},
+        **variables(),
     }
     if device.type == "cuda":
         gpu = torch.cuda.get_device_properties(device)
         facts["the GPU"] = gpu.name, gpu.multi_processor_count
         facts["the version of cuDNN"] = torch.backends.cudnn.version()
+        facts["the settings of cuBLAS"] = internals.cublas_settings()
+        facts["the build of NCCL"] = _builds(_NCCL)
+        facts |= {f"the version of {name}": _versions(name) for name in _GPU_PACKAGES}
     else:
         facts["the processor"] = _processor()
     switches = kernel_switches(on_cpu=device.type == "cpu")
     facts["torch.backends, OMP_NUM_THREADS or the flushing of denormals"] = switches
-    facts["the builds of PyTorch, libm, BLAS or Triton"] = _builds()
+    facts["the builds of PyTorch, libm, BLAS or Triton"] = _builds(_MATHS, *_versions("triton"))
     return {name: str(value) for name, value in facts.items()}
 
 
@@ -168,27 +165,33 @@ def program(models: Sequence[nn.Module]) -> dict[str, str]:
 
 
 def difference(mine: dict[str, str], theirs: dict[str, str], whose: str) -> str:
-    """Explains the first difference between two results of `environment`, or gives ""."""
+    """Explains the first difference between two results of `environment`, or gives "".
+
+    A step log of an older release has fewer facts, and only those can be compared.
+    """
     for name, value in mine.items():
-        if theirs.get(name) != value:
+        if theirs.get(name, value) != value:
             return (
-                f"it and {whose} differ in {name}: {value} against {theirs.get(name)}. Replays "
+                f"it and {whose} differ in {name}: {value} against {theirs[name]}. Replays "
                 "would differ on healthy chips; make them alike, or leave one of them out"
             )
     return ""
 
 
-def _builds() -> str:
-    """A digest of the loaded maths libraries, which tells apart two builds of the same version."""
+def _versions(package: str) -> list[str]:
+    return [each.version for each in importlib.metadata.distributions(name=package)]
+
+
+def _builds(libraries: re.Pattern[str], *versions: str) -> str:
+    """A digest of some loaded libraries, which tells apart two builds of the same version."""
     maps, heads = Path("/proc/self/maps"), []
-    for path in map(Path, set(_LIBRARY.findall(maps.read_text() if maps.exists() else ""))):
+    for path in map(Path, set(libraries.findall(maps.read_text() if maps.exists() else ""))):
         try:
             with path.open("rb") as library:
                 heads.append(digest(library.read(_HEAD_BYTES)))
         except OSError:  # it was replaced while in use
             heads.append(b"gone")
-    triton = [each.version for each in importlib.metadata.distributions(name="triton")]
-    return digest(*sorted(heads), *triton).hex()[:16]
+    return digest(*sorted(heads), *versions).hex()[:16]
 
 
 def _processor() -> str:

@@ -10,6 +10,7 @@ import json
 import logging
 import os
 import sys
+import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, ClassVar, ParamSpec, TypeVar, cast
@@ -30,6 +31,7 @@ from replayaudit.record import reporting
 from replayaudit.record.folder import RunFolder
 from replayaudit.record.spool import Spool
 from replayaudit.torch import internals, preflight, stopping
+from replayaudit.torch.check import known_answers
 from replayaudit.torch.check.coverage import Coverage
 from replayaudit.torch.check.levels import level_of
 from replayaudit.torch.checkpoint import buckets, restart, weights
@@ -120,6 +122,8 @@ class StepAudit:
         # which runs the hooks again.
         self._depth = 0
         self._steps_run = 0
+        #: The job's thread, from a step's first micro-batch until an optimizer has stepped.
+        self._training_on: int | None = None
         #: Whether every step so far could have been run again.
         self._steps_repeat = True
         #: How many of the model's DDPs have a known order of buckets.
@@ -299,6 +303,7 @@ class StepAudit:
         """
         if self._may_go_on("end_step", "update"):
             with self._auditing():
+                self._training_on = None
                 self._stepper.end_update()
                 # DDP settles in its second run.
                 before, self._settled = self._settled, sum(map(bool, self._state.buckets))
@@ -367,7 +372,11 @@ class StepAudit:
             world.side_channel.all_reduce(json.dumps(setup).encode() if world.rank == 0 else b"")
         )
         preflight.refuse(world, preflight.difference(setup, first, world.roster.chips[0].name))
-        self._setup = setup | preflight.program(models)
+        self._answers = answers = known_answers.compare(world, state)
+        if answers.difference and self._settings.verify:
+            raise preflight.SetupError(answers.difference)
+        self._setup = setup | answers.usual | preflight.program(models)
+        internals.before_cuda_graphs(_refuse_cuda_graphs, state.device.type == "cuda")
 
     def _start(self, checkpoint: str, weights_from: Sequence[Path | str] = ()) -> None:
         """Takes the first tally, once `checkpoint` has been loaded ("" for none).
@@ -406,6 +415,8 @@ class StepAudit:
             if not self._proof:
                 rendezvous.begin_attempt(self._world)
                 reporting.start_heartbeat(self._world)
+            if self._answers.difference:
+                known_answers.StartInquest(self._world).stop(self._answers)
             self._watching = True
 
     def _unwatch(self) -> None:
@@ -421,7 +432,7 @@ class StepAudit:
                     reruns = bool(function and self._settings.reruns)
                     heeds_record = not (self._proof and self._proof.had_no_buckets)
                     buckets.restore(self._world, self._state, reruns, heeds_record)
-                self._stage = "gradient"
+                self._stage, self._training_on = "gradient", threading.get_ident()
                 self._stepper.begin_micro_batch(function if self._settings.reruns else None, call)
 
     def _may_go_on(self, what: str, *stages: str) -> bool:
@@ -521,8 +532,20 @@ class StepAudit:
             with self._auditing():
                 if self._stage == "begun":  # It did not.
                     self._stepper.stepping(optimizer)
+                self._training_on = None
                 self._stepper.stepped(optimizer)
                 self._stepper.shared.note_update()
+
+
+def _refuse_cuda_graphs() -> None:
+    """A graph's replay goes round the overrides, and its capture would take in the audit's kernels.
+
+    One that the job uses between its steps, as for an evaluation, does no harm.
+    """
+    for audit in StepAudit.active:
+        if audit._watching and audit._training_on == threading.get_ident():
+            with audit._auditing():
+                raise preflight.SetupError(preflight.CUDA_GRAPHS)
 
 
 def as_list(model: Models) -> list[nn.Module]:

@@ -1,0 +1,89 @@
+"""What only a GPU does, staged on a CPU or on meta tensors."""
+
+import pytest
+import torch
+
+from replayaudit.torch.check import products
+from tests.torch.small_jobs import mlp, run
+
+SCALED = torch.ops.aten._scaled_mm.default
+
+
+def float8_call(device, fast):
+    a, b = (torch.randn(n, 64, device=device).to(torch.float8_e4m3fn) for n in (32, 48))
+    scales = torch.ones(32, 1, device=device), torch.ones(1, 48, device=device)
+    return a, b.T, *scales, None, None, torch.bfloat16, fast
+
+
+def test_float8_with_fast_accumulation_gets_no_checksum_on_a_gpu(monkeypatch):
+    monkeypatch.setattr(products, "_methods", {})
+    monkeypatch.setattr(products, "_drops_bits", lambda _: False)
+    monkeypatch.setattr(products, "_on_device", lambda *_: "a checksum")
+    assert products.multiply(SCALED, float8_call("meta", False), {}, sums=False) == "a checksum"
+    assert products.multiply(SCALED, float8_call("meta", True), {}, sums=False) is None
+
+
+def refuse_float32_results(monkeypatch, error):
+    def unrounded(*_):
+        raise error
+
+    monkeypatch.setattr(products, "_methods", {})
+    monkeypatch.setattr(products.sums, "unrounded", unrounded)
+
+
+def test_float8_that_has_no_float32_result_is_checked_on_its_rounded_one(monkeypatch):
+    refuse_float32_results(monkeypatch, RuntimeError("Only bf16 is supported for row-wise scaling"))
+    product = products.multiply(SCALED, args := float8_call("cpu", False), {})
+    assert torch.equal(product.result, SCALED(*args)) and not product.check()[0]
+    assert list(products._methods.values()) == ["result"]
+
+
+def test_a_lack_of_memory_in_the_probe_chooses_no_kernel(monkeypatch):
+    refuse_float32_results(monkeypatch, torch.OutOfMemoryError())
+    with pytest.raises(torch.OutOfMemoryError):
+        products.multiply(SCALED, float8_call("cpu", False), {})
+    assert not products._methods
+
+
+def with_a_graph(me, method, where):
+    setattr(torch.cuda.CUDAGraph, method, lambda _: None)
+    model = mlp()
+    optimizer = torch.optim.SGD(model.parameters(), 0.5)
+
+    def use(place):
+        if place == where:
+            getattr(torch.cuda.CUDAGraph, method)(None)
+
+    def gradient(rows):
+        loss = model(rows).square().mean()
+        use("gradient")
+        loss.backward()
+
+    for rows in me.steps(model, optimizer, 2):
+        me.gradient(gradient, rows)
+        use("update")
+        optimizer.step()
+        optimizer.zero_grad()
+        use("evaluation")
+    if me.audit:
+        me.states["failure"] = str(me.audit.failure)
+
+
+@pytest.mark.parametrize(
+    ("method", "where"),
+    [("capture_begin", "gradient"), ("replay", "gradient"), ("replay", "update")],
+)
+def test_a_cuda_graph_in_a_step_is_refused(tmp_path, method, where):
+    got = run(tmp_path, with_a_graph, method, where, ranks=1)
+    assert got.error.startswith("SetupError: the step uses a CUDA graph") and not got.states
+
+
+def test_a_cuda_graph_ends_only_the_audit_of_a_report_only_job(tmp_path):
+    got = run(tmp_path, with_a_graph, "replay", "gradient", ranks=1, report_only=True)
+    assert "CUDA graph" in got.states.pop("failure")[0] and not got.error
+    assert got.states == run(tmp_path, with_a_graph, "replay", "", ranks=1, audited=False).states
+
+
+def test_a_cuda_graph_after_the_update_is_allowed(tmp_path):
+    got = run(tmp_path, with_a_graph, "replay", "evaluation", ranks=1)
+    assert (got.error, got.states["failure"]) == ("", ["None"])
