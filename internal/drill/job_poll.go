@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	pollPeriod = 250 * time.Millisecond
+	pollPeriod            = 250 * time.Millisecond
+	recommendedPollPeriod = time.Second
 	// For fastPollFor after a new fault, verdicts are polled faster, so that the wait for one is measured
 	// precisely.
 	fastPollPeriod = 20 * time.Millisecond
@@ -38,6 +39,14 @@ func upToDate(answer interface{ GetStale() bool }, err error) bool {
 
 // poll asks one node for the resume point and the verdicts until ctx ends.
 func (j *job) poll(ctx context.Context, n *node) {
+	// This has a goroutine of its own, so that its waits do not count in those for a verdict.
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	beside.Go(func() {
+		for a := j.asker("poll", n, 0); process.Sleep(ctx, recommendedPollPeriod); {
+			_, _ = a.Recommended(ctx) // Only the history needs the answer.
+		}
+	})
 	verdicts, resume := j.asker("poll", n, pollPeriod/2), j.asker("poll", n, 0)
 	for due := time.Now(); ctx.Err() == nil; {
 		newFault := locked(j, func() chan struct{} { return j.newFault })
@@ -144,6 +153,7 @@ func (j *job) readFinalAnswers(ctx context.Context) {
 			}
 			a.Final = true
 			served := j.askVerdicts(ctx, a)
+			_, _ = a.Recommended(ctx)
 			if j.askResume(ctx, a) == nil || !served {
 				if j.drill.cluster.mayServe(n) && ctx.Err() == nil {
 					j.drill.console.note(n.name+" final", "%s gave no up-to-date final answer", n.name)

@@ -13,6 +13,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/drill/history"
 	"github.com/replayaudit/replayaudit/internal/drill/process"
+	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
 // outcome is how one start of all of a job's workers ended.
@@ -314,6 +315,9 @@ func (j *job) nextStart(ctx context.Context) (from history.Record) {
 			from = history.Record{Attempt: int(answer.Attempt), Step: int(answer.Step), Path: answer.Path, Reason: answer.Grade.String()}
 			if answer.Doubt != "" {
 				j.logf("", "accepting a doubtful checkpoint, as with --accept-doubtful: %s", answer.Doubt)
+			}
+			if answer.Grade != pb.Grade_clean {
+				j.logf("", "going on, unproved, as with --accept %s", answer.Grade)
 			}
 		}
 	}

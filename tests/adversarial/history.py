@@ -114,10 +114,12 @@ class Run:
 
     def cleanliness(self):
         written = {(*point(c), c["path"]) for c in self.lines["checkpoint"]}
-        for answer in self.answers("newest_clean"):
+        for answer in self.answers("newest_clean") + self.answers("recommended"):
             body = answer["body"]
             if not body.get("path"):
                 continue
+            if answer["query"] == "recommended" and body["grade"] != "clean":
+                yield f"P2: {point(body)} is recommended though only {body['grade']}"
             if (*point(body), body["path"]) not in written:
                 yield f"P2: {point(body)} is offered but was never written"
             if body["grade"] in ("pending", "tainted"):

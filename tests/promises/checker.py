@@ -98,16 +98,20 @@ class Run:
 
     def cleanliness(self):
         read = [each for each in self.of["files"] if each["path"] not in self.damaged]
-        read += self.of["recommended"]
+        given = self.of["recommended"] + self.of["offered"]
+        read += given
         corrupt = {point(each): each for each in read if self.differs(each["state"], each["step"])}
         for key, each in corrupt.items():
             if each["grade"] == "clean":
                 yield 2, f"{key[:2]} is corrupt, and `clean`"
-        for each in self.of["recommended"]:
+        for each in given:
             if each["state"] is None:
                 yield 41, f"`resume` gives {point(each)[:2]}, whose files cannot be read"
-            elif point(each) in corrupt and self.of["struck"]:
+        for each in self.of["recommended"]:
+            if point(each) in corrupt:
                 yield 4, f"`resume` gives a corrupt checkpoint, as `{each['grade']}`"
+            if each["grade"] != "clean":
+                yield 4, f"`resume` recommends a checkpoint that is only `{each['grade']}`"
         # Asked for by name, `screened` may hide what the screen cannot see, until `verify` has.
         blind = self.of["screen is blind"]
         seen = (
@@ -117,6 +121,9 @@ class Run:
             offer = answer["body"]
             if offer.get("available") and point(offer) in corrupt and answer["sent"] > seen:
                 yield 48 if blind else 32, "a checkpoint is offered despite a fault that was seen"
+        for each in self.of["offered"] if self.of["struck"] else ():
+            if point(each) in corrupt and (each["t"] > seen or self.verdicts):
+                yield 51 if self.verdicts else 48, "`resume` offers a corrupt checkpoint"
         for each in self.of["finished"]:
             if each["t"] > seen and self.differs(each["state"], self.job["steps"]):
                 promise = {"restart_while_cut_off": 8, "writes_through_data": 30}
@@ -158,6 +165,13 @@ class Run:
             status = each["status"].get("runs", [{}])[0]
             if host := want.get("suspected_path"):
                 yield from self.path_suspected(each["promise"], host, status, named)
+            if (status.get("resume") or {"grade": "clean"})["grade"] != "clean":
+                yield 4, "`status` recommends a checkpoint that is not `clean`"
+            plain = each["recommendation"]
+            if end and end[1] == "clean" and not plain.get("available"):
+                yield 4, "a `clean` checkpoint is on offer, and is not recommended"
+            if plain.get("available") and not plain.get("step") and end and end[0]:
+                yield 73, "step 0 is recommended in place of later work"
             troubled = status.get("unresolved") or status.get("disputes") or status.get("first_bad")
             if offer.get("lost") and not (troubled or status.get("doubtful")):
                 yield 41, "the files of the newest certified checkpoint are gone"

@@ -169,7 +169,7 @@ class Job:
 
     def ask_once(self, *args):
         service = ["--service", self.cluster.service] if self.cluster.service else []
-        if args[0] == "resume" and self.accepts_doubtful:
+        if "--accept" in args and self.accepts_doubtful:
             args = *args, "--accept-doubtful"
         command, sent = [BIN, *map(str, args), "--json", *service], time.time()
         try:
@@ -196,10 +196,15 @@ class Job:
         return self.spawn(BIN, "supervise", self.name, *options, "--", *command)
 
     def resume_point(self):
-        """What `resume` recommends, if anything. Its files are read once more."""
-        code, body = self.command("resume", self.folder)
+        """What `resume` offers at the job's own grade, if anything. It is also asked plainly."""
+        self.read_offer("recommended")
+        return self.read_offer("offered", "--accept", "best")
+
+    def read_offer(self, kind, *flags):
+        """Returns the path that `resume` prints, if any. Its files are read once more."""
+        code, body = self.command("resume", self.folder, *flags)
         if code == 0:
-            self.record("recommended", **self.files(body))
+            self.record(kind, **self.files(body))
             return body["path"]
 
     def files(self, checkpoint):
@@ -231,6 +236,7 @@ class Job:
         for node in self.cluster.nodes:
             self.cluster.ask(node, self, *QUERIES[1])
         found["offer"] = self.command("resume", self.folder, "--accept", "screened")[1]
+        found["recommendation"] = self.command("resume", self.folder)[1]
         self.record("settled", promise=promise, want=want, **found)
         return self.resume_point()
 

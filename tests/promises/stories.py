@@ -222,7 +222,7 @@ def wrapper_without_launcher(make, draws):
 
 
 def earlier_error(make, draws):
-    """A chip is named. What it spoilt before, unseen, must not be recommended."""
+    """A chip is named. What it spoilt before, unseen, must not be offered."""
     job = make(TorchJob, TORCH, checkpoint_keep=0)
     job.fault = {"host": draws.choice(job.hosts), "op": "aten::addmm", "steps": [6, 19]}
     job.fault["other ops"] = {6: "aten::gelu_backward"}
@@ -241,7 +241,7 @@ def named_in_another_run(make, draws):
     second.settle(39, named=[host])
     for promise, job in (51, second), (70, first):
         job.hosts, job.fault = job.new_hosts(3), {}
-        job.expect(promise, "what `resume` recommends", job.resume_point(), None)
+        job.expect(promise, "what `resume` offers", job.resume_point(), None)
         job.expect(promise, "the exit code of a restart", job.wait(job.launch()), REFUSED)
     third = make(TorchJob, TORCH, resume=last)
     third.expect(71, "the exit code of a new run from there", third.wait(third.launch()), REFUSED)
@@ -249,7 +249,7 @@ def named_in_another_run(make, draws):
     second.train(72, FINISHED)
     second.settle(72, ends="screened")
     second.accepts_doubtful = False
-    second.expect(72, "what `resume` recommends afterwards", second.resume_point(), None)
+    second.expect(72, "what `resume` offers afterwards", second.resume_point(), None)
     for job in first, second:
         job.expect(47, "verify", job.verify(), 0)
         job.settle(47, ends="clean")

@@ -24,6 +24,7 @@ def sound_record():
 
     want = {"named": ["h2"], "ends": "clean"}
     settled = {"promise": 5, "want": want, "verdicts": verdicts, "status": {}, "offer": offer}
+    settled["recommendation"] = offer
     fault = {"fault": "kill", "nodes": ["n1"], "began": 0, "healed": 50, "recovered": True}
     change = {"change": "add", "node": "n3", "done": True, "recovered": True}
     lines = {
@@ -39,6 +40,7 @@ def sound_record():
         "offer": answer("NewestClean", offer),
         "files": {"kind": "files", **twenty},
         "recommended": {"kind": "recommended", **twenty},
+        "offered": {"kind": "offered", **twenty},
         "finished": {"kind": "finished", "state": "s20"},
         "result": {"kind": "result", "promise": 36, "what": "exit code", "got": 0, "want": [0]},
         "command": {"kind": "command", "args": ["resume"], "code": 0, "body": offer},
@@ -88,6 +90,9 @@ DOCTORED = [
     (2, "corrupt, and `clean`", {"files.state": "wrong"}),
     (3, "a node that lags", {"fault.fault": "cut", "fault.nodes": ["n0"]}),
     (4, "a corrupt checkpoint", {"recommended.state": "wrong", "recommended.grade": "screened"}),
+    (4, "only `screened`", {"recommended.grade": "screened"}),
+    (4, "`status` recommends", {"settled.status": {"runs": [{"resume": {"grade": "screened"}}]}}),
+    (4, "is not recommended", {"settled.recommendation.available": False}),
     (5, "h3 is not named", {"settled.want.named": ["h3"]}),
     (5, "step 20 is not `clean`", {"settled.offer.grade": "screened"}),
     (6, "lacks the verdict", {"verdicts.body": {}}),
@@ -122,6 +127,7 @@ DOCTORED = [
     (35, "other bits", {"finished.state": "wrong"}),
     (36, "got hung", {"result.got": "hung"}),
     (41, "cannot be read", {"recommended.state": None}),
+    (41, "cannot be read", {"offered.state": None}),
     (41, "are gone", {"settled.offer.lost": [{"step": 20}]}),
     (45, "exits with 3", {"end": {"kind": "end"}, "command.code": 3}),
     (46, "on h2, which is named", {"launch.hosts.2": "h2"}),
@@ -132,6 +138,8 @@ DOCTORED = [
         {"files.state": "wrong", "armed.kind": "screen is blind"}
         | {"restart.kind": "verify has seen it", "restart.run": "run"},
     ),
+    (51, "offers a corrupt", {"offered.state": "wrong", "armed.kind": "screen is blind"}),
+    (73, "in place of later work", {"settled.recommendation.step": 0}),
 ]
 
 

@@ -149,6 +149,7 @@ func (c *checker) namedOnlyByTwoWitnesses() {
 func (c *checker) cleanIsClean() {
 	for _, epoch := range c.epochs() {
 		c.checkOffers(epoch.Answers)
+		c.checkRecommendations(epoch.Answers)
 	}
 	// Withdrawing a wrong certificate does not make it right.
 	for _, r := range c.Disputed {
@@ -183,6 +184,40 @@ func (c *checker) checkOffers(answers []Answer) {
 		}
 		if a.Grade == "clean" && a.Path != "" && (len(clean) == 0 || a.Compare(clean[len(clean)-1].Point) > 0) {
 			clean = append(clean, a)
+		}
+	}
+}
+
+// checkRecommendations checks the default answers. Each gives a sound clean checkpoint or none. It refuses a clean one
+// that was on offer only for a doubt or for damage, and never gives step 0 in place of later work.
+func (c *checker) checkRecommendations(answers []Answer) {
+	var offered []Answer // Those after step 0, at the run's own grade.
+	checked := map[Point]string{}
+	for _, a := range answers {
+		if a.Query == "newest_clean" && a.Available && a.Step > 0 && !a.Stale {
+			offered = append(offered, a)
+		}
+		if a.Query != "recommended" {
+			continue
+		}
+		if a.Available && a.Grade != "clean" {
+			c.fail("%v was recommended, but is only %s", a.Point, a.Grade)
+		}
+		if checked[a.Point] != a.Path {
+			checked[a.Point] = a.Path
+			c.checkOffer(a)
+		}
+		if a.Available && !a.Stale {
+			c.checkFiles(a)
+		}
+		before := lastBefore(offered, a.Sent)
+		if before == nil || a.Stale || c.job.Blind || len(c.damage) > 0 {
+			continue
+		}
+		if a.Available && a.Step == 0 && a.Compare(before.Point) < 0 {
+			c.fail("step 0 was recommended in place of %v", before.Point)
+		} else if before.Grade == "clean" && a.Doubtful == nil && (!a.Available || a.Compare(before.Point) < 0) {
+			c.fail("%v was reported clean, but later %s did not recommend it", before.Point, a.Node)
 		}
 	}
 }

@@ -25,7 +25,7 @@ type Run struct {
 	parents map[int]Point
 }
 
-// Answer is a node's answer to "newest_clean" or "verdicts".
+// Answer is a node's answer to "newest_clean", "recommended" or "verdicts".
 type Answer struct {
 	Sent, T     float64
 	Node, Query string
@@ -33,7 +33,7 @@ type Answer struct {
 	*Body
 }
 
-// Body holds the fields of both queries' answers.
+// Body holds the fields of all queries' answers.
 type Body struct {
 	Point
 	Grade     string    `json:"grade"`
@@ -41,6 +41,8 @@ type Body struct {
 	Available bool      `json:"available"`
 	Stale     bool      `json:"stale"`
 	Verdicts  []Verdict `json:"verdicts,omitempty"`
+	// Doubtful is set if any checkpoint of the run is in doubt.
+	Doubtful *struct{} `json:"doubtful,omitempty"`
 }
 
 // Verdict names a chip.

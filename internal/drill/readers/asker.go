@@ -44,6 +44,13 @@ func (a *Asker) NewestClean(ctx context.Context) (*api.NewestCleanResponse, erro
 	})
 }
 
+// Recommended asks for the resume point as a user does by default, accepting nothing.
+func (a *Asker) Recommended(ctx context.Context) (*api.NewestCleanResponse, error) {
+	return ask(ctx, a, "recommended", func(ctx context.Context) (*api.NewestCleanResponse, error) {
+		return a.Conn.NewestClean(ctx, &api.NewestCleanRequest{Run: a.Run.ID})
+	})
+}
+
 // Verdicts asks for all pages of the run's verdicts.
 func (a *Asker) Verdicts(ctx context.Context) (*api.VerdictsResponse, error) {
 	return ask(ctx, a, "verdicts", func(ctx context.Context) (*api.VerdictsResponse, error) {
