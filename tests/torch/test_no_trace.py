@@ -3,11 +3,9 @@
 import argparse
 import asyncio
 import contextvars
-import ctypes
 import faulthandler
 import gc
 import importlib
-import io
 import itertools
 import random
 import signal
@@ -604,7 +602,7 @@ def waits_for_its_batch(me, root):
     model, group, late = DDP(mlp()), dist.new_group(), Outside()
 
     def gradient(rows):
-        (root / f"{NOW['step']}-{me.rank}").touch()
+        (root / f"{NOW['step']}-{me.rank}").mkdir(exist_ok=True)  # A file would end all reruns.
         late["handle"].wait()
         model(rows).square().mean().backward()
 
@@ -966,11 +964,11 @@ def others_write_meanwhile(me):
 
     signal.signal(signal.SIGUSR1, lambda *_: signals.update(count=signals["count"] + 1))
     threading.Thread(target=fetch, args=[fetched], daemon=True).start()
-    me.train(model, gradient, count=1)
-    assert fetched["count"] == FETCHED["count"] == signals["count"] > 1
+    me.train(model, gradient, count=2)
+    assert fetched["count"] == FETCHED["count"] == signals["count"] == 2
 
 
-def test_what_others_write_during_a_sample_is_left_alone(tmp_path):
+def test_a_function_that_makes_others_write_is_not_run_again(tmp_path):
     assert not run(tmp_path, others_write_meanwhile, ranks=1).error
 
 
@@ -1012,29 +1010,8 @@ def fetches_later(_, __, where):
 
 
 @pytest.mark.parametrize("where", ["in a product", "in a pool", "in an event loop"])
-def test_so_is_what_a_thread_has_yet_to_write(where):
+def test_what_a_thread_has_yet_to_write_is_not_put_back(where):
     assert on_ranks(1, fetches_later, where) == [(1, 0)]
-
-
-def replaces_handles(*_):
-    """A library rotates its log, and frees its workspace for a larger one."""
-    installed, workspace = library(), argparse.Namespace(size=1, memory=ctypes.c_void_p(1))
-    installed.LOG, installed.LINES, meter = io.StringIO(), 9, installed.Meter()
-
-    def gradient():
-        installed.LOG.close()
-        installed.LOG, installed.LINES = io.StringIO(), 0
-        workspace.size, workspace.memory = 2, ctypes.c_void_p(2)
-        meter.update()
-
-    reach = reach_of(gradient)
-    gradient(), reach.restore()
-    assert (installed.LOG.closed, installed.LINES, meter.calls) == (False, 0, 0)
-    assert (workspace.size, workspace.memory.value) == (2, 2)
-
-
-def test_a_file_or_memory_that_a_replay_has_replaced_does_not_come_back():
-    on_ranks(1, replaces_handles)
 
 
 def meets_odd_classes(*_):
@@ -1118,30 +1095,6 @@ def imports_on_demand(me, folder, whose):
 def test_a_plug_in_that_a_replay_imports_stays_in_its_registry(tmp_path, whose):
     (tmp_path / "plug_in.py").write_text(PLUG_IN)
     keeps_its_bits(tmp_path, imports_on_demand, tmp_path, whose, ranks=2)
-
-
-def grows_a_workspace(_, __, through):
-    """It keeps the address as a plain number. Returns whether it goes on with the new one."""
-    old, new = np.zeros(1 << 20), np.zeros(1 << 21)
-    larger, space = str(new.ctypes.data), argparse.Namespace(size=1, address=old.ctypes.data)
-    free = ctypes.CDLL(None).labs if through == "ctypes" else abs
-
-    def gradient():
-        free(space.address)
-        space.size, space.address = 2, int(larger)
-
-    reach = reach_of(gradient)
-    gradient(), reach.restore()
-    return (space.size, space.address) == (2, new.ctypes.data)
-
-
-def test_an_address_that_a_replay_has_freed_does_not_come_back():
-    assert on_ranks(1, grows_a_workspace, "ctypes") == [True]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that it was freed")
-def test_nor_does_one_that_an_extension_has_freed():
-    assert on_ranks(1, grows_a_workspace, "an extension") == [True]
 
 
 def walks_beside_garbage(*_):
@@ -1251,7 +1204,6 @@ def counts_in_a_file(me, path):
     me.train(model, gradient)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows the write")
 def test_a_sample_adds_to_no_count_in_a_file(tmp_path):
     job = counts_in_a_file, tmp_path / "count"
     got = run(tmp_path, *job, ranks=1)

@@ -17,7 +17,21 @@ from replayaudit.job import Array, PeerLostError
 from replayaudit.torch import internals
 
 _LENGTH_BYTES = 8
+_DESCRIPTION = "replayaudit"
 _AT_ONCE = timedelta(milliseconds=1)
+
+
+def patience_s(deadline_s: float) -> float:
+    """How long the audit waits for a rank: `deadline_s` more than any of the job's groups would.
+
+    So a pause that the job would survive by itself never ends it.
+    """
+    timeouts_s = [0.0]
+    for group in list(dist.distributed_c10d._world.pg_map):
+        for device in group._device_types if group.group_desc != _DESCRIPTION else ():
+            with contextlib.suppress(AttributeError, RuntimeError):  # It may have no options.
+                timeouts_s.append(group._get_backend(device).options._timeout.total_seconds())
+    return deadline_s + max(timeouts_s)
 
 
 class GlooGroup:
@@ -30,7 +44,9 @@ class GlooGroup:
             raise ValueError("call torch.distributed.init_process_group before the audit starts")
         self.rank, self.size = dist.get_rank(), dist.get_world_size()
         with raising_peer_lost():
-            self.raw: Any = dist.new_group(backend="gloo", timeout=timedelta(seconds=deadline_s))
+            self.raw: Any = dist.new_group(
+                backend="gloo", timeout=timedelta(seconds=deadline_s), group_desc=_DESCRIPTION
+            )
 
     def gather(self, item: bytes) -> Sequence[bytes]:
         """An all-gather of bytes.

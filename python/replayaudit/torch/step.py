@@ -154,6 +154,7 @@ class Stepper:
 
     def begin_micro_batch(self, function: Callable[..., Any] | None, call: Any) -> None:
         """The caller then runs `function` with the arguments in `call`."""
+        function = None if self._gradients.reruns_ended else function
         if self._run:
             self.current.add(function, call)
             self._runner.in_micro_batch(True)
@@ -175,7 +176,8 @@ class Stepper:
         self.current.add(function, call)
         learned = self._verifier and self._verifier.recomputation()
         self._runner.recomputation = learned or self._runner.recomputation
-        self._run = self._watching.enter_context(self._runner.recording(self.current))
+        trace = None if function or self._verifier else self._gradients.trace_for_training(step)
+        self._run = self._watching.enter_context(self._runner.recording(self.current, 0, trace))
 
     def end_micro_batch(self) -> None:
         self._runner.in_micro_batch(False)
@@ -200,8 +202,7 @@ class Stepper:
         run, self._run = self._run, None
         changed = self._tally_gradient(run)
         if gradient.repeatable and (self._verifier or self._gradients.may_rerun(gradient, run)):
-            lasts = not gradient.can_be_undone(self._began)
-            gradient.repeatable = not world.tally.take(lasts=lasts)["lasts"]
+            self._gradients.confirm_repeatable(gradient, self._began)
         if world.step == self._first_step:
             runner.pairing.learn(run.recorder.partners)
             # FSDP2 compares the addresses of its shards, once, as it starts.
@@ -218,6 +219,7 @@ class Stepper:
             spoiled = False
         else:
             run, spoiled = self._gradients.check(gradient, run, changed, self._is_intact)
+        self._gradients.note_obstacle(gradient)
         buckets.note(self._state)
         entry = Entry.of(gradient.digest(), run.about_me, runner.recomputation)
         if self._level.recomputation and not spoiled:
@@ -228,6 +230,7 @@ class Stepper:
         self._coverages.forward_only = runner.forward_only
         self._coverages.foreign_code = self._witness.met_foreign_code
         self._coverages.repeatable = gradient.repeatable
+        self._coverages.keeps_calls = not gradient.has_functions
         self.coverage, grade = self._coverages.add(run.recorder, runner.recomputation, samples)
         exchange = run.recorder.exchange
         late = exchange if exchange.left_out and not exchange_failed(run.sums) else None
@@ -381,8 +384,9 @@ class Stepper:
         """A gradient that cannot be run again stays due for a sample, step after step. Sampling
         all of its updates would double the job's time, so they are drawn at the usual rate."""
         period = round(1 / (self._settings.replay_share or DEFAULT_SHARE))
+        paid = self.current.repeatable or self._gradients.passed
         drawn = step == self._first_step or draw(self._key, "update", step) % period == 0
-        return self._gradients.sampled and bool(self.current.repeatable or self._verifier or drawn)
+        return self._gradients.sampled and bool(paid or self._verifier or drawn)
 
     def _begin_update(self, entry: Entry, grade: Grade, late: Exchange | None) -> None:
         state, sampler, step = self._state, None, self._world.step

@@ -10,6 +10,7 @@ from replayaudit.group.world import World
 from replayaudit.record.screening import weakest
 from replayaudit.torch.check.levels import Level
 from replayaudit.torch.check.recomputation import Recomputation
+from replayaudit.torch.record import tap
 from replayaudit.torch.record.recorder import Recorder
 
 #: A step is only `sampled` if the audit saw the products of a smaller share of the trained
@@ -67,6 +68,8 @@ class Coverages:
         self.short = 0
         self.forward_only, self.repeatable, self.foreign_code = False, True, False
         self.lacks_hooks = False
+        #: Whether samples take their calls from the run that trains, as it is never run again.
+        self.keeps_calls = False
 
     def falls_short(self, recorder: Recorder) -> bool:
         return recorder.matrices.shares_seen()[0] < MIN_SEEN_SHARE
@@ -123,7 +126,12 @@ class Coverages:
             yield "errors in kernels that witnesses lack, and cannot generate for themselves"
         if self.lacks_hooks:
             yield "even in a sample, errors in the script's hooks and in adding up gradients"
-        if not self.repeatable:
+        if self.keeps_calls:
+            yield "between samples of single calls, most errors: it cannot be run for a sample"
+            yield "even in a sample, errors in custom operators, and on DTensors outside products"
+            if not tap.sees_eager_operators():
+                yield "even in a sample, errors outside products and compiled kernels"
+        elif not self.repeatable:
             yield "any error in the gradient that raises no alarm: it cannot be run for a sample"
         elif self.forward_only:
             yield "even in a sample, errors in the backward pass outside products: it never repeats"

@@ -61,12 +61,15 @@ class Sampler:
         self.offered_bytes = 0
         self.kept: list[Evidence] = []
 
-    def offer(self, before: Call, outputs: list[Fingerprint]) -> None:
+    def offer(self, before: Call, outputs: list[Fingerprint], work: int | None = None) -> None:
+        """Given the `work` that the call began on, it is dropped if a thread has written that."""
         size_bytes = sum(each.nbytes for each in before.tensors())
         self.offered_bytes += size_bytes
         if self._draws.random() < self._share and size_bytes <= self._left_bytes:
             self._left_bytes -= size_bytes
-            self.kept.append(Evidence(before.copy(), outputs))
+            kept = before.copy()
+            if work is None or kept.work() == work:
+                self.kept.append(Evidence(kept, outputs))
 
 
 @dataclass(slots=True)
@@ -123,7 +126,7 @@ class Trace:
         elif self.expected and work not in self.expected and not self.parted_at:
             self.parted_at, self.same_manner = _place_in_script(call), manner in self.expected
         if self.sampler and outputs and call.operator.own and not repair:
-            self.sampler.offer(before, list(map(fingerprint, outputs)))
+            self.sampler.offer(before, list(map(fingerprint, outputs)), work)
         return result, made
 
 

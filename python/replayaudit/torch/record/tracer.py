@@ -41,8 +41,8 @@ class Tracer(internals.TorchDispatchMode):
 
     def start(self) -> None:
         internals.push_mode(self)  # not `__enter__`, whose global flags must be undone in order
-        KERNELS.tracer = self._kernel if self._runner else None
-        KERNELS.zero_buffers = self._zero_buffers
+        if self._runner:
+            KERNELS.tracer, KERNELS.zero_buffers = self._kernel, self._zero_buffers
 
     def stop(self) -> None:
         KERNELS.tracer, KERNELS.zero_buffers = None, False

@@ -2,11 +2,13 @@
 
 A *sample* is a step in which every replica also computes another replica's micro-batch. It sees any
 bit, also one that the chip gets wrong every time. A job with one replica has a second run of its
-own traced instead, and other hosts replay a share of those calls.
+own traced instead, and other hosts replay a share of those calls. A job without reruns keeps such
+calls from the run that trains.
 """
 
 import logging
 from collections.abc import Callable, Sequence
+from contextlib import nullcontext
 from dataclasses import dataclass, field
 
 from replayaudit.digest import draw
@@ -14,6 +16,7 @@ from replayaudit.evidence_pb2 import Claim, Grade
 from replayaudit.group import rendezvous
 from replayaudit.manager import StoppedError
 from replayaudit.replay.inquest import Finding, reasons_in
+from replayaudit.torch.check.fingerprint import Fingerprint
 from replayaudit.torch.check.held import Recheck
 from replayaudit.torch.check.outliers import Outliers
 from replayaudit.torch.preflight import refuse
@@ -38,8 +41,14 @@ MAX_UNREPEATABLE = 2
 WRONG_SUM = "a collective gave a wrong result for a sum that is known, and hides whose it is"
 MISPRINTED = "a chip keeps getting wrong fingerprints of right values, as a second hash has shown"
 LEFT_A_TRACE = (
-    "a replay of the gradient has advanced an iterator, or written an array or a large tensor, and "
-    f"the audit cannot put that back. Skip that while `audit.replaying`, or {NO_RERUNS}"
+    "a replay of the gradient has advanced an iterator, or written a file, an array, a large "
+    "tensor or what another thread reaches, and the audit cannot put that back. Skip that while "
+    f"`audit.replaying`, or {NO_RERUNS}"
+)
+NO_MORE_RERUNS = (
+    "replayaudit: the gradient function %s. The audit could not undo a rerun of it, so from step "
+    "%d on it makes none: no step is repaired, and samples replay only single calls. To get reruns "
+    "back, move that out of the function"
 )
 
 log = logging.getLogger("replayaudit")
@@ -86,6 +95,9 @@ class GradientAudit:
         #: Whether every step is to look for writes that a redone step would not undo. That is slow,
         #: so it is for a job that repairs, or in which a sample has seen such a write.
         self.wary = settings.on_error == "repair"
+        #: What this rank's function has done that no rerun could undo, or "". Once the ranks have
+        #: told each other of it, the job is never run again.
+        self._obstacle, self.reruns_ended = "", False
         #: Claims about gradients that a crash left undecided.
         self.saved: list[Claim] = []
         #: If any rank's state has changed at rest: the fingerprints of what has not, on this one.
@@ -106,6 +118,29 @@ class GradientAudit:
         signs = "alarms", "changed", "outliers", "exchange", "inexact"
         alarmed = any(run.sums[each] for each in signs)
         return alarmed or self.is_due(gradient.step) or bool(self.saved)
+
+    def trace_for_training(self, step: int) -> Trace | None:
+        """For a step that will not be run again: keeps calls of its one run, if it is sampled."""
+        return Trace(sampler=self._sampler(step)) if self.is_due(step) else None
+
+    def note_obstacle(self, gradient: Gradient) -> None:
+        """Call it once a step's runs are over."""
+        self._obstacle = self._obstacle or gradient.obstacle
+
+    def confirm_repeatable(self, gradient: Gradient, began: list[Fingerprint]) -> None:
+        """Call it before a step's first rerun. `began` is as for `Gradient.can_be_undone`."""
+        if not self._obstacle:
+            gradient.look_for_obstacle()
+            self.note_obstacle(gradient)
+        lasts = bool(self._obstacle) or not gradient.can_be_undone(began)
+        sums = self._world.tally.take(lasts=lasts, obstacle=bool(self._obstacle))
+        gradient.repeatable, self.reruns_ended = not sums["lasts"], bool(sums["obstacle"])
+        if self.reruns_ended:
+            reason = self._world.side_channel.all_reduce(
+                self._obstacle.encode(errors="replace"), max
+            )
+            if self._world.rank == 0:
+                log.warning(NO_MORE_RERUNS, reason.decode(), gradient.step)
 
     def check(
         self, gradient: Gradient, run: Run, changed: Sequence[Recheck], intact: Callable[[], bool]
@@ -195,11 +230,13 @@ class GradientAudit:
         }
         if self._response.manager.inquests_paused:
             return Finding(spoiled=any(signs.values())), False
-        if not (any(signs.values()) or (self._owed and gradient.repeatable)):
+        can_sample = gradient.repeatable or run.recorder.trace
+        if not (any(signs.values()) or (self._owed and can_sample)):
             return Finding(), False
         run.note_outputs(gradient)
-        with gradient.aside():
-            self.wary = self.wary or (gradient.sampled and gradient.has_changed_hidden())
+        with gradient.aside() if gradient.repeatable else nullcontext():
+            if gradient.sampled and gradient.repeatable:
+                self.wary = self.wary or gradient.has_changed_hidden()
             sample = Sample() if any(signs.values()) else self._sample(gradient, run, repairs)
             if not (reasons := reasons_in(signs | {"disputes": sample.failed})):
                 if sample.incomplete:
@@ -279,7 +316,7 @@ class GradientAudit:
     def _sample(self, gradient: Gradient, first: Run, repairs: dict[int, bytes]) -> Sample:
         runner, sample, self._owed = self._runner, Sample(), False
         seed = draw(self._key, "pairing", gradient.step)
-        if self.replicas_replay:
+        if gradient.repeatable and self.replicas_replay:
             sample.runs += filter(None, [runner.again(gradient, runner.pairing.shifts(seed)[0])])
         if any(each.sums["short"] for each in sample.runs):
             return Sample(incomplete=True)
@@ -288,11 +325,11 @@ class GradientAudit:
         other_code = self._world.tally.take(code=other_code and not first.compiled)["code"] > 0
         lone = not sample.runs
         if other_code or lone:
-            self._sample_calls(gradient, sample, repairs, seed)
+            self._sample_calls(gradient, first, sample, repairs)
         sample.wrong_sum = first.recorder.exchange.sums.known_sum_is_wrong()
         differs = bool(sample.dispute) or sample.wrong_sum
         # Only a second try sees an error in a sum over ranks, or in a lone replica's first run.
-        tries_twice = self._period == 1 or lone
+        tries_twice = gradient.repeatable and (self._period == 1 or lone)
         comparable = runner.sums_repeat and not first.compiled
         if tries_twice and self._unrepeatable < MAX_UNREPEATABLE:
             own = runner.retry(gradient, repairs)
@@ -316,13 +353,21 @@ class GradientAudit:
         return sample
 
     def _sample_calls(
-        self, gradient: Gradient, sample: Sample, repairs: dict[int, bytes], seed: int
+        self, gradient: Gradient, first: Run, sample: Sample, repairs: dict[int, bytes]
     ) -> None:
-        """Has another host replay calls of a second run."""
-        sampler = Sampler(self._settings.max_sample_bytes, self._offered_bytes, seed)
-        self._runner.again(gradient, 0, Trace(repairs=repairs, sampler=sampler))
-        self._offered_bytes, sample.calls = sampler.offered_bytes, sampler.kept
-        sample.dispute = self._witness.cross_check(sampler.kept, seed)
+        """Has another host replay calls of a second run, or else of the first."""
+        trace = first.recorder.trace
+        if gradient.repeatable:
+            trace = Trace(repairs=repairs, sampler=self._sampler(gradient.step))
+            self._runner.again(gradient, 0, trace)
+        assert trace and trace.sampler
+        self._offered_bytes, sample.calls = trace.sampler.offered_bytes, trace.sampler.kept
+        seed = draw(self._key, "pairing", gradient.step)
+        sample.dispute = self._witness.cross_check(sample.calls, seed)
+
+    def _sampler(self, step: int) -> Sampler:
+        seed = draw(self._key, "pairing", step)
+        return Sampler(self._settings.max_sample_bytes, self._offered_bytes, seed)
 
     def _give_up_on_backward(self, operator: str) -> None:
         self._runner.forward_only = self._owed = True

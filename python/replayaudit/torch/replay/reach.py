@@ -5,12 +5,14 @@ run did. This goes on into libraries' objects, globals and classes, which is too
 step. What replays write there is put back once they are over. What cannot be, such as a generator's
 place, is watched, and a step that moves it is not run again.
 
-It leaves alone what others may be writing meanwhile, and what stands for a file or a connection.
+Open files, and what other threads reach too, are only watched. If those change, or the walk comes
+upon what it cannot look into, the job is never run again.
 """
 
 import array
 import contextlib
 import contextvars
+import csv
 import ctypes
 import functools
 import gc
@@ -19,6 +21,8 @@ import io
 import itertools
 import mmap
 import operator
+import pickle
+import queue
 import random
 import signal
 import socket
@@ -28,6 +32,8 @@ import warnings
 import weakref
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Executor
+from enum import Enum, auto
 from functools import partial
 from types import (
     BuiltinMethodType,
@@ -50,44 +56,58 @@ from torch import Tensor, nn
 from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit.digest import draw
-from replayaudit.torch import internals
+from replayaudit.torch import dispatcher, internals
 from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.record.parcel import has_memory
-from replayaudit.torch.replay import script
+from replayaudit.torch.replay import outside, script
+from replayaudit.torch.replay.outside import FILE_WRITES, FRAMEWORKS, LOGS
 from replayaudit.torch.replay.script import MAX_ITEMS, NUMBERS
 
 #: The most objects that are looked into, the nearest first, and the most bytes that are read.
 MAX_OBJECTS, MAX_BYTES = 20_000, 64 << 20
-#: Of a longer container, only the length is watched.
-MAX_COPIED_ITEMS = 1 << 17
-#: Adapters answer for these.
-_FRAMEWORKS = (
-    *("accelerate.", "deepspeed.", "lightning.", "lightning_fabric.", "megatron."),
-    *("pytorch_lightning.", "torchtitan.", "transformers.trainer."),
-)
+#: The further objects that are looked into for each of the model's modules.
+MAX_OBJECTS_OF_A_MODULE = 50
+#: The longest container that is looked into. A tokenizer's vocabulary fits.
+MAX_COPIED_ITEMS = 1 << 19
 #: Their objects go with state outside Python, and putting back one half would break them.
 _MACHINERY = (
-    *("asyncio.", "concurrent.", "importlib.", "logging.", "multiprocessing.", "os.", "queue."),
+    *("asyncio.", "concurrent.", "importlib.", "multiprocessing.", "os.", "queue."),
     *("subprocess.", "threading.", "typing.", "enum.", "pathlib."),
     *("replayaudit.", "torch._", "torch.amp.", "torch.autograd.", "torch.cuda.", "torch.fx."),
-    *("torch.distributed.", "torch.library.", "torch.profiler.", "triton.", *_FRAMEWORKS),
+    *("torch.distributed.", "torch.library.", "torch.profiler.", "triton.", *FRAMEWORKS, *LOGS),
 )
 _OUTLETS = io.IOBase, socket.socket, mmap.mmap
-#: Whoever replaces one of these may have closed or freed the old one.
-_HANDLES = (*_OUTLETS, ctypes.c_void_p, *ctypes.POINTER(ctypes.c_char).__bases__)
+#: Nothing shows afterwards whether one of these was used.
+_CHANNELS = socket.socket, queue.Queue, queue.SimpleQueue, Executor
+_CHANNELS_OF_PROCESSES = tuple(
+    f"multiprocessing.{n}." for n in ("connection", "managers", "pool", "queues")
+)
 _FOREIGN = ctypes.CDLL, *ctypes.CFUNCTYPE(None).__bases__
 #: Their objects hold the work that another thread has yet to begin.
 _BACKLOGS = "_asyncio.", "_queue.", "asyncio.", "concurrent.", "queue."
 _LOCKS = type(threading.Lock()), type(threading.RLock()), threading.Condition, threading.Event
 _CONTAINERS = OrderedDict, dict, list, set, deque
+_ARRAYS = np.ndarray, bytearray, array.array, mmap.mmap
 _CACHE = type(functools.cache(len))
 #: What these hold is followed, but they themselves are not put back.
 _WRAPPERS: Any = (
     *(partial, property, staticmethod, classmethod, _CACHE, frozenset, MappingProxyType),
     *(weakref.ref, *weakref.ProxyTypes, contextvars.ContextVar, np.random.BitGenerator),
+    *(type(csv.writer(io.StringIO())), pickle.Pickler),
 )
 _ABSENT = object()
-_MS_ASYNC = 1
+TOO_MUCH = "reaches more objects or data than the audit can look through"
+
+
+class _Way(Enum):
+    """How the walk has come to an object."""
+
+    #: It is put back.
+    DIRECT = auto()
+    #: Through an object that another thread reaches, or that holds a file or a lock.
+    SHARED = auto()
+    #: Through an iterator, whose own place shows whether it has been used.
+    DRAWN_FROM = auto()
 
 
 @contextlib.contextmanager
@@ -102,12 +122,53 @@ def _without_collection() -> Iterator[None]:
             gc.enable()
 
 
+class _Same:
+    """Equals one with the very same objects. It holds them, so that none can take their `id`."""
+
+    def __init__(self, items: list[Any]) -> None:
+        self._items = items
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, _Same) and _are_same(self._items, other._items)
+
+    def __repr__(self) -> str:
+        return repr(list(map(_identity, self._items)))
+
+
+class Outside:
+    """Open files, and objects that others may be writing, as they are now. None is put back."""
+
+    def __init__(self, readers: dict[object, Callable[[], object]]) -> None:
+        self._readers = readers
+        self.look()
+
+    def __contains__(self, key: object) -> bool:
+        return key in self._readers
+
+    def look(self) -> None:
+        self._was = self._now()
+
+    def changed(self) -> list[object]:
+        """The keys of those that have changed since the last `look`."""
+        return [key for key, now in self._now().items() if now != self._was[key]]
+
+    def _now(self) -> dict[object, object]:
+        now = dict[object, object]()
+        for key, read in self._readers.items():
+            try:
+                now[key] = read()
+            except RuntimeError:  # Another thread has changed it as it was read.
+                now[key] = object()
+        return now
+
+
 class Reach:
     """That state as it is now."""
 
     def __init__(self, state: State, walk: "_Walk") -> None:
         # Holding the walk keeps the `id`s that `places` compares from being used again.
-        self._state, self._walk, self._room_bytes = state, walk, MAX_BYTES
+        self._state, self._walk = state, walk
+        self._room_bytes = {"tensors": MAX_BYTES, "arrays": MAX_BYTES}
         own = *state.parameters.values(), *state.gradients(), *state.buffers().values()
         self._storages = set(map(_storage_of, own)) | {0}
         #: Each tells whether one thing has changed, and then puts it back.
@@ -115,14 +176,20 @@ class Reach:
         #: Each tells how far one thing has got.
         self._watched: list[Callable[[], object]] = []
         self._operators = internals.defined_operators()
-        #: Handles, by the `id` of their owner. If one is replaced, that owner stays as it is.
-        self._handles: dict[int, list[tuple[Any, str, Any]]] = {}
+        #: What the function does that keeps any rerun from being undone, or "".
+        self.obstacle, self.has_others = walk.obstacle, walk.has_others
         for was in ((*each, _lookup(*each)) for each in walk.variables):
-            self._kept.append((partial(self._is_to_be_bound, *was), partial(_bind, *was)))
-            if _is_handle(was[2]) or (walk.calls_native_code and _is_address(was[2])):
-                self._handles.setdefault(id(was[0]), []).append(was)
-        for value, writable in walk.found:
-            self._keep(value, writable)
+            self._kept.append((partial(_is_rebound, *was), partial(_bind, *was)))
+        readers: dict[object, Callable[[], object]] = {
+            (id(owner), name): partial(_bound_to, owner, name)
+            for owner, name in walk.shared_variables
+        }
+        for value, way, shared in walk.found:
+            if not (shared or _is_outside(value)):
+                self._keep(value, way)
+            elif read := self._reader_of(value, way):
+                readers[id(value)] = read
+        self.outside = Outside(readers)
 
     @classmethod
     def of(cls, state: State, functions: Iterable[Any], callbacks: Iterable[Any]) -> "Reach":
@@ -141,7 +208,7 @@ class Reach:
 
     def leaves(self) -> list[Tensor]:
         """The tensors that may get a gradient."""
-        tensors = (each for each, _ in self._walk.found if issubclass(type(each), Tensor))
+        tensors = (each for each, *_ in self._walk.found if issubclass(type(each), Tensor))
         return [each for each in tensors if each.requires_grad and each.is_leaf]
 
     def places(self) -> int:
@@ -162,39 +229,58 @@ class Reach:
             internals.allow_defining_again(internals.defined_operators() - self._operators)
         return bool(undoings)
 
-    def _is_to_be_bound(self, owner: Any, name: str, value: Any) -> bool:
-        handles = self._handles.get(id(owner), ())
-        return _is_rebound(owner, name, value) and not any(_is_rebound(*each) for each in handles)
-
-    def _keep(self, value: Any, writable: bool) -> None:
-        keep, watch = self._kept.append, self._watched.append
+    def _keep(self, value: Any, way: _Way) -> None:
+        keep, writable = self._kept.append, way is _Way.DIRECT
         if isinstance(value, Tensor):
             self._keep_tensor(internals.local(value), writable)
-        elif isinstance(value, np.ndarray | bytearray | array.array):
-            if _is_private(value) and self._fits(np.asarray(value).nbytes):
-                watch(lambda: draw(np.asarray(value).tobytes()))
         elif isinstance(value, script.GENERATORS):
             was, now = script.state_of(value), partial(script.state_of, value)
             keep((lambda: _plain(now()) != _plain(was), partial(script.set_state, value, was)))
-        elif not isinstance(value, _CONTAINERS):
-            watch(partial(_place_of, value))
-        elif (kind := _base_of(value)).__len__(value) > MAX_COPIED_ITEMS:
-            watch(partial(kind.__len__, value))
-        elif writable:
+        elif writable and isinstance(value, _CONTAINERS) and not _is_too_long(value):
             items = _items_of(value)
-            addresses = list(filter(_is_address, items)) if self._walk.calls_native_code else []
-            changed = partial(_is_to_be_refilled, value, items, addresses)
-            keep((changed, partial(_refill, value, items)))
-        else:
-            watch(lambda: list(map(_identity, _items_of(value))))
+            keep((lambda: not _are_same(_items_of(value), items), partial(_refill, value, items)))
+        elif read := self._reader_of(value, way):
+            self._watched.append(read)
+
+    def _reader_of(self, value: Any, way: _Way) -> Callable[[], object] | None:
+        """A function whose result changes whenever the value does."""
+        if isinstance(value, Tensor):
+            tensor = internals.local(value)
+            is_own = _storage_of(tensor) in self._storages
+            return None if is_own else partial(internals.version_of, tensor)
+        if isinstance(value, _ARRAYS):
+            data = np.asarray(memoryview(value) if isinstance(value, mmap.mmap) else value)
+            if not (data.flags.writeable or _is_private(value)):
+                return None
+            if self._fits("arrays", data.nbytes):
+                return lambda: draw(np.asarray(value).tobytes())
+            self._give_up(TOO_MUCH if data.flags.writeable else "", way)
+            return None
+        if isinstance(value, io.IOBase):
+            if outside.place_in(value) is None:
+                self._give_up("reaches a pipe, or a file that is being looped over", way)
+            return partial(outside.place_in, value)
+        if isinstance(value, script.GENERATORS):
+            return lambda: _plain(script.state_of(value))
+        if isinstance(value, queue.Queue):
+            return lambda: list(map(id, itertools.islice(value.queue, 1)))
+        if not isinstance(value, _CONTAINERS):
+            return partial(_place_of, value)
+        if _is_too_long(value):
+            self._give_up(TOO_MUCH, way)
+            return partial(_base_of(value).__len__, value)
+        return lambda: _Same(_items_of(value))
+
+    def _give_up(self, obstacle: str, way: _Way) -> None:
+        if way is not _Way.DRAWN_FROM:
+            self.obstacle = self.obstacle or obstacle
 
     def _keep_tensor(self, tensor: Tensor, writable: bool) -> None:
         if _storage_of(tensor) in self._storages or not tensor.is_leaf or tensor.is_inference():
             return
-        if tensor.is_cpu and tensor.is_shared():  # Another process may be writing it.
-            return
+        writable &= not (tensor.is_cpu and tensor.is_shared())  # Another process may be writing it.
         if (
-            not (writable and has_memory(tensor) and self._fits(tensor.nbytes))
+            not (writable and has_memory(tensor) and self._fits("tensors", tensor.nbytes))
             or tensor.requires_grad
         ):
             self._watched.append(partial(internals.version_of, tensor))
@@ -208,9 +294,9 @@ class Reach:
 
         self._kept.append((has_changed, partial(script.put_back, tensor, alias, values)))
 
-    def _fits(self, size_bytes: int) -> bool:
-        if fits := size_bytes <= self._room_bytes:
-            self._room_bytes -= size_bytes
+    def _fits(self, room: str, size_bytes: int) -> bool:
+        if fits := size_bytes <= self._room_bytes[room]:
+            self._room_bytes[room] -= size_bytes
         return fits
 
 
@@ -233,9 +319,9 @@ class Imports:
         variables = [(*each, _lookup(*each)) for each in walk.variables]
         containers = [
             (each, _items_of(each))
-            for each, writable in walk.found
-            if writable and issubclass(type(each), _CONTAINERS)
-            if _base_of(each).__len__(each) <= MAX_COPIED_ITEMS
+            for each, way, shared in walk.found
+            if way is _Way.DIRECT and issubclass(type(each), _CONTAINERS)
+            if not (shared or _is_too_long(each))
         ]
         self._is_noting = True
         try:
@@ -258,12 +344,17 @@ class Imports:
 @_without_collection()
 def _walk(state: State, functions: Iterable[Any], callbacks: Iterable[Any]) -> "_Walk":
     stacks = [list(_stack_of(each)) for each in _other_threads()]
-    frames = [f for each in stacks if not _is_the_audits(each) for f in each]
+    frames = [f for each in stacks if not _only_logs(each) for f in each]
     handlers = map(signal.getsignal, signal.valid_signals())
+    writers = [
+        *frames,
+        *(each for each in handlers if type(each) in (FunctionType, MethodType, partial)),
+    ]
     # The checkpointed state is rerun.py's business.
     known = [each for each in state.holders() if not isinstance(each, nn.Module)]
-    others = _Walk([*frames, *handlers, *callbacks], [*known, *state.modules])
-    return _Walk([*functions, *state.modules], known, others, bool(frames))
+    others, quiet = (_Walk(list(each), [*known, *state.modules]) for each in (writers, callbacks))
+    room = MAX_OBJECTS + MAX_OBJECTS_OF_A_MODULE * len(state.modules)
+    return _Walk([*functions, *state.modules], known, (others, quiet), bool(frames), room)
 
 
 class _Walk:
@@ -277,47 +368,77 @@ class _Walk:
         self,
         roots: list[Any],
         known: list[Any],
-        others: "_Walk | None" = None,
+        earlier: "tuple[_Walk, _Walk] | None" = None,
         threads: bool = False,
+        room: int = MAX_OBJECTS,
     ) -> None:
-        """It leaves out all that `others` found, and if there are `threads`, all that has locks."""
-        #: Containers, data and iterators, and whether each could be written.
-        self.found: list[tuple[Any, bool]] = []
+        """What the first `earlier` walk found is shared, and what the second found is left out.
+
+        If there are `threads`, all that has a lock is shared too.
+        """
+        #: Containers, data, files and iterators, the way to each, and whether it is shared.
+        self.found: list[tuple[Any, _Way, bool]] = []
         #: Owners and names.
-        self.variables: list[tuple[Any, str]] = []
-        #: Whether it has come upon a library or a function of `ctypes`, which may free memory.
-        self.calls_native_code = False
-        self._seen: dict[int, Any] = (others._seen if others else {}) | {id(k): k for k in known}
-        self._taken: set[tuple[int, str]] = set(others._taken if others else ())
+        self.variables, self.shared_variables = list[tuple[Any, str]](), list[tuple[Any, str]]()
+        self.obstacle, self.roots = "", roots
+        others, quiet = earlier or (None, None)
+        self.has_others: bool = bool(others and others.roots)
+        self._seen: dict[int, Any] = (quiet._seen if quiet else {}) | {id(k): k for k in known}
+        self._taken: set[tuple[int, str]] = set(quiet._taken if quiet else ())
+        self._shared: dict[int, Any] = dict(others._seen if others else {})
+        self._shared_names: set[tuple[int, str]] = others._taken if others else set()
         self._fences = (*_OUTLETS, *(_LOCKS if threads else ()))
         self._is_of_others = others is None
         self._names = {"forward", "backward"}
         self._spaces: dict[int, Any] = {}
         self._functions: dict[int, Any] = {}
         self._owners = {id(each.__self__) for each in roots if isinstance(each, MethodType)}
-        self._queue, self._unwritable = deque(roots), deque[Any]()
-        if others:
-            self._queue.extend(internals.global_hooks())
-        room = MAX_OBJECTS
-        while room and (self._queue or self._take_named() or self._unwritable):
-            writable = bool(self._queue)
-            value = (self._queue or self._unwritable).popleft()
+        self._queues = {way: deque[Any]() for way in _Way}
+        self._queue = self._queues[_Way.DIRECT]
+        self._queue.extend([*roots, *(internals.global_hooks() if others else ())])
+        while way := self._next_way():
+            value = self._queues[way].popleft()
             if not (type(value) in NUMBERS or id(value) in self._seen):
-                room -= 1
+                if (room := room - 1) < 0:
+                    self._give_up(TOO_MUCH, way)
+                    break
                 # An odd class may raise anything, and so may what another thread is changing.
                 with contextlib.suppress(Exception):
-                    self._visit(value, writable)
+                    self._visit(value, way)
         for each in known:
             self._seen.pop(id(each), None)
+        if others and "ops" in self._names:
+            for each in dispatcher.operators_named(self._names):
+                self._note_native(each, _Way.DIRECT)
 
-    def _visit(self, value: Any, writable: bool) -> None:
+    def _next_way(self) -> _Way | None:
+        if self._queue or (not self._queues[_Way.SHARED] and self._take_named()):
+            return _Way.DIRECT
+        return next((way for way, waiting in self._queues.items() if waiting), None)
+
+    def _give_up(self, obstacle: str, way: _Way) -> None:
+        if way is not _Way.DRAWN_FROM:
+            self.obstacle = self.obstacle or obstacle
+
+    def _note_native(self, value: Any, way: _Way) -> None:
+        if FILE_WRITES.is_writer(value):
+            self._give_up(f"may write files by `{value.__name__}`", way)
+        elif not self._is_of_others and (name := outside.unknown_extension(value)):
+            self._give_up(f"reaches the native code of {name}, which may keep state", way)
+
+    def _add(self, value: Any, way: _Way) -> None:
+        self.found.append((value, way, way is _Way.SHARED or id(value) in self._shared))
+
+    def _visit(self, value: Any, way: _Way) -> None:
         kind: Any = type(value)
-        queue = self._queue if writable else self._unwritable
+        queue, writable = self._queues[way], way is _Way.DIRECT
+        if kind not in _CONTAINERS:
+            self._note_native(value, way)
         if issubclass(kind, type | ModuleType) or id(value) in self._owners:
-            if writable:
+            if way is not _Way.DRAWN_FROM:
                 self._add_space(value)
         elif kind is FunctionType:
-            if writable and self._functions.get(id(value)) is not value:
+            if way is not _Way.DRAWN_FROM and self._functions.get(id(value)) is not value:
                 self._visit_function(value)
         elif kind is FrameType:
             if self._is_of_others:
@@ -329,47 +450,66 @@ class _Walk:
             queue.extend([value.__self__, getattr(value, "__func__", None)])
         else:
             self._seen[id(value)] = value
-            if issubclass(kind, (Tensor, np.ndarray, bytearray, array.array, *script.GENERATORS)):
-                if kind is not random.SystemRandom:
-                    self.found.append((value, writable))
+            if issubclass(kind, (Tensor, *_ARRAYS, *script.GENERATORS)):
+                if not (kind is random.SystemRandom or (kind is mmap.mmap and value.closed)):
+                    self._add(value, way)
                 if writable and issubclass(kind, Tensor):
                     self._visit_tensor(value)
             elif issubclass(kind, _WRAPPERS):
                 queue.extend(_wrapped_in(value))
             elif issubclass(kind, _FOREIGN):
-                self.calls_native_code = True
+                self._give_up("calls native code through ctypes", way)
             elif issubclass(kind, nn.Module):
                 self._visit_module(value)
             elif issubclass(kind, internals.CustomOpDef):
                 self._queue.extend(internals.functions_of(value))
             elif self._is_of_others and (kind is CoroutineType or _is_in(value, _BACKLOGS)):
                 self._queue.extend(gc.get_referents(value))
-            elif not (_is_machinery(kind) or issubclass(kind, _OUTLETS)):
-                self._visit_object(value, writable and not hasattr(kind, "__next__"))
+            elif issubclass(kind, io.IOBase):
+                if not outside.is_console(value):
+                    self._add(value, way)
+            elif issubclass(kind, _CHANNELS) or _is_in(value, _CHANNELS_OF_PROCESSES):
+                self._visit_channel(value, way)
+            elif not _is_machinery(kind):
+                self._visit_object(value, way)
 
-    def _visit_object(self, value: Any, writable: bool) -> None:
+    def _visit_channel(self, value: Any, way: _Way) -> None:
+        self._give_up(f"reaches a {type(value).__name__}, whose other end is not its own", way)
+        if isinstance(value, queue.Queue):  # Its first item shows whether an iterator has drawn.
+            self.found.append((value, way, True))
+
+    def _visit_object(self, value: Any, way: _Way) -> None:
         """An iterator is never written, since it may have used up what it drew from."""
         kind: Any = type(value)
-        queue = self._queue if writable else self._unwritable
         space, slots = _space_of(value), _slots_of(kind)
         held = [*(space or {}).values(), *(_lookup(value, name) for name in slots)]
+        # A loader has its data set, and its iterator its workers' queues. Only its counts matter.
+        is_loaders = _is_in(value, ("torch.utils.data.dataloader.",))
+        if hasattr(kind, "__next__") or is_loaders:
+            way = _Way.DRAWN_FROM
         if any(issubclass(type(each), self._fences) for each in held):
+            self._shared |= {id(each): each for each in (value, space)}
+            way = _Way.SHARED if way is _Way.DIRECT else way
+        if is_loaders and not self._is_of_others:
+            self.shared_variables += ((value, n) for n, v in space.items() if type(v) is int)
             return
+        queue = self._queues[way]
         if space is not None:
             queue.append(space)
-        for name in slots if writable else ():
-            self._take(value, name)
+        for name in slots if way is not _Way.DRAWN_FROM else ():
+            self._take(value, name, way)
         self._add_space(kind)
+        longest = MAX_ITEMS if self._is_of_others or way is _Way.DRAWN_FROM else MAX_COPIED_ITEMS
         if issubclass(kind, _CONTAINERS):
-            self.found.append((value, writable))
-            if _base_of(value).__len__(value) <= MAX_ITEMS:
-                queue.extend(_items_of(value))
+            self._add(value, way)
+            if _base_of(value).__len__(value) <= longest:
+                queue.extend(each for each in _items_of(value) if type(each) not in NUMBERS)
             if issubclass(kind, defaultdict):
                 queue.append(value.default_factory)
         elif issubclass(kind, tuple):
-            queue.extend(itertools.islice(tuple.__iter__(value), MAX_ITEMS))
+            queue.extend(itertools.islice(tuple.__iter__(value), longest))
         elif hasattr(kind, "__next__"):
-            self.found.append((value, False))
+            self._add(value, way)
             queue.extend(each for each in _parts_of(value) if _is_more_than_data(each))
 
     def _visit_tensor(self, tensor: Tensor) -> None:
@@ -380,7 +520,7 @@ class _Walk:
 
     def _visit_module(self, module: nn.Module) -> None:
         self._queue.extend([*module.children(), *internals.all_hooks_of(module)])
-        if not (isinstance(module, DistributedDataParallel) or _is_in(module, _FRAMEWORKS)):
+        if not (isinstance(module, DistributedDataParallel) or _is_in(module, FRAMEWORKS)):
             self._add_space(type(module))
             for name in vars(module).keys() - script.OF_EVERY_MODULE:
                 self._take(module, name)
@@ -411,6 +551,7 @@ class _Walk:
         self._names |= (names := _names_in(code))
         for name in sorted(home.keys() & names):
             self._take(home, name)
+        self._queue.extend(filter(None, map(sys.modules.get, sorted(outside.imported_in(code)))))
 
     def _add_space(self, owner: Any) -> None:
         kind: Any = type(owner)
@@ -438,13 +579,14 @@ class _Walk:
                     self._take(owner, name)
         return bool(self._queue)
 
-    def _take(self, owner: Any, name: str) -> None:
+    def _take(self, owner: Any, name: str, way: _Way = _Way.DIRECT) -> None:
         if isinstance(owner, ModuleType):
             owner = vars(owner)
         if (id(owner), name) not in self._taken:
             self._taken.add((id(owner), name))
-            self.variables.append((owner, name))
-            self._queue.append(_lookup(owner, name))
+            shared = way is _Way.SHARED or (id(owner), name) in self._shared_names
+            (self.shared_variables if shared else self.variables).append((owner, name))
+            self._queues[way].append(_lookup(owner, name))
 
 
 def _wrapped_in(value: Any) -> list[Any]:
@@ -496,6 +638,10 @@ def _bind_again(owner: Any, name: str, value: Any) -> None:
         _bind(owner, name, value)
 
 
+def _bound_to(owner: Any, name: str) -> object:
+    return _Same([_lookup(owner, name)])
+
+
 def _is_rebound(owner: Any, name: str, value: Any) -> bool:
     return not _are_same([_lookup(owner, name)], [value])
 
@@ -522,24 +668,13 @@ def _items_of(container: Any) -> list[Any]:
     return list(kind.__iter__(container))
 
 
-def _is_to_be_refilled(container: Any, items: list[Any], addresses: list[int]) -> bool:
-    if _are_same(now := _items_of(container), items):
-        return False
-    handles = *filter(_is_handle, items), *addresses
-    return not handles or set(map(_identity, now)).issuperset(map(_identity, handles))
+def _is_too_long(container: Any) -> bool:
+    return bool(_base_of(container).__len__(container) > MAX_COPIED_ITEMS)
 
 
-def _is_handle(value: Any) -> bool:
-    """`issubclass` would raise for a class that cannot be hashed."""
-    return type(type(value)).__hash__ is not None and issubclass(type(value), _HANDLES)
-
-
-def _is_address(value: Any) -> bool:
-    """Whether it is a number that points into this process's memory. A small one may be a count."""
-    if type(value) is not int or not 1 << 46 <= value < 1 << 63:
-        return False
-    page = ctypes.c_void_p(value - value % mmap.PAGESIZE)
-    return not ctypes.pythonapi.msync(page, ctypes.c_size_t(1), _MS_ASYNC)
+def _is_outside(value: Any) -> bool:
+    """Whether it is a file, or memory that a file or another process may be behind."""
+    return isinstance(value, io.IOBase) or (isinstance(value, _ARRAYS) and not _is_private(value))
 
 
 def _add_again(container: Any, new: list[Any]) -> None:
@@ -634,10 +769,15 @@ def _stack_of(frame: FrameType | None) -> Iterator[FrameType]:
         frame = frame.f_back
 
 
-def _is_the_audits(stack: list[FrameType]) -> bool:
-    """It goes by where the thread began, since any thread's products pass through the audit."""
-    homes = (str(each.f_globals.get("__name__")) for each in reversed(stack))
-    return next((each for each in homes if each != "threading"), "").startswith("replayaudit.")
+def _only_logs(stack: list[FrameType]) -> bool:
+    """Whether a thread is the audit's, or a log's.
+
+    It goes by where the thread began, since any thread's products pass through the audit.
+    """
+    homes = (f"{each.f_globals.get('__name__')}." for each in reversed(stack))
+    return next((each for each in homes if each != "threading."), "").startswith(
+        ("replayaudit.", *LOGS)
+    )
 
 
 def _is_operator(name: str) -> bool:

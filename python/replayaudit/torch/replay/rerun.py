@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from typing import Any, NamedTuple
@@ -21,6 +22,10 @@ from replayaudit.torch.replay.leaves import Leaves
 from replayaudit.torch.replay.lockstep import ReplayError
 from replayaudit.torch.replay.reach import Imports, Reach
 from replayaudit.torch.replay.script import Attributes, Change, Snapshot
+
+USES_OUTSIDE = (
+    "uses an open file, or reaches an object that changes and that another thread may use"
+)
 
 
 class MicroBatch(NamedTuple):
@@ -61,6 +66,10 @@ class Gradient:
         #: Whether a run has written such state, and whether a rerun has moved what nothing can put
         #: back.
         self.wrote_hidden = self.left_a_trace = False
+        #: What the function has done that ends the job's reruns, or "".
+        self.obstacle = ""
+        #: The files that reruns have made.
+        self._new_files: set[str] = set()
         self._state, self._held, self.step, self.sampled = state, held, step, sampled
         self._batches: list[Batch] = []
         self._script: Script = []
@@ -92,6 +101,11 @@ class Gradient:
     @property
     def began_empty(self) -> bool:
         return not any(self._gradients)
+
+    @property
+    def has_functions(self) -> bool:
+        """False if it was known from the start that the step would not be run again."""
+        return self._before is not None
 
     @property
     def is_pictured(self) -> bool:
@@ -149,6 +163,8 @@ class Gradient:
         if self._before:
             rng_state["own"] = self._before.generator_states()
             self._starts.append(self._marks())
+        if self._hidden:
+            self._hidden.outside.look()
         self._script.append(MicroBatch(function, batch.again, rng_state, changes))
 
     def add_drawn(self, batch: Any) -> None:
@@ -165,6 +181,23 @@ class Gradient:
         """Call it as the first run's function ends, or is about to draw data."""
         if len(self._ends) < len(self._starts):
             self._ends.append(self._marks())
+            if self._hidden and self._hidden.outside.changed():
+                self.obstacle = self.obstacle or USES_OUTSIDE
+
+    def note_file(self, path: str) -> None:
+        """Call it just before the function writes a file.
+
+        A file that a replay makes, such as a dump of a rare batch, takes nothing from the job.
+        """
+        if self.replaying and not os.path.lexists(path):
+            self._new_files.add(path)
+        if self.replaying or len(self._ends) < len(self._starts):  # It is not drawing data.
+            self.obstacle = self.obstacle or f"writes the file {path}"
+            self.left_a_trace |= self.replaying and path not in self._new_files
+
+    def look_for_obstacle(self) -> None:
+        """Call it after the first run, which may have loaded or made what it needs."""
+        self.obstacle = self.obstacle or self._reach().obstacle
 
     def end_micro_batch(self) -> None:
         self.note_writes()
@@ -295,13 +328,13 @@ class Gradient:
     @contextlib.contextmanager
     def hidden_aside(self) -> Iterator[None]:
         """Undoes what the runs within it do to state that `rewind` does not put back."""
-        functions = [each.function for each in self._script]
-        places = (hidden := Reach.of(self._state, functions, self._callbacks)).places()
+        places = (hidden := self._reach()).places()
         imported = len(self.imports)
         self.leaves.add_late(hidden.leaves())
         try:
             yield
         finally:
+            self._note_changes_outside(hidden)
             self.wrote_hidden |= hidden.restore() or self.leaves.missed_a_write
             self.imports.write_again(imported)
             self.left_a_trace |= hidden.places() != places
@@ -310,10 +343,9 @@ class Gradient:
     def redoing(self) -> Iterator[None]:
         """For a run that replaces the first. It may be the first to show what that one hid."""
         self.rewind()
-        functions = [each.function for each in self._script]
-        hidden = Reach.of(self._state, functions, self._callbacks)
-        places = hidden.places()
+        places = (hidden := self._reach()).places()
         yield
+        self.wrote_hidden |= bool(hidden.outside.changed() or self.obstacle)
         with self.aside():
             self.rewind()
             self.wrote_hidden |= hidden.has_changed() or hidden.places() != places
@@ -347,6 +379,16 @@ class Gradient:
             except ReplayError:
                 self.replaying = False
                 raise
+
+    def _reach(self) -> Reach:
+        return Reach.of(self._state, [each.function for each in self._script], self._callbacks)
+
+    def _note_changes_outside(self, hidden: Reach) -> None:
+        """What the first run is known to have left alone, another thread has written."""
+        if changed := hidden.outside.changed():
+            self.obstacle = self.obstacle or USES_OUTSIDE
+            watched = self._hidden and all(key in self._hidden.outside for key in changed)
+            self.left_a_trace |= not (watched and hidden.has_others)
 
     def _way_back(self) -> Callable[[], None]:
         state, results = self._state, self.results

@@ -2,8 +2,6 @@
 
 import contextlib
 import logging
-import os
-import threading
 import weakref
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
@@ -30,6 +28,7 @@ from replayaudit.torch.check.fingerprint import (
 from replayaudit.torch.check.levels import Level
 from replayaudit.torch.check.recomputation import Recomputation
 from replayaudit.torch.checkpoint.state import State, ddp_wrappers
+from replayaudit.torch.group import patience_s
 from replayaudit.torch.record.claim import StepClaim
 from replayaudit.torch.record.collectives import names_single_messages, noting_earlier_waits
 from replayaudit.torch.record.compiled import KERNELS
@@ -37,18 +36,19 @@ from replayaudit.torch.record.evidence import Trace
 from replayaudit.torch.record.operator import number_for
 from replayaudit.torch.record.overrides import Listener, Overrides
 from replayaudit.torch.record.recorder import Recorder
+from replayaudit.torch.record.tap import tapping
 from replayaudit.torch.record.tracer import Runner as CallRunner
 from replayaudit.torch.record.tracer import Tracer
 from replayaudit.torch.replay.lockstep import Lockstep
+from replayaudit.torch.replay.outside import FILE_WRITES
 from replayaudit.torch.replay.pairing import Pairing
 from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.script import Attributes
+from replayaudit.torch.replay.watchdog import ending_a_stall
 
 #: For fault injectors: given the step, and "train", "update" or "replay", returns a context to
 #: enter beneath the audit. "replay" is work that is done for another chip.
 InnerMode = Callable[[int, str], contextlib.AbstractContextManager[object]]
-#: The exit code of a rank whose replay did not end in time.
-STALLED = 75
 #: For how many steps a suspect runs its operators twice.
 SUSPECT_STEPS = 20_000
 REPLAY_RAISED = (
@@ -219,7 +219,11 @@ class Runner:
         during = "replay" if shift else "train"
         try:
             with contextlib.ExitStack() as stack:
+                if tracing and trace and not gradient.replaying:  # Training must keep its bits.
+                    stack.enter_context(tapping(tracing))
+                    tracing = None
                 if gradient.repeatable:
+                    stack.enter_context(FILE_WRITES.noting(gradient.note_file))
                     stack.enter_context(internals.before_each_backward(gradient.leaves.add))
                     stack.enter_context(internals.around_imports(gradient.imports.noting))
                     note = partial(setattr, run, "short_of_memory", True)
@@ -384,27 +388,15 @@ class Runner:
 
     @contextlib.contextmanager
     def _deadline(self) -> Iterator[None]:
-        """Ends this process if a replay stalls.
+        def progress() -> object:
+            return (recorder := self._recorder) and recorder.exchange.count
 
-        It may be in a collective that nothing can interrupt.
-        """
-
-        def give_up() -> None:
-            log.critical(
-                "replayaudit: a replay has not ended in %g s (deadline_s)", self._deadline_s
-            )
-            os._exit(STALLED)
-
-        timer = threading.Timer(self._deadline_s, give_up)
-        timer.daemon = True
-        timer.start()
         try:
-            yield
+            with ending_a_stall(patience_s(self._deadline_s), progress):
+                yield
         except Exception as error:
             error.add_note(REPLAY_RAISED)
             raise
-        finally:
-            timer.cancel()
 
     @contextlib.contextmanager
     def _trial_run(self) -> Iterator[None]:
