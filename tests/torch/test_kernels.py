@@ -52,7 +52,7 @@ def interpreted():
     from replayaudit.torch import internals
     from replayaudit.torch.check import kernels
     from replayaudit.torch.record.call import Call, result_of
-    from replayaudit.torch.record.compiled import KERNELS
+    from replayaudit.torch.record.compiled import KERNELS, ForeignCodeError, Kernels
 
     # The interpreter would multiply bfloat16's bits as integers.
     builder, dot = interpreter.InterpreterBuilder, interpreter.InterpreterBuilder.create_dot
@@ -82,15 +82,21 @@ def interpreted():
     assert torch.equal(z, expected)
     assert (theirs.work(), theirs.replay()[0]) == (work, result_of([x, z]))
 
-    # Each host times the launch configurations for itself. They count only for a kernel with sums.
-    def name_with(launcher, heuristic):
+    # Hosts may time their way to other launch configurations. An elementwise kernel's results are
+    # compared all the same, but only a witness that launches it alike may replay it.
+    def launched(known, config, heuristic="pointwise"):
         built = internals.compile_kernel(*source)
-        built.launchers = [SimpleNamespace(config=launcher)]
+        built.launchers = [SimpleNamespace(config=config)]
         code = GENERATED.replace("heuristics.pointwise", f"heuristics.{heuristic}")
-        return KERNELS._describe([*source[:2], code], built, None).name
+        return known._describe([*source[:2], code], built, None)
 
-    assert name_with("XBLOCK: 128", "pointwise") == name_with("XBLOCK: 256", "pointwise")
-    assert name_with("R0_BLOCK: 128", "reduction") != name_with("R0_BLOCK: 256", "reduction")
+    witness = Kernels()
+    narrow, wide = launched(witness, "XBLOCK: 128"), launched(Kernels(), "XBLOCK: 256")
+    assert narrow.name == wide.name
+    assert witness.operator(narrow.name, source, None, narrow.build) is narrow
+    with pytest.raises(ForeignCodeError):
+        witness.operator(wide.name, source, None, wide.build)
+    assert len({launched(witness, f"R0_BLOCK: {n}", "reduction").name for n in (128, 256)}) == 2
 
 
 def compiled():

@@ -250,7 +250,22 @@ def test_so_does_one_in_a_kernel_with_an_option_of_its_own(tmp_path, service):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no witness builds the same kernel")
-def test_and_one_in_a_kernel_whose_options_witnesses_refuse(tmp_path, service):
+def test_a_fault_in_a_kernel_that_witnesses_cannot_build_names_its_chip(tmp_path, service):
     job = Job(tmp_path, service, last_stage_that_witnesses_lack, 6)
     job.train(STUCK_IN_A_KERNEL, replay_share=1)
     assert job.named == {"f"}
+
+
+def test_a_fault_in_a_kernel_that_witnesses_cannot_build_is_never_recommended_or_proved(
+    tmp_path, service
+):
+    job, run = Job(tmp_path, service, last_stage_that_witnesses_lack, 6), tmp_path.name
+    assert job.train(STUCK_IN_A_KERNEL, replay_share=1) != job.train(audited=False)
+    refused = service.command("resume", run)
+    assert (refused.returncode, refused.stdout) == (1, "")
+    assert job.verify("attempt-1-step-2") == "proved"
+    assert "step 3 differs" in job.verify("attempt-1-step-4")
+    clean = [name for name, grade in service.grades(run).items() if grade == "clean"]
+    assert clean == ["attempt-1-step-2-verified"]
+    assert service.command("resume", run).stdout.strip().endswith(clean[0])
+    assert not job.named

@@ -692,6 +692,16 @@ def compiler_options(names: Collection[str]) -> list[dict[str, Any]]:
     return list({repr(each): each for each in sets}.values())
 
 
+def pin_launch_configurations() -> None:
+    """Has Inductor choose an elementwise GPU kernel's by rule. Deterministic mode pins the others.
+
+    By timing, each host might choose another, and that decides which products are fused with sums.
+    """
+    from torch._inductor import config
+
+    config.triton.autotune_pointwise = False
+
+
 def with_compiler_options(options: dict[str, Any]) -> Any:
     from torch._inductor import config
 

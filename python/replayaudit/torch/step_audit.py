@@ -377,6 +377,8 @@ class StepAudit:
             raise preflight.SetupError(answers.difference)
         self._setup = setup | answers.usual | preflight.program(models)
         internals.before_cuda_graphs(_refuse_cuda_graphs, state.device.type == "cuda")
+        if state.device.type == "cuda":
+            internals.pin_launch_configurations()
 
     def _start(self, checkpoint: str, weights_from: Sequence[Path | str] = ()) -> None:
         """Takes the first tally, once `checkpoint` has been loaded ("" for none).

@@ -119,11 +119,13 @@ class Kernels:
         own, build = True, internals.build_of(kernel)
         if source[0] == "triton":
             # A launch configuration sets the order of a kernel's sums, so it is part of the name.
-            # An elementwise kernel has no sums. Each host chooses its configuration by timing, even
-            # in deterministic mode, and another name would make a fault pass for other code.
+            # An elementwise kernel's may still be chosen by timing, and another name would make a
+            # fault in it pass for other code. Even so it can change a last bit, so a witness must
+            # have the same one.
             code = _DEVICE.sub(r"\g<1>0", source[2])
-            launchers = () if _ELEMENTWISE.search(code) else kernel.launchers
-            name = digest(code, *(str(each.config) for each in launchers))
+            launches = [str(each.config) for each in kernel.launchers]
+            name = digest(code) if _ELEMENTWISE.search(code) else digest(code, *launches)
+            build = digest(*launches).hex()
             own = "triton_heuristics.user_autotune" not in code
             arguments = enumerate(kernel.fn.arg_names)
             mutated = kernel.inductor_meta.get("mutated_arg_names", ())
