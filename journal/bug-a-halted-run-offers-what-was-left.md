@@ -22,3 +22,5 @@ A second tester found two gaps in the first fix. Another halt made it forget the
 - *Disputed* reached both, but left that run nothing to resume from, even with `--accept-doubtful`. That is harsher than the halt is on the halted run itself, whose checkpoints may well be sound.
 
 A fix needs a third kind of mark, which puts `clean` checkpoints in doubt, and a way for the descendant's operator to end it. We have not built that.
+
+**Closed** by [a later rule](an-origin-that-cannot-be-followed.md): there is such a mark, and `lift-halt` takes the checkpoint that the operator trusts.

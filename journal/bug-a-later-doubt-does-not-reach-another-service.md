@@ -22,3 +22,5 @@ Each answer about such a run lists a few folders. Nodes that differ in what they
 **Still open.** A folder has no note of a dispute, so that of a proved origin still reaches only runs with the same service (`TestKnownBugADisputeDoesNotReachAnotherService`).
 Only the other service knows of it, and this one has neither its address nor a credential for it.
 A node that cannot see the origin's folder also missed a doubt that is noted only there. [That is mended](bug-a-node-that-sees-no-folders-misses-an-origins-note.md).
+
+**Closed** for disputes too by [a later rule](an-origin-that-cannot-be-followed.md).

@@ -16,3 +16,5 @@
 It waits 0.3 seconds for storage that hangs.
 
 **Still open.** A node that cannot see the folder answers as before (`test_even_from_a_node_that_sees_no_folders`). Until that start's evidence arrives only the folder knows of it, so no fix can tell such a node. What it shows is rightly graded, and no job restarts by `status`.
+
+**Closed** for nodes that see no folders by [a later rule](an-origin-that-cannot-be-followed.md): they go by the newest report.

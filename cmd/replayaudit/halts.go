@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -14,20 +16,25 @@ import (
 
 func init() {
 	lift := &cobra.Command{
-		Use:   "lift-halt RUN --note TEXT",
-		Short: "Record why a halted run may be certified again",
+		Use:   "lift-halt RUN --trust CHECKPOINT --note TEXT",
+		Short: "Record which checkpoint of a halted run you trust, and let it be certified again",
 		Long: `A run is halted when witnesses confirm an error that the exact self-check had passed. Earlier errors
-of that chip may have passed too, so follow docs/runbook.md first. This adds an entry to the ledger and
-erases nothing: checkpoints that were graded during the halt stay tainted, and another such error
-halts the run again. With TLS it takes an operator's credential.
+of that chip may have passed too, so every earlier step is in doubt, and so is all that it led to, in this
+run and in those that began from it. Follow docs/runbook.md, and give --trust the newest checkpoint that
+you have reason to trust, such as one from before the chip joined. The steps that led to it are then in
+doubt no more. To choose later, or choose again, run this once more with another note.
+
+This adds an entry to the ledger and erases nothing: checkpoints that were graded during the halt stay
+tainted, and another such error halts the run again. With TLS it takes an operator's credential.
 
 Exit codes:
   0  the halt is lifted
   1  the run is not halted, so nothing was recorded`,
-		Example: `  replayaudit lift-halt my-run --note "h2 is out; resumed from before it joined; ticket 4412"`,
+		Example: `  replayaudit lift-halt my-run --trust out/attempt-3-step-1200 --note "h2 is out; it joined after that"`,
 		Args:    cobra.ExactArgs(1),
 	}
 	note := lift.Flags().String("note", "", "what was found and done")
+	trust := lift.Flags().String("trust", "", "the path of the newest checkpoint that you trust; without it, none after step 0 is")
 	cobra.CheckErr(lift.MarkFlagRequired("note"))
 	addQuery(lift, func(ctx context.Context, q *query, args []string) error {
 		status, err := ask(ctx, q, apiconnect.AuditClient.Status, &api.StatusRequest{Run: args[0]})
@@ -37,11 +44,19 @@ Exit codes:
 		if status.Stale || len(status.Runs) == 0 {
 			return exitError{exitStale, fmt.Errorf("a halt cannot be lifted now: %s", status.Problem)}
 		}
-		halt := status.Runs[0].HaltId
-		if halt == "" {
+		request := &api.LiftHaltRequest{Run: args[0], Halt: status.Runs[0].HaltId, Note: *note}
+		if *trust != "" {
+			if request.Trusted, err = asCertified(*trust); err != nil {
+				return err
+			}
+			if earlier := status.Runs[0].LiftedHalts; request.Halt == "" && len(earlier) > 0 {
+				request.Halt = earlier[len(earlier)-1].Halt
+			}
+		}
+		if request.Halt == "" {
 			return exitError{exitFinding, fmt.Errorf("%s is not halted", args[0])}
 		}
-		lifted, err := ask(ctx, q, apiconnect.AuditClient.LiftHalt, &api.LiftHaltRequest{Run: args[0], Halt: halt, Note: *note})
+		lifted, err := ask(ctx, q, apiconnect.AuditClient.LiftHalt, request)
 		if err != nil {
 			return err
 		}
@@ -52,7 +67,17 @@ Exit codes:
 	})
 }
 
+// asCertified spells a checkpoint's path as jobs do: in full, and with no link on the way to its folder.
+func asCertified(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	if folder, unseen := filepath.EvalSymlinks(filepath.Dir(path)); unseen == nil {
+		path = filepath.Join(folder, filepath.Base(path))
+	}
+	return path, err
+}
+
 func describeLiftedHalt(l *api.LiftedHalt) string {
 	note := strings.TrimSpace(fmt.Sprintf("%q %s", l.Note, l.Operator))
-	return fmt.Sprintf("halt lifted at %s: %s (%s)", l.Time.AsTime().Format(time.RFC3339), note, l.Reason)
+	return fmt.Sprintf("halt lifted at %s, trusting %s: %s (%s)",
+		l.Time.AsTime().Format(time.RFC3339), cmp.Or(l.Trusted, "no checkpoint after step 0"), note, l.Reason)
 }

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -29,7 +31,7 @@ func TestAnOperatorLiftsAHaltOnTheRecord(t *testing.T) {
 	t.Parallel()
 	c := startSecureCluster(t, 3)
 	as := func(holder string) string { return c.service + " --credential=" + filepath.Join(c.secrets, holder) }
-	c.certify("run", 10, pb.Grade_clean)
+	trusted := c.certify("run", 10, pb.Grade_clean)
 	expect(t, "lift-halt run --note x"+as("operator-ana"), exitFinding, "not halted")
 
 	c.write(missedError("run", 50, 2)...)
@@ -42,13 +44,15 @@ func TestAnOperatorLiftsAHaltOnTheRecord(t *testing.T) {
 	follower := client.NodeAs(c.load(t, "operator-ana"), c.addresses[(c.leader(0)+1)%3])
 	status, err := follower.Status(t.Context(), &api.StatusRequest{Run: "run"})
 	fixture.Must(t, err)
-	first := &api.LiftHaltRequest{Run: "run", Halt: status.Runs[0].HaltId, Note: "swapped"}
+	first := &api.LiftHaltRequest{Run: "run", Halt: status.Runs[0].HaltId, Note: "swapped", Trusted: trusted.Path}
 	_, err = follower.LiftHalt(t.Context(), first)
 	fixture.Must(t, err)
-	expect(t, "resume run --accept-doubtful"+as("reader-bo"), 0, "step-10")
-	c.certify("run", 30, pb.Grade_clean)
+	expect(t, "resume run"+as("reader-bo"), 0, "step-10")
+	c.certify("run", 30, pb.Grade_clean) // Its steps came before the halt, and nobody has trusted them.
 	c.certify("run", 60, pb.Grade_clean) // It descends from the wrong step.
-	expect(t, "resume run"+as("reader-bo"), 0, "step-30")
+	expect(t, "resume run"+as("reader-bo"), 0, "step-10")
+	c.certifyAt(2, 25, pb.Grade_clean, &pb.Point{Attempt: 1, Step: 10})
+	expect(t, "resume run"+as("reader-bo"), 0, "step-25")
 
 	// Another miss halts the run again, and a late copy of the first request does not lift that.
 	c.write(missedError("run", 70, 3)...)
@@ -77,13 +81,18 @@ func TestWhatAnOperatorWentBackPastAtAHaltIsNotOfferedAgain(t *testing.T) {
 	expect(t, "resume run --accept-doubtful"+c.service, 0, "step-40")
 
 	c.certifyAt(3, 20, pb.Grade_clean, &pb.Point{Attempt: 1, Step: 10})
-	expect(t, "resume run --accept-doubtful"+c.service, 0, "step-10")
-	expect(t, "lift-halt run --note back"+c.service, 0)
+	expect(t, "lift-halt run --note back"+c.trusting("run", 10)+c.service, 0)
 	c.restartWith()
 	expect(t, "resume run"+c.service, 0, "step-10")
+	expect(t, "resume run --accept-doubtful"+c.service, 0, "step-10")
 	c.certifyAt(3, 30, pb.Grade_clean, &pb.Point{Attempt: 1, Step: 10})
 	expect(t, "resume run"+c.service, 0, "step 30 of attempt 3")
 	expect(t, "ledger verify"+c.service, 0)
+}
+
+// trusting returns the flag, with a space before it, for a checkpoint that certify has made.
+func (c *cluster) trusting(run string, step uint32) string {
+	return " --trust " + filepath.Join(c.job(run).Membership.Folder, fmt.Sprint("step-", step))
 }
 
 // halted returns a run with clean checkpoints at steps 0, 10 and 40, and a halt at step 50.
@@ -106,6 +115,8 @@ func TestAHaltedRunRecommendsNothingUntilTheOperatorHasChosen(t *testing.T) {
 	c.restartWith()
 	expect(t, "resume run"+c.service, exitFinding, "before the run was halted")
 	c.certifyAt(2, 20, pb.Grade_clean, &pb.Point{Attempt: 1, Step: 10})
+	expect(t, "resume run"+c.service, exitFinding, "before the run was halted")
+	expect(t, "lift-halt run --note chosen"+c.trusting("run", 10)+c.service, 0)
 	expect(t, "resume run"+c.service, 0, "step 20 of attempt 2")
 	expect(t, "status run"+c.service, exitFinding, "resume from step 20 of attempt 2") // The chip is still named.
 }
@@ -114,7 +125,7 @@ func TestASecondHaltBringsBackNothingThatWasLeftAtTheFirst(t *testing.T) {
 	t.Parallel()
 	c := halted(t)
 	c.certifyAt(2, 20, pb.Grade_clean, &pb.Point{Attempt: 1, Step: 10})
-	expect(t, "lift-halt run --note back"+c.service, 0)
+	expect(t, "lift-halt run --note back"+c.trusting("run", 10)+c.service, 0)
 	again := missedError("run", 15, 3)
 	again[0].GetCaseFile().Work.Attempt = 3 // All its claims share this.
 	c.write(again...)
@@ -123,29 +134,131 @@ func TestASecondHaltBringsBackNothingThatWasLeftAtTheFirst(t *testing.T) {
 	expect(t, "resume run --accept-doubtful"+c.service, 0, "step-10")
 }
 
-func TestACheckpointIsOfferedAfterAHaltOnceItsStateIsReachedAgain(t *testing.T) {
+func TestAfterARerunOfHaltedStepsTheOperatorsChoiceIsOffered(t *testing.T) {
 	t.Parallel()
-	for state, offer := range map[string]string{"state-40": "step 40 of attempt 1", "another": "step 10 of attempt 1"} {
+	for state, chosen := range map[string]uint32{"state-40": 40, "another": 10} {
 		c := halted(t)
 		reports := fixture.Reports("run", 40, pb.Grade_clean, fixture.Checkpoint(t, t.TempDir(), 40))
 		lineage := reports[0].GetReport().Lineage
 		lineage.Attempt, lineage.Ancestors, lineage.State = 2, []*pb.Point{{Attempt: 1, Step: 10}}, state
 		c.write(reports...)
 		c.drain()
-		expect(t, "lift-halt run --note rerun"+c.service, 0)
+		expect(t, "lift-halt run --note rerun"+c.trusting("run", chosen)+c.service, 0)
+		expect(t, "resume run"+c.service, 0, fmt.Sprintf("step %d of attempt 1", chosen))
+	}
+}
+
+// A job under `repair` or `continue` begins a new attempt by itself.
+func TestAnAttemptThatTheJobBeginsItselfIsNoChoiceOfTheOperators(t *testing.T) {
+	t.Parallel()
+	c, own := halted(t), &pb.Point{Attempt: 1, Step: 49}
+	c.certifyAt(2, 60, pb.Grade_clean, own)
+	expect(t, "lift-halt run --note swapped"+c.service, 0, "trusting no checkpoint")
+	expect(t, "resume run"+c.service, exitFinding, "before the run was halted")
+	c.certifyAt(2, 70, pb.Grade_clean, own)
+	expect(t, "resume run"+c.service, exitFinding, "before the run was halted")
+
+	expect(t, "lift-halt run --note back"+c.trusting("run", 40)+c.service, 0)
+	last := c.certifyAt(2, 80, pb.Grade_clean, own) // Nobody has trusted steps 41 to 49.
+	expect(t, "resume run"+c.service, 0, "step-40")
+	expect(t, "status run"+c.service, exitFinding, "before the run was halted")
+	expect(t, "lift-halt run --note rerun --trust "+last+c.service, 0)
+	expect(t, "resume run"+c.service, 0, "step-80")
+	expect(t, "lift-halt run --note back"+c.trusting("run", 40)+c.service, 0) // as a late copy of that request
+	expect(t, "resume run"+c.service, 0, "step-80")
+	expect(t, "lift-halt run --note afresh"+c.trusting("run", 0)+c.service, 0)
+	expect(t, "resume run"+c.service, 0, "step-0")
+	expect(t, "ledger verify"+c.service, 0)
+}
+
+func TestLiftHaltTrustsOnlyACheckpointThatMayBeSound(t *testing.T) {
+	t.Parallel()
+	c, link := halted(t), filepath.Join(t.TempDir(), "link")
+	c.certify("run", 60, pb.Grade_clean)
+	expect(t, "lift-halt run --note x"+c.trusting("run", 60)+c.service, exitUsage, "descends from step 50")
+	expect(t, "lift-halt run --note x"+c.trusting("run", 11)+c.service, exitUsage, "no checkpoint at that path")
+	expect(t, "status run"+c.service, exitFinding, "CERTIFIED NO MORE")
+	fixture.Must(t, os.Symlink(c.job("run").Membership.Folder, link))
+	expect(t, "lift-halt run --note x --trust "+link+"/step-10/"+c.service, 0)
+	expect(t, "resume run"+c.service, 0, "step-10")
+}
+
+// The evidence for the halt came late, when the job had long gone on without that chip.
+func TestAJobNeedNotRestartIfTheOperatorTrustsItsNewestCheckpoint(t *testing.T) {
+	t.Parallel()
+	c, from := startCluster(t, 1), &pb.Point{Attempt: 1, Step: 10}
+	c.certifyAt(2, 20, pb.Grade_clean, from)
+	c.write(missedError("run", 50, 2)...)
+	c.drain()
+	expect(t, "lift-halt run --note sound --trust "+c.certifyAt(2, 30, pb.Grade_clean, from)+c.service, 0)
+	expect(t, "resume run"+c.service, 0, "step-20") // The halt has tainted the next one.
+	c.certifyAt(2, 40, pb.Grade_clean, from)
+	expect(t, "resume run"+c.service, 0, "step-40")
+}
+
+// A state lists only its last 64 attempts.
+func TestTheOperatorsChoiceAtAHaltOutlastsAStatesListOfAncestors(t *testing.T) {
+	t.Parallel()
+	for trusted, offer := range map[uint32]string{10: "step 10 of attempt 1", 40: "of attempt 80"} {
+		c, ancestors := halted(t), []*pb.Point{{Attempt: 1, Step: 40}}
+		expect(t, "lift-halt run --note back"+c.trusting("run", trusted)+c.service, 0)
+		for attempt := uint32(2); attempt <= 80; attempt++ {
+			if attempt%20 == 0 {
+				c.certifyAt(attempt, 100+attempt, pb.Grade_clean, ancestors[max(0, len(ancestors)-64):]...)
+			}
+			ancestors = append(ancestors, &pb.Point{Attempt: attempt, Step: 100 + attempt})
+		}
 		expect(t, "resume run"+c.service, 0, offer)
 	}
 }
 
-func TestKnownBugAHaltDoesNotReachARunThatBeganBeforeIt(t *testing.T) {
+func TestRetentionIsToldOfNoCertificateUntilTheOperatorHasChosen(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
+	told := func(step uint32) {
+		t.Helper()
+		request := &api.SubmitRequest{Run: c.job("run").Run, Membership: c.job("run").Membership}
+		fixture.Eventually(t, fmt.Sprint("the certified step is ", step), func() bool {
+			answer, _ := client.Node(c.addresses[0]).Submit(t.Context(), request)
+			return len(answer.GetFeedback().GetPinned()) > 0 && answer.Feedback.Certified.GetStep() == step
+		})
+	}
+	c.certify("run", 10, pb.Grade_clean)
+	c.certify("run", 40, pb.Grade_clean)
+	told(40)
+	c.write(missedError("run", 50, 2)...)
+	c.drain()
+	told(0)
+	expect(t, "lift-halt run --note back"+c.trusting("run", 10)+c.service, 0)
+	told(10)
+}
+
+func TestAHaltReachesTheRunsThatBeganBeforeIt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.certify("first", 10, pb.Grade_clean)
 	c.certify("first", 20, pb.Grade_clean)
-	c.certifyHeir("heir", "first", lineageAt(20, pb.Grade_clean), pb.Grade_clean)
+	c.certifyHeir("early", "first", lineageAt(10, pb.Grade_clean), pb.Grade_clean)
+	c.certifyHeir("third", "heir", c.certifyHeir("heir", "first", lineageAt(20, pb.Grade_clean), pb.Grade_clean), pb.Grade_clean)
 	c.write(missedError("first", 50, 2)...)
 	c.drain()
-	expect(t, "resume first"+c.service, exitFinding, "before the run was halted")
-	if command("resume", "heir", c.service[1:]).Run() != nil {
-		t.Error("the bug is gone: delete this test, and its line in the README's known issues")
+	doubted := func(runs ...string) {
+		t.Helper()
+		for _, run := range []string{"early", "heir", "third"} {
+			if slices.Contains(runs, run) {
+				expect(t, "resume "+run+c.service, exitFinding, "it descends from")
+				expect(t, "status "+run+c.service, 0, "no checkpoint is recommended", "it descends from")
+				expect(t, "resume --accept-doubtful "+run+c.service, 0, "It is doubtful")
+			} else {
+				expect(t, "resume "+run+c.service, 0)
+			}
+		}
 	}
+	expect(t, "resume first"+c.service, exitFinding, "before the run was halted")
+	doubted("early", "heir", "third")
+	expect(t, "lift-halt first --note back"+c.trusting("first", 10)+c.service, 0)
+	c.restartWith()
+	doubted("heir", "third")
+	expect(t, "lift-halt first --note rerun"+c.trusting("first", 20)+c.service, 0)
+	doubted()
 }

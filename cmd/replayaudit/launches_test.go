@@ -242,11 +242,13 @@ func TestAnOriginOfAnotherServiceIsFollowedByItsFolderOrElseInDoubt(t *testing.T
 		c.write(reports...)
 	}
 	c.drain()
-	expect(t, "resume --accept screened of-clean"+c.service, 0)
+	expect(t, "resume --accept screened of-clean"+c.service, exitFinding, "no longer seen")
 	expect(t, "resume --accept screened heir"+c.service, exitFinding, "no longer seen")
 	write("key")
 	expect(t, "resume --accept screened heir"+c.service, exitFinding, "cannot follow")
+	expect(t, "resume --accept screened of-clean"+c.service, exitFinding, "cannot follow")
 	write("service/spools/h0")
+	expect(t, "resume --accept screened of-clean"+c.service, 0)
 	write("withdrawn/1-20-1") // about later steps
 	expect(t, "resume --accept screened heir"+c.service, 0)
 	write("withdrawn/1-19-1")
@@ -279,20 +281,6 @@ func (c *cluster) isStillOffered(of fixture.Job, grade pb.Grade, harm func()) bo
 	c.drain()
 	harm()
 	return command("resume", "heir", "--accept", grade.String(), c.service[1:]).Run() == nil
-}
-
-func TestKnownBugADisputeDoesNotReachAnotherService(t *testing.T) {
-	t.Parallel()
-	first, other := startCluster(t, 1), startCluster(t, 1)
-	first.certify("first", 20, pb.Grade_clean)
-	if !other.isStillOffered(first.job("first"), pb.Grade_clean, func() {
-		first.write(fixture.Inquest("first", 15, 2)...)
-		first.awaitVerdict(0, "first")
-		first.drain()
-		expect(t, "resume first"+first.service, exitFinding)
-	}) {
-		t.Error("the bug is gone: delete this test, and its line in the README's known issues")
-	}
 }
 
 func TestResumeReadsAnOriginsNotesForANodeThatSeesNoFolders(t *testing.T) {

@@ -96,7 +96,7 @@ func serve(ctx context.Context, folder string, log *slog.Logger, tell func(progr
 		}
 		os.Remove(addressFile(folder))
 	})
-	return server.Serve(ctx, listener, l, server.Config{Log: log, OfOneRun: true, SilentAfter: server.DefaultSilentAfter})
+	return server.Serve(ctx, listener, l, server.Config{Log: log, OwnFolder: folder, SilentAfter: server.DefaultSilentAfter})
 }
 
 // Proxy passes requests on to the service of the run in folder, for a browser. It serves only under the path

@@ -489,7 +489,7 @@ type Doubtful struct {
 // Doubtful covers the checkpoints that would be offered but for a doubt.
 func (j *Judge) Doubtful(noted ...Note) (sum Doubtful) {
 	var beyondDoubt []pb.Grade
-	if j.doubtedBefore() == 0 {
+	if !j.mayDoubtClean() {
 		beyondDoubt = append(beyondDoubt, pb.Grade_clean)
 	}
 	for c := range j.Tolerable(Tolerance{Withdrawn: true, Noted: noted}, pb.Grade_sampled, beyondDoubt...) {

@@ -1,6 +1,10 @@
 package judge
 
 import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -11,7 +15,7 @@ import (
 
 const (
 	maxLiftedHaltsListed = 100
-	reasonHalted         = "it was certified before the run was halted, by checks that have since missed an error"
+	reasonHalted         = "it has steps from before the run was halted, whose checks may have missed an error, and no operator has trusted them"
 )
 
 // halts is what the ledger says about errors that the exact self-check missed. Such an error puts every grade
@@ -23,10 +27,58 @@ type halts struct {
 	// answeredUpTo has, for each chip, the last step that a lifted halt covers. It keeps old evidence, which
 	// agents may send again, from undoing the operator's decision.
 	answeredUpTo map[chipKey]point
-	// attempts has, for each halt, the newest attempt that the ledger then knew of. It never decreases.
-	attempts []uint32
-	// seq is the number of the last halt's entry, or 0.
-	seq uint64
+	// doubt is that of the newest halt, which covers all earlier ones. It is nil if there was none.
+	doubt *haltDoubt
+	// left has the ids of the checkpoints that an operator went back past at earlier halts.
+	left map[string]bool
+}
+
+// haltDoubt is about the steps from before a halt. Each is in doubt, with all that it led to, unless it led to the
+// checkpoint that an operator trusts. What the job goes on from is no sign of that, since a job also restarts by itself.
+type haltDoubt struct {
+	// UpTo is the last of those steps. While the halt stands, that is the end of an attempt.
+	UpTo *pb.Point `json:"up_to"`
+	// Trusted has the last step of each attempt that led to that checkpoint. It is empty until one is given.
+	Trusted map[uint32]uint32 `json:"trusted,omitempty"`
+	// Heirs are the later attempts that are in doubt, for states that no longer list those steps among their ancestors.
+	Heirs map[uint32]bool `json:"heirs,omitempty"`
+}
+
+func (d *haltDoubt) clone() *haltDoubt {
+	if d == nil {
+		return nil
+	}
+	return &haltDoubt{d.UpTo, maps.Clone(d.Trusted), maps.Clone(d.Heirs)}
+}
+
+// reaches reports whether a state is in doubt. The last of those steps that led to it decides, since all the others
+// led to that one.
+func (d *haltDoubt) reaches(c descendant) bool {
+	if d == nil {
+		return false
+	}
+	steps, upTo := ancestry(c), pointOf(d.UpTo)
+	for i, last := range slices.Backward(steps) {
+		if last.attempt == upTo.attempt {
+			last.step = min(last.step, upTo.step)
+		}
+		if last.attempt <= upTo.attempt && (i == 0 || last.step > steps[i-1].step) {
+			return last.step > d.Trusted[last.attempt]
+		}
+	}
+	isTrusted := func(p point) bool { _, ok := d.Trusted[p.attempt]; return ok }
+	isHeir := func(p point) bool { return d.Heirs[p.attempt] }
+	return slices.ContainsFunc(steps[:len(steps)-1], isHeir) && !slices.ContainsFunc(steps, isTrusted)
+}
+
+// passOn takes note of a certificate's attempt.
+func (d *haltDoubt) passOn(c *pb.Certificate) {
+	if d == nil || c.Attempt <= d.UpTo.Attempt {
+		return
+	}
+	if delete(d.Heirs, c.Attempt); d.reaches(c) && len(d.Heirs) < maxSpoiledAttempts {
+		d.Heirs[c.Attempt] = true
+	}
 }
 
 // checksMissed reports whether a convicted claim shows an error that the exact self-check passed.
@@ -43,76 +95,59 @@ func (h *halts) answered(c *pb.Claim) bool {
 	return ok && pointOf(c.Work).compare(upTo) <= 0
 }
 
-// lift applies a HaltLifted entry. Appends are fenced, so the entry must be about the standing halt.
-func (h *halts) lift(entry *pb.HaltLifted, at *timestamppb.Timestamp) {
-	if h.standing == nil {
+// lift applies a HaltLifted entry. Appends are fenced, so the entry must be about the newest halt.
+func (h *halts) lift(entry *pb.HaltLifted, at *timestamppb.Timestamp, checkpoints []*Checkpoint) {
+	if h.doubt == nil {
 		return
 	}
 	if h.answeredUpTo == nil {
 		h.answeredUpTo = map[chipKey]point{}
 	}
-	h.answeredUpTo[keyOfChip(h.standing.Claims[0].Chip)] = pointOf(entry.After)
+	if h.standing != nil {
+		h.answeredUpTo[keyOfChip(h.standing.Claims[0].Chip)] = pointOf(entry.After)
+		if entry.After.GetAttempt() == h.doubt.UpTo.Attempt { // That attempt may go on, on sound chips.
+			h.doubt.UpTo = entry.After
+		}
+	}
+	h.doubt.Trusted = map[uint32]uint32{}
+	for _, last := range entry.TrustedSteps {
+		h.doubt.Trusted[last.Attempt] = last.Step
+	}
+	for _, c := range checkpoints {
+		h.doubt.passOn(c.Certificate)
+	}
 	entry = proto.CloneOf(entry)
 	entry.Time = at
 	h.standing, h.lifted = nil, append(h.lifted, entry)
 }
 
 // note applies a Halt entry, given the newest attempt in the ledger.
-func (h *halts) note(e *pb.Entry, seq uint64, attempt uint32) {
-	h.standing, h.seq = proto.CloneOf(e.GetHalt()), seq
+func (h *halts) note(e *pb.Entry, attempt uint32, checkpoints []*Checkpoint) {
+	left := map[string]bool{}
+	for _, c := range checkpoints {
+		if h.wentBackPast(c) {
+			left[c.Id] = true
+		}
+	}
+	h.left, h.standing = left, proto.CloneOf(e.GetHalt())
 	h.standing.Time = e.Time
 	for _, c := range h.standing.Claims {
 		attempt = max(attempt, c.Work.GetAttempt())
 	}
-	if n := len(h.attempts); n == 0 || h.attempts[n-1] < attempt {
-		h.attempts = append(h.attempts, attempt)
-	}
+	h.doubt = &haltDoubt{UpTo: &pb.Point{Attempt: attempt, Step: math.MaxUint32}, Heirs: map[uint32]bool{}}
 }
 
-// afterHalt returns the newest checkpoint that has a grade, and the attempt of the last halt before its own attempt.
-// It returns nil if there is no such halt.
-func (j *Judge) afterHalt() (newest *Checkpoint, halted uint32) {
-	for _, c := range slices.Backward(j.checkpoints.all) {
-		before, _ := slices.BinarySearch(j.halts.attempts, c.Attempt)
-		if before == 0 {
-			break
-		}
-		if c.Grade != pb.Grade_pending {
-			return c, j.halts.attempts[before-1]
-		}
+// wentBackPast reports whether a checkpoint was there when an operator chose another, to which it did not lead.
+// It is then not even offered as doubtful, and calls for no action.
+func (h *halts) wentBackPast(c *Checkpoint) bool {
+	if !h.doubt.reaches(c) {
+		return false
 	}
-	return nil, 0
+	return h.left[c.Id] || len(h.doubt.Trusted) > 0 && pointOf(c).compare(pointOf(h.lifted[len(h.lifted)-1].After)) <= 0
 }
 
-// doubtedBefore returns the entry before which all certificates are in doubt, or 0. That is a halt's, until it is
-// lifted and a later checkpoint shows what the operator has gone on from.
-func (j *Judge) doubtedBefore() uint64 {
-	if newest, halted := j.afterHalt(); newest != nil && j.halts.standing == nil && halted == j.halts.attempts[len(j.halts.attempts)-1] {
-		return 0
-	}
-	return j.halts.seq
-}
-
-// leftAtHalt returns a test for the checkpoints from before a halt that the job has not gone on from. An operator
-// went back past them since their checks may have missed an error, so they must not come back as the newest,
-// unless the job has reached the same state again.
-func (j *Judge) leftAtHalt() func(*Checkpoint) bool {
-	newest, halted := j.afterHalt()
-	if newest == nil {
-		return func(*Checkpoint) bool { return false }
-	}
-	steps, reached := ancestry(newest), map[uint32]string{}
-	ledOn := func(c *Checkpoint) bool { return mayDescend(steps, newest.GetFirstAttempt(), pointOf(c)) }
-	for _, c := range j.checkpoints.all {
-		if c.Attempt > halted && c.Grade != pb.Grade_pending && ledOn(c) {
-			reached[c.Step] = c.State
-		}
-	}
-	return func(c *Checkpoint) bool {
-		state, isReached := reached[c.Step]
-		return c.Attempt <= halted && !ledOn(c) && (!isReached || state != c.State)
-	}
-}
+// AwaitsTrust reports whether a checkpoint is in doubt for a halt of this run.
+func (j *Judge) AwaitsTrust(c Checkpoint) bool { return j.halts.doubt.reaches(c) }
 
 // Halt returns the halt that stops the run's certification, or nil if there is none.
 func (j *Judge) Halt() *pb.Halt { return j.halts.standing }
@@ -132,13 +167,37 @@ func (j *Judge) LiftedHalts() []*pb.HaltLifted {
 	return slices.Clone(j.halts.lifted[max(0, len(j.halts.lifted)-maxLiftedHaltsListed):])
 }
 
-// LiftHalt returns the entry that lifts the standing halt, with the operator's name and note. There must be
-// one. It changes no state: the caller appends the entry, fenced on the stream's head, and Applies it.
-func (j *Judge) LiftHalt(note, operator string) *pb.Entry {
-	halt := j.halts.standing
-	after := later(j.recordedUpTo, pointOf(halt.Claims[0].Work))
-	return &pb.Entry{Body: &pb.Entry_HaltLifted{HaltLifted: &pb.HaltLifted{
-		Halt: j.HaltID(), Reason: halt.Reason, Note: note, Operator: operator,
-		After: &pb.Point{Attempt: after.attempt, Step: after.step},
-	}}}
+// LiftHalt returns the entry that lifts a halt, with the operator's name and note, and the path of the checkpoint that
+// they trust, if any. With such a path the halt may have been lifted already, if it is the newest. It changes no
+// state: the caller appends the entry, fenced on the stream's head, and Applies it.
+func (j *Judge) LiftHalt(halt, note, operator, trusted string) (*pb.Entry, error) {
+	h, after, lifted := &j.halts, j.recordedUpTo, &pb.HaltLifted{Halt: halt, Note: note, Operator: operator, Trusted: trusted}
+	switch last := len(h.lifted) - 1; {
+	case h.standing != nil && halt == j.HaltID():
+		lifted.Reason, after = h.standing.Reason, later(after, pointOf(h.standing.Claims[0].Work))
+	case h.standing == nil && last >= 0 && halt == h.lifted[last].Halt && trusted != "":
+		lifted.Reason, after = h.lifted[last].Reason, later(after, pointOf(h.lifted[last].After))
+	default:
+		return nil, fmt.Errorf("%.140q is not the halt of run %q", halt, j.run)
+	}
+	lifted.After = &pb.Point{Attempt: after.attempt, Step: after.step}
+	var err error
+	if trusted != "" {
+		lifted.TrustedSteps, err = j.stepsToTrust(trusted)
+	}
+	return &pb.Entry{Body: &pb.Entry_HaltLifted{HaltLifted: lifted}}, err
+}
+
+// stepsToTrust returns the ancestry of the newest checkpoint at a path. The halt itself may have tainted that.
+func (j *Judge) stepsToTrust(path string) ([]*pb.Point, error) {
+	for _, c := range slices.Backward(j.checkpoints.all) {
+		if c.Path != path {
+			continue
+		}
+		if bad, spoiled := j.spoiledAncestor(c); spoiled {
+			return nil, fmt.Errorf("%s cannot be trusted: it descends from %s, which was convicted or unresolved", path, bad)
+		}
+		return append(slices.Clone(c.Ancestors), &pb.Point{Attempt: c.Attempt, Step: c.Step}), nil
+	}
+	return nil, errors.New("the run has no checkpoint at that path; 'replayaudit checkpoints' lists them")
 }

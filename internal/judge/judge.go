@@ -179,6 +179,7 @@ func (j *Judge) Apply(e *pb.Entry) {
 		j.cases.addBudget(1)
 		j.position = newer(j.position, certifiedProgress(c))
 		j.passOnTaint(c)
+		j.halts.doubt.passOn(c)
 	case *pb.Entry_Taint:
 		j.cases.spoil(pointOf(body.Taint.FirstBad))
 		j.passOnTaint(e.Report.GetLineage())
@@ -191,9 +192,9 @@ func (j *Judge) Apply(e *pb.Entry) {
 	case *pb.Entry_Overwrite:
 		j.checkpoints.overwrite(body.Overwrite)
 	case *pb.Entry_Halt:
-		j.halts.note(e, j.applied, j.recordedUpTo.attempt)
+		j.halts.note(e, j.recordedUpTo.attempt, j.checkpoints.all)
 	case *pb.Entry_HaltLifted:
-		j.halts.lift(body.HaltLifted, e.Time)
+		j.halts.lift(body.HaltLifted, e.Time, j.checkpoints.all)
 		j.inbox.reconsider()
 	case *pb.Entry_Facts:
 		j.facts = body.Facts

@@ -19,9 +19,13 @@ import (
 // Mark is what a run holds against one of its states. The zero value means nothing.
 type Mark struct {
 	Doubted, Disputed bool
+	// EvenIfClean goes with Doubted, and says that no proof of an heir's own steps answers it.
+	EvenIfClean bool
 	// Why ends the reason, if that is not that run's own distrust.
 	Why string
 }
+
+var haltedMark = Mark{Doubted: true, EvenIfClean: true, Why: "which is in doubt since that run was halted"}
 
 type origin struct {
 	*pb.Origin
@@ -89,7 +93,13 @@ func (j *Judge) Origins() (all []*pb.Origin) {
 func (j *Judge) MarksOn(states []*pb.Lineage) (marks []Mark) {
 	in := sync.OnceValue(j.stepsInDoubt)
 	for _, l := range states {
-		marks = append(marks, j.markOn(l, in))
+		mark := j.markOn(l, in)
+		if !mark.Disputed && j.halts.doubt.reaches(l) {
+			mark = haltedMark
+		} else if !mark.Disputed && j.doubtEvenIfClean(l) != "" {
+			mark = Mark{Doubted: true, EvenIfClean: true}
+		}
+		marks = append(marks, mark)
 	}
 	return marks
 }
@@ -174,15 +184,40 @@ func (o origin) gaveFirstWeights(c descendant) bool {
 
 // originsDispute says that a state descends from a disputed origin, or returns "".
 func (j *Judge) originsDispute(c descendant) string {
+	return j.markedOrigin(c, func(m Mark) bool { return m.Disputed })
+}
+
+// doubtEvenIfClean says why a state is in doubt whatever its grade, or returns "".
+func (j *Judge) doubtEvenIfClean(c descendant) string {
+	if j.halts.doubt.reaches(c) {
+		return reasonHalted
+	}
+	return j.markedOrigin(c, func(m Mark) bool { return m.EvenIfClean })
+}
+
+// mayDoubtClean reports whether doubtEvenIfClean has anything to go on.
+func (j *Judge) mayDoubtClean() bool {
+	return j.halts.doubt != nil || slices.ContainsFunc(j.launches.origins, func(o origin) bool { return o.mark.EvenIfClean })
+}
+
+// Descends reports whether one of a run's origins may have led to its state l.
+func Descends(l *pb.Lineage, o *pb.Origin) bool { return origin{Origin: o}.ledTo(l, ancestry(l)) }
+
+func (o origin) ledTo(c descendant, steps []point) bool {
+	return mayDescend(steps, c.GetFirstAttempt(), pointOf(o.At)) || o.gaveFirstWeights(c)
+}
+
+// markedOrigin says that a state descends from an origin whose mark counts, or returns "".
+func (j *Judge) markedOrigin(c descendant, counts func(Mark) bool) string {
 	var steps []point
 	for _, o := range j.launches.origins {
-		if !o.mark.Disputed {
+		if !counts(o.mark) {
 			continue
 		}
 		if steps == nil {
 			steps = ancestry(c)
 		}
-		if mayDescend(steps, c.GetFirstAttempt(), pointOf(o.At)) || o.gaveFirstWeights(c) {
+		if o.ledTo(c, steps) {
 			return o.reason()
 		}
 	}

@@ -179,7 +179,10 @@ func (s *session) play(t *testing.T, d *datadriven.TestData) string {
 			}
 		}
 	case "lift-halt":
-		entries = []*pb.Entry{s.judge.LiftHalt("looked into", "ana")}
+		lifted, err := s.judge.LiftHalt(s.judge.HaltID(), "looked into", "ana", "")
+		if entries = []*pb.Entry{lifted}; err != nil {
+			return err.Error()
+		}
 		s.judge.Apply(entries[0])
 		s.ledger = append(s.ledger, entries...)
 	case "resume":

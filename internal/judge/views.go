@@ -40,19 +40,25 @@ type Progress struct {
 	FirstBad                    *pb.Point
 	ReplayShare                 float64
 	// Named are the named chips that the job says it trains on.
-	Named     []*pb.Chip
-	ancestors []*pb.Point
+	Named        []*pb.Chip
+	ancestors    []*pb.Point
+	firstAttempt uint32
+}
+
+// TrainingBegan returns the attempt with which the reported training began, or 0 if that is not known.
+func (p Progress) TrainingBegan() uint32 {
+	return Checkpoint{Certificate: &pb.Certificate{Attempt: p.Attempt, Ancestors: p.ancestors, FirstAttempt: p.firstAttempt}}.FirstAttempt()
 }
 
 func (p Progress) point() point { return point{p.Attempt, p.Step} }
 
 func progressOf(r *pb.Report) Progress {
 	l := r.Lineage
-	return Progress{l.Attempt, l.Step, r.Hosts, r.Chips, l.Grade, l.FirstBad, l.ReplayShare, r.Named, l.Ancestors}
+	return Progress{l.Attempt, l.Step, r.Hosts, r.Chips, l.Grade, l.FirstBad, l.ReplayShare, r.Named, l.Ancestors, l.FirstAttempt}
 }
 
 func certifiedProgress(c *pb.Certificate) Progress {
-	p := Progress{Attempt: c.Attempt, Step: c.Step, Hosts: c.Hosts, Chips: c.Chips, Grade: c.Earned, Named: c.Named, ancestors: c.Ancestors}
+	p := Progress{Attempt: c.Attempt, Step: c.Step, Hosts: c.Hosts, Chips: c.Chips, Grade: c.Earned, Named: c.Named, ancestors: c.Ancestors, firstAttempt: c.FirstAttempt}
 	if c.Earned == pb.Grade_sampled {
 		p.ReplayShare = 1 - c.MissChance
 	}
@@ -66,6 +72,7 @@ func (p Progress) report() *pb.Report {
 	}
 	return &pb.Report{Hosts: p.Hosts, Chips: p.Chips, Named: p.Named, Lineage: &pb.Lineage{
 		Attempt: p.Attempt, Step: p.Step, Grade: p.Grade, FirstBad: p.FirstBad, ReplayShare: p.ReplayShare, Ancestors: p.ancestors,
+		FirstAttempt: p.firstAttempt,
 	}}
 }
 
@@ -130,11 +137,10 @@ func (j *Judge) Resumable(accept pb.Grade, except ...pb.Grade) iter.Seq[Checkpoi
 // Tolerable is like Resumable, but also yields the checkpoints in doubt that t allows.
 func (j *Judge) Tolerable(t Tolerance, accept pb.Grade, except ...pb.Grade) iter.Seq[Checkpoint] {
 	accept = max(accept, pb.Grade_sampled)
-	isLeft := j.leftAtHalt()
 	certified := j.heeding(t.Noted, j.selectCheckpoints(func(c *Checkpoint) bool {
 		first := c.FirstAttempt()
 		isOther := first != 0 && t.FirstAttempt != 0 && first != t.FirstAttempt
-		return c.Grade >= accept && !c.Overwritten && c.Dispute == "" && !slices.Contains(except, c.Grade) && !isOther && !isLeft(c)
+		return c.Grade >= accept && !c.Overwritten && c.Dispute == "" && !slices.Contains(except, c.Grade) && !isOther && !j.halts.wentBackPast(c)
 	}))
 	return func(yield func(Checkpoint) bool) {
 		for c := range certified {
@@ -176,11 +182,13 @@ func (j *Judge) Disputed() (latest iter.Seq[Checkpoint], total int) {
 
 func (j *Judge) selectCheckpoints(wanted func(*Checkpoint) bool) iter.Seq[Checkpoint] {
 	return func(yield func(Checkpoint) bool) {
-		doubtedBefore := j.doubtedBefore()
+		mayDoubtClean := j.mayDoubtClean()
 		for _, stored := range slices.Backward(j.checkpoints.all) {
-			if stored.Seq < doubtedBefore && stored.Step > 0 && stored.Grade > pb.Grade_tainted && stored.Doubt.Reason == "" {
-				doubted := *stored
-				doubted.Doubt, stored = Doubt{Reason: reasonHalted}, &doubted
+			if mayDoubtClean && stored.Grade > pb.Grade_tainted && stored.Doubt.Reason == "" {
+				if reason := j.doubtEvenIfClean(stored); reason != "" {
+					doubted := *stored
+					doubted.Doubt, stored = Doubt{Reason: reason}, &doubted
+				}
 			}
 			if suspension := j.suspension(stored); suspension != "" && stored.Dispute == "" {
 				suspended := *stored

@@ -1,5 +1,6 @@
 // Package notes reads what jobs and verifiers note in a run's folder, for those who cannot rely on its ledger:
-// the ledger may not have heard yet, or be another service's. python/replayaudit/record/folder.py writes them.
+// the ledger may not have heard yet, or be another service's. python/replayaudit/record/folder.py writes them,
+// but for the one in distrust.go.
 package notes
 
 import (
@@ -124,10 +125,11 @@ type Folder struct {
 	OwnService bool
 	Doubts     []Doubt
 	// The run's ledger has these too: dissents, and the checkpoints whose contents a verifier differs from.
-	heard   []Doubt
-	refuted []string
-	proofs  []proof
-	origins []*pb.Origin
+	heard    []Doubt
+	refuted  []string
+	proofs   []proof
+	origins  []*pb.Origin
+	distrust []judge.Distrust
 }
 
 type proof struct {
@@ -153,24 +155,29 @@ func Read(folder, key string) *Folder {
 	refuted := strings.Fields(strings.Join(leftInProofs(folder, "refuted"), " "))
 	passedOn, err4 := list(folder, "refuted") // Likewise.
 	origins, err5 := originsIn(folder)
-	if errors.Join(err1, err2, err3, err4, err5) != nil {
+	distrust, err6 := distrustIn(folder)
+	if errors.Join(err1, err2, err3, err4, err5, err6) != nil {
 		return nil
 	}
 	own := exists(folder, "service", "spools") && !exists(folder, "launches", "shared-service")
 	label, _ := identity.ReadLabel(folder)
-	f := &Folder{label.Run, own, append(doubtful, withdrawn...), heard, append(refuted, passedOn...), proofsIn(folder), origins}
+	f := &Folder{label.Run, own, append(doubtful, withdrawn...), heard, append(refuted, passedOn...), proofsIn(folder), origins, distrust}
 	if f.Size() > MaxSize {
 		return nil
 	}
 	return f
 }
 
-// Size counts the notes, proofs and origins of a folder, which may be nil. Proofs are small, and may be many.
+// Size counts the notes, proofs and origins of a folder, which may be nil. Proofs and the facts of its distrust are small, and may be many.
 func (f *Folder) Size() int {
 	if f == nil {
 		return 0
 	}
-	return len(f.Doubts) + len(f.heard) + len(f.refuted) + len(f.origins) + len(f.proofs)/16
+	small := len(f.proofs)
+	for _, d := range f.distrust {
+		small += d.Size()
+	}
+	return len(f.Doubts) + len(f.heard) + len(f.refuted) + len(f.origins) + len(f.distrust) + small/16
 }
 
 func proofsIn(folder string) (proofs []proof) {
@@ -298,9 +305,10 @@ func list(path ...string) (names []string, err error) {
 	return names, cmp.Or(err, errors.New(folder.Name()+" has too many files"))
 }
 
-// read is safe with a path that a host chose, which may lead to a pipe or a device.
-func read(path ...string) ([]byte, error) {
-	name := filepath.Join(path...)
+func read(path ...string) ([]byte, error) { return readUpTo(maxFileBytes, filepath.Join(path...)) }
+
+// readUpTo is safe with a path that a host chose, which may lead to a pipe or a device.
+func readUpTo(limitBytes int64, name string) ([]byte, error) {
 	if info, err := os.Stat(name); err != nil || !info.Mode().IsRegular() {
 		return nil, errors.Join(err, errors.New(name+" is no file"))
 	}
@@ -309,7 +317,7 @@ func read(path ...string) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	return io.ReadAll(io.LimitReader(file, maxFileBytes))
+	return io.ReadAll(io.LimitReader(file, limitBytes))
 }
 
 func exists(path ...string) bool {

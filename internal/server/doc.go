@@ -11,6 +11,7 @@
 //     resolves a run's name.
 //   - Evidence comes in through leader.go and forward.go, is decoded by decode.go, and is judged in submit.go.
 //     members.go records which hosts take part in a run.
+//   - origins.go follows the checkpoints of other runs that a run began from, and own_notes.go lets other services do so.
 //   - files.go checks checkpoints' files, and feedback.go tells agents which ones to keep.
 //   - activity.go notices a run that has gone silent, and hook_sender.go delivers verdicts to hooks.
 //   - query.go, status.go, hosts.go, machine_history.go, watch.go and metrics.go answer queries, in the

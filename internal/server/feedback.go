@@ -201,6 +201,12 @@ func (r *run) pin(ctx context.Context) *pb.Feedback {
 			feedback.Pinned = append(feedback.Pinned, path)
 		}
 	}
+	r.entries.RLock()
+	defer r.entries.RUnlock()
+	if r.judge.AwaitsTrust(newest) { // Retention then deletes nothing, since the operator may choose any.
+		feedback.Certified = nil
+		return feedback
+	}
 	// Retention keeps all that is newer than `certified`. A job that goes on after a withdrawal is offered
 	// nothing new, and would fill its disk.
 	if c := held.Newest; c.Doubt.Withdrawn && !isAfter(newest, c) {

@@ -100,6 +100,9 @@ func (s *server) catchUp(ctx context.Context) error {
 	s.passOnNamings()
 	if !old.caughtUp {
 		s.Credential.ConfirmRevocations()
+		if err := s.noteDistrust(); err != nil { // An earlier release may have run it last.
+			s.Log.Error(err.Error())
+		}
 		s.Log.Info("caught up with the ledger; answering")
 	}
 	s.followed.Store(&followed{revision: revision, caughtUp: true, replaced: make(chan struct{})})

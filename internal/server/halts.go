@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -29,16 +30,16 @@ func (s *server) LiftHalt(ctx context.Context, request *api.LiftHaltRequest) (*a
 	}
 	caller, _ := credential.Caller(ctx)
 	for range maxAppends {
-		lifted, entry, after := r.prepareLift(request, caller.Name)
-		if lifted != nil {
-			return showLiftedHalt(lifted), nil
+		lifted, entry, after, err := r.prepareLift(request, caller.Name)
+		if err != nil {
+			return nil, invalid(err)
 		}
-		if entry == nil {
-			return nil, invalid(fmt.Errorf("%.140q is not the halt of run %q", request.Halt, r.name))
+		if lifted != nil {
+			return showLiftedHalt(lifted), s.noteDistrust()
 		}
 		entry.Time = timestamppb.Now()
 		if err := r.entries.append(ctx, after, []*pb.Entry{entry}); err == nil {
-			s.Log.Warn("halt lifted", "run", r.name, "operator", caller.Name, "note", request.Note)
+			s.Log.Warn("halt lifted", "run", r.name, "operator", caller.Name, "note", request.Note, "trusted", request.Trusted)
 		} else if !errors.Is(err, ledger.ErrConflict) {
 			return nil, unavailable("the halt may not have been lifted; try again: %s", client.Message(err))
 		}
@@ -46,22 +47,20 @@ func (s *server) LiftHalt(ctx context.Context, request *api.LiftHaltRequest) (*a
 	return nil, unavailable("the run's stream is busy; try again")
 }
 
-// prepareLift returns the record of the halt if it has been lifted already. Otherwise it returns the entry
-// that lifts it, and the head to append that after. It returns neither if the run has no such halt.
-func (r *run) prepareLift(request *api.LiftHaltRequest, operator string) (lifted *pb.HaltLifted, entry *pb.Entry, after ledger.Head) {
+// prepareLift returns the record of the request if it has been carried out already, so that one which comes late or
+// twice undoes no later choice. Otherwise it returns the entry for it, and the head to append that after.
+func (r *run) prepareLift(request *api.LiftHaltRequest, operator string) (lifted *pb.HaltLifted, entry *pb.Entry, after ledger.Head, err error) {
 	r.entries.RLock()
 	defer r.entries.RUnlock()
-	if r.judge.HaltID() == request.Halt {
-		return nil, r.judge.LiftHalt(request.Note, operator), r.entries.head
-	}
-	for _, each := range r.judge.LiftedHalts() {
-		if each.Halt == request.Halt {
-			lifted = each
+	for _, each := range slices.Backward(r.judge.LiftedHalts()) {
+		if each.Halt == request.Halt && (request.Trusted == "" || each.Trusted == request.Trusted && each.Note == request.Note) {
+			return each, nil, after, nil
 		}
 	}
-	return lifted, nil, after
+	entry, err = r.judge.LiftHalt(request.Halt, request.Note, operator, request.Trusted)
+	return nil, entry, r.entries.head, err
 }
 
 func showLiftedHalt(l *pb.HaltLifted) *api.LiftedHalt {
-	return &api.LiftedHalt{Halt: l.Halt, Reason: l.Reason, Note: l.Note, Operator: l.Operator, Time: l.Time}
+	return &api.LiftedHalt{Halt: l.Halt, Reason: l.Reason, Note: l.Note, Operator: l.Operator, Time: l.Time, Trusted: l.Trusted}
 }

@@ -105,9 +105,24 @@ func (s *server) look(folder string, deadline time.Time) identity.FolderState {
 	}
 }
 
-// newestLaunch returns what a run's folder says of its newest start, if that can matter and this node can see it.
+// newestLaunch returns the attempt of a run's newest start and the first one of its training, if that can matter. The
+// run's folder has them from the start's first moment. Without it, the newest report says.
 func (s *server) newestLaunch(r *run) (attempt, trainingBegan uint32) {
-	if s.NoFileChecks || !r.beganAgain() {
+	if !r.beganAgain() {
+		return 0, 0
+	}
+	if attempt, trainingBegan = s.notedLaunch(r); attempt > 0 {
+		return attempt, trainingBegan
+	}
+	r.entries.RLock()
+	defer r.entries.RUnlock()
+	reported := r.judge.Progress()
+	return reported.Attempt, reported.TrainingBegan()
+}
+
+// notedLaunch returns zeros if this node cannot see the run's folder.
+func (s *server) notedLaunch(r *run) (attempt, trainingBegan uint32) {
+	if s.NoFileChecks {
 		return 0, 0
 	}
 	folder := r.describe().Folder

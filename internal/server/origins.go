@@ -13,8 +13,8 @@ import (
 )
 
 // A run that began from another's checkpoint inherits what is found out about that. If this service knows the other
-// run, its judge says so, and its folder adds what the ledger has not heard. Otherwise the folder must say all, and an
-// unproved checkpoint that cannot be followed is in doubt.
+// run, its judge says so, and its folder adds what the ledger has not heard. Otherwise the folder must say all, and a
+// checkpoint that cannot be followed is in doubt, even a clean one: it may have been disputed, or its run halted.
 
 const (
 	// notesTimeout bounds the reading of other runs' folders for each run, since the storage may hang.
@@ -147,32 +147,51 @@ func (rd *reading) noted(origin *pb.Origin) (mark judge.Mark, related []*pb.Orig
 		if o.Earlier.GetLineage() != nil && len(queue) <= maxFollowed {
 			queue = append(queue, o.Earlier)
 		}
-		if o.Folder == "" || o.Lineage.Grade == pb.Grade_clean {
+		if o.Folder == "" {
 			continue
 		}
-		folder := rd.read(o)
-		if known {
+		folder, clean := rd.read(o), o.Lineage.Grade == pb.Grade_clean
+		if known && !clean {
 			related = append(related, rd.underLaterNames(o, other, folder)...)
 		}
 		if folder == nil && known {
 			continue
 		} else if folder == nil {
-			return judge.Mark{Doubted: true, Why: "which is not proved, and whose run's folder is no longer seen at " + o.Folder}, nil
+			return notFollowed("whose run's folder is no longer seen at " + o.Folder), nil
 		}
-		unproved, doubted, earlier := folder.Against(o.Lineage)
+		mark, earlier := folder.Distrusts(o.Lineage)
+		if mark != (judge.Mark{}) {
+			return mark, nil
+		}
+		var unproved, doubted bool
+		if !clean {
+			var more []*pb.Origin
+			unproved, doubted, more = folder.Against(o.Lineage)
+			earlier = append(earlier, more...)
+		}
 		// A run's own service may be only a copy, made with the folder, of one that goes on elsewhere.
-		if known && !rd.OfOneRun {
+		if known && rd.OwnFolder == "" {
 			doubted, earlier = doubted && other.notesReach(folder.Doubts, o.Lineage), nil
 		}
-		earlier = slices.DeleteFunc(earlier, func(e *pb.Origin) bool { return slices.Contains(queue, e) })
-		if queue = append(queue, earlier...); doubted {
+		for _, e := range earlier {
+			if !slices.Contains(queue, e) && len(queue) <= maxFollowed {
+				queue = append(queue, e)
+			}
+		}
+		if doubted {
 			return judge.Mark{Doubted: true}, nil
 		}
-		if unproved && !known && !folder.OwnService || len(queue) > maxFollowed {
-			return judge.Mark{Doubted: true, Why: "which is not proved, and whose run this service cannot follow; verify it in " + o.Folder}, nil
+		if hidden := !known && !folder.OwnService; clean && hidden || len(queue) > maxFollowed {
+			return notFollowed("whose run this service cannot follow: another service may know more than its folder, " + o.Folder), nil
+		} else if unproved && hidden {
+			return notFollowed("which is not proved, and whose run this service cannot follow; verify it in " + o.Folder), nil
 		}
 	}
 	return judge.Mark{}, append(related, queue[1:]...)
+}
+
+func notFollowed(why string) judge.Mark {
+	return judge.Mark{Doubted: true, EvenIfClean: true, Why: why}
 }
 
 // underLaterNames returns an unproved origin as a state of the runs that its folder has become by a move or a

@@ -37,8 +37,8 @@ type Config struct {
 	Listen string
 	// AcceptBareNames accepts evidence for runs that have no ID, as a node without TLS always does.
 	AcceptBareNames bool
-	// OfOneRun says that this is a run's own service, which lies in its folder.
-	OfOneRun bool
+	// OwnFolder is set for a run's own service, and is that run's folder.
+	OwnFolder string
 	// Hooks are told of every verdict by the leader.
 	Hooks []hook.Hook
 	// SilentAfter is how long a run may go unheard before it counts as silent. Zero means the default.
@@ -65,7 +65,8 @@ type server struct {
 	forwards    forwardLimiter
 	decoder     decoder
 
-	inheritRounds atomic.Uint64 // numbers the calls of inherit
+	inheritRounds  atomic.Uint64 // numbers the calls of inherit
+	notingDistrust sync.Mutex
 
 	mu        sync.RWMutex
 	runs      map[string]*run   // by full name

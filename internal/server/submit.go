@@ -96,6 +96,9 @@ func (s *server) submitHere(ctx context.Context, request *api.SubmitRequest) (*a
 			}
 			r.settle(evidence)
 		}
+		if err := s.noteDistrust(); err != nil { // The records stay in their spools.
+			return nil, err
+		}
 		r.recordHeartbeats(evidence)
 	}
 	if r != nil {

@@ -178,6 +178,25 @@ def test_nor_from_one_that_only_the_shared_service_doubts_beside_a_former_own_on
         marks.taints(start, own, service.address)
 
 
+@pytest.mark.parametrize("place", ["out", "new/r"])
+def test_a_checkpoint_that_was_copied_out_alone_is_refused(tmp_path, monkeypatch, place):
+    """Its run may have been halted since, or have disputed it, and nobody can ask."""
+    Run(tmp_path, steps=4, workers_per_host=1)
+    (tmp_path / "new/r").mkdir(parents=True)
+    shutil.copy(tmp_path / "r/key", tmp_path / "new/r")  # as the refusal without it advises
+    alone = shutil.copytree(tmp_path / "r/attempt-1-step-4", tmp_path / place / "attempt-1-step-4")
+    with pytest.raises(ValueError, match="that run's folder cannot be found"):
+        Run(tmp_path / "new", resume=alone, workers_per_host=1)
+    monkeypatch.setenv("REPLAYAUDIT_ACCEPT_DOUBTFUL", "1")
+    assert Run(tmp_path / "new", resume=alone, workers_per_host=1).grades[8] == "tainted"
+
+
+def test_a_run_goes_on_from_a_copy_of_its_own_checkpoint(tmp_path):
+    Run(tmp_path, steps=4, workers_per_host=1)
+    copy = shutil.copytree(tmp_path / "r/attempt-1-step-4", tmp_path / "out/saved")
+    assert Run(tmp_path, resume=copy, workers_per_host=1).grades[8] == "clean"
+
+
 def test_a_folder_shows_that_its_run_has_had_a_shared_service(tmp_path, service):
     note = tmp_path / "r" / "launches" / "shared-service"
     first = Run(tmp_path, steps=4, workers_per_host=1)
@@ -211,7 +230,7 @@ def test_a_restart_from_earlier_training_counts_before_its_first_checkpoint(tmp_
     assert offered_after(wanted) == str(wanted)
 
 
-def test_and_status_gives_the_same_checkpoint(tmp_path, service):
+def test_status_follows_a_restart_from_earlier_training(tmp_path, service):
     job, wanted = {"steps": 4, "workers_per_host": 1}, tmp_path / "r" / "attempt-1-step-4"
     for resume in None, "from-scratch", wanted:
         service.catch_up(Run(tmp_path, resume=resume, **job).spools)
@@ -219,10 +238,9 @@ def test_and_status_gives_the_same_checkpoint(tmp_path, service):
     assert run["resume"]["path"] == str(wanted)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the folder knows of that start")
-def test_even_from_a_node_that_sees_no_folders(tmp_path):
+def test_status_follows_a_restart_from_earlier_training_without_its_folder(tmp_path):
     with running_service(tmp_path / "service", "--no-file-checks") as service:
-        test_and_status_gives_the_same_checkpoint(tmp_path, service)
+        test_status_follows_a_restart_from_earlier_training(tmp_path, service)
 
 
 def test_but_tells_the_service_which_one_it_began_from(tmp_path):

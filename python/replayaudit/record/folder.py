@@ -231,6 +231,18 @@ class RunFolder:
             _write_checked(self.path / "resumed-from", theirs)
         return ""
 
+    def wrote(self, path: Path) -> bool:
+        """Whether a checkpoint is of this folder's run, and was not only copied here.
+
+        The key does not show that, since a run that goes on from another's checkpoint gets its key.
+        """
+        key = read_manifest(path).get("key", self.key().hex())
+        in_place = (
+            same_place(path.parent, self.path) and read_lineage(path).attempt in self._taken()
+        )
+        # One in its place counts under any name, as after the run's label was deleted.
+        return (in_place and key == self.key().hex()) or not self._other_source(path)
+
     def last_launch(self) -> int:
         """The first attempt of the newest launch, or 0."""
         return max((int(path.stem) for path in self._launches.glob("*.chips")), default=0)

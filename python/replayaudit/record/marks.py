@@ -26,6 +26,10 @@ _COMMAND_LIMIT_S = 15 * 60
 log = logging.getLogger("replayaudit")
 
 
+class _LostRunError(OSError):
+    """A checkpoint was copied out alone, so nobody can ask what its run has found out since."""
+
+
 def taints(notes: Path, own: RunFolder, service: str, accepts: bool = False) -> bool:
     """Whether a job that begins at this checkpoint must taint all of its own.
 
@@ -40,8 +44,12 @@ def taints(notes: Path, own: RunFolder, service: str, accepts: bool = False) -> 
     except OSError as error:  # There may be a mark that only the ledger knows.
         mark = f"cannot tell whether the run that wrote {notes} still trusts it: {error}"
         if not accepts:
-            advice = f"Try again once its service answers. Or set {ACCEPT_DOUBTFUL}=1"
-            raise ValueError(f"{mark}. {advice}, and get no certificates") from None
+            advice = "Try again once its service answers"
+            if isinstance(error, _LostRunError):
+                advice = "Give its path in that folder, or copy the whole folder. To take it as "
+                advice += f"unaudited, delete {notes / checkpoint.MANIFEST}"
+            advice += f". Or set {ACCEPT_DOUBTFUL}=1, and get no certificates"
+            raise ValueError(f"{mark}. {advice}") from None
     if mark and not accepts:
         raise ValueError(
             f"the run that wrote {notes} does not trust it: {mark}. Begin from a checkpoint that "
@@ -63,7 +71,7 @@ def _look_up(notes: Path, own: RunFolder, service: str) -> tuple[str, Launch]:
     if lineage.grade == Grade.tainted or manifest.get("problem"):
         return "", Launch()  # Its manifest says all.
     if not (folder := _folder_of(notes, manifest, own)):
-        return "", Launch()
+        raise _LostRunError("that run's folder cannot be found from there")
     run, is_own = folder.former_run(lineage.attempt), same_place(folder.path, own.path)
     if not lineage.step:
         borrowed = not is_own and lineage.grade != Grade.clean and folder.origins_of(lineage)
@@ -133,15 +141,18 @@ def _unproved(lineage: Lineage, listed: list[dict[str, Any]]) -> list[tuple[int,
 
 def _folder_of(notes: Path, manifest: dict[str, Any], own: RunFolder) -> RunFolder | None:
     """The folder of the run that wrote a checkpoint, if that can still be found."""
-    places = [notes.parent]
     if key := manifest.get("run"):  # A framework wrote it, in a place of its own.
         above = (each / name for each in notes.parents for name in ("", "replayaudit"))
-        places = [*above, Path(manifest.get("folder", own.path)), own.path]
-    for place in places:
+        for place in *above, Path(manifest.get("folder", own.path)), own.path:
+            with contextlib.suppress(OSError):
+                if (place / "run.json").exists() and key == (place / "key").read_bytes().hex():
+                    return RunFolder(place)
+        return None
+    for place in notes.parents:
         with contextlib.suppress(OSError):
-            if (place / "run.json").exists() and key in (None, (place / "key").read_bytes().hex()):
-                return RunFolder(place)
-    return own if manifest.get("key") == own.key().hex() else None
+            if (place / "run.json").exists() and (folder := RunFolder(place)).wrote(notes):
+                return folder
+    return own if manifest.get("key") == own.key().hex() and own.wrote(notes) else None
 
 
 def _listed(run: str, service: str) -> list[dict[str, Any]]:

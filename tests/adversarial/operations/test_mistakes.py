@@ -365,9 +365,10 @@ def test_only_an_operator_lifts_a_halt_and_it_stays_lifted(site):
     assert site.ask("lift-halt", "job", "--note", "mine", holder="host-h0").returncode != 0, (
         "a host lifted the halt"
     )
-    Job(site, site.resume("job", "--accept-doubtful"), on=HOSTS[4:], steps=120, **keys).wait()
+    trusted = site.resume("job", "--accept-doubtful")
+    Job(site, trusted, on=HOSTS[4:], steps=120, **keys).wait()
     assert not site.offers("job", 120, 4), "a halted run was certified"
-    assert site.ask("lift-halt", "job", "--note", "h2 replaced").returncode == 0
+    assert site.ask("lift-halt", "job", "--trust", trusted, "--note", "h2 replaced").returncode == 0
     for node in site.nodes:
         node.kill()
         node.wait()
