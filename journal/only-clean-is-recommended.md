@@ -27,5 +27,6 @@ The drills and the check of the promises ask both ways, and hold only the defaul
 
 **Cost.** A PyTorch run has no recommendation until `verify` has repeated its steps, which takes as long as they did. A job that cannot be proved never has one.
 An error that the screen misses is still applied, and names nobody. A question for `clean` also looks at the run's newest certificate, and at its files only if that is unproved.
+In `BenchmarkCalls`, on a machine too busy to show a small difference, such a call took 55, 58 and 149 µs, against 57, 47 and 142 µs before, timed in turn.
 
 **Tests.** `cmd/replayaudit/unproved_test.go` and `tests/torch/test_unproved.py`; the stories `unseen_error` and `small_error_in_a_sum`.
