@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/replayaudit/replayaudit/internal/credential"
+	"github.com/replayaudit/replayaudit/internal/typed"
 )
 
 // ownCredential is this process's credential, from --credential. It is nil without one.
@@ -37,14 +38,15 @@ who passes it as --credential. DIR/authority can make more, so keep it off the c
 		Example: "  replayaudit credentials secrets --node n0,n1,n2 --host h0,h1,h2,h3 --reader prometheus --operator ana",
 		Args:    cobra.ExactArgs(1),
 	}
-	names := map[credential.Role]*[]string{}
+	names := map[credential.Role]*typed.Names{}
 	for role, help := range map[credential.Role]string{
 		credential.Node:     "nodes of the service",
 		credential.Host:     "training hosts, named as their workers name them; each can submit only its own evidence",
 		credential.Reader:   "those who only read",
 		credential.Operator: "those who also change the cluster, take backups and record repairs",
 	} {
-		names[role] = cmd.Flags().StringSlice(string(role), nil, help)
+		names[role] = new(typed.Names)
+		cmd.Flags().Var(names[role], string(role), help)
 	}
 	days := cmd.Flags().Uint16("days", 825, "how long they last")
 	cmd.MarkFlagsOneRequired("node", "host", "reader", "operator")

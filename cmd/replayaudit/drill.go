@@ -10,6 +10,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/drill"
 	"github.com/replayaudit/replayaudit/internal/drill/scenario"
 	"github.com/replayaudit/replayaudit/internal/drill/synthetic"
+	"github.com/replayaudit/replayaudit/internal/typed"
 )
 
 func init() {
@@ -52,7 +53,7 @@ The exit code is 0 if the promises held, 1 if one broke, and 2 if the drill coul
 	// Tries a deployment of your own. Off, as a drill can strike only nodes that it started. Gain not measured; no
 	// journal entry.
 	command.Flags().StringVar(&service, "service", "", "use this running cluster, as HOST:PORT,...; events that strike nodes are skipped")
-	command.Flags().StringSliceVar(&only, "only", nil, `play only these runs, and the readers if "reads" is listed`)
+	command.Flags().Var((*typed.Names)(&only), "only", `play only these runs, and the readers if "reads" is listed`)
 	// Lets you browse the result. Off, so that a drill ends by itself; give it for a demo. Gain not measured; no
 	// journal entry.
 	command.Flags().BoolVar(&stay, "stay", false, "keep the service and its dashboard up afterwards, until interrupted")

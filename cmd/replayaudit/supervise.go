@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,6 +15,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/supervisor"
+	"github.com/replayaudit/replayaudit/internal/typed"
 )
 
 func init() {
@@ -59,7 +59,7 @@ Exit codes:
 	// hold. Ask for it if you would rather lose steps than keep unproved ones. See journal/only-clean-is-recommended.md.
 	addresses, accept, flags := serviceAddresses(cmd), acceptFlag(cmd, "best"), cmd.Flags()
 	acceptDoubtful := acceptDoubtfulFlag(cmd)
-	flags.StringSliceVar(&config.Hosts, "hosts", nil, "the hosts that the job may use, spares last, named as their workers name them")
+	flags.Var((*typed.Names)(&config.Hosts), "hosts", "the hosts that the job may use, spares last, named as their workers name them")
 	// Tells this job from others of its name. Off, as only COMMAND knows the folder. Give it wherever a name may be
 	// used twice. Gain not measured. See journal/who-belongs-to-a-run.md.
 	flags.StringVar(&config.Folder, "folder", "", "the run's folder, so that no other job with the same name is taken for this one")
@@ -75,7 +75,7 @@ Exit codes:
 		if cmd.ArgsLenAtDash() != 1 || len(args) < 2 {
 			return errors.New("give the run's name, then --, then the command that starts the job")
 		}
-		if distinct := len(slices.Compact(slices.Sorted(slices.Values(config.Hosts)))); config.Need < 1 || config.Need > distinct || distinct < len(config.Hosts) {
+		if config.Need < 1 || config.Need > len(config.Hosts) {
 			return errors.New("--need must be at least 1, and --hosts must list at least that many hosts, each once")
 		}
 		config.Run, config.Command, config.Log = args[0], args[1:], slog.Default()

@@ -9,17 +9,20 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/typed"
 )
 
-// mayHoldURLs are the flags that take free text or addresses, which are checked where they are read.
-var mayHoldURLs = []string{"note", "webhook", "service", "peer", "cluster"}
+// readElsewhere are the flags that take free text or addresses, which are checked where they are read.
+var readElsewhere = []string{"note", "webhook", "service", "peer", "cluster"}
 
-// checkTyped runs before every command. It refuses a URL in any other flag or argument, so that a new flag for a
-// path is covered too.
-func checkTyped(cmd *cobra.Command, args []string) (err error) {
+// checkTyped runs before every command. It refuses a misspelt variable, and a URL or stray characters in any
+// other flag or argument, so that a new flag is covered too.
+func checkTyped(cmd *cobra.Command, args []string) error {
+	check := func(value string) error { return cmp.Or(typed.NotURL(value), typed.NoStrays(value)) }
+	err := typed.Spelt("REPLAYAUDIT_SERVICE", "REPLAYAUDIT_CREDENTIAL", "REPLAYAUDIT_WEBHOOK", client.AcceptDoubtful)
 	cmd.Flags().VisitAll(func(flag *pflag.Flag) {
-		if problem := typed.NotURL(flag.Value.String()); problem != nil && !slices.Contains(mayHoldURLs, flag.Name) {
+		if problem := check(flag.Value.String()); problem != nil && !slices.Contains(readElsewhere, flag.Name) {
 			err = fmt.Errorf("--%s %w", flag.Name, problem)
 		}
 	})
@@ -28,7 +31,7 @@ func checkTyped(cmd *cobra.Command, args []string) (err error) {
 	}
 	for _, arg := range args {
 		if !strings.Contains(cmd.Use, "HOST:PORT") {
-			err = cmp.Or(err, typed.NotURL(arg))
+			err = cmp.Or(err, check(arg))
 		}
 	}
 	return err

@@ -22,6 +22,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/notes"
 	"github.com/replayaudit/replayaudit/internal/pb"
 	"github.com/replayaudit/replayaudit/internal/proof"
+	"github.com/replayaudit/replayaudit/internal/typed"
 	"github.com/replayaudit/replayaudit/internal/view"
 )
 
@@ -86,7 +87,8 @@ Exit codes:
 	// journal/bug-named-chips-earlier-error-is-recommended.md.
 	follow := cmd.Flags().Bool("follow", false, "keep proving the newest checkpoint, beside a live run, until interrupted")
 	keep := cmd.Flags().Uint("keep", keptCopies, "with --follow: how many of the run's clean copies stay on disk; 0 keeps all")
-	hosts := cmd.Flags().StringSlice("hosts", nil, "with --follow: given to COMMAND as $REPLAYAUDIT_HOSTS, and rotated after each failure")
+	hosts := new(typed.Names)
+	cmd.Flags().Var(hosts, "hosts", "with --follow: given to COMMAND as $REPLAYAUDIT_HOSTS, and rotated after each failure")
 	cmd.MarkFlagsMutuallyExclusive("follow", "checkpoint")
 	addQuery(cmd, func(ctx context.Context, q *query, args []string) error {
 		v := verifier{q: q, run: args[0], command: args[1:], service: cmd.Flag("service").Value.String(), wait: *timeout}

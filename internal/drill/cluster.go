@@ -50,11 +50,14 @@ type outage struct {
 func newCluster(d *drill) (*cluster, error) {
 	c := &cluster{drill: d}
 	if d.Service != "" {
-		for i, address := range strings.Split(d.Service, ",") {
+		service, err := client.New(d.Service)
+		if err != nil {
+			return nil, err
+		}
+		for i, address := range service.Addresses() {
 			c.nodes = append(c.nodes, &node{name: fmt.Sprintf("n%d", i), address: address, conn: client.NodeAs(d.Credential, address)})
 		}
-		_, err := client.New(d.Service)
-		return c, err
+		return c, nil
 	}
 	var peerPorts []string
 	for i := range d.scenario.Service.Nodes() {

@@ -5,7 +5,9 @@ package typed
 import (
 	"fmt"
 	"net"
+	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -21,6 +23,43 @@ func NotURL(value string) error {
 	}
 	return nil
 }
+
+// NoStrays returns an error if value has at its ends what a file or a list left there, and no shell took out:
+// quotes, a ~, a byte order mark, spaces or a line's end. As a name or a path it would mean another.
+func NoStrays(value string) error {
+	stray := strings.TrimFunc(value, isUnseen) != value || strings.IndexAny(value, `~'"`) == 0
+	if _, err := os.Lstat(value); stray && err != nil {
+		return fmt.Errorf("%q: give it without quotes, ~ or spaces around it", value)
+	}
+	return nil
+}
+
+// Names is a flag that takes a list of names, with commas or line ends between them. It may be repeated.
+type Names []string
+
+var validName = regexp.MustCompile(`^[\pL\pN._-]+$`)
+
+// Set implements pflag.Value.
+func (n *Names) Set(list string) error {
+	for _, item := range strings.FieldsFunc(list, func(r rune) bool { return strings.ContainsRune(",\r\n", r) }) {
+		switch name := strings.Trim(strings.TrimFunc(item, isUnseen), `"`); {
+		case name == "":
+		case !validName.MatchString(name):
+			return fmt.Errorf("%q is not a name; list each in full, as A,B,C, with only letters, digits, '.', '_' and '-'", name)
+		case slices.Contains(*n, name):
+			return fmt.Errorf("%s is listed twice; list each once", name)
+		default:
+			*n = append(*n, name)
+		}
+	}
+	return nil
+}
+
+// String implements pflag.Value.
+func (n *Names) String() string { return strings.Join(*n, ",") }
+
+// Type implements pflag.Value.
+func (*Names) Type() string { return "names" }
 
 // Address returns a node's address as HOST:PORT. It may have spaces around it, and "http://" in front.
 func Address(text string) (string, error) {

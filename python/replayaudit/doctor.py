@@ -51,9 +51,11 @@ def check_set_up(settings: Settings, chip: Chip) -> None:
 
 def _check_names(chip: Chip) -> None:
     """The host's name is also that of its spool's folder."""
-    if not re.fullmatch(r"[^\s/{}]+", chip.host) or chip.host in (".", ".."):
+    is_name = re.fullmatch(r"""[^\s/{}'"]+""", chip.host) and chip.host.isprintable()
+    if not is_name or chip.host in (".", ".."):
         raise ValueError(
-            f"host {chip.host!r} (see REPLAYAUDIT_HOST): give a name, with no slash, space or brace"
+            f"host {chip.host!r} (see REPLAYAUDIT_HOST): give a name, with no slash, space, quote "
+            "or brace"
         )
     names = chip.host, chip.name, chip.serial
     if not chip.name or max(len(each.encode()) for each in names) > _MAX_NAME_BYTES:

@@ -1,9 +1,49 @@
-"""Reads environment variables strictly. A value that is not understood is refused."""
+"""Reads environment variables strictly. A name or a value that is not understood is refused."""
 
 import os
+import re
+from difflib import SequenceMatcher
+
+_PREFIX = "REPLAYAUDIT_"
+#: The variables that people set for a job, without the prefix.
+VARIABLES = (
+    *("ACCEPT", "ACCEPT_DOUBTFUL", "ANY_VERSION", "CHECK_DATA", "COMPILE_FOREIGN", "CREDENTIAL"),
+    *("FOLDER", "HOST", "HOSTS", "ISA", "ON_ERROR", "REPLAY_SHARE", "REPORT_ONLY", "RERUNS"),
+    *("RESUME", "RUN", "SCREEN", "SERVICE", "SPOOL", "VERIFY"),
+)
+#: Those in which any text would pass for a path.
+_PATHS = "CREDENTIAL", "FOLDER", "RESUME", "SPOOL", "VERIFY"
+#: What a file of variables leaves in a value, and no shell has taken out: quotes, a `~`, a byte
+#: order mark, spaces or a line's end.
+_STRAY = re.compile(r"""^[~'"\s\ufeff]|\s\Z""")
 
 _SWITCH = dict.fromkeys(("1", "true", "yes", "on"), True)
 _SWITCH |= dict.fromkeys(("0", "false", "no", "off"), False)
+
+
+def check_variables() -> None:
+    """Raises ValueError for a misspelt name, or a path with stray characters.
+
+    Other names with the prefix are left alone, since scripts and Kubernetes set their own.
+    internal/typed has the same rules for the command.
+    """
+    known = [_PREFIX + each for each in VARIABLES]
+    for name in os.environ.keys() - set(known):
+        for meant in known if "REPL" in name.upper() or "AUDIT" in name.upper() else ():
+            if meant not in os.environ and _resembles(name, meant):
+                raise ValueError(f"{name!r} is set, but replayaudit reads only {meant}; rename it")
+    for name in (_PREFIX + each for each in _PATHS):
+        if _STRAY.search(value := os.environ.get(name, "")) and not os.path.exists(value):
+            raise ValueError(
+                f"{name} is {value!r}: give the path without quotes, ~ or spaces around it"
+            )
+
+
+def _resembles(name: str, meant: str) -> bool:
+    """Whether they differ by one letter, or by two if the name is long."""
+    typed, right = (re.sub("[^A-Z0-9]", "", each.upper()) for each in (name, meant))
+    shared = sum(each.size for each in SequenceMatcher(None, typed, right).get_matching_blocks())
+    return max(len(typed), len(right)) - shared <= 1 + (len(meant.removeprefix(_PREFIX)) >= 8)
 
 
 def switch(name: str, default: bool = False) -> bool:

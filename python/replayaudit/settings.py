@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
+from replayaudit.environment import check_variables
 from replayaudit.paths import refuse_urls
 
 #: Variables that `supervise` sets: the checkpoint that it chose at the launch, which may be none,
@@ -48,7 +49,8 @@ class Settings:
             be well over the time of a step.
 
     Raises:
-        ValueError: If a value is out of range, or a URL stands in place of a path.
+        ValueError: If a value is out of range, a URL stands in place of a path, or a variable is
+            misspelt.
     """
 
     run: str
@@ -75,6 +77,7 @@ class Settings:
     deadline_s: float = 300.0
 
     def __post_init__(self) -> None:
+        check_variables()
         refuse_urls(folder=self.folder, spool=self.spool)
         for name in "folder", "spool":  # Either may be given as a string.
             object.__setattr__(self, name, Path(getattr(self, name)))

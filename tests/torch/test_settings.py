@@ -37,7 +37,10 @@ def test_a_switch_means_what_it_says(monkeypatch, name):
 @pytest.mark.usefixtures("spools")
 @pytest.mark.parametrize(
     ("name", "value"),
-    [("REPORT_ONLY", "never"), ("CHECK_DATA", "2"), ("ACCEPT", ""), ("SPOOL", "")],
+    [
+        *(("REPORT_ONLY", "never"), ("CHECK_DATA", "2"), ("ACCEPT", ""), ("SPOOL", "")),
+        *(("REPLAY_SHARE", "0,5"), ("CHECKPOINT_EVERY", "5")),  # The last has no variable.
+    ],
 )
 def test_a_value_that_is_not_understood_is_refused(monkeypatch, name, value):
     monkeypatch.setenv(f"REPLAYAUDIT_{name}", value)
@@ -46,7 +49,9 @@ def test_a_value_that_is_not_understood_is_refused(monkeypatch, name, value):
 
 
 @pytest.mark.usefixtures("spools")
-@pytest.mark.parametrize("host", ["", " ", "a/b", "..", "h{RANK}", "h" * 124, "é" * 62])
+@pytest.mark.parametrize(
+    "host", ["", " ", "a/b", "..", "h{RANK}", '"h0"', "\ufeffh0", "h" * 124, "é" * 62]
+)
 def test_a_host_name_whose_evidence_would_be_lost_is_refused(host):
     with pytest.raises(ValueError, match="REPLAYAUDIT_HOST"):
         check_set_up(settings_of(service=""), Chip(host=host, name=f"{host}/cpu0"))

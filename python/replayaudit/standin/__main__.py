@@ -4,6 +4,7 @@ import argparse
 import faulthandler
 import json
 import os
+import re
 import resource
 import signal
 import socket
@@ -13,7 +14,9 @@ import threading
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 
+from replayaudit.paths import refuse_urls
 from replayaudit.standin.config import Config
+from replayaudit.standin.plan import read_plan
 from replayaudit.standin.worker import BAD_INPUT, FINISHED, Host, Line, Worker
 
 
@@ -62,6 +65,14 @@ def host_of(args: argparse.Namespace, config: Config) -> Host:
         raise ValueError(f"--coordinator {args.coordinator}: give HOST:PORT")
     if not (0 <= args.slot < config.hosts and 0 <= (args.chip or 0) < config.workers_per_host):
         raise ValueError(f"the job has {config.hosts} slots of {config.workers_per_host} chips")
+    refuse_urls(spool=args.spool, resume=args.resume, faults=args.faults)
+    for corruption in read_plan(args.faults)[1] if args.faults else ():
+        for chip in corruption.chips:  # Any host may be a spare, so only the form is known.
+            if (
+                not (found := re.fullmatch(r".+w(\d+)", chip))
+                or int(found[1]) >= config.workers_per_host
+            ):
+                raise ValueError(f"{args.faults}: no host has a chip {chip!r}; give one like h0w0")
     return Host(
         name=args.host,
         slot=args.slot,
@@ -87,7 +98,7 @@ def run(args: argparse.Namespace) -> int:
         with printing:
             sys.stdout.write(json.dumps(line) + "\n")
             sys.stdout.flush()
-            if line["kind"] in args.pause_on.split(","):
+            if line["kind"] in args.pause_on.replace(",", " ").split():
                 sys.stdin.readline()
 
     if args.chip is not None and config.workload == "llama":

@@ -1,6 +1,5 @@
 """JOB.json: the settings of a stand-in job. docs/drills.md describes each key."""
 
-import json
 import math
 import os
 import re
@@ -10,6 +9,7 @@ from typing import Any
 
 from replayaudit.exact import MAX_OPERAND_SIDE
 from replayaudit.paths import refuse_urls
+from replayaudit.standin.json_file import read_object
 
 FEATURES = ("momentum", "dropout", "grad_clip", "uneven_batches")
 ANOMALIES = ("overflow", "loss_spike", "zero_grad", "denormal")
@@ -138,13 +138,7 @@ class Config:
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> "Config":
         try:
-            with open(path, "rb") as file:
-                keys = json.load(file)
-            if not isinstance(keys, dict):
-                raise ValueError("expected a JSON object")
-            if unknown := keys.keys() - {known.name for known in fields(cls)}:
-                raise ValueError(f"unknown key {min(unknown)!r}; docs/drills.md lists the keys")
-            return cls(**{name: value for name, value in keys.items() if value is not None})
+            return cls(**read_object(path, [known.name for known in fields(cls)]))
         except (OSError, ValueError) as error:
             raise ValueError(f"{path}: {error}") from error
 

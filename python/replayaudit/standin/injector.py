@@ -97,6 +97,9 @@ class Injector:
         """`tables` are the audit's own keys and tables, which are written once."""
         self._config, self._buffers = config, {buffer.name: buffer for buffer in buffers}
         self._tables = tables
+        for each in self._corruptions:
+            if each.buffer and each.buffer not in (*self._buffers, *tables):
+                raise ValueError(f"{each.id}: this job has no buffer {each.buffer!r}")
 
     def begin_step(self, step: int, rank: int) -> None:
         self._step, self._rank, self._replays = step, rank, 0

@@ -2,7 +2,6 @@
 
 import contextlib
 import hashlib
-import json
 import os
 import sys
 from collections.abc import Callable, Iterator
@@ -16,6 +15,7 @@ from replayaudit import Lineage, PeerLostError, RunFolder, StoppedError
 from replayaudit.standin import gloo
 from replayaudit.standin.config import Config
 from replayaudit.standin.llama_job import LlamaJob
+from replayaudit.standin.plan import read_plan
 from replayaudit.standin.torch_buffers import MESSAGES, FaultyMessages, audit_tables, faulty_audit
 from replayaudit.standin.torch_injector import TorchInjector
 from replayaudit.standin.torch_memory import bits, tensors_in
@@ -29,8 +29,8 @@ class LlamaWorker(BaseWorker):
         self, config: Config, host: Host, index: int, output: Callable[[Line], None]
     ) -> None:
         super().__init__(config, host, index, output)
-        plan = json.loads(host.faults.read_text()) if host.faults else {}
-        self._outputs = {each.get("output") for each in plan.get("corruptions") or ()}
+        corruptions = read_plan(host.faults)[1] if host.faults else []
+        self._outputs = {each.output for each in corruptions}
         self._injector = TorchInjector(host.faults, self.chip.name, host.name, self.injected)
         torch.set_num_threads(1)  # a chip is one core
         os.environ.setdefault("TORCHINDUCTOR_COMPILE_THREADS", "1")

@@ -1,16 +1,17 @@
 """Reads the injector's plan, which says which corruptions each chip suffers, and when."""
 
 import hashlib
-import json
 import os
+import re
 from collections import Counter
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 from replayaudit.standin.damage import OPS, PICKS, Damage
+from replayaudit.standin.json_file import known_keys, read_object
 
 OUTPUTS = (
     *("input", "activation", "nonlinearity", "weight_grad", "bias_grad", "grad_after_evidence"),
@@ -19,6 +20,10 @@ OUTPUTS = (
 )
 
 WHENS = ("written", "at_rest")
+_KEYS = (
+    *("id", "chips", "output", "buffer", "when", "op", "bits", "elements", "pick", "peers"),
+    *("steps", "onset", "until", "every", "rate", "during", "replay_rate", "on_recompute"),
+)
 
 
 def seeded(*names: object) -> int:
@@ -31,6 +36,7 @@ class Corruption:
     """One entry of the plan. docs/drills.md describes its keys."""
 
     id: str
+    chips: Collection[str]
     output: str
     buffer: str | None  #: narrows `output` to one name in buffers.py
     when: str  #: one of WHENS
@@ -82,47 +88,83 @@ class Fired:
             file.write(record + "\n")
 
 
+def read_plan(path: str | os.PathLike[str]) -> tuple[int, list[Corruption]]:
+    """The plan's seed, and all of its corruptions."""
+    where = ""
+    try:
+        plan = read_object(path, ("seed", "corruptions"))
+        seed, corruptions = plan.get("seed", 0), []
+        _need(type(seed) is int, "seed", seed, "an integer")
+        for index, keys in enumerate(_listed(plan.get("corruptions", []))):
+            where = f"corruption {index + 1}: "
+            corruptions.append(_corruption(index, known_keys(keys, _KEYS)))
+    except (OSError, ValueError) as error:
+        raise ValueError(f"{path}: not a plan as in docs/drills.md: {where}{error}") from error
+    return seed, corruptions
+
+
 def load_plan(path: str | os.PathLike[str], chip: str) -> tuple[int, list[Corruption]]:
     """The plan's seed, and the corruptions of this chip."""
-    try:
-        with open(path, "rb") as file:
-            plan = json.load(file)
-        listed = enumerate(plan.get("corruptions") or ())
-        mine = [_corruption(index, keys) for index, keys in listed if chip in keys["chips"]]
-        return int(plan.get("seed", 0)), mine
-    except (OSError, ValueError, TypeError, KeyError, AttributeError) as error:
-        raise ValueError(f"{path}: not a plan as in docs/drills.md: {error}") from error
+    seed, corruptions = read_plan(path)
+    return seed, [each for each in corruptions if chip in each.chips]
 
 
 def _corruption(index: int, keys: dict[str, Any]) -> Corruption:
-    def choice(name: str, default: str, choices: Collection[str]) -> str:
-        value: str = keys.get(name) or default
-        if value not in choices:
-            raise ValueError(f"{name} is {value!r}, but must be one of {', '.join(choices)}")
+    def choice(name: str, default: str, choices: Sequence[str]) -> str:
+        value: str = keys.get(name, default)
+        _need(value in choices, name, value, f"one of {', '.join(choices)}")
         return value
 
-    bits = keys.get("bits") or range(32)
-    if not all(bit in range(32) for bit in bits):
-        raise ValueError(f"bits is {bits!r}, but each must be from 0 to 31")
-    during = keys.get("during") or ("both" if keys.get("replay_rate") else "train")
-    during = {"train", "replay"} if during == "both" else during
-    during = {during} if isinstance(during, str) else set(during)
-    if not during <= {"train", "replay"}:
-        raise ValueError(f"during is {keys['during']!r}, but must be train, replay or both")
+    def integers(name: str, limit: int = 1 << 62) -> list[int]:
+        values = _listed(keys.get(name, []))
+        fit = all(type(each) is int and 0 <= each < limit for each in values)
+        _need(fit, name, values, f"integers from 0 to {limit - 1}")
+        return values
+
+    def count(name: str) -> int | None:
+        value: int = keys.get(name, 0)
+        _need(type(value) is int and value >= 0, name, value, "an integer, and not negative")
+        return value or None
+
+    def share(name: str) -> float | None:
+        value: float = keys.get(name, 0)
+        _need(type(value) in (int, float) and 0 <= value <= 1, name, value, "from 0 to 1")
+        return keys.get(name)
+
+    chips = _listed(keys.get("chips"))
+    are_names = all(isinstance(each, str) and re.fullmatch(r"[^\s,]+", each) for each in chips)
+    _need(are_names, "chips", keys.get("chips"), "a list of names, without spaces or commas")
+    for name in "id", "buffer":
+        _need(isinstance(keys.get(name, ""), str), name, keys.get(name), "a string")
+    during = _listed(keys.get("during") or ("both" if keys.get("replay_rate") else "train"))
+    during = ["train", "replay"] if during == ["both"] else during
+    are_known = all(each in ("train", "replay") for each in during)
+    _need(are_known, "during", keys.get("during"), "train, replay or both")
     op, pick = choice("op", "flip", OPS), choice("pick", "random", PICKS)
     return Corruption(
         id=keys.get("id") or f"corruption-{index}",
+        chips=chips,
         output=choice("output", "any", OUTPUTS),
         buffer=keys.get("buffer"),
         when=choice("when", "written", WHENS),
-        damage=Damage(op, list(bits), max(1, int(keys.get("elements") or 1)), pick),
-        peers=max(1, int(keys.get("peers") or 1)),
-        steps=frozenset(keys.get("steps") or ()),
-        onset=keys.get("onset") or None,
-        until=keys.get("until") or None,
-        every=keys.get("every"),
-        rate=keys.get("rate"),
-        during=during,
-        replay_rate=keys.get("replay_rate"),
+        damage=Damage(op, integers("bits", 32) or list(range(32)), count("elements") or 1, pick),
+        peers=count("peers") or 1,
+        steps=frozenset(integers("steps")),
+        onset=count("onset"),
+        until=count("until"),
+        every=count("every"),
+        rate=share("rate"),
+        during=set(during),
+        replay_rate=share("replay_rate"),
         on_recompute=choice("on_recompute", "correct", ("correct", "identical", "different")),
     )
+
+
+def _listed(value: Any) -> list[Any]:
+    """As in a scenario, a lone value stands for a list of one."""
+    return value if isinstance(value, list) else [value]
+
+
+def _need(holds: bool, name: str, value: object, what: str) -> None:
+    if not holds:
+        raise ValueError(f"{name} is {value!r}, but must be {what}")

@@ -33,6 +33,7 @@ from replayaudit.torch.checkpoint.state import (
     resolved,
 )
 from replayaudit.torch.internals import StepWatcher
+from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.replay.proof_folder import ProofFolder
 from replayaudit.torch.replay.verify import Proof
 from replayaudit.torch.step_audit import Models, StepAudit, as_list
@@ -87,7 +88,7 @@ class Audit(StepAudit):
         # Even with `report_only`, or the job would begin at step 0 and write no checkpoint.
         resume = options.get("resume", os.environ.get("REPLAYAUDIT_RESUME"))
         if problem := url_among(folder=folder, resume=resume):
-            raise preflight.SetupError(problem)
+            raise SetupError(problem)
         devices = (local(weight).device for each in as_list(model) for weight in each.parameters())
         super().__init__(next(devices, torch.device("cpu")), folder=folder, **options)
         self._first_step = 0
@@ -233,7 +234,7 @@ class Audit(StepAudit):
                 if id(each) in known or weights.isdisjoint(trained):
                     continue
                 if self._state.pending or each in self._unsaved:
-                    raise preflight.SetupError(
+                    raise SetupError(
                         "an optimizer that the audit was not given has stepped the model's "
                         "weights. Make all optimizers first, and give `Audit` a list of them"
                     )

@@ -3,7 +3,7 @@
 import os
 import socket
 import stat
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, fields
 from pathlib import Path
 from typing import Any
 
@@ -11,7 +11,7 @@ import torch
 import torch.distributed as dist
 
 from replayaudit import embedded
-from replayaudit.environment import switch
+from replayaudit.environment import VARIABLES, switch
 from replayaudit.evidence_pb2 import Chip
 from replayaudit.job import Ranks
 from replayaudit.paths import refuse_urls
@@ -129,7 +129,13 @@ class TorchSettings(Settings):
             if (variable := f"REPLAYAUDIT_{name.upper()}") in os.environ:
                 defaults[name] = os.environ[variable]
         if share := os.environ.get("REPLAYAUDIT_REPLAY_SHARE"):
-            defaults["replay_share"] = float(share)
+            try:
+                defaults["replay_share"] = float(share)
+            except ValueError:
+                raise ValueError(f"REPLAYAUDIT_REPLAY_SHARE is {share!r}: give 0 to 1") from None
+        for name in (each.name for each in fields(cls) if each.name.upper() not in VARIABLES):
+            if (variable := f"REPLAYAUDIT_{name.upper()}") in os.environ and name not in options:
+                raise ValueError(f"{variable} is set, but is not read: give the option {name}")
         switch(COMPILE_FOREIGN)  # A wrong value is refused now, and not in an inquest.
         if is_report_only(options):
             options = options | {"report_only": True, "on_error": "continue"}

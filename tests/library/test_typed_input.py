@@ -1,0 +1,114 @@
+"""Files and variables as people type them give the clean result, or a message with the cause."""
+
+import json
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from replayaudit.environment import VARIABLES
+from replayaudit.settings import Settings
+from replayaudit.standin.config import Config
+from replayaudit.standin.local import train
+from replayaudit.standin.plan import load_plan
+
+FAULT = {"chips": ["h0w0"], "output": "weight_grad", "bits": [22], "steps": [3]}
+PLAN = json.dumps({"seed": 3, "corruptions": [FAULT]}, indent=1)
+
+
+def planned(tmp_path, text, chip="h0w0"):
+    (tmp_path / "plan.json").write_bytes(text.encode())
+    seed, corruptions = load_plan(tmp_path / "plan.json", chip)
+    return seed, [(set(each.steps), list(each.damage.bits)) for each in corruptions]
+
+
+def test_a_plan_may_have_a_byte_order_mark_windows_line_ends_and_lone_values(tmp_path):
+    lone = re.sub(r'\[\s*([\w"]+)\s*\]', r"\1", PLAN)
+    for text in PLAN, "\ufeff" + PLAN.replace("\n", "\r\n\r\n"), lone:
+        assert planned(tmp_path, text) == (3, [({3}, [22])])
+    assert planned(tmp_path, lone.replace("22", "0")) == (3, [({3}, [0])])
+    assert planned(tmp_path, lone.replace("h0w0", "h0w01")) == (3, [])
+
+
+@pytest.mark.parametrize(
+    ("right", "typed", "message"),
+    [
+        ("corruptions", "corruption", "unknown key 'corruption'"),
+        ("steps", "step", "corruption 1: unknown key 'step'"),
+        ("bits", "bit", "unknown key 'bit'"),
+        ("chips", "worker", "unknown key 'worker'"),
+        ('"bits"', '"steps"', "'steps' is given twice"),
+        ("22", '"22"', "bits is"),
+        ("h0w0", "h0w0 ", "chips is"),
+        ("h0w0", "h0w0,h1w0", "chips is"),
+        ('"output"', '"rate": 5, "output"', "rate is 5"),
+    ],
+)
+def test_a_mistake_in_a_plan_is_refused_on_every_chip(tmp_path, right, typed, message):
+    with pytest.raises(ValueError, match=message):
+        planned(tmp_path, PLAN.replace(right, typed), chip="h9w9")
+
+
+def test_a_plan_for_a_buffer_that_the_job_lacks_is_refused(tmp_path):
+    job = {"folder": str(tmp_path / "run"), "steps": 4, "audit": "off"}
+    with pytest.raises(ValueError, match="no buffer 'gradients'"):
+        train(job, tmp_path, [FAULT | {"buffer": "gradients"}])
+
+
+@pytest.mark.parametrize("chip", ["h0", "h0w1"])
+def test_a_plan_for_a_chip_that_no_host_has_is_refused(tmp_path, chip):
+    (tmp_path / "job.json").write_text('{"steps": 0, "audit": "off"}')
+    (tmp_path / "plan.json").write_text(PLAN.replace("h0w0", chip))
+    command = [sys.executable, "-m", "replayaudit.standin", "job.json", "--faults", "plan.json"]
+    command += ["--host", "h0", "--slot", "0", "--coordinator", "127.0.0.1:0"]
+    done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=60)
+    assert done.returncode == 2 and f"no host has a chip '{chip}'" in done.stderr
+
+
+def test_a_key_that_a_job_file_has_twice_is_refused(tmp_path):
+    (tmp_path / "job.json").write_text('{"steps": 5, "hosts": 3, "steps": 50}')
+    with pytest.raises(ValueError, match="'steps' is given twice"):
+        Config.load(tmp_path / "job.json")
+
+
+def settings():
+    return Settings(run="r", folder=Path("run"), spool=Path("spool"))
+
+
+@pytest.mark.parametrize(
+    ("name", "meant"),
+    [
+        ("REPLAYAUDIT_REPORTONLY", "REPORT_ONLY"),
+        ("REPLAY_AUDIT_FOLDER", "FOLDER"),
+        ("replayaudit_service", "SERVICE"),
+        ("REPLAYAUDIT_HSOT", "HOST"),
+        ("REPLAYAUDT_RESUME", "RESUME"),
+        ("\ufeffREPLAYAUDIT_RUN", "RUN"),
+    ],
+)
+def test_a_misspelt_variable_is_refused(monkeypatch, name, meant):
+    monkeypatch.setenv(name, "1")
+    with pytest.raises(ValueError, match=f"reads only REPLAYAUDIT_{meant};"):
+        settings()
+
+
+def test_variables_that_the_product_kubernetes_or_a_script_sets_are_left_alone(monkeypatch):
+    others = "SERVICE_HOST PORT OFFERED OFFERED_BY MAY_MOUNT WEBHOOK VERDICT CHIP SERIAL STEP"
+    for name in *others.split(), "DEVICE", "SECRET", "VERSION", "ENV", "INJECT":
+        monkeypatch.setenv(f"REPLAYAUDIT_{name}", "1")
+    assert settings().run == "r"
+
+
+def test_every_variable_that_the_library_reads_is_known_to_the_check():
+    sources = (Path(__file__).parents[2] / "python").rglob("*.py")
+    read = {n for each in sources for n in re.findall(r'"REPLAYAUDIT_(\w+)"', each.read_text())}
+    assert read - set(VARIABLES) == {"OFFERED", "OFFERED_BY", "MAY_MOUNT"}  # set by the product
+
+
+@pytest.mark.parametrize("value", ["/runs/a\r", "/runs/a ", '"/runs/a"', "~/runs/a"])
+def test_a_folder_with_what_a_file_of_variables_left_in_it_is_refused(monkeypatch, value):
+    monkeypatch.setenv("REPLAYAUDIT_FOLDER", value)
+    with pytest.raises(ValueError, match="REPLAYAUDIT_FOLDER is"):
+        settings()
