@@ -552,11 +552,15 @@ class StepWatcher:
         self._note(optimizer)
 
 
+def step_hooks(optimizer: torch.optim.Optimizer) -> int:
+    """How many hooks this one optimizer has around its `step`."""
+    return len(optimizer._optimizer_step_pre_hooks) + len(optimizer._optimizer_step_post_hooks)
+
+
 def has_other_step_hooks(optimizer: torch.optim.Optimizer) -> bool:
     """Whether anything but the audit's own hooks runs around the optimizer's `step`."""
-    own = len(optimizer._optimizer_step_pre_hooks) + len(optimizer._optimizer_step_post_hooks)
-    before = (h for h in _global_optimizer_pre_hooks.values() if not isinstance(h, StepWatcher))
-    return own > 2 or any(map(callable, before)) or bool(_global_optimizer_post_hooks)
+    everyones = *_global_optimizer_pre_hooks.values(), *_global_optimizer_post_hooks.values()
+    return step_hooks(optimizer) > 2 or not all(isinstance(h, StepWatcher) for h in everyones)
 
 
 def onednn_has_bfloat16() -> bool:

@@ -25,6 +25,7 @@ from replayaudit.manager import Manager
 from replayaudit.replay.inquest import Finding, reasons_in
 from replayaudit.torch import internals, preflight
 from replayaudit.torch.check.coverage import Coverage, Coverages
+from replayaudit.torch.check.early_writes import STEPPED_LATE, EarlyWrites
 from replayaudit.torch.check.exchange import Exchange
 from replayaudit.torch.check.fingerprint import (
     Fingerprint,
@@ -35,7 +36,9 @@ from replayaudit.torch.check.fingerprint import (
     resolve,
 )
 from replayaudit.torch.check.held import Held, Recheck, unchanged_among
+from replayaudit.torch.check.host_numbers import HostNumbers
 from replayaudit.torch.check.levels import Level
+from replayaudit.torch.check.placements import PlacedCopies
 from replayaudit.torch.check.update import UpdateCheck
 from replayaudit.torch.checkpoint import buckets, saving
 from replayaudit.torch.checkpoint.failures import Failures
@@ -90,6 +93,8 @@ class Update:
     ballot: Ballot | None = None
     #: The gradient's exchange, if its tally left out a collective that was unfinished.
     late: Exchange | None = None
+    #: Whether its step has ended, so that no operator is checked any more.
+    is_over: bool = False
 
 
 class Stepper:
@@ -124,6 +129,8 @@ class Stepper:
         self._verifier = proof and Verifier(proof, world, self._gradients)
         self._coverages = Coverages(world, level, settings.replay_share == 1)
         self.held, self.shared = Held(), SharedValues(world, state)
+        self._numbers, self._copies = HostNumbers(world, state), PlacedCopies(world)
+        self._early_writes = EarlyWrites(state, self.held)
         #: The fingerprints of `state.tensors()`, as of the last tally.
         self.state_fingerprints: list[Fingerprint] = []
         #: A copy of `state.small_state()` as of the committed step, for its checkpoint.
@@ -156,6 +163,7 @@ class Stepper:
         """The caller then runs `function` with the arguments in `call`."""
         function = None if self._gradients.reruns_ended else function
         if self._run:
+            self._early_writes.begin_later_micro_batch()
             self.current.add(function, call)
             self._runner.in_micro_batch(True)
             return
@@ -182,6 +190,7 @@ class Stepper:
     def end_micro_batch(self) -> None:
         self._runner.in_micro_batch(False)
         self.current.end_micro_batch()
+        self._early_writes.end_micro_batch()
 
     @contextlib.contextmanager
     def unclaimed(self) -> Iterator[None]:
@@ -249,8 +258,11 @@ class Stepper:
     def stepped(self, optimizer: torch.optim.Optimizer) -> None:
         """Is called after each optimizer's `step`. The update ends with the last of them."""
         self.shared.note_update()
+        self._early_writes.stepped |= bool(self._run)
         if not (update := self._update):
             return
+        if update.is_over and not self._replicas.can_vote:
+            raise preflight.SetupError(STEPPED_LATE)
         update.to_step.discard(id(optimizer))
         if update.ballot:
             update.ballot.close()
@@ -271,6 +283,7 @@ class Stepper:
     def end_update(self) -> None:
         self._watching.close()
         if self._update:
+            self._update.is_over = True
             self._state.pending = bool(self._update.to_step)
             if not self._state.pending:
                 self.held.drop(list(map(local, self._state.gradients())))
@@ -293,6 +306,7 @@ class Stepper:
         """Lets the job go on without the audit."""
         self._watching.close()
         self._runner.close()
+        self._numbers.close()
         self.held.release()
 
     def never_train_on_reruns(self) -> None:
@@ -328,9 +342,10 @@ class Stepper:
         rechecks = self.held.recheck(p for p in self._lasting.items() if not p[0].startswith(later))
         wrong_sums = recorder.exchange.wrong_sums()
         waiting = gradient.fingerprints, runner.added_to, *(each.fingerprints for each in rechecks)
-        recorder.resolve(wrong_sums, *waiting)
+        self._early_writes.end_gradient(self._began)
+        recorder.resolve(wrong_sums, self._early_writes.fingerprints, *waiting)
         changed = [each for each in rechecks if each.changed]
-        misuse = ""
+        misuse = self._early_writes.problem()
         if any(runner.added_to):
             misuse = "zero the gradients after each update"
         elif preflight.holds_back_gradients(self._state):
@@ -396,7 +411,10 @@ class Stepper:
         twice, limit = self._level.update or bool(sampler), self._settings.max_spare_bytes
         gradients = {name: local(each) for name, each in state.named_gradients().items()}
         spares = sum(each.nbytes for each in gradients.values()) <= self._spare_bytes
-        check = UpdateCheck(state.device, self.held, gradients, twice, limit, spares, sampler)
+        numbers = None if self._replicas.can_vote else self._numbers  # A vote shows a wrong one.
+        check = UpdateCheck(
+            state.device, self.held, gradients, twice, limit, spares, sampler, numbers
+        )
         check.exchange.sums_twice, check.exchange.sums.step = self._runner.sums_twice, step
         self._update = Update(check, entry, grade, set(map(id, state.optimizers)), late=late)
         self._update.buffers = self._update.saved = fingerprints_of(state.buffers())
@@ -415,7 +433,7 @@ class Stepper:
         wrong_sums = check.exchange.wrong_sums()
         self._hold_state()
         waiting = self.state_fingerprints, update.buffers, *(each.fingerprints for each in found)
-        check.resolve(wrong_sums, update.saved, *waiting)
+        check.resolve(wrong_sums, update.saved, self._copies.fingerprints, *waiting)
         changed = [*check.changed(), *(each for each in found if each.changed)]
         if check.sampler:
             self._sampled_bytes = check.sampler.offered_bytes
@@ -425,6 +443,8 @@ class Stepper:
             disputes=bool(dispute),
             abstained=self._witness.abstained_at == world.step,
             replicas=replicas.vote(self.state_fingerprints),
+            numbers=self._numbers.term(),
+            copies=self._copies.term(),
             wavered=(wavered := Rehashing.wavered and not self._told_of_wavering),
             **exchange_fields(check.exchange, wrong_sums),
         )
@@ -434,8 +454,14 @@ class Stepper:
             CallInquest(self._witness, "").report_wrong_fingerprints(wavered)
             self._told_of_wavering |= wavered
         failed = self._failed_exchange(update, sums)
+        sums["alarms"] += self._numbers.differ(sums["numbers"])
+        # The replicas' own vote says better who is wrong. In a tainted job copies differ for good.
+        moot = sums["replicas"] or world.lineage.grade == Grade.tainted
+        sums["replicas"] += self._copies.differ(0 if moot else sums["copies"])
         reasons = reasons_in(sums | {"exchange": bool(failed)})
-        inquest = UpdateInquest(self._witness, self._state, replicas, self._response)
+        inquest = UpdateInquest(
+            self._witness, self._state, replicas, self._response, self._numbers, self._copies
+        )
         if self._verifier:
             self._verifier.commit(self._reached(update), reasons)
         elif open_votes := self.manager.take_open_claims():
@@ -508,12 +534,14 @@ class Stepper:
 
     def _hold_state(self) -> None:
         state = self._state
-        own = {name: local(each) for name, each in state.tensors().items()}
+        tensors = state.tensors()
+        own = {name: local(each) for name, each in tensors.items()}
         others = state.buffers() | {f"extra.{i}": t for i, t in enumerate(state.extra_tensors())}
         self._lasting = own | _plain(others)
         self._spare_bytes = self._settings.max_spare_bytes - sum(t.nbytes for t in own.values())
         held = self.held.hold(list(self._lasting.values()), spares=self._spare_bytes >= 0)
         self.state_fingerprints = held[: len(own)]
+        self._copies.note(tensors | others, dict(zip(self._lasting, held, strict=True)))
 
     def _carried(self) -> dict[str, Tensor]:
         """What one gradient leaves for the next to write: buffers, and gradients not yet used."""

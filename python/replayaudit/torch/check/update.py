@@ -22,6 +22,7 @@ from replayaudit.torch.check.fingerprint import (
     tensors_in,
 )
 from replayaudit.torch.check.held import GRADIENT, Held, Recheck, unchanged_among
+from replayaudit.torch.check.host_numbers import HostNumbers
 from replayaudit.torch.record import collectives
 from replayaudit.torch.record.call import Call, digest_of
 from replayaudit.torch.record.evidence import Evidence, Sampler
@@ -47,9 +48,10 @@ class UpdateCheck:
         spare_bytes: int,
         spares: bool,
         sampler: Sampler | None,
+        numbers: HostNumbers | None = None,
     ) -> None:
         self._held, self.twice, self._spare_bytes, self.sampler = held, twice, spare_bytes, sampler
-        self.exchange = Exchange(device)
+        self.exchange, self._numbers = Exchange(device), numbers
         #: After the optimizers' steps: the storages that last. Only calls that write them count.
         self.only: set[int] | None = None
         self._pairs: list[tuple[list[Fingerprint], list[Fingerprint], Evidence | None]] = []
@@ -60,6 +62,8 @@ class UpdateCheck:
         #: The storages of the gradients, which are checked as they are used.
         self._gradients = {id(each.untyped_storage()): name for name, each in gradients.items()}
         held.hold(list(gradients.values()), spares=spares)
+        if numbers:
+            numbers.begin(gradients.values())
 
     def on_call(
         self, func: Any, run: Callable[..., Any], args: Sequence[Any], kwargs: dict[str, Any]
@@ -67,10 +71,19 @@ class UpdateCheck:
         """Is given products and collectives, as the recorder is in the gradient."""
         if func in collectives.OPERATORS:
             with self._held.writing(collectives.Collective(func, args, kwargs).received):
-                return self.exchange.on_call(func, run, args, kwargs)
+                result = self.exchange.on_call(func, run, args, kwargs)
+            if self._numbers:
+                self._numbers.follow(tensors_in([args, result]))
+            return result
         return self.run(Call(operator_of(func), args, kwargs))
 
     def run(self, call: Call) -> Any:
+        result = self._run(call)
+        if self._numbers:
+            self._numbers.note(call, result)
+        return result
+
+    def _run(self, call: Call) -> Any:
         if call.operator.func is internals.item:  # such as the count of steps
             self._recheck(call)
         if not (call.operator.computes and call.operator.own):

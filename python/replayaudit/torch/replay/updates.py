@@ -17,6 +17,8 @@ from replayaudit.torch import internals
 from replayaudit.torch.check.exchange import Exchange
 from replayaudit.torch.check.fingerprint import Fingerprint, combine, local
 from replayaudit.torch.check.held import Held, Recheck
+from replayaudit.torch.check.host_numbers import OTHER_NUMBER, HostNumbers
+from replayaudit.torch.check.placements import DRIFTED, PlacedCopies
 from replayaudit.torch.check.update import UpdateCheck
 from replayaudit.torch.checkpoint.state import State, fingerprints_of, resolved
 from replayaudit.torch.preflight import SetupError
@@ -55,8 +57,15 @@ class UpdateInquest:
     """All ranks construct it, and call `hold`, after an update has failed its tally."""
 
     def __init__(
-        self, witness: Witness, state: State, replicas: Replicas, response: Response
+        self,
+        witness: Witness,
+        state: State,
+        replicas: Replicas,
+        response: Response,
+        numbers: HostNumbers,
+        copies: PlacedCopies,
     ) -> None:
+        self._numbers, self._copies = numbers, copies
         self._world, self._witness, self._state = witness.world, witness, state
         self._replicas, self._response = replicas, response
         self._dissenters: set[int] = set()
@@ -80,7 +89,14 @@ class UpdateInquest:
         changed = () if world.chip.serial in calls.convicted else changed[:2]
         calls.examine_memory(changed, unchanged, self._replicas)
         calls.suspect("a call of its update gave two results", when=failed and not any(failed))
-        if "replicas" in reasons:
+        if not calls.explained and (part := self._numbers.wrong_in) is not None:
+            calls.suspect(OTHER_NUMBER.format(part), when=part)
+        if "replicas" in reasons and (name := self._copies.wrong) is not None:
+            if not (calls.explained or calls.note):
+                calls.suspect(DRIFTED.format(name), when=name)
+                if never_agreed and list(reasons) == ["replicas"]:
+                    raise SetupError(calls.note)
+        elif "replicas" in reasons:
             differs = self._replicas.dissents()
             if not calls.explained and not calls.anyone(not ballot):
                 assert ballot

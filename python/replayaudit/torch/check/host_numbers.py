@@ -1,0 +1,245 @@
+"""Compares the numbers that hosts work out for an update, such as Adam's bias correction.
+
+An operator is given them as plain arguments, so running it twice cannot show a wrong one, and no
+replica has a shard. But ranks that run the same code on the same inputs must pass the same numbers.
+
+The update is cut into *parts*: each optimizer's step, and the work on gradients and weights between
+those, such as clipping. A part's key is a hash of all that its numbers are known to depend on, and
+ranks with the same key compare them. See journal/what-an-update-left-unchecked.md.
+"""
+
+import functools
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from numbers import Number
+from typing import Any
+from weakref import WeakSet
+
+import torch
+from torch import Tensor, UntypedStorage, optim
+from torch.distributed.tensor import DTensor
+from torch.optim.optimizer import (
+    register_optimizer_step_post_hook,
+    register_optimizer_step_pre_hook,
+)
+
+from replayaudit.digest import draw
+from replayaudit.group.world import World
+from replayaudit.torch import internals
+from replayaudit.torch.check.agreement import splits
+from replayaudit.torch.check.fingerprint import SEQUENCES, fingerprint, local, tensors_in
+from replayaudit.torch.checkpoint import layouts
+from replayaudit.torch.checkpoint.state import State, ddp_wrappers
+from replayaudit.torch.record.call import Call
+from replayaudit.torch.record.operator import Operator
+
+#: Their numbers depend only on a group's settings and a weight's count of steps. So all ranks can
+#: compare them, even the stages of a pipeline.
+_STOCK = {
+    *(optim.SGD, optim.Adam, optim.AdamW, optim.Adamax, optim.NAdam, optim.RAdam),
+    *(optim.Adagrad, optim.Adadelta, optim.RMSprop, optim.Rprop, optim.ASGD),
+}
+#: The types of the arguments that are computed with. Sizes and dimensions are `int`.
+_OPERANDS = {"Tensor", "number", "float"}
+_FROM_PYTHON = torch.ops.aten.lift_fresh.default  # as by `torch.tensor`
+#: Bounds the messages of a job in which each rank has a key of its own.
+_MAX_KEYS = 256
+#: The name of a part that is no optimizer's step.
+_BETWEEN = "the work around the optimizer's step"
+OTHER_NUMBER = (
+    "its host worked out another number for {} than other ranks did from the same inputs. If the "
+    "script means each rank to have its own, keep that in a tensor"
+)
+
+
+@dataclass(slots=True)
+class _Part:
+    name: str
+    is_stock: bool = False
+    #: A hash of the optimizer's settings.
+    settings: int = 0
+    #: What the host has read from tensors.
+    reads: set[object] = field(default_factory=set)
+    #: Where each number was passed, and its value.
+    numbers: list[tuple[str, object]] = field(default_factory=list)
+
+
+class HostNumbers:
+    """Every rank has one. Each update calls `begin`, and its tally `term` and `differ`."""
+
+    def __init__(self, world: World, state: State) -> None:
+        self._world, self._state = world, state
+        self._stage = draw(*state.parameters)
+        #: Whether ranks with the same names hold parts of the same weights.
+        self._is_placed = all(isinstance(each, DTensor) for each in state.parameters.values())
+        #: What DDP does not replicate is each rank's own, and so is the code that updates it.
+        self._only_stock = bool(ddp_wrappers(state.models))
+        #: The newest update's parts, and those that are running, the innermost last.
+        self._parts, self._running = list[_Part](), list[_Part]()
+        #: The gradients, the weights, and what has been computed from them between the steps.
+        self._derived = WeakSet[UntypedStorage]()
+        #: By name: the parts that have been compared, those whose numbers depend on the shapes of
+        #: the shards, and those in which each rank has its own.
+        self._seen, self._by_shape, self._own = set[str](), set[str](), set[str]()
+        self._hooks = [
+            register_optimizer_step_pre_hook(internals.StepWatcher(self._stepping)),
+            register_optimizer_step_post_hook(internals.StepWatcher(self._stepped)),
+        ]
+        self._term = 0
+        #: How many optimizers' steps are running.
+        self._depth = 0
+        #: After `differ`: None if no ranks differ. Otherwise the name of a part in which this rank
+        #: may have had a wrong number, or "".
+        self.wrong_in: str | None = None
+
+    def begin(self, gradients: Iterable[Tensor]) -> None:
+        weights = layouts.plain_parts(self._state.parameters).values()
+        self._derived = WeakSet(_storages([*gradients, *weights]))
+        self._open(_Part(_BETWEEN))
+        if self._depth:  # The gradient was the closure of that step.
+            self._open(_Part("the optimizer's step", settings=_settings(self._state.optimizers)))
+
+    def note(self, call: Call, result: Any) -> None:
+        """Is given each call of the update, once it has run."""
+        if not self._running:
+            return
+        part, func = self._running[-1], call.operator.func
+        is_derived = part.name is not _BETWEEN
+        if not is_derived and any(each in self._derived for each in _storages(call.tensors())):
+            is_derived = True
+            self.follow([*call.written(), *tensors_in(result)])
+        if func is internals.item:
+            if is_derived or not self._is_placed:
+                # A wrong reading must change the numbers, and not the key.
+                part.reads.add(fingerprint(call.args[0]) if call.args[0].is_cpu else repr(result))
+        elif is_derived and func is _FROM_PYTHON and result.is_cpu and result.numel() == 1:
+            part.numbers.append(("tensor", fingerprint(result)))
+        elif is_derived:
+            for place, value in (*enumerate(call.args), *call.kwargs.items()):
+                if site := _site(call.operator, place):
+                    values = value if isinstance(value, SEQUENCES) else (value,)
+                    part.numbers += [(site, each) for each in values if _is_number(each)]
+
+    def follow(self, tensors: list[Tensor]) -> None:
+        """For tensors that may depend on a gradient or a weight, as any collective's do."""
+        self._derived.update(_storages(tensors))
+
+    def term(self) -> int:
+        """Ends the update. Gives a term for the tally, which is the same if all ranks are alike."""
+        self._running, self._term = [], draw(repr(sorted(self._ballots()[0].items())))
+        return self._term
+
+    def differ(self, total: int) -> bool:
+        """Whether a rank may have had a wrong number, given the sum of all ranks' terms."""
+        differs = not self._world.tally.unanimous(total, self._term)
+        # The second comparison has the keys that the first has refined.
+        differs = differs and self._compare() and self._compare()
+        self._seen.update(part.name for part in self._parts)
+        self._parts, self.wrong_in = [], self.wrong_in if differs else None
+        return differs
+
+    def close(self) -> None:
+        while self._hooks:
+            self._hooks.pop().remove()
+
+    def _compare(self) -> bool:
+        """Whether any ranks differ. It learns which differences are the script's doing."""
+        values, parts = self._ballots()
+        differs, self.wrong_in = False, ""
+        for key, split in splits(self._world, values, _MAX_KEYS).items():
+            part = parts[key]
+            if not (part.is_stock or split.by_one_host):
+                self._own.add(part.name)
+                continue
+            if not (part.is_stock or part.name in self._seen):
+                self._by_shape.add(part.name)
+            differs, self.wrong_in = True, part.name if split.outvoted else self.wrong_in
+        return bool(self._world.tally.take(differs=differs)["differs"])
+
+    def _ballots(self) -> tuple[dict[str, int], dict[str, _Part]]:
+        """By key: a hash of the numbers, and a part that has that key."""
+        numbers, parts = dict[str, list[tuple[str, object]]](), dict[str, _Part]()
+        for part in self._parts:
+            is_shared = part.is_stock or not (self._only_stock or part.name in self._own)
+            if part.numbers and is_shared:
+                parts[key := self._key(part)] = part
+                numbers.setdefault(key, []).extend(part.numbers)
+        # How often a stock optimizer passes a number depends on how many weights the rank has.
+        return {
+            key: draw(repr(sorted(map(repr, set(each))) if parts[key].is_stock else each))
+            for key, each in numbers.items()
+        }, parts
+
+    def _key(self, part: _Part) -> str:
+        inputs: list[object] = [part.name, part.settings, sorted(map(repr, part.reads))]
+        if not part.is_stock:
+            inputs += self._stage, [site for site, _ in part.numbers]
+            if not self._is_placed:
+                inputs += self._state.counters()
+            if part.name in self._by_shape:
+                inputs += (local(each).shape for each in self._state.parameters.values())
+        return f"{draw(repr(inputs)):x}"
+
+    def _open(self, part: _Part) -> None:
+        self._parts.append(part)
+        self._running.append(part)
+
+    def _stepping(self, optimizer: optim.Optimizer) -> None:
+        self._depth += 1
+        if self._running:
+            own_hooks = 2 * any(optimizer is each for each in self._state.optimizers)
+            is_stock = type(optimizer) in _STOCK and internals.step_hooks(optimizer) <= own_hooks
+            settings = _stock_inputs(optimizer) if is_stock else _settings([optimizer])
+            self._open(_Part(f"{type(optimizer).__name__}'s step", is_stock, settings))
+
+    def _stepped(self, _: optim.Optimizer) -> None:
+        self._depth -= 1
+        del self._running[max(1, len(self._running) - 1) :]
+        if len(self._running) == 1:
+            self._running = []
+            self._open(_Part(_BETWEEN))
+
+
+@functools.cache
+def _site(operator: Operator, place: int | str) -> str:
+    """A name for this argument of the operator, or "" if no number there is computed with."""
+    if not (operator.func and operator.computes):
+        return ""
+    formals = internals.schema_of(operator.func).arguments
+    formal = next(each for at, each in enumerate(formals) if place in (at, each.name))
+    kind = str(formal.type).rstrip("]").rpartition("[")[2]
+    return f"{operator.name} {formal.name}" if kind in _OPERANDS else ""
+
+
+def _is_number(value: object) -> bool:
+    return not isinstance(value, Tensor) and isinstance(value, Number)
+
+
+def _storages(tensors: Iterable[Tensor]) -> Iterator[UntypedStorage]:
+    parts = map(local, tensors)
+    return (t.untyped_storage() for t in parts if internals.is_plain(t))
+
+
+def _numbers_in(group: dict[str, Any], names: Iterable[str]) -> list[object]:
+    """A setting that is a tensor counts once the host reads it."""
+    values = (group.get(name) for name in names if name != "params")
+    flat = (each for v in values for each in (v if isinstance(v, SEQUENCES) else (v,)))
+    return [each for each in flat if each is None or _is_number(each)]
+
+
+def _settings(optimizers: Iterable[optim.Optimizer]) -> int:
+    groups = (group for each in optimizers for group in getattr(each, "param_groups", ()))
+    return draw(repr([_numbers_in(group, group) for group in groups]))
+
+
+def _stock_inputs(optimizer: optim.Optimizer) -> int:
+    """A hash of the kinds of weight that are about to be updated, each with its settings."""
+    kinds = set()
+    for group in optimizer.param_groups:
+        settings = repr(_numbers_in(group, optimizer.defaults))
+        for weight in (each for each in group["params"] if each.grad is not None):
+            state = optimizer.state.get(weight, {})
+            steps = state.get("step")
+            count = fingerprint(steps) if isinstance(steps, Tensor) and steps.is_cpu else 0
+            kinds.add((settings, type(weight), weight.dtype, len(state), count))
+    return draw(*sorted(map(repr, kinds)))
