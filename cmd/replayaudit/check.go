@@ -16,13 +16,14 @@ import (
 func init() {
 	cmd := &cobra.Command{
 		Use:   "check [MACHINE]",
-		Short: "Say whether a machine is named, and show its record over all runs",
-		Long: `Say whether a machine is named, and show its record over all runs. MACHINE is a host, a chip
-or a chip's serial; by default, this host. The first line is short enough for a node's condition.
+		Short: "Say whether a machine is named or a lone suspect, and show its record",
+		Long: `Say whether a machine is named or a lone suspect, and show its record over all runs.
+MACHINE is a host, a chip or a chip's serial; by default, this host.
+The first line is short enough for a node's condition.
 
 Exit codes:
-  0  no verdict stands against it; the answer says so if no run has had a host of that name
-  1  it is named, and no repair has been recorded since`,
+  0  nothing stands against it; the answer says so if no run has had a host of that name
+  1  it is named, or is the lone suspect of an error, and no repair has been recorded since`,
 		Example: "  replayaudit check\n  replayaudit check GPU-6f1c2a90 --json",
 		Args:    cobra.MaximumNArgs(1),
 	}
@@ -41,18 +42,20 @@ Exit codes:
 		if err != nil {
 			return err
 		}
-		return q.print(record, func() { printRecord(q.out, machine, record) }, findingIf(record.Named))
+		return q.print(record, func() { printRecord(q.out, machine, record) }, findingIf(record.Named || record.LoneSuspect))
 	})
 }
 
 func printRecord(out io.Writer, machine string, record *api.MachineResponse) {
 	if record.Named {
 		fmt.Fprintf(out, "%s is named: it computed wrong numbers.\n", machine)
+	} else if record.LoneSuspect {
+		fmt.Fprintf(out, "%s is the lone suspect of an error. No verdict stands against it, but leave it out until it is tested.\n", machine)
 	} else if record.Known {
 		fmt.Fprintf(out, "No verdict stands against %s.\n", machine)
 	} else {
 		fmt.Fprintf(out, "No verdict stands against %s, which the service DOES NOT KNOW.\n", machine)
 		fmt.Fprintln(out, "If it is a host that has trained, check the name. Healthy chips are not recorded.")
 	}
-	printHistory(out, record.Verdicts, record.Repairs, nil)
+	printHistory(out, record.Verdicts, record.Repairs, record.Suspicions)
 }

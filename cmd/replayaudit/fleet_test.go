@@ -232,7 +232,7 @@ func TestTheFleetInABrowserWithATokenAndOnTheCommandLine(t *testing.T) {
 	c.write(fixture.Inquest("second", 15, 3)...)
 	c.write(untraced("second", 17, 1)...)
 	c.drain()
-	expect(t, "machines"+c.as("reader-bo"), exitFinding, "h3: named since "+time.Now().UTC().Format("2006-01"), "h1: suspect", "h2: repaired", `"swapped" ana`)
+	expect(t, "machines"+c.as("reader-bo"), exitFinding, "h3: named since "+time.Now().UTC().Format("2006-01"), "h1: lone suspect", "h2: repaired", `"swapped" ana`)
 	var named struct {
 		Machines []struct{ Verdicts []struct{ ID string } }
 	}
@@ -248,8 +248,12 @@ func TestTheFleetInABrowserWithATokenAndOnTheCommandLine(t *testing.T) {
 	token := expect(t, "token --credential="+filepath.Join(c.secrets, "reader-bo"), 0)
 	p.eval("document.getElementById('token').value = '" + strings.TrimSpace(token) + "'")
 	p.do(chromedp.Click(chromedp.CSS("#sign-in button")))
-	p.shows("fleet", "1 named, 1 suspect, 1 repaired", "Repaired by ana: swapped", "Only suspect in second")
+	p.shows("fleet", "1 named, 1 suspect, 1 repaired", "Repaired by ana: swapped", "⚠ Lone suspect", "Lone suspect in second")
 	p.screenshot("machines")
+	p.do(chromedp.Click(chromedp.CSS(`#fleet a[href="#host=h1"]`)))
+	p.shows("fleet", "h1 ⚠ Lone suspect", "replayaudit repair h1")
+	p.eval("location.hash = 'view=machines'")
+	p.shows("fleet", "1 named")
 	p.do(chromedp.Click(chromedp.CSS(`#fleet a[href="#host=h3"]`)))
 	p.shows("fleet", "h3 ✖ Named", "replayaudit repair h3")
 	p.screenshot("machine")

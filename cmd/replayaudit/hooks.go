@@ -15,9 +15,9 @@ func hookFlags(cmd *cobra.Command) func() ([]hook.Hook, error) {
 	// These two pass a verdict on without anyone having to look. Off, as only you know where it should go. Set
 	// --webhook to page someone, and --hook once you want named hosts drained unattended. Gain not measured. See
 	// journal/the-operators-side.md.
-	webhook := cmd.Flags().String("webhook", "", "POST each verdict to this URL, at least once (default $REPLAYAUDIT_WEBHOOK)")
-	program := cmd.Flags().String("hook", "", "run this program for each verdict, at least once; see docs/operations.md")
-	limit := cmd.Flags().Int("hook-hosts-per-hour", 4, "run --hook for at most this many hosts in any hour; other verdicts wait")
+	webhook := cmd.Flags().String("webhook", "", "POST each verdict and lone suspect to this URL, at least once (default $REPLAYAUDIT_WEBHOOK)")
+	program := cmd.Flags().String("hook", "", "run this program for each verdict and lone suspect, at least once; see docs/operations.md")
+	limit := cmd.Flags().Int("hook-hosts-per-hour", 4, "run --hook for at most this many hosts in any hour; the others wait")
 	return func() (hooks []hook.Hook, failure error) {
 		add := func(h hook.Hook, err error) { hooks, failure = append(hooks, h), cmp.Or(failure, err) }
 		if *limit < 1 {

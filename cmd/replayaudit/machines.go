@@ -20,7 +20,8 @@ func init() {
 		Short: "List every named or suspect machine over all runs, with its history",
 		Long: `List every named or suspect machine over all runs, with its verdicts, suspicions and repairs.
 A suspect is in an unresolved case, or a verifier got another result than it did.
-There is no verdict against it, and it may well be healthy.
+There is no verdict against it, and it may well be healthy. If the evidence points to one host
+alone, that is a lone suspect, for which 'replayaudit check' fails until a repair is recorded.
 
 Exit codes:
   0  no verdict stands against any of them
@@ -42,7 +43,11 @@ func printMachines(out io.Writer, fleet *api.MachinesResponse) {
 		fmt.Fprintln(out, "No machine is named or suspect.")
 	}
 	for _, m := range fleet.Machines {
-		fmt.Fprintf(out, "%s: %s since %s\n", m.Host, m.State, date(m.Since))
+		state := m.State.String()
+		if m.LoneSuspect && m.State == api.MachineHistory_suspect {
+			state = "lone suspect"
+		}
+		fmt.Fprintf(out, "%s: %s since %s\n", m.Host, state, date(m.Since))
 		printHistory(out, m.Verdicts, m.Repairs, m.Suspicions)
 	}
 	if more := int(fleet.Matched) - len(fleet.Machines); more > 0 {
@@ -65,7 +70,11 @@ func printHistory(out io.Writer, verdicts []*api.Verdict, repairs []*api.Repair,
 		events = append(events, event{r.Time, fmt.Sprintf("repaired  %s: %q %s", r.Machine, r.Note, r.Operator)})
 	}
 	for _, s := range suspicions {
-		events = append(events, event{s.Time, fmt.Sprintf("suspect   in run %s at %s, among %s: %s", s.Run, describeStep(s.Work), count(int(s.Hosts), "host"), s.Reason)})
+		company := "among " + count(int(s.Hosts), "host")
+		if s.Lone {
+			company = "alone" + map[bool]string{true: "; since repaired"}[s.Repair != nil]
+		}
+		events = append(events, event{s.Time, fmt.Sprintf("suspect   in run %s at %s, %s: %s", s.Run, describeStep(s.Work), company, s.Reason)})
 	}
 	slices.SortStableFunc(events, func(a, b event) int { return a.time.AsTime().Compare(b.time.AsTime()) })
 	for _, e := range events {

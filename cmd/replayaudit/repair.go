@@ -12,13 +12,14 @@ import (
 func init() {
 	repair := &cobra.Command{
 		Use:   "repair MACHINE --note TEXT",
-		Short: "Record that a named machine was repaired",
-		Long: `Record that a host or a chip was repaired, so that it may train and witness in new runs. This adds
+		Short: "Record that a named or suspect machine was repaired",
+		Long: `Record that a host or a chip was repaired, so that it may train and witness in new runs. That
+includes a lone suspect that was tested and found healthy. This adds
 an entry to the ledger and erases nothing. With TLS it takes an operator's credential.
 
 Exit codes:
   0  the repair is recorded
-  1  no verdict stands against the machine, so nothing was recorded`,
+  1  the machine is neither named nor a lone suspect, so nothing was recorded`,
 		Example: `  replayaudit repair h2 --note "replaced GPU 1, ticket 4411"`,
 		Args:    cobra.ExactArgs(1),
 	}
@@ -35,11 +36,17 @@ Exit codes:
 				request.Verdicts = append(request.Verdicts, v.Id)
 			}
 		}
-		if len(request.Verdicts) > 0 {
+		for _, s := range record.Suspicions {
+			if s.Repair == nil {
+				request.Suspicions = append(request.Suspicions, s.Id)
+			}
+		}
+		standing := len(request.Verdicts) + len(request.Suspicions)
+		if standing > 0 {
 			if record, err = ask(ctx, q, apiconnect.AuditClient.Repair, request); err != nil {
 				return err
 			}
 		}
-		return q.print(record, func() { printRecord(q.out, args[0], record) }, findingIf(len(request.Verdicts) == 0))
+		return q.print(record, func() { printRecord(q.out, args[0], record) }, findingIf(standing == 0))
 	})
 }

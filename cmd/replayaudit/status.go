@@ -142,7 +142,9 @@ func troubles(r *api.RunStatus, run string) (lines []string) {
 		if suspects != "" {
 			suspects = fmt.Sprintf(" (%s:%s)", count(len(c.Suspects), "suspect"), suspects)
 		}
-		if c.LoneSuspect != "" {
+		if c.Repaired {
+			suspects += fmt.Sprintf("; host %s has since been repaired", c.LoneSuspect)
+		} else if c.LoneSuspect != "" {
 			suspects += fmt.Sprintf("; host %s is not named, but is best left out", c.LoneSuspect)
 		}
 		say(true, "unresolved at %s: %s%s", describeStep(c.Work), c.Reason, suspects)

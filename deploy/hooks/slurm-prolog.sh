@@ -1,12 +1,12 @@
 #!/bin/sh
-# For Prolog= in slurm.conf: a failure drains this host and requeues the job. Only a naming fails it,
-# so that a service which is away cannot drain the fleet. Slurm gives a prolog no PATH.
+# For Prolog= in slurm.conf: a failure drains this host and requeues the job. Only a naming or a lone
+# suspect fails it, so that a service which is away cannot drain the fleet. Slurm gives a prolog no PATH.
 set -a
 . "${REPLAYAUDIT_ENV:-/etc/replayaudit/env}"
 PATH=$PATH:/usr/local/bin
 answer=$(replayaudit check "$SLURMD_NODENAME" --host --timeout 8s)
 code=$?
 echo "$answer" >&2
-# A naming counts even in an answer that may be out of date, whose code is 5.
-case $answer in "$SLURMD_NODENAME is named"*) exit 1 ;; esac
+# Either counts even in an answer that may be out of date, whose code is 5.
+case $answer in "$SLURMD_NODENAME is named"* | "$SLURMD_NODENAME is the lone suspect"*) exit 1 ;; esac
 test $code -ne 1

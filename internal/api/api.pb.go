@@ -1949,11 +1949,15 @@ type MachineResponse struct {
 	Named bool `protobuf:"varint,2,opt,name=named,proto3" json:"named,omitempty"`
 	// At most 1,000.
 	Verdicts []*Verdict `protobuf:"bytes,3,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
-	// The repairs that cover those verdicts.
+	// The repairs that cover those verdicts, and `suspicions`.
 	Repairs []*Repair `protobuf:"bytes,4,rep,name=repairs,proto3" json:"repairs,omitempty"`
 	// A run has had a host of that name, or a verdict names it. Healthy chips are not recorded. Without
 	// TLS, only hosts count that the judging node has heard from.
-	Known         bool `protobuf:"varint,5,opt,name=known,proto3" json:"known,omitempty"`
+	Known bool `protobuf:"varint,5,opt,name=known,proto3" json:"known,omitempty"`
+	// One of `suspicions` has no repair. It is not named for that, but is best left out.
+	LoneSuspect bool `protobuf:"varint,6,opt,name=lone_suspect,json=loneSuspect,proto3" json:"lone_suspect,omitempty"`
+	// The cases in which its host is the lone suspect, oldest first; at most 1,000.
+	Suspicions    []*Suspicion `protobuf:"bytes,7,rep,name=suspicions,proto3" json:"suspicions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2021,6 +2025,20 @@ func (x *MachineResponse) GetKnown() bool {
 		return x.Known
 	}
 	return false
+}
+
+func (x *MachineResponse) GetLoneSuspect() bool {
+	if x != nil {
+		return x.LoneSuspect
+	}
+	return false
+}
+
+func (x *MachineResponse) GetSuspicions() []*Suspicion {
+	if x != nil {
+		return x.Suspicions
+	}
+	return nil
 }
 
 type MachinesRequest struct {
@@ -2135,9 +2153,11 @@ type MachineHistory struct {
 	State MachineHistory_State   `protobuf:"varint,2,opt,name=state,proto3,enum=replayaudit.api.MachineHistory_State" json:"state,omitempty"`
 	Since *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=since,proto3" json:"since,omitempty"`
 	// Each oldest first. Of verdicts and suspicions, at most the newest 100.
-	Verdicts      []*Verdict   `protobuf:"bytes,4,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
-	Repairs       []*Repair    `protobuf:"bytes,5,rep,name=repairs,proto3" json:"repairs,omitempty"`
-	Suspicions    []*Suspicion `protobuf:"bytes,6,rep,name=suspicions,proto3" json:"suspicions,omitempty"`
+	Verdicts   []*Verdict   `protobuf:"bytes,4,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	Repairs    []*Repair    `protobuf:"bytes,5,rep,name=repairs,proto3" json:"repairs,omitempty"`
+	Suspicions []*Suspicion `protobuf:"bytes,6,rep,name=suspicions,proto3" json:"suspicions,omitempty"`
+	// As in MachineResponse. `state` is then `suspect` or `named`.
+	LoneSuspect   bool `protobuf:"varint,7,opt,name=lone_suspect,json=loneSuspect,proto3" json:"lone_suspect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2214,6 +2234,13 @@ func (x *MachineHistory) GetSuspicions() []*Suspicion {
 	return nil
 }
 
+func (x *MachineHistory) GetLoneSuspect() bool {
+	if x != nil {
+		return x.LoneSuspect
+	}
+	return false
+}
+
 // Suspicion is an unresolved case, or a verifier's dissent, in which a host is among the suspects.
 type Suspicion struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2221,8 +2248,21 @@ type Suspicion struct {
 	Work   *pb.Work               `protobuf:"bytes,2,opt,name=work,proto3" json:"work,omitempty"`
 	Reason string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// How many hosts the case suspects.
-	Hosts         uint32                 `protobuf:"varint,4,opt,name=hosts,proto3" json:"hosts,omitempty"`
-	Time          *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
+	Hosts uint32                 `protobuf:"varint,4,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	Time  *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
+	// The evidence points to this host alone: `check` fails for it, and hooks are sent this message.
+	Lone bool `protobuf:"varint,6,opt,name=lone,proto3" json:"lone,omitempty"`
+	// If `lone`: it is the same on every node, and never changes.
+	Id string `protobuf:"bytes,7,opt,name=id,proto3" json:"id,omitempty"`
+	// If `lone`: the repair that has answered it, if any.
+	Repair *Repair `protobuf:"bytes,8,opt,name=repair,proto3" json:"repair,omitempty"`
+	// These are as in Verdict. The chip is the host's first among the suspects.
+	RunFullName   string `protobuf:"bytes,9,opt,name=run_full_name,json=runFullName,proto3" json:"run_full_name,omitempty"`
+	Attempt       uint32 `protobuf:"varint,10,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Step          uint32 `protobuf:"varint,11,opt,name=step,proto3" json:"step,omitempty"`
+	Host          string `protobuf:"bytes,12,opt,name=host,proto3" json:"host,omitempty"`
+	Chip          string `protobuf:"bytes,13,opt,name=chip,proto3" json:"chip,omitempty"`
+	Serial        string `protobuf:"bytes,14,opt,name=serial,proto3" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2290,6 +2330,69 @@ func (x *Suspicion) GetTime() *timestamppb.Timestamp {
 		return x.Time
 	}
 	return nil
+}
+
+func (x *Suspicion) GetLone() bool {
+	if x != nil {
+		return x.Lone
+	}
+	return false
+}
+
+func (x *Suspicion) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Suspicion) GetRepair() *Repair {
+	if x != nil {
+		return x.Repair
+	}
+	return nil
+}
+
+func (x *Suspicion) GetRunFullName() string {
+	if x != nil {
+		return x.RunFullName
+	}
+	return ""
+}
+
+func (x *Suspicion) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Suspicion) GetStep() uint32 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Suspicion) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *Suspicion) GetChip() string {
+	if x != nil {
+		return x.Chip
+	}
+	return ""
+}
+
+func (x *Suspicion) GetSerial() string {
+	if x != nil {
+		return x.Serial
+	}
+	return ""
 }
 
 type VerdictRequest struct {
@@ -2529,7 +2632,9 @@ type RepairRequest struct {
 	// twice therefore cannot clear a newer one.
 	Verdicts []string `protobuf:"bytes,2,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	// What was done, in at most 1,024 bytes.
-	Note          string `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
+	Note string `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
+	// Likewise the ids of the suspicions. Give at least one id of either kind.
+	Suspicions    []string `protobuf:"bytes,4,rep,name=suspicions,proto3" json:"suspicions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2585,6 +2690,13 @@ func (x *RepairRequest) GetNote() string {
 	return ""
 }
 
+func (x *RepairRequest) GetSuspicions() []string {
+	if x != nil {
+		return x.Suspicions
+	}
+	return nil
+}
+
 // Repair is an entry of the ledger's stream `repairs`.
 type Repair struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2594,6 +2706,7 @@ type Repair struct {
 	// The name in the operator's credential. Empty without TLS.
 	Operator      string                 `protobuf:"bytes,4,opt,name=operator,proto3" json:"operator,omitempty"`
 	Time          *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
+	Suspicions    []string               `protobuf:"bytes,6,rep,name=suspicions,proto3" json:"suspicions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2659,6 +2772,13 @@ func (x *Repair) GetOperator() string {
 func (x *Repair) GetTime() *timestamppb.Timestamp {
 	if x != nil {
 		return x.Time
+	}
+	return nil
+}
+
+func (x *Repair) GetSuspicions() []string {
+	if x != nil {
+		return x.Suspicions
 	}
 	return nil
 }
@@ -3096,7 +3216,7 @@ func (x *RevocationsResponse) GetRevocations() []*Revocation {
 	return nil
 }
 
-// Delivery is an entry of a stream `sent/HOOK`: a verdict is about to go to that hook, or has gone.
+// Delivery is an entry of a stream `sent/HOOK`: a verdict or a suspicion is about to go to that hook, or has gone.
 type Delivery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Verdict       string                 `protobuf:"bytes,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
@@ -4006,7 +4126,9 @@ type Case struct {
 	Reason   string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	Suspects []*pb.Chip             `protobuf:"bytes,3,rep,name=suspects,proto3" json:"suspects,omitempty"`
 	// The host of the suspects, if they are all on one. It is not named, but is best left out.
-	LoneSuspect   string `protobuf:"bytes,10,opt,name=lone_suspect,json=loneSuspect,proto3" json:"lone_suspect,omitempty"`
+	LoneSuspect string `protobuf:"bytes,10,opt,name=lone_suspect,json=loneSuspect,proto3" json:"lone_suspect,omitempty"`
+	// A repair of that host has been recorded since. Not set in a Watch.
+	Repaired      bool `protobuf:"varint,11,opt,name=repaired,proto3" json:"repaired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4067,6 +4189,13 @@ func (x *Case) GetLoneSuspect() string {
 		return x.LoneSuspect
 	}
 	return ""
+}
+
+func (x *Case) GetRepaired() bool {
+	if x != nil {
+		return x.Repaired
+	}
+	return false
 }
 
 type WatchRequest struct {
@@ -4433,19 +4562,23 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x0eMachineRequest\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x1b\n" +
-	"\thost_only\x18\x03 \x01(\bR\bhostOnly\"\xbc\x01\n" +
+	"\thost_only\x18\x03 \x01(\bR\bhostOnly\"\x9b\x02\n" +
 	"\x0fMachineResponse\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\x12\x14\n" +
 	"\x05named\x18\x02 \x01(\bR\x05named\x124\n" +
 	"\bverdicts\x18\x03 \x03(\v2\x18.replayaudit.api.VerdictR\bverdicts\x121\n" +
 	"\arepairs\x18\x04 \x03(\v2\x17.replayaudit.api.RepairR\arepairs\x12\x14\n" +
-	"\x05known\x18\x05 \x01(\bR\x05known\"%\n" +
+	"\x05known\x18\x05 \x01(\bR\x05known\x12!\n" +
+	"\flone_suspect\x18\x06 \x01(\bR\vloneSuspect\x12:\n" +
+	"\n" +
+	"suspicions\x18\a \x03(\v2\x1a.replayaudit.api.SuspicionR\n" +
+	"suspicions\"%\n" +
 	"\x0fMachinesRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\"\x7f\n" +
 	"\x10MachinesResponse\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\x12;\n" +
 	"\bmachines\x18\x02 \x03(\v2\x1f.replayaudit.api.MachineHistoryR\bmachines\x12\x18\n" +
-	"\amatched\x18\x03 \x01(\rR\amatched\"\xe7\x02\n" +
+	"\amatched\x18\x03 \x01(\rR\amatched\"\x8a\x03\n" +
 	"\x0eMachineHistory\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12;\n" +
 	"\x05state\x18\x02 \x01(\x0e2%.replayaudit.api.MachineHistory.StateR\x05state\x120\n" +
@@ -4454,17 +4587,28 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\arepairs\x18\x05 \x03(\v2\x17.replayaudit.api.RepairR\arepairs\x12:\n" +
 	"\n" +
 	"suspicions\x18\x06 \x03(\v2\x1a.replayaudit.api.SuspicionR\n" +
-	"suspicions\"-\n" +
+	"suspicions\x12!\n" +
+	"\flone_suspect\x18\a \x01(\bR\vloneSuspect\"-\n" +
 	"\x05State\x12\f\n" +
 	"\brepaired\x10\x00\x12\v\n" +
 	"\asuspect\x10\x01\x12\t\n" +
-	"\x05named\x10\x02\"\xa2\x01\n" +
+	"\x05named\x10\x02\"\x89\x03\n" +
 	"\tSuspicion\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12%\n" +
 	"\x04work\x18\x02 \x01(\v2\x11.replayaudit.WorkR\x04work\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x14\n" +
 	"\x05hosts\x18\x04 \x01(\rR\x05hosts\x12.\n" +
-	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\" \n" +
+	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x12\n" +
+	"\x04lone\x18\x06 \x01(\bR\x04lone\x12\x0e\n" +
+	"\x02id\x18\a \x01(\tR\x02id\x12/\n" +
+	"\x06repair\x18\b \x01(\v2\x17.replayaudit.api.RepairR\x06repair\x12\"\n" +
+	"\rrun_full_name\x18\t \x01(\tR\vrunFullName\x12\x18\n" +
+	"\aattempt\x18\n" +
+	" \x01(\rR\aattempt\x12\x12\n" +
+	"\x04step\x18\v \x01(\rR\x04step\x12\x12\n" +
+	"\x04host\x18\f \x01(\tR\x04host\x12\x12\n" +
+	"\x04chip\x18\r \x01(\tR\x04chip\x12\x16\n" +
+	"\x06serial\x18\x0e \x01(\tR\x06serial\" \n" +
 	"\x0eVerdictRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\xd6\x01\n" +
 	"\x0fVerdictResponse\x12\x14\n" +
@@ -4478,17 +4622,23 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12'\n" +
 	"\x0fevidence_format\x18\x03 \x01(\rR\x0eevidenceFormat\x12\x18\n" +
-	"\aproblem\x18\x04 \x01(\tR\aproblem\"Y\n" +
+	"\aproblem\x18\x04 \x01(\tR\aproblem\"y\n" +
 	"\rRepairRequest\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x1a\n" +
 	"\bverdicts\x18\x02 \x03(\tR\bverdicts\x12\x12\n" +
-	"\x04note\x18\x03 \x01(\tR\x04note\"\x9e\x01\n" +
+	"\x04note\x18\x03 \x01(\tR\x04note\x12\x1e\n" +
+	"\n" +
+	"suspicions\x18\x04 \x03(\tR\n" +
+	"suspicions\"\xbe\x01\n" +
 	"\x06Repair\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x1a\n" +
 	"\bverdicts\x18\x02 \x03(\tR\bverdicts\x12\x12\n" +
 	"\x04note\x18\x03 \x01(\tR\x04note\x12\x1a\n" +
 	"\boperator\x18\x04 \x01(\tR\boperator\x12.\n" +
-	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"e\n" +
+	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1e\n" +
+	"\n" +
+	"suspicions\x18\x06 \x03(\tR\n" +
+	"suspicions\"e\n" +
 	"\x0fLiftHaltRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x12\n" +
 	"\x04halt\x18\x02 \x01(\tR\x04halt\x12\x12\n" +
@@ -4598,13 +4748,14 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\bdisputes\x18\x1f \x01(\rR\bdisputes\x121\n" +
 	"\bactivity\x18  \x01(\v2\x15.replayaudit.ActivityR\bactivity\x125\n" +
 	"\bdoubtful\x18< \x01(\v2\x19.replayaudit.api.DoubtfulR\bdoubtful\x12=\n" +
-	"\x11training_on_named\x18= \x03(\v2\x11.replayaudit.ChipR\x0ftrainingOnNamedJ\x04\b3\x104\"\x97\x01\n" +
+	"\x11training_on_named\x18= \x03(\v2\x11.replayaudit.ChipR\x0ftrainingOnNamedJ\x04\b3\x104\"\xb3\x01\n" +
 	"\x04Case\x12%\n" +
 	"\x04work\x18\x01 \x01(\v2\x11.replayaudit.WorkR\x04work\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12-\n" +
 	"\bsuspects\x18\x03 \x03(\v2\x11.replayaudit.ChipR\bsuspects\x12!\n" +
 	"\flone_suspect\x18\n" +
-	" \x01(\tR\vloneSuspect\"6\n" +
+	" \x01(\tR\vloneSuspect\x12\x1a\n" +
+	"\brepaired\x18\v \x01(\bR\brepaired\"6\n" +
 	"\fWatchRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\rR\x05after\"\xf0\x02\n" +
@@ -4764,83 +4915,85 @@ var file_replayaudit_api_proto_depIdxs = []int32{
 	14, // 36: replayaudit.api.CheckpointsResponse.doubtful:type_name -> replayaudit.api.Doubtful
 	17, // 37: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
 	32, // 38: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
-	25, // 39: replayaudit.api.MachinesResponse.machines:type_name -> replayaudit.api.MachineHistory
-	1,  // 40: replayaudit.api.MachineHistory.state:type_name -> replayaudit.api.MachineHistory.State
-	59, // 41: replayaudit.api.MachineHistory.since:type_name -> google.protobuf.Timestamp
-	17, // 42: replayaudit.api.MachineHistory.verdicts:type_name -> replayaudit.api.Verdict
-	32, // 43: replayaudit.api.MachineHistory.repairs:type_name -> replayaudit.api.Repair
-	26, // 44: replayaudit.api.MachineHistory.suspicions:type_name -> replayaudit.api.Suspicion
-	63, // 45: replayaudit.api.Suspicion.work:type_name -> replayaudit.Work
-	59, // 46: replayaudit.api.Suspicion.time:type_name -> google.protobuf.Timestamp
-	17, // 47: replayaudit.api.VerdictResponse.verdict:type_name -> replayaudit.api.Verdict
-	65, // 48: replayaudit.api.VerdictResponse.claims:type_name -> replayaudit.Claim
-	14, // 49: replayaudit.api.VerdictResponse.doubtful:type_name -> replayaudit.api.Doubtful
-	59, // 50: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
-	59, // 51: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
-	59, // 52: replayaudit.api.Revocation.time:type_name -> google.protobuf.Timestamp
-	37, // 53: replayaudit.api.RevocationsResponse.revocations:type_name -> replayaudit.api.Revocation
-	59, // 54: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
-	66, // 55: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
-	45, // 56: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
-	48, // 57: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
-	49, // 58: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
-	13, // 59: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
-	12, // 60: replayaudit.api.RunStatus.unproved:type_name -> replayaudit.api.Unproved
-	13, // 61: replayaudit.api.RunStatus.rival:type_name -> replayaudit.api.CheckpointStatus
-	50, // 62: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
-	50, // 63: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
-	34, // 64: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
-	57, // 65: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
-	13, // 66: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
-	56, // 67: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
-	13, // 68: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
-	66, // 69: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
-	14, // 70: replayaudit.api.RunStatus.doubtful:type_name -> replayaudit.api.Doubtful
-	62, // 71: replayaudit.api.RunStatus.training_on_named:type_name -> replayaudit.Chip
-	63, // 72: replayaudit.api.Case.work:type_name -> replayaudit.Work
-	62, // 73: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
-	17, // 74: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
-	13, // 75: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
-	50, // 76: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
-	13, // 77: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
-	66, // 78: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
-	2,  // 79: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
-	8,  // 80: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
-	15, // 81: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
-	19, // 82: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
-	21, // 83: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
-	23, // 84: replayaudit.api.Audit.Machines:input_type -> replayaudit.api.MachinesRequest
-	27, // 85: replayaudit.api.Audit.Verdict:input_type -> replayaudit.api.VerdictRequest
-	29, // 86: replayaudit.api.Audit.Hello:input_type -> replayaudit.api.HelloRequest
-	31, // 87: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
-	33, // 88: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
-	41, // 89: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
-	35, // 90: replayaudit.api.Audit.Revoke:input_type -> replayaudit.api.RevokeRequest
-	38, // 91: replayaudit.api.Audit.Revocations:input_type -> replayaudit.api.RevocationsRequest
-	43, // 92: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
-	46, // 93: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
-	51, // 94: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
-	5,  // 95: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
-	11, // 96: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
-	16, // 97: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
-	20, // 98: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
-	22, // 99: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
-	24, // 100: replayaudit.api.Audit.Machines:output_type -> replayaudit.api.MachinesResponse
-	28, // 101: replayaudit.api.Audit.Verdict:output_type -> replayaudit.api.VerdictResponse
-	30, // 102: replayaudit.api.Audit.Hello:output_type -> replayaudit.api.HelloResponse
-	22, // 103: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
-	34, // 104: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
-	42, // 105: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
-	36, // 106: replayaudit.api.Audit.Revoke:output_type -> replayaudit.api.RevokeResponse
-	39, // 107: replayaudit.api.Audit.Revocations:output_type -> replayaudit.api.RevocationsResponse
-	44, // 108: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
-	47, // 109: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
-	52, // 110: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
-	95, // [95:111] is the sub-list for method output_type
-	79, // [79:95] is the sub-list for method input_type
-	79, // [79:79] is the sub-list for extension type_name
-	79, // [79:79] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	26, // 39: replayaudit.api.MachineResponse.suspicions:type_name -> replayaudit.api.Suspicion
+	25, // 40: replayaudit.api.MachinesResponse.machines:type_name -> replayaudit.api.MachineHistory
+	1,  // 41: replayaudit.api.MachineHistory.state:type_name -> replayaudit.api.MachineHistory.State
+	59, // 42: replayaudit.api.MachineHistory.since:type_name -> google.protobuf.Timestamp
+	17, // 43: replayaudit.api.MachineHistory.verdicts:type_name -> replayaudit.api.Verdict
+	32, // 44: replayaudit.api.MachineHistory.repairs:type_name -> replayaudit.api.Repair
+	26, // 45: replayaudit.api.MachineHistory.suspicions:type_name -> replayaudit.api.Suspicion
+	63, // 46: replayaudit.api.Suspicion.work:type_name -> replayaudit.Work
+	59, // 47: replayaudit.api.Suspicion.time:type_name -> google.protobuf.Timestamp
+	32, // 48: replayaudit.api.Suspicion.repair:type_name -> replayaudit.api.Repair
+	17, // 49: replayaudit.api.VerdictResponse.verdict:type_name -> replayaudit.api.Verdict
+	65, // 50: replayaudit.api.VerdictResponse.claims:type_name -> replayaudit.Claim
+	14, // 51: replayaudit.api.VerdictResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	59, // 52: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
+	59, // 53: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
+	59, // 54: replayaudit.api.Revocation.time:type_name -> google.protobuf.Timestamp
+	37, // 55: replayaudit.api.RevocationsResponse.revocations:type_name -> replayaudit.api.Revocation
+	59, // 56: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
+	66, // 57: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
+	45, // 58: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
+	48, // 59: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
+	49, // 60: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
+	13, // 61: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
+	12, // 62: replayaudit.api.RunStatus.unproved:type_name -> replayaudit.api.Unproved
+	13, // 63: replayaudit.api.RunStatus.rival:type_name -> replayaudit.api.CheckpointStatus
+	50, // 64: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
+	50, // 65: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
+	34, // 66: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
+	57, // 67: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
+	13, // 68: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
+	56, // 69: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
+	13, // 70: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
+	66, // 71: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
+	14, // 72: replayaudit.api.RunStatus.doubtful:type_name -> replayaudit.api.Doubtful
+	62, // 73: replayaudit.api.RunStatus.training_on_named:type_name -> replayaudit.Chip
+	63, // 74: replayaudit.api.Case.work:type_name -> replayaudit.Work
+	62, // 75: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
+	17, // 76: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
+	13, // 77: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
+	50, // 78: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
+	13, // 79: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
+	66, // 80: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
+	2,  // 81: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
+	8,  // 82: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
+	15, // 83: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
+	19, // 84: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
+	21, // 85: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
+	23, // 86: replayaudit.api.Audit.Machines:input_type -> replayaudit.api.MachinesRequest
+	27, // 87: replayaudit.api.Audit.Verdict:input_type -> replayaudit.api.VerdictRequest
+	29, // 88: replayaudit.api.Audit.Hello:input_type -> replayaudit.api.HelloRequest
+	31, // 89: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
+	33, // 90: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
+	41, // 91: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
+	35, // 92: replayaudit.api.Audit.Revoke:input_type -> replayaudit.api.RevokeRequest
+	38, // 93: replayaudit.api.Audit.Revocations:input_type -> replayaudit.api.RevocationsRequest
+	43, // 94: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
+	46, // 95: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
+	51, // 96: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
+	5,  // 97: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
+	11, // 98: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
+	16, // 99: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
+	20, // 100: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
+	22, // 101: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
+	24, // 102: replayaudit.api.Audit.Machines:output_type -> replayaudit.api.MachinesResponse
+	28, // 103: replayaudit.api.Audit.Verdict:output_type -> replayaudit.api.VerdictResponse
+	30, // 104: replayaudit.api.Audit.Hello:output_type -> replayaudit.api.HelloResponse
+	22, // 105: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
+	34, // 106: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
+	42, // 107: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
+	36, // 108: replayaudit.api.Audit.Revoke:output_type -> replayaudit.api.RevokeResponse
+	39, // 109: replayaudit.api.Audit.Revocations:output_type -> replayaudit.api.RevocationsResponse
+	44, // 110: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
+	47, // 111: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
+	52, // 112: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
+	97, // [97:113] is the sub-list for method output_type
+	81, // [81:97] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_api_proto_init() }

@@ -1,4 +1,4 @@
-// Package hook tells other systems of a verdict, over HTTP or by running a command.
+// Package hook tells other systems of a verdict or a lone suspect, over HTTP or by running a command.
 package hook
 
 import (
@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/replayaudit/replayaudit/internal/api"
 )
 
@@ -22,17 +24,36 @@ const (
 	commandTimeout = time.Minute
 )
 
-// Hook is a destination for verdicts. It may be sent the same verdict more than once.
+// Event is an *api.Verdict, or the *api.Suspicion of a lone suspect.
+type Event interface {
+	proto.Message
+	GetId() string
+	GetRun() string
+	GetHost() string
+	GetChip() string
+	GetSerial() string
+	GetStep() uint32
+}
+
+// kindOf returns the word by which a hook tells the two apart, and a verdict's id.
+func kindOf(e Event) (kind, verdict string) {
+	if v, isVerdict := e.(*api.Verdict); isVerdict {
+		return "verdict", v.Id
+	}
+	return "suspect", ""
+}
+
+// Hook is a destination for events. It may be sent the same one more than once.
 type Hook struct {
 	// Name identifies the hook in the ledger, which records what has been delivered to it.
 	Name string
 	// HostsPerHour bounds how many different hosts it is told of in any hour, unless it is 0.
 	HostsPerHour int
-	// Tell delivers one verdict. After an error it is called again later.
-	Tell func(context.Context, *api.Verdict) error
+	// Tell delivers one event. After an error it is called again later.
+	Tell func(context.Context, Event) error
 }
 
-// Webhook returns a hook that posts each verdict as JSON to the URL address. Any 2xx status counts as
+// Webhook returns a hook that posts each event as JSON to the URL address. Any 2xx status counts as
 // delivered.
 func Webhook(address string) (Hook, error) {
 	if u, err := url.Parse(address); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
@@ -40,8 +61,8 @@ func Webhook(address string) (Hook, error) {
 	}
 	// Following a redirect would turn the POST into a GET, whose success means nothing.
 	client := &http.Client{Timeout: webhookTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	return Hook{Name: "webhook", Tell: func(ctx context.Context, v *api.Verdict) error {
-		body, err := api.JSON(v)
+	return Hook{Name: "webhook", Tell: func(ctx context.Context, e Event) error {
+		body, err := api.JSON(e)
 		if err != nil {
 			return err
 		}
@@ -50,7 +71,9 @@ func Webhook(address string) (Hook, error) {
 			return err
 		}
 		request.Header.Set("Content-Type", "application/json")
-		request.Header.Set("Idempotency-Key", v.Id)
+		request.Header.Set("Idempotency-Key", e.GetId())
+		kind, _ := kindOf(e)
+		request.Header.Set("Replayaudit-Event", kind)
 		response, err := client.Do(request)
 		if err != nil {
 			return errors.Unwrap(err) // Without the address, which may hold a secret.
@@ -64,16 +87,16 @@ func Webhook(address string) (Hook, error) {
 	}}, nil
 }
 
-// Command returns a hook that runs program for each verdict, for at most hostsPerHour different hosts in any
-// hour. The program gets the verdict as JSON on its standard input and the main fields in its environment; no
+// Command returns a hook that runs program for each event, for at most hostsPerHour different hosts in any
+// hour. The program gets the event as JSON on its standard input and the main fields in its environment; no
 // shell is involved. Exit code 0 counts as delivered.
 func Command(program string, hostsPerHour int) (Hook, error) {
 	path, err := exec.LookPath(program)
 	if err != nil {
 		return Hook{}, fmt.Errorf("the hook cannot be run: %w", err)
 	}
-	return Hook{Name: "command", HostsPerHour: hostsPerHour, Tell: func(ctx context.Context, v *api.Verdict) error {
-		body, err := api.JSON(v)
+	return Hook{Name: "command", HostsPerHour: hostsPerHour, Tell: func(ctx context.Context, e Event) error {
+		body, err := api.JSON(e)
 		if err != nil {
 			return err
 		}
@@ -81,8 +104,9 @@ func Command(program string, hostsPerHour int) (Hook, error) {
 		defer cancel()
 		cmd := exec.CommandContext(ctx, path)
 		cmd.Stdin, cmd.Stdout, cmd.Stderr = bytes.NewReader(body), os.Stdout, os.Stderr
-		cmd.Env = append(os.Environ(), "REPLAYAUDIT_VERDICT="+v.Id, "REPLAYAUDIT_RUN="+v.Run, "REPLAYAUDIT_HOST="+v.Host,
-			"REPLAYAUDIT_CHIP="+v.Chip, "REPLAYAUDIT_SERIAL="+v.Serial, fmt.Sprint("REPLAYAUDIT_STEP=", v.Step))
+		kind, verdict := kindOf(e)
+		cmd.Env = append(os.Environ(), "REPLAYAUDIT_EVENT="+kind, "REPLAYAUDIT_VERDICT="+verdict, "REPLAYAUDIT_RUN="+e.GetRun(),
+			"REPLAYAUDIT_HOST="+e.GetHost(), "REPLAYAUDIT_CHIP="+e.GetChip(), "REPLAYAUDIT_SERIAL="+e.GetSerial(), fmt.Sprint("REPLAYAUDIT_STEP=", e.GetStep()))
 		cmd.SysProcAttr, cmd.WaitDelay = &syscall.SysProcAttr{Setpgid: true}, time.Second
 		cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 		return cmd.Run()

@@ -51,7 +51,8 @@ func LoneSuspect(c *pb.Case) string {
 	return c.Suspects[0].Host
 }
 
-func (j *Judge) suspicionOf(c *pb.Case) Suspicion {
+// SuspicionOf takes a case that has a lone suspect.
+func (j *Judge) SuspicionOf(c *pb.Case) Suspicion {
 	w, host := c.Work, LoneSuspect(c)
 	return Suspicion{
 		Case: &pb.Case{Work: w, Outcome: c.Outcome, Reason: c.Reason, Suspects: c.Suspects, Time: c.Time},
@@ -67,7 +68,7 @@ func (j *Judge) noteSuspicion(c *pb.Case) {
 	case c.GetOutcome() == pb.Case_convicted && slices.ContainsFunc(ss.all, ofCase):
 		ss.all = slices.DeleteFunc(slices.Clone(ss.all), ofCase) // Later replays have shown whose error it was.
 	case c.GetOutcome() == pb.Case_unresolved && LoneSuspect(c) != "":
-		s := j.suspicionOf(c)
+		s := j.SuspicionOf(c)
 		if !slices.ContainsFunc(ss.all, func(known Suspicion) bool { return known.ID == s.ID }) {
 			ss.all = append(ss.all, s)
 		}
@@ -92,7 +93,7 @@ func (j *Judge) Suspicions() []Suspicion {
 	all := slices.Clip(j.suspicions.all)
 	for _, d := range j.Dissents() {
 		if d.Confirmed && onOneHost(d.Suspects) {
-			all = append(all, j.suspicionOf(&pb.Case{
+			all = append(all, j.SuspicionOf(&pb.Case{
 				Work: &pb.Work{Attempt: d.At.Attempt, Step: d.At.Step}, Outcome: pb.Case_unresolved, Suspects: d.Suspects, Time: d.Time,
 				Reason: "two verifiers agree on another result, though both may have had a changed job",
 			}))

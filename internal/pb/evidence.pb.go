@@ -101,8 +101,8 @@ const (
 	Work_update Work_Kind = 5
 	// The exchange as a whole, when a wrong sum cannot be traced to a hop.
 	Work_exchange Work_Kind = 6
-	// Carrying a message of the exchange from `rank` to rank `part`. To replay it, a witness has the
-	// sender send it again. Its case file has `links`.
+	// Carrying a message of the exchange from `rank` to rank `part`. It cannot be replayed, so it
+	// names nobody. Its case file has `links`.
 	Work_message Work_Kind = 15
 	// Copying shard `part` of the state out for the checkpoint of `step`. Every replica can do this
 	// work. Training does not use it, so its case spoils no step.
@@ -1173,9 +1173,7 @@ type Link struct {
 	// Set if the receiver was the relay for all that the sender sent: when it was chosen for that.
 	ReceiverChosen *Point `protobuf:"bytes,6,opt,name=receiver_chosen,json=receiverChosen,proto3" json:"receiver_chosen,omitempty"`
 	// Set if the sender was the relay for all that the receiver received: when it was chosen for that.
-	SenderChosen *Point `protobuf:"bytes,7,opt,name=sender_chosen,json=senderChosen,proto3" json:"sender_chosen,omitempty"`
-	// The message was part of a probe: an exchange that trains nothing, and only tests the links.
-	InProbe       bool `protobuf:"varint,8,opt,name=in_probe,json=inProbe,proto3" json:"in_probe,omitempty"`
+	SenderChosen  *Point `protobuf:"bytes,7,opt,name=sender_chosen,json=senderChosen,proto3" json:"sender_chosen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1257,13 +1255,6 @@ func (x *Link) GetSenderChosen() *Point {
 		return x.SenderChosen
 	}
 	return nil
-}
-
-func (x *Link) GetInProbe() bool {
-	if x != nil {
-		return x.InProbe
-	}
-	return false
 }
 
 // Report closes an audit window. One worker of each host spools it, and all of them say the same.
@@ -2006,7 +1997,7 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\bsuspects\x18\x02 \x03(\v2\x11.replayaudit.ChipR\bsuspects\x12/\n" +
 	"\tverifiers\x18\x03 \x03(\v2\x11.replayaudit.ChipR\tverifiers\x12\x16\n" +
 	"\x06result\x18\x04 \x01(\tR\x06result\x12#\n" +
-	"\rof_checkpoint\x18\x05 \x01(\bR\fofCheckpoint\"\xc3\x02\n" +
+	"\rof_checkpoint\x18\x05 \x01(\bR\fofCheckpoint\"\xae\x02\n" +
 	"\x04Link\x12\"\n" +
 	"\x02at\x18\x01 \x01(\v2\x12.replayaudit.PointR\x02at\x12)\n" +
 	"\x06sender\x18\x02 \x01(\v2\x11.replayaudit.ChipR\x06sender\x12-\n" +
@@ -2014,8 +2005,7 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\x04sent\x18\x04 \x01(\tR\x04sent\x12\x18\n" +
 	"\aarrived\x18\x05 \x01(\tR\aarrived\x12;\n" +
 	"\x0freceiver_chosen\x18\x06 \x01(\v2\x12.replayaudit.PointR\x0ereceiverChosen\x127\n" +
-	"\rsender_chosen\x18\a \x01(\v2\x12.replayaudit.PointR\fsenderChosen\x12\x19\n" +
-	"\bin_probe\x18\b \x01(\bR\ainProbe\"\xa7\x03\n" +
+	"\rsender_chosen\x18\a \x01(\v2\x12.replayaudit.PointR\fsenderChosenJ\x04\b\b\x10\t\"\xa7\x03\n" +
 	"\x06Report\x12.\n" +
 	"\alineage\x18\x01 \x01(\v2\x14.replayaudit.LineageR\alineage\x12\x14\n" +
 	"\x05hosts\x18\x02 \x01(\rR\x05hosts\x12\x14\n" +

@@ -12,6 +12,7 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/hook"
+	"github.com/replayaudit/replayaudit/internal/judge"
 	"github.com/replayaudit/replayaudit/internal/ledger"
 )
 
@@ -20,17 +21,17 @@ const (
 	maxHookPause = 30 * time.Second
 )
 
-// hookSender delivers each verdict to one hook, at least once. It records deliveries in the ledger, so that
-// the next leader carries on where this one stopped, and the hook's rate limit holds across nodes.
+// hookSender delivers each verdict and lone suspect to one hook, at least once. It records deliveries in the
+// ledger, so that the next leader carries on where this one stopped, and the hook's rate limit holds across nodes.
 type hookSender struct {
 	hook.Hook
 	server  *server
-	waiting atomic.Int64 // verdicts not yet delivered, for the metrics
+	waiting atomic.Int64 // events not yet delivered, for the metrics
 
 	// Only run's goroutine touches these.
 	sent      stream[*api.Delivery]
-	begun     map[string]bool      // by verdict
-	done      map[string]bool      // by verdict
+	begun     map[string]bool      // by the event's id
+	done      map[string]bool      // by the event's id
 	countedAt map[string]time.Time // by host
 }
 
@@ -46,7 +47,7 @@ func (s *server) newHookSender(h hook.Hook) *hookSender {
 	return hs
 }
 
-// run delivers verdicts whenever this node is the leader, and backs off while the hook fails.
+// run delivers events whenever this node is the leader, and backs off while the hook fails.
 func (hs *hookSender) run(ctx context.Context) {
 	for pause := hookPause; ; {
 		select {
@@ -66,7 +67,7 @@ func (hs *hookSender) run(ctx context.Context) {
 	}
 }
 
-// round tries every verdict that is due, so that one that the hook refuses does not hold up the others.
+// round tries every event that is due, so that one that the hook refuses does not hold up the others.
 func (hs *hookSender) round(ctx context.Context) (failure error) {
 	due := hs.due()
 	if len(due) == 0 {
@@ -87,9 +88,9 @@ func (hs *hookSender) round(ctx context.Context) (failure error) {
 	if err != nil {
 		return err
 	}
-	for _, v := range hs.due() {
-		if err := hs.deliver(ctx, v); err != nil {
-			failure = fmt.Errorf("%s on %s: %w", v.Chip, v.Host, err)
+	for _, e := range hs.due() {
+		if err := hs.deliver(ctx, e); err != nil {
+			failure = fmt.Errorf("%s on %s: %w", e.GetChip(), e.GetHost(), err)
 		} else {
 			hs.waiting.Add(-1)
 		}
@@ -97,32 +98,44 @@ func (hs *hookSender) round(ctx context.Context) (failure error) {
 	return failure
 }
 
-// due lists the unrepaired verdicts that have not been delivered.
-func (hs *hookSender) due() (due []*api.Verdict) {
+// due lists the unrepaired verdicts that have not been delivered, and then the lone suspects. A host that is
+// suspected again and again is delivered once, and not at all while it is named.
+func (hs *hookSender) due() (due []hook.Event) {
+	covered := map[string]bool{} // by host
 	for _, v := range hs.server.machines.standingVerdicts() {
-		if !hs.done[v.Id] {
+		if covered[v.Host] = true; !hs.done[v.Id] {
 			due = append(due, v)
 		}
 	}
+	standing := hs.server.loneSuspicions(func(_ *run, s judge.Suspicion) bool { return hs.server.machines.repairOfSuspicion(s) == nil })
+	for _, s := range standing {
+		covered[s.Host] = covered[s.Host] || hs.done[s.Id]
+	}
+	for _, s := range standing {
+		if !covered[s.Host] {
+			covered[s.Host], due = true, append(due, s)
+		}
+	}
 	// Hosts that the hook keeps refusing must not take the next hour's places too.
-	slices.SortStableFunc(due, func(a, b *api.Verdict) int { return hs.countedAt[a.Host].Compare(hs.countedAt[b.Host]) })
+	slices.SortStableFunc(due, func(a, b hook.Event) int { return hs.countedAt[a.GetHost()].Compare(hs.countedAt[b.GetHost()]) })
 	hs.waiting.Store(int64(len(due)))
 	return due
 }
 
-func (hs *hookSender) deliver(ctx context.Context, v *api.Verdict) error {
-	if hs.server.machines.repairOf(v) != nil {
+func (hs *hookSender) deliver(ctx context.Context, e hook.Event) error {
+	id, ownHost := e.GetId(), e.GetHost()
+	if hs.server.machines.repairOf(id) != nil {
 		return nil // It was repaired since this round began.
 	}
 	note := func(done bool) error {
-		return hs.sent.append(ctx, hs.sent.end(), []*api.Delivery{{Verdict: v.Id, Host: v.Host, Done: done, Time: timestamppb.Now()}})
+		return hs.sent.append(ctx, hs.sent.end(), []*api.Delivery{{Verdict: id, Host: ownHost, Done: done, Time: timestamppb.Now()}})
 	}
 	// Record the host against the rate limit before running the hook, because the node may die right
 	// afterwards. That covers an hour of tries, and a host that is taken counts for an hour from then.
-	if hs.HostsPerHour > 0 && (!hs.begun[v.Id] || time.Since(hs.countedAt[v.Host]) >= time.Hour) {
+	if hs.HostsPerHour > 0 && (!hs.begun[id] || time.Since(hs.countedAt[ownHost]) >= time.Hour) {
 		others := 0
 		for host, at := range hs.countedAt {
-			if host != v.Host && time.Since(at) < time.Hour {
+			if host != ownHost && time.Since(at) < time.Hour {
 				others++
 			}
 		}
@@ -133,9 +146,9 @@ func (hs *hookSender) deliver(ctx context.Context, v *api.Verdict) error {
 			return err
 		}
 	}
-	if err := hs.Tell(ctx, v); err != nil {
+	if err := hs.Tell(ctx, e); err != nil {
 		return err
 	}
-	hs.server.Log.Info("verdict delivered", "hook", hs.Name, "verdict", v.Id, "host", v.Host)
+	hs.server.Log.Info("event delivered", "hook", hs.Name, "id", id, "host", ownHost)
 	return note(true)
 }

@@ -21,8 +21,8 @@ func TestAHooksLimitIsNotSavedUpWhileItFails(t *testing.T) {
 	t.Parallel()
 	var tried sync.Map
 	var tries atomic.Int32
-	failing := hook.Hook{Name: "command", HostsPerHour: 1, Tell: func(_ context.Context, v *api.Verdict) error {
-		tried.Store(v.Host, nil)
+	failing := hook.Hook{Name: "command", HostsPerHour: 1, Tell: func(_ context.Context, e hook.Event) error {
+		tried.Store(e.GetHost(), nil)
 		tries.Add(1)
 		return errors.New("the scheduler is away")
 	}}

@@ -10,7 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/replayaudit/replayaudit/internal/api"
-	"github.com/replayaudit/replayaudit/internal/identity"
+	"github.com/replayaudit/replayaudit/internal/judge"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -32,9 +32,12 @@ func (s *server) Machines(ctx context.Context, request *api.MachinesRequest) (*a
 	}
 	for _, r := range s.recordedRuns() {
 		r.entries.RLock()
-		verdicts, cases := r.verdicts, r.judge.Cases()
+		verdicts := r.verdicts
+		cases := slices.DeleteFunc(r.judge.Cases(), func(c *pb.Case) bool { return c.Outcome != pb.Case_unresolved || judge.LoneSuspect(c) != "" })
 		for _, d := range r.judge.Dissents() {
-			cases = append(cases, asCase(d))
+			if c := asCase(d); !d.Confirmed || judge.LoneSuspect(c) == "" {
+				cases = append(cases, c)
+			}
 		}
 		r.entries.RUnlock()
 		for _, v := range s.machines.markRepaired(verdicts) {
@@ -43,47 +46,57 @@ func (s *server) Machines(ctx context.Context, request *api.MachinesRequest) (*a
 				m.Verdicts = append(m.Verdicts, v)
 			}
 		}
-		cases = slices.DeleteFunc(cases, func(c *pb.Case) bool { return c.Outcome != pb.Case_unresolved })
 		for _, c := range cases[max(0, len(cases)-maxCasesListed):] {
-			hosts := map[string]bool{}
-			for _, chip := range c.Suspects {
-				hosts[chip.Host] = true
-			}
-			suspicion := &api.Suspicion{Run: identity.Name(r.name), Work: c.Work, Reason: c.Reason, Hosts: uint32(len(hosts)), Time: c.Time}
-			for host := range hosts {
+			for host := range suspectHosts(c) {
 				if r.members.has(host) {
 					m := machine(host)
-					m.Suspicions = append(m.Suspicions, suspicion)
+					m.Suspicions = append(m.Suspicions, showSuspicion(r.name, c, host))
 				}
 			}
 		}
+	}
+	for _, lone := range s.loneSuspicions(func(*run, judge.Suspicion) bool { return true }) {
+		m := machine(lone.Host)
+		m.Suspicions = append(m.Suspicions, lone)
 	}
 	maps.DeleteFunc(fleet, func(host string, _ *api.MachineHistory) bool { return request.Host != "" && host != request.Host })
 	for _, m := range fleet {
 		s.completeHistory(m)
 	}
 	all := slices.SortedFunc(maps.Values(fleet), func(a, b *api.MachineHistory) int {
-		return cmp.Or(cmp.Compare(b.State, a.State), b.Since.AsTime().Compare(a.Since.AsTime()), cmp.Compare(a.Host, b.Host))
+		return cmp.Or(cmp.Compare(urgency(b), urgency(a)), b.Since.AsTime().Compare(a.Since.AsTime()), cmp.Compare(a.Host, b.Host))
 	})
 	return &api.MachinesResponse{Stale: stale || s.mayMissEvidence(), Machines: all[:min(len(all), maxPageSize)], Matched: uint32(len(all))}, nil
+}
+
+// urgency ranks a machine by its state, and a lone suspect above the others of that state.
+func urgency(m *api.MachineHistory) int {
+	if m.LoneSuspect {
+		return 2*int(m.State) + 1
+	}
+	return 2 * int(m.State)
 }
 
 // completeHistory adds a machine's repairs, sorts everything by time, and derives the machine's present
 // state.
 func (s *server) completeHistory(m *api.MachineHistory) {
 	for _, v := range m.Verdicts {
-		if r := s.machines.repairOf(v); r != nil && !slices.Contains(m.Repairs, r) {
+		if r := s.machines.repairOf(v.Id); r != nil && !slices.Contains(m.Repairs, r) {
 			m.Repairs = append(m.Repairs, r)
 		}
 	}
+	m.Repairs = withRepairsOf(m.Suspicions, m.Repairs)
 	slices.SortStableFunc(m.Verdicts, func(a, b *api.Verdict) int { return a.Time.AsTime().Compare(b.Time.AsTime()) })
 	slices.SortStableFunc(m.Repairs, func(a, b *api.Repair) int { return a.Time.AsTime().Compare(b.Time.AsTime()) })
 	slices.SortStableFunc(m.Suspicions, func(a, b *api.Suspicion) int { return a.Time.AsTime().Compare(b.Time.AsTime()) })
 	if n := len(m.Repairs); n > 0 {
 		m.State, m.Since = api.MachineHistory_repaired, m.Repairs[n-1].Time
 	}
-	if n := len(m.Suspicions); n > 0 && !m.Suspicions[n-1].Time.AsTime().Before(m.Since.AsTime()) {
+	if n := len(m.Suspicions); n > 0 && !m.Suspicions[n-1].Lone && !m.Suspicions[n-1].Time.AsTime().Before(m.Since.AsTime()) {
 		m.State, m.Since = api.MachineHistory_suspect, m.Suspicions[n-1].Time
+	}
+	if i := slices.IndexFunc(m.Suspicions, isStanding); i >= 0 {
+		m.State, m.Since, m.LoneSuspect = api.MachineHistory_suspect, m.Suspicions[i].Time, true
 	}
 	if i := slices.IndexFunc(m.Verdicts, func(v *api.Verdict) bool { return !v.Repaired }); i >= 0 {
 		m.State, m.Since = api.MachineHistory_named, m.Verdicts[i].Time

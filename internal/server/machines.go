@@ -33,10 +33,14 @@ const (
 type machines struct {
 	mu       sync.RWMutex
 	byName   map[string][]*api.Verdict // by host, by chip and by serial
-	repaired map[string]*api.Repair    // by verdict
+	repaired map[string]*api.Repair    // by the id of a verdict or a suspicion
 	hosts    map[string]bool           // those that have shown a credential in any run
 	bySerial map[uint64][]*api.Verdict // as in judge.ChipID
 	changed  []judge.ChipID            // named or repaired since the runs' judges were last told
+	// suspicions has the lone suspects of each run that has any. Readers keep the slices.
+	suspicions map[*run][]judge.Suspicion
+	// hasNewRepair says that they have yet to be told of a repair, which may answer a suspicion.
+	hasNewRepair bool
 
 	// The rest covers the verdicts that have not been repaired. Readers keep these slices, so they are
 	// appended to or replaced, and never modified.
@@ -93,9 +97,10 @@ func (m *machines) repair(r *api.Repair) {
 	if m.repaired == nil {
 		m.repaired = map[string]*api.Repair{}
 	}
-	for _, id := range r.Verdicts {
+	for _, id := range slices.Concat(r.Verdicts, r.Suspicions) {
 		m.repaired[id] = r
 	}
+	m.hasNewRepair = true
 	before := m.standing
 	m.standing, m.serials, m.version, m.named = nil, nil, "", map[string][]string{}
 	for _, v := range before {
@@ -122,15 +127,17 @@ func (s *server) faultyAt(id judge.ChipID, at time.Time) (name string) {
 // passOnNamings tells every run's judge which chips have been named or repaired, in any run.
 func (s *server) passOnNamings() {
 	s.machines.mu.Lock()
-	changed := s.machines.changed
-	s.machines.changed = nil
+	changed, hasNewRepair := s.machines.changed, s.machines.hasNewRepair
+	s.machines.changed, s.machines.hasNewRepair = nil, false
 	s.machines.mu.Unlock()
-	if len(changed) == 0 {
+	if len(changed) == 0 && !hasNewRepair {
 		return
 	}
 	for _, r := range s.recordedRuns() {
 		r.entries.Lock()
-		r.judge.Reconsider(changed)
+		if r.judge.Reconsider(changed); hasNewRepair {
+			r.judge.ReconsiderSuspects()
+		}
 		r.entries.Unlock()
 	}
 }
@@ -159,11 +166,11 @@ func (m *machines) isEnrolled(host string) bool {
 	return m.hosts[host]
 }
 
-// repairOf returns the repair that answers a verdict, or nil.
-func (m *machines) repairOf(v *api.Verdict) *api.Repair {
+// repairOf returns the repair that lists the id of a verdict or a suspicion, or nil.
+func (m *machines) repairOf(id string) *api.Repair {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.repaired[v.Id]
+	return m.repaired[id]
 }
 
 // unrepaired counts the chips against which one of the verdicts still stands.
@@ -207,8 +214,7 @@ func (m *machines) markRepaired(verdicts []*api.Verdict) []*api.Verdict {
 	return verdicts
 }
 
-// record returns the verdicts and repairs of a machine, given as a host, a chip or a serial. If run is not
-// empty, it covers only that run. With hostOnly, machine is a host.
+// record is server.record without the suspicions.
 func (m *machines) record(machine, run string, hostOnly bool) *api.MachineResponse {
 	record := &api.MachineResponse{}
 	m.mu.RLock()
@@ -243,7 +249,7 @@ func (s *server) passOnRepairs(r *run) {
 	if now := [2]int{repairs, len(r.verdicts)}; repairs > 0 && now != r.passedOn {
 		r.passedOn = now
 		for _, v := range r.verdicts {
-			if s.machines.repairOf(v) != nil {
+			if s.machines.repairOf(v.Id) != nil {
 				r.judge.Repair(v.Id)
 			}
 		}
@@ -267,20 +273,20 @@ func (s *server) Machine(ctx context.Context, request *api.MachineRequest) (*api
 	}
 	caller, _ := credential.Caller(ctx)
 	asksOfItself := caller == credential.Identity{Role: credential.Host, Name: request.Machine}
-	record := s.machines.record(request.Machine, run, request.HostOnly || asksOfItself)
+	record := s.record(request.Machine, run, request.HostOnly || asksOfItself)
 	record.Stale, record.Known = stale || s.mayMissEvidence(), record.Known || s.knowsHost(ctx, request.Machine)
 	return record, nil
 }
 
 // Repair implements the API. Any node appends the entry itself.
 func (s *server) Repair(ctx context.Context, request *api.RepairRequest) (*api.MachineResponse, error) {
-	if request.Note == "" || len(request.Note) > maxNoteBytes || len(request.Verdicts) == 0 || len(request.Verdicts) > maxPageSize {
-		return nil, invalid(fmt.Errorf("give a note of 1 to %d bytes, and the ids of 1 to %d verdicts", maxNoteBytes, maxPageSize))
+	if ids := max(len(request.Verdicts), len(request.Suspicions)); request.Note == "" || len(request.Note) > maxNoteBytes || ids == 0 || ids > maxPageSize {
+		return nil, invalid(fmt.Errorf("give a note of 1 to %d bytes, and the ids of 1 to %d verdicts or suspicions", maxNoteBytes, maxPageSize))
 	}
 	if stale, err := s.barrier(ctx); stale || err != nil {
 		return nil, unavailable("a repair cannot be recorded now: %s", s.problem())
 	}
-	after, record := s.repairs.end(), s.machines.record(request.Machine, "", false)
+	after, record := s.repairs.end(), s.record(request.Machine, "", false)
 	caller, _ := credential.Caller(ctx)
 	repair := &api.Repair{Machine: request.Machine, Note: request.Note, Operator: caller.Name, Time: timestamppb.Now()}
 	for _, id := range request.Verdicts {
@@ -292,12 +298,21 @@ func (s *server) Repair(ctx context.Context, request *api.RepairRequest) (*api.M
 			repair.Verdicts = append(repair.Verdicts, id)
 		}
 	}
-	if len(repair.Verdicts) == 0 {
+	for _, id := range request.Suspicions {
+		i := slices.IndexFunc(record.Suspicions, func(each *api.Suspicion) bool { return each.Id == id })
+		if i < 0 {
+			return nil, invalid(fmt.Errorf("%.140q is not a suspicion against %.140q", id, request.Machine))
+		}
+		if isStanding(record.Suspicions[i]) {
+			repair.Suspicions = append(repair.Suspicions, id)
+		}
+	}
+	if len(repair.Verdicts)+len(repair.Suspicions) == 0 {
 		return record, nil
 	}
 	if err := s.repairs.append(ctx, after, []*api.Repair{repair}); err != nil {
 		return nil, unavailable("the repair may not have been recorded; try again: %s", client.Message(err))
 	}
 	s.Log.Warn("repair recorded", "machine", repair.Machine, "operator", repair.Operator, "note", repair.Note)
-	return s.machines.record(request.Machine, "", false), nil
+	return s.record(request.Machine, "", false), nil
 }

@@ -59,9 +59,16 @@ func (s *server) newRun(name string) *run {
 	}
 	r.judge = judge.New(name, func(serial string) bool { return r.members.bars(s.machines.hostsNamedElsewhere(serial, name)) })
 	r.judge.Heed(s.faultyAt)
+	r.judge.HeedRepairs(s.machines.repairedAt)
 	r.members.init(s, name)
 	r.entries.ledger, r.entries.name = s.ledger, runPrefix+name
-	r.entries.batch = r.judge.Batch
+	r.entries.batch = func() func() {
+		end := r.judge.Batch()
+		return func() {
+			end()
+			s.machines.setSuspicions(r, r.judge.Suspicions())
+		}
+	}
 	r.entries.apply = func(entry *pb.Entry) {
 		r.judge.Apply(entry)
 		r.activity = cmp.Or(entry.GetActivity(), r.activity)

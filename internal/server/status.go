@@ -157,7 +157,9 @@ func (r *run) status(fleet *machines) *api.RunStatus {
 	}
 	for _, c := range slices.Backward(r.judge.Cases()) {
 		if c.Outcome == pb.Case_unresolved && len(status.Unresolved) < maxCasesListed {
-			status.Unresolved = append(status.Unresolved, showCase(c))
+			shown := showCase(c)
+			shown.Repaired = shown.LoneSuspect != "" && fleet.repairOfSuspicion(r.judge.SuspicionOf(c)) != nil
+			status.Unresolved = append(status.Unresolved, shown)
 		} else if c.Outcome == pb.Case_open && len(status.Open) < maxCasesListed {
 			status.Open = append(status.Open, showCase(c))
 		}

@@ -113,6 +113,13 @@ func (c Config) reasonToStop(ctx context.Context, s start, before *api.RunStatus
 	ofThisJob := func(attempt uint32) bool {
 		return now.FullName != before.GetFullName() || attempt > before.GetAttempt()
 	}
+	// Workers that repair their steps do not stop for damaged messages.
+	for _, u := range now.GetUnresolved() {
+		isNewPath := u.Work.GetKind() == pb.Work_message && ofThisJob(u.Work.Attempt) && !u.Repaired
+		if isNewPath && len(s.spares) > 0 && slices.Contains(s.hosts, u.LoneSuspect) {
+			return "the network path of " + u.LoneSuspect + " is the lone suspect"
+		}
+	}
 	if bad := now.GetFirstBad(); bad != nil && ofThisJob(now.Attempt) {
 		return fmt.Sprintf("it descends from step %d of attempt %d, which is tainted", bad.Step, bad.Attempt)
 	}
@@ -183,31 +190,38 @@ func undoesDissent(offer *api.NewestCleanResponse) bool {
 	return d.GetDissent() && cmp.Or(cmp.Compare(d.Newest.Attempt, offer.Attempt), cmp.Compare(d.Newest.Step, offer.Step)) > 0
 }
 
-// loneSuspects returns the hosts that were the only suspect of an unresolved case, each with the
-// newest such case.
-func (c Config) loneSuspects(ctx context.Context) (map[string]*api.Case, error) {
-	status, err := c.status(ctx)
-	suspects := map[string]*api.Case{}
-	for _, unresolved := range slices.Backward(status.GetUnresolved()) {
-		suspects[unresolved.LoneSuspect] = unresolved
+// suspicionOf returns the work of the newest case that has a host as its lone suspect and no repair, or nil. record
+// is the host's, which has the other runs' cases.
+func suspicionOf(host string, run *api.RunStatus, record *api.MachineResponse) *pb.Work {
+	for _, unresolved := range run.GetUnresolved() {
+		if unresolved.LoneSuspect == host && !unresolved.Repaired {
+			return unresolved.Work
+		}
 	}
-	return suspects, err
+	for _, s := range slices.Backward(record.Suspicions) {
+		isOwnDissent := s.Work.Kind == pb.Work_unknown && s.RunFullName == run.GetFullName() // goodHosts has a rule for that.
+		if s.Repair == nil && !isOwnDissent {
+			return s.Work
+		}
+	}
+	return nil
 }
 
 // goodHosts lists the job's hosts and then the spares, skipping those that are named in any run. One named in this
 // run stays out even after a repair, because its chip can no longer be a witness in this run.
 //
-// A lone suspect is not named and may be healthy, so it is skipped only while a spare is left.
+// A lone suspect, of any run, is not named and may be healthy, so it is skipped only while a spare is left.
 func (c Config) goodHosts(ctx context.Context) (good []string, err error) {
 	verdicts, err := c.verdicts(ctx)
 	if err != nil {
 		return nil, err
 	}
-	suspects, err := c.loneSuspects(ctx)
+	status, err := c.status(ctx)
 	if err != nil {
 		return nil, err
 	}
 	var suspected []string
+	suspects := map[string]*pb.Work{}
 	for _, host := range c.Hosts {
 		record, err := ask(ctx, c, apiconnect.AuditClient.Machine, &api.MachineRequest{Machine: host, HostOnly: true})
 		if err != nil {
@@ -218,7 +232,7 @@ func (c Config) goodHosts(ctx context.Context) (good []string, err error) {
 		if slices.ContainsFunc(record.Verdicts, stands) || slices.ContainsFunc(verdicts, func(v *api.Verdict) bool { return v.Host == host }) {
 			continue
 		}
-		if suspects[host] != nil {
+		if suspects[host] = suspicionOf(host, status, record); suspects[host] != nil {
 			suspected = append(suspected, host)
 		} else {
 			good = append(good, host)
@@ -228,7 +242,7 @@ func (c Config) goodHosts(ctx context.Context) (good []string, err error) {
 		return nil, fmt.Errorf("the job needs %d hosts, and only %d are not named; add spares to --hosts", c.Need, unnamed)
 	}
 	for _, host := range suspected {
-		why := []any{"host", host, "attempt", suspects[host].Work.GetAttempt(), "step", suspects[host].Work.GetStep()}
+		why := []any{"host", host, "attempt", suspects[host].GetAttempt(), "step", suspects[host].GetStep()}
 		if len(good) < c.Need {
 			c.Log.Warn("keeping the lone suspect of an unresolved case, because no spare is left", why...)
 			good = append(good, host)
@@ -238,7 +252,6 @@ func (c Config) goodHosts(ctx context.Context) (good []string, err error) {
 	}
 	// A host that two verifiers agree against may be healthy too. It becomes the last spare, and is left out
 	// only if enough others remain to verify with.
-	status, err := c.status(ctx)
 	if i := slices.Index(good, status.GetDoubtful().GetLoneSuspect()); i >= 0 {
 		if good = slices.Concat(good[:i], good[i+1:], good[i:i+1]); len(good) > 2*c.Need {
 			good = good[:len(good)-1]

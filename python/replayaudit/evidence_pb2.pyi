@@ -211,7 +211,7 @@ class Dissent(_message.Message):
     def __init__(self, since: _Optional[_Union[Point, _Mapping]] = ..., suspects: _Optional[_Iterable[_Union[Chip, _Mapping]]] = ..., verifiers: _Optional[_Iterable[_Union[Chip, _Mapping]]] = ..., result: _Optional[str] = ..., of_checkpoint: _Optional[bool] = ...) -> None: ...
 
 class Link(_message.Message):
-    __slots__ = ("at", "sender", "receiver", "sent", "arrived", "receiver_chosen", "sender_chosen", "in_probe")
+    __slots__ = ("at", "sender", "receiver", "sent", "arrived", "receiver_chosen", "sender_chosen")
     AT_FIELD_NUMBER: _ClassVar[int]
     SENDER_FIELD_NUMBER: _ClassVar[int]
     RECEIVER_FIELD_NUMBER: _ClassVar[int]
@@ -219,7 +219,6 @@ class Link(_message.Message):
     ARRIVED_FIELD_NUMBER: _ClassVar[int]
     RECEIVER_CHOSEN_FIELD_NUMBER: _ClassVar[int]
     SENDER_CHOSEN_FIELD_NUMBER: _ClassVar[int]
-    IN_PROBE_FIELD_NUMBER: _ClassVar[int]
     at: Point
     sender: Chip
     receiver: Chip
@@ -227,8 +226,7 @@ class Link(_message.Message):
     arrived: str
     receiver_chosen: Point
     sender_chosen: Point
-    in_probe: bool
-    def __init__(self, at: _Optional[_Union[Point, _Mapping]] = ..., sender: _Optional[_Union[Chip, _Mapping]] = ..., receiver: _Optional[_Union[Chip, _Mapping]] = ..., sent: _Optional[str] = ..., arrived: _Optional[str] = ..., receiver_chosen: _Optional[_Union[Point, _Mapping]] = ..., sender_chosen: _Optional[_Union[Point, _Mapping]] = ..., in_probe: _Optional[bool] = ...) -> None: ...
+    def __init__(self, at: _Optional[_Union[Point, _Mapping]] = ..., sender: _Optional[_Union[Chip, _Mapping]] = ..., receiver: _Optional[_Union[Chip, _Mapping]] = ..., sent: _Optional[str] = ..., arrived: _Optional[str] = ..., receiver_chosen: _Optional[_Union[Point, _Mapping]] = ..., sender_chosen: _Optional[_Union[Point, _Mapping]] = ...) -> None: ...
 
 class Report(_message.Message):
     __slots__ = ("lineage", "hosts", "chips", "chips_counted", "checkpoint", "ended", "named", "dissent", "dissent_details", "failed_sample")

@@ -81,7 +81,7 @@ type AuditClient interface {
 	Verdicts(context.Context, *api.VerdictsRequest) (*api.VerdictsResponse, error)
 	// A run's graded checkpoints, newest first.
 	Checkpoints(context.Context, *api.CheckpointsRequest) (*api.CheckpointsResponse, error)
-	// The verdicts against one machine. A machine with none is not an error.
+	// The verdicts against one machine, and the cases in which it is the lone suspect. A machine with none is not an error.
 	Machine(context.Context, *api.MachineRequest) (*api.MachineResponse, error)
 	// Every host that is or was named or suspect in any run, the named ones first.
 	Machines(context.Context, *api.MachinesRequest) (*api.MachinesResponse, error)
@@ -90,8 +90,8 @@ type AuditClient interface {
 	// Returns this node's name, release and readiness. It involves no other node, so all of a job's
 	// hosts can ask at once.
 	Hello(context.Context, *api.HelloRequest) (*api.HelloResponse, error)
-	// For operators: records that a machine was repaired, so that its verdicts so far no longer keep
-	// it out of new runs.
+	// For operators: records that a machine was repaired, so that its verdicts and suspicions so far no
+	// longer keep it out of new runs.
 	Repair(context.Context, *api.RepairRequest) (*api.MachineResponse, error)
 	// For operators: records why a halted run may be certified again, and lifts the halt.
 	LiftHalt(context.Context, *api.LiftHaltRequest) (*api.LiftedHalt, error)
@@ -401,7 +401,7 @@ type AuditHandler interface {
 	Verdicts(context.Context, *api.VerdictsRequest) (*api.VerdictsResponse, error)
 	// A run's graded checkpoints, newest first.
 	Checkpoints(context.Context, *api.CheckpointsRequest) (*api.CheckpointsResponse, error)
-	// The verdicts against one machine. A machine with none is not an error.
+	// The verdicts against one machine, and the cases in which it is the lone suspect. A machine with none is not an error.
 	Machine(context.Context, *api.MachineRequest) (*api.MachineResponse, error)
 	// Every host that is or was named or suspect in any run, the named ones first.
 	Machines(context.Context, *api.MachinesRequest) (*api.MachinesResponse, error)
@@ -410,8 +410,8 @@ type AuditHandler interface {
 	// Returns this node's name, release and readiness. It involves no other node, so all of a job's
 	// hosts can ask at once.
 	Hello(context.Context, *api.HelloRequest) (*api.HelloResponse, error)
-	// For operators: records that a machine was repaired, so that its verdicts so far no longer keep
-	// it out of new runs.
+	// For operators: records that a machine was repaired, so that its verdicts and suspicions so far no
+	// longer keep it out of new runs.
 	Repair(context.Context, *api.RepairRequest) (*api.MachineResponse, error)
 	// For operators: records why a halted run may be certified again, and lifts the halt.
 	LiftHalt(context.Context, *api.LiftHaltRequest) (*api.LiftedHalt, error)

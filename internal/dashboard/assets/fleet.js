@@ -6,14 +6,14 @@ import { doubtful, evidence } from "./sections.js";
 const STATES = { named: ["✖ Named", "bad"], suspect: ["⚠ Suspect", "warn"], repaired: ["✔ Repaired", "good"] };
 const EVENTS_IN_LIST = 3;
 
-const state = (machine) => h(`b.${STATES[machine.state][1]}`, STATES[machine.state][0]);
+const state = (machine) => h(`b.${STATES[machine.state][1]}`, machine.lone_suspect && machine.state === "suspect" ? "⚠ Lone suspect" : STATES[machine.state][0]);
 
 /** A machine's verdicts, repairs and suspicions, newest first. */
 function history(machine) {
   return [
     ...machine.verdicts.map((v) => [v.time, h("span.bad", "Named: "), `${v.chip} in `, runLink(v.run), ` at ${at(v)}; verdict `, verdictLink(v.id)]),
     ...machine.repairs.map((r) => [r.time, h("span.good", "Repaired"), r.operator && ` by ${r.operator}`, `: ${r.note}`]),
-    ...machine.suspicions.map((s) => [s.time, h("span.warn", s.hosts === 1 ? "Only suspect" : `One of ${number(s.hosts)} suspects`), " in ", runLink(s.run), ` at ${at(s.work)}: ${s.reason}`]),
+    ...machine.suspicions.map((s) => [s.time, h("span.warn", s.lone ? "Lone suspect" : s.hosts === 1 ? "Suspect" : `One of ${number(s.hosts)} suspects`), " in ", runLink(s.run), ` at ${at(s.work)}: ${s.reason}`]),
   ].sort(([a], [b]) => new Date(b) - new Date(a)).map(([time, ...what]) => h("div.event", h("span.quiet", date(time)), h("span", what)));
 }
 
@@ -27,7 +27,7 @@ export function fleet({ machines, matched }) {
   };
   return [
     h("h2", "Machines"), h("p.headline", tally.join(", ")),
-    h("p.quiet", "Over all runs. A suspect is in an unresolved case, or differs from a verifier: there is no verdict against it, and it may well be healthy."),
+    h("p.quiet", "Over all runs. A suspect is in an unresolved case, or differs from a verifier: there is no verdict against it, and it may well be healthy. Leave a lone suspect out until it is tested."),
     h("table", h("thead", h("tr", ["Host", "State", "History"].map((name) => h("th", name)))), h("tbody", machines.map(row))),
     matched > machines.length && h("p.quiet", `${number(machines.length)} of ${count(matched, "machine")} are shown.`),
   ];
@@ -37,7 +37,7 @@ export function machine(host, { machines: [found] }) {
   if (!found) return [h("h2", "Machine"), h("p.headline", host), h("p", "It has never been named or suspect.")];
   return [
     h("h2", "Machine"), h("p.headline", `${host} `, state(found)), h("p.quiet", `Since ${date(found.since)}.`), history(found),
-    found.state === "named" && command(`replayaudit repair ${quote(host)} --note 'what was done'`),
+    (found.state === "named" || found.lone_suspect) && command(`replayaudit repair ${quote(host)} --note 'what was done'`),
   ];
 }
 

@@ -1,0 +1,120 @@
+package server
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/identity"
+	"github.com/replayaudit/replayaudit/internal/judge"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// A lone suspect is kept out like a named host: `check` fails for it and hooks hear of it, until a repair is
+// recorded. Unlike a verdict, a suspicion can also end by itself, when a proof or a later replay explains it. So
+// each run's list is replaced whenever its stream grows.
+
+func (m *machines) setSuspicions(r *run, all []judge.Suspicion) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.suspicions == nil {
+		m.suspicions = map[*run][]judge.Suspicion{}
+	}
+	if m.suspicions[r] = all; len(all) == 0 {
+		delete(m.suspicions, r)
+	}
+}
+
+// loneSuspicions returns the suspicions of all runs that wanted accepts, oldest first. Like a verdict, one counts
+// outside its run only if its host is a member.
+func (s *server) loneSuspicions(wanted func(*run, judge.Suspicion) bool) (found []*api.Suspicion) {
+	s.machines.mu.RLock()
+	byRun := maps.Clone(s.machines.suspicions)
+	s.machines.mu.RUnlock()
+	for r, all := range byRun {
+		for _, each := range all {
+			if wanted(r, each) && r.members.has(each.Host) {
+				shown := showSuspicion(r.name, each.Case, each.Host)
+				shown.Id, shown.Lone, shown.Repair = each.ID, true, s.machines.repairOfSuspicion(each)
+				found = append(found, shown)
+			}
+		}
+	}
+	slices.SortStableFunc(found, func(a, b *api.Suspicion) int {
+		return cmp.Or(a.Time.AsTime().Compare(b.Time.AsTime()), cmp.Compare(a.RunFullName, b.RunFullName))
+	})
+	return found
+}
+
+// showSuspicion describes the part that one of its suspect hosts has in a case.
+func showSuspicion(run string, c *pb.Case, host string) *api.Suspicion {
+	chip := c.Suspects[slices.IndexFunc(c.Suspects, func(chip *pb.Chip) bool { return chip.Host == host })]
+	return &api.Suspicion{
+		Run: identity.Name(run), RunFullName: identity.Exact(run), Attempt: c.Work.Attempt, Step: c.Work.Step, Work: c.Work,
+		Host: host, Chip: chip.Name, Serial: chip.Serial, Reason: c.Reason, Hosts: uint32(len(suspectHosts(c))), Time: c.Time,
+	}
+}
+
+func suspectHosts(c *pb.Case) map[string]bool {
+	hosts := map[string]bool{}
+	for _, chip := range c.Suspects {
+		hosts[chip.Host] = true
+	}
+	return hosts
+}
+
+func isStanding(s *api.Suspicion) bool { return s.Lone && s.Repair == nil }
+
+// record returns the verdicts, suspicions and repairs of a machine, given as a host, a chip or a serial. If ofRun is
+// not empty, it covers only that run. With hostOnly, machine is a host.
+func (s *server) record(machine, ofRun string, hostOnly bool) *api.MachineResponse {
+	record := s.machines.record(machine, ofRun, hostOnly)
+	mayBeChip := !hostOnly && !s.machines.isEnrolled(machine)
+	isChip := func(chip *pb.Chip) bool { return chip.Name == machine || chip.Serial == machine }
+	all := s.loneSuspicions(func(r *run, each judge.Suspicion) bool {
+		return (ofRun == "" || identity.Exact(r.name) == ofRun) && (each.Host == machine || mayBeChip && slices.ContainsFunc(each.Suspects, isChip))
+	})
+	record.LoneSuspect, record.Known = slices.ContainsFunc(all, isStanding), record.Known || len(all) > 0
+	if len(all) > maxPageSize && record.LoneSuspect { // Those that stand must be listed, or no repair could answer them.
+		all = slices.DeleteFunc(all, func(each *api.Suspicion) bool { return !isStanding(each) })
+	}
+	record.Suspicions = all[max(0, len(all)-maxPageSize):]
+	record.Repairs = withRepairsOf(record.Suspicions, record.Repairs)
+	return record
+}
+
+// withRepairsOf adds the repairs that answer the suspicions.
+func withRepairsOf(suspicions []*api.Suspicion, repairs []*api.Repair) []*api.Repair {
+	for _, each := range suspicions {
+		if each.Repair != nil && !slices.Contains(repairs, each.Repair) {
+			repairs = append(repairs, each.Repair)
+		}
+	}
+	return repairs
+}
+
+// repairOfSuspicion returns the repair that answers a suspicion, or nil. That is one which lists it, or else a later
+// one for a verdict against its only chip. The repairs of earlier releases list only verdicts.
+func (m *machines) repairOfSuspicion(s judge.Suspicion) *api.Repair {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if r := m.repaired[s.ID]; r != nil || len(s.Suspects) > 1 {
+		return r
+	}
+	for _, v := range m.byName[s.Host] {
+		if r := m.repaired[v.Id]; r != nil && v.Host == s.Host && v.Chip == s.Suspects[0].Name && r.Time.AsTime().After(s.Time.AsTime()) {
+			return r
+		}
+	}
+	return nil
+}
+
+// repairedAt is a judge.RepairedAt.
+func (m *machines) repairedAt(s judge.Suspicion) time.Time {
+	if r := m.repairOfSuspicion(s); r != nil {
+		return r.Time.AsTime()
+	}
+	return time.Time{}
+}
