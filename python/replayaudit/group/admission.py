@@ -86,14 +86,14 @@ def _look_up(world: World, settings: Settings) -> tuple[list[str], str]:
     # chip that the job has convicted, or record its repair.
     known = _in_job(world, world.named | (world.folder.convicted() if service else set()))
     # A job's own service has no other run, and takes a while to start.
-    if not (known if own_service else service):
+    hosts = {world.roster.chips[rank].host for rank in world.roster.reporters}
+    if not ((known or hosts & world.folder.suspects()) if own_service else service):
         return known, ""
     answer = _ask(service)
     machines = answer.get("machines", [])
     verdicts = [v for each in machines for v in each["verdicts"]]
     # With TLS, another run's hosts may be hostile, and can give their chips any serial.
     if verdicts and os.environ.get("REPLAYAUDIT_CREDENTIAL"):
-        hosts = {world.roster.chips[rank].host for rank in world.roster.reporters}
         verdicts = [v for v in verdicts if v["host"] in hosts]
     standing = {v["serial"] for v in verdicts if not v["repaired"]}
     cut_short = machines and machines[-1]["state"] == "named" and answer["matched"] > len(machines)
@@ -102,10 +102,18 @@ def _look_up(world: World, settings: Settings) -> tuple[list[str], str]:
         return _in_job(world, standing.union(known)), remark
     repaired = {v["id"]: v["serial"] for v in verdicts if v["serial"] not in standing}
     world.folder.note_repaired(repaired)
+    world.folder.note_repaired_suspects(_repaired_suspects(machines, world.spool.run))
     if not own_service and (former := _named_by_former_service(world) - standing):
         remark = f". The run's own service named it, so give repair --service {world.folder.path}/"
         return _in_job(world, standing | former), remark
     return _in_job(world, standing), ""
+
+
+def _repaired_suspects(machines: Sequence[dict[str, Any]], run: str) -> dict[str, str]:
+    """The hosts that were a run's lone suspect and have been repaired, by the suspicion's id."""
+    cleared = (each for each in machines if not each.get("lone_suspect"))
+    suspicions = (s for each in cleared for s in each["suspicions"] if s.get("repair"))
+    return {s["id"]: s["host"] for s in suspicions if s["run_full_name"] == run}
 
 
 def _named_by_former_service(world: World) -> set[str]:

@@ -15,7 +15,8 @@ doubtful/           likewise for the steps of each chip that is convicted or the
 dissents/           notes from withdrawn/ that the service has heard of, kept for other runs'
 pruned/             a note of each clean copy that was pruned, as other runs need its proof
 refuted/            for those too, the checkpoints whose contents a verifier differs from
-suspects            the hosts that were a case's lone suspect
+suspect-hosts       the hosts that were a case's lone suspect, and have not been repaired since
+repaired-suspects   the suspicions that the service has said are repaired
 open-claims/        disputed claims whose cases are not yet decided
 evidence/           the calls that chips were convicted for
 spools/             evidence that did not fit in a host's own spool
@@ -508,6 +509,15 @@ class RunFolder:
         with contextlib.suppress(OSError):
             _write_checked(self.path / "suspect-hosts", _joined(self.suspects() | {host}))
 
+    def note_repaired_suspects(self, suspicions: Mapping[str, str]) -> None:
+        """Takes each repaired host, by suspicion. An old repair does not clear a new note."""
+        path = self.path / "repaired-suspects"
+        known = set(_read_checked(path).decode().split("\0")) - {""}
+        if new := {host for each, host in suspicions.items() if each not in known}:
+            with contextlib.suppress(OSError):
+                _write_checked(path, _joined(known | suspicions.keys()))
+                _write_checked(self.path / "suspect-hosts", _joined(self.suspects() - new))
+
     def is_doubtful(self, point: tuple[int, int], vetted: int = 0) -> bool:
         return self._is_noted("doubtful", point, vetted)
 
@@ -595,7 +605,7 @@ class RunFolder:
             log.warning("a restart will forget which links are accused: %s", error)
 
     def accused_links(self) -> list[Link]:
-        """Empty if the file is damaged. A faulty chip is then named one fault later."""
+        """Empty if the file is damaged. A faulty chip is then singled out later."""
         return list(CaseFile.FromString(_read_checked(self.path / "accused-links")).links)
 
     def checkpoint_path(self, attempt: int, step: int) -> Path:
