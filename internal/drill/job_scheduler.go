@@ -57,6 +57,9 @@ func (j *job) run(ctx context.Context) (err error) {
 		defer j.mu.Unlock()
 		j.ended = why
 	}()
+	if j.trainer != nil {
+		defer j.trainer.close()
+	}
 	if j.Audit != "off" && j.synthetic == nil {
 		j.startAgents()
 	}

@@ -21,6 +21,8 @@ type trainer interface {
 	prepare(j *job) error
 	// command returns how to start worker w in the given slot, from the checkpoint resume if that is not "".
 	command(j *job, w *worker, slot int, resume string) process.Command
+	// close frees what the trainer holds.
+	close()
 }
 
 // A trainer's exit codes. Any other is a bug in it.
@@ -48,7 +50,7 @@ func trainersFor(s *scenario.Scenario, binary string) ([]trainer, error) {
 				return nil, fmt.Errorf("run %q needs PyTorch; run it from a checkout, after 'make torch'", r.ID)
 			}
 		}
-		trainers = append(trainers, standin{python})
+		trainers = append(trainers, &standin{python: python})
 	}
 	return trainers, nil
 }
@@ -64,9 +66,27 @@ func FindPython(binary string) (string, error) {
 	return "", fmt.Errorf("there is no python beside %s or on PATH; run make, and use .venv/bin/replayaudit", binary)
 }
 
-type standin struct{ python string }
+// A drill that finds nothing certified starts its job again. A path overrides this order.
+var standinEnv = []string{"OPENBLAS_NUM_THREADS=1", "REPLAYAUDIT_RESUME=from-scratch"}
 
-func (standin) prepare(j *job) error {
+type standin struct {
+	python string
+	forker *process.Forker // Only for a Llama, whose imports take longer than its training.
+}
+
+func (s *standin) close() {
+	if s.forker != nil {
+		s.forker.Close()
+	}
+}
+
+func (s *standin) prepare(j *job) (err error) {
+	if j.Workload == "llama" && s.forker == nil {
+		s.forker, err = process.StartForker([]string{s.python, "-m", "replayaudit.standin.llama_forker"}, standinEnv)
+		if err != nil {
+			return err
+		}
+	}
 	config := struct {
 		scenario.Run
 		Folder    string         `json:"folder"`
@@ -79,9 +99,9 @@ func (standin) prepare(j *job) error {
 
 // command passes no --service. With one, the library would start an agent of its own whenever the drill's is
 // down, and that agent would outlive the drill.
-func (s standin) command(j *job, w *worker, slot int, resume string) process.Command {
+func (s *standin) command(j *job, w *worker, slot int, resume string) process.Command {
 	args := []string{
-		s.python, "-m", "replayaudit.standin", j.path("job.json"), "--host", w.host.name, "--slot", strconv.Itoa(slot),
+		j.path("job.json"), "--host", w.host.name, "--slot", strconv.Itoa(slot),
 		"--coordinator", j.coordinator, "--spool", w.host.spool,
 	}
 	if j.Pack {
@@ -98,8 +118,10 @@ func (s standin) command(j *job, w *worker, slot int, resume string) process.Com
 	if len(j.pauseOn) > 0 {
 		args = append(args, "--pause-on", strings.Join(j.pauseOn, ","))
 	}
-	// A drill that finds nothing certified starts its job again. A path overrides this order.
-	return process.Command{Args: args, Env: []string{"OPENBLAS_NUM_THREADS=1", "REPLAYAUDIT_RESUME=from-scratch"}}
+	if s.forker != nil {
+		return process.Command{Args: args, Forker: s.forker}
+	}
+	return process.Command{Args: append([]string{s.python, "-m", "replayaudit.standin"}, args...), Env: standinEnv}
 }
 
 func writeJSON(path string, value any) error {

@@ -1,12 +1,13 @@
 // Package process starts a drill's programs, and does to them what failing machines do: kills them, pauses
 // them, fills their disks and skews their clocks.
 //
-// program.go has all of that. The other files hold the parts that depend on the operating system.
+// program.go has all of that. forker.go starts processes faster, and the other files hold the parts that depend on the operating system.
 package process
 
 import (
 	"bufio"
 	"context"
+	"errors"
 	"io"
 	"os"
 	"os/exec"
@@ -33,6 +34,8 @@ type Command struct {
 	Args []string
 	Env  []string // Added to the drill's own.
 	Log  string   // The file that standard error is appended to.
+	// Forker, if set, forks the process. Args then lacks the program's name, and Env is the forker's.
+	Forker *Forker
 	// OnLine gets each line of standard output. If it is nil, they go to the log.
 	OnLine func(p *Process, line []byte)
 }
@@ -64,6 +67,29 @@ var starter = sync.OnceValue(func() chan<- func() {
 	return starts
 })
 
+func command(args, env []string) *exec.Cmd {
+	cmd := exec.Command(args[0], args[1:]...)
+	cmd.Env, cmd.SysProcAttr = append(os.Environ(), env...), attributes()
+	return cmd
+}
+
+// startTied starts cmd so that it ends when the drill does, and no sooner.
+func startTied(cmd *exec.Cmd) error {
+	started := make(chan error)
+	starter() <- func() { started <- cmd.Start() }
+	return <-started
+}
+
+func (c Command) start(stdin, stdout, stderr *os.File) (*os.Process, error) {
+	if c.Forker != nil {
+		return c.Forker.fork(c.Args, stdin, stdout, stderr)
+	}
+	cmd := command(c.Args, c.Env)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = stdin, stdout, stderr
+	err := startTied(cmd)
+	return cmd.Process, err
+}
+
 // Start starts c. It returns nil and no error if the program is down or still running.
 func (p *Program) Start(c Command) (*Process, error) {
 	p.mu.Lock()
@@ -71,45 +97,39 @@ func (p *Program) Start(c Command) (*Process, error) {
 	if p.downs > 0 || p.current != nil {
 		return nil, nil
 	}
-	log, err := os.OpenFile(c.Log, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
-	if err != nil {
-		return nil, err
-	}
-	cmd := exec.Command(c.Args[0], c.Args[1:]...)
-	cmd.Env, cmd.SysProcAttr, cmd.WaitDelay = append(os.Environ(), c.Env...), attributes(), time.Second
-	cmd.Stderr = struct{ io.Writer }{log} // Through a pipe, so that a full disk does not silence it.
-	cmd.Stdout = cmd.Stderr
+	log, logErr := os.OpenFile(c.Log, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	stdin, input, inErr := os.Pipe()
+	lines, stdout, outErr := os.Pipe()
+	logged, stderr, errErr := os.Pipe() // Through a pipe, so that a full disk does not silence it.
+	defer closeAll(stdin, stdout, stderr)
 	done := make(chan struct{})
-	process := &Process{Done: done, ended: make(chan struct{})}
-	lines, out, err := os.Pipe()
-	if err != nil {
-		log.Close()
-		return nil, err
-	}
-	defer out.Close()
-	if c.OnLine != nil {
-		cmd.Stdout = out
-	}
-	if process.Stdin, err = cmd.StdinPipe(); err == nil {
-		started := make(chan error)
-		starter() <- func() { started <- cmd.Start() }
-		err = <-started
+	process := &Process{Stdin: input, Done: done, ended: make(chan struct{})}
+	err := errors.Join(logErr, inErr, outErr, errErr)
+	if err == nil && c.OnLine != nil {
+		process.os, err = c.start(stdin, stdout, stderr)
+	} else if err == nil {
+		process.os, err = c.start(stdin, stderr, stderr)
 	}
 	if err != nil {
-		log.Close()
-		lines.Close()
+		closeAll(log, input, lines, logged)
 		return nil, err
 	}
-	process.os, p.current = cmd.Process, process
+	p.current = process
 	p.inherit()
 
+	var logging sync.WaitGroup
+	logging.Go(func() { _, _ = io.Copy(log, logged) })
 	go func() {
-		_ = cmd.Wait() // The exit code says all.
-		log.Close()
+		state, err := process.os.Wait()
+		_ = logged.SetReadDeadline(time.Now().Add(time.Second)) // A child of its own may hold the pipe.
+		logging.Wait()
+		closeAll(log, input, logged)
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.current, process.Code = nil, cmd.ProcessState.ExitCode()
-		p.cpu += cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
+		p.current, process.Code = nil, state.ExitCode()
+		if err == nil {
+			p.cpu += state.UserTime() + state.SystemTime()
+		}
 		close(process.ended)
 	}()
 	go func() {
@@ -123,6 +143,12 @@ func (p *Program) Start(c Command) (*Process, error) {
 		close(done)
 	}()
 	return process, nil
+}
+
+func closeAll(files ...*os.File) {
+	for _, each := range files {
+		each.Close()
+	}
 }
 
 // inherit applies the faults in force to a new process. Errors are ignored, since each fault has worked on an
