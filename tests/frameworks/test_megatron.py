@@ -11,6 +11,7 @@ import torch
 
 from replayaudit.torch.checkpoint import formats
 from tests.support.framework_jobs import Job, fault
+from tests.support.once import computed_once
 from tests.support.proofs import prove_refuse_and_resume
 from tests.support.service import DOUBTFUL
 
@@ -64,7 +65,7 @@ def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(
     assert job.outcome() == plain.outcome()
 
 
-@pytest.fixture(scope="module")
+@computed_once
 def unaudited(tmp_path_factory):
     job = Megatron(tmp_path_factory.mktemp("unaudited"), None)
     assert job.errors(audited=False) == {""}

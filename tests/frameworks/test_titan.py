@@ -14,6 +14,7 @@ from tensorboard.backend.event_processing.event_accumulator import EventAccumula
 from torch.distributed.checkpoint.format_utils import dcp_to_torch_save
 
 from tests.support.framework_jobs import Job, fault
+from tests.support.once import computed_once
 from tests.support.proofs import prove_refuse_and_resume
 from tests.support.service import DOUBTFUL
 
@@ -65,7 +66,7 @@ def outcome_unaudited(job):
     return weights, logged
 
 
-@pytest.fixture(scope="module")
+@computed_once
 def unaudited(tmp_path_factory):
     return outcome_unaudited(Titan(tmp_path_factory.mktemp("unaudited"), None))
 

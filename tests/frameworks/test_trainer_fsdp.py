@@ -2,9 +2,8 @@
 
 from functools import partial
 
-import pytest
-
 from tests.support.framework_jobs import EXAMPLES, Job, fault
+from tests.support.once import computed_once
 from tests.support.proofs import NAMED, prove_refuse_and_resume
 from tests.support.service import DOUBTFUL
 
@@ -53,7 +52,7 @@ class Sharded(Job):
         return {each.error for each in endings}
 
 
-@pytest.fixture(scope="module")
+@computed_once
 def unaudited(tmp_path_factory):
     job = Sharded(tmp_path_factory.mktemp("unaudited"), None)
     assert job.errors(audited=False) == {""} and all(job.outcome)

@@ -17,7 +17,7 @@ PATIENCE_S = 180
 
 # Forking from a process that has imported PyTorch saves seconds for each rank.
 FORKSERVER = multiprocessing.get_context("forkserver")
-FORKSERVER.set_forkserver_preload(["replayaudit.standin.llama_worker"])
+FORKSERVER.set_forkserver_preload(["tests.support.warm"])
 
 
 def on_ranks(count, function, *args):

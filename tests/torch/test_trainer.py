@@ -5,6 +5,7 @@ import os
 import pytest
 
 from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
+from tests.support.once import computed_once
 from tests.support.proofs import prove_refuse_and_resume
 from tests.support.service import DOUBTFUL
 
@@ -32,7 +33,7 @@ def outcome(output, endings):
     return (output / "model.safetensors").read_bytes(), logs
 
 
-@pytest.fixture(scope="module")
+@computed_once
 def unaudited(tmp_path_factory):
     root = tmp_path_factory.mktemp("unaudited")
     job = Job(root, None, EXAMPLES / "trainer.py", keep_metrics)
