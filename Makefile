@@ -2,11 +2,13 @@ PYTHON ?= python3
 export PATH := $(CURDIR)/.venv/bin:$(PATH)
 # DeepSpeed compiles its operators anew whenever another checkout has used the same cache.
 export TORCH_EXTENSIONS_DIR ?= $(CURDIR)/.venv/torch-extensions
+# The tests start thousands of processes, which would each compile our Python anew.
+unexport PYTHONDONTWRITEBYTECODE
 
 NATIVE := go.mod go.sum $(shell find python -name '*.[ch]') \
 	$(shell find cmd internal -type f -not -name '*_test.go' -not -path '*/testdata/*')
 
-.PHONY: all torch test lint test-python test-go demo proto lock clean
+.PHONY: all torch test quick durations lint test-python test-go demo proto lock clean
 
 all: .venv/.built
 
@@ -23,14 +25,46 @@ all: .venv/.built
 	.venv/bin/python -m pip install -q --disable-pip-version-check --no-deps --no-build-isolation -e .
 	touch $@
 
+# As pip would, but on every core. Some packages ship files for other versions of Python.
+COMPILE := .venv/bin/python -W ignore -c 'import compileall, sys; compileall.compile_dir(sys.argv[1], quiet=2, workers=0)'
+
 # PyTorch is a few gigabytes, so only the tests and its own benchmarks install it.
 .venv/.torch: .venv/.locked requirements-torch.lock
-	.venv/bin/python -m pip install -q --disable-pip-version-check -r requirements.lock -r requirements-torch.lock
+	.venv/bin/python -m pip install -q --disable-pip-version-check --no-compile -r requirements.lock -r requirements-torch.lock
+	$(COMPILE) .venv/lib
 	touch $@
 
 torch: all .venv/.torch
 
-test: lint test-python test-go
+# Builds, and then tests, side by side. CI adds MORE targets; see .ci/run.
+test:
+	$(MAKE) --no-print-directory -j4 --output-sync $(sort $(foreach target,lint $(MORE),$(NEEDS.$(target))))
+	.venv/bin/python -m tests.side_by_side lint test-python test-go $(MORE)
+
+NEEDS.lint := torch go-tests-built
+NEEDS.test-frameworks := .venv-frameworks/.installed
+NEEDS.docs := build/docs-tools/.installed
+NEEDS.check-dist := build/dist-tools/.installed
+
+# Lint, and a few tests of each part.
+quick:
+	$(MAKE) --no-print-directory -j2 --output-sync torch go-tests-built
+	.venv/bin/python -m tests.side_by_side lint quick-python quick-go
+
+.PHONY: quick-python quick-go go-tests-built
+quick-python: torch
+	$(MAY_MOUNT) $(PYTEST) -n $(call workers,4) tests/library tests/documents tests/promises tests/exact/test_named_chips.py \
+		tests/torch/test_fsdp.py tests/torch/test_stops.py tests/torch/test_verify.py
+
+quick-go: all
+	go test -count 1 ./internal/agent ./internal/checkpoint ./internal/checksum ./internal/judge ./internal/proof ./internal/server
+	go test -count 1 ./internal/ledger -run 'Stream|Backup'
+	.venv/bin/replayaudit drill scenarios/demo.toml --out out/quick
+
+# Times the tests, so that the longest can go first; see tests/support/longest_first.py.
+durations:
+	echo '{}' > tests/durations.json
+	PYTEST_ADDOPTS=--store-durations $(MAKE) test MORE='test-frameworks test-drills test-attacks'
 
 lint: all .venv/.torch
 	.venv/bin/ruff check .
@@ -43,17 +77,23 @@ lint: all .venv/.torch
 # The tests' verifiers mount overlays. Without root, that takes a user namespace.
 MAY_MOUNT := $(if $(filter 0,$(shell id -u)),,unshare --map-current-user --keep-caps --mount)
 
-test-python: all .venv/.torch
-	$(MAY_MOUNT) .venv/bin/pytest -q -n auto --maxprocesses $$(( $$(nproc) > 24 ? 12 : $$(nproc) > 16 ? 8 : 4 ))
+# One queue, from which each process takes a test at a time.
+PYTEST := .venv/bin/pytest -q --dist load --maxschedchunk 1
+# $(call workers,N) is a process for every N cores. Most tests start three or four ranks.
+workers = $(or $(JOBS),$$(( ($$(nproc) + $(1) - 1) / $(1) )))
+
+test-python: torch
+	$(MAY_MOUNT) $(PYTEST) -n $(call workers,3)
 
 .venv-frameworks/.installed: requirements-frameworks.txt | .venv/.locked
 	rm -rf .venv-frameworks
-	.venv/bin/python -m pip install -q --disable-pip-version-check --no-deps --target .venv-frameworks -r $<
+	.venv/bin/python -m pip install -q --disable-pip-version-check --no-deps --no-compile --target .venv-frameworks -r $<
+	$(COMPILE) .venv-frameworks
 	touch $@
 
 .PHONY: test-frameworks
 test-frameworks: torch .venv-frameworks/.installed
-	PYTHONPATH=$(CURDIR)/.venv-frameworks $(MAY_MOUNT) .venv/bin/pytest -q -n auto --maxprocesses 4 tests/frameworks $(ARGS)
+	PYTHONPATH=$(CURDIR)/.venv-frameworks $(MAY_MOUNT) $(PYTEST) -n $(call workers,6) tests/frameworks $(ARGS)
 
 # The PyTorch tests on the oldest PyTorch and NumPy that pyproject.toml accepts. Pipelines are refused there.
 build/oldest/.installed: | .venv/.locked
@@ -62,14 +102,16 @@ build/oldest/.installed: | .venv/.locked
 
 .PHONY: test-oldest
 test-oldest: torch build/oldest/.installed
-	PYTHONPATH=$(CURDIR)/build/oldest $(MAY_MOUNT) .venv/bin/pytest -q -n auto --maxprocesses 8 \
+	PYTHONPATH=$(CURDIR)/build/oldest $(MAY_MOUNT) $(PYTEST) -n $(call workers,4) \
 		-k 'not ([pp or -pp] or (test_workloads and pp) or [stages or compiled_pipeline)' $(or $(ARGS),tests/torch tests/documents)
 
 # One package at a time: each of the large ones fills every core, and together they starve the clusters
 # that they start. -p also limits the compiler, so the build comes first.
-test-go: all
-	go build -race ./...
-	go test -race -p 1 ./...
+go-tests-built: all
+	go test -race -exec true ./... >/dev/null
+
+test-go: go-tests-built
+	go test -race -count 1 -p 1 ./...
 	@command -v chromium >/dev/null || echo "SKIPPED: the dashboard's tests need chromium"
 	@command -v prometheus >/dev/null || echo "SKIPPED: the alerts' tests need prometheus and promtool"
 
@@ -222,12 +264,20 @@ ledger-faults:
 # For a part: make test-adversarial ONLY=threaded ARGS='--seeds 501-600'
 # LONG=--long adds more seeds and the slow tests. Off, as it takes hours; run `make
 # adversarial-long` before a release. Gain not measured. See journal/one-test-tree.md.
-ADVERSARIAL = OPENBLAS_NUM_THREADS=1 OMP_WAIT_POLICY=PASSIVE $(UNSHARE) .venv/bin/pytest -q -rsx tests/adversarial/$(ONLY) $(LONG) $(ARGS)
-.PHONY: test-adversarial adversarial-long llama-drills
+ADVERSARIAL = $(UNSHARE) $(PYTEST) -rsx $(LONG) $(ARGS)
+.PHONY: test-adversarial test-drills test-attacks adversarial-long llama-drills
 # Tests that need an idle machine come last, by themselves. pytest exits 5 if there are none.
 test-adversarial: torch
-	$(ADVERSARIAL) -m 'not alone' -n $(or $(JOBS),$$(( ($$(nproc) + 2) / 3 ))) --dist worksteal
-	$(ADVERSARIAL) -m alone || [ $$? = 5 ]
+	$(ADVERSARIAL) $(addprefix tests/adversarial/,$(or $(ONLY),.)) -m 'not alone' -n $(call workers,3)
+	$(ADVERSARIAL) $(addprefix tests/adversarial/,$(or $(ONLY),.)) -m alone || [ $$? = 5 ]
+
+# Its two halves: the tests that run by the clock, and the others.
+BY_THE_CLOCK := drills operations
+test-drills:
+	$(MAKE) --no-print-directory test-adversarial ONLY='$(BY_THE_CLOCK)' JOBS=$(call workers,2)
+
+test-attacks: torch
+	$(ADVERSARIAL) tests/adversarial $(addprefix --ignore tests/adversarial/,$(BY_THE_CLOCK)) -n $(call workers,5)
 
 # All seeds, and the slow tests. A few hours on 8 cores. Linux only.
 adversarial-long: torch

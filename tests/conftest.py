@@ -1,6 +1,15 @@
+import os
+
 import pytest
 
 from tests.support.service import running_service
+
+pytest_plugins = ["tests.support.longest_first"]
+
+# Tests run side by side, so idle threads must not spin, and no rank needs a pool of compilers.
+os.environ.setdefault("OMP_WAIT_POLICY", "PASSIVE")
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+os.environ.setdefault("TORCHINDUCTOR_COMPILE_THREADS", "1")
 
 
 @pytest.fixture
