@@ -6,6 +6,7 @@ It keeps its bits, and is sampled from the run that trains. Jobs that only log k
 import csv
 import ctypes
 import importlib
+import io
 import logging
 import os
 import queue
@@ -14,7 +15,7 @@ import subprocess
 import sys
 import sysconfig
 import threading
-from contextlib import nullcontext
+from contextlib import closing, nullcontext
 from os import remove
 from types import SimpleNamespace
 
@@ -27,7 +28,8 @@ from torch.utils.checkpoint import checkpoint
 from torch.utils.data import DataLoader
 from tqdm import tqdm
 
-from replayaudit.torch.replay.reach import MAX_BYTES, MAX_OBJECTS
+from replayaudit.torch.replay.reach import MAX_BYTES
+from replayaudit.torch.replay.walk import MAX_OBJECTS
 from tests.torch.small_jobs import DDP, NOW, Outside, flip, mlp, override, run
 from tests.torch.test_no_trace import keeps_its_bits
 
@@ -113,6 +115,15 @@ def in_a_database(path):
     return lambda: base.execute("insert into t values (1)"), lambda: base.total_changes
 
 
+def in_a_database_that_it_opens(path):
+    def ask(text):
+        with closing(sqlite3.connect(path, isolation_level=None)) as base:
+            return base.execute(text).fetchone()
+
+    ask("create table t (x)")
+    return lambda: ask("insert into t values (1)"), lambda: ask("select count(*) from t")[0]
+
+
 def in_an_extension(path):
     sys.path.append(str(path.parent))
     extension, space = importlib.import_module("workspace"), Outside(address=0)
@@ -138,6 +149,11 @@ def in_an_extension_that_it_imports(path):
 def through_ctypes(_):
     (library := ctypes.CDLL(None)).srand(1)
     return library.rand, lambda: library.rand() % 100
+
+
+def through_a_library_that_it_loads(_):
+    ctypes.CDLL(None).srand(1)
+    return lambda: ctypes.CDLL(None).rand(), lambda: ctypes.CDLL(None).rand() % 100
 
 
 def shared_with_a_thread(_):
@@ -194,6 +210,7 @@ def steered_by_a_count(me, where, folder):
         *(in_an_opened_file, in_an_open_file, in_a_csv_file, by_a_descriptor, by_torch_save),
         *(by_deleting_files, by_reading_lines, in_a_mapped_file, in_a_database),
         *(in_an_extension, in_an_extension_that_it_imports, through_ctypes),
+        *(in_a_database_that_it_opens, through_a_library_that_it_loads),
         *(shared_with_a_thread, in_a_queue, in_a_loader_with_workers),
         *(among_too_many_objects, in_too_large_an_array),
     ],
@@ -248,8 +265,7 @@ def writes_between_samples(me, folder):
     def gradient(rows):
         if (me.rank, NOW["step"]) == (1, 2):
             (folder / "rare").touch()
-        model(rows * (1e6 if NOW["step"] == 30 else 1)).square().mean().backward()
-        me.states[0] = me.states.get(0, []) + [NOW["step"]] * me.audit.replaying
+        model(rows).square().mean().backward()
 
     me.train(model, gradient, count=8, replay_share=0.25)
 
@@ -281,6 +297,24 @@ def test_a_replay_that_alone_changes_a_file_is_refused_before_the_update(tmp_pat
 def test_a_replay_that_alone_makes_a_new_file_is_the_last(tmp_path):
     got = run(tmp_path, dumps_rare_batches, tmp_path / "dump", ranks=2)
     assert (got.error, (tmp_path / "dump").read_text()) == ("", ".")
+
+
+def rotates_its_log_for_rare_batches(me):
+    model, library = DDP(mlp()), Outside(log=io.StringIO())
+
+    def gradient(rows, rare):
+        model(rows).square().mean().backward()
+        if rare and me.rank == 0:
+            library["log"].close()
+            library["log"] = io.StringIO()
+
+    for rows in me.steps(model, torch.optim.SGD(model.parameters()), 2):
+        me.gradient(gradient, rows, me.rank == 1)
+
+
+def test_a_log_that_only_a_replay_rotates_is_refused_before_the_update(tmp_path):
+    got = run(tmp_path, rotates_its_log_for_rare_batches, ranks=2)
+    assert got.error.startswith("SetupError") and "written a file" in got.error and not got.states
 
 
 def logs_and_prefetches(me, folder):

@@ -36,7 +36,7 @@ from replayaudit.torch.check.coverage import Coverage
 from replayaudit.torch.check.levels import level_of
 from replayaudit.torch.checkpoint import buckets, restart, weights
 from replayaudit.torch.checkpoint.state import State
-from replayaudit.torch.group import GlooGroup
+from replayaudit.torch.group import GlooGroup, patience_s
 from replayaudit.torch.replay import private_files
 from replayaudit.torch.replay.isolation import isolate
 from replayaudit.torch.replay.proof_folder import ProofFolder
@@ -130,7 +130,8 @@ class StepAudit:
         self._settled = 0
         StepAudit.active.append(self)
         with private_files.real_files(), self._auditing():
-            self._group = group = GlooGroup(options.get("deadline_s", TorchSettings.deadline_s))
+            deadline_s = patience_s(options.get("deadline_s", TorchSettings.deadline_s))
+            self._group = group = GlooGroup(deadline_s)
             chip = chip or this_chip(device)
             self._settings = TorchSettings.of(group, chip, folder, options)
             self._level = level_of(self._settings.screen)
@@ -559,7 +560,7 @@ def _form_world(group: GlooGroup, chip: Chip, settings: TorchSettings, observer:
     spool = Spool.of(settings, chip, own_service=settings.embedded and not settings.service)
     spool.ensure_agent()
     side_channel = SideChannel(
-        settings.listen_host, RunFolder(settings.folder).secret(), settings.deadline_s
+        settings.listen_host, RunFolder(settings.folder).secret(), patience_s(settings.deadline_s)
     )
     lineage = Lineage(grade=Grade.screened if settings.screen else Grade.sampled)
     return rendezvous.form_world(group, side_channel, spool, chip, settings, observer, lineage)[0]

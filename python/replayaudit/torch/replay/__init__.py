@@ -3,8 +3,9 @@
 To read the code:
 
 1. runner.py: runs a step's gradient, on this rank's batch or on another replica's. pairing.py says
-   whose. rerun.py, batch.py, script.py and reach.py make sure that a replay leaves no trace, and
-   lockstep.py that a `report_only` job survives an error in one.
+   whose. rerun.py, batch.py, script.py, walk.py and reach.py make sure that a replay leaves no
+   trace, and outside.py finds the jobs in which it would. lockstep.py lets a `report_only` job
+   survive an error in a replay, and watchdog.py ends one that stalls.
 2. gradients.py: samples a gradient, and acts on what is found. inquest.py is the inquest.
 3. disputes.py and witness.py: the inquest into a single call, which any chip can replay.
 4. updates.py and replicas.py: the same for an update, and the vote of ranks with the same state.

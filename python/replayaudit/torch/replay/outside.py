@@ -32,12 +32,13 @@ FRAMEWORKS = (
     *("accelerate.", "deepspeed.", "lightning.", "lightning_fabric.", "megatron."),
     *("pytorch_lightning.", "torchtitan.", "transformers.trainer."),
 )
+_DATABASES = {"dbm", "_dbm", "_gdbm", "shelve", "sqlite3", "_sqlite3"}
 #: The packages whose native code keeps nothing from call to call that a job computes from.
 _KNOWN_NATIVE = {
     *("numpy", "scipy", "torch", "torchao", "torchaudio", "torchvision", "triton", "replayaudit"),
     *("flash_attn", "flash_attn_2_cuda", "xformers", "pybind11_builtins"),
     *("PIL", "psutil", "regex", "sentencepiece", "tiktoken", "tokenizers", "yaml"),
-    *(sys.stdlib_module_names - {"sqlite3", "_sqlite3", "_dbm", "_gdbm"}),
+    *(sys.stdlib_module_names - _DATABASES),
 }
 #: What these write by themselves is a cache or a lock. `torch.save` writes for its caller.
 _OWN_FILES = "torch.", "triton.", "filelock.", "replayaudit.", *FRAMEWORKS
@@ -193,6 +194,8 @@ def _is_known(module: str | None) -> bool:
 def _if_unknown(module: str | None) -> str:
     """It goes up from a submodule, which an extension may make without a file."""
     name = "" if _is_known(module) else str(module)
+    if name.partition(".")[0] in _DATABASES:
+        return name
     while name:
         if path := vars(sys.modules.get(name, sys)).get("__file__"):
             return name if str(path).endswith(tuple(EXTENSION_SUFFIXES)) else ""

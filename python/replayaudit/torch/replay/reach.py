@@ -11,115 +11,48 @@ upon what it cannot look into, the job is never run again.
 
 import array
 import contextlib
-import contextvars
-import csv
-import ctypes
-import functools
-import gc
-import inspect
 import io
 import itertools
 import mmap
 import operator
-import pickle
 import queue
-import random
-import signal
-import socket
-import sys
-import threading
 import warnings
-import weakref
-from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Executor
-from enum import Enum, auto
 from functools import partial
 from types import (
-    BuiltinMethodType,
-    CodeType,
-    CoroutineType,
-    FrameType,
-    FunctionType,
     GeneratorType,
-    MappingProxyType,
-    MemberDescriptorType,
-    MethodType,
-    MethodWrapperType,
-    ModuleType,
 )
 from typing import Any
 
 import numpy as np
 import torch
 from torch import Tensor, nn
-from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit.digest import draw
-from replayaudit.torch import dispatcher, internals
+from replayaudit.torch import internals
 from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.record.parcel import has_memory
 from replayaudit.torch.replay import outside, script
-from replayaudit.torch.replay.outside import FILE_WRITES, FRAMEWORKS, LOGS
-from replayaudit.torch.replay.script import MAX_ITEMS, NUMBERS
-
-#: The most objects that are looked into, the nearest first, and the most bytes that are read.
-MAX_OBJECTS, MAX_BYTES = 20_000, 64 << 20
-#: The further objects that are looked into for each of the model's modules.
-MAX_OBJECTS_OF_A_MODULE = 50
-#: The longest container that is looked into. A tokenizer's vocabulary fits.
-MAX_COPIED_ITEMS = 1 << 19
-#: Their objects go with state outside Python, and putting back one half would break them.
-_MACHINERY = (
-    *("asyncio.", "concurrent.", "importlib.", "multiprocessing.", "os.", "queue."),
-    *("subprocess.", "threading.", "typing.", "enum.", "pathlib."),
-    *("replayaudit.", "torch._", "torch.amp.", "torch.autograd.", "torch.cuda.", "torch.fx."),
-    *("torch.distributed.", "torch.library.", "torch.profiler.", "triton.", *FRAMEWORKS, *LOGS),
+from replayaudit.torch.replay.script import NUMBERS
+from replayaudit.torch.replay.walk import (
+    ABSENT,
+    ARRAYS,
+    CONTAINERS,
+    MAX_COPIED_ITEMS,
+    TOO_MUCH,
+    Walk,
+    Way,
+    base_of,
+    is_left_out,
+    items_of,
+    lookup,
+    parts_of,
+    space_of,
+    walk_from,
 )
-_OUTLETS = io.IOBase, socket.socket, mmap.mmap
-#: Nothing shows afterwards whether one of these was used.
-_CHANNELS = socket.socket, queue.Queue, queue.SimpleQueue, Executor
-_CHANNELS_OF_PROCESSES = tuple(
-    f"multiprocessing.{n}." for n in ("connection", "managers", "pool", "queues")
-)
-_FOREIGN = ctypes.CDLL, *ctypes.CFUNCTYPE(None).__bases__
-#: Their objects hold the work that another thread has yet to begin.
-_BACKLOGS = "_asyncio.", "_queue.", "asyncio.", "concurrent.", "queue."
-_LOCKS = type(threading.Lock()), type(threading.RLock()), threading.Condition, threading.Event
-_CONTAINERS = OrderedDict, dict, list, set, deque
-_ARRAYS = np.ndarray, bytearray, array.array, mmap.mmap
-_CACHE = type(functools.cache(len))
-#: What these hold is followed, but they themselves are not put back.
-_WRAPPERS: Any = (
-    *(partial, property, staticmethod, classmethod, _CACHE, frozenset, MappingProxyType),
-    *(weakref.ref, *weakref.ProxyTypes, contextvars.ContextVar, np.random.BitGenerator),
-    *(type(csv.writer(io.StringIO())), pickle.Pickler),
-)
-_ABSENT = object()
-TOO_MUCH = "reaches more objects or data than the audit can look through"
 
-
-class _Way(Enum):
-    """How the walk has come to an object."""
-
-    #: It is put back.
-    DIRECT = auto()
-    #: Through an object that another thread reaches, or that holds a file or a lock.
-    SHARED = auto()
-    #: Through an iterator, whose own place shows whether it has been used.
-    DRAWN_FROM = auto()
-
-
-@contextlib.contextmanager
-def _without_collection() -> Iterator[None]:
-    """Python 3.11 can deadlock if it collects garbage while it lists the threads' frames."""
-    was_on = gc.isenabled()
-    gc.disable()
-    try:
-        yield
-    finally:
-        if was_on:
-            gc.enable()
+#: The most bytes that are read, of tensors and again of arrays.
+MAX_BYTES = 64 << 20
 
 
 class _Same:
@@ -165,7 +98,7 @@ class Outside:
 class Reach:
     """That state as it is now."""
 
-    def __init__(self, state: State, walk: "_Walk") -> None:
+    def __init__(self, state: State, walk: "Walk") -> None:
         # Holding the walk keeps the `id`s that `places` compares from being used again.
         self._state, self._walk = state, walk
         self._room_bytes = {"tensors": MAX_BYTES, "arrays": MAX_BYTES}
@@ -178,7 +111,7 @@ class Reach:
         self._operators = internals.defined_operators()
         #: What the function does that keeps any rerun from being undone, or "".
         self.obstacle, self.has_others = walk.obstacle, walk.has_others
-        for was in ((*each, _lookup(*each)) for each in walk.variables):
+        for was in ((*each, lookup(*each)) for each in walk.variables):
             self._kept.append((partial(_is_rebound, *was), partial(_bind, *was)))
         readers: dict[object, Callable[[], object]] = {
             (id(owner), name): partial(_bound_to, owner, name)
@@ -194,7 +127,7 @@ class Reach:
     @classmethod
     def of(cls, state: State, functions: Iterable[Any], callbacks: Iterable[Any]) -> "Reach":
         """What `callbacks` reach is left alone, since the audit calls them between replays."""
-        return cls(state, _walk(state, functions, callbacks))
+        return cls(state, walk_from(state, functions, callbacks))
 
     @contextlib.contextmanager
     def restored(self) -> Iterator[None]:
@@ -229,26 +162,26 @@ class Reach:
             internals.allow_defining_again(internals.defined_operators() - self._operators)
         return bool(undoings)
 
-    def _keep(self, value: Any, way: _Way) -> None:
-        keep, writable = self._kept.append, way is _Way.DIRECT
+    def _keep(self, value: Any, way: Way) -> None:
+        keep, writable = self._kept.append, way is Way.DIRECT
         if isinstance(value, Tensor):
             self._keep_tensor(internals.local(value), writable)
         elif isinstance(value, script.GENERATORS):
             was, now = script.state_of(value), partial(script.state_of, value)
             keep((lambda: _plain(now()) != _plain(was), partial(script.set_state, value, was)))
-        elif writable and isinstance(value, _CONTAINERS) and not _is_too_long(value):
-            items = _items_of(value)
-            keep((lambda: not _are_same(_items_of(value), items), partial(_refill, value, items)))
+        elif writable and isinstance(value, CONTAINERS) and not _is_too_long(value):
+            items = items_of(value)
+            keep((lambda: not _are_same(items_of(value), items), partial(_refill, value, items)))
         elif read := self._reader_of(value, way):
             self._watched.append(read)
 
-    def _reader_of(self, value: Any, way: _Way) -> Callable[[], object] | None:
+    def _reader_of(self, value: Any, way: Way) -> Callable[[], object] | None:
         """A function whose result changes whenever the value does."""
         if isinstance(value, Tensor):
             tensor = internals.local(value)
             is_own = _storage_of(tensor) in self._storages
             return None if is_own else partial(internals.version_of, tensor)
-        if isinstance(value, _ARRAYS):
+        if isinstance(value, ARRAYS):
             data = np.asarray(memoryview(value) if isinstance(value, mmap.mmap) else value)
             if not (data.flags.writeable or _is_private(value)):
                 return None
@@ -264,15 +197,15 @@ class Reach:
             return lambda: _plain(script.state_of(value))
         if isinstance(value, queue.Queue):
             return lambda: list(map(id, itertools.islice(value.queue, 1)))
-        if not isinstance(value, _CONTAINERS):
+        if not isinstance(value, CONTAINERS):
             return partial(_place_of, value)
         if _is_too_long(value):
             self._give_up(TOO_MUCH, way)
-            return partial(_base_of(value).__len__, value)
-        return lambda: _Same(_items_of(value))
+            return partial(base_of(value).__len__, value)
+        return lambda: _Same(items_of(value))
 
-    def _give_up(self, obstacle: str, way: _Way) -> None:
-        if way is not _Way.DRAWN_FROM:
+    def _give_up(self, obstacle: str, way: Way) -> None:
+        if way is not Way.DRAWN_FROM:
             self.obstacle = self.obstacle or obstacle
 
     def _keep_tensor(self, tensor: Tensor, writable: bool) -> None:
@@ -312,15 +245,15 @@ class Imports:
 
     @contextlib.contextmanager
     def noting(self, module: str) -> Iterator[None]:
-        if self._is_noting or _is_left_out(module):
+        if self._is_noting or is_left_out(module):
             yield
             return
-        walk = _walk(self._state, self._functions(), self._callbacks)
-        variables = [(*each, _lookup(*each)) for each in walk.variables]
+        walk = walk_from(self._state, self._functions(), self._callbacks)
+        variables = [(*each, lookup(*each)) for each in walk.variables]
         containers = [
-            (each, _items_of(each))
+            (each, items_of(each))
             for each, way, shared in walk.found
-            if way is _Way.DIRECT and issubclass(type(each), _CONTAINERS)
+            if way is Way.DIRECT and issubclass(type(each), CONTAINERS)
             if not (shared or _is_too_long(each))
         ]
         self._is_noting = True
@@ -329,7 +262,7 @@ class Imports:
         finally:
             self._is_noting = False
             rebound = (each[:2] for each in variables if _is_rebound(*each))
-            self._writes += (partial(_bind_again, *each, _lookup(*each)) for each in rebound)
+            self._writes += (partial(_bind_again, *each, lookup(*each)) for each in rebound)
             added = ((each, _added_to(each, items)) for each, items in containers)
             self._writes += (partial(_add_again, each, new) for each, new in added if new)
 
@@ -341,293 +274,15 @@ class Imports:
             write()
 
 
-@_without_collection()
-def _walk(state: State, functions: Iterable[Any], callbacks: Iterable[Any]) -> "_Walk":
-    stacks = [list(_stack_of(each)) for each in _other_threads()]
-    frames = [f for each in stacks if not _only_logs(each) for f in each]
-    handlers = map(signal.getsignal, signal.valid_signals())
-    writers = [
-        *frames,
-        *(each for each in handlers if type(each) in (FunctionType, MethodType, partial)),
-    ]
-    # The checkpointed state is rerun.py's business.
-    known = [each for each in state.holders() if not isinstance(each, nn.Module)]
-    others, quiet = (_Walk(list(each), [*known, *state.modules]) for each in (writers, callbacks))
-    room = MAX_OBJECTS + MAX_OBJECTS_OF_A_MODULE * len(state.modules)
-    return _Walk([*functions, *state.modules], known, (others, quiet), bool(frames), room)
-
-
-class _Walk:
-    """Finds what some roots lead to.
-
-    It takes all that an object holds. Of a module, a class or a root method's own object, which may
-    hold the whole program, it takes what the code that it has come upon names.
-    """
-
-    def __init__(
-        self,
-        roots: list[Any],
-        known: list[Any],
-        earlier: "tuple[_Walk, _Walk] | None" = None,
-        threads: bool = False,
-        room: int = MAX_OBJECTS,
-    ) -> None:
-        """What the first `earlier` walk found is shared, and what the second found is left out.
-
-        If there are `threads`, all that has a lock is shared too.
-        """
-        #: Containers, data, files and iterators, the way to each, and whether it is shared.
-        self.found: list[tuple[Any, _Way, bool]] = []
-        #: Owners and names.
-        self.variables, self.shared_variables = list[tuple[Any, str]](), list[tuple[Any, str]]()
-        self.obstacle, self.roots = "", roots
-        others, quiet = earlier or (None, None)
-        self.has_others: bool = bool(others and others.roots)
-        self._seen: dict[int, Any] = (quiet._seen if quiet else {}) | {id(k): k for k in known}
-        self._taken: set[tuple[int, str]] = set(quiet._taken if quiet else ())
-        self._shared: dict[int, Any] = dict(others._seen if others else {})
-        self._shared_names: set[tuple[int, str]] = others._taken if others else set()
-        self._fences = (*_OUTLETS, *(_LOCKS if threads else ()))
-        self._is_of_others = others is None
-        self._names = {"forward", "backward"}
-        self._spaces: dict[int, Any] = {}
-        self._functions: dict[int, Any] = {}
-        self._owners = {id(each.__self__) for each in roots if isinstance(each, MethodType)}
-        self._queues = {way: deque[Any]() for way in _Way}
-        self._queue = self._queues[_Way.DIRECT]
-        self._queue.extend([*roots, *(internals.global_hooks() if others else ())])
-        while way := self._next_way():
-            value = self._queues[way].popleft()
-            if not (type(value) in NUMBERS or id(value) in self._seen):
-                if (room := room - 1) < 0:
-                    self._give_up(TOO_MUCH, way)
-                    break
-                # An odd class may raise anything, and so may what another thread is changing.
-                with contextlib.suppress(Exception):
-                    self._visit(value, way)
-        for each in known:
-            self._seen.pop(id(each), None)
-        if others and "ops" in self._names:
-            for each in dispatcher.operators_named(self._names):
-                self._note_native(each, _Way.DIRECT)
-
-    def _next_way(self) -> _Way | None:
-        if self._queue or (not self._queues[_Way.SHARED] and self._take_named()):
-            return _Way.DIRECT
-        return next((way for way, waiting in self._queues.items() if waiting), None)
-
-    def _give_up(self, obstacle: str, way: _Way) -> None:
-        if way is not _Way.DRAWN_FROM:
-            self.obstacle = self.obstacle or obstacle
-
-    def _note_native(self, value: Any, way: _Way) -> None:
-        if FILE_WRITES.is_writer(value):
-            self._give_up(f"may write files by `{value.__name__}`", way)
-        elif not self._is_of_others and (name := outside.unknown_extension(value)):
-            self._give_up(f"reaches the native code of {name}, which may keep state", way)
-
-    def _add(self, value: Any, way: _Way) -> None:
-        self.found.append((value, way, way is _Way.SHARED or id(value) in self._shared))
-
-    def _visit(self, value: Any, way: _Way) -> None:
-        kind: Any = type(value)
-        queue, writable = self._queues[way], way is _Way.DIRECT
-        if kind not in _CONTAINERS:
-            self._note_native(value, way)
-        if issubclass(kind, type | ModuleType) or id(value) in self._owners:
-            if way is not _Way.DRAWN_FROM:
-                self._add_space(value)
-        elif kind is FunctionType:
-            if way is not _Way.DRAWN_FROM and self._functions.get(id(value)) is not value:
-                self._visit_function(value)
-        elif kind is FrameType:
-            if self._is_of_others:
-                self._visit_frame(value)
-        elif issubclass(kind, threading.local):
-            if not self._is_of_others:  # Each thread has its own.
-                queue.append(vars(value))
-        elif kind in (MethodType, BuiltinMethodType, MethodWrapperType):
-            queue.extend([value.__self__, getattr(value, "__func__", None)])
-        else:
-            self._seen[id(value)] = value
-            if issubclass(kind, (Tensor, *_ARRAYS, *script.GENERATORS)):
-                if not (kind is random.SystemRandom or (kind is mmap.mmap and value.closed)):
-                    self._add(value, way)
-                if writable and issubclass(kind, Tensor):
-                    self._visit_tensor(value)
-            elif issubclass(kind, _WRAPPERS):
-                queue.extend(_wrapped_in(value))
-            elif issubclass(kind, _FOREIGN):
-                self._give_up("calls native code through ctypes", way)
-            elif issubclass(kind, nn.Module):
-                self._visit_module(value)
-            elif issubclass(kind, internals.CustomOpDef):
-                self._queue.extend(internals.functions_of(value))
-            elif self._is_of_others and (kind is CoroutineType or _is_in(value, _BACKLOGS)):
-                self._queue.extend(gc.get_referents(value))
-            elif issubclass(kind, io.IOBase):
-                if not outside.is_console(value):
-                    self._add(value, way)
-            elif issubclass(kind, _CHANNELS) or _is_in(value, _CHANNELS_OF_PROCESSES):
-                self._visit_channel(value, way)
-            elif not _is_machinery(kind):
-                self._visit_object(value, way)
-
-    def _visit_channel(self, value: Any, way: _Way) -> None:
-        self._give_up(f"reaches a {type(value).__name__}, whose other end is not its own", way)
-        if isinstance(value, queue.Queue):  # Its first item shows whether an iterator has drawn.
-            self.found.append((value, way, True))
-
-    def _visit_object(self, value: Any, way: _Way) -> None:
-        """An iterator is never written, since it may have used up what it drew from."""
-        kind: Any = type(value)
-        space, slots = _space_of(value), _slots_of(kind)
-        held = [*(space or {}).values(), *(_lookup(value, name) for name in slots)]
-        # A loader has its data set, and its iterator its workers' queues. Only its counts matter.
-        is_loaders = _is_in(value, ("torch.utils.data.dataloader.",))
-        if hasattr(kind, "__next__") or is_loaders:
-            way = _Way.DRAWN_FROM
-        if any(issubclass(type(each), self._fences) for each in held):
-            self._shared |= {id(each): each for each in (value, space)}
-            way = _Way.SHARED if way is _Way.DIRECT else way
-        if is_loaders and not self._is_of_others:
-            self.shared_variables += ((value, n) for n, v in space.items() if type(v) is int)
-            return
-        queue = self._queues[way]
-        if space is not None:
-            queue.append(space)
-        for name in slots if way is not _Way.DRAWN_FROM else ():
-            self._take(value, name, way)
-        self._add_space(kind)
-        longest = MAX_ITEMS if self._is_of_others or way is _Way.DRAWN_FROM else MAX_COPIED_ITEMS
-        if issubclass(kind, _CONTAINERS):
-            self._add(value, way)
-            if _base_of(value).__len__(value) <= longest:
-                queue.extend(each for each in _items_of(value) if type(each) not in NUMBERS)
-            if issubclass(kind, defaultdict):
-                queue.append(value.default_factory)
-        elif issubclass(kind, tuple):
-            queue.extend(itertools.islice(tuple.__iter__(value), longest))
-        elif hasattr(kind, "__next__"):
-            self._add(value, way)
-            queue.extend(each for each in _parts_of(value) if _is_more_than_data(each))
-
-    def _visit_tensor(self, tensor: Tensor) -> None:
-        """A framework's attributes of a weight say where its values are, and go with those."""
-        self._queue.extend(internals.gradient_hooks_of(tensor))
-        if vars(tensor) and vars(tensor).keys().isdisjoint({"ds_id", "main_grad"}):
-            self._spaces[id(tensor)] = tensor
-
-    def _visit_module(self, module: nn.Module) -> None:
-        self._queue.extend([*module.children(), *internals.all_hooks_of(module)])
-        if not (isinstance(module, DistributedDataParallel) or _is_in(module, FRAMEWORKS)):
-            self._add_space(type(module))
-            for name in vars(module).keys() - script.OF_EVERY_MODULE:
-                self._take(module, name)
-            self._queue.extend(module.parameters(recurse=False))
-            self._queue.append(internals.buffers_of(module))
-
-    def _visit_function(self, function: FunctionType) -> None:
-        self._functions[id(function)] = function
-        home, cells = function.__globals__, function.__closure__ or ()
-        if not _is_followed(home.get("__name__")):  # It may wrap one that is.
-            inner = (_lookup(each, "cell_contents") for each in cells)
-            code = FunctionType, MethodType, CoroutineType
-            self._queue.extend(each for each in inner if type(each) in code)
-            return
-        self._visit_code(function.__code__, home)
-        for cell in cells:
-            self._take(cell, "cell_contents")
-        self._queue.extend([vars(function), function.__defaults__, function.__kwdefaults__])
-
-    def _visit_frame(self, frame: FrameType) -> None:
-        for each in list(frame.f_locals.values()):
-            is_thread = issubclass(type(each), threading.Thread)
-            self._queue.extend(list(vars(each).values()) if is_thread else [each])
-        if _is_followed(frame.f_globals.get("__name__")):
-            self._visit_code(frame.f_code, frame.f_globals)
-
-    def _visit_code(self, code: CodeType, home: dict[str, Any]) -> None:
-        self._names |= (names := _names_in(code))
-        for name in sorted(home.keys() & names):
-            self._take(home, name)
-        self._queue.extend(filter(None, map(sys.modules.get, sorted(outside.imported_in(code)))))
-
-    def _add_space(self, owner: Any) -> None:
-        kind: Any = type(owner)
-        if id(owner) in self._spaces:
-            return
-        if isinstance(owner, ModuleType):
-            self._spaces[id(owner)] = owner if _is_followed(vars(owner).get("__name__")) else None
-        elif isinstance(owner, type):
-            self._spaces[id(owner)] = None
-            if _is_followed(owner.__module__):
-                self._spaces[id(owner)] = owner
-                self._queue.extend(each for key, each in vars(owner).items() if _is_operator(key))
-            self._queue.extend(owner.__bases__)
-        elif isinstance(owner, nn.Module | dict | list) or _space_of(owner) is None:
-            self._owners.discard(id(owner))
-            self._queue.append(owner)
-        elif not _is_machinery(kind):
-            self._spaces[id(owner)] = owner
-            self._add_space(kind)
-
-    def _take_named(self) -> bool:
-        for owner in [each for each in self._spaces.values() if each is not None]:
-            for name in sorted(self._names.intersection(vars(owner))):
-                if not name.startswith("__"):
-                    self._take(owner, name)
-        return bool(self._queue)
-
-    def _take(self, owner: Any, name: str, way: _Way = _Way.DIRECT) -> None:
-        if isinstance(owner, ModuleType):
-            owner = vars(owner)
-        if (id(owner), name) not in self._taken:
-            self._taken.add((id(owner), name))
-            shared = way is _Way.SHARED or (id(owner), name) in self._shared_names
-            (self.shared_variables if shared else self.variables).append((owner, name))
-            self._queues[way].append(_lookup(owner, name))
-
-
-def _wrapped_in(value: Any) -> list[Any]:
-    kind, parts = type(value), gc.get_referents(value)
-    if kind is _CACHE:  # It lists a bounded cache's items, then its table, then its function.
-        if not _is_followed(value.__module__):
-            return [value.__wrapped__]
-        table = list(map(id, parts)).index(id(value.__wrapped__)) - 1
-        return [value.__wrapped__, *[*parts[:table], *parts[table].values()][:MAX_ITEMS]]
-    if issubclass(kind, weakref.ref):
-        return [value()]
-    if kind in weakref.ProxyTypes:
-        return [value.__repr__.__self__]
-    if kind is contextvars.ContextVar:
-        return [value.get()]
-    if issubclass(kind, np.random.BitGenerator):
-        return [np.random.Generator(value)]
-    return parts[:MAX_ITEMS]
-
-
-def _lookup(owner: Any, name: str) -> Any:
-    """A global, an attribute or a cell's contents. It runs none of the owner's code."""
-    kind: Any = type(owner)
-    space = owner if kind is dict else _space_of(owner)
-    if space is not None and name not in _slots_of(kind):
-        return space.get(name, _ABSENT)
-    try:
-        return object.__getattribute__(owner, name)
-    except (AttributeError, ValueError):
-        return _ABSENT
-
-
 def _bind(owner: Any, name: str, value: Any) -> None:
     base: Any = type if isinstance(owner, type) else object
-    if type(owner) is dict and value is _ABSENT:
+    if type(owner) is dict and value is ABSENT:
         del owner[name]
     elif type(owner) is dict:
         owner[name] = value
-    elif value is _ABSENT:
+    elif value is ABSENT:
         base.__delattr__(owner, name)
-    elif base is object and name in (space := _space_of(owner) or {}):
+    elif base is object and name in (space := space_of(owner) or {}):
         space[name] = value
     else:
         base.__setattr__(owner, name, value)
@@ -639,11 +294,11 @@ def _bind_again(owner: Any, name: str, value: Any) -> None:
 
 
 def _bound_to(owner: Any, name: str) -> object:
-    return _Same([_lookup(owner, name)])
+    return _Same([lookup(owner, name)])
 
 
 def _is_rebound(owner: Any, name: str, value: Any) -> bool:
-    return not _are_same([_lookup(owner, name)], [value])
+    return not _are_same([lookup(owner, name)], [value])
 
 
 def _are_same(one: list[Any], other: list[Any]) -> bool:
@@ -655,35 +310,22 @@ def _identity(value: Any) -> object:
     return repr(value) if type(value) in NUMBERS else id(value)
 
 
-def _base_of(container: Any) -> Any:
-    """Its methods are used in place of a subclass's, which may do more."""
-    return next(each for each in _CONTAINERS if issubclass(type(container), each))
-
-
-def _items_of(container: Any) -> list[Any]:
-    """A dict's keys and values come in turn."""
-    kind = _base_of(container)
-    if issubclass(kind, dict):
-        return list(itertools.chain.from_iterable(kind.items(container)))
-    return list(kind.__iter__(container))
-
-
 def _is_too_long(container: Any) -> bool:
-    return bool(_base_of(container).__len__(container) > MAX_COPIED_ITEMS)
+    return bool(base_of(container).__len__(container) > MAX_COPIED_ITEMS)
 
 
 def _is_outside(value: Any) -> bool:
     """Whether it is a file, or memory that a file or another process may be behind."""
-    return isinstance(value, io.IOBase) or (isinstance(value, _ARRAYS) and not _is_private(value))
+    return isinstance(value, io.IOBase) or (isinstance(value, ARRAYS) and not _is_private(value))
 
 
 def _add_again(container: Any, new: list[Any]) -> None:
     """For a dict, `new` are pairs."""
-    if issubclass(kind := _base_of(container), dict):
+    if issubclass(kind := base_of(container), dict):
         for key, value in new:
             kind.__setitem__(container, key, value)
     else:
-        there = set(map(_identity, _items_of(container)))
+        there = set(map(_identity, items_of(container)))
         missing = [each for each in new if _identity(each) not in there]
         (set.update if kind is set else kind.extend)(container, missing)
 
@@ -692,14 +334,14 @@ def _added_to(container: Any, items: list[Any]) -> list[Any]:
     """What it has now, and did not have when it had those `items`."""
     if not issubclass(type(container), dict):
         there = set(map(_identity, items))
-        return [each for each in _items_of(container) if _identity(each) not in there]
+        return [each for each in items_of(container) if _identity(each) not in there]
     was = dict(zip(map(_identity, items[::2]), items[1::2], strict=True))
-    pairs = _base_of(container).items(container)
-    return [(k, v) for k, v in pairs if not _are_same([was.get(_identity(k), _ABSENT)], [v])]
+    pairs = base_of(container).items(container)
+    return [(k, v) for k, v in pairs if not _are_same([was.get(_identity(k), ABSENT)], [v])]
 
 
 def _refill(container: Any, items: list[Any]) -> None:
-    (kind := _base_of(container)).clear(container)
+    (kind := base_of(container)).clear(container)
     if issubclass(kind, dict):
         for key, value in zip(items[::2], items[1::2], strict=True):
             kind.__setitem__(container, key, value)
@@ -708,7 +350,7 @@ def _refill(container: Any, items: list[Any]) -> None:
 
 
 def _place_of(iterator: Any) -> object:
-    place: list[object] = list(map(_identity, _parts_of(iterator)))
+    place: list[object] = list(map(_identity, parts_of(iterator)))
     if type(iterator) is GeneratorType:
         place.append(iterator.gi_frame and iterator.gi_frame.f_lasti)
     elif type(iterator) is itertools.count:
@@ -721,24 +363,6 @@ def _place_of(iterator: Any) -> object:
                 for each in itertools.chain.from_iterable(parts):
                     place.append(each if type(each) is int else operator.length_hint(each))
     return place
-
-
-def _parts_of(iterator: Any) -> list[Any]:
-    return [each for each in gc.get_referents(iterator) if type(each) is not FrameType]
-
-
-def _is_more_than_data(part: Any) -> bool:
-    """The list that an iterator runs through may be a whole data set."""
-    return type(part) not in (list, tuple) or len(part) <= 16
-
-
-def _space_of(value: Any) -> Any:
-    try:
-        return (
-            vars(value) if isinstance(value, type) else object.__getattribute__(value, "__dict__")
-        )
-    except AttributeError:
-        return None
 
 
 def _storage_of(tensor: Tensor) -> int:
@@ -756,69 +380,3 @@ def _is_private(data: Any) -> bool:
 
 def _plain(state: tuple[str, Any]) -> object:
     return state[1].tolist() if isinstance(state[1], Tensor) else state[1]
-
-
-def _other_threads() -> list[FrameType]:
-    """The innermost frame of each."""
-    return [each for key, each in sys._current_frames().items() if key != threading.get_ident()]
-
-
-def _stack_of(frame: FrameType | None) -> Iterator[FrameType]:
-    while frame:
-        yield frame
-        frame = frame.f_back
-
-
-def _only_logs(stack: list[FrameType]) -> bool:
-    """Whether a thread is the audit's, or a log's.
-
-    It goes by where the thread began, since any thread's products pass through the audit.
-    """
-    homes = (f"{each.f_globals.get('__name__')}." for each in reversed(stack))
-    return next((each for each in homes if each != "threading."), "").startswith(
-        ("replayaudit.", *LOGS)
-    )
-
-
-def _is_operator(name: str) -> bool:
-    """Whether it is that of a method which code calls without naming it."""
-    return name.startswith("__") and name[2:-2] in (
-        *("call", "enter", "exit", "getattr", "setattr", "getitem", "setitem", "iadd", "iter"),
-    )
-
-
-def _is_in(value: Any, packages: tuple[str, ...]) -> bool:
-    return f"{type(value).__module__}.".startswith(packages)
-
-
-@functools.lru_cache(4096)
-def _is_machinery(kind: type) -> bool:
-    homes = (f"{each.__module__}." for each in kind.__mro__)
-    return any(each.startswith(_MACHINERY) and each != "typing." for each in homes)
-
-
-@functools.cache
-def _is_followed(module: str | None) -> bool:
-    """Whether its code's globals are looked into. Those of Python and PyTorch are not."""
-    return module == "__main__" or script.is_the_scripts(module) or not _is_left_out(module)
-
-
-def _is_left_out(module: str | None) -> bool:
-    own = f"{module}.".startswith((*_MACHINERY, "torch.", "numpy."))
-    return own or str(module).partition(".")[0] in sys.stdlib_module_names
-
-
-@functools.lru_cache(4096)
-def _slots_of(kind: type) -> list[str]:
-    """Without those that a subclass hides, as behind a property."""
-    spaces = (vars(each) for each in kind.__mro__ if "__slots__" in vars(each))
-    members = (m for space in spaces for m in space.values() if type(m) is MemberDescriptorType)
-    return [m.__name__ for m in members if inspect.getattr_static(kind, m.__name__, None) is m]
-
-
-@functools.lru_cache(4096)
-def _names_in(code: CodeType) -> set[str]:
-    """With its strings, which it may give to `getattr`."""
-    inner = (_names_in(each) for each in code.co_consts if isinstance(each, CodeType))
-    strings = (each for each in code.co_consts if type(each) is str)
-    return {*code.co_names, *strings}.union(*inner)
