@@ -38,6 +38,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Checkpoints that cost a rank the same in any job](checkpoints-at-any-size.md) |
 | | [Reads through an election](reads-through-an-election.md) |
 | **PyTorch** | [Alarms and samples](alarms-and-samples.md), in place of following every operator |
+| | [Run a script again only if that can be undone](reruns-only-if-undoable.md), and hosts that are faulty from the start |
 | | [Outliers](outliers.md) |
 | | [Whole lists at once](whole-lists-at-once.md), and why the 70B job is still over its limit |
 | | [An independent review of alarms and samples](independent-review-of-alarms-and-samples.md) |

@@ -19,3 +19,5 @@ To redo no step without a picture would stop every job at its first damaged mess
 
 **Cost.** One more tally for each repair. A job that leaves out a product in reruns, as for its log, is no longer redone after a fault for which witnesses gave no result.
 Nor is one that keeps a count in a library's object and skips it while `audit.replaying`. Each picture walks all that the function reaches, and copies up to 64 MiB of it.
+
+**Closed.** A step without a picture from before it is no longer redone. See [Run a script again only if that can be undone](reruns-only-if-undoable.md).

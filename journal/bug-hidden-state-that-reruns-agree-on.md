@@ -15,3 +15,5 @@ The first form of this fix hung now and then: Python 3.11.7 deadlocks if it free
 **Cost.** Two walks in a sampled step, each about 40 ms for a Llama of 32 layers, and copies of up to 64 MiB for each. A job whose steps can never be run again stays due for a sample, and so has one walk in every step. A job that updates a library's meter in its function stops at a fault that was repaired before.
 
 **Still open.** State outside Python, as in a file or a native library, and state that another thread reaches: `test_a_sample_adds_to_no_count_in_a_file`, a strict expected failure. No fix is possible while there are reruns. An audit hook or the kernel's counters can show that a file was written, but not whether the job reads it back, and to give up every step that writes would leave a job with a log unsampled. Nothing shows a write to native memory, a replay in a forked process would share the files and lack the device and the collectives, and putting back what a thread may have written would itself change the job. The walk also leaves out the globals of Python, PyTorch and frameworks, which go with native state.
+
+**Closed.** Files, native code, queues and objects that change beside another thread now end the reruns. See [Run a script again only if that can be undone](reruns-only-if-undoable.md).

@@ -15,3 +15,5 @@
 **Cost.** One walk, of about 40 ms, for each module that the function imports. Once a replay has defined an operator, three methods of `torch.library.Library` stay wrapped. A count that lies beside a replaced address is not put back.
 
 **Still open.** A flag or a plain address for what a compiled extension does, or an address below 2⁴⁶: `test_nor_does_one_that_an_extension_has_freed`, a strict expected failure. Nothing shows that such a call freed anything. Caches often hold an `id` or a `data_ptr`, so to keep every address would leave their owners' counts advanced, and to refuse would stop those jobs. The fix that caused this stays: without it, every count in a library advanced in every sample, in silence.
+
+**Closed.** Files, native code, queues and objects that change beside another thread now end the reruns. See [Run a script again only if that can be undone](reruns-only-if-undoable.md).

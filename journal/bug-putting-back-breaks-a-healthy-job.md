@@ -11,3 +11,5 @@
 **Cost.** A count that lies beside such a handle, or that waiting work reaches, is not put back.
 
 **Still open.** See [what a library sets up in a replay](bug-library-sets-itself-up-in-a-replay.md).
+
+**Closed.** Files, native code, queues and objects that change beside another thread now end the reruns. See [Run a script again only if that can be undone](reruns-only-if-undoable.md).

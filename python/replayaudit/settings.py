@@ -46,7 +46,8 @@ class Settings:
             False, `checkpoint_keep` can delete the last clean one.
         rescue: On an alarm, also checkpoint the last finished step, so that no good work is lost.
         deadline_s: How many seconds to wait for another rank before giving it up for lost. It must
-            be well over the time of a step.
+            be well over the time of a step. A PyTorch job's audit adds it to the longest timeout of
+            the process groups that the job has at its start.
 
     Raises:
         ValueError: If a value is out of range, a URL stands in place of a path, or a variable is

@@ -36,8 +36,8 @@ class TorchSettings(Settings):
         screen: Which alarms are on: "light", "standard", "full", or a `Level`. With None, only
             samples and votes are left. See docs/screen.md.
         reruns: Whether the audit may run a step's gradient again. Turn it off for a job with state
-            that no replay can put back. The job keeps its alarms, but its gradients are neither
-            sampled nor repaired, and its certificates say so.
+            that no replay can put back. The job keeps its alarms, but is not repaired, and its
+            samples replay only single calls. Its certificates say so.
         resume: Where to start. "recommended" asks the service for a checkpoint of the grade in
             `accept` if the run has begun before, a path gives one, and None or "from-scratch"
             starts at step 0. An empty path is refused if the run has checkpoints.

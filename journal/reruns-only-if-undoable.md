@@ -1,0 +1,57 @@
+# Run a script again only if that can be undone
+
+**Problem.** A sample runs the marked function again, and then puts back what it changed. What the audit could not put back, it passed over: files, native extensions,
+objects that another thread reaches, and all beyond its walk's limits. So a sample changed a healthy job whose loop read such state, with no fault and no word. Each case had got
+a guess of its own, down to `msync` to tell whether an integer is a pointer. And a step was redone after a damaged message although nothing showed what the wrong run had written.
+
+**Rule.** Each of those ends the job's reruns, on all ranks. A step is redone only if there is a picture from before it. A job without reruns is sampled from the run that trains.
+
+## Telling that a job cannot be undone
+
+| what | tried or weighed | chosen |
+|---|---|---|
+| Files that the function opens | `sys.addaudithook` hears every `open`. But it can never be removed, and is called for every `id()`, which then takes 270 ns and not 60 | Twelve functions are swapped while a run lasts. One that was imported by its name is found by the walk |
+| Files that are open | Any that the function reaches: that ends the reruns of a job that only keeps its log beside its settings | Their positions and times are compared around the first run of a sampled step. That also sees reads |
+| Objects of other threads | Any that both reach: a prefetcher shares its settings with most functions | Only those that change during a first run. Threads of tqdm, TensorBoard and the like do not count. A queue or a socket shows no use, so reaching one is enough |
+| Native code | `sys.setprofile` hears real calls, but not those of Cython or `ctypes`, and only in steps that are known to be sampled | Whatever the walk reaches, unless it is on a short list |
+| The walk's limits | A fixed 20,000 objects would end the reruns of any model with a few thousand modules | 50 more for each module. Long containers are now opened too |
+
+Ranks tell each other only before a rerun, in a tally that was there already. So a sound step has no further tally, and no walk.
+
+If only a replay writes, the first run gave no warning. A changed file then refuses the job before the update. A file that the replay made new only ends the reruns: a rank
+that dumps rare batches is ordinary, and takes nothing from its dumps. A shared object that changes only during the reruns, after a first run that left it alone, is put down to its thread.
+
+## Keeping calls of the run that trains
+
+| way | result |
+|---|---|
+| A dispatch mode, as traces use | Autograd has other formulas under any mode, so the gradient of `prod` got other bits |
+| The key `Fake`, beneath autograd | It is spare in older releases, but PyTorch 2.16 has a fallback there |
+| The key `DeferredInit`, with `redispatch` | `x / 8` raised: `redispatch` takes no number for a tensor |
+| The same, calling the operator with the key off | Chosen. In 4,008 float32 samples of PyTorch's own operator tests, forward and backward on a CPU, no bit changed, and all 25,542 kept calls replayed to their results. Registering takes 0.2 s, once |
+
+A thread's dispatch keys are among Dynamo's guards, so a compiled job would be compiled anew. Once `torch.compile` has been called, only products and compiled kernels are kept, and certificates say so.
+A call whose inputs another thread wrote meanwhile is dropped, or it would accuse a healthy chip. None of this has run on a GPU.
+
+## A host that is faulty from the start
+
+A host whose copy out of FSDP2's all-gather delivered zeros got a `SetupError`, which advised `reruns=False`. With that the job trained on. There were three causes.
+
+- The copy's `out` counted as an input, and holds whatever that memory last did. So no two chips ever made the same call. Only a few copies are now known to fill their `out`:
+  one that left a part as it was would get a healthy witness named.
+- In step 1 every untraced difference was the script's. Now one host that differs from two others is the suspect. The price is that a healthy job with a tensor that differs on one host leaves a suspect.
+- A difference on most replicas was the script's. But a host with two ranks of six has a part in four batches. It is now the script's only if no one host has a part in all of them.
+
+A first run that no rerun repeats was excused in a start's first sample. Now it must leave the same gradients, or the job is refused. In DDP's first step, whose sums no rerun repeats, each rank's own gradients decide.
+
+## Waiting
+
+The audit gave a rank up after 300 s, and NCCL does after 600. It now waits as long as the job's most patient group, and `deadline_s` more, since its waits also span its own work.
+The limit on a whole replay became one on the time without a collective. It counts ticks, so that a process that was suspended does not end itself as it wakes.
+
+## Cost
+
+- A sound step swaps those functions in and out, which takes 7 µs. A step that is run again has one more walk.
+- A damaged message or a slightly wrong sum now stops a job, with a rescue checkpoint, unless the step was due for a sample or the job has `on_error="repair"`. A picture before every step would take 27 to 50 ms.
+- A job that loses its reruns loses its repairs and most of a sample's strength. Custom operators, and operators on DTensors other than products, are not sampled at all.
+- A rank that hangs is given up after 35 minutes under gloo's default timeout, and not after 5.
