@@ -18,15 +18,21 @@ const Best = pb.Grade_pending
 // AcceptDoubtful is the variable that stands for the flag --accept-doubtful, in commands and in jobs.
 const AcceptDoubtful = "REPLAYAUDIT_ACCEPT_DOUBTFUL"
 
+// NoProof is said of steps for which the service gives no verify command.
+const NoProof = "No proof can pass, since the job's backward pass is not deterministic."
+
 // WaysOn says how a run can go on from checkpoints that are in doubt.
 func WaysOn(d *api.Doubtful) string {
 	if d.Newest.GetGrade() == pb.Grade_clean { // Only a halt puts that in doubt.
 		return fmt.Sprintf("Give the job the path of a checkpoint from before the chip joined; see 'replayaudit lift-halt --help'.\n"+
 			"    Or go on at your own risk, with --accept-doubtful or %s=1.", AcceptDoubtful)
 	}
-	return fmt.Sprintf("A PyTorch job can prove its steps on other machines: %s\n"+
-		"    Or go on at your own risk, with --accept-doubtful or %s=1. The checkpoint and its descendants keep the mark.",
-		d.VerifyCommand, AcceptDoubtful)
+	ways := NoProof + "\n    You can"
+	if d.VerifyCommand != "" {
+		ways = fmt.Sprintf("A PyTorch job can prove its steps on other machines: %s\n    Or", d.VerifyCommand)
+	}
+	return fmt.Sprintf("%s go on at your own risk, with --accept-doubtful or %s=1. The checkpoint and its descendants keep the mark.",
+		ways, AcceptDoubtful)
 }
 
 // maxRechecks bounds how many lost checkpoints of a grade are read again, at one call each.

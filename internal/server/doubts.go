@@ -16,6 +16,9 @@ import (
 
 const maxSuspectsListed = 64
 
+// racy is what a job lists as unseen once its backward pass has given two results: RACY in record/screening.py.
+const racy = "even in a sample, errors in the backward pass outside products: it never repeats"
+
 var plainWord = regexp.MustCompile(`^[\w@./-]+$`)
 
 // Which checkpoints in doubt a search may yield.
@@ -36,7 +39,7 @@ func (r *run) doubtful(noted ...judge.Note) *api.Doubtful {
 	shown := &api.Doubtful{
 		Checkpoints: sum.Checkpoints, Withdrawn: sum.Withdrawn, Dissent: sum.Newest.Doubt.Dissent,
 		Oldest: showWithDoubt(sum.Oldest, withdrawal(sum.Oldest)), Newest: showWithDoubt(sum.Newest, withdrawal(sum.Newest)),
-		VerifyCommand: r.verifyCommand(sum.ToProve.Path),
+		VerifyCommand: r.verifyCommand(sum.ToProve.Path, sum.Newest.Screening),
 	}
 	for _, d := range slices.Backward(dissents) {
 		for _, chip := range d.Suspects {
@@ -52,8 +55,11 @@ func (r *run) doubtful(noted ...judge.Note) *api.Doubtful {
 	return shown
 }
 
-// verifyCommand returns the command that proves a checkpoint.
-func (r *run) verifyCommand(path string) string {
+// verifyCommand returns the command that proves a checkpoint, or "" if the job's checks show that no proof can pass.
+func (r *run) verifyCommand(path string, checks *pb.Screening) string {
+	if slices.Contains(checks.GetUnseen(), racy) {
+		return ""
+	}
 	// The folder also leads to a run that has its own service.
 	run := cmp.Or(r.describe().Folder, identity.Exact(r.name))
 	return fmt.Sprintf("replayaudit verify %s --checkpoint %s -- YOUR TORCHRUN COMMAND", shellWord(run), shellWord(path))

@@ -72,9 +72,10 @@ export function verdict(run, verdicts) {
 /** The checkpoints that hold unproved steps of a faulty chip, and the command that proves them. */
 export const doubtful = (d) => d && [
   h("p.warn", `⚠ ${count(d.checkpoints, "unproved checkpoint")} doubtful, from ${at(d.oldest)} to ${at(d.newest)}, and not recommended. `,
-    d.withdrawn > 0 && `${number(d.withdrawn)} withdrawn. `, `Of the newest: ${d.newest.doubt}. A PyTorch job can prove its steps on other machines:`),
-  command(d.verify_command),
-  h("p", "Or go on at your own risk, with ", h("code", "--accept-doubtful"), " or ", h("code", "REPLAYAUDIT_ACCEPT_DOUBTFUL=1"), "."),
+    d.withdrawn > 0 && `${number(d.withdrawn)} withdrawn. `, `Of the newest: ${d.newest.doubt}. `,
+    d.verify_command ? "A PyTorch job can prove its steps on other machines:" : "No proof can pass, since the job's backward pass is not deterministic."),
+  d.verify_command ? command(d.verify_command) : null,
+  h("p", d.verify_command ? "Or" : "You can", " go on at your own risk, with ", h("code", "--accept-doubtful"), " or ", h("code", "REPLAYAUDIT_ACCEPT_DOUBTFUL=1"), "."),
 ];
 
 /** The newest checkpoint of a lesser grade than clean, and the commands that prove it or take it as it is. */

@@ -8,6 +8,15 @@ from replayaudit.evidence_pb2 import Screening
 #: The judge refuses a report that lists more, or longer ones.
 MAX_UNSEEN = 16
 MAX_UNSEEN_BYTES = 256
+#: Is listed once a job's backward pass has given two results, so that no proof of it can pass.
+#: Ledgers hold this text, and internal/server looks for it.
+RACY = "even in a sample, errors in the backward pass outside products: it never repeats"
+
+
+def mark_racy(screening: Screening) -> None:
+    """Lists `RACY`, whatever else the list must drop."""
+    if RACY not in screening.unseen:
+        screening.unseen[:] = [RACY, *screening.unseen[1 - MAX_UNSEEN :]]
 
 
 def weakest(items: Iterable[bytes]) -> bytes:

@@ -22,6 +22,7 @@ from replayaudit.evidence_pb2 import Chip, Grade, Work
 from replayaudit.group import rendezvous
 from replayaudit.group.world import World
 from replayaudit.manager import Manager
+from replayaudit.record.screening import mark_racy
 from replayaudit.replay.inquest import Finding, reasons_in
 from replayaudit.torch import internals, preflight
 from replayaudit.torch.check.coverage import Coverage, Coverages
@@ -565,6 +566,8 @@ class Stepper:
         if rescue and (not self._is_intact() or self.shared.vote(self.small_state)[0]):
             return False
         self._coverages.enter_in_lineage()
+        if self._runner.forward_only:  # A proof must hear of it, even if nothing is screened.
+            mark_racy(world.lineage.screening)
         saved = True
         with self.held.reading():
             if not self.rescue:

@@ -13,6 +13,7 @@ from types import TracebackType
 from replayaudit.group.world import World
 from replayaudit.manager import StoppedError
 from replayaudit.record.files import write_file
+from replayaudit.record.screening import RACY
 from replayaudit.settings import ACCEPT_DOUBTFUL
 from replayaudit.torch.replay import private_files
 from replayaudit.torch.settings import TorchSettings
@@ -47,11 +48,13 @@ def explain(stop: StoppedError, world: World, settings: TorchSettings) -> str:
     )
     lines.append(f"  The checkpoint to resume from: replayaudit resume {run}")
     if not settings.verify:
-        lines.append(f"  To go on, {first}, and launch the job again with the same command.")
+        again = "launch the job again with the same command and REPLAYAUDIT_RESUME=recommended"
+        lines.append(f"  To go on, {first}, and {again}.")
         if stop.convicted or stop.suspects:
+            prove = "first run the `verify` command that `resume` prints, or "
             lines.append(
-                "  A faulty chip may have erred before. If no checkpoint is recommended, first run "
-                f"the `verify` command that `resume` prints, or set {ACCEPT_DOUBTFUL}=1."
+                "  A faulty chip may have erred before. If no checkpoint is recommended, "
+                f"{prove * (RACY not in world.lineage.screening.unseen)}set {ACCEPT_DOUBTFUL}=1."
             )
     return "\n".join(lines)
 

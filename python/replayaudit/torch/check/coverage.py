@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from replayaudit.evidence_pb2 import Grade, Screening
 from replayaudit.group.world import World
-from replayaudit.record.screening import weakest
+from replayaudit.record.screening import RACY, weakest
 from replayaudit.torch.check.levels import Level
 from replayaudit.torch.check.recomputation import Recomputation
 from replayaudit.torch.record import tap
@@ -134,7 +134,7 @@ class Coverages:
         elif not self.repeatable:
             yield "any error in the gradient that raises no alarm: it cannot be run for a sample"
         elif self.forward_only:
-            yield "even in a sample, errors in the backward pass outside products: it never repeats"
+            yield RACY
         elif not samples:
             yield "between samples of single calls, most errors: no other replica replays its steps"
         elif self._samples_every_step:

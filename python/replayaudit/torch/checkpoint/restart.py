@@ -20,6 +20,7 @@ from replayaudit.group.world import World
 from replayaudit.record import checkpoint, marks
 from replayaudit.record.files import write_file
 from replayaudit.record.folder import where_saved
+from replayaudit.record.screening import RACY
 from replayaudit.record.spool import find_command
 from replayaudit.settings import ACCEPT_DOUBTFUL, FROM_SCRATCH, OFFERED, OFFERED_BY
 from replayaudit.torch.check.fingerprint import combine
@@ -32,10 +33,6 @@ from replayaudit.torch.replay.step_log import StepLog
 from replayaudit.torch.settings import TorchSettings
 
 HOW = f"Set REPLAYAUDIT_RESUME to a checkpoint's path, or to {FROM_SCRATCH} to start again"
-WAYS_ON = (
-    "Prove it on other machines with `replayaudit verify`, "
-    f"or set {ACCEPT_DOUBTFUL}=1 to go on from it at your own risk"
-)
 _GRADES = "clean", "screened", "sampled"
 _UNKNOWN_RUN = 4  # an exit code of the command
 #: The command bounds its own waits, to less than this. But the storage may hang under it.
@@ -266,9 +263,12 @@ def _objection(world: World, settings: TorchSettings, path: Path, lineage: Linea
     point = lineage.attempt, lineage.step
     if lineage.grade == Grade.tainted:
         return f"{path} is tainted. {HOW}"
+    ways_on = "Prove it on other machines with `replayaudit verify`, or"
+    ways_on = "You can" if RACY in lineage.screening.unseen else ways_on
+    ways_on += f" set {ACCEPT_DOUBTFUL}=1 to go on from it at your own risk"
     heeds_doubts = lineage.grade != Grade.clean and not settings.accept_doubtful
     if heeds_doubts and any(map(world.folder.is_withdrawn, marks.points_of(lineage))):
-        return f"{path} is withdrawn, since a sample or a proof failed. {WAYS_ON}"
+        return f"{path} is withdrawn, since a sample or a proof failed. {ways_on}"
     asked, listed = _run(world, settings, "checkpoints", "--json", "--limit", "100000"), []
     if asked is not None and asked.returncode != _UNKNOWN_RUN:
         if asked.returncode not in (0, 1) or not asked.stdout:
@@ -281,7 +281,7 @@ def _objection(world: World, settings: TorchSettings, path: Path, lineage: Linea
             return f"{path} cannot be trusted: {each.get('problem')}. {HOW}"
         if each.get("doubt"):
             doubt, mark = each["doubt"], "withdrawn" if each.get("withdrawn") else "doubtful"
-    return f"{path} is {mark}: {doubt}. {WAYS_ON}" if heeds_doubts and doubt else ""
+    return f"{path} is {mark}: {doubt}. {ways_on}" if heeds_doubts and doubt else ""
 
 
 def _last_untainted(world: World) -> StepLog | None:

@@ -18,12 +18,14 @@ from replayaudit.evidence_pb2 import Chip, Lineage
 from replayaudit.group.world import World
 from replayaudit.record import checkpoint
 from replayaudit.record.files import write_file
+from replayaudit.record.screening import RACY
 from replayaudit.torch.check.recomputation import Recomputation
 from replayaudit.torch.record.claim import StepClaim
 from replayaudit.torch.replay.proof_folder import finished_copies, original_of
 
 #: A key of `StepLog.setup` if a framework writes the checkpoints, under names of its own.
 FRAMEWORK = "the framework"
+NO_PROOF = "no proof can pass, since the job's backward pass is not deterministic"
 #: The longest chain of logs that is followed, in case damage has made it a loop.
 MAX_LINKS = 100_000
 
@@ -150,8 +152,11 @@ def advice(world: World, run: str, newest: str, convicted: dict[str, Chip]) -> s
     if not touched:
         return "It touched no checkpoint that is still unproved."
     span = touched[0] if len(touched) == 1 else f"{touched[-1]} to {touched[0]}"
+    missed = f"It touched {span}, where the alarms may have missed an error"
+    if RACY in world.lineage.screening.unseen:
+        return f"{missed}. But {NO_PROOF}."
     which = f" --checkpoint {world.folder.path / touched[0]}" * (FRAMEWORK not in step_log.setup)
     return (
-        f"It touched {span}, where the alarms may have missed an error. To prove them, run on "
-        f"other machines: replayaudit verify {run}{which} -- YOUR TORCHRUN COMMAND"
+        f"{missed}. To prove them, run on other machines: "
+        f"replayaudit verify {run}{which} -- YOUR TORCHRUN COMMAND"
     )
