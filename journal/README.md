@@ -47,6 +47,8 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Finding the state of any optimizer](the-state-of-any-optimizer.md) |
 | | [Auditing a job whose framework keeps the loop](frameworks.md) |
 | | [Verifying a framework's job](verifying-a-framework.md) |
+| | [Record a fact, and do not infer it later](recording-facts.md) |
+| | [A start that is unclear or inexact is refused](refusing-unclear-starts.md) |
 | | [Voting on shared values](voting-on-shared-values.md), and proving step 0 |
 | | [Removing the peer](removing-the-peer.md), the int8 layers and the fast Adam |
 | **Proof** | [Simulating the judge](simulating-the-judge.md) |
@@ -83,7 +85,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A Lightning checkpoint that lacked changed weights was certified](bug-lightning-changed-weights-left-out.md)
 - [A Lightning job with `max_steps` could not restart](bug-lightning-with-max-steps-cannot-restart.md)
 - [A Lightning proof from a validation's save withdrew a healthy run, or excused a fault](bug-lightning-proof-after-a-validations-save.md)
-- [A Lightning proof that began within an epoch withdrew a healthy run (partly open)](bug-proof-within-an-epoch-withdraws-a-healthy-run.md)
+- [A Lightning proof that began within an epoch withdrew a healthy run](bug-proof-within-an-epoch-withdraws-a-healthy-run.md)
 - [A Lightning restart gave `ReduceLROnPlateau` a stale score](bug-lightning-plateau-stale-score.md)
 - [A Lightning restart lost a step of `ReduceLROnPlateau`](bug-lightning-restart-loses-a-plateau-step.md)
 - [A Lightning restart lost all random state but PyTorch's on the CPU](bug-lightning-restart-loses-numpy-state.md)
@@ -93,7 +95,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A `clean` copy held a best metric that nothing had proved](bug-clean-copy-has-an-unproved-best-metric.md)
 - [A `clean` copy held a file that nothing had proved](bug-clean-copy-has-an-unproved-file.md)
 - [A `clean` copy held a wrong, infinite best score](bug-infinite-best-score-is-clean.md)
-- [A `clean` copy held scores that nothing had proved (partly open)](bug-clean-copy-has-unproved-scores.md)
+- [A `clean` copy held scores that nothing had proved](bug-clean-copy-has-unproved-scores.md)
 - [A `clean` copy held the verifier's wrong `extra`](bug-clean-copy-has-the-verifiers-wrong-extra.md)
 - [A `verify` that was killed lost its job's dissent](bug-killed-verify-loses-its-dissent.md)
 - [A backup hung on a paused node](bug-backup-hangs-on-a-paused-node.md)

@@ -8,6 +8,6 @@
 
 **Fix.** So does each weight that exists as training begins, unless the checkpoint has changed it, under any name.
 
-**Test.** `test_though_it_may_if_a_restart_gets_it_back[built late]` in `tests/frameworks/test_lightning.py`.
+**Test.** `test_a_module_may_leave_out_a_weight_that_a_restart_gets_back[built late]` in `tests/frameworks/test_lightning.py`.
 
 **Cost.** Each start fingerprints the untrained weights once more.

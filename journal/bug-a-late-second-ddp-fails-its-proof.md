@@ -17,3 +17,5 @@ To have DDP rebuild its buckets early would move gradients that lie in them, bet
 **Test.** `test_so_can_one_whose_second_model_joins_just_after_a_proved_checkpoint` and `test_a_sample_of_the_step_in_which_it_joins_stops_no_job` in `tests/torch/test_named_chips.py`, and `test_a_restart_has_the_order_of_each_ddps_buckets` in `tests/torch/test_restarts.py`.
 
 **Cost.** A new entry in a checkpoint's layout. A run that goes on from an older checkpoint has none, and is treated as before. The step in which a DDP joins has no sample and no repair.
+
+**Closed** by [recording the order of its first gradients](recording-facts.md): `test_a_restart_has_the_buckets_of_a_ddp_that_had_trained_just_once`.

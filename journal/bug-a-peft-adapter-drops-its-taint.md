@@ -13,3 +13,5 @@
 **Cost.** A run that begins from an audited adapter can be proved only if the script loads a `clean` copy, as with other weights. The framework tests now need PEFT.
 
 **Still open** in a loop of one's own without the launcher (`test_and_so_it_is_without_the_launcher`). PEFT keeps no note of the path, and the script has loaded the adapter before it makes its `Audit`, so there is nothing left to read by then.
+
+**Closed** by [wrapping the loaders at import](bug-initial-load-drops-taint.md): `test_an_adapter_brings_its_taint_to_a_loop_without_the_launcher`.

@@ -17,3 +17,5 @@ The second still certified P-tuning with sharded saves, as a reading of the code
 **Cost.** The trainable weights are fingerprinted at the start, and once more in each save. A weight that the script saves in a file of its own taints too, since nothing reads that back.
 
 **Frozen again.** Another tester froze the trained head before the save, and got a `clean` checkpoint without it. A weight that was trainable at the start now stays watched: the case "frozen again" of `test_a_trained_weight_of_the_base_must_be_saved`.
+
+**Closed** by [watching every weight](recording-facts.md), since one that was trained only between two saves was still lost. A prompt is now refused under FSDP2. Saving it whole was tried first, and the job crashed in its first save. See `test_a_weight_that_changed_while_frozen_at_every_save_must_be_saved` and `test_a_prompt_is_refused_under_fsdp`.

@@ -1,4 +1,4 @@
-# A `clean` copy held scores that nothing had proved (partly open)
+# A `clean` copy held scores that nothing had proved
 
 **How it showed.** A chip got a validation loss wrong. Lightning's checkpoint became `clean` with that score, which decides what is kept as the best model after a restart.
 
@@ -15,3 +15,5 @@ If a callback keeps only the best, all ranks keep the same checkpoint. So the ve
 **Test.** `test_a_proof_compares_the_scores_of_the_best_checkpoints` in `tests/frameworks/test_lightning.py`, the three after it, and `test_or_among_the_best_two`, which is expected to fail.
 
 **Cost.** A job whose monitored metric does not repeat bit for bit cannot be proved, and trying withdraws its checkpoints. An epoch's mean does not repeat if the proof begins within that epoch. A proof may run one more validation. After a verifier's wrong score, a person must remove its copy.
+
+**Closed** by [recording every rank's scores](recording-facts.md): `test_a_proof_misses_no_score_that_belongs_among_the_best_two`.

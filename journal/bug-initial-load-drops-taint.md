@@ -15,3 +15,5 @@ An independent tester found that this missed ZeRO 3 and `subfolder=`, and took a
 **Since.** If `name_or_path` is a folder that holds no model itself, the weights came from a subfolder. A lone one is taken for the source. Of several, if any is an audited checkpoint, the job is refused until it gives the whole path (`test_so_does_a_subfolder_in_a_loop_of_ones_own` and the two after it).
 
 **Still open.** A folder that holds a model looks the same whether that or a subfolder was loaded, and to refuse it would stop every job that loads a finished run's result. `test_a_subfolder_of_a_model_brings_its_taint_too` shows that gap. The model is loaded before `Audit` is made, and Transformers keeps no record of the subfolder, so only a patch at import could see it.
+
+**Closed** by that patch. The loaders are now wrapped from the import of `replayaudit.torch` on, and a model that they loaded before that is refused. The import marks such models by one walk over Python's objects, and only if those libraries are loaded. A new adapter cannot be told from a loaded one, so it is refused too. The guess at a subfolder is gone: `test_a_subfolder_brings_its_taint_to_a_loop_without_the_launcher` and `test_a_model_that_was_loaded_before_the_import_is_refused`.

@@ -13,3 +13,5 @@
 **Still open.** With an unknown score a restart skips that step of the scheduler, and perhaps the next. Lightning goes on in the next epoch, so the validation that would give the score never runs. `test_a_restart_from_there_loses_no_step_of_the_scheduler` is expected to fail.
 
 **What was tried.** A restart marked the last batch as done, and let Lightning finish that epoch. With a validation's score the scheduler then lost no step. But the checkpoint lacks what training had gathered in the epoch, and three healthy jobs crashed at the restart: one that monitors training's mean, one whose `on_train_epoch_end` stacks its steps' outputs, and, once that hook was skipped, one that logs its score there. A warning and another learning rate do less harm, so the change was dropped.
+
+**Closed** by [refusing such a restart](refusing-unclear-starts.md): `test_a_restart_that_would_lose_a_step_of_a_plateau_scheduler_needs_its_path`.

@@ -10,5 +10,5 @@
 
 **Cost.** A new key, which older checkpoints lack: they go on as before. So does one that is saved before its epoch's score is known.
 
-**Since.** Another tester showed that the refusal left a run that was itself restarted from such a save with no way to a proof. A proof may now begin there, as it loses the same steps (`test_unless_the_run_was_restarted_there`).
+**Since.** Another tester showed that the refusal left a run that was itself restarted from such a save with no way to a proof. A proof may now begin there, as it loses the same steps (`test_a_proof_begins_before_a_plateaus_score_if_the_run_was_restarted_there`).
 By the code, later restarts of such a run lose a step without the warning, since Lightning's count of epochs stays off by one.

@@ -1,7 +1,5 @@
 # Lightning experiments that differ only in `version_N` look like a restart
 
-**Open.**
-
 **How it showed.** It is what remains of [an independent tester's find](bug-lightning-resumes-another-experiment.md). A script that is started again with another learning rate, and the same root, goes on from the first experiment's checkpoint.
 
 **Cause.** Lightning's loggers take a new version at every start, so the audit leaves it out when it compares where two jobs save.
@@ -11,3 +9,5 @@
 **Test.** `test_nor_are_those_that_differ_only_in_their_loggers_version` in `tests/frameworks/test_lightning.py` is expected to fail.
 
 **Until then.** Give each experiment its own `default_root_dir`.
+
+**Closed** by [refusing unclear starts](refusing-unclear-starts.md): `test_a_job_with_a_new_loggers_version_goes_on_only_if_it_is_told_to`.

@@ -1,4 +1,4 @@
-# A Lightning proof that began within an epoch withdrew a healthy run (partly open)
+# A Lightning proof that began within an epoch withdrew a healthy run
 
 **How it showed.** A job saved with `every_n_train_steps`. Its first proof succeeded. Every later one dissented in its first step, withdrew all that followed, and made every chip a suspect.
 
@@ -13,3 +13,5 @@ The first fix missed three cases: a loader that saves its state, whose new start
 **Test.** `test_a_proof_that_cannot_go_on_within_an_epoch_withdraws_nothing` in `tests/frameworks/test_lightning.py`, and the three after it, of which one is an expected failure.
 
 **Cost.** Nothing after that copy is proved until a person removes it. `--follow` needs checkpoints at the ends of epochs. A fault that changed every rank's batch in just that step withdraws nothing until a proof begins earlier, but nothing after it becomes `clean`.
+
+**Closed** by [refusing unclear starts](refusing-unclear-starts.md): `test_a_proof_within_an_epoch_withdraws_nothing_if_a_later_step_draws`.

@@ -13,6 +13,8 @@ from tests.support.proofs import files_in
 from tests.support.service import DOUBTFUL
 
 SCRIPT = EXAMPLES / "lightning_fit.py"
+#: What a person sets to restart a job whose logger takes a new folder at each start.
+GO_ON = {"REPLAYAUDIT_RESUME": "recommended"}
 
 
 def logged(output, version=0):
@@ -44,7 +46,7 @@ def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(
     assert job.grades == {"epoch=0-step=3.ckpt": "screened"}
 
     weights, rows = outcome(
-        output, job.train(output, REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL), version=1
+        output, job.train(output, REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL, **GO_ON), version=1
     )
     assert (weights, rows) == (unaudited[0], unaudited[1][4:])
     assert job.grades["epoch=3-step=12.ckpt"] == "screened"
@@ -122,7 +124,7 @@ def test_no_step_is_applied_without_what_a_callback_does_to_the_gradient(tmp_pat
         assert ending.error.startswith("StoppedError")
     assert job.named == [("h1/cpu1", 5)]
     how = {"REPLAYAUDIT_HOST": "new{rank}", "REPLAYAUDIT_REPLAY_SHARE": "1", **DOUBTFUL}
-    endings = job.train(output := tmp_path / "out", **how)
+    endings = job.train(output := tmp_path / "out", **how, **GO_ON)
     assert outcome(output, endings, version=1)[0] == expected
 
 
@@ -186,7 +188,7 @@ def test_a_job_with_max_steps_restarts_bit_for_bit(tmp_path, service, unaudited)
     edits = {"max_epochs=4": 'max_steps=int(os.environ["STEPS"])'}
     job, output = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits)), tmp_path / "out"
     outcome(output, job.train(output, STEPS="6"))
-    assert outcome(output, job.train(output, STEPS="12"), version=1)[0] == unaudited[0]
+    assert outcome(output, job.train(output, STEPS="12", **GO_ON), version=1)[0] == unaudited[0]
 
 
 #: The script changes its model after training, and saves that under the checkpoint's name.
@@ -316,8 +318,7 @@ def test_nor_does_it_in_other_such_jobs(tmp_path, service, case):
     assert service.offer(job.run) == str(output / "step=6.ckpt")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fault would look the same")
-def test_nor_if_only_a_later_step_draws_a_random_number(tmp_path, service):
+def test_a_proof_within_an_epoch_withdraws_nothing_if_a_later_step_draws(tmp_path, service):
     saves = """max_epochs=2, callbacks=lightning.pytorch.callbacks.ModelCheckpoint(
         sys.argv[1], "{step}", save_top_k=-1, every_n_train_steps=2
     ),"""
@@ -331,7 +332,7 @@ def test_nor_if_only_a_later_step_draws_a_random_number(tmp_path, service):
     for step in 2, 4:
         order = {"REPLAYAUDIT_VERIFY": str(output / f"step={step}.ckpt")}
         error = job.train(output, REPLAYAUDIT_HOST="v{rank}", **order)[0].error
-    assert "withdrawn" not in error
+    assert error.startswith("SetupError") and "was saved within an epoch" in error
 
 
 def test_but_a_fault_in_the_first_step_after_such_a_copy_still_withdraws(tmp_path, service):
@@ -418,13 +419,66 @@ def test_and_is_in_a_healthy_run(tmp_path, service):
     assert verify("anystep=6") == verify("anystep=9") == ""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each rank drops another checkpoint")
-def test_or_among_the_best_two(tmp_path, service):
+def test_a_proof_misses_no_score_that_belongs_among_the_best_two(tmp_path, service):
     job = Job(tmp_path, service, edited(SCRIPT, tmp_path, SCORED | {"epochs=3": "epochs=4"}))
     job.env |= {"KEEPS": "2", "OWN": "0.001"}
     job.train(output := tmp_path / "out", ERRS="9", BY="5")
     order = {"REPLAYAUDIT_VERIFY": str(output / "anystep=12.ckpt"), "REPLAYAUDIT_HOST": "v{rank}"}
-    assert job.train(output, **order)[0].error
+    assert "its ModelCheckpoint scores" in job.train(output, **order)[0].error
+
+
+def test_a_proof_misses_no_best_score_from_before_a_restart(tmp_path, service):
+    edits = SCORED | {"epochs=3": "epochs=int(sys.argv[2])"}
+    job, output = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=2), tmp_path / "out"
+    job.env |= {"KEEPS": "1", "ACCUMULATE": "3"}
+    for epochs in 3, 4:
+        assert job.train(output, epochs, ERRS="6", BY="5")[0].error == ""
+    order = {"REPLAYAUDIT_VERIFY": str(output / "anystep=12.ckpt"), "REPLAYAUDIT_HOST": "v{rank}"}
+    assert "its ModelCheckpoint scores" in job.train(output, 4, **order)[0].error
+
+
+def test_a_saver_that_ranks_an_old_score_by_steps_is_proved(tmp_path, service):
+    """The second proof begins after the validation whose score the run ranked at step 4."""
+    edits = SCORED | {'"v", save_top_k': '"v", every_n_train_steps=2, save_top_k'}
+    job, output = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits)), tmp_path / "out"
+    job.train(output)
+    job.env["REPLAYAUDIT_HOST"] = "v{rank}"
+    for name in "anystep=3.ckpt", "anystep=9.ckpt":
+        assert job.train(output, REPLAYAUDIT_VERIFY=str(output / name))[0].error == ""
+
+
+def test_a_mean_over_a_restarted_epoch_withdraws_nothing(tmp_path, service):
+    saves = """max_steps=int(sys.argv[2]), callbacks=[
+        lightning.pytorch.callbacks.ModelCheckpoint(sys.argv[1], "mid", every_n_train_steps=2),
+        lightning.pytorch.callbacks.ModelCheckpoint(sys.argv[1], "best", "loss_epoch"),
+    ],"""
+    edits = WITHIN_AN_EPOCH["a stateful loader"][2] | DRAWS_NOTHING | {"max_epochs=4,": saves}
+    edits["__iter__(self):\n"] = "__iter__(self):\n        torch.manual_seed(0)\n"
+    job, output = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits)), tmp_path / "out"
+    job.train(output, 2)
+    (output / "best.ckpt").unlink(missing_ok=True)
+    assert job.train(output, 3, REPLAYAUDIT_RESUME=str(output / "mid.ckpt"))[0].error == ""
+    order = {"REPLAYAUDIT_VERIFY": str(output / "best.ckpt"), "REPLAYAUDIT_HOST": "v{rank}"}
+    assert "an epoch that was restarted" in job.train(output, 3, **order)[0].error
+
+
+def record_no_scores():
+    from replayaudit.torch.adapters import lightning_scores
+
+    lightning_scores.Scores.record = lambda _: {}
+
+
+@pytest.mark.parametrize(("errs", "error"), [("", ""), ("6", "did not record the scores")])
+def test_a_checkpoint_without_recorded_scores_is_proved_unless_its_ranking_has_a_gap(
+    tmp_path, service, errs, error
+):
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, SCORED), record_no_scores)
+    job.env["KEEPS"] = "1"
+    job.train(output := tmp_path / "out", ERRS=errs, BY="5")
+    order = {"REPLAYAUDIT_VERIFY": str(output / "anystep=9.ckpt"), "REPLAYAUDIT_HOST": "v{rank}"}
+    job.prepare = None
+    ending = job.train(output, **order)[0]
+    assert error in ending.error if error else not ending.error
 
 
 def test_an_infinite_best_score_is_compared_too(tmp_path, service):
@@ -468,13 +522,40 @@ def test_experiments_with_one_root_are_not_taken_for_one_run(tmp_path, service):
     assert job.train(root, "b", REPLAYAUDIT_FOLDER=str(root / "replayaudit"))[0].error == ""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restart gets a new version too")
-def test_nor_are_those_that_differ_only_in_their_loggers_version(tmp_path, service):
-    edits = {"max_epochs=4": "max_steps=1", "lr=3e-3": "lr=float(sys.argv[2])"}
-    job, root = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=1), tmp_path / "out"
+#: It takes a learning rate, and perhaps a `ckpt_path`.
+EXPERIMENT = {
+    "max_epochs=4": "max_steps=1",
+    "lr=3e-3": "lr=float(sys.argv[2])",
+    "shuffle=True))": "shuffle=True), ckpt_path=os.environ.get('ASKS'))",
+}
+NEW = "For a new experiment, set REPLAYAUDIT_FOLDER"
+
+
+def test_a_job_with_a_new_loggers_version_goes_on_only_if_it_is_told_to(tmp_path, service):
+    job, root = (
+        Job(tmp_path, service, edited(SCRIPT, tmp_path, EXPERIMENT), ranks=1),
+        tmp_path / "o",
+    )
     job.train(root, "0.1")
     first = (root / "weights.pt").read_bytes()
-    assert job.train(root, "0.2")[0].error or (root / "weights.pt").read_bytes() != first
+    assert NEW in job.train(root, "0.2")[0].error
+    for told in {"ASKS": "last"}, {"REPLAYAUDIT_FOLDER": str(root / "replayaudit")}:
+        assert job.train(root, "0.2", **told)[0].error == ""
+        assert (root / "weights.pt").read_bytes() == first
+    assert job.train(root, "0.2", REPLAYAUDIT_FOLDER=str(root / "second"))[0].error == ""
+    assert (root / "weights.pt").read_bytes() != first
+
+
+def test_a_scheduler_restarts_its_own_job_but_not_a_second_experiment(tmp_path, service):
+    job, root = (
+        Job(tmp_path, service, edited(SCRIPT, tmp_path, EXPERIMENT), ranks=1),
+        tmp_path / "o",
+    )
+    job.env["TORCHELASTIC_RUN_ID"] = "none"  # as torchrun names every job by default
+    job.train(root, "0.1")
+    assert job.train(root, "0.1", TORCHELASTIC_RESTART_COUNT="1")[0].error == ""
+    for count in "0", "2":
+        assert NEW in job.train(root, "0.2", TORCHELASTIC_RESTART_COUNT=count)[0].error
 
 
 #: It draws from each generator in its steps, and in what Lightning calls once at every start.
@@ -504,7 +585,7 @@ def test_a_restart_has_every_generator_as_an_unbroken_job_has_it(tmp_path, servi
     """The proof runs unbroken from step 0."""
     job = Job(tmp_path, service, edited(SCRIPT, tmp_path, DRAWS), ranks=2)
     for epochs in 1, 2:
-        assert {each.error for each in job.train(tmp_path / "out", epochs)} == {""}
+        assert {each.error for each in job.train(tmp_path / "out", epochs, **GO_ON)} == {""}
     prove_last(job, tmp_path / "out", 2)
 
 
@@ -525,7 +606,7 @@ def test_a_checkpoint_with_only_pytorchs_generator_is_resumed_and_proved(tmp_pat
     job.train(output, 1)
     job.prepare = None
     prove_last(job, output, 1)
-    assert {each.error for each in job.train(output, 2)} == {""}
+    assert {each.error for each in job.train(output, 2, **GO_ON)} == {""}
     prove_last(job, output, 2)
 
 
@@ -582,7 +663,12 @@ class Computed(collections.UserDict):
     def __getitem__(self, key):
         return self.data[key] + os.environ["RANK"]
 
-ALLOWED = [argparse.Namespace, Cached, Stamped, Computed]
+class Key: ...
+
+def quantized(scale):
+    return torch.quantize_per_tensor(torch.ones(2) * scale, scale, 0, torch.qint8)
+
+ALLOWED = [argparse.Namespace, Cached, Stamped, Computed, Key]
 torch.serialization.add_safe_globals(ALLOWED)
 long, save = numpy.arange(6, dtype="g").reshape(2, 3) / 3, torch.save
 VALUES = {
@@ -594,11 +680,14 @@ VALUES = {
     "set": ({"a", "b"}, {"a", "c"}),
     "object": (argparse.Namespace(a=long[0, 1]), argparse.Namespace(a=long[0, 2])),
     "cached": (Cached(a=1), Cached(a=2)),
-    "changes kind": (Plain(), None),
-    "stamped": (Stamped(), None),
+    "other_kind": (Plain(), {"a": 2}),
+    "sparse": (torch.eye(2).to_sparse(), torch.eye(2).flip(0).to_sparse()),
+    "quantized": (quantized(1.0), quantized(2.0)),
+    "keyed": ({Key(): 0.5}, {Key(): 0.7}),
     "datamodule_hyper_parameters": ({"a": Computed(a="1")}, {"a": Computed(a="2")}),
 }
-SPOILED, KEPT = os.environ["SPOILED"].split(), os.environ.get("KEPT", "").split() or VALUES
+SPOILED, KEPT = os.environ["SPOILED"].split(), os.environ.get("KEPT", "").split() or [*VALUES]
+VALUES["stamped"] = Stamped(), None
 
 def spoil(state, *args, **kwargs):
     names = SPOILED[state["global_step"] - 1 :][:1] if "global_step" in state else []
@@ -625,15 +714,22 @@ def grades_if_spoiled(root, service, *names):
 
 
 @pytest.mark.parametrize(
-    "names", ["swapped long", "longs rng", "hyper_parameters set", "object cached"]
+    "names",
+    [
+        *("swapped long", "longs rng", "hyper_parameters set", "object cached"),
+        *("datamodule_hyper_parameters keyed", "sparse quantized", "other_kind swapped"),
+    ],
 )
-def test_and_an_array_of_the_other_byte_order(tmp_path, service, names):
+def test_an_odd_value_that_is_written_wrongly_taints(tmp_path, service, names):
     assert grades_if_spoiled(tmp_path, service, *names.split()) == ["tainted"] * 2 + ["screened"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each rank may get other values")
-def test_and_hyperparameters_that_a_mapping_computes(tmp_path, service):
-    assert grades_if_spoiled(tmp_path, service, "datamodule_hyper_parameters")[0] == "tainted"
+def test_a_save_with_an_object_that_pickles_differently_each_time_is_not_certified(
+    tmp_path, service
+):
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, ODD_VALUES), ranks=1)
+    job.train(tmp_path / "out", SPOILED="", KEPT="stamped")
+    assert job.grades == {"step=1.ckpt": "tainted"}
 
 
 def with_an_object_as_a_key(tmp_path, service):
@@ -664,6 +760,7 @@ def test_and_such_a_run_can_be_proved(tmp_path, service):
 def test_a_proof_takes_such_arrays_for_what_they_are(tmp_path, service):
     job = Job(tmp_path, service, edited(SCRIPT, tmp_path, ODD_VALUES), ranks=2)
     job.env |= {"SPOILED": "", "KEPT": "swapped long longs hyper_parameters set object"}
+    job.env["KEPT"] += " sparse quantized"
     job.train(output := tmp_path / "out")
     order = {"REPLAYAUDIT_VERIFY": str(output / "step=1.ckpt"), "REPLAYAUDIT_HOST": "v{rank}"}
     assert job.train(output, **order)[0].error == ""
@@ -724,11 +821,17 @@ def test_or_from_one_just_before_the_validation(tmp_path, service):
     assert after_a_first_proof(tmp_path, service, "every_n_train_steps=3", 3, VALIDATES)() == ""
 
 
-def test_a_shifted_generator_that_no_step_uses_excuses_no_fault_and_is_none(tmp_path, service):
+def test_a_fault_after_a_shifted_generator_is_refused_until_the_proof_begins_earlier(
+    tmp_path, service
+):
     """After a restart this loader draws a seed again, as it gives its first batch."""
     edits = WITHIN_AN_EPOCH["a stateful loader"][2] | DRAWS_NOTHING
     verify = after_a_first_proof(tmp_path, service, "every_n_train_steps=2", 2, edits)
     assert "was saved within an epoch" in verify()
+    error = verify(faults=[fault(3, bits=[22])])
+    assert error.startswith("SetupError") and "step 3 differs" in error
+    assert "was saved within an epoch" in error
+    shutil.rmtree(tmp_path / "out/replayaudit/attempt-1-step-2-verified")
     assert "from step 3 are withdrawn" in verify(faults=[fault(3, bits=[22])])
 
 
@@ -746,7 +849,7 @@ def test_a_restart_makes_up_the_step_of_a_plateau_scheduler(tmp_path, service, a
     plain, output = tmp_path / "plain", tmp_path / "out"
     expected, _ = outcome(plain, job.train(plain, 4, audited=False))
     job.train(output, 2)
-    assert outcome(output, job.train(output, 4), version=1)[0] == expected
+    assert outcome(output, job.train(output, 4, **GO_ON), version=1)[0] == expected
 
 
 PLATEAU = VALIDATES | {
@@ -769,14 +872,17 @@ def test_no_proof_begins_before_that_score_is_known(tmp_path, service):
 
 
 @pytest.mark.parametrize("left_a_note", [True, False])
-def test_unless_the_run_was_restarted_there(tmp_path, service, left_a_note):
+def test_a_proof_begins_before_a_plateaus_score_if_the_run_was_restarted_there(
+    tmp_path, service, left_a_note
+):
     saves = """max_epochs=int(sys.argv[2]), callbacks=lightning.pytorch.callbacks.ModelCheckpoint(
         sys.argv[1], "{step}", save_top_k=-1, every_n_train_steps=3
     ),"""
     edits = PLATEAU | {"        pass": '        self.log("v", 1.0)', "max_epochs=4,": saves}
     job, output = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits)), tmp_path / "out"
     for epochs in 1, 2:
-        job.train(output, epochs)
+        given = {"REPLAYAUDIT_RESUME": job.service.offer(job.run)} if epochs > 1 else {}
+        assert job.train(output, epochs, **given)[0].error == ""
         if not left_a_note:
             as_an_older_version(output)
         order = {"REPLAYAUDIT_VERIFY": job.service.offer(job.run)}
@@ -788,15 +894,12 @@ def as_an_older_version(output):
         note.unlink()
 
 
-UNKNOWN_SAVE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no note says which")
-
-
 @pytest.mark.parametrize(
     ("resumed", "proved", "left_a_note"),
     [
         ("late", "early", True),
         ("early", "late", True),
-        pytest.param("late", "early", False, marks=UNKNOWN_SAVE),
+        ("late", "early", False),
     ],
 )
 def test_a_proof_from_the_other_save_of_that_step_withdraws_nothing(
@@ -824,16 +927,17 @@ def test_a_proof_from_the_other_save_of_that_step_withdraws_nothing(
     assert "Remove that copy" in second
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the validation is not made up")
-def test_a_restart_from_there_loses_no_step_of_the_scheduler(tmp_path, service):
+def test_a_restart_that_would_lose_a_step_of_a_plateau_scheduler_needs_its_path(tmp_path, service):
     saves = """max_epochs=int(sys.argv[2]), limit_train_batches=2,
     callbacks=lightning.pytorch.callbacks.ModelCheckpoint(every_n_train_steps=1),"""
     edits = PLATEAU | {"max_epochs=4,": saves, "        pass": '        self.log("v", 1.0)'}
     job = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=1)
-    for epochs in 1, 3:
-        job.train(tmp_path / "out", epochs)
-    [last] = tmp_path.glob("out/lightning_logs/**/*step=3.ckpt")
-    assert torch.load(last, weights_only=False)["lr_schedulers"][0]["last_epoch"] == 2
+    job.train(output := tmp_path / "out", 1)
+    [first] = output.glob("lightning_logs/**/*.ckpt")
+    error = job.train(output, 3, **GO_ON)[0].error
+    assert error.startswith("SetupError") and f"{first} was saved before ReduceLROnPlateau" in error
+    assert list(output.glob("lightning_logs/**/*.ckpt")) == [first]
+    assert job.train(output, 3, REPLAYAUDIT_RESUME=str(first))[0].error == ""
 
 
 def test_a_hook_may_leave_frozen_weights_out(tmp_path, service):
@@ -870,10 +974,10 @@ LEAVES_OUT = {
 }
 
 
-def test_and_their_buffers(tmp_path, service):
+def test_a_hook_may_leave_frozen_buffers_out(tmp_path, service):
     job = Job(tmp_path, service, edited(SCRIPT, tmp_path, LEAVES_OUT), ranks=2)
     for epochs in 1, 2:
-        job.train(tmp_path / "out", epochs)
+        job.train(tmp_path / "out", epochs, **GO_ON)
     prove_last(job, tmp_path / "out", 2)
 
 
@@ -934,18 +1038,18 @@ COMES_BACK = {
 
 
 @pytest.mark.parametrize("how", COMES_BACK)
-def test_though_it_may_if_a_restart_gets_it_back(tmp_path, service, how):
+def test_a_module_may_leave_out_a_weight_that_a_restart_gets_back(tmp_path, service, how):
     job = hiding(tmp_path, service, COMES_BACK[how], ranks=2)
     for epochs in 1, 2:
-        assert {each.error for each in job.train(tmp_path / "out", epochs)} == {""}
+        assert {each.error for each in job.train(tmp_path / "out", epochs, **GO_ON)} == {""}
     assert set(job.grades.values()) == {"screened"}
     prove_last(job, tmp_path / "out", 2)
 
 
-def test_even_if_that_was_before_a_restart(tmp_path, service):
+def test_a_frozen_weight_that_changed_before_a_restart_must_be_saved(tmp_path, service):
     job = Job(tmp_path, service, edited(SCRIPT, tmp_path, LEAVES_OUT), ranks=1)
     for epochs in 1, 2:
-        job.train(tmp_path / "out", epochs, CHANGED="1", DROPS="2")
+        job.train(tmp_path / "out", epochs, CHANGED="1", DROPS="2", **GO_ON)
     assert job.grades == {"epoch=0-step=1.ckpt": "screened", "epoch=1-step=2.ckpt": "tainted"}
 
 
@@ -973,4 +1077,4 @@ def test_a_job_that_saves_under_its_loggers_version_restarts(tmp_path, service):
     saver = 'lightning.pytorch.callbacks.ModelCheckpoint(CSVLogger(sys.argv[1]).log_dir + "/ckpt")'
     script = edited(SCRIPT, tmp_path, {"max_epochs=4": f"max_epochs=1, callbacks={saver}"})
     job = Job(tmp_path, service, script, ranks=1)
-    assert [job.train(tmp_path / "out")[0].error for _ in range(2)] == ["", ""]
+    assert [job.train(tmp_path / "out", **GO_ON)[0].error for _ in range(2)] == ["", ""]

@@ -48,6 +48,24 @@ def frozen_after_a_step(model):
     Flow.on_step_end = lambda *args, **kw: model.lm_head.requires_grad_(False) and end(*args, **kw)
     return model
 
+def thawed_in_step_2(model):
+    from transformers import DefaultFlowCallback as Flow
+    def switch(flow, args, state, control, **_):
+        model.lm_head.requires_grad_(state.global_step == 1)
+        control.should_save = control.should_training_stop = state.global_step == 3
+    Flow.on_step_end = switch
+    return model
+
+def halved_in_step_2(model):
+    from transformers import DefaultFlowCallback as Flow
+    def step_by_hand(flow, args, state, control, **_):
+        if state.global_step == 1:
+            import torch
+            with torch.no_grad():
+                model.lm_head.weight.mul_(0.5)
+    Flow.on_optimizer_step = step_by_hand
+    return model
+
 def with_norm(model):
     model.base_model.model.model.norm.requires_grad_()
     return model
@@ -140,8 +158,23 @@ def test_a_trained_weight_of_the_base_must_be_saved(tmp_path, service, script, m
     assert job.grades == {"checkpoint-1": grade}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PEFT keeps no note of the path")
-def test_and_so_it_is_without_the_launcher(tmp_path, service):
+@pytest.mark.parametrize(
+    "model",
+    [
+        "thawed_in_step_2(with_an_optimizer_for_all(get_peft_model(fresh(), lora)))",
+        "halved_in_step_2(get_peft_model(fresh(), lora))",
+    ],
+    ids=["by the optimizer", "by hand"],
+)
+def test_a_weight_that_changed_while_frozen_at_every_save_must_be_saved(
+    tmp_path, service, script, model
+):
+    job = Job(tmp_path, service, script, ranks=1)
+    assert job.train(tmp_path / "out", 3, model)[0].error == ""
+    assert job.grades["checkpoint-3"] == "tainted"
+
+
+def test_an_adapter_brings_its_taint_to_a_loop_without_the_launcher(tmp_path, service):
     (tmp_path / "manifest.json").touch()
     loads = f"""import peft
 net = torch.nn.Sequential(torch.nn.Linear(4, 4))
@@ -151,8 +184,7 @@ model = peft.PeftModel.from_pretrained(wrapped.unload(), "{tmp_path}", is_traina
 """
     loop = Job(tmp_path, service, tmp_path / "loop.py", ranks=1)
     loop.script.write_text(re.sub("model = .*\n", loads, OWN_LOOP))
-    if failure := loop.train(tmp_path / "out", audited=False)[0].error:
-        raise RuntimeError(failure)
+    assert loop.train(tmp_path / "out", audited=False)[0].error == ""
     assert (tmp_path / "out/grade").read_text() == str(Grade.tainted)
 
 
@@ -194,17 +226,14 @@ def test_a_trained_weight_must_be_saved_under_fsdp_too(
 
 
 @pytest.mark.parametrize(
-    ("model", "encoder", "grade"),
-    [
-        ("with_p_tuning(fresh())", "PromptEncoder", "tainted"),
-        ("with_a_prompt(fresh())", "PromptEmbedding", "screened"),
-    ],
+    ("model", "encoder"),
+    [("with_p_tuning(fresh())", "PromptEncoder"), ("with_a_prompt(fresh())", "PromptEmbedding")],
     ids=["P-tuning", "a plain prompt"],
 )
-def test_so_must_the_network_behind_a_prompt(tmp_path, service, script, model, encoder, grade):
-    """PEFT can save a prompt only if its encoder is sharded by itself."""
+def test_a_prompt_is_refused_under_fsdp(tmp_path, service, script, model, encoder):
+    """PEFT can save one if its encoder is sharded by itself, but cannot load it again."""
     units = {"transformer_layer_cls_to_wrap": ["LlamaDecoderLayer", encoder]}
     sharding = partial(use_fsdp, units | {"state_dict_type": "SHARDED_STATE_DICT"})
     job = Job(tmp_path, service, script, sharding, ranks=2)
-    assert job.train(tmp_path / "out", 1, model)[0].error == ""
-    assert job.grades == {"checkpoint-1": grade}
+    assert "a PEFT prompt under FSDP2" in job.train(tmp_path / "out", 1, model)[0].error
+    assert not list(tmp_path.glob("out/checkpoint-*"))

@@ -9,7 +9,7 @@ import torch
 from torch import nn
 from torch.utils.checkpoint import checkpoint
 
-from replayaudit.torch import Audit, StoppedError
+from replayaudit.torch import Audit, SetupError, StoppedError
 from tests.support import faulty_chip
 from tests.support.ranks import on_ranks
 
@@ -33,9 +33,9 @@ class Passing(faulty_chip.Chip):
         return result
 
 
-def job(rank, coordinator, root, fault, replay_share, resume=None):
+def job(rank, coordinator, root, fault, replay_share, resume=None, more=()):
     """Returns the named chips, the suspects and the step, or None; and what the audit said."""
-    faulty_chip.join(rank, coordinator, root, "h")
+    faulty_chip.join(rank, coordinator, root, "v" if "verify" in more else "h")
     layers = nn.ModuleList(nn.Linear(16, 16) for _ in range(3))
     layers.forward = lambda x: checkpoint(block, x, use_reentrant=False)
     model, said = nn.parallel.DistributedDataParallel(layers), []
@@ -55,7 +55,7 @@ def job(rank, coordinator, root, fault, replay_share, resume=None):
             loss.backward()
 
     with chip:
-        options = {"replay_share": replay_share, "resume": resume}
+        options = {"replay_share": replay_share, "resume": resume} | dict(more)
         audit = Audit(model, optimizer, run="r", folder=root / "run", **options)
         try:
             for done in audit.steps(8):
@@ -85,3 +85,27 @@ def test_a_one_off_there_makes_a_suspect_that_is_named_at_its_next_fault(tmp_pat
     assert on_ranks(3, job, tmp_path, "once", 0)[0][0] == ([], ["h1"], 6)
     start = tmp_path / "run" / "attempt-1-step-0"
     assert on_ranks(3, job, tmp_path, next_fault, 0, start)[0][0] == (["h1"], [], 6)
+
+
+def proof(rank, coordinator, root, options):
+    with pytest.raises(SetupError) as refusal:
+        job(rank, coordinator, root, "", 1, None, options)
+    return str(refusal.value)
+
+
+@pytest.mark.parametrize("screen", ["standard", None])
+def test_its_proof_refuses_to_start_and_withdraws_nothing(tmp_path, screen):
+    options = {"screen": screen, "checkpoint_every": 4}
+    on_ranks(3, job, tmp_path, "", 1, None, options)
+    options["verify"] = str(tmp_path / "run/attempt-1-step-4")
+    assert "no proof can pass" in on_ranks(3, proof, tmp_path, options)[0]
+    assert not list(tmp_path.glob("run/withdrawn/*"))
+
+
+@pytest.mark.parametrize("fault", ["", "for good"])
+def test_the_service_does_not_advise_its_proof(tmp_path, service, fault):
+    on_ranks(3, job, tmp_path, fault, 1, None, {"checkpoint_every": 4, "service": service.address})
+    service.catch_up(tmp_path / "spools")
+    said = service.command("resume", tmp_path / "run").stderr
+    assert ("DOUBTFUL" if fault else "UNPROVED") in said
+    assert "No proof can pass" in said and "replayaudit verify" not in said

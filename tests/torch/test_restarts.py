@@ -706,8 +706,7 @@ def test_a_restart_has_the_order_of_each_ddps_buckets(tmp_path, steps, folder):
     assert list(got.states) == [5, 6] and not got.first_difference(unbroken)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DDP tells it in its second step")
-def test_also_of_one_that_had_trained_just_once(tmp_path):
+def test_a_restart_has_the_buckets_of_a_ddp_that_had_trained_just_once(tmp_path):
     run(tmp_path, two_models, None, (3, 6), 4)
     got = run(tmp_path, two_models, tmp_path / "run" / "attempt-1-step-4", (3, 6))
     assert not got.first_difference(run(tmp_path, two_models, None, (3, 6), audited=False))

@@ -1,7 +1,10 @@
 """A job that begins at step 0 with weights from another run's checkpoint."""
 
 import json
+import os
 import re
+import subprocess
+import sys
 
 import pytest
 
@@ -17,6 +20,8 @@ FINE_TUNES = {
 model = LlamaForCausalLM.from_pretrained(base) if base else LlamaForCausalLM(config)
 trainer = """,
 }
+CONFIG = """sizes = {"hidden_size": 32, "intermediate_size": 32, "num_attention_heads": 2}
+config = transformers.LlamaConfig(vocab_size=16, num_hidden_layers=1, **sizes)"""
 OWN_LOOP = """
 import os, sys, torch, transformers
 from replayaudit.torch import Audit
@@ -122,32 +127,60 @@ def test_what_counts_is_where_the_weights_came_from(tmp_path, service, model, gr
 
 
 def from_a_subfolder(root, service, *models, audited="base"):
-    """The grade or the error of a loop that has no launcher, if all `models` hold a model."""
+    """The grade or the error of a loop that has no launcher, if all `models` hold a model.
+
+    It loads the first of them.
+    """
     (root / "models" / audited).mkdir(parents=True)
     (root / "models" / audited / "manifest.json").touch()
-    loads = f"""sizes = {{"hidden_size": 32, "intermediate_size": 32, "num_attention_heads": 2}}
-config = transformers.LlamaConfig(vocab_size=16, num_hidden_layers=1, **sizes)
+    loads = f"""{CONFIG}
 for name in {models}:
     transformers.LlamaForCausalLM(config).save_pretrained("{root}/models/" + name)
-model = transformers.LlamaForCausalLM.from_pretrained("{root}/models", subfolder="base")
+model = transformers.LlamaForCausalLM.from_pretrained("{root}/models", subfolder="{models[0]}")
 """
     loop = Job(root, service, root / "loop.py", ranks=1)
     loop.script.write_text(re.sub("model = .*\n", loads, OWN_LOOP))
     return error(loop, "c", audited=False) or Grade.Name(int((root / "c/grade").read_text()))
 
 
-def test_so_does_a_subfolder_in_a_loop_of_ones_own(tmp_path, service):
-    assert from_a_subfolder(tmp_path, service, "base") == "tainted"
+@pytest.mark.parametrize(
+    ("models", "audited", "grade"),
+    [
+        (["base"], "base", "tainted"),
+        (["base", "other"], "base", "tainted"),
+        (["base", "."], "base", "tainted"),
+        (["runs/base"], "runs/base", "tainted"),
+        (["base", "other"], "other", "screened"),
+        (["base", "other"], "no model", "screened"),
+    ],
+    ids=["alone", "one of two", "of a model", "nested", "beside a checkpoint", "no checkpoint"],
+)
+def test_a_subfolder_brings_its_taint_to_a_loop_without_the_launcher(
+    tmp_path, service, models, audited, grade
+):
+    assert from_a_subfolder(tmp_path, service, *models, audited=audited) == grade
 
 
-def test_one_of_several_is_refused_there(tmp_path, service):
-    assert "no subfolder" in from_a_subfolder(tmp_path, service, "base", "other")
+def test_a_model_that_was_loaded_before_the_import_is_refused(tmp_path, service):
+    """So is a part of it. One that was only built before the import is not."""
+    script = f"""import torch, transformers
+{CONFIG}
+built = transformers.LlamaForCausalLM(config)
+built.save_pretrained("base")
+loaded = transformers.LlamaForCausalLM.from_pretrained("base")
 
+from replayaudit.torch import Audit, SetupError
 
-def test_unless_none_is_a_checkpoint(tmp_path, service):
-    assert from_a_subfolder(tmp_path, service, "base", "other", audited="no model") == "screened"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only `name_or_path` is known there")
-def test_a_subfolder_of_a_model_brings_its_taint_too(tmp_path, service):
-    assert from_a_subfolder(tmp_path, service, "base", ".") != "screened"
+torch.use_deterministic_algorithms(True)
+torch.distributed.init_process_group("gloo", "file://{tmp_path}/store", rank=0, world_size=1)
+for name, model in dict(loaded=loaded, part=loaded.lm_head, built=built).items():
+    try:
+        for _ in Audit(model, torch.optim.SGD(model.parameters()), run=name, folder=name).steps(0):
+            pass
+    except SetupError as error:
+        print("refused:", name, "before replayaudit.torch was imported" in str(error))
+"""
+    env = os.environ | Job(tmp_path, service, None).env | {"GLOO_SOCKET_IFNAME": "lo"}
+    command = sys.executable, "-c", script
+    ended = subprocess.run(command, cwd=tmp_path, env=env, stdout=subprocess.PIPE, check=True)
+    assert re.findall(b"refused: (.*)", ended.stdout) == [b"loaded True", b"part True"]

@@ -14,13 +14,14 @@ code:
 6. checkpoint/: finding the job's state, saving it, and loading it.
 
 settings.py, preflight.py and group.py set the audit up. estimate/ predicts its cost.
-stopping.py has the last lines of a job that is stopped.
+stopping.py has the last lines of a job that is stopped. imports.py wraps libraries as they load.
 """
 
 from replayaudit.manager import StoppedError
 from replayaudit.torch.audit import Audit
 from replayaudit.torch.check.coverage import Coverage
 from replayaudit.torch.check.levels import Level
+from replayaudit.torch.checkpoint import loaders
 from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.checkpoint.state import Variables
 from replayaudit.torch.framework import FrameworkAudit
@@ -43,3 +44,4 @@ __all__ = [
 ]
 
 isolate(may_restart=True)  # A script may open its log before it makes its `Audit`.
+loaders.follow()

@@ -7,6 +7,7 @@ that they can be certified. adapters/ has the ready-made users. See docs/framewo
 import contextlib
 import copy
 import logging
+import os
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, ClassVar
@@ -22,7 +23,7 @@ from replayaudit.record import checkpoint
 from replayaudit.record.files import same_place, write_file
 from replayaudit.record.folder import led_to
 from replayaudit.torch.check.fingerprint import local
-from replayaudit.torch.checkpoint import failures, foreign, restart
+from replayaudit.torch.checkpoint import failures, foreign, relaunch, restart
 from replayaudit.torch.checkpoint.foreign import Framework, Pending
 from replayaudit.torch.checkpoint.keeping import Keeper
 from replayaudit.torch.internals import unwatched
@@ -72,6 +73,9 @@ class FrameworkAudit(StepAudit):
         self._framework, self._rescuing = framework, False
         self._taken_before = FrameworkAudit._taken
         self._has_chosen = False
+        self._told_to_resume = "resume" in options or "REPLAYAUDIT_RESUME" in os.environ
+        #: Whether a person has named the checkpoint that the job resumes from.
+        self._was_given = False
         self._resumed: Path | None = None
         #: Whether this is a verifier that has found its target to be right. `finish` certifies it.
         self.has_matched = False
@@ -203,6 +207,8 @@ class FrameworkAudit(StepAudit):
             if tainted:
                 world.lineage.grade = Grade.tainted
             self._first_step = step
+            if self._framework.guessed_folder and world.rank == 0 and not self._proof:
+                relaunch.note_start(world.folder.path)
             # A script may resume from a checkpoint, and take only its weights.
             self._start(name, [*weights_from, path] if path and not name else weights_from)
             self._stepper.rescue = self._rescue
@@ -217,25 +223,33 @@ class FrameworkAudit(StepAudit):
                 refuse(world, self._proof.gap(world.lineage.state))
 
     def note_inexact_start(self, lacks: str) -> None:
-        """Keeps a proof from going on otherwise than the run did. All ranks call it after `start`.
+        """Keeps a job or a proof from going on otherwise than the run. Call it after `start`.
+
+        All ranks call it. A proof whose start lacks something never dissents.
 
         Args:
             lacks: What the loaded checkpoint lacks that an unbroken job had, or "".
 
         Raises:
-            SetupError: In a verifier, if either it or the run lacked something here, but not both.
+            SetupError: If it lacks something, and no person gave that checkpoint's path. In a
+                verifier, if either it or the run lacked something here, but not both.
         """
         if self.failure or not (lacks or self._first_step):
             return
         notes, step = self._world.folder.path / _INEXACT_STARTS, self._first_step
         if not self._proof:
+            other = f"{lacks}, so this job may differ from an unbroken one"
+            if lacks and not (self._was_given or self.report_only):
+                self.refuse(f"{other}. To accept that, set REPLAYAUDIT_RESUME to that path")
+            if lacks and self._world.rank == 0:
+                log.warning("replayaudit: %s", other)
             with contextlib.suppress(OSError):
                 if self._world.rank == 0:
                     notes.mkdir(exist_ok=True)
                     name = f"attempt-{self.lineage.attempt}-step-{step}"
                     write_file(notes / (name if lacks else name + _EXACT), b"")
             return
-        run, reason = self._proof.lineage, ""
+        run, reason, self._proof.lacks = self._proof.lineage, "", lacks
         if self._world.rank == 0:
             attempts = run.attempt, *(each.attempt for each in run.ancestors)
             names = [f"attempt-{each}-step-{step}" for each in attempts]
@@ -476,7 +490,10 @@ class FrameworkAudit(StepAudit):
             unasked = None if path in (asked, began_from) else path
             guessed = guarded and self._framework.guessed_folder
             other = restart.other_experiment(world, homes, unasked, guessed)
+            if guessed and path and not self._told_to_resume and self._framework.looks_new():
+                other = other or relaunch.objection(world.folder.path)
         refuse(world, other)
+        self._was_given = ordered or (path == asked and not newest)
         if path and ordered:
             refuse(world, _SECOND_FIT if path != asked and path in self._taken_before else "")
         elif guarded and not path:
@@ -588,7 +605,7 @@ class FrameworkAudit(StepAudit):
         self._saves = step, pending.nth
         pending.expected = foreign.expect(contents, self._world.rank)
         voted = self._stepper.state_fingerprints, self._stepper.small_state["buffers"]
-        unsaved = foreign.unsaved(self._state, *voted, pending.expected, self._framework.derived)
+        unsaved = foreign.unsaved(self._state, *voted, pending.expected, self._framework)
         pending.problem = pending.problem or unsaved
 
     def _rescue(self, small_state: Mapping[str, Any]) -> None:

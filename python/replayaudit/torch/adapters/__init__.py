@@ -9,25 +9,23 @@ then wraps the framework's methods so that they drive a `FrameworkAudit`. To wri
 from titan.py, which is the simplest.
 """
 
+import functools
 import importlib
-import importlib.abc
 import importlib.metadata
 import importlib.util
 import logging
 import os
 import re
-import sys
 from collections import ChainMap
-from collections.abc import Callable
-from importlib.machinery import ModuleSpec
 from pathlib import Path
+from types import ModuleType
 from typing import Any, NamedTuple
 
 import torch
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from replayaudit.environment import switch
-from replayaudit.torch.checkpoint.weights import follow_peft, follow_transformers
+from replayaudit.torch.imports import after_import
 from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.replay.isolation import isolate
 from replayaudit.torch.settings import is_report_only
@@ -37,8 +35,6 @@ __all__ = ["install"]
 
 log = logging.getLogger("replayaudit")
 
-#: Where Hugging Face's models are defined, which any framework may train.
-_MODELS, _PEFT = "transformers.modeling_utils", "peft.peft_model"
 #: The options of each call of `install`.
 _given: list[dict[str, Any]] = []
 
@@ -87,12 +83,7 @@ def install(**options: Any) -> None:
             raise SetupError(problem)
         log.error("replayaudit: THIS JOB IS NOT AUDITED: %s", problem)
 
-    def adapt(name: str) -> None:
-        if name == _MODELS:
-            return follow_transformers(sys.modules[name].PreTrainedModel)
-        if name == _PEFT:
-            return follow_peft(sys.modules[name].PeftModel)
-        adapter = ADAPTERS[name]
+    def adapt(adapter: Adapter, _: ModuleType) -> None:
         version = importlib.metadata.version(adapter.distribution)
         found, advice = f"{adapter.distribution} {version}", f"Install {adapter.version}"
         same_major = version.split(".")[0] == adapter.version.split(".")[0]
@@ -118,9 +109,8 @@ def install(**options: Any) -> None:
             hook.remove()
 
     hook = register_optimizer_step_pre_hook(refuse_unaudited)
-    sys.meta_path.insert(0, _AfterImport(adapt))
-    for name in [name for name in (_MODELS, _PEFT, *ADAPTERS) if name in sys.modules]:
-        adapt(name)
+    for name, adapter in ADAPTERS.items():
+        after_import(name, functools.partial(adapt, adapter))
 
 
 def with_defaults(options: dict[str, Any], output: Path | str) -> dict[str, Any]:
@@ -147,25 +137,3 @@ def _make_repeatable() -> None:
             "replayaudit: replays need repeatable kernels, so deterministic algorithms are on, "
             "CUBLAS_WORKSPACE_CONFIG is set, and cuDNN's benchmark and bfloat16 reductions are off"
         )
-
-
-class _AfterImport(importlib.abc.MetaPathFinder):
-    """Calls a function with the name of each module that we adapt, once it has been imported."""
-
-    def __init__(self, imported: Callable[[str], None]) -> None:
-        self._imported = imported
-
-    def find_spec(self, name: str, path: Any, target: Any = None) -> ModuleSpec | None:
-        if name not in (_MODELS, _PEFT, *ADAPTERS):
-            return None
-        others = (each for each in sys.meta_path if not isinstance(each, _AfterImport))
-        spec = next(filter(None, (each.find_spec(name, path, target) for each in others)), None)
-        if spec and spec.loader:
-            execute = spec.loader.exec_module
-
-            def execute_and_tell(module: Any) -> None:
-                execute(module)
-                self._imported(name)
-
-            spec.loader.exec_module = execute_and_tell  # type: ignore[method-assign]
-        return spec

@@ -108,16 +108,11 @@ class AuditedEngine(Framework):
 
     def read(self, path: Path, rank: int) -> Mapping[str, Any]:
         engine, folder, tag = self._engine, str(path.parent), path.name
-        classes = [
-            getattr(importlib.import_module(module), name)
-            for module, names in _SAVED.items()
-            for name in names
-        ]
         files = (
             engine._get_ckpt_name(folder, tag, pp_placeholder=rank),
             engine._get_rank_zero_ckpt_name(folder, tag, 0, rank, engine.bfloat16_enabled()),
         )
-        model, optimizer = (read_torch(Path(file), classes) for file in files)
+        model, optimizer = (read_torch(Path(file), _classes()) for file in files)
         # Both files have these, and `client_state` may replace the model's.
         own = {name: model[name] for name in ("ds_config", "ds_version") if name in model}
         found: dict[str, Any] = model | optimizer | own
@@ -205,7 +200,7 @@ class AuditedEngine(Framework):
             if pending.expected and self._engine.save_non_zero_checkpoint:
                 call = inspect.signature(save).bind(save_dir, tag, *args, **kwargs).arguments
                 more = self._also_written(not call.get("exclude_frozen_parameters"))
-                pending.expect_too(more, self._engine.global_rank)
+                pending.expect_too(more, self._engine.global_rank, _classes())
             return self.audit.verifying or save(save_dir, tag, *args, **kwargs)
 
     def _also_written(self, with_frozen: bool) -> dict[str, Any]:
@@ -256,3 +251,7 @@ class AuditedEngine(Framework):
         if engine.checkpoint_engine.is_decoupled() or not engine.managed_gradient_accumulation():
             return "DeepSpeed must count the micro-batches itself, and write checkpoints at once"
         return ""
+
+
+def _classes() -> list[Any]:
+    return [getattr(importlib.import_module(m), name) for m in _SAVED for name in _SAVED[m]]

@@ -5,7 +5,6 @@ import copy
 import functools
 import importlib
 import inspect
-import logging
 import re
 import shutil
 import weakref
@@ -20,14 +19,12 @@ import torch
 
 from replayaudit.paths import url_among
 from replayaudit.torch import adapters
-from replayaudit.torch.adapters import lightning_plateaus, lightning_random
-from replayaudit.torch.adapters.lightning_scores import AGREE, Scores
+from replayaudit.torch.adapters import lightning_plateaus, lightning_random, lightning_scores
 from replayaudit.torch.checkpoint import foreign
 from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.checkpoint.formats import read_torch
-from replayaudit.torch.checkpoint.objects import ADDRESS
+from replayaudit.torch.checkpoint.loaders import note_source
 from replayaudit.torch.checkpoint.state import fingerprint_of
-from replayaudit.torch.checkpoint.weights import note_source
 from replayaudit.torch.framework import FrameworkAudit
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import SetupError
@@ -35,7 +32,6 @@ from replayaudit.torch.settings import is_report_only
 
 #: A metric's count of updates, and the value that is logged for the step.
 _BESIDE_TOTALS = "_update_count", "_forward_cache"
-_HYPERPARAMETERS = "hyper_parameters", "datamodule_hyper_parameters"
 #: What a hook saves as "rng" is read under this key, since `contents` has its own use for that one.
 _HOOKS_RNG = "hook's rng"
 #: The names that `ModelCheckpoint` gives the newest checkpoint.
@@ -43,8 +39,6 @@ _LAST = re.compile(r"(^|/)last(-v\d+)?\.ckpt$")
 #: The attribute in which a trainer keeps the audit of its last `fit`, once that is over.
 _LAST_AUDIT = "_replayaudit_last_audit"
 _STRATEGIES = ("SingleDeviceStrategy", "DDPStrategy")
-
-log = logging.getLogger("replayaudit")
 
 
 def install(**options: Any) -> None:
@@ -114,7 +108,7 @@ class AuditedFit(Framework):
         self._trainer = trainer
         self._options = adapters.with_defaults(options, trainer.default_root_dir)
         self.guessed_folder = not adapters.chosen_folder(options)
-        self._asked_for_newest = True
+        self._asked_for_newest, self._asked_to_resume = True, False
         self._in_step = self._updating = False
         #: What a restart's generators must hold when its loop begins.
         self._random_states: dict[str, torch.Tensor] = {}
@@ -139,7 +133,6 @@ class AuditedFit(Framework):
         #: Checkpoints that Lightning has asked to delete, and that are still needed.
         self._spared: list[str] = []
         self._pending: foreign.Pending | None = None
-        self._scores: Scores | None = None  # only for a verifier
 
     @contextlib.contextmanager
     def wrapping(self) -> Iterator[None]:
@@ -189,23 +182,25 @@ class AuditedFit(Framework):
             found.pop(key, None)
         if "rng" in found:
             found[_HOOKS_RNG] = found["rng"]
-        if self._scores and self._trainer.is_global_zero:
-            found |= self._scores.compare(path, saved)
+        if self.audit.verifying:
+            found.pop(lightning_scores.KEY, None)
+            found |= self._scores.compare(saved)
         return found | {"rng": lightning_random.saved_for(saved, rank)}
 
     def remainder(self) -> Mapping[str, Any]:
         whole = _training_state(self._trainer._checkpoint_connector.dump_checkpoint(False))
         states = lightning_random.current(self._trainer.strategy.root_device)
         mine = {f"rng.{name}": each for name, each in states.items() if name in self._provable}
-        return whole | mine | {AGREE: True} if self._trainer.is_global_zero else mine
+        return (
+            (whole if self._trainer.is_global_zero else {}) | mine | {lightning_scores.AGREE: True}
+        )
 
     def derived(self, name: str) -> bool:
         """A verifier may not list a frozen weight, even if an optimizer has it."""
         return self.audit.verifying and name.removeprefix("model.") in self._frozen()
 
     def leave_notes(self, copy: Path) -> None:
-        if self._scores:
-            self._scores.keep(copy)
+        self._scores.leave_notes(copy)
 
     def existing(self) -> Path | None:
         savers = [
@@ -227,6 +222,10 @@ class AuditedFit(Framework):
         folders = (getattr(each, "dirpath", "") for each in trainer.checkpoint_callbacks)
         parts = [re.split(f"/(?:{versions})(?=/|$)", str(each)) for each in folders if each]
         return [Path(place) for each in parts for place in (each[0], "".join(each))]
+
+    def looks_new(self) -> bool:
+        """Lightning's loggers take a new version, and so a new folder, at every start."""
+        return not (self._asked_to_resume or self.existing())
 
     def _frozen(self) -> set[str]:
         weights = self._trainer.lightning_module.named_parameters(remove_duplicate=False)
@@ -281,6 +280,7 @@ class AuditedFit(Framework):
 
     def _select(self, select: Callable[..., Any], stage: Any, asked: Any, **kwargs: Any) -> Any:
         self._asked_for_newest = asked in (None, "last", "hpc") or bool(_LAST.search(str(asked)))
+        self._asked_to_resume = bool(asked)
         return select(stage, asked, **kwargs)
 
     def _restore(self, restore: Callable[..., None], asked: Any, *args: Any) -> None:
@@ -311,17 +311,15 @@ class AuditedFit(Framework):
         due = loaded.get(lightning_plateaus.KEY, {})
         self._plateaus = {index: score for index, score in due.items() if score is not None}
         if self._plateaus.keys() != due.keys():
-            early = f"{path} was saved before ReduceLROnPlateau's score for its epoch was known"
-            self._too_early = early
-            if trainer.is_global_zero and not self.audit.verifying:
-                log.warning("replayaudit: %s, so this job's learning rate may differ", early)
+            score = "ReduceLROnPlateau's score for its epoch"
+            self._too_early = f"{path} was saved before {score} was known"
         self._has_iterator = bool(loaded) and _goes_on_in_its_epoch(loaded["loops"]["fit_loop"])
-        if self.audit.verifying:
-            if loaded:
-                self._provable &= self._random_states.keys()
-            self.lost_position = bool(loaded) and _is_within_epoch(loaded["loops"]["fit_loop"])
-            self._scores = Scores(trainer, path, loaded)
-            self._stack.enter_context(self._scores.watching())
+        self.lost_position = bool(loaded) and _is_within_epoch(loaded["loops"]["fit_loop"])
+        self._scores = lightning_scores.Scores(trainer, loaded, self.lost_position)
+        self._stack.enter_context(self._scores.watching(self.audit.verifying))
+        if self.audit.verifying and path:
+            self._provable &= self._random_states.keys()
+            self._scores.take_notes(path)
 
     def _fit(self, run: Callable[[], None]) -> None:
         trainer = self._trainer
@@ -339,6 +337,7 @@ class AuditedFit(Framework):
         self.audit.start(trainer.strategy.model, trainer.optimizers, trainer.global_step, extra)
         self.audit.note_inexact_start(self._too_early)
         run()
+        self._end_proof()
         self.audit.finish()
 
     def _set_up_data(self, set_up: Callable[[], None]) -> None:
@@ -375,12 +374,17 @@ class AuditedFit(Framework):
         self._random_states = {}
 
     def _end_fit(self, call_last_hooks: Callable[[], None]) -> None:
-        if self.audit.has_matched:  # Those hooks may publish a model.
-            self.audit.finish()
+        self._end_proof()  # Those hooks may publish a model.
         call_last_hooks()
+
+    def _end_proof(self) -> None:
+        if self.audit.has_matched:
+            self._scores.gather_notes()
+            self.audit.finish()
 
     def _advance(self, advance: Callable[..., None], *args: Any) -> None:
         if not self._in_step:
+            self._end_proof()
             self.audit.begin_step()
         advance(*args)
 
@@ -485,6 +489,8 @@ class AuditedFit(Framework):
         saved = dump(weights_only)
         if not weights_only and (due := lightning_plateaus.scores_due(self._trainer)):
             saved[lightning_plateaus.KEY] = due
+        if not weights_only and hasattr(self, "_scores"):
+            saved |= self._scores.record()
         if self._pending and self._pending.expected:
             state = _training_state(saved)
             missing = self._as_built.keys() - state["state_dict"].keys()
@@ -492,7 +498,8 @@ class AuditedFit(Framework):
             self._pending.expected = [e for e in self._pending.expected if e.key not in left_out]
             self._pending.expect_too({"rng": mine}, self._trainer.global_rank)
             if self._trainer.is_global_zero:
-                self._pending.expect_too(_to_read_back(state), 0)
+                renamed = {_HOOKS_RNG if key == "rng" else key: state[key] for key in state}
+                self._pending.expect_too(renamed, 0)
                 if lost := self._lost_weight(state["state_dict"], self._pending.expected):
                     self._pending.problem = f"{lost} has changed, and the module does not save it"
         return saved | ({} if weights_only else states)
@@ -562,24 +569,6 @@ def _training_state(saved: dict[str, Any]) -> dict[str, Any]:
     if "current_model_state" in saved:  # `WeightAveraging` puts its average in their place.
         saved |= {"average": saved["state_dict"], "state_dict": saved.pop("current_model_state")}
     return saved
-
-
-def _to_read_back(state: dict[str, Any]) -> dict[str, Any]:
-    return {
-        _HOOKS_RNG if key == "rng" else key: _stored(value) if key in _HYPERPARAMETERS else value
-        for key, value in state.items()
-    }
-
-
-def _stored(value: Any) -> Any:
-    """Leaves out mappings like OmegaConf's, which may compute other values in another process.
-
-    It also leaves out keys that are known only by their address, which no reader would find.
-    """
-    if isinstance(value, Mapping):
-        items = value.items() if isinstance(value, dict) else ()
-        return {k: _stored(v) for k, v in items if not ADDRESS.search(str(k))}
-    return [_stored(each) for each in value] if isinstance(value, list | tuple) else value
 
 
 def _may_change_gradients(callback: Any) -> bool:

@@ -7,7 +7,6 @@ import importlib
 import json
 import logging
 import random
-import re
 import shutil
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
@@ -49,8 +48,6 @@ _WRAPPED = (
 _WRAPPER = "base_model.model."
 #: The weight of a PEFT cartridge, which is saved as one tensor with its frozen rows.
 _JOINED = ".trainable_embedding"
-#: The network behind P-tuning's prompt, or a projected prefix. PEFT saves only its result.
-_ENCODER = re.compile(r"prompt_encoder\.[^.]+\.(mlp_head|transform)\.")
 
 
 def install(**options: Any) -> None:
@@ -97,10 +94,8 @@ class AuditedTrainer(Framework):
         self.audit = FrameworkAudit(self, self._args.device, **options)
         self._started = self._in_step = self._replayed = False
         self._loss_before: Any = None
-        #: With an adapter: the trainable weights' fingerprints as this job began, and the names of
-        #: those that the checkpoint which is being written must hold as they are.
+        #: With an adapter: the weights' fingerprints as this job began.
         self._at_start: dict[str, int] = {}
-        self._needed: set[str] = set()
         # What it writes in the trainer is undone both before and after each rerun of a micro-batch.
         self.reruns_lack_hooks = is_the_scripts(getattr(trainer.training_step, "__module__", None))
 
@@ -143,7 +138,7 @@ class AuditedTrainer(Framework):
             weights, moments = self._shards(), get_optimizer_state_dict(self._model(), optimizer)
         else:
             weights, moments = self._as_saved(self._weights()), trainer.optimizer.state_dict()
-        self._needed = self._changed_beside(weights)
+        self.needed = {f"model.{name}" for name in self._changed_beside(weights)}
         return mine | {
             "model": weights,
             "optimizer": moments,
@@ -190,29 +185,30 @@ class AuditedTrainer(Framework):
     def derived(self, name: str) -> bool:
         """`save_pretrained` may split, join or transpose weights, and `contents` does the same.
 
-        But with an adapter it drops the base's weights, even those that the script trains.
+        But with an adapter it drops the base's weights. Those that have changed are `needed`.
         """
-        if name.startswith("model."):
-            return name.removeprefix("model.") not in self._needed
-        return not self._lists_the_model()
+        return name.startswith("model.") or not self._lists_the_model()
 
-    def _trainable(self) -> dict[str, int]:
-        """Fingerprints this rank's part of each such weight, if the model has an adapter."""
+    def _fingerprints(self) -> dict[str, int]:
+        """Fingerprints this rank's part of each weight, if the model has an adapter.
+
+        Even one that is frozen at the start and at every save may have been trained in between.
+        """
         model, found = self._model(), {}
         for name, each in model.named_parameters() if hasattr(model, "peft_config") else ():
             bare = ".".join(part for part in name.split(".") if part not in WRAPPED)
-            if (each.requires_grad or bare in self._at_start) and not name.endswith(_JOINED):
+            if not name.endswith(_JOINED):
                 with unwatched():
                     found[bare] = fingerprint_of(local(each))
         return found
 
     def _changed_beside(self, saved: Mapping[str, Any]) -> set[str]:
         """The weights that training has changed, and that only their values can show as saved."""
-        changed = {name for name, _ in self._trainable().items() - self._at_start.items()}
+        changed = {name for name, _ in self._fingerprints().items() - self._at_start.items()}
         changed -= saved.keys()
         if changed and self._trainer.is_fsdp_enabled:  # PEFT gathers its own, so they differ.
             own = self._model().peft_config.keys()
-            return {n for n in changed if own.isdisjoint(n.split(".")) or _ENCODER.match(n)}
+            return {n for n in changed if own.isdisjoint(n.split("."))}
         return changed
 
     def _lists_the_model(self) -> bool:
@@ -280,6 +276,9 @@ class AuditedTrainer(Framework):
             )
         if args.auto_find_batch_size or trainer.hp_search_backend:
             return "auto_find_batch_size and hyperparameter searches begin training more than once"
+        prompts = (c.is_prompt_learning for c in getattr(trainer.model, "peft_config", {}).values())
+        if trainer.is_fsdp_enabled and args.save_strategy != "no" and any(prompts):
+            return "no job can resume from a checkpoint of a PEFT prompt under FSDP2; use DDP"
         if args.save_only_model:
             return "no job can resume from a checkpoint with save_only_model; turn it off"
         return url_among(output_dir=args.output_dir)
@@ -305,7 +304,7 @@ class AuditedTrainer(Framework):
         for each in trainer.model_wrapped.modules():
             if isinstance(each, FSDPModule):  # An evaluation may have left its weights gathered.
                 each.reshard()
-        self._at_start = self._trainable()
+        self._at_start = self._fingerprints()
         self.audit.start(trainer.model_wrapped, trainer.optimizer, trainer.state.global_step)
 
     def _run_epoch(self, run_epoch: Callable[..., None], *args: Any, **kwargs: Any) -> None:

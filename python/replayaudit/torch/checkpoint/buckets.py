@@ -44,7 +44,7 @@ def has_a_newcomer(state: State) -> bool:
 
 
 def record(world: World, state: State, reruns_repeat: bool) -> None:
-    """Saves the order of the buckets, if DDP has rebuilt them and a restart should use that."""
+    """Saves the order of the buckets, if that is known and a restart should use it."""
     wrappers = ddp_wrappers(state.models)
     if reruns_repeat and any(map(internals.learns_from_each_pass, wrappers)):
         return
@@ -86,11 +86,28 @@ def restore(world: World, state: State, only_if_recorded: bool, heeds_record: bo
 
 
 def _order_of(ddp: DistributedDataParallel) -> list[int]:
-    """Its weights' places in the order of its buckets, if it has rebuilt those."""
-    if not (buckets := internals.rebuilt_buckets(ddp)):
+    """Its weights' places in the order of the buckets that it has from its second step on, or [].
+
+    It rebuilds them only as that step begins, in the order in which its first gradients arrived.
+    """
+    buckets = internals.rebuilt_buckets(ddp)
+    weights = [weight for each in buckets for weight in each.parameters()] or _by_arrival(ddp)
+    places = {id(weight): place for place, weight in enumerate(ddp.parameters() if weights else ())}
+    return [places[id(weight)] for weight in weights]
+
+
+def _by_arrival(ddp: DistributedDataParallel) -> list[torch.nn.Parameter]:
+    """Goes by the nanosecond that DDP notes for each gradient, so no weight needs a hook."""
+    if ddp.find_unused_parameters or ddp.static_graph or not internals.has_reduced(ddp):
         return []
-    places = {id(weight): place for place, weight in enumerate(ddp.parameters())}
-    return [places[id(weight)] for each in buckets for weight in each.parameters()]
+    ignored = {
+        id(each) for n, each in ddp.module.named_parameters() if n in ddp.parameters_to_ignore
+    }
+    weights = [each for each in ddp.parameters() if each.requires_grad and id(each) not in ignored]
+    times_ns = ddp.reducer.get_backward_stats()
+    if not len(weights) == len(times_ns) == len(set(times_ns)):
+        return []
+    return [weights[i] for i in sorted(range(len(weights)), key=times_ns.__getitem__)]
 
 
 def _has_trained(ddp: DistributedDataParallel) -> bool:

@@ -11,7 +11,7 @@ import contextlib
 import json
 import logging
 import os
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any, NamedTuple, cast
@@ -30,9 +30,11 @@ from replayaudit.torch.checkpoint import copies
 from replayaudit.torch.checkpoint.objects import (
     fingerprints_once_loaded,
     is_opaque,
+    is_plain,
     opened,
+    parts_of,
     portable,
-    whole_fingerprint,
+    stored_fingerprint,
 )
 from replayaudit.torch.checkpoint.state import TRIES, State, fingerprint_of, leaves_of, resolved
 from replayaudit.torch.internals import unwatched
@@ -44,7 +46,7 @@ Reader = Callable[[Path, int], Mapping[str, Any]]
 #: In place of the digest of a file that is not there.
 _MISSING = "missing"
 _OTHER_VALUE = "is not that of rank"
-#: In place of the dtype of a value that is compared by its `whole_fingerprint`.
+#: In place of the dtype of a value that is compared by its `stored_fingerprint`.
 _OBJECT = "object"
 
 log = logging.getLogger("replayaudit")
@@ -75,6 +77,8 @@ class Framework(abc.ABC):
     #: Patterns for files that no restart needs, which a clean copy leaves out. A checkpoint with a
     #: file of neither kind cannot be proved.
     descriptive_files: tuple[str, ...] = ()
+    #: The names of tensors that `contents` must hold, even if they are frozen or `derived`.
+    needed: Collection[str] = ()
 
     @abc.abstractmethod
     def contents(self) -> Mapping[str, Any]:
@@ -137,6 +141,15 @@ class Framework(abc.ABC):
         """
         return None
 
+    def looks_new(self) -> bool:
+        """Whether the framework takes this start for a new experiment. Only rank 0 calls it.
+
+        Returns:
+            True if it would save in a new folder, and the script does not ask to resume. With a
+            `guessed_folder`, the job then goes on with a run only if it is known to be a restart.
+        """
+        return False
+
     def rescue(self) -> None:  # noqa: B027
         """Writes a checkpoint of the last finished step, within `FrameworkAudit.saving`.
 
@@ -149,7 +162,7 @@ class Framework(abc.ABC):
     def derived(self, name: str) -> bool:
         """Says whether a tensor of the training state may be missing from `contents`.
 
-        Frozen weights always may. Any other missing tensor taints the checkpoint.
+        Frozen weights may, unless they are `needed`. Any other taints the checkpoint.
 
         Args:
             name: The tensor's name, such as "model.head.weight". See docs/pytorch.md.
@@ -188,13 +201,20 @@ class Pending:
     #: Whether this rank has read its part back, and found other values.
     has_other_values: bool = False
 
-    def expect_too(self, values: Mapping[str, Any], rank: int) -> None:
-        """Adds to `contents` what only this rank writes, or what is known only during the save."""
+    def expect_too(self, values: Mapping[str, Any], rank: int, classes: Sequence[Any] = ()) -> None:
+        """Adds to `contents` what only this rank writes, or what is known only during the save.
+
+        `classes` are those that `Framework.read` allows in a pickle.
+        """
         listed = {each.key for each in self.expected}
-        more = {k: v for k, v in leaves_of("", values) if k not in listed}
-        self.expected += expect({k: v for k, v in more.items() if _is_plain(v)}, rank)
-        objects = fingerprints_once_loaded({k: v for k, v in more.items() if is_opaque(v)})
-        self.expected += [Expected(key, each, _OBJECT) for key, each in objects.items()]
+        more = {k: v for k, v in parts_of("", values) if k not in listed}
+        self.expected += expect({k: v for k, v in more.items() if is_plain(v)}, rank)
+        try:
+            objects = {k: v for k, v in more.items() if not is_plain(v)}
+            loaded = fingerprints_once_loaded(objects, classes)
+            self.expected += [Expected(key, each, _OBJECT) for key, each in loaded.items()]
+        except ValueError as error:
+            self.problem = self.problem or str(error)
 
 
 def sidecar_folder(path: Path) -> Path:
@@ -271,7 +291,7 @@ def unsaved(
     state_fingerprints: list[Fingerprint],
     buffers: Mapping[str, Tensor],
     expected: list[Expected],
-    derived: Callable[[str], bool],
+    framework: Framework,
 ) -> str:
     """Says why `expected` does not cover the verified state, or gives ""."""
     listed, tensors = {each.fingerprint for each in expected}, state.tensors()
@@ -280,7 +300,8 @@ def unsaved(
         # `expected` can be trusted only if the state has not changed since it was verified.
         if all(resolved([fingerprint(tensor)]) != [voted] for _ in range(TRIES)):
             return f"{name} changed after it was verified"
-        if not (voted in listed or name in frozen or derived(name)) and local(tensor).numel():
+        excused = (name in frozen or framework.derived(name)) and name not in framework.needed
+        if not (voted in listed or excused) and local(tensor).numel():
             return f"the framework does not save {name}"
     for name, buffer in state.buffers().items():
         was = buffers.get(name, buffer)
@@ -347,9 +368,12 @@ def mismatch(
     """Names the first thing that the files do not hold as expected, or gives ""."""
     try:
         with unwatched():
-            found = dict(leaves_of("", read(path, rank)))
+            saved = read(path, rank)
+            leaves = dict(leaves_of("", saved))
+            parts = dict(parts_of("", saved)) if any(e.dtype == _OBJECT for e in expected) else {}
             for each in expected:
-                takes = (_fingerprint_as(each, found[each.key], device) for _ in range(TRIES))
+                found = (parts if each.dtype == _OBJECT else leaves)[each.key]
+                takes = (_fingerprint_as(each, found, device) for _ in range(TRIES))
                 if each.fingerprint not in takes:
                     return f"its {each.key} {_OTHER_VALUE} {rank}"
     except Exception as error:  # A damaged file can make a framework's reader raise anything.
@@ -370,25 +394,18 @@ def unproved_part(
     with unwatched():
         found = dict(leaves_of("", framework.read(now.path, world.rank)))
     others = {k: v for k, v in leaves_of("", remainder) if k in found and k not in listed}
-    problem = mismatch(now.path, world.rank, expect(others, world.rank), framework.read, device)
+    plain = expect({k: v for k, v in others.items() if is_plain(v)}, world.rank)
+    problem = mismatch(now.path, world.rank, plain, framework.read, device)
     for key, mine in (*leaves_of("", contents), *others.items()):
         theirs = found.get(key)
-        opaque = is_opaque(mine) or (is_opaque(theirs) and not callable(theirs))
-        if opaque and not 0 != whole_fingerprint(mine) == whole_fingerprint(theirs):
+        opaque = not is_plain(mine) or (is_opaque(theirs) and not callable(theirs))
+        if opaque and not 0 != stored_fingerprint(mine) == stored_fingerprint(theirs):
             problem = problem or f"its {key} is not that of rank {world.rank}"
     mine = json.dumps([[key] for key in listed | others.keys()]).encode()
     known = {key for [key] in json.loads(world.side_channel.all_reduce(mine, _union))}
     covered = tuple(f"{name}." for name in remainder)
     unknown = [k for k in found.keys() - known if k.startswith(covered) or _floats(found[k])]
     return problem, world.side_channel.all_reduce(min(unknown, default="").encode(), max).decode()
-
-
-def _is_plain(value: Any) -> bool:
-    if isinstance(value, Tensor):
-        return value.layout == torch.strided and not (value.is_meta or value.is_quantized)
-    if isinstance(value, np.ndarray | np.generic):
-        return value.dtype.kind in "biufc"
-    return value is None or isinstance(value, int | float | complex | str | bytes | list | tuple)
 
 
 def _floats(value: Any) -> bool:
@@ -455,7 +472,7 @@ def _fingerprint_as(expected: Expected, found: Any, device: torch.device) -> int
     if not expected.dtype:
         return fingerprint_of(portable(found))
     if expected.dtype == _OBJECT:
-        return whole_fingerprint(found)
+        return stored_fingerprint(found)
     if callable(found):
         found = found(expected.offsets, expected.sizes)
     elif list(found.shape) != expected.sizes:  # The file has all of a sharded tensor.

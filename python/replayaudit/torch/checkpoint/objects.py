@@ -8,7 +8,7 @@ import contextlib
 import io
 import pickle
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from types import BuiltinFunctionType, FunctionType
 from typing import Any
 
@@ -17,7 +17,7 @@ import torch
 from torch import Tensor
 
 from replayaudit.torch.checkpoint.formats import load
-from replayaudit.torch.checkpoint.state import fingerprint_of
+from replayaudit.torch.checkpoint.state import fingerprint_of, leaves_of
 from replayaudit.torch.internals import unwatched
 
 _PLAIN = int, float, complex, str, bytes, np.generic
@@ -32,23 +32,90 @@ def whole_fingerprint(value: Any) -> int:
     return 0
 
 
-def fingerprints_once_loaded(values: dict[str, Any]) -> dict[str, int]:
-    """The `whole_fingerprint` that each will have in a file, since a pickle may change an object.
+def stored_fingerprint(value: Any) -> int:
+    """As `whole_fingerprint`, but alike on every device, and with all parts of any tensor."""
 
-    It leaves out any that comes back as another kind of value, or differently each time. It gives
-    none unless all can be loaded safely.
+    def by_parts(each: Any) -> Any:
+        if isinstance(each, list):
+            return list(map(by_parts, each))
+        return _tensor_parts(each) if isinstance(each, Tensor) else each
+
+    with contextlib.suppress(TypeError, RecursionError, pickle.PicklingError):
+        return fingerprint_of(by_parts(opened(value))) or 1
+    return 0
+
+
+def _tensor_parts(tensor: Tensor) -> list[Any]:
+    """A sparse tensor may be too large to make dense, and a quantized one's bytes lack a scale."""
+    parts: list[Any]
+    if tensor.is_meta:
+        parts = []
+    elif tensor.layout == torch.sparse_coo:
+        parts = [tensor._indices(), tensor._values()]
+    elif tensor.layout in (torch.sparse_csr, torch.sparse_bsr):
+        parts = [tensor.crow_indices(), tensor.col_indices(), tensor.values()]
+    elif tensor.layout in (torch.sparse_csc, torch.sparse_bsc):
+        parts = [tensor.ccol_indices(), tensor.row_indices(), tensor.values()]
+    elif not tensor.is_quantized:
+        parts = [tensor]
+    elif tensor.qscheme() == torch.per_tensor_affine:
+        parts = [tensor.int_repr(), tensor.q_scale(), tensor.q_zero_point()]
+    else:
+        parts = [tensor.int_repr(), tensor.q_per_channel_scales(), tensor.q_per_channel_axis()]
+        parts.append(tensor.q_per_channel_zero_points())
+    on_cpu = (each.detach().cpu() if isinstance(each, Tensor) else each for each in parts)
+    return [str(tensor.dtype), str(tuple(tensor.shape)), *on_cpu]
+
+
+def parts_of(key: str, value: Any) -> Iterator[tuple[str, Any]]:
+    """As `leaves_of`, but it leaves whole a mapping that another process may read differently.
+
+    That is one which may compute its values, as OmegaConf's do, or has an address in a key's text.
+    """
+    prefix = key and f"{key}."
+    if isinstance(value, Mapping):
+        is_stable = isinstance(value, dict) and not any(ADDRESS.search(str(k)) for k in value)
+        if key and not is_stable:
+            yield key, value
+        else:
+            for name, each in value.items():
+                yield from parts_of(f"{prefix}{name}", each)
+    elif isinstance(value, list | tuple) and not all(map(np.isscalar, value)):
+        for index, each in enumerate(value):
+            yield from parts_of(f"{prefix}{index}", each)
+    else:
+        yield from leaves_of(key, value)
+
+
+def is_plain(part: Any) -> bool:
+    """Whether one of `parts_of` has a `fingerprint_of` that covers it, in any process."""
+    if isinstance(part, Tensor):
+        return part.layout == torch.strided and not (part.is_meta or part.is_quantized)
+    if isinstance(part, np.ndarray | np.generic):
+        return part.dtype.kind in "biufc"
+    return part is None or isinstance(part, int | float | complex | str | bytes | list | tuple)
+
+
+def fingerprints_once_loaded(values: dict[str, Any], classes: Sequence[Any]) -> dict[str, int]:
+    """The `stored_fingerprint` of each part once it is in a file, since a pickle may change it.
+
+    Raises ValueError if that cannot be known, since damage on the way would then go unseen.
     """
 
-    def take() -> set[tuple[str, int]]:
+    def take() -> dict[str, int]:
         torch.save(values, file := io.BytesIO())
         file.seek(0)
-        loaded = load(file, map_location="cpu").items()
-        leaves = ((k, v) for k, v in loaded if is_opaque(v) and not isinstance(v, Mapping))
-        return {(key, whole_fingerprint(leaf)) for key, leaf in leaves}
+        loaded = load(file, classes, map_location="cpu")
+        return {key: stored_fingerprint(part) for key, part in parts_of("", loaded)}
 
-    with contextlib.suppress(Exception), unwatched():
-        return {key: each for key, each in sorted(take() & take()) if each} if values else {}
-    return {}
+    try:
+        with unwatched():
+            first, second = (take(), take()) if values else ({}, {})
+    except Exception as error:  # The script's classes may raise anything.
+        raise ValueError(f"one of {list(values)[:8]} cannot be loaded safely: {error!r}") from None
+    if unstable := [key for key, each in first.items() if not 0 != each == second.get(key)]:
+        raise ValueError(f"{unstable[0]} does not pickle alike twice, so it cannot be read back")
+    return first
 
 
 def portable(leaf: Any) -> Any:

@@ -5,118 +5,50 @@ audit has seen are taken as given.
 """
 
 import contextlib
-import functools
 import json
 import logging
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from pathlib import Path
-from typing import Any
 
-import torch
 from torch import nn
 
 from replayaudit.evidence_pb2 import Grade, Launch
 from replayaudit.group.world import World
 from replayaudit.record import checkpoint
 from replayaudit.record.folder import MAX_ORIGINS, add_origins, origins_in, split_ids
-from replayaudit.torch.checkpoint import foreign, keeping, restart
+from replayaudit.torch.checkpoint import foreign, keeping, loaders, restart
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.settings import TorchSettings
 
-#: The attribute in which an adapter notes the checkpoint that a module was loaded from, or "".
-LOADED_FROM = "_replayaudit_loaded_from"
-#: The one that lists the further checkpoints that it has weights of, as PEFT's adapters are.
-ADDED_FROM = "_replayaudit_added_from"
-#: A folder that has none of these files holds no model itself.
-_OF_A_MODEL = "config.json", "*.safetensors", "*.bin", "*.gguf", ".metadata"
-_WHICH_SUBFOLDER = (
-    "the model does not say which checkpoint in {} it was loaded from. Give from_pretrained the "
-    "whole path, and no subfolder"
+_LOADED_TOO_EARLY = (
+    "the model was loaded, or got its adapter, before replayaudit.torch was imported, so it is not "
+    "known where its weights came from. Import replayaudit.torch at the top of the script"
 )
 
 log = logging.getLogger("replayaudit")
 
 
-def note_source(model: nn.Module, path: Path | str) -> None:
-    """Each part gets the note, since a script may keep only one of them."""
-    for each in model.modules():
-        if not isinstance(each, torch.jit.ScriptModule):
-            vars(each)[LOADED_FROM] = str(Path(path).absolute())
-
-
-def _add_source(model: nn.Module, path: Path | str) -> None:
-    """The base's own modules get the note too, so that it outlasts a merge."""
-    added = str(Path(path).absolute())
-    for each in model.modules():
-        if not isinstance(each, torch.jit.ScriptModule):
-            vars(each)[ADDED_FROM] = tuple(sorted({*vars(each).get(ADDED_FROM, ()), added}))
-
-
-def _noting_adapters(load: Callable[..., Any]) -> Callable[..., Any]:
-    """Wraps the `load_adapter` of PEFT or of Transformers."""
-
-    @functools.wraps(load)
-    def loaded(model: Any, *args: Any, **kwargs: Any) -> Any:
-        path = args[0] if args else kwargs.get("model_id") or kwargs.get("peft_model_id")
-        subfolder = (kwargs | (kwargs.get("adapter_kwargs") or {})).get("subfolder")
-        result = load(model, *args, **kwargs)
-        if isinstance(path, Path | str):
-            _add_source(model, Path(path, subfolder or ""))
-        return result
-
-    return loaded
-
-
-def follow_peft(base: Any) -> None:
-    """Has each `PeftModel` say where its adapters came from. `from_pretrained` calls this too."""
-    base.load_adapter = _noting_adapters(base.load_adapter)
-
-
-def follow_transformers(base: Any) -> None:
-    """Has each later `PreTrainedModel` say exactly where its weights came from."""
-    make, load = base.__init__, base.from_pretrained.__func__
-
-    @functools.wraps(make)
-    def fresh(model: Any, *args: Any, **kwargs: Any) -> None:
-        make(model, *args, **kwargs)
-        vars(model)[LOADED_FROM] = ""
-
-    @functools.wraps(load)
-    def loaded(kind: Any, *args: Any, **kwargs: Any) -> Any:
-        path = args[0] if args else kwargs.get("pretrained_model_name_or_path")
-        result = load(kind, *args, **kwargs)
-        if isinstance(path, Path | str):
-            model = result[0] if isinstance(result, tuple) else result
-            note_source(model, Path(path, kwargs.get("subfolder") or ""))
-            if hasattr(model, "peft_config"):  # The path may be an adapter's, which names its base.
-                _add_source(model, model.name_or_path)
-        return result
-
-    base.__init__, base.from_pretrained = fresh, classmethod(loaded)
-    base.load_adapter = _noting_adapters(base.load_adapter)
-
-
 def sources_of(modules: Iterable[nn.Module]) -> list[Path | str]:
     """Where modules say that they were loaded from.
 
-    Without an adapter's note there is Hugging Face's `name_or_path`, which may be only a config's.
+    A model that was unpickled whole may have no note, but Hugging Face's `name_or_path`.
     """
     said = []
     for notes in map(vars, modules):
-        said += [notes.get(LOADED_FROM, notes.get("name_or_path")), *notes.get(ADDED_FROM, ())]
+        said.append(notes.get(loaders.LOADED_FROM, notes.get("name_or_path")))
+        said += notes.get(loaders.ADDED_FROM, ())
     return [each for each in said if each and isinstance(each, Path | str)]
 
 
 def inherit(world: World, settings: TorchSettings, sources: Iterable[Path | str]) -> None:
     """Lowers the job's grade to that of its sources. All ranks call it, each with its own.
 
-    Raises SetupError if one has changed, if its run no longer trusts it, or if a verifier would
-    prove steps that follow unproved ones.
+    Raises SetupError if one is not known or has changed, if its run no longer trusts it, or if a
+    verifier would prove steps that follow unproved ones.
     """
-    meant = {Path(each): _with_subfolder(_checkpoint_of(Path(each))) for each in set(sources)}
-    unclear = (f for f, could in meant.items() if len(could) > 1 and any(map(_is_audited, could)))
-    refuse(world, next((_WHICH_SUBFOLDER.format(each) for each in unclear), ""))
-    mine = [str(each.resolve()) for could in meant.values() for each in could if _is_audited(each)]
+    refuse(world, _LOADED_TOO_EARLY if loaders.UNKNOWN in (sources := set(sources)) else "")
+    meant = (_checkpoint_of(Path(each)) for each in sources)
+    mine = [str(each.resolve()) for each in meant if _is_audited(each)]
     paths = json.loads(world.side_channel.all_reduce(json.dumps(mine).encode(), _union))
     too_many = f"the job has weights of over {MAX_ORIGINS} audited checkpoints, too many to follow"
     refuse(world, too_many, when=len(paths) > MAX_ORIGINS)
@@ -152,14 +84,6 @@ def _checkpoint_of(path: Path) -> Path:
                 checkpoint.read_manifest(above)  # Raises if another tool's file has that name.
             return above
     return path
-
-
-def _with_subfolder(path: Path) -> list[Path]:
-    """What a source may stand for. `name_or_path` lacks the `subfolder` of `from_pretrained`."""
-    with contextlib.suppress(OSError):
-        if not (_is_audited(path) or any(any(path.glob(each)) for each in _OF_A_MODEL)):
-            return [each.parent for each in path.glob("*/config.json")]
-    return [path]
 
 
 def _is_audited(path: Path) -> bool:

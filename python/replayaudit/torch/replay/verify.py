@@ -4,6 +4,7 @@ The job's own script is started on other machines, from the last proved checkpoi
 match the original run's step log bit for bit. If all do, the checkpoint becomes `clean`.
 """
 
+import contextlib
 from collections.abc import Container
 from dataclasses import replace
 from pathlib import Path
@@ -14,6 +15,7 @@ from replayaudit.evidence_pb2 import Dissent, Grade, Point
 from replayaudit.group.world import World
 from replayaudit.manager import StoppedError
 from replayaudit.record import reporting
+from replayaudit.record.screening import RACY
 from replayaudit.replay.inquest import Finding
 from replayaudit.torch import preflight
 from replayaudit.torch.check.recomputation import Recomputation
@@ -24,7 +26,7 @@ from replayaudit.torch.replay.gradients import GradientAudit
 from replayaudit.torch.replay.proof_folder import ProofFolder, finished_copies, original_of
 from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.runner import Run
-from replayaudit.torch.replay.step_log import FRAMEWORK, Entry, StepLog, unproved
+from replayaudit.torch.replay.step_log import FRAMEWORK, NO_PROOF, Entry, StepLog, unproved
 
 #: The most that a dissent lists. internal/judge has the same limit.
 MAX_SUSPECTS = 64
@@ -70,8 +72,8 @@ class Proof:
         self.refuted: list[Point] = []
         #: Whether `start` may lack the position in the data, or the random state that follows it.
         self.lost_position = False
-        #: Whether, after such a start, every rank had another batch or random state than the run.
-        self.has_other_data = False
+        #: What else `start` lacks that an unbroken job had, or "".
+        self.lacks = ""
 
     def dissent(
         self,
@@ -119,12 +121,9 @@ class Proof:
         Any of the proof's steps may be behind that. Otherwise they are about to be proved, which
         must not give back the checkpoints that were refuted on the way.
         """
-        if self.has_other_data:
-            is_rng = differs.startswith("its rng")
-            if not world.side_channel.all_reduce(b"y" * bool(differs and not is_rng)):
-                self.refuse_other_data(world, when=is_rng)
         if what := world.side_channel.all_reduce(differs.encode(), max).decode():
             reason = f"all steps match, but not the checkpoint: {what}"
+            self.refuse_if_inexact(world, reason)
             steps = self.first_step + 1, self.lineage.step
             self.dissent(world, reason, *steps, bool(differs), result, of_checkpoint=True)
         for each in self.refuted:
@@ -132,13 +131,20 @@ class Proof:
             details = Dissent(of_checkpoint=True)
             reporting.report_dissent(replace(world, lineage=self.lineage), each, details)
 
-    def refuse_other_data(self, world: World, when: bool) -> None:
-        """Ends a proof that is not of the run's job, and withdraws nothing. All ranks call it."""
+    def refuse_if_inexact(self, world: World, found: str, has_position: bool = False) -> None:
+        """Ends a proof that has `found` a difference which its start may explain.
+
+        That is no dissent, and withdraws nothing. `has_position` says that the verifier is known to
+        have had the run's data and random state. All ranks call it.
+        """
+        lacks = self.lacks
+        if self.lost_position and not has_position:
+            lacks = lacks or f"{self.start} was saved within an epoch"
         reason = (
-            f"{self.start} was saved within an epoch, and does not go on with the run's "
-            "data and random state. Remove that copy, so that the proof begins earlier"
+            f"{found}. But {lacks}, so this proof cannot tell whether a chip erred. Remove that "
+            "copy, so that the proof begins earlier"
         )
-        preflight.refuse(world, reason, when=when)
+        preflight.refuse(world, reason if lacks else "")
 
     def at(self, step: int) -> tuple[StepLog, Entry]:
         """The original run's record of a step."""
@@ -163,6 +169,8 @@ class Proof:
             return f"{self.target} is the start, or has a clean copy already"
         if self.step_logs[-1].lineage.grade == Grade.tainted:
             return f"{self.target} is tainted; verify an earlier checkpoint"
+        if world.rank == 0 and _is_racy(world, self.step_logs[-1]):
+            return NO_PROOF
         if world.rank == 0 and len(self.step_logs[-1].serials) != world.group.size:
             return "start as many ranks as the original job had"
         if world.roster.host_count == 1:
@@ -173,6 +181,16 @@ class Proof:
             if differs := preflight.difference(setup, step_log.setup, "the original run"):
                 return differs
         return "it has been named; leave it out" if world.chip.serial in world.named else ""
+
+
+def _is_racy(world: World, target: StepLog) -> bool:
+    """Whether its job has found its backward pass not to repeat, be it only after the target."""
+    trails = world.folder.path.glob(f"trails/attempt-{target.lineage.attempt}-step-*[0-9]")
+    last = max(trails, key=lambda each: int(each.name.rpartition("-")[2]))
+    unseen = [*target.lineage.screening.unseen]
+    with contextlib.suppress(ValueError):  # The job may be writing it.
+        unseen += StepLog.read(world.folder.path, last.name, 0).lineage.screening.unseen
+    return RACY in unseen
 
 
 def _clean_origin(world: World, target: str, own: Container[str]) -> dict[str, Path]:
@@ -212,7 +230,7 @@ class Verifier:
         self._signs: dict[str, bool] = {}
         #: The first step of the first checkpoint on the way whose small state was not reproduced.
         self._suspect_since = 0
-        self._other_batch = self._other_length = False
+        self._other_batch = False
         self._named = world.named.union(proof.lineage.convicted)
 
     def recomputation(self) -> Recomputation:
@@ -238,7 +256,6 @@ class Verifier:
         differs = len(own.values) == len(logged.values) and own.values != logged.values
         kind = own.kinds[own.first_difference(logged)] if differs else None
         self._other_batch = gradient.digest() != entry.batch
-        self._other_length = len(own.values) != len(logged.values)
         self._signs = {
             "batch": differs and self._other_batch,
             "claim": differs and kind != Kind.RECEIVED,
@@ -258,28 +275,21 @@ class Verifier:
         world, proof, step = self._world, self._proof, self._world.step
         entry = proof.at(step)[1]
         signs = self._signs | {"state": reached != entry.reached}
-        sums = world.tally.take(**signs, value=self._other_value)
-        if proof.lost_position and step == proof.first_step + 1:
-            self._refuse_other_data(signs["state"], differs=bool(sums["state"] or sums["value"]))
+        sums = world.tally.take(**signs, value=self._other_value, data=self._other_batch)
         if sums["state"] or sums["value"]:
+            reason = f"step {step} differs from the original run"
+            # A later step may also depend on what a restart loses of its epoch, such as a mean.
+            has_position = step == proof.first_step + 1 and not sums["data"]
+            proof.refuse_if_inexact(world, reason, has_position)
             why = "a chip erred, or the job's data, random state or code is not what it was"
             if step > proof.first_step + 1 and entry.attempt != proof.at(step - 1)[1].attempt:
                 why += ". The job restarted here; first verify the checkpoint that it resumed from"
             suspect = next(mine for name, mine in signs.items() if sums[name])
-            reason = f"step {step} differs from the original run: {why}"
             since, result = self._suspect_since or step, draw(reached, self._claim)
-            proof.dissent(world, reason, since, step, suspect, result)
+            proof.dissent(world, f"{reason}: {why}", since, step, suspect, result)
         if self._sample_failed or "disputes" in alarms:
             what = "all steps match, but these chips fail a sample, and may share a defect with"
             proof.dissent(world, f"{what} the original's", proof.first_step + 1, step, False)
-
-    def _refuse_other_data(self, other_state: bool, differs: bool) -> None:
-        """Other data shows in every rank's own work, and a faulty chip only in its own."""
-        world, own = self._world, self._signs["claim"] or self._other_length
-        sums = world.tally.take(alike=not self._other_batch, own=own, state=other_state)
-        self._proof.has_other_data = not sums["alike"]
-        everywhere = (sums["own"] or sums["state"]) == world.group.size
-        self._proof.refuse_other_data(world, when=differs and everywhere and not sums["alike"])
 
 
 def _first_suspects(messages: list[bytes]) -> bytes:
