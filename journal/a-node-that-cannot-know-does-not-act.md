@@ -49,3 +49,7 @@ Nodes must talk before any can read the ledger, so a node's credential is still 
 
 A replaced machine that is switched on again can count if no disk that answers remembers its successor. That takes two bad disks of three, and the disks then hold the very bytes of a sound cluster
 after a power cut, which must start. To refuse a cold start whenever any disk is lost broke five tests of cold starts, and would make one lost disk need an override. Only memory outside the nodes could tell.
+
+## Under faults
+
+With both changes, `TestHistoriesAreLinearizable` passed with 100 faults on 3 nodes and 100 on 5 (seed 1, about 154,000 operations). A rolling upgrade under load from 325464a1 passed its test unchanged, with fresh answers from each upgraded node.

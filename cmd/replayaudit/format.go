@@ -49,8 +49,12 @@ func describeDoubtful(d *api.Doubtful) string {
 	if d.VerifiersAgree {
 		suspects = " Two verifiers agree on another result." + suspects
 	}
+	kind := "unproved checkpoint"
+	if d.Newest.GetGrade() == pb.Grade_clean {
+		kind = "checkpoint"
+	}
 	return fmt.Sprintf("DOUBTFUL: %s (%s), %s. Of the newest: %s.%s\n    %s",
-		count(int(d.Checkpoints), "unproved checkpoint"), which, fate, d.Newest.Doubt, suspects, client.WaysOn(d))
+		count(int(d.Checkpoints), kind), which, fate, d.Newest.Doubt, suspects, client.WaysOn(d))
 }
 
 // describeUnproved says how to prove a checkpoint that is not recommended, or to take it as it is.

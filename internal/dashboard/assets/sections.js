@@ -69,13 +69,18 @@ export function verdict(run, verdicts) {
   return [h("h2", "Verdict"), body, problems.map((text) => h("p.warn", `⚠ ${text}`))];
 }
 
-/** The checkpoints that hold unproved steps of a faulty chip, and the command that proves them. */
+/** Only a halt or an origin puts a clean checkpoint in doubt, and no proof ends that. */
+const noProof = (d) => d.newest.grade === "clean" ? "No proof ends that doubt."
+  : !d.verify_command && "No proof can pass, since the job's backward pass is not deterministic.";
+
+/** The checkpoints in doubt, and the command that proves them. */
 export const doubtful = (d) => d && [
-  h("p.warn", `⚠ ${count(d.checkpoints, "unproved checkpoint")} doubtful, from ${at(d.oldest)} to ${at(d.newest)}, and not recommended. `,
+  h("p.warn", `⚠ ${count(d.checkpoints, d.newest.grade === "clean" ? "checkpoint" : "unproved checkpoint")} doubtful, `,
+    `from ${at(d.oldest)} to ${at(d.newest)}, and not recommended. `,
     d.withdrawn > 0 && `${number(d.withdrawn)} withdrawn. `, `Of the newest: ${d.newest.doubt}. `,
-    d.verify_command ? "A PyTorch job can prove its steps on other machines:" : "No proof can pass, since the job's backward pass is not deterministic."),
-  d.verify_command ? command(d.verify_command) : null,
-  h("p", d.verify_command ? "Or" : "You can", " go on at your own risk, with ", h("code", "--accept-doubtful"), " or ", h("code", "REPLAYAUDIT_ACCEPT_DOUBTFUL=1"), "."),
+    noProof(d) || "A PyTorch job can prove its steps on other machines:"),
+  noProof(d) ? null : command(d.verify_command),
+  h("p", noProof(d) ? "You can" : "Or", " go on at your own risk, with ", h("code", "--accept-doubtful"), " or ", h("code", "REPLAYAUDIT_ACCEPT_DOUBTFUL=1"), "."),
 ];
 
 /** The newest checkpoint of a lesser grade than clean, and the commands that prove it or take it as it is. */
