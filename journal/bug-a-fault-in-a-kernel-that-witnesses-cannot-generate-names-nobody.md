@@ -12,4 +12,6 @@ If only the source differs, `REPLAYAUDIT_COMPILE_FOREIGN=1` helps, if you trust 
 Generating a Triton kernel needs a GPU, and has not been tried. Its bits also depend on a launch configuration that each host chooses by timing.
 A witness that got that wrong would accuse a healthy chip, so it abstains until this can be tested.
 
-**Test.** `test_and_one_in_a_kernel_whose_options_witnesses_refuse` in tests/torch/test_split_replicas.py is expected to fail.
+**Test.** `test_a_fault_in_a_kernel_that_witnesses_cannot_build_names_its_chip` in tests/torch/test_split_replicas.py is expected to fail.
+
+**Since only `clean` checkpoints are recommended,** this gives no wrong answer. The test beside that one has the same fault: nothing is recommended, the checkpoint before the fault is proved, and the proof of the next dissents at step 3.

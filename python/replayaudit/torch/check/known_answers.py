@@ -131,7 +131,8 @@ def _results(calls: Callable[[Tensor], list[Tensor]], device: torch.device) -> s
         inputs = (whole | 1).float() / (largest // 2)
         for dtype in torch.float32, torch.bfloat16, torch.float16:
             try:
-                results = calls(inputs.to(dtype).to(device))
+                calls(given := inputs.to(dtype).to(device))  # A library may set itself up here.
+                results = calls(given)
             except RuntimeError as error:
                 if internals.is_device_failure(error):
                     raise
