@@ -1,6 +1,6 @@
 # An unfinished collective hid every wrong message of its step
 
-**This bug is open in part.**
+**What this left open [was mended later](late-messages.md).**
 
 **How it showed.** A job began a sum in the marked function, and waited for it afterwards. A chip spoilt that sum, or a broadcast in the same step. Nothing noticed, and the checkpoints were `screened`. A send that nobody waited for had the same effect.
 After the first fix, an independent review still showed it with an unfinished receive, and with a collective in a group without sums of real numbers. An independent tester did so by a write beside an unawaited broadcast, in the same buffer. A certificate told of that only if it was in the gradient of its last step.
@@ -25,11 +25,10 @@ Such a write before `wait` already stopped a job within one step, and we took th
 Single messages with one sender, receiver and tag are left out together. They cannot be numbered, since a receive may be begun a step ahead, and a wrong match would stop a healthy job. An unfinished sum takes its group's bound with it, but not the twins.
 To refuse such jobs would stop healthy ones that overlap a transfer with the next step.
 
-A late receive is unchecked on its first use, too. A mismatch there may come from a receive for a later send. That the gradient waited for nothing older does not rule this out, since the job may wait outside the step. We tried failing a first use too. That caught the damage, and stopped the healthy ring of `test_also_if_the_gradient_waits_for_nothing`, so it was undone. `test_a_late_receive_is_checked_on_its_first_use` is a strict expected failure.
+A late receive is unchecked on its first use, too. A mismatch there may come from a receive for a later send. That the gradient waited for nothing older does not rule this out, since the job may wait outside the step. We tried failing a first use too. That caught the damage, and stopped the healthy ring of `test_also_if_the_gradient_waits_for_nothing`, so it was undone.
 
 **Test.** In `tests/torch/test_differences.py`: `test_a_collective_that_outlasts_the_gradient_hides_no_error`, `test_nor_does_one_in_a_group_without_sums_of_real_numbers`, `test_an_unfinished_message_hides_no_other`, `test_it_is_itself_checked_with_the_update_that_waits_for_it` and `test_a_certificate_tells_of_a_message_that_any_step_left_unchecked`.
 For the next step: `test_nor_is_one_that_is_awaited_only_in_the_next_step`, `test_the_step_that_waits_for_it_is_not_committed` and `test_a_job_that_has_used_its_buffer_again_by_then_is_not_stopped`.
-`test_nor_is_one_that_is_awaited_two_steps_later` is a strict expected failure.
 
 **Cost.** A sum that the tally waits for no longer overlaps with what follows. A step that leaves something else unfinished in its gradient has three more rounds there, and two to five at its update. If a collective outlasts the step, the next update has two to five more. Other steps have none.
 A script that never waits for a sum, and writes its result through `.data`, is now [stopped](bug-sums-that-look-wrong-stop-a-healthy-job.md). So is one that writes a message of the gradient before it waits for it in the update.

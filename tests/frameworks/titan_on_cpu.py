@@ -7,11 +7,15 @@ Nothing here knows of the audit.
 
 import json
 import os
+import warnings
 from dataclasses import dataclass, replace
 from types import SimpleNamespace
 
 import torch
 import torch.nn.functional as F
+from torch.distributed import ReduceOp
+
+C10D = torch.library.Library("c10d", "IMPL")
 
 
 class Cpu:
@@ -56,25 +60,33 @@ def padded(all_to_all, rows=128):
     return uneven
 
 
+def teach_gloo_premul_sum():
+    """It is FSDP2's reduction under TorchTitan, and only NCCL has it. This sits in gloo's place."""
+
+    def reduce_scatter(keys, result, terms, group, boxed, *rest, **named):
+        if (how := ReduceOp.unbox(boxed)) == ReduceOp.PREMUL_SUM:
+            terms, boxed = terms * how.factor, ReduceOp(ReduceOp.SUM).boxed()
+        return gloo.call_boxed(keys, result, terms, group, boxed, *rest, **named)
+
+    gloo = torch.library.get_kernel("c10d::_reduce_scatter_base_", "CPU")
+    with warnings.catch_warnings(action="ignore"):  # PyTorch warns of every override.
+        C10D.impl(
+            "_reduce_scatter_base_", reduce_scatter, "CPU", with_keyset=True, allow_override=True
+        )
+
+
 def patch():
     from torchtitan.tools import utils
 
     utils.device_type, utils.device_module = "cpu", Cpu()
     utils.get_local_device = lambda: torch.device("cpu")
 
-    from torch.distributed.fsdp import FSDPModule
     from torchtitan.models.common.attention import attention as kernels
 
     kernels.varlen_attn = attention
     torch.mm, torch.addmm = with_out_dtype(torch.mm), with_out_dtype(torch.addmm)
     torch.distributed.all_to_all = padded(torch.distributed.all_to_all)
-    divide_by = FSDPModule.set_gradient_divide_factor
-
-    def divide_and_sum(module, factor):  # gloo has no PREMUL_SUM
-        divide_by(module, factor)
-        module.set_force_sum_reduction_for_comms(True)
-
-    FSDPModule.set_gradient_divide_factor = divide_and_sum
+    teach_gloo_premul_sum()
 
 
 def llama():

@@ -12,7 +12,7 @@ import socket
 import struct
 import sys
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from replayaudit.digest import raw_bytes
 from replayaudit.group.connection import Address, BadMessageError, Connection
@@ -127,6 +127,14 @@ class SideChannel:
             for way in "up", "down":
                 self._posts.pop(f"round/{self._rounds - 1}/{way}", None)
         return merged
+
+    def union(self, lines: Iterable[str]) -> set[str]:
+        """The lines that any rank gives. All ranks must call it."""
+
+        def distinct(items: list[bytes]) -> bytes:
+            return b"\n".join({line for each in items for line in each.splitlines()})
+
+        return set(self.all_reduce("\n".join(lines).encode(), distinct).decode().splitlines())
 
     def barrier(self) -> None:
         """Waits until every rank has called it."""

@@ -18,6 +18,7 @@ from torch._compile import _disable_dynamo
 from torch._guards import TracingContext
 from torch._library.custom_ops import CustomOpDef
 from torch._ops import OpOverload
+from torch.distributed import ProcessGroup, ReduceOp
 from torch.distributed._functional_collectives import AsyncCollectiveTensor
 from torch.distributed.checkpoint.filesystem import _StorageInfo
 from torch.distributed.distributed_c10d import _resolve_process_group
@@ -37,6 +38,8 @@ F = TypeVar("F", bound=Callable[..., Any])
 
 #: A context that keeps the audit's own operators out of every dispatch mode.
 unwatched = torch._C._DisableTorchDispatch
+premultiplied_sum = cast(Any, torch._C)._distributed_c10d._make_nccl_premul_sum
+_reduction = threading.local()
 mode_count, push_mode, pop_mode = torch._C._len_torch_dispatch_stack, _push_mode, _pop_mode
 #: The operator behind `Tensor.item`.
 item = torch.ops.aten._local_scalar_dense.default
@@ -386,6 +389,48 @@ def rebuilt_buckets(ddp: DistributedDataParallel) -> list[Any]:
 def has_reduced(ddp: DistributedDataParallel) -> bool:
     """Whether a backward pass has reached DDP, which notes how long each gradient took."""
     return any(ddp.reducer.get_backward_stats())
+
+
+def replace_coalescing(begin: Callable[..., Any], end: Callable[..., Any]) -> tuple[Any, Any]:
+    """Replaces a group's methods that begin and end a batch of calls, and returns the old ones."""
+    kind: Any = ProcessGroup
+    plain = kind._start_coalescing, kind._end_coalescing
+    kind._start_coalescing, kind._end_coalescing = map(hidden_from_dynamo, (begin, end))
+    return plain
+
+
+def factor_of(boxed: Any) -> float | Tensor | None:
+    """That of a `PREMUL_SUM`, as an operator gets it. None if it cannot be known."""
+    if hasattr(ReduceOp, "unbox"):
+        return cast(Any, ReduceOp.unbox(boxed).__getstate__())[1]  # type: ignore[no-any-return]
+    return getattr(_reduction, "factor", None)
+
+
+@functools.cache
+def expose_factors() -> None:
+    """An older PyTorch hides the factor from an operator, so it is noted as a group is called."""
+
+    def noting(method: Any) -> Any:
+        def reduce(*args: Any, **kwargs: Any) -> Any:
+            options = getattr(kwargs.get("opts", args[-1]), "reduceOp", None)
+            _reduction.factor = None if options is None else options.__getstate__()[1]
+            try:
+                return method(*args, **kwargs)
+            finally:
+                _reduction.factor = None
+
+        return hidden_from_dynamo(reduce)
+
+    names = "allreduce allreduce_coalesced reduce_scatter _reduce_scatter_base"
+    if not hasattr(ReduceOp, "unbox"):
+        for name in (*names.split(), "reduce_scatter_tensor_coalesced"):
+            setattr(ProcessGroup, name, noting(getattr(ProcessGroup, name)))
+
+
+def has_symmetric_workspace() -> bool:
+    """Whether ranks have copied from each other's memory, as async tensor parallelism does."""
+    module = sys.modules.get("torch.distributed._symmetric_memory")
+    return bool(module and module._group_name_to_workspace_tensor)
 
 
 def is_for_a_single_message(work: Any) -> bool:

@@ -53,7 +53,6 @@ from replayaudit.torch.checkpoint.state import (
 )
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.record.claim import Entry as Kind
-from replayaudit.torch.record.collectives import names_single_messages
 from replayaudit.torch.record.evidence import Sampler
 from replayaudit.torch.replay.disputes import CallInquest
 from replayaudit.torch.replay.gradients import DEFAULT_SHARE, GradientAudit
@@ -62,6 +61,7 @@ from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.response import Response
 from replayaudit.torch.replay.runner import InnerMode, Run, Runner, exchange_failed, exchange_fields
 from replayaudit.torch.replay.step_log import FRAMEWORK, Entry, StepLog, advice
+from replayaudit.torch.replay.unfinished import Unfinished
 from replayaudit.torch.replay.updates import Ballot, UpdateInquest
 from replayaudit.torch.replay.verify import Proof, Verifier
 from replayaudit.torch.replay.witness import CallWitnessPool, Witness
@@ -153,8 +153,8 @@ class Stepper:
         #: The fingerprints of `state.tensors()` as the newest step began.
         self._began: list[Fingerprint] = []
         self._update: Update | None = None
-        #: The last step's exchanges, if they have a collective that it had not waited for.
-        self._unfinished: list[Exchange] = []
+        self._unfinished = Unfinished(world, self._runner)
+        step_log.plans = self._runner.plans.found
         #: Is open while a gradient or an update is being watched.
         self._watching = contextlib.ExitStack()
         self._has_updated, self._sampled_bytes, self._key = False, 0, world.folder.key()
@@ -213,6 +213,7 @@ class Stepper:
         changed = self._tally_gradient(run)
         if gradient.repeatable and (self._verifier or self._gradients.may_rerun(gradient, run)):
             self._gradients.confirm_repeatable(gradient, self._began)
+        run.sums = runner.with_plans(run.recorder.exchange, run.sums, gradient)
         if world.step == self._first_step:
             runner.pairing.learn(run.recorder.partners)
             # FSDP2 compares the addresses of its shards, once, as it starts.
@@ -240,6 +241,7 @@ class Stepper:
         self._coverages.forward_only = runner.forward_only
         self._coverages.foreign_code = self._witness.met_foreign_code
         self._coverages.repeatable = gradient.repeatable
+        self._coverages.of_collectives |= run.recorder.exchange.unseen
         self._coverages.keeps_calls = not gradient.has_functions
         self.coverage, grade = self._coverages.add(run.recorder, runner.recomputation, samples)
         exchange = run.recorder.exchange
@@ -277,9 +279,9 @@ class Stepper:
             update.check.only = {id(each.untyped_storage()) for each in self._lasting.values()}
             return
         self._watching.close()
-        if self._runner.sums_twice:  # A rank that has skipped this is watching until the step ends.
-            self._runner.overrides.listen(update.check.exchange.only_twins)
-            self._watching.callback(self._runner.overrides.listen, None)
+        # A rank that has skipped this is watching until the step ends.
+        self._runner.overrides.listen(update.check.exchange.only_twins)
+        self._watching.callback(self._runner.overrides.listen, None)
 
     def end_update(self) -> None:
         self._watching.close()
@@ -416,7 +418,7 @@ class Stepper:
         check = UpdateCheck(
             state.device, self.held, gradients, twice, limit, spares, sampler, numbers
         )
-        check.exchange.sums_twice, check.exchange.sums.step = self._runner.sums_twice, step
+        self._runner.prepare(check.exchange, step)
         self._update = Update(check, entry, grade, set(map(id, state.optimizers)), late=late)
         self._update.buffers = self._update.saved = fingerprints_of(state.buffers())
         if FRAMEWORK in self.step_log.setup:
@@ -454,7 +456,10 @@ class Stepper:
         if sums["wavered"] and not self._verifier:
             CallInquest(self._witness, "").report_wrong_fingerprints(wavered)
             self._told_of_wavering |= wavered
-        failed = self._failed_exchange(update, sums)
+        sums = self._runner.with_plans(check.exchange, sums)
+        failed = self._unfinished.check(update.late, check.exchange, sums)
+        self._coverages.missed_a_message |= self._unfinished.missed
+        self._coverages.of_collectives |= check.exchange.unseen
         sums["alarms"] += self._numbers.differ(sums["numbers"])
         # The replicas' own vote says better who is wrong. In a tainted job copies differ for good.
         moot = sums["replicas"] or world.lineage.grade == Grade.tainted
@@ -464,7 +469,7 @@ class Stepper:
             self._witness, self._state, replicas, self._response, self._numbers, self._copies
         )
         if self._verifier:
-            self._verifier.commit(self._reached(update), reasons)
+            self._verifier.commit(self._reached(update), reasons, self._runner.plans.found)
         elif open_votes := self.manager.take_open_claims():
             self._response.to(inquest.reopen(open_votes, update.ballot), repairable=True)
         if reasons and not self._verifier:
@@ -487,22 +492,6 @@ class Stepper:
         self.step_log.add(replace(update.entry, attempt=attempt, reached=reached))
         world.spool.note(f"{attempt} {world.lineage.step} {world.rank} {reached:016x}\n")
         self._update = None
-
-    def _failed_exchange(self, update: Update, sums: dict[str, int]) -> Exchange | None:
-        """The exchange in which the update got a wrong message, if it got one."""
-        own, runner = update.check.exchange, self._runner
-        tallies = [(update.late, runner.count_late(update.late, own))] if update.late else []
-        tallies.append((own, runner.without_unfinished(own, sums)))
-        self._coverages.missed_a_message |= any(e.left_out or s["misfit"] for e, s in tallies)
-        older = [(each, runner.count_older(each)) for each in self._unfinished]
-        self._unfinished = [
-            exchange
-            for exchange, each in tallies
-            if not (exchange_failed(each) or all(map(names_single_messages, exchange.left_out)))
-        ]
-        for exchange in self._unfinished:
-            exchange.is_old = True
-        return next((exchange for exchange, each in tallies + older if exchange_failed(each)), None)
 
     def _repaired(
         self, update: Update, inquest: UpdateInquest, finding: Finding, failed: Exchange | None

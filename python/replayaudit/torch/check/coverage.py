@@ -64,6 +64,8 @@ class Coverages:
         self._missed: tuple[str, ...] = ()
         #: Whether any step has ended with a message that could not be checked.
         self.missed_a_message = False
+        #: What the checks could not see in any step's collectives.
+        self.of_collectives = set[str]()
         #: On how many ranks the newest step `falls_short`.
         self.short = 0
         self.forward_only, self.repeatable, self.foreign_code = False, True, False
@@ -103,6 +105,7 @@ class Coverages:
         steps, lineage, self._steps = self._steps, self._world.lineage, []
         if steps and self._level.checksums:
             messages = [UNCHECKED_MESSAGE] if self.missed_a_message else []
+            messages += sorted(self.of_collectives)
             mine = Screening(
                 coverage=statistics.fmean(each.weights for each in steps),
                 arithmetic=statistics.fmean(each.arithmetic for each in steps),
@@ -122,6 +125,7 @@ class Coverages:
         exchange = recorder.exchange
         if exchange.left_out:
             yield UNCHECKED_MESSAGE
+        yield from sorted(self.of_collectives)
         if self.foreign_code:
             yield "errors in kernels that witnesses lack, and cannot generate for themselves"
         if self.lacks_hooks:

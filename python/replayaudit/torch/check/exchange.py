@@ -13,19 +13,42 @@ import threading
 import weakref
 from collections import Counter
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 
 from replayaudit.digest import draw
 from replayaudit.torch import internals
 from replayaudit.torch.check.fingerprint import Fingerprint, sure_fingerprint
-from replayaudit.torch.check.sums import Sums
-from replayaudit.torch.record import parcel
-from replayaudit.torch.record.collectives import OPERATORS, Collective, WatchedWork, call_at_return
+from replayaudit.torch.check.sums import Kind, Sums
+from replayaudit.torch.record import handles, parcel
+from replayaudit.torch.record.collectives import OPERATORS, Collective, call_at_return
+from replayaudit.torch.record.handles import WatchedWork
 
+OTHER_REDUCTION = "an error in `dist.reduce`, or in a reduction that is no sum, such as a maximum"
+NO_TWIN = "a small error in a sum over ranks that no second sum can check"
+SYMMETRIC_MEMORY = "damage to what ranks exchange through symmetric memory"
 #: For each buffer, the `id` of the last collective that was launched to fill it.
 _fillers = weakref.WeakKeyDictionary[torch.UntypedStorage, int]()
+
+
+class Message(NamedTuple):
+    """A single message, as one of its ends saw it."""
+
+    channel: str
+    size_bytes: int
+    fingerprint: int
+
+
+class _Single(NamedTuple):
+    """A `Message` whose fingerprint may still be on the device."""
+
+    #: "" for a send that is in no tally.
+    name: str
+    channel: str
+    size_bytes: int
+    #: In `Exchange.fingerprints`.
+    place: int
 
 
 class Exchange:
@@ -33,7 +56,13 @@ class Exchange:
 
     def __init__(self, device: torch.device, sums_twice: bool = False) -> None:
         """`sums_twice` adds collectives, so it must be the same on all ranks that share a sum."""
+        handles.watch_batches()
+        internals.expose_factors()
         self.sums, self.sums_twice = Sums(device), sums_twice
+        self._unseen = set[str]()
+        self._sends, self._receipts = list[_Single](), list[_Single]()
+        #: The channels of this rank's on which a late message was damaged.
+        self.damaged = set[str]()
         #: The fingerprints of summands as the job gave them, and as they were sent.
         self._given: list[Fingerprint] = []
         self._sent: list[Fingerprint] = []
@@ -61,6 +90,20 @@ class Exchange:
         #: Whether its step is over. A job that waits so late may have used a buffer again.
         self.is_old = False
 
+    @property
+    def unseen(self) -> set[str]:
+        """What its checks cannot see in the collectives that it has had, in plain words."""
+        further = {
+            NO_TWIN: self.sums.lessons.twinless,
+            SYMMETRIC_MEMORY: internals.has_symmetric_workspace(),
+        }
+        return self._unseen | {text for text, applies in further.items() if applies}
+
+    @property
+    def awaits_a_result(self) -> bool:
+        """As of the last `note_unfinished`."""
+        return any(call.received for call, _ in self._pending)
+
     def on_call(
         self, func: Any, run: Callable[..., Any], args: Sequence[Any], kwargs: dict[str, Any]
     ) -> Any:
@@ -72,11 +115,21 @@ class Exchange:
     def only_twins(
         self, func: Any, run: Callable[..., Any], args: Sequence[Any], kwargs: dict[str, Any]
     ) -> Any:
-        """A listener that checks nothing, but makes the twins that other ranks may be making."""
-        if func not in OPERATORS or not self._has_twin(call := Collective(func, args, kwargs)):
+        """A listener that checks nothing, but makes the twins that other ranks may be making.
+
+        It also notes sends, for which a receive may have been begun under watch.
+        """
+        if func not in OPERATORS:
+            return run(*args, **kwargs)
+        call = Collective(func, args, kwargs)
+        if call.pattern == "pair" and call.sent:
+            with self._lock, internals.unwatched():
+                self._add(call, call.sent, 0)
+                self._sends.append(self._newest(call, call.sent)._replace(name=""))
+        if not (self.sums_twice and call.scale):
             return run(*args, **kwargs)
         with internals.unwatched():
-            launch_twin, _ = call.negated()
+            launch_twin = call.negated()[0] if self._has_twin(call) else None
         result, handle = self._launched(call, run(*args, **kwargs), launch_twin, lambda: None)
         self._unchecked = [each for each in (*self._unchecked, handle) if not each.has_arrived]
         return result
@@ -86,11 +139,12 @@ class Exchange:
 
         def arrived() -> None:
             # The job may have freed a buffer without ever reading it.
-            if all(map(parcel.has_memory, call.received)) and not (self.is_old and _is_gone(call)):
+            is_there = has_handle and all(map(parcel.has_memory, call.received))
+            if is_there and not (self.is_old and _is_gone(call)):
                 with self._lock:
                     self._arrived(call)
-                    if negated:
-                        self.sums.compare(call.group.group_name, call.received, negated)
+                    for result, twin in zip(call.received, negated, strict=False):
+                        self.sums.compare(_kind_of(call, result, is_result=True), result, twin)
                     # A functional sum that is done before it returns must return what was checked.
                     if negated and call_at_return(lambda: self._add(call, call.received, -1)):
                         self._add(call, call.received, 1)
@@ -122,6 +176,14 @@ class Exchange:
         with internals.unwatched():
             self._given += given
             self._sent += [*sent, *map(sure_fingerprint, watched)]
+        # A receive is never done at its launch. If it gives no handle and is in no batch that we
+        # know of, C++ has coalesced it, and nothing tells when it arrives.
+        is_receive = call.pattern == "pair" and call.received
+        has_handle = not is_receive or handles.tells_of_arrival(call.group.group_name, result)
+        if call.how is not None and not call.scale and call.size > 1:
+            self._unseen.add(OTHER_REDUCTION)
+        if self.sums_twice and call.scale and call.size > 1 and not launch_twin:
+            self._unseen.add(NO_TWIN)
         result, handle = self._launched(call, result, launch_twin, arrived)
         self._pending = [p for p in (*self._pending, (call, handle)) if not p[1].has_arrived]
         self.count += 1
@@ -148,6 +210,21 @@ class Exchange:
         with self._lock:
             self.unfinished = self._unread.union(*names)
 
+    def poll(self) -> None:
+        """Checks what is done, although the job has not asked."""
+        for _, handle in self._pending:
+            handle.is_completed()
+
+    def loose_sends(self) -> list[Message]:
+        """The single messages that it sent, and that its tally did not set against a receive."""
+        return [self._message(e) for e in self._sends if not e.name or e.name in self.left_out]
+
+    def take_loose_receipts(self) -> list[Message]:
+        """Those that it has received since it was last asked, and that its tally left out."""
+        with self._lock:
+            taken, self._receipts = self._receipts, []
+        return [self._message(each) for each in taken if each.name in self.left_out]
+
     def leave_out(self, names: set[str]) -> list[Fingerprint]:
         """Leaves out just those. Returns `wrong_sums` for the rest. All ranks call it."""
         self.left_out = self.sums.left_out = names
@@ -155,7 +232,7 @@ class Exchange:
 
     def waiting(self) -> list[list[Fingerprint]]:
         """What must be resolved before its tally."""
-        return [self.fingerprints, self._given, self._sent, *self.sums.differences.values()]
+        return [self.fingerprints, self._given, self._sent, *self.sums.waiting()]
 
     def changed_a_summand(self) -> bool:
         return self._given != self._sent
@@ -176,10 +253,6 @@ class Exchange:
         keeps_one_posted = any(call.pattern == "pair" for call, _ in self._pending)
         return False in self.earlier_waits or (keeps_one_posted and bool(self.earlier_waits))
 
-    def names(self) -> set[str]:
-        with self._lock:
-            return set(self._sizes)
-
     def misfit(self) -> int:
         """Sums to 0 over the ranks if both ends of each message gave one size, as they need not."""
         with self._lock:
@@ -192,7 +265,7 @@ class Exchange:
 
     def imbalance(self) -> Counter[str]:
         """This rank's term for each group. A group's terms sum to 0 if its copies were exact."""
-        totals = Counter[str]()
+        totals = Counter(self.damaged)
         for each, (group, name, weight) in zip(self.fingerprints, self._weights, strict=False):
             if name not in self.left_out:
                 totals[group] += draw(int(each)) * weight
@@ -200,7 +273,17 @@ class Exchange:
 
     def _has_twin(self, call: Collective) -> bool:
         negatable = all(each.element_size() > 1 for each in call.sent)  # as float8 is not
-        return self.sums_twice and bool(call.scale) and call.size > 1 and negatable
+        if not (self.sums_twice and call.scale and call.size > 1 and negatable):
+            return False
+        twinless = self.sums.lessons.twinless
+        return not (twinless and any(_kind_of(call, t).family in twinless for t in call.sent))
+
+    def _newest(self, call: Collective, tensors: list[torch.Tensor]) -> _Single:
+        """Describes the single message that was added last."""
+        return _Single(call.name, call.channel, tensors[-1].nbytes, len(self.fingerprints) - 1)
+
+    def _message(self, single: _Single) -> Message:
+        return Message(single.channel, single.size_bytes, int(self.fingerprints[single.place]))
 
     def _launched(
         self,
@@ -210,12 +293,12 @@ class Exchange:
         arrived: Callable[[], None],
     ) -> tuple[Any, WatchedWork]:
         """Launches any twin of a collective that is under way, and gives the two one handle."""
-        if call.scale:
-            self.sums.note_kinds(call.party, call.size, call.sent, call.split, bool(launch_twin))
+        for each in call.sent if call.scale else ():
+            self.sums.note_kind(
+                _kind_of(call, each), each.shape, self.sums_twice and each.itemsize > 1
+            )
         call.let_go()
-        with internals.unwatched():
-            twin = launch_twin and launch_twin()
-        return WatchedWork.put_in(result, arrived, twin)
+        return handles.watch(call.group.group_name, result, arrived, launch_twin)
 
     def _leaving(self, call: Collective, sign: int) -> None:
         """A `sign` of -1 takes it back."""
@@ -224,14 +307,15 @@ class Exchange:
             self.shards.append(slice(at := len(self.fingerprints), at + len(call.sent)))
         if call.pattern in ("broadcast", "pair", "gather", "deal"):
             self._add(call, call.sent, -sign * (call.size if call.pattern == "broadcast" else 1))
-            self.unanswered += sign * (
-                bool(call.sent) - bool(call.received) if call.pattern == "pair" else 0
-            )
+            if call.pattern == "pair":
+                self.unanswered += sign * (bool(call.sent) - bool(call.received))
+                if call.sent and sign > 0:
+                    self._sends.append(self._newest(call, call.sent))
         elif call.pattern == "split":
             for to, piece in enumerate(call.pieces(call.sent, call.sent_sizes)):
                 self._add(call, [piece], -sign * _route(call, call.index, to))
         elif call.scale:
-            self.sums.sent(call.group.group_name, call.size, call.sent, call.split, sign)
+            self.sums.sent(call.party, call.size, call.sent, call.split, sign, call.factor)
             if call.pattern == "scatter":  # This cancels only if all of its ranks are watching.
                 weight = sign * (1 if call.index else 1 - call.size)
                 self._sizes[call.name] += weight * sum(each.nbytes for each in call.sent)
@@ -239,6 +323,8 @@ class Exchange:
     def _arrived(self, call: Collective) -> None:
         if call.pattern in ("broadcast", "pair", "deal"):
             self._add(call, call.received, 1)
+            if call.pattern == "pair" and call.received:
+                self._receipts.append(self._newest(call, call.received))
         elif call.pattern == "split":
             for by, piece in enumerate(call.pieces(call.received, call.received_sizes)):
                 self._add(call, [piece], _route(call, by, call.index))
@@ -256,6 +342,11 @@ class Exchange:
         self.fingerprints += map(sure_fingerprint, tensors)
         self._sizes[name := call.name] += weight * sum(each.nbytes for each in tensors)
         self._weights += [(call.party, name, weight)] * len(tensors)
+
+
+def _kind_of(call: Collective, tensor: torch.Tensor, is_result: bool = False) -> Kind:
+    length = tensor.numel() * (call.split if is_result else 1)
+    return Kind(call.party, call.size, tensor.dtype, call.split > 1, call.how, length)
 
 
 def _buffers_of(call: Collective) -> list[torch.UntypedStorage]:

@@ -17,6 +17,7 @@ from torch import Tensor
 
 from replayaudit.digest import draw
 from replayaudit.torch import internals
+from replayaudit.torch.check import streams
 from replayaudit.torch.internals import local as local
 from replayaudit.torch.internals import unwatched
 
@@ -190,8 +191,7 @@ def resolve(*lists: list[Fingerprint]) -> None:
     pages = {id(page): page for page, _ in slots}
     device = next((page.device for page in pages.values() if not page.is_cpu), "cpu")
     with unwatched():
-        if any(page.is_cuda for page in pages.values()):
-            torch.cuda.synchronize()  # The job may have several streams.
+        streams.join(torch.device(device))
         words = [p.view(torch.int64) if p.is_floating_point() else p.long() for p in pages.values()]
         joined = fetch(torch.cat([each.to(device, non_blocking=True).view(-1) for each in words]))
     numbers, start = {}, 0

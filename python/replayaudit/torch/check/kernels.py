@@ -14,7 +14,7 @@ import triton
 import triton.language as tl
 from torch import Tensor
 
-from replayaudit.torch import internals
+from replayaudit.torch.check import streams
 from replayaudit.torch.check.fingerprint import Slot, blank
 from replayaudit.torch.internals import address
 
@@ -34,7 +34,7 @@ _compiled: dict[Any, Any] = {}
 
 
 def slot(device: torch.device, dtype: torch.dtype = torch.int64) -> Tensor:
-    stream = internals.raw_stream(device)
+    stream = streams.in_use(device)
     if not (free := _free.get((device, stream, dtype))):
         page = torch.zeros(_PAGE_SLOTS, dtype=dtype, device=device)
         free = _free[device, stream, dtype] = list(page.unbind())
@@ -66,6 +66,7 @@ def scan_all(tensors: list[Tensor]) -> list[Slot]:
     device, sizes = tensors[0].device, [each.nbytes for each in tensors]
     rows = [list(map(address, tensors)), sizes]
     table = torch.tensor(rows, device="cpu", pin_memory=device.type == "cuda")
+    streams.in_use(device)
     page = torch.zeros(len(tensors), dtype=torch.int64, device=device)
     grid = len(tensors), min(-(-max(sizes) >> 16), _PROGRAMS_EACH), 1
     launch(_scan_all, grid, table.to(device, non_blocking=True), page.data_ptr())

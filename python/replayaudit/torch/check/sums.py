@@ -10,21 +10,72 @@ would cancel too, and shows in a sum whose exact result is known.
 """
 
 import math
-from collections.abc import Iterator, Sequence
+from collections import Counter
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
 
 import torch
 import torch.distributed as dist
 from torch import Tensor
 
 from replayaudit.torch import internals
+from replayaudit.torch.check import streams
 from replayaudit.torch.check.fingerprint import Fingerprint, device_kernels, fold_on_host
 from replayaudit.torch.internals import group_named, unwatched
+from replayaudit.torch.record.collectives import AVERAGE, PREMUL_SUM, SUM
 
 _BUCKETS = 4096
 #: The most rows that are added up in float32. fingerprint.c and kernels.py have the same number.
 _CHUNK_ROWS = 128
-#: A sum's group and type, whether each rank gets only a part of it, and how many terms it has.
-_Kind = tuple[str, torch.dtype, bool, int]
+#: Another order of addition changes at least so many elements of a result, and this share of them.
+_REORDERED_ELEMENTS, _REORDERED_SHARE = 16, 1 / 256
+
+
+class Kind(NamedTuple):
+    """What a library goes by as it chooses how to make a sum."""
+
+    group: str
+    ranks: int
+    dtype: torch.dtype
+    #: Whether each rank gets only a part of the result.
+    scatters: bool
+    #: SUM, AVERAGE or PREMUL_SUM.
+    how: int
+    length: int
+
+    @property
+    def family(self) -> str:
+        """Sums that differ only in their length have twins, or lack them, together."""
+        return f"{self.group} {self.dtype} {self.scatters} {self.how}"
+
+    @property
+    def has_an_order(self) -> bool:
+        return self.ranks > 2 and self.dtype.is_floating_point and self.dtype.itemsize > 1
+
+    def rounded(self) -> "Kind":
+        """The one that is tried in its place, so that a job whose lengths vary has few."""
+        parts = self.ranks if self.scatters else 1
+        return self._replace(length=parts * max(512, 1 << (self.length // parts).bit_length() - 1))
+
+    def sum_of(self, terms: Tensor) -> Tensor:
+        """This rank's result of such a sum, which may overwrite `terms`. Any factor is 1."""
+        group, how = group_named(self.group), _operation(self.how)
+        if not self.scatters:
+            dist.all_reduce(terms, how, group)
+            return terms
+        total = terms.new_empty(self.length // self.ranks)
+        dist.reduce_scatter_tensor(total, terms.view(-1), how, group)
+        return total
+
+
+@dataclass(slots=True)
+class Lessons:
+    """What plans.py has found out about the job's sums. All of its exchanges share one."""
+
+    tried: set[Kind] = field(default_factory=set)
+    #: The families whose twins cannot cancel.
+    twinless: set[str] = field(default_factory=set)
 
 
 class Sums:
@@ -34,45 +85,92 @@ class Sums:
     """
 
     def __init__(self, device: torch.device) -> None:
-        self._device = device
+        self.device, self.lessons = device, Lessons()
         #: By group: what went in less what came out, and the bound on that. Each of a GPU's streams
         #: has a part of its own, since two that add to one part at once lose a term.
         self._balances: dict[str, dict[int, Tensor]] = {}
         #: The kinds of sum of real numbers, and short forms of those that had a twin. Each has
         #: this rank's shape for it, which need not be its peers'.
-        self._kinds, self._short_kinds = dict[_Kind, Sequence[int]](), dict[_Kind, Sequence[int]]()
+        self._kinds, self._short_kinds = dict[Kind, Sequence[int]](), dict[Kind, Sequence[int]]()
         self.step = 0
         #: A group whose name is in it has an unfinished sum, and so no balance.
         self.left_out = set[str]()
-        #: By group: how many elements were wrong, in each sum that was checked exactly.
-        self.differences: dict[str, list[Fingerprint]] = {}
+        #: How many elements were wrong in each comparison with a twin, and in each known sum.
+        self._uncancelled: dict[Kind, list[Fingerprint]] = {}
+        self._wrong: dict[Kind, list[Fingerprint]] = {}
 
-    def note_kinds(
-        self, group: str, ranks: int, tensors: Sequence[Tensor], split: int, twinned: bool
-    ) -> None:
+    @property
+    def differences(self) -> dict[str, list[Fingerprint]]:
+        """By group: how many elements were wrong, in each sum that was checked exactly."""
+        twinless, found = self.lessons.twinless, dict[str, list[Fingerprint]]()
+        twins = [
+            each for each in self._uncancelled.copy().items() if each[0].family not in twinless
+        ]
+        for kind, counts in (*twins, *self._wrong.items()):
+            found.setdefault(kind.group, []).extend(counts)
+        return found
+
+    def waiting(self) -> list[list[Fingerprint]]:
+        return [*self._uncancelled.values(), *self._wrong.values()]
+
+    def untried(self) -> set[Kind]:
+        return {each.rounded() for each in self._kinds if each.has_an_order} - self.lessons.tried
+
+    def families_that_look_reordered(self) -> set[str]:
+        """Those whose twins fail in a large share of their elements, and only in untried kinds."""
+        wrong, total, new, old = Counter[str](), Counter[str](), self.untried(), set[str]()
+        for kind, counts in self._uncancelled.copy().items():
+            for count in filter(None, map(int, counts)):
+                wrong[kind.family] += count
+                total[kind.family] += kind.length // (kind.ranks if kind.scatters else 1)
+                old.update(() if kind.rounded() in new else [kind.family])
+        least = {each: max(_REORDERED_ELEMENTS, total[each] * _REORDERED_SHARE) for each in wrong}
+        return {each for each in wrong if wrong[each] >= least[each]} - old
+
+    def try_known_sums(self, kinds: Collection[Kind], families: Collection[str]) -> None:
+        """Tries those kinds, and the job's own shapes in those families. All ranks call it."""
+        shapes = {kind: shape for kind, shape in self._kinds.items() if kind.family in families}
+        with unwatched():
+            for turn in range(3):
+                every = {kind: [kind.length] for kind in kinds} | shapes
+                for kind, error in self._errors_of_known_sums(every, turn):
+                    self._wrong.setdefault(kind, []).append(int(error.count_nonzero()))
+
+    def got_a_known_sum_wrong(self) -> bool:
+        return any(map(any, self._wrong.values()))
+
+    def note_kind(self, kind: Kind, shape: Sequence[int], twinned: bool) -> None:
         """Notes which known sums are to be tried. All of the group's ranks must note the same."""
-        for tensor in tensors:
-            if tensor.is_floating_point() and tensor.numel() and ranks > 1:
-                self._kinds[group, tensor.dtype, split > 1, tensor.numel()] = tensor.shape
-                if twinned:
-                    short = -(-_BUCKETS // ranks) * ranks
-                    self._short_kinds[group, tensor.dtype, split > 1, short] = [short]
+        if kind.dtype.is_floating_point and kind.length and kind.ranks > 1:
+            self._kinds[kind] = shape
+            if twinned:
+                short = -(-_BUCKETS // kind.ranks) * kind.ranks
+                self._short_kinds[kind._replace(length=short)] = [short]
 
     def has_kinds(self, group: str) -> bool:
-        return any(kind[0] == group for kind in self._kinds)
+        return any(kind.group == group for kind in self._kinds)
 
     def sent(
-        self, group: str, ranks: int, tensors: Sequence[Tensor], split: int, sign: int
+        self,
+        group: str,
+        ranks: int,
+        tensors: Sequence[Tensor],
+        split: int,
+        sign: int,
+        factor: float | Tensor = 1.0,
     ) -> None:
-        """Adds terms, each of which is cut into `split` pieces. A `sign` of -1 takes them back."""
+        """Adds terms times `factor`, each in `split` pieces. A `sign` of -1 takes them back."""
         with unwatched(), torch.inference_mode():
             for tensor in tensors:
-                total, size = _fold(tensor.detach().reshape(split, -1)).to(self._device)
+                total, size = _fold(tensor.detach().reshape(split, -1)).to(self.device)
                 # The collective rounds once for each rank, and the two folds once for each row.
                 real, terms = tensor.is_floating_point(), tensor.numel() // _BUCKETS + split
                 limits = torch.finfo(tensor.dtype if real else torch.float32)
                 most = (limits if real else torch.iinfo(tensor.dtype)).max
                 rows = min(terms, _CHUNK_ROWS)
+                if isinstance(factor, Tensor) or factor != 1:
+                    # The library rounds the factor to the terms' type, in which it may underflow.
+                    total, size = total * factor, (size * factor).abs() + size * limits.tiny
                 rounding = (ranks + 1) * limits.eps + 2 * rows * torch.finfo(torch.float32).eps
                 bound = size * rounding + terms * ranks * limits.tiny
                 bound.masked_fill_(~(size < most / 2 / ranks), torch.inf)
@@ -92,15 +190,14 @@ class Sums:
                 if share:
                     length = -(-tensor.numel() // (_BUCKETS * share[1])) * _BUCKETS
                     own = own[:, share[0] * length :][:, :length]
-                self._balance_of(group)[0].sub_(_fold(own)[0].to(self._device), alpha=scale)
+                self._balance_of(group)[0].sub_(_fold(own)[0].to(self.device), alpha=scale)
 
-    def compare(self, group: str, results: Sequence[Tensor], twins: Sequence[Tensor]) -> None:
+    def compare(self, kind: Kind, result: Tensor, twin: Tensor) -> None:
         """Notes where they do not cancel. What is not finite is left to the bound."""
         with unwatched(), torch.inference_mode():
-            for result, twin in zip(results, twins, strict=True):
-                if twin.is_cuda:
-                    twin.record_stream(torch.cuda.current_stream())
-                self._note(group, twin.add_(result.detach()).nan_to_num_(0.0))
+            if twin.is_cuda:
+                twin.record_stream(torch.cuda.current_stream())
+            _note(self._uncancelled, kind, twin.add_(result.detach()).nan_to_num_(0.0))
 
     def wrong(self) -> Fingerprint:
         """The number of buckets that exceed their bound. It also completes `differences`.
@@ -108,8 +205,8 @@ class Sums:
         All ranks call it. On a GPU it does not wait.
         """
         with unwatched():
-            for name, error in self._errors_of_known_sums(self._short_kinds):
-                self._note(name, error)
+            for kind, error in self._errors_of_known_sums(self._short_kinds):
+                _note(self._wrong, kind, error)
         return self.unbalanced()
 
     def unbalanced(self) -> Fingerprint:
@@ -134,47 +231,53 @@ class Sums:
             return sum(bool(error.any()) for _, error in errors) > 0
 
     def _errors_of_known_sums(
-        self, kinds: dict[_Kind, Sequence[int]]
-    ) -> Iterator[tuple[str, Tensor]]:
+        self, kinds: Mapping[Kind, Sequence[int]], turn: int = 0
+    ) -> Iterator[tuple[Kind, Tensor]]:
         """Repeats each kind of sum on terms of which only one is not 0, so nothing rounds."""
-        for (name, dtype, scatters, _), shape in sorted(kinds.items(), key=str):
-            if not (group := group_named(name)):
+        for kind, shape in sorted(kinds.items(), key=str):
+            if not (group := group_named(kind.group)):
                 continue
             size, index = group.size(), group.rank()
-            places = torch.arange(97 * size, device=self._device)
-            pattern = (1 + places % 97 / 97).to(dtype)
+            divides_exactly = size.bit_count() == 1 and kind.dtype.itemsize > 1
+            if kind.how == AVERAGE and not divides_exactly:
+                kind = kind._replace(how=SUM)
+            places = torch.arange(97 * size, device=self.device)
+            pattern = (1 + places % 97 / 97).to(kind.dtype)
             # A wrong bit of a 0 is rounded away, so each place goes to every rank in turn.
-            own = pattern * ((places + self.step) % size == index)
-            known, terms = _tiled(pattern, shape), _tiled(own, shape)
-            total = terms
-            if scatters:
-                total = torch.empty_like(known := known.view(size, -1)[index])
-                dist.reduce_scatter_tensor(total, terms.view(-1), group=group)
-            else:
-                dist.all_reduce(total, group=group)
-            yield name, total != known
-
-    def _note(self, group: str, error: Tensor) -> None:
-        count = error.count_nonzero()
-        self.differences.setdefault(group, []).append(int(count) if count.is_cpu else count)
+            own = pattern * ((places + self.step + turn) % size == index)
+            known = tiled(pattern / size if kind.how == AVERAGE else pattern, shape)
+            known = known.view(size, -1)[index] if kind.scatters else known
+            yield kind, kind.sum_of(tiled(own, shape)) != known
 
     def _balance_of(self, group: str) -> Tensor:
-        parts, stream = self._balances.setdefault(group, {}), internals.raw_stream(self._device)
+        parts, stream = self._balances.setdefault(group, {}), streams.in_use(self.device)
         if stream not in parts:
             parts[stream] = self._blank()
         return parts[stream]
 
     def _total_of(self, group: str) -> Tensor:
+        streams.join(self.device)
         parts = () if group in self.left_out else self._balances[group].values()
         return sum(parts, self._blank())
 
     def _blank(self) -> Tensor:
-        return torch.zeros(2, _BUCKETS, dtype=torch.float64, device=self._device)
+        return torch.zeros(2, _BUCKETS, dtype=torch.float64, device=self.device)
 
 
-def _tiled(pattern: Tensor, shape: Sequence[int]) -> Tensor:
+def tiled(pattern: Tensor, shape: Sequence[int]) -> Tensor:
     count = math.prod(shape)
     return pattern.repeat(count // len(pattern) + 1)[:count].view(shape)
+
+
+def _note(counts: dict[Kind, list[Fingerprint]], kind: Kind, error: Tensor) -> None:
+    count = error.count_nonzero()
+    counts.setdefault(kind, []).append(int(count) if count.is_cpu else count)
+
+
+def _operation(how: int) -> Any:
+    if how == PREMUL_SUM:
+        return internals.premultiplied_sum(1.0)
+    return dist.ReduceOp.AVG if how == AVERAGE else dist.ReduceOp.SUM
 
 
 def _unbalanced(balance: Tensor, group: dist.ProcessGroup | None) -> Tensor:

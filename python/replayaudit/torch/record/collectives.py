@@ -1,14 +1,13 @@
-"""Describes a call of a collective, and tells when its result has arrived.
+"""Describes a call of a collective.
 
 Functional collectives, DTensor, DDP and FSDP2 all end in these operators of `c10d`.
 """
 
-import contextlib
-import itertools
 import threading
-from collections import Counter, deque
-from collections.abc import Callable, Iterator, Sequence
-from typing import Any, ClassVar
+from collections import Counter
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Any
 
 import torch
 import torch.distributed as dist
@@ -16,6 +15,7 @@ from torch import Tensor
 
 from replayaudit.torch import internals
 from replayaudit.torch.check.fingerprint import Fingerprint, sure_fingerprint, tensors_in
+from replayaudit.torch.record.handles import split_handle
 
 #: For each operator: its pattern, and the places of the arguments that it sends and that it fills.
 OPERATORS: dict[Any, tuple[str, int | None, int | None]] = {
@@ -23,21 +23,23 @@ OPERATORS: dict[Any, tuple[str, int | None, int | None]] = {
     for names, shape in {
         "allreduce_ allreduce_coalesced_": ("reduce", 0, 0),
         "reduce_scatter_ _reduce_scatter_base_ reduce_scatter_tensor_coalesced_": ("scatter", 1, 0),
-        "allgather_ _allgather_base_ allgather_into_tensor_coalesced_": ("gather", 1, 0),
+        "allgather_ _allgather_base_": ("gather", 1, 0),
+        "allgather_coalesced_ allgather_into_tensor_coalesced_": ("gather", 1, 0),
         "broadcast_": ("broadcast", 0, 0),
         "send": ("pair", 0, None),
         "recv_ recv_any_source_": ("pair", None, 0),
-        "scatter_ gather_ alltoall_": ("deal", 1, 0),
+        "scatter_ gather_ gather_into_tensor_ alltoall_": ("deal", 1, 0),
         "alltoall_base_": ("split", 1, 0),
         "reduce_": ("other", 0, 0),
     }.items()
     for name in names.split()
+    if hasattr(torch.ops.c10d, name)
 }
 #: Gloo fills a result of these by one copy, or by one for each rank. Its version counts them.
 _COPIED_WHOLE, _COPIED_IN_PARTS = (
     {getattr(torch.ops.c10d, name).default for name in names.split()}
     for names in (
-        "allgather_ gather_ alltoall_ reduce_scatter_",
+        "allgather_ allgather_coalesced_ gather_ alltoall_ reduce_scatter_",
         "_allgather_base_ allgather_into_tensor_coalesced_",
     )
 )
@@ -46,7 +48,13 @@ FUNCTIONAL_SUMS = {
     getattr(internals.functional_collectives, name).default
     for name in ("all_reduce", "all_reduce_", "reduce_scatter_tensor")
 }
-_SUM, _AVERAGE, _MIN, _MAX = 0, 1, 3, 4
+#: c10d's numbers for reductions. `PREMUL_SUM` multiplies each term by a factor, and adds.
+SUM, AVERAGE, _MIN, _MAX, PREMUL_SUM = 0, 1, 3, 4, 8
+_KEYS = {
+    "cpu": torch.DispatchKey.CPU,
+    "cuda": torch.DispatchKey.CUDA,
+    "meta": torch.DispatchKey.Meta,
+}
 
 
 class _Thread(threading.local):
@@ -54,13 +62,9 @@ class _Thread(threading.local):
     given: Fingerprint | None = None
     #: What to call as it returns.
     at_return: Callable[[], None] | None = None
-    #: Within `noting_earlier_waits`: the number of the first handle in it, and whom to tell.
-    listener: tuple[int, Callable[[bool], None]] | None = None
 
 
 _thread = _Thread()
-_numbers = itertools.count()
-_plain_wait = vars(dist.Work)["wait"]
 
 
 def run_functional_sum(run: Callable[[], Any], summand: Tensor) -> Any:
@@ -106,20 +110,29 @@ class Collective:
             source = None
         self.sent = [] if source is None else list(tensors_in(args[source]))
         self.received = [] if target is None else list(tensors_in(args[target]))
+        if func.__name__.startswith("gather_into_tensor_"):  # Only its root gets anything.
+            is_root = self.index == named["root_rank"]
+            self.received = _rows(self.received[0], self.size) if is_root else []
         self._versions = list(map(internals.version_of, self.received))
         self._copies = self.size if func in _COPIED_IN_PARTS else int(func in _COPIED_WHOLE)
         sends_pieces = func is torch.ops.c10d.reduce_scatter_.default
         #: For a sum: into how many pieces each tensor is cut, one for each rank that gets one.
         self.split = self.size if self.pattern == "scatter" and not sends_pieces else 1
-        self._fills_pieces = func is torch.ops.c10d.allgather_.default
+        self._func = func
         self.sent_sizes = named.get("input_split_sizes")
         self.received_sizes = named.get("output_split_sizes")
-        how = named["reduce_op"].op() if self.pattern in ("reduce", "scatter") else -1
+        how: Any = named["reduce_op"].op() if "reduce_op" in named else None
+        #: The kind of reduction, or None if it only copies.
+        self.how = how
         floats = all(map(Tensor.is_floating_point, self.sent))
         #: What undoes an average. None unless this is a sum of real numbers.
-        self.scale = {_SUM: 1, _AVERAGE: self.size}.get(how) if floats else None
-        if how == _SUM and all(each.dtype in (torch.int32, torch.int64) for each in self.sent):
+        self.scale = {SUM: 1, AVERAGE: self.size, PREMUL_SUM: 1}.get(how) if floats else None
+        if how == SUM and all(each.dtype in (torch.int32, torch.int64) for each in self.sent):
             self.scale = 1
+        #: What this rank's terms are multiplied by. It may be on the device, and differ by rank.
+        self.factor: Any = internals.factor_of(named["reduce_op"]) if how == PREMUL_SUM else 1.0
+        if self.pattern == "other" or self.factor is None:
+            self.scale = None
         self.given = _thread.given
         self._call: Any = func, args, kwargs, source, target
         #: Whether its result is the same whichever rank gives which part, as a maximum is.
@@ -142,6 +155,11 @@ class Collective:
         ends = (self.index, self.other) if self._is_send else (self.other, self.index)
         return self._name_between(*ends)
 
+    @property
+    def channel(self) -> str:
+        """For a single message: what both ends know, even if it is received from any sender."""
+        return self._name_between(None, self.other if self._is_send else self.index)
+
     def names_to_leave_out(self) -> set[str]:
         """Those whose terms cannot cancel without its result. A group's stands for its sums."""
         if self.pattern == "pair" and self.other is None:
@@ -155,7 +173,10 @@ class Collective:
         args[source] = _mapped(lambda each: each.detach().neg(), args[source])
         if target != source:
             args[target] = _mapped(torch.empty_like, args[target])
-        return lambda: _split_handle(func(*args, **kwargs))[1], tensors_in(args[target])
+        # It goes straight to the device's kernel, so no listener hears it, whenever it is launched.
+        keys = torch.DispatchKeySet(_KEYS[self.sent[0].device.type])
+        launch = partial(func.redispatch, keys, *args, **kwargs)
+        return lambda: split_handle(launch())[1], tensors_in(args[target])
 
     def let_go(self) -> None:
         """Drops what was sent, or the job could not free it."""
@@ -181,144 +202,24 @@ class Collective:
 
     def own_pieces(self) -> list[Tensor]:
         """The parts of an all-gather's result that came from this rank."""
-        if self._fills_pieces:
+        if self._func is torch.ops.c10d.allgather_.default:
             return self.received[self.index :: self.size]
-        return [
-            each.detach().reshape(-1).tensor_split(self.size)[self.index] for each in self.received
-        ]
+        if self._func is torch.ops.c10d.allgather_coalesced_.default:
+            count = len(self.received) // self.size
+            return self.received[self.index * count :][:count]
+        return [_rows(each, self.size)[self.index] for each in self.received]
 
     def _name_between(self, sender: int | None, receiver: int | None) -> str:
         return f"{self.group.group_name} {sender}>{receiver} tag {self._tag}"
-
-
-class WatchedWork(dist.Work):
-    """Stands for a collective's handle, and calls `on_arrival` before the job reads the result.
-
-    The job decides when to wait, so communication still overlaps with computation.
-    """
-
-    _dropped: ClassVar[deque["WatchedWork"]] = deque(maxlen=4096)
-
-    def __init__(self, work: Any, on_arrival: Callable[[], None], twin: Any = None) -> None:
-        """`twin` is the handle of a collective that was launched next, and is awaited with it."""
-        super().__init__()
-        self._work, self._twin, self._lock = work, twin, threading.Lock()
-        self._on_arrival: Callable[[], None] | None = on_arrival
-        self._number = next(_numbers)
-
-    @classmethod
-    def put_in(
-        cls, result: Any, on_arrival: Callable[[], None], twin: Any = None
-    ) -> tuple[Any, "WatchedWork"]:
-        """Replaces the handle in an operator's result.
-
-        The caller keeps the new one till it is done.
-        """
-        values, work = _split_handle(result)
-        # NCCL gives no handle for a call that is already in the order of the caller's stream.
-        watched = cls(work, on_arrival, twin)
-        if not watched._work:
-            watched._arrive()
-            return result, watched
-        return ((*values, watched.boxed()) if values else watched.boxed()), watched
-
-    @property
-    def has_arrived(self) -> bool:
-        return self._on_arrival is None
-
-    @internals.hidden_from_dynamo
-    def wait(self, *args: Any, **kwargs: Any) -> bool:
-        listener, _thread.listener = _thread.listener, None
-        try:
-            if listener and self._work and self._number < listener[0]:
-                listener[1](_can_wait_again(self._work))
-            done: bool = not self._work or self._work.wait(*args, **kwargs)
-            if twin := self._twin:
-                twin.wait(*args, **kwargs)
-        finally:
-            _thread.listener = listener
-        self._arrive()
-        return done
-
-    @internals.hidden_from_dynamo
-    def is_completed(self) -> bool:
-        """A job that is told so may write in the result, and need never wait."""
-        done: bool = not self._work or self._work.is_completed()
-        if done and not self.has_arrived:
-            with contextlib.suppress(RuntimeError):  # The job gets it from its own `wait`.
-                self.wait()
-        return done
-
-    @internals.hidden_from_dynamo
-    def get_future(self) -> Any:
-        own, twin = self._work.get_future(), self._twin
-
-        # It runs on one of Gloo's few threads, so it may wait only for what began before.
-        def then(last: Any) -> Any:
-            last.value()  # This raises its error, if any.
-            value = own.wait()
-            self._arrive()
-            return value
-
-        return (twin.get_future() if twin else own).then(then)
-
-    @internals.hidden_from_dynamo
-    def __getattribute__(self, name: str) -> Any:
-        """Every other method of a handle, such as `result`, is the real one's."""
-        if name in vars(dist.Work) and name not in ("wait", "is_completed", "get_future", "boxed"):
-            return getattr(self._work, name)
-        return super().__getattribute__(name)
-
-    def __del__(self) -> None:
-        """C++ may still hold it, and wait again. So it lives on, but lets go of the buffers."""
-        self._work = None if self.has_arrived else self._work
-        self._dropped.append(self)
-
-    @internals.hidden_from_dynamo
-    def _arrive(self) -> None:
-        with self._lock, internals.unwatched():  # A tally may wait while a future's thread is here.
-            if self._on_arrival:
-                self._on_arrival()
-            self._on_arrival = self._twin = None
-
-
-@contextlib.contextmanager
-def noting_earlier_waits(note: Callable[[bool], None]) -> Iterator[None]:
-    """Calls `note` as this thread waits for a handle that was not made under watch within it.
-
-    It is told whether the job can wait for that handle again.
-    """
-
-    def wait(self: Any, *args: Any, **kwargs: Any) -> Any:
-        if _thread.listener:
-            note(_can_wait_again(self))
-        return _plain_wait(self, *args, **kwargs)
-
-    kind: Any = dist.Work
-    kind.wait, _thread.listener = internals.hidden_from_dynamo(wait), (next(_numbers), note)
-    try:
-        yield
-    finally:
-        kind.wait, _thread.listener = _plain_wait, None
-
-
-def _can_wait_again(work: Any) -> bool:
-    """Not for one of Gloo's single messages, which have no future. Nor has its scatter."""
-    try:
-        work.get_future()
-    except RuntimeError:
-        return not internals.is_for_a_single_message(work)
-    return True
 
 
 def names_single_messages(name: str) -> bool:
     return " tag " in name
 
 
-def _split_handle(result: Any) -> tuple[list[Any], Any]:
-    """What an operator returned besides its handle, and that handle."""
-    *values, boxed = result if isinstance(result, tuple) else [result]
-    return values, dist.Work.unbox(boxed)
+def _rows(whole: Tensor, count: int) -> list[Tensor]:
+    with internals.unwatched():
+        return list(whole.detach().reshape(-1).tensor_split(count))
 
 
 def _mapped(change: Callable[[Tensor], Tensor], value: Any) -> Any:

@@ -26,13 +26,14 @@ from replayaudit.torch.check.fingerprint import (
     resolve,
 )
 from replayaudit.torch.check.levels import Level
+from replayaudit.torch.check.plans import Plans
 from replayaudit.torch.check.recomputation import Recomputation
 from replayaudit.torch.checkpoint.state import State, ddp_wrappers
 from replayaudit.torch.group import patience_s
 from replayaudit.torch.record.claim import StepClaim
-from replayaudit.torch.record.collectives import names_single_messages, noting_earlier_waits
 from replayaudit.torch.record.compiled import KERNELS
 from replayaudit.torch.record.evidence import Trace
+from replayaudit.torch.record.handles import noting_earlier_waits
 from replayaudit.torch.record.operator import number_for
 from replayaudit.torch.record.overrides import Listener, Overrides
 from replayaudit.torch.record.recorder import Recorder
@@ -120,8 +121,7 @@ class Runner:
         self._attributes = Attributes(state.modules, buffers_travel=not shared)
         self._recorder: Recorder | None = None
         self._rounds = 0
-        #: The names of single messages that have passed a late tally.
-        self._paired = set[str]()
+        self.plans = Plans(world, self.pairing.peers)
         self._hash: Callable[[Tensor], Fingerprint] = fingerprint
         #: Whether a run added to gradients that the last update had used. Is on the device.
         self.added_to: list[Fingerprint] = []
@@ -203,8 +203,8 @@ class Runner:
             trace.forward_only = self.forward_only
         learned = recomputation or self.recomputation
         recorder = Recorder(self._level, self._state.device, learned, self.pairing.peers, trace)
-        recorder.claims_summands, recorder.exchange.sums_twice = gradient.sampled, self.sums_twice
-        recorder.exchange.sums.step, recorder.hash = gradient.step, self._hash
+        recorder.claims_summands, recorder.hash = gradient.sampled, self._hash
+        self.prepare(recorder.exchange, gradient.step)
         # Without two other replicas, only a failed checksum can have witnesses.
         recorder.checks_all |= self.pairing.count < 3 <= self._world.roster.host_count
         # DDP has other buckets in its first step than in a replay of it.
@@ -267,7 +267,7 @@ class Runner:
         Not in DDP's first step, after which its buckets add in another order.
         """
         new_buckets = self._is_first_step and ddp_wrappers(self._state.models)
-        return not (self.forward_only or self.lacks_hooks or new_buckets)
+        return not (self.forward_only or self.lacks_hooks or new_buckets or self.plans.vary)
 
     def is_joined_by(self, leaves: Sequence[Tensor]) -> bool:
         """Whether one of them has got its first gradient, after the job's first step.
@@ -302,32 +302,32 @@ class Runner:
         """A tally's sums, taken again without any collective that some rank had not finished."""
         if not sums["in flight"]:
             return sums
-        names = self._world.side_channel.all_reduce("\n".join(exchange.unfinished).encode(), _union)
-        return sums | self._tally_exchange(exchange, set(names.decode().splitlines()))
+        names = self._world.side_channel.union(exchange.unfinished)
+        return sums | self.tally_exchange(exchange, names)
 
-    def count_late(self, exchange: Exchange, since: Exchange) -> dict[str, int]:
-        """Tallies an exchange again, with what the job has waited for during the one `since`.
+    def tally_exchange(self, exchange: Exchange, left_out: set[str]) -> dict[str, int]:
+        """Tallies an exchange again, without the collectives of those names."""
+        resolve(wrong := exchange.leave_out(left_out), *exchange.waiting())
+        return self._world.tally.take(**exchange_fields(exchange, wrong))
 
-        A receive may have been begun for a later send. So single messages count only if `since`
-        has none of their name and the gradient waited for nothing that began before it. Even so,
-        they can fail only once that name has passed in an earlier step.
-        """
-        singles = set(filter(names_single_messages, exchange.left_out))
-        exchange.note_unfinished()
-        exchange.unfinished |= singles if exchange.earlier_waits else singles & since.names()
-        sums = self.without_unfinished(exchange, self._tally_exchange(exchange, set()))
-        untried = singles - exchange.left_out - self._paired
-        if untried and (exchange_failed(sums) or sums["misfit"]):
-            return self._tally_exchange(exchange, exchange.left_out | untried)
-        self._paired |= untried
-        return sums
+    def with_plans(
+        self, exchange: Exchange, sums: dict[str, int], gradient: Gradient | None = None
+    ) -> dict[str, int]:
+        """A tally's sums, once any new kind of sum has been tried. `gradient` may be run again."""
 
-    def count_older(self, exchange: Exchange) -> dict[str, int]:
-        """Tallies one of the step before again, without its single messages."""
-        singles = set(filter(names_single_messages, exchange.left_out))
-        exchange.note_unfinished()
-        exchange.unfinished |= singles
-        return self.without_unfinished(exchange, self._tally_exchange(exchange, set()))
+        def run_again() -> None:
+            assert gradient
+            with gradient.aside():
+                self.retry(gradient, {})
+
+        if not sums["untried"] or exchange_failed(sums | {"inexact": 0}):
+            return sums
+        self.plans.learn(exchange, run_again if gradient and gradient.repeatable else None)
+        return sums | self._world.tally.take(inexact=exchange.has_inexact_sum())
+
+    def prepare(self, exchange: Exchange, step: int) -> None:
+        exchange.sums_twice, exchange.sums.step = self.sums_twice, step
+        exchange.sums.lessons = self.plans.lessons
 
     def again(self, gradient: Gradient, shift: int = 0, trace: Trace | None = None) -> Run | None:
         """Runs the step again, each rank on the batch of the replica `shift` places after its own.
@@ -360,6 +360,7 @@ class Runner:
         gradient.replaying = False
         run.recorder.resolve(wrong := run.recorder.exchange.wrong_sums())
         self.count(run, world.tally.take, **exchange_fields(run.recorder.exchange, wrong))
+        run.sums = self.with_plans(run.recorder.exchange, run.sums)
         if shift:
             theirs = self.swap(
                 b"%d%s" % (run.alarmed, run.about_me.pack().encode()), pairing.owner(-shift)
@@ -381,10 +382,6 @@ class Runner:
         self._rounds += 1
         self._world.side_channel.post(f"swap/{self._rounds}", mine)
         return self._world.side_channel.fetch(source, f"swap/{self._rounds}")
-
-    def _tally_exchange(self, exchange: Exchange, left_out: set[str]) -> dict[str, int]:
-        resolve(wrong := exchange.leave_out(left_out), *exchange.waiting())
-        return self._world.tally.take(**exchange_fields(exchange, wrong))
 
     @contextlib.contextmanager
     def _deadline(self) -> Iterator[None]:
@@ -459,6 +456,7 @@ def exchange_fields(exchange: Exchange, wrong_sums: list[Fingerprint]) -> dict[s
         "unanswered": exchange.unanswered,
         "in flight": exchange.is_incomplete(),
         "misfit": exchange.misfit(),
+        "untried": bool(exchange.sums.untried()),
     }
 
 
@@ -473,10 +471,6 @@ def _note_summand(summands: list[Fingerprint], gradient: Tensor | None) -> None:
     if type(gradient) is Tensor and gradient.layout is torch.strided:
         with internals.unwatched():
             summands.append(fingerprint(gradient))
-
-
-def _union(lists: list[bytes]) -> bytes:
-    return b"\n".join({line for each in lists for line in each.splitlines()})
 
 
 def _weights_that_autograd_sees(state: State) -> dict[str, tuple[Tensor, Callable[[], Any]]]:

@@ -74,6 +74,8 @@ class StepLog:
     serials: list[str] = field(default_factory=list)  #: of all chips, in rank 0's log only
     #: Whether the launch found DDP's buckets recorded in its folder. None if the log does not say.
     found_buckets: bool | None = None
+    #: How the library added each kind of sum (check/plans.py). Older logs have none.
+    plans: dict[str, str] = field(default_factory=dict)
 
     def add(self, entry: Entry) -> None:
         last = next(filter(None, (each.recomputation for each in reversed(self.entries))), None)
@@ -91,6 +93,7 @@ class StepLog:
             entries=[vars(entry) for entry in self.entries],
             small_state=small_state,
             found_buckets=self.found_buckets,
+            plans=self.plans,
             serials=[chip.serial for chip in world.roster.chips] if world.rank == 0 else [],
         )
         folder = world.folder.path / "trails" / name
@@ -120,7 +123,8 @@ class StepLog:
         start = original_of(kept["previous"]), kept["began"]
         small_state, found = kept.get("small_state", 0), kept.get("found_buckets")
         setup, serials = kept["setup"], kept["serials"]
-        return cls(*start, chip, setup, entries, lineage, small_state, serials, found)
+        plans = kept.get("plans", {})
+        return cls(*start, chip, setup, entries, lineage, small_state, serials, found, plans)
 
 
 def unproved(

@@ -18,6 +18,7 @@ from replayaudit.record import reporting
 from replayaudit.record.screening import RACY
 from replayaudit.replay.inquest import Finding
 from replayaudit.torch import preflight
+from replayaudit.torch.check import plans
 from replayaudit.torch.check.recomputation import Recomputation
 from replayaudit.torch.checkpoint.objects import whole_fingerprint
 from replayaudit.torch.checkpoint.state import SmallState
@@ -267,15 +268,21 @@ class Verifier:
         if gradient.step == self._proof.lineage.step:
             self._sample_failed = not self._samples.passes_sample(gradient, run)
 
-    def commit(self, reached: int, alarms: list[str]) -> None:
+    def commit(self, reached: int, alarms: list[str], found: dict[str, str]) -> None:
         """Raises StoppedError unless every rank has reached the logged state.
 
-        `alarms` are the keys of REASONS that this verifier's update has raised.
+        `alarms` are the keys of REASONS that this verifier's update has raised, and `found` are the
+        plans of its sums.
         """
         world, proof, step = self._world, self._proof, self._world.step
-        entry = proof.at(step)[1]
+        step_log, entry = proof.at(step)
         signs = self._signs | {"state": reached != entry.reached}
-        sums = world.tally.take(**signs, value=self._other_value, data=self._other_batch)
+        other_plan = plans.difference(found, step_log.plans, "the original run")
+        sums = world.tally.take(
+            **signs, value=self._other_value, data=self._other_batch, plan=bool(other_plan)
+        )
+        if sums["plan"]:
+            preflight.refuse(world, other_plan)
         if sums["state"] or sums["value"]:
             reason = f"step {step} differs from the original run"
             # A later step may also depend on what a restart loses of its epoch, such as a mean.
