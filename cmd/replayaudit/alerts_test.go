@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/replayaudit/replayaudit/internal/fixture"
+	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
 func TestTheAlertRulesOnMadeUpSeries(t *testing.T) {
@@ -27,9 +28,11 @@ func TestPrometheusScrapesADrillAndTheAlertFires(t *testing.T) {
 	t.Parallel()
 	program, dir := installed(t, "prometheus"), t.TempDir()
 	nodes, awaitLine, _ := startDemo(t)
+	other := startCluster(t, 1) // The demo's checkpoints are all clean, so it has no metrics of an unproved one.
+	other.certify("run", 10, pb.Grade_screened)
 	config := fmt.Sprintf("global: {scrape_interval: 1s, evaluation_interval: 1s}\nrule_files: [%q]\n"+
 		"scrape_configs: [{job_name: replayaudit, static_configs: [{targets: ['%s']}]}]",
-		inRepository(t, "deploy/prometheus/alerts.yml"), strings.Join(nodes, "', '"))
+		inRepository(t, "deploy/prometheus/alerts.yml"), strings.Join(append(other.addresses, nodes...), "', '"))
 	fixture.Must(t, os.WriteFile(filepath.Join(dir, "prometheus.yml"), []byte(config), 0o666))
 	address := freeAddresses(t, 1)[0]
 	prometheus := exec.Command(program, "--config.file", filepath.Join(dir, "prometheus.yml"), "--storage.tsdb.path", dir, "--web.listen-address", address)
@@ -65,9 +68,14 @@ func TestPrometheusScrapesADrillAndTheAlertFires(t *testing.T) {
 	dashboard, err := os.ReadFile(inRepository(t, "deploy/grafana/replayaudit.json"))
 	fixture.Must(t, errors.Join(err, json.Unmarshal(dashboard, &grafana)))
 	for _, panel := range grafana.Panels {
-		query := strings.ReplaceAll(panel.Targets[0].Expr, "$run", "larchmont")
-		if answer := get("http://" + address + "/api/v1/query?query=" + url.QueryEscape(query)); !strings.Contains(answer, `"value":[`) {
-			t.Errorf("Grafana's query %s gets %s", query, answer)
+		for _, target := range panel.Targets {
+			query := strings.ReplaceAll(target.Expr, "$run", "larchmont")
+			if strings.Contains(query, "_unproved_") {
+				query = strings.ReplaceAll(target.Expr, "$run", "run")
+			}
+			if answer := get("http://" + address + "/api/v1/query?query=" + url.QueryEscape(query)); !strings.Contains(answer, `"value":[`) {
+				t.Errorf("Grafana's query %s gets %s", query, answer)
+			}
 		}
 	}
 	expect(t, "repair h2 --note swapped --service "+strings.Join(nodes, ","), 0)
