@@ -56,6 +56,17 @@ class Layer(nn.Linear):
         return self.product.apply(rows, self.weight)
 
 
+class Stacked(nn.Module):
+    """Two matrices in one weight, which one product multiplies, as in TorchTitan's feed-forward."""
+
+    def __init__(self):
+        super().__init__()
+        self.weight = nn.Parameter(torch.randn(2, 32, 32))
+
+    def forward(self, rows):
+        return functional.linear(rows, self.weight.flatten(0, 1))
+
+
 class Attention(nn.Module):
     def __init__(self, kind):
         super().__init__()
@@ -74,6 +85,7 @@ LAST_LAYERS = {
     "another library's, of the others' size": lambda: Layer(InNumpy, 32),
     "another library's, frozen": lambda: Layer(InNumpy, 512).requires_grad_(False),
     "frozen": lambda: nn.Linear(32, 512).requires_grad_(False),
+    "stacked": Stacked,
     "in slices": lambda: Layer(InSlices, 500),
     "in slices of another's size": lambda: nn.Sequential(
         nn.Linear(32, 96), nn.Linear(96, 32), Layer(InSlices, 500)
@@ -134,7 +146,7 @@ def test_another_librarys_products_count_as_unchecked(reports, last_layer, unsee
 
 
 @pytest.mark.parametrize(
-    "last_layer", ["nothing", "frozen", "in slices", "in slices of another's size"]
+    "last_layer", ["nothing", "frozen", "stacked", "in slices", "in slices of another's size"]
 )
 def test_pytorchs_own_products_count_as_checked(reports, last_layer):
     report = reports[last_layer]

@@ -23,11 +23,12 @@ class Matrices:
         self.frozen: Iterable[torch.Size] = ()
         #: The shape of each weight that has had a gradient.
         self._trained: dict[int, torch.Size] = {}
-        #: By the size of a matrix: the elements that products read forward and wrote backward,
-        #: and the elements of all gradients that came.
-        self._read, self._written, self._gradients = Counter[int](), Counter[int](), Counter[int]()
-        #: How many more products had the form of a weight's gradient than such gradients came.
-        self._spare_gradients = Counter[Sides]()
+        #: How many gradients each of them has had.
+        self._gradients = Counter[int]()
+        #: By the size of a matrix: the elements that products read forward, and wrote backward.
+        self._read, self._written = Counter[int](), Counter[int]()
+        #: How many backward products had the form of a weight's gradient.
+        self._like_gradients = Counter[Sides]()
         #: The number of the backward pass, and in which of them each weight had a gradient.
         self._pass, self._in_backward = 0, False
         self._passes = set[tuple[int, int]]()
@@ -39,13 +40,12 @@ class Matrices:
     def note_backward(self, left: Tensor, result: Tensor) -> None:
         self._written[_size(result.shape)] += result.numel()
         if left.dim() == 2 and left.stride(-1) != 1:
-            self._spare_gradients[_sides(result.shape)] += 1
+            self._like_gradients[_sides(result.shape)] += 1
 
     def note_gradient(self, weight: int, shape: torch.Size) -> None:
         if shape.numel():
             self._trained[weight], self._in_backward = shape, True
-            self._gradients[_size(shape)] += shape.numel()
-            self._spare_gradients[_sides(shape)] -= 1
+            self._gradients[weight] += 1
             self._passes.add((weight, self._pass))
 
     def shares_seen(self) -> tuple[float, float]:
@@ -54,26 +54,33 @@ class Matrices:
         A frozen matrix with no product counts as unseen, though it may just have been idle.
         """
         trained = sum(each.numel() for each in self._trained.values())
-        seen = trained - self._unseen_trained()
-        frozen = [each for each in self.frozen if min(each[-2:]) > 1]
-        seen_frozen = sum(each.numel() for each in frozen if self._read[_size(each)])
+        unseen = self._unseen_among(self._trained)
+        if unseen:  # A stack may be multiplied as one tall matrix, as a fused gate and up are.
+            tall = {weight: self._as_multiplied(each) for weight, each in self._trained.items()}
+            unseen = min(unseen, self._unseen_among(tall))
+        frozen = [self._as_multiplied(each) for each in self.frozen if min(each[-2:]) > 1]
         everything = trained + sum(each.numel() for each in frozen)
-        of_all = (seen + seen_frozen) / everything if everything else 1
-        return seen / trained if trained else 1, of_all
+        unseen_frozen = sum(each.numel() for each in frozen if not self._read[_size(each)])
+        return 1 - unseen / max(1, trained), 1 - (unseen + unseen_frozen) / max(1, everything)
 
-    def _unseen_trained(self) -> float:
-        by_size = defaultdict[int, list[int]](list)
-        for weight, shape in self._trained.items():
+    def _as_multiplied(self, shape: torch.Size) -> torch.Size:
+        is_flattened = shape.numel() in self._read
+        return torch.Size([shape[:-1].numel(), shape[-1]]) if is_flattened else shape
+
+    def _unseen_among(self, trained: dict[int, torch.Size]) -> float:
+        by_size, spare = defaultdict[int, list[int]](list), self._like_gradients.copy()
+        for weight, shape in trained.items():
             by_size[_size(shape)].append(weight)
-        passes = Counter(weight for weight, _ in self._passes)
-        spare, unseen = self._spare_gradients.copy(), 0.0
+            spare[_sides(shape)] -= self._gradients[weight]
+        passes, unseen = Counter(weight for weight, _ in self._passes), 0.0
         for size, weights in sorted(by_size.items(), reverse=True):
-            shapes = [self._trained[each] for each in weights]
             # One matrix of a stack is enough, since an expert may get no token.
             read = self._read[size] / (size * len(weights))
             written = self._written[size] / (size * sum(passes[each] for each in weights))
             if (seen := min(read, written)) < 1:
-                seen += self._take_slices(shapes, spare) / self._gradients[size]
+                shapes = [trained[each] for each in weights]
+                needed = sum(trained[each].numel() * self._gradients[each] for each in weights)
+                seen += self._take_slices(shapes, spare) / needed
                 unseen += max(0, 1 - seen) * sum(each.numel() for each in shapes)
         return unseen
 

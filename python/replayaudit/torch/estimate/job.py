@@ -130,6 +130,7 @@ def _allow_meta() -> None:
         "torch.optim.adam._device_dtype_check_for_fused": None,
         "torch.utils._foreach_utils._get_foreach_kernels_supported_devices": ["meta"],
         ours + "preflight.unsupported": "",
+        ours + "check.known_answers._results": "",
         ours + "checkpoint.state._generator": torch.default_generator,
     }.items():
         patch(name, lambda *_, answer=answer, **__: answer, create=True).start()
