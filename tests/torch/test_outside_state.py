@@ -28,8 +28,11 @@ from torch.utils.checkpoint import checkpoint
 from torch.utils.data import DataLoader
 from tqdm import tqdm
 
-from replayaudit.torch.replay.reach import MAX_BYTES
+from replayaudit.standin import llama
+from replayaudit.torch.checkpoint.state import State
+from replayaudit.torch.replay.reach import MAX_BYTES, Reach
 from replayaudit.torch.replay.walk import MAX_OBJECTS
+from tests.support.ranks import on_ranks
 from tests.torch.small_jobs import DDP, NOW, Outside, flip, mlp, override, run
 from tests.torch.test_no_trace import keeps_its_bits
 
@@ -315,6 +318,22 @@ def rotates_its_log_for_rare_batches(me):
 def test_a_log_that_only_a_replay_rotates_is_refused_before_the_update(tmp_path):
     got = run(tmp_path, rotates_its_log_for_rare_batches, ranks=2)
     assert got.error.startswith("SetupError") and "written a file" in got.error and not got.states
+
+
+def obstacle_in_a_stock_model(_, __, experts):
+    model, tokens = (
+        llama.model(32, 2, torch.float32, 0, experts),
+        torch.ones(1, 4, dtype=torch.long),
+    )
+    model(tokens, labels=tokens).loss.backward()
+    state = State([model], [torch.optim.SGD(model.parameters())], {})
+    return Reach.of(state, [lambda: (torch.ops.aten.abs, torch.ops.__name__)], []).obstacle
+
+
+@pytest.mark.parametrize("experts", [0, 8])
+def test_nothing_in_a_model_of_transformers_ends_reruns(experts):
+    """Its code imports much on demand, and some of that calls native code."""
+    assert on_ranks(1, obstacle_in_a_stock_model, experts) == [""]
 
 
 def logs_and_prefetches(me, folder):

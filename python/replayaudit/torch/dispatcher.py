@@ -8,7 +8,7 @@ from contextlib import suppress
 from typing import Any, cast
 
 import torch
-from torch._ops import OpOverload, OpOverloadPacket
+from torch._ops import OpOverload, OpOverloadPacket, _OpNamespace
 
 OPERATOR_TYPES = OpOverload, OpOverloadPacket
 #: A context in which no subclass's or mode's `__torch_function__` is called.
@@ -51,7 +51,8 @@ def operators_in(namespaces: Collection[str]) -> Iterator[OpOverload]:
 
 def operators_named(names: set[str]) -> list[Any]:
     """Those in `torch.ops` that have been used, whose namespace and name are both among `names`."""
-    spaces = (vars(each) for name, each in vars(torch.ops).items() if name in names)
+    named = (each for name, each in vars(torch.ops).items() if name in names)
+    spaces = (vars(each) for each in named if isinstance(each, _OpNamespace))
     found = (each for space in spaces for name, each in space.items() if name in names)
     return [each for each in found if isinstance(each, OpOverloadPacket)]
 

@@ -27,6 +27,8 @@ LOGS = (
     *("logging.", "loguru.", "rich.", "tqdm.", "mlflow.", "wandb."),
     *("tensorboard.", "tensorboardX.", "torch.utils.tensorboard."),
 )
+#: Libraries that only fetch or lock the files of a cache. Models of Transformers lead to them.
+CACHES = "filelock.", "huggingface_hub.", "kernels."
 #: Adapters answer for these.
 FRAMEWORKS = (
     *("accelerate.", "deepspeed.", "lightning.", "lightning_fabric.", "megatron."),
@@ -41,7 +43,7 @@ _KNOWN_NATIVE = {
     *(sys.stdlib_module_names - _DATABASES),
 }
 #: What these write by themselves is a cache or a lock. `torch.save` writes for its caller.
-_OWN_FILES = "torch.", "triton.", "filelock.", "replayaudit.", *FRAMEWORKS
+_OWN_FILES = "torch.", "triton.", "replayaudit.", *CACHES, *FRAMEWORKS
 #: A marked function is called from one of these.
 _CALLERS = "replayaudit.torch.step_audit", "replayaudit.torch.replay.rerun"
 _WRITING_FLAGS = os.O_WRONLY | os.O_RDWR

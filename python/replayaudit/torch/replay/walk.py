@@ -63,6 +63,7 @@ _MACHINERY = (
     *("subprocess.", "threading.", "typing.", "enum.", "pathlib."),
     *("replayaudit.", "torch._", "torch.amp.", "torch.autograd.", "torch.cuda.", "torch.fx."),
     *("torch.distributed.", "torch.library.", "torch.profiler.", "triton.", *FRAMEWORKS, *LOGS),
+    *outside.CACHES,
 )
 _OUTLETS = io.IOBase, socket.socket, mmap.mmap
 #: Nothing shows afterwards whether one of these was used.
@@ -178,8 +179,6 @@ class Walk:
                     self._visit(value, way)
         for each in known:
             self._seen.pop(id(each), None)
-        if id(ctypes) in self._spaces and not self._names.isdisjoint(_LOADERS):
-            self._give_up(_USES_CTYPES, Way.DIRECT)
         if others and "ops" in self._names:
             for each in dispatcher.operators_named(self._names):
                 self._note_native(each, Way.DIRECT)
@@ -324,7 +323,14 @@ class Walk:
         self._names |= (names := _names_in(code))
         for name in sorted(home.keys() & names):
             self._take(home, name)
-        self._queue.extend(filter(None, map(sys.modules.get, sorted(outside.imported_in(code)))))
+        imported = filter(None, map(sys.modules.get, sorted(outside.imported_in(code))))
+        if script.is_the_scripts(home.get("__name__")):
+            self._queue.extend(imported)
+            if "ctypes" in names and not names.isdisjoint(_LOADERS):
+                self._give_up(_USES_CTYPES, Way.DIRECT)
+        else:  # A library's imports for rare cases would lead through much that is installed.
+            for module in imported:
+                self._note_native(module, Way.DIRECT)
 
     def _add_space(self, owner: Any) -> None:
         kind: Any = type(owner)
