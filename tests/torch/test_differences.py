@@ -490,14 +490,11 @@ def sums_in_changing_order(me):
     me.train(DDP(mlp()))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a small error")
-def test_nor_does_a_library_that_changes_its_order_of_addition(tmp_path):
-    assert not run(tmp_path, sums_in_changing_order).error
-
-
-def test_such_a_job_is_told_of_a_level_that_it_can_use(tmp_path):
-    assert 'screen="light"' in run(tmp_path / "a", sums_in_changing_order).error
-    assert not run(tmp_path / "b", sums_in_changing_order, screen="light").error
+@pytest.mark.parametrize("level", ["light", "standard"])
+def test_a_library_that_changes_its_order_of_addition_stops_no_healthy_job(tmp_path, level):
+    got = run(tmp_path, sums_in_changing_order, screen=level)
+    assert (got.error, got.recommended, got.listed_suspects) == ("", 6, set())
+    assert "a small error in a sum" in " ".join(got.ask("resume")["screening"]["unseen"])
 
 
 def small_error_in_the_update(me):
@@ -644,7 +641,6 @@ def test_and_stops_no_healthy_job(tmp_path, kind):
     assert (got.error, got.recommended, got.listed_suspects) == ("", 4, set())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be for a later send")
 def test_a_late_receive_is_checked_on_its_first_use(tmp_path):
     assert run(tmp_path, with_an_unfinished_message, "receive", 7, 1).error
 
@@ -754,8 +750,7 @@ def test_nor_if_a_fused_optimizer_wrote_it(tmp_path):
     assert run(tmp_path, written_after_a_barrier, True).error == ""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is tallied for one more step")
-def test_nor_is_one_that_is_awaited_two_steps_later(tmp_path):
+def test_a_damaged_collective_that_is_awaited_two_steps_later_stops_the_job(tmp_path):
     assert run(tmp_path, awaited_late, 2).error
 
 
