@@ -174,6 +174,7 @@ def complaints(seed):
         "its bits changed": [each[0] for each in results] != [each[0] for each in expected],
         "a chip was accused": accused,
         "it was not screened": grade != Grade.screened,
+        "it lost its reruns": "could not undo a rerun" in said,
     }
     costs = {
         "no sample was conclusive": not passed,
