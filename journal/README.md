@@ -32,6 +32,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Keeping a job off a named chip](keeping-off-named-chips.md), also without the service |
 | | [From a verdict to a resumed run](the-operators-side.md) |
 | | [Who belongs to a run](who-belongs-to-a-run.md), revocation, and a forgotten `--resume` |
+| | [Typed input is cleaned or refused](typed-input.md), and a URL is no path |
 | **Scale** | [Every claim, or a tally](every-claim-or-a-tally.md) |
 | | [Raising the load](raising-the-load.md) |
 | | [What a large job costs one worker](joining-a-large-job.md) |
@@ -52,6 +53,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Record a fact, and do not infer it later](recording-facts.md) |
 | | [A start that is unclear or inexact is refused](refusing-unclear-starts.md) |
 | | [Voting on shared values](voting-on-shared-values.md), and proving step 0 |
+| | [What an update left unchecked](what-an-update-left-unchecked.md): numbers from the host, steps inside the gradient, and placed copies |
 | | [Removing the peer](removing-the-peer.md), the int8 layers and the fast Adam |
 | **Proof** | [Simulating the judge](simulating-the-judge.md) |
 | | [Staging faults without root](staging-faults-without-root.md) |
