@@ -6,9 +6,15 @@ import torch.distributed as dist
 from torch.distributed import _symmetric_memory
 from torch.distributed.device_mesh import DeviceMesh
 from torch.distributed.fsdp import fully_shard
+from torch.distributed.pipelining import PipelineStage, Schedule1F1B
+from torch.testing._internal.distributed.fake_pg import FakeStore
 
+from replayaudit.torch import internals
+from replayaudit.torch.check.exchange import Exchange
+from replayaudit.torch.record.overrides import Overrides
 from tests.support import like_nccl
-from tests.torch.small_jobs import DDP, NOW, flip, mlp, override, run
+from tests.support.ranks import on_ranks
+from tests.torch.small_jobs import DDP, NOW, batch, flip, mlp, override, run
 
 BACKENDS = pytest.mark.parametrize("is_new", [False, True], ids=["older", "newer"])
 
@@ -45,6 +51,22 @@ def test_an_error_in_a_premultiplied_sum_is_not_applied(tmp_path, level, bit):
     got = run(tmp_path, sharded_with_a_factor, 7.0, True, bit, screen=level)
     assert (got.strikes, got.named) == (1, set()) and got.listed_suspects
     assert not got.first_difference(run(tmp_path, sharded_with_a_factor, 7.0, audited=False))
+
+
+def is_out_of_bounds(_rank, _coordinator, factors):
+    """For each factor, on a backend that leaves an all-reduce's terms as they are."""
+    dist.init_process_group("fake", store=FakeStore(), rank=0, world_size=1)
+    found, overrides = [], Overrides(cpu := torch.device("cpu"))
+    for factor in factors:
+        overrides.listen((exchange := Exchange(cpu)).on_call)
+        dist.all_reduce(torch.ones(8), internals.premultiplied_sum(factor))
+        overrides.listen(None)
+        found.append(bool(exchange.wrong_sums()[0]))
+    return found
+
+
+def test_the_bound_knows_a_sums_factor_on_every_pytorch():
+    assert on_ranks(1, is_out_of_bounds, [1.0, 0.5]) == [[False, True]]
 
 
 def with_a_further_collective(me, make):
@@ -130,6 +152,27 @@ def test_damage_in_a_coalesced_batch_is_not_applied(tmp_path, what, is_new):
     got = run(tmp_path, batched, what, is_new, True)
     assert (got.strikes, got.named) == (1, set()) and got.listed_suspects
     assert not got.first_difference(run(tmp_path, batched, what, is_new, False, audited=False))
+
+
+def pipeline(me, is_new, faulty):
+    """Its schedule puts a send and a receive in one batch."""
+    group = like_nccl.new_group(is_new=is_new, strike=strike_once(me, "recv" if faulty else ""))
+    model, shape = torch.nn.ModuleDict({f"stage{me.rank}": (layers := mlp())}), torch.ones(2, 32)
+    ends = {"input_args": shape.clone().requires_grad_(me.rank > 0), "output_args": layers(shape)}
+    stage = PipelineStage(layers, me.rank, 3, torch.device("cpu"), group=group, **ends)
+    schedule = Schedule1F1B(stage, 4, torch.nn.functional.mse_loss)
+
+    def gradient(rows):
+        schedule.step(*[rows][me.rank :], target=batch(0, 0) if me.rank == 2 else None)
+
+    me.train(model, gradient)
+
+
+@like_nccl.needed
+@pytest.mark.parametrize(("is_new", "faulty"), [(False, False), (True, False), (True, True)])
+def test_a_pipeline_on_a_coalescing_backend_stops_only_for_damage(tmp_path, is_new, faulty):
+    got = run(tmp_path, pipeline, is_new, faulty)
+    assert (len(got.states), got.suspects) == ((3, {"h0", "h1"}) if faulty else (6, set()))
 
 
 def into_one_tensor(me, rows):

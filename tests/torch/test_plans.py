@@ -17,6 +17,10 @@ def backwards(terms, _given):
     return terms[::-1]
 
 
+def registering(buffer):
+    return lambda terms, given: terms[::-1] if given.data_ptr() == buffer.data_ptr() else terms
+
+
 def unseen_in(got):
     return got.ask("resume")["screening"]["unseen"]
 
@@ -39,15 +43,12 @@ def with_sums_by_hand(me, group, flat=None):
 def with_a_registered_buffer(me, bit=None):
     """The library has another order for it than for the twin's. Rank 1 may err once, in step 3."""
 
-    def order(terms, given):
-        return terms[::-1] if given.data_ptr() == flat.data_ptr() else terms
-
     def strike(_, result):
         if bit and (me.rank, NOW["step"], NOW["strikes"]) == (1, 3, 0):
             flip(result, bit)
 
     flat = torch.zeros(3168)
-    with_sums_by_hand(me, like_nccl.new_group(order=order, strike=strike), flat)
+    with_sums_by_hand(me, like_nccl.new_group(order=registering(flat), strike=strike), flat)
 
 
 @like_nccl.needed
@@ -88,7 +89,7 @@ def faulty_from_the_start(me, fault):
         terms, calls = tensors[0], NOW.get("calls", 0)
         if me.rank == 1 and terms.dtype == torch.float32 and terms.numel() == 3168:
             NOW["calls"] = calls + 1
-            if fault == "in every other sum" and calls % 2 == 0 or calls == 0:  # noqa: RUF021
+            if calls == 0 or (fault == "in every other sum" and calls % 2 == 0):
                 for place in range(1 if fault == "in one term" else 1024):
                     flip(terms, 3, place)
 
@@ -159,9 +160,12 @@ def on_hosts(me, hosts, order):
         at = next(turns) % 3
         return terms[at:] + terms[:at]
 
-    traits = {"": {}, "backwards": {"order": backwards}, "rotating": {"order": rotating}}[order]
+    flat = torch.zeros(3168)
+    orders = {"backwards": backwards, "rotating": rotating, "registered": registering(flat)}
     try:
-        with_sums_by_hand(me, like_nccl.new_group(**traits))
+        with_sums_by_hand(
+            me, like_nccl.new_group(**{"order": orders[order]} if order else {}), flat
+        )
     except SystemExit:  # A proof ends so.
         me.states["proved"] = ""
 
@@ -173,8 +177,8 @@ def verify(root, order):
 @like_nccl.needed
 def test_a_proof_on_hosts_with_another_plan_is_refused_and_withdraws_nothing(tmp_path):
     original = run(tmp_path, on_hosts, "h", "")
-    refused = verify(tmp_path, "backwards").error
-    assert refused.startswith("SetupError") and "add in different orders" in refused
+    for refused in (verify(tmp_path, order).error for order in ("backwards", "registered")):
+        assert refused.startswith("SetupError") and "add in different orders" in refused
     assert (original.recommended, original.listed_suspects) == (4, set())
     assert "proved" in verify(tmp_path, "").states
 

@@ -75,9 +75,13 @@ class Plans:
         lessons.tried |= kinds
         for kind, (plan, _) in trials.items():
             ranks = dist.get_process_group_ranks(group_named(kind.group))
-            self.found[name := _describe(kind, [each - world.rank for each in ranks])] = plan
+            name = _describe(kind, [each - world.rank for each in ranks])
+            # The plan of a registered buffer cannot be tried. It is only known to be another.
+            twins = "twinless" if kind.family in lessons.twinless else "twinned"
+            plans = {f"{name}, at a length of {kind.length}": plan, name: twins}
+            self.found.update(plans)
             if sum(each in self._peers for each in ranks) < 2:
-                self._own.add(name)
+                self._own.update(plans)
         self.vary = bool(world.tally.take(varies=VARIES in self.found.values())["varies"])
         self._compare_replicas()
 
@@ -85,7 +89,7 @@ class Plans:
         place, world = min(self._peers), self._world
         everyones = self._union(json.dumps([place, name, self.found[name]]) for name in self._own)
         problem = ""
-        for at, name, plan in map(json.loads, sorted(everyones)):
+        for at, name, plan in map(json.loads, sorted(everyones, reverse=True)):
             if at == place and name in self._own:
                 mine = {name: self.found[name]}
                 problem = problem or difference(mine, {name: plan}, "another replica")
@@ -105,10 +109,10 @@ class Plans:
 
 def difference(mine: Mapping[str, str], theirs: Mapping[str, str], whose: str) -> str:
     """Says why one of the sums that both have will not give the same bits, or gives ""."""
-    for name in sorted(mine.keys() & theirs.keys()):
+    for name in sorted(mine.keys() & theirs.keys(), reverse=True):  # Each before its family.
         if VARIES in (mine[name], theirs[name]):
             return (
-                f"{name} gives other bits each time, so no replay can match. Set "
+                f"{name}, gives other bits each time, so no replay can match. Set "
                 "NCCL_NVLS_ENABLE=0, or whatever makes the library repeat its order of addition"
             )
         if _differ(mine[name], theirs[name]):
@@ -138,13 +142,14 @@ def _lanes(result: Tensor) -> str:
 
 
 def _differ(plan: str, other: str) -> bool:
-    return 2 * sum(a != b for a, b in zip(plan.split(), other.split(), strict=True)) > _LANES
+    alike = [a == b for a, b in zip(plan.split(), other.split(), strict=True)]
+    return 2 * sum(alike) < len(alike)
 
 
 def _describe(kind: Kind, offsets: list[int]) -> str:
     """A group's name differs among replicas. Where its ranks lie from this one does not."""
     what, tag = "a reduce-scatter" if kind.scatters else "an all-reduce", draw(kind.how, *offsets)
-    return f"{what} of {kind.length} {kind.dtype} over {kind.ranks} ranks ({tag % 2**24:06x})"
+    return f"{what} of {kind.dtype} over {kind.ranks} ranks ({tag % 2**24:06x})"
 
 
 def _incomplete(items: list[bytes]) -> bytes:
