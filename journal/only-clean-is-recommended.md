@@ -15,6 +15,7 @@ The screen catches 81% of 2,143 one-off faults at once, so about one in five lef
 **Details that had to be decided.**
 
 - *Step 0.* A run whose step 0 is `clean` and whose later work is unproved would be sent back to the start. The service refuses instead, even if the later files seem lost, since storage comes back. `--accept screened` still gives a `screened` step 0 before `sampled` work: that is an order.
+  Our first refusal was an empty answer. A drawn drill of a sampled job, whose step 0 is `clean`, took that for a lost certificate, and rightly. The answer now describes step 0, with `available` false.
 - *`sampled`.* It is shown as unproved too, but only if no newer `screened` one is. The better grade is the safer advice.
 - *`--accept-doubtful`.* A doubtful checkpoint is always unproved. With `clean` as its grade the flag would do nothing, and every script that has it would begin to fail. So without `--accept` it implies `best`, the former default.
 - *Restarts.* A job that crashed would have gone on from the same state had it not crashed, so to refuse that state protects nobody. It goes on, and logs "going on, unproved".

@@ -70,9 +70,14 @@ func TestOnlyACleanCheckpointIsRecommendedAndANewerOneIsShownAsUnproved(t *testi
 func TestACleanStep0IsNotRecommendedInPlaceOfUnprovedWork(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	c.recommends(t, c.certify("run", 0, pb.Grade_clean), nil)
+	start := c.certify("run", 0, pb.Grade_clean)
+	c.recommends(t, start, nil)
 	newest := c.certify("run", 10, pb.Grade_screened)
 	c.recommends(t, nil, newest)
+	answer, err := client.Node(c.addresses[0]).NewestClean(t.Context(), &api.NewestCleanRequest{Run: "run"})
+	if fixture.Must(t, err); answer.Path != start.Path || answer.Grade != pb.Grade_clean {
+		t.Errorf("the certificate of step 0 seems lost: %v", answer)
+	}
 	expect(t, "supervise run --hosts h0 --need 1 --accept clean"+c.service+" -- true", exitFinding, "--checkpoint "+newest.Path)
 	fixture.Must(t, os.RemoveAll(newest.Path)) // It may only be out of sight.
 	c.recommends(t, nil, nil)

@@ -235,6 +235,6 @@ func (r RunSummary) String() string {
 	add(r.Halted != "", "certified no more: %s", r.Halted)
 	add(r.NewestClean.Path == "", "no checkpoint has the grade that the run accepts")
 	add(r.NewestClean.Path != "", "checkpoint %d is %s", r.NewestClean.Step, r.NewestClean.Grade)
-	add(r.NewestClean.Path != "" && !r.NewestClean.Available, "its files are not usable")
+	add(r.NewestClean.Path != "" && !r.NewestClean.Available, "it is not on offer: its files are lost, or it is step 0 of unproved work")
 	return r.ID + ": " + strings.Join(parts, "; ")
 }

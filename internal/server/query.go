@@ -78,7 +78,9 @@ func (s *server) mayMissEvidence() bool { return s.ledger.Status().MayRefuse() }
 func (r *run) newest(ctx context.Context, t judge.Tolerance, accept pb.Grade, request *api.NewestCleanRequest) *api.NewestCleanResponse {
 	response := r.newestOf(ctx, t, accept, request)
 	if accept == pb.Grade_clean && response.Available && response.Step == 0 && r.hasUnproved(t, response) {
-		return &api.NewestCleanResponse{Stale: response.Stale, Lost: response.Lost, Problem: "no checkpoint after step 0 is clean and usable"}
+		// It is still described, as its certificate stands. An empty path would say that the run has none.
+		response.Available, response.Problem = false, "no checkpoint after step 0 is clean and usable"
+		return response
 	}
 	if response.Available && response.Step > 0 || t.Doubtful && !request.AcceptWithdrawn {
 		return response
