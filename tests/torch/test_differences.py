@@ -122,9 +122,9 @@ def write_to_a_replicated_weight(me):
         optimizer.zero_grad()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like failing memory")
-def test_nor_does_a_hidden_write_of_one_bit_to_a_replicated_weight(tmp_path):
-    assert not run(tmp_path, write_to_a_replicated_weight).named
+def test_a_hidden_write_of_one_bit_to_a_replicated_weight_names_nobody(tmp_path):
+    got = run(tmp_path, write_to_a_replicated_weight)
+    assert (got.named, got.suspects, list(got.states)) == (set(), {"h1"}, [1, 2, 3, 4])
 
 
 def one_offs(me, steps, count):

@@ -70,9 +70,7 @@ def test_a_shard_of_the_gradient_that_changes_in_a_sampled_step_makes_a_suspect(
         ("fsdp", 3, {"output": "weights", "when": "at_rest", "op": "zero", "elements": 16}),
     ],
 )
-def test_wide_damage_at_rest_stops_the_job_and_names_its_chip_the_second_time(
-    tmp_path, service, parallel, step, how
-):
+def test_damage_at_rest_makes_a_suspect_the_second_time_too(tmp_path, service, parallel, step, how):
     keys = {"workers_per_host": 2, "on_named": "repair"} if parallel == "hsdp" else {}
     job = Job(tmp_path, service, parallel, hosts=3, steps=5, **keys)
     assert job.train(fault("h1w0", step, **how)).codes == {STOPPED}
@@ -81,10 +79,10 @@ def test_wide_damage_at_rest_stops_the_job_and_names_its_chip_the_second_time(
     assert all(int(name.split("-")[-1]) < step for name in job.grades)
     another_tensor = fault("h1w0", 5, output="reduced_grad", bits=[22], elements=8)
     assert job.train(another_tensor, resume="attempt-1-step-0").codes == {STOPPED}
-    if parallel == "fsdp":  # No other host has that shard, so only a fault in a call can name it.
-        assert (job.named, job.suspects) == ([], {"h1w0"})
-        assert all(int(name.split("-")[-1]) < 5 for name in job.grades)
-        assert job.train(fault("h1w0", 5, **LARGE), resume="attempt-1-step-0").codes == {STOPPED}
+    assert job.named == []
+    assert {"h1w0"} <= job.suspects <= {"h1w0", "h1w1"}
+    assert all(int(name.split("-")[-1]) < 5 for name in job.grades)
+    job.train(fault("h1w0", 5, **LARGE), resume="attempt-1-step-0")  # Only a call can name it.
     assert job.named == [("h1w0", 5)]
 
 
@@ -254,7 +252,11 @@ def test_a_replica_whose_update_was_wrong_is_given_the_others_state(
     job = Job(tmp_path, service, "ddp", on_named="repair")
     wrong = fault("h0w0", step, output=output, bits=[28], elements=count)
     assert final(job.train(wrong)) == job.unaudited()
-    assert (job.named, job.grades["attempt-2-step-4"]) == ([("h0w0", step)], "screened")
+    assert job.grades["attempt-2-step-4"] == "screened"
+    if output == "reduced_grad":  # It changed at rest, so no replay can show whose fault that was.
+        assert (job.named, job.suspects) == ([], {"h0w0"})
+    else:
+        assert job.named == [("h0w0", step)]
     assert job.train(verify="attempt-2-step-4").codes == {FINISHED}
 
 

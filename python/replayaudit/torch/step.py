@@ -36,7 +36,7 @@ from replayaudit.torch.check.fingerprint import (
     local,
     resolve,
 )
-from replayaudit.torch.check.held import Held, Recheck, unchanged_among
+from replayaudit.torch.check.held import Held, Recheck
 from replayaudit.torch.check.host_numbers import HostNumbers
 from replayaudit.torch.check.levels import Level
 from replayaudit.torch.check.placements import PlacedCopies
@@ -370,7 +370,6 @@ class Stepper:
         )
         # A script that has run out of memory took a way that no rerun would.
         gradient.repeatable = not (run.sums["unrepeatable"] or run.sums["short"])
-        self._gradients.unchanged = unchanged_among(rechecks if run.sums["changed"] else ())
         self._coverages.short = run.sums["unseen"]
         if run.sums["misuse"] or run.sums["unanswered"]:
             refuse(self._world, UNANSWERED if run.sums["unanswered"] else misuse)
@@ -476,9 +475,8 @@ class Stepper:
             finding = Finding(spoiled=True)
             if not self.manager.inquests_paused:
                 never_agreed = self._first_step == 1 and not self._has_updated
-                unchanged = check.unchanged() | unchanged_among(found)
                 finding = inquest.hold(
-                    reasons, check, failed, update.ballot, dispute, changed, unchanged, never_agreed
+                    reasons, check, failed, update.ballot, dispute, changed, never_agreed
                 )
                 finding = self._repaired(update, inquest, finding, failed)
                 self._response.to(finding, repairable=False)

@@ -157,10 +157,8 @@ def at_rest(drawn, fault):
 
 
 def beyond_replays(drawn, fault):
-    """It is in a collective, or in memory of which no two other hosts have a copy."""
-    (job,) = drawn["run"]
-    outvoted = job["parallel"] == "ddp" or (job["parallel"], job["hosts"]) == ("hsdp", 3)
-    return untraced(fault) or (at_rest(drawn, fault) and not outvoted)
+    """It is in a collective, or in memory."""
+    return untraced(fault) or at_rest(drawn, fault)
 
 
 def comes_back(drawn, fault):
@@ -168,20 +166,10 @@ def comes_back(drawn, fault):
     return plan["on_recompute"] != "correct" or "every" in plan
 
 
-def wide_at_rest(drawn, fault):
-    """More than one bit changed in memory, or a sign did. A script could have done that."""
-    plan = plan_of(drawn, fault)
-    one_bit = plan["op"] == "flip" and plan["elements"] == 1 and plan["bits"] != [31]
-    return at_rest(drawn, fault) and not one_bit
-
-
 def only_suspected(drawn, record, fault):
     """It was caught, but only a second case names its chip, and only with witnesses at hand."""
     (job,), plan, verdicts = drawn["run"], plan_of(drawn, fault), record.verdicts().values()
     first = min(each["step"] for each in record.tainting if each["chip"] == fault["chip"])
-    if wide_at_rest(drawn, fault):
-        same_tensor = plan["pick"] == "fixed" and fault["output"] != "reduced_grad"
-        return (fault["step"] == first or same_tensor) and noticed(record, fault)
     if any(point(v) == point(fault) and v["chip"] != fault["chip"] for _, v in verdicts):
         return fault["step"] == first and by_sample(record, fault)  # That case explained the step.
     one_off = fault["output"] in OPERATORS and plan["on_recompute"] == "correct"
@@ -245,7 +233,7 @@ def excuses(drawn, outcome):
         if all(within_tolerance(drawn, record, fault) for fault in applied):
             yield "finished tainted"
     last = [fault for fault in record.tainting if fault["attempt"] == max(record.attempts)]
-    unnamed = (f for f in last if beyond_replays(drawn, f) or wide_at_rest(drawn, f))
+    unnamed = (f for f in last if beyond_replays(drawn, f))
     if any(comes_back(drawn, f) and noticed(record, f) for f in unnamed):
         yield "the job did not finish"  # It comes back in every attempt.
     # What a sample finds withdraws the steps since the last one that passed. If every step has one,

@@ -3,7 +3,8 @@
 A change is a fault only if no software can have written there. Every writer, be it an operator,
 NumPy or an extension, must first ask PyTorch for a writable pointer, and that clears the storage's
 copy-on-write flag. So a held tensor has that flag set (nothing is copied), and once the flag is
-gone its fingerprint is simply dropped. Only a pointer that was kept from earlier gets past this.
+gone its fingerprint is simply dropped. Only a pointer that was kept from earlier gets past this, or
+a write beyond another buffer's end. Neither can be told from a fault.
 """
 
 import contextlib
@@ -78,9 +79,11 @@ class Recheck:
     def is_stray_bit(self) -> bool:
         """Whether at most one bit differs from the spare copy's, and no script would change that.
 
-        A script may well change a single bit of a flag or a count, or a sign.
+        A script may well change a single bit of a flag or a count, or a sign. And it may write
+        anything through a pointer that it has asked for.
         """
-        assert self.spare is not None
+        if self.spare is None or self.exposed:
+            return False
         now, then = (np.frombuffer(packed([each]), np.uint8) for each in (self.tensor, self.spare))
         places, tensor = np.flatnonzero(now != then), self.tensor
         if len(places) != 1:
@@ -149,7 +152,7 @@ class Held:
         for name, tensor in named:
             memory = self._memory_of(tensor)
             if memory and (value := memory.values.get(key := _key(tensor))):
-                if name:  # A second case must be about another tensor, so none may have two names.
+                if name:
                     memory.names.setdefault(key[0], name)
                 known_as = memory.names.get(key[0], "")
                 then = [value.fingerprint]
@@ -217,11 +220,6 @@ class Held:
         if memory.values and not internals.is_copy_on_write(tensor):
             memory.values, memory.exposed = {}, True
         return memory
-
-
-def unchanged_among(rechecks: Iterable[Recheck]) -> set[int]:
-    """The fingerprints of those that have not changed."""
-    return {int(each.fingerprints[0]) for each in rechecks if not each.changed}
 
 
 def _key(tensor: Tensor) -> tuple[object, ...]:

@@ -21,7 +21,7 @@ from replayaudit.torch.check.fingerprint import (
     resolve,
     tensors_in,
 )
-from replayaudit.torch.check.held import GRADIENT, Held, Recheck, unchanged_among
+from replayaudit.torch.check.held import GRADIENT, Held, Recheck
 from replayaudit.torch.check.host_numbers import HostNumbers
 from replayaudit.torch.record import collectives
 from replayaudit.torch.record.call import Call, digest_of
@@ -56,8 +56,6 @@ class UpdateCheck:
         self.only: set[int] | None = None
         self._pairs: list[tuple[list[Fingerprint], list[Fingerprint], Evidence | None]] = []
         self._rechecks: list[Recheck] = []
-        #: The fingerprints of what was rechecked on the host, and had not changed.
-        self._unchanged: set[int] = set()
         self._spares = spares
         #: The storages of the gradients, which are checked as they are used.
         self._gradients = {id(each.untyped_storage()): name for name, each in gradients.items()}
@@ -117,10 +115,6 @@ class UpdateCheck:
         """Each change once, however many calls read it."""
         changes = {tuple(each.fingerprints): each for each in self._rechecks if each.changed}
         return list(changes.values())
-
-    def unchanged(self) -> set[int]:
-        """The fingerprints of what was rechecked, and had not changed."""
-        return self._unchanged | unchanged_among(self._rechecks)
 
     def _run_in_slices(self, call: Call) -> Any:
         if not (self.twice and (slices := _slices(call))):
@@ -199,8 +193,6 @@ class UpdateCheck:
             elif found.changed:
                 [found.tensor] = internals.clones([found.tensor])  # The update may write it next.
                 self._rechecks.append(found)
-            else:
-                self._unchanged.add(int(found.fingerprints[0]))
 
 
 def _parts(call: Call) -> Iterator[Call]:

@@ -6,13 +6,12 @@ the same, but leaves the chip a suspect. A chip that was fed a wrong value is ne
 its own calls are right.
 """
 
-import contextlib
 import json
 import logging
 from collections import Counter
 from collections.abc import Iterable, Sequence
 
-from replayaudit.digest import digest, draw
+from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Grade, Work
 from replayaudit.replay.inquest import MAX_SUSPECTS, Finding, Inquest
 from replayaudit.replay.ruling import Ruling, rule
@@ -23,13 +22,12 @@ from replayaudit.torch.record import parcel
 from replayaudit.torch.record.call import digest_of
 from replayaudit.torch.record.evidence import Evidence
 from replayaudit.torch.replay import bundle
-from replayaudit.torch.replay.replicas import Replicas
 from replayaudit.torch.replay.witness import ABSTAINS, CallWitnessPool, Witness, number_of
 
-SCRIPT_MAY_HAVE_WRITTEN = (
-    "a tensor changed between two operators, in a way that the script may have caused. Do not "
-    "write to tensors through pointers that are kept, or from other threads. If the job does "
-    "neither, suspect this chip"
+CHANGED_AT_REST = (
+    "a tensor changed between two operators. Failing memory does that, and so does software: a "
+    "kernel that writes past its buffer, a pointer that is kept, or another thread. If it comes "
+    "back on another host, look for it in the software"
 )
 OTHER_SUMMAND = "what it gave to a sum over ranks changed on its way there"
 IF_REORDERED = '. If its library does not repeat its order of addition, use screen="light"'
@@ -111,37 +109,21 @@ class CallInquest(Inquest):
                     claims = [self._claim(each, False, not alarmed), against]
         self._resolve([] if claims and claims[0].work.inputs in self._tried() else claims)
 
-    def examine_memory(
-        self, changed: Sequence[Recheck], unchanged: set[int], replicas: Replicas
-    ) -> None:
+    def examine_memory(self, changed: Sequence[Recheck]) -> None:
         """Deals with tensors that changed at rest, and restores those that have a spare copy.
 
-        A chip's own spare copy is just one comparison, so only replicas that still have the old
-        value can convict it. `unchanged` are the fingerprints of what this rank still has.
-
-        Software may have written there, through a pointer that it kept. So replicas are asked only
-        about a single flipped bit, or a second case, which must be about another tensor.
+        That makes a suspect and never a verdict, however often it happens. There is no work to
+        replay, and a stray write by software leaves the same bytes as failing memory.
         """
-        world, disputed, like_a_fault = self._world, b"", False
-        on_one_host = self.on_one_host(changed)
-        for each in changed[:1]:
-            alone = on_one_host and len(changed) == 1 and not each.exposed
-            if alone and each.spare is not None:
-                again = self.was_suspected(world.chip, "memory", each.name)
-                like_a_fault = again or each.is_stray_bit()
-                if like_a_fault and replicas.can_outvote(each.name):
-                    disputed = b"%d " % int(each.fingerprints[0])
-        if everyones := set(map(int, world.side_channel.all_reduce(disputed).split())):
-            # A rank with no such value makes a claim about other work, which counts for nothing.
-            then = now = min(everyones & unchanged, default=world.rank)
-            if disputed:
-                then, now = map(int, changed[0].fingerprints)
-                world.log_alarm(world.step, f"{changed[0].name} changed in its memory")
-            work = world.work(Work.update, digest(draw(then), "at rest"))
-            self.vote(self.witness.claim(work, draw(now)), replicas.ranks)
-        unexplained = changed and world.chip.serial not in self.convicted
-        self.suspect(SCRIPT_MAY_HAVE_WRITTEN, when=unexplained)
-        self.set_up_in_doubt |= self.anyone(unexplained and not like_a_fault)
+        world = self._world
+        unexplained = bool(changed) and world.chip.serial not in self.convicted
+        if unexplained:
+            world.log_alarm(world.step, f"{changed[0].name or 'a tensor'} changed in its memory")
+        self.suspect(CHANGED_AT_REST, when=unexplained)
+        alone = self.on_one_host(changed) and len(changed) == 1
+        self.set_up_in_doubt |= self.anyone(
+            unexplained and not (alone and changed[0].is_stray_bit())
+        )
         for each in changed:
             each.restore()
 
@@ -190,15 +172,6 @@ class CallInquest(Inquest):
         everyones, self.note = list(merged.suspects), self.note or merged.note
         self._suspects += everyones
         return everyones
-
-    def was_suspected(self, chip: Chip, of: str, occasion: str) -> bool:
-        """Notes a suspicion in the run's folder. Returns whether it has one of another occasion."""
-        folder = self._world.folder.path / "suspects" / digest(chip.serial, of).hex()
-        with contextlib.suppress(OSError):
-            folder.mkdir(parents=True, exist_ok=True)
-            (folder / digest(occasion).hex()).touch()
-            return len(list(folder.iterdir())) > 1
-        return False
 
     def blame_exchange(self, exchange: Exchange) -> None:
         """After a wrong collective, makes suspects of the ranks of its process group.

@@ -100,8 +100,6 @@ class GradientAudit:
         self._obstacle, self.reruns_ended = "", False
         #: Claims about gradients that a crash left undecided.
         self.saved: list[Claim] = []
-        #: If any rank's state has changed at rest: the fingerprints of what has not, on this one.
-        self.unchanged: set[int] = set()
         #: Whether the newest step is sampled, and whether every chip's work was matched in it.
         self.sampled = self.passed = False
 
@@ -253,7 +251,7 @@ class GradientAudit:
             misprinted = False
             if sums.get("changed"):  # All else may follow from that, but no failed checksum.
                 calls.examine_calls(() if changed else run.recorder.evidence)
-                calls.examine_memory(changed, self.unchanged, self._replicas)
+                calls.examine_memory(changed)
             else:
                 try:
                     inquest.examine(run, sample.runs, saved)

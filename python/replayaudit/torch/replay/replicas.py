@@ -14,7 +14,6 @@ from replayaudit.evidence_pb2 import Grade
 from replayaudit.group.world import World
 from replayaudit.replay.inquest import PANEL
 from replayaudit.torch.check.fingerprint import Fingerprint, combine, local, packed, unpack
-from replayaudit.torch.check.held import GRADIENT
 from replayaudit.torch.checkpoint.state import State
 
 
@@ -40,11 +39,6 @@ class Replicas:
     def can_name(self) -> bool:
         """Whether it has copies on two other hosts, which can outvote it."""
         return self._covers_all and self._host_count() > 2
-
-    def can_outvote(self, name: str) -> bool:
-        """Whether two other hosts must have the tensor that a `Recheck` knows by this name."""
-        is_gradient = GRADIENT in name and self._covers_all
-        return self._host_count() > 2 and (is_gradient or name in self._state.replicated())
 
     def vote(self, state_fingerprints: list[Fingerprint]) -> int:
         """This rank's term for the tally, given the fingerprints of `state.tensors()`."""

@@ -22,7 +22,7 @@ from replayaudit.torch.check.placements import DRIFTED, PlacedCopies
 from replayaudit.torch.check.update import UpdateCheck
 from replayaudit.torch.checkpoint.state import State, fingerprints_of, resolved
 from replayaudit.torch.preflight import SetupError
-from replayaudit.torch.replay.disputes import CallInquest
+from replayaudit.torch.replay.disputes import CHANGED_AT_REST, CallInquest
 from replayaudit.torch.replay.replicas import Replicas
 from replayaudit.torch.replay.response import Response
 from replayaudit.torch.replay.witness import Witness
@@ -38,6 +38,9 @@ class Ballot:
         self.inputs = self._of_state() + held.hold(list(map(local, state.gradients())), voted=True)
         self.inputs += fingerprints_of([state.settings(), state.counters(), scaling])
         self.outputs: list[Fingerprint] = []
+        # A held fingerprint is of what the last update left. A vote on that would blame the chip's
+        # arithmetic for a stray write since then, so the state is read once more.
+        self._rechecks = held.recheck(("", local(each)) for each in state.tensors().values())
 
     @staticmethod
     def fits(state: State) -> bool:
@@ -45,6 +48,10 @@ class Ballot:
         [optimizer, *others] = state.optimizers or [None]  # type: ignore[list-item]
         plain = type(optimizer).__module__.startswith("torch.optim.") and not others
         return plain and not internals.has_other_step_hooks(optimizer)
+
+    def began_on_changed_state(self) -> bool:
+        """Whether the state changed at rest before the step. It may wait for the device."""
+        return any(len(set(resolved(each.fingerprints))) > 1 for each in self._rechecks)
 
     def close(self) -> None:
         self.outputs = self._of_state()
@@ -69,6 +76,8 @@ class UpdateInquest:
         self._world, self._witness, self._state = witness.world, witness, state
         self._replicas, self._response = replicas, response
         self._dissenters: set[int] = set()
+        #: The ranks whose update read something that had changed at rest.
+        self._misfed: set[int] = set()
 
     def hold(
         self,
@@ -78,7 +87,6 @@ class UpdateInquest:
         ballot: Ballot | None,
         dispute: Claim | None,
         changed: Sequence[Recheck],
-        unchanged: set[int],
         never_agreed: bool,
     ) -> Finding:
         """`never_agreed` says that this was the job's first update."""
@@ -87,7 +95,7 @@ class UpdateInquest:
         calls.examine_calls(list(filter(None, failed))[:1])
         calls.examine_samples(check.sampler.kept if check.sampler else (), dispute)
         changed = () if world.chip.serial in calls.convicted else changed[:2]
-        calls.examine_memory(changed, unchanged, self._replicas)
+        calls.examine_memory(changed)
         calls.suspect("a call of its update gave two results", when=failed and not any(failed))
         if not calls.explained and (part := self._numbers.wrong_in) is not None:
             calls.suspect(OTHER_NUMBER.format(part), when=part)
@@ -100,8 +108,15 @@ class UpdateInquest:
             differs = self._replicas.dissents()
             if not calls.explained and not calls.anyone(not ballot):
                 assert ballot
+                misfed = changed or ballot.began_on_changed_state()
+                chips = calls.suspect(CHANGED_AT_REST, when=misfed)
+                self._misfed = {world.roster.rank_of[chip.serial] for chip in chips}
                 calls.vote(self._claim(ballot), self._replicas.ranks)
-            if never_agreed and list(reasons) == ["replicas"] and not calls.explained:
+            if (
+                never_agreed
+                and list(reasons) == ["replicas"]
+                and not (calls.explained or calls.note)
+            ):
                 advice = "replicas differ; sync their gradients inside the audited function"
                 calls.suspect(advice, when=differs)
                 raise SetupError(calls.note or advice)
@@ -136,7 +151,7 @@ class UpdateInquest:
         world, state = self._world, self._state
         replicas, dissenters = self._replicas, self._dissenters
         proved = {world.roster.rank_of.get(serial) for serial in finding.convicted}
-        unsafe |= bool(dissenters) and not (may_copy and dissenters <= proved)
+        unsafe |= bool(dissenters) and not (may_copy and dissenters <= proved | self._misfed)
         unsafe |= bool(state.extra_tensors() or state.stateful_modules()) or not replicas.can_vote
         numbers = combine(resolved(fingerprints_of([state.settings(), state.counters()])))
         if not any(world.tally.take(unsafe=unsafe, numbers=replicas.vote_on(numbers)).values()):
@@ -150,5 +165,7 @@ class UpdateInquest:
     def _claim(self, ballot: Ballot) -> Claim:
         # This kind tells the judge that each replica's claim is a replay of the others'.
         inputs = digest(combine(resolved(ballot.inputs)), "update")
+        if self._world.rank in self._misfed or ballot.began_on_changed_state():
+            inputs = digest(inputs, self._world.rank)  # No replica had these, so none outvotes it.
         work = self._world.work(Work.update, inputs)
         return self._witness.claim(work, draw(combine(resolved(ballot.outputs))))
