@@ -122,7 +122,7 @@ def own_numbers(me, why):
         optimizer = Decaying(model.parameters(), OWN_RATES[why])
     else:
         optimizer = torch.optim.AdamW(model.parameters())
-    for rows in me.steps(model, optimizer, 4, checkpoint_every=100):
+    for rows in me.steps(model, optimizer, 4, checkpoint_every=4):
         loss = me.gradient(lambda rows: backward(model, rows), rows)
         if why == "thawing stages" and NOW["step"] <= me.rank:
             optimizer.zero_grad()
@@ -136,6 +136,15 @@ def own_numbers(me, why):
 def test_ranks_that_rightly_have_other_numbers_go_on(tmp_path, why):
     ending = run(tmp_path, own_numbers, why)
     assert (ending.error, max(ending.states)) == ("", 4)
+
+
+@pytest.mark.parametrize(
+    ("why", "ranks", "is_told"),
+    [("", 2, False), ("", 1, True), ("the shard's norm", 2, True), ("chance", 3, True)],
+)
+def test_a_certificate_says_if_no_other_rank_had_the_same_numbers(tmp_path, why, ranks, is_told):
+    offer = run(tmp_path, own_numbers, why, ranks=ranks).ask("resume")
+    assert ("that the host works out" in str(offer["screening"]["unseen"])) == is_told
 
 
 def updates_early(me, how, wrap):

@@ -460,6 +460,7 @@ class Stepper:
         self._coverages.missed_a_message |= self._unfinished.missed
         self._coverages.of_collectives |= check.exchange.unseen
         sums["alarms"] += self._numbers.differ(sums["numbers"])
+        self._coverages.lone_numbers = self._numbers.uncompared
         # The replicas' own vote says better who is wrong. In a tainted job copies differ for good.
         moot = sums["replicas"] or world.lineage.grade == Grade.tainted
         sums["replicas"] += self._copies.differ(0 if moot else sums["copies"])

@@ -24,22 +24,31 @@ class Split(NamedTuple):
     by_one_host: bool
 
 
-def splits(world: World, mine: Mapping[str, int], max_keys: int | None = None) -> dict[str, Split]:
-    """Those of this rank's keys for which another rank has another value. All ranks call it.
+class Comparison(NamedTuple):
+    """What has become of this rank's keys."""
 
-    With `max_keys`, only that many of the whole job's keys are compared.
-    """
+    #: Those for which another rank has another value.
+    splits: dict[str, Split]
+    #: Those that were compared with no other rank's.
+    alone: set[str]
+
+
+def compare(world: World, mine: Mapping[str, int], max_keys: int | None = None) -> Comparison:
+    """All ranks call it. With `max_keys`, only that many of the whole job's keys are compared."""
     votes = {key: {str(value): (1, world.chip.host)} for key, value in mine.items()}
     merged = world.side_channel.all_reduce(json.dumps(votes).encode(), partial(_merge, max_keys))
     everyones: Votes = json.loads(merged)
-    found = {}
+    found = Comparison({}, mine.keys() - everyones.keys())
     for key in mine.keys() & everyones.keys():
         (most, _), *others = sorted(everyones[key].values(), reverse=True)
         if others:
             total = most + sum(count for count, _ in others)
             hosts = {host for _, host in others}
             outvoted = 2 * everyones[key][str(mine[key])][0] <= total
-            found[key] = Split(outvoted, 2 * most >= total and len(hosts) == 1 and all(hosts))
+            by_one_host = 2 * most >= total and len(hosts) == 1 and all(hosts)
+            found.splits[key] = Split(outvoted, by_one_host)
+        elif most == 1:
+            found.alone.add(key)
     return found
 
 

@@ -17,6 +17,7 @@ from replayaudit.torch.record.recorder import Recorder
 #: matrices.
 MIN_SEEN_SHARE = 0.9
 UNCHECKED_MESSAGE = "a damaged message between ranks: a step left it unfinished, or sizes differ"
+LONE_NUMBER = "a wrong number that the host works out for an update: no other rank has its inputs"
 
 log = logging.getLogger("replayaudit")
 
@@ -64,6 +65,8 @@ class Coverages:
         self._missed: tuple[str, ...] = ()
         #: Whether any step has ended with a message that could not be checked.
         self.missed_a_message = False
+        #: Whether any update has had numbers that no other rank could vouch for.
+        self.lone_numbers = False
         #: What the checks could not see in any step's collectives.
         self.of_collectives = set[str]()
         #: On how many ranks the newest step `falls_short`.
@@ -106,6 +109,7 @@ class Coverages:
         if steps and self._level.checksums:
             messages = [UNCHECKED_MESSAGE] if self.missed_a_message else []
             messages += sorted(self.of_collectives)
+            messages += [LONE_NUMBER] if self.lone_numbers else []
             mine = Screening(
                 coverage=statistics.fmean(each.weights for each in steps),
                 arithmetic=statistics.fmean(each.arithmetic for each in steps),

@@ -26,7 +26,7 @@ from torch.optim.optimizer import (
 from replayaudit.digest import draw
 from replayaudit.group.world import World
 from replayaudit.torch import internals
-from replayaudit.torch.check.agreement import splits
+from replayaudit.torch.check.agreement import compare
 from replayaudit.torch.check.fingerprint import SEQUENCES, fingerprint, local, tensors_in
 from replayaudit.torch.checkpoint import layouts
 from replayaudit.torch.checkpoint.state import State, ddp_wrappers
@@ -41,6 +41,8 @@ _STOCK = {
 }
 #: The types of the arguments that are computed with. Sizes and dimensions are `int`.
 _OPERANDS = {"Tensor", "number", "float"}
+#: The dispatcher has turned all others into these.
+_NUMBERS = {int, float, complex}
 _FROM_PYTHON = torch.ops.aten.lift_fresh.default  # as by `torch.tensor`
 #: Bounds the messages of a job in which each rank has a key of its own.
 _MAX_KEYS = 256
@@ -91,6 +93,8 @@ class HostNumbers:
         #: After `differ`: None if no ranks differ. Otherwise the name of a part in which this rank
         #: may have had a wrong number, or "".
         self.wrong_in: str | None = None
+        #: Whether any update has had numbers that no other rank could vouch for.
+        self.uncompared = False
 
     def begin(self, gradients: Iterable[Tensor]) -> None:
         weights = layouts.plain_parts(self._state.parameters).values()
@@ -116,9 +120,9 @@ class HostNumbers:
             part.numbers.append(("tensor", fingerprint(result)))
         elif is_derived:
             for place, value in (*enumerate(call.args), *call.kwargs.items()):
-                if site := _site(call.operator, place):
-                    values = value if isinstance(value, SEQUENCES) else (value,)
-                    part.numbers += [(site, each) for each in values if _is_number(each)]
+                values = value if type(value) in SEQUENCES else (value,)
+                if values and type(values[0]) in _NUMBERS and (site := _site(call.operator, place)):
+                    part.numbers += [(site, each) for each in values]
 
     def follow(self, tensors: list[Tensor]) -> None:
         """For tensors that may depend on a gradient or a weight, as any collective's do."""
@@ -134,6 +138,8 @@ class HostNumbers:
         differs = not self._world.tally.unanimous(total, self._term)
         # The second comparison has the keys that the first has refined.
         differs = differs and self._compare() and self._compare()
+        lone = (part for part in self._parts if not self._is_shared(part))
+        self.uncompared |= any(part.numbers for part in lone)
         self._seen.update(part.name for part in self._parts)
         self._parts, self.wrong_in = [], self.wrong_in if differs else None
         return differs
@@ -146,7 +152,9 @@ class HostNumbers:
         """Whether any ranks differ. It learns which differences are the script's doing."""
         values, parts = self._ballots()
         differs, self.wrong_in = False, ""
-        for key, split in splits(self._world, values, _MAX_KEYS).items():
+        found = compare(self._world, values, _MAX_KEYS)
+        self.uncompared |= bool(found.alone)
+        for key, split in found.splits.items():
             part = parts[key]
             if not (part.is_stock or split.by_one_host):
                 self._own.add(part.name)
@@ -160,8 +168,7 @@ class HostNumbers:
         """By key: a hash of the numbers, and a part that has that key."""
         numbers, parts = dict[str, list[tuple[str, object]]](), dict[str, _Part]()
         for part in self._parts:
-            is_shared = part.is_stock or not (self._only_stock or part.name in self._own)
-            if part.numbers and is_shared:
+            if part.numbers and self._is_shared(part):
                 parts[key := self._key(part)] = part
                 numbers.setdefault(key, []).extend(part.numbers)
         # How often a stock optimizer passes a number depends on how many weights the rank has.
@@ -169,6 +176,10 @@ class HostNumbers:
             key: draw(repr(sorted(map(repr, set(each))) if parts[key].is_stock else each))
             for key, each in numbers.items()
         }, parts
+
+    def _is_shared(self, part: _Part) -> bool:
+        is_own = not part.is_stock and (self._only_stock or part.name in self._own)
+        return self._world.group.size > 1 and not is_own
 
     def _key(self, part: _Part) -> str:
         inputs: list[object] = [part.name, part.settings, sorted(map(repr, part.reads))]
@@ -211,10 +222,6 @@ def _site(operator: Operator, place: int | str) -> str:
     return f"{operator.name} {formal.name}" if kind in _OPERANDS else ""
 
 
-def _is_number(value: object) -> bool:
-    return not isinstance(value, Tensor) and isinstance(value, Number)
-
-
 def _storages(tensors: Iterable[Tensor]) -> Iterator[UntypedStorage]:
     parts = map(local, tensors)
     return (t.untyped_storage() for t in parts if internals.is_plain(t))
@@ -224,7 +231,7 @@ def _numbers_in(group: dict[str, Any], names: Iterable[str]) -> list[object]:
     """A setting that is a tensor counts once the host reads it."""
     values = (group.get(name) for name in names if name != "params")
     flat = (each for v in values for each in (v if isinstance(v, SEQUENCES) else (v,)))
-    return [each for each in flat if each is None or _is_number(each)]
+    return [each for each in flat if each is None or isinstance(each, Number)]
 
 
 def _settings(optimizers: Iterable[optim.Optimizer]) -> int:

@@ -12,7 +12,7 @@ from torch.distributed.tensor import DTensor
 from replayaudit.digest import draw
 from replayaudit.group.world import World
 from replayaudit.torch import internals
-from replayaudit.torch.check.agreement import splits
+from replayaudit.torch.check.agreement import compare
 from replayaudit.torch.check.fingerprint import Fingerprint, combine
 
 DRIFTED = (
@@ -69,7 +69,7 @@ class PlacedCopies:
         world, self.wrong = self._world, None
         if not total:
             return False
-        split = splits(world, ballots := self._ballots())
+        split = compare(world, ballots := self._ballots()).splits
         if not world.tally.take(differs=bool(split))["differs"]:
             return False
         each_copy = {
@@ -78,9 +78,9 @@ class PlacedCopies:
             for name, index in names.items()
             if key in split
         }
-        found = splits(world, each_copy)
+        found = compare(world, each_copy).splits
         names = (key.partition(" ")[2] for key, each in found.items() if each.outvoted)
-        self.wrong = min(names, default="")
+        self.wrong = min(names, default="")  # A weight comes before its optimizer's state.
         return True
 
     def _ballots(self) -> dict[str, int]:
