@@ -41,6 +41,9 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | **PyTorch** | [Alarms and samples](alarms-and-samples.md), in place of following every operator |
 | | [Run a script again only if that can be undone](reruns-only-if-undoable.md), and hosts that are faulty from the start |
 | | [Outliers](outliers.md) |
+| | [Comparing hosts by what they compute](comparing-hosts.md) |
+| | [Counting coverage from what was seen](counting-coverage.md) |
+| | [Four assumptions about a GPU](assumptions-about-a-gpu.md): float8, CUDA graphs and launch configurations |
 | | [The plan of a sum](the-plan-of-a-sum.md), and what else NCCL does that gloo does not |
 | | [A message is checked when the job waits for it](late-messages.md) |
 | | [Whole lists at once](whole-lists-at-once.md), and why the 70B job is still over its limit |

@@ -1,9 +1,13 @@
 """What only a GPU does, staged on a CPU or on meta tensors."""
 
+import os
+
 import pytest
 import torch
 
+from replayaudit.torch import adapters
 from replayaudit.torch.check import products
+from tests.support.ranks import on_ranks
 from tests.torch.small_jobs import mlp, run
 
 SCALED = torch.ops.aten._scaled_mm.default
@@ -87,3 +91,13 @@ def test_a_cuda_graph_ends_only_the_audit_of_a_report_only_job(tmp_path):
 def test_a_cuda_graph_after_the_update_is_allowed(tmp_path):
     got = run(tmp_path, with_a_graph, "replay", "evaluation", ranks=1)
     assert (got.error, got.states["failure"]) == ("", ["None"])
+
+
+def installed(_rank, _coordinator):
+    os.environ.pop("NCCL_NVLS_ENABLE", None)
+    adapters.install()
+    return os.environ.get("NCCL_NVLS_ENABLE")
+
+
+def test_the_launcher_keeps_sums_off_switches():
+    assert on_ranks(1, installed) == ["0"]

@@ -129,11 +129,13 @@ def chosen_folder(options: dict[str, Any]) -> Any:
 
 def _make_repeatable() -> None:
     os.environ.setdefault("CUBLAS_WORKSPACE_CONFIG", ":4096:8")
+    os.environ.setdefault("NCCL_NVLS_ENABLE", "0")  # Switches that add need not repeat a sum.
     torch.use_deterministic_algorithms(True)
     torch.backends.cudnn.benchmark = False
     torch.backends.cuda.matmul.allow_bf16_reduced_precision_reduction = False
     if os.environ.get("RANK", "0") == "0":
         log.warning(
             "replayaudit: replays need repeatable kernels, so deterministic algorithms are on, "
-            "CUBLAS_WORKSPACE_CONFIG is set, and cuDNN's benchmark and bfloat16 reductions are off"
+            "CUBLAS_WORKSPACE_CONFIG and NCCL_NVLS_ENABLE are set, and cuDNN's benchmark and "
+            "bfloat16 reductions are off"
         )

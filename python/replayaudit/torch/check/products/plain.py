@@ -96,8 +96,10 @@ def relative_limit(terms: Terms, sums: Tensor) -> float:
     limit = 8 * UNIT * math.sqrt(inner + 64) + 4 * ROUNDING[sums.dtype]
     if not on_cpu:
         limit += inner * UNIT / 4  # Tensor cores cut off where a CPU rounds, so errors add up.
-        if terms.row_scales is not None:  # For float8 they keep only about 14 bits.
-            limit += math.sqrt(inner) * 2.0**-13
+        # For float8 they keep only about 14 bits, over runs of 128 terms. If a run's terms have one
+        # sign, that alone needs the limit of a longer sum.
+        if terms.row_scales is not None:
+            limit += math.sqrt(max(inner, 512)) * 2.0**-13
     if terms.a.dtype == torch.float32:
         backend = torch.backends.mkldnn if on_cpu else torch.backends.cuda
         limit += 8 * {"tf32": 2.0**-10, "bf16": 2.0**-8}.get(backend.matmul.fp32_precision, 0)
