@@ -23,4 +23,4 @@ So one with no product of its size lowers the figure, and leaves the grade alone
 
 **Still missed.** A head that is tied to an embedding is not counted, since its gradient comes even if no head ran. `_foreach_mm` has no override, and shows only as unseen weights.
 
-**Cost.** A few counters for each product. `addmm_`, `baddbmm_`, `addbmm` and `_addmm_activation` now run twice, where they were not checked, and so do their float8 forms. TRL itself was read and not run: the test has a head of its form.
+**Cost.** A few counters for each product. `addmm_`, `baddbmm_`, `addbmm` and `_addmm_activation` now run twice, where they were not checked, and so do their float8 forms. The test has a head of that form. TRL's own function, under a small Llama with a reference model, was `screened` at four sizes of slice; its trainer was not run.
