@@ -18,6 +18,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | **The inquest** | [Inquests meet on a side channel](inquests-off-the-collectives.md) |
 | | [Blaming the right chip for a wrong sum](who-can-be-blamed.md) |
 | | [Telling a link's ends apart](telling-a-links-ends-apart.md) |
+| | [Name only what replays prove](name-only-what-replays-prove.md): damaged links and damage at rest make a lone suspect |
 | | [Cases that outlive their job](cases-that-outlive-their-job.md) |
 | **The service** | [From the spool to a verdict](spool-to-verdict.md) |
 | | [A checksum on every call](a-checksum-on-every-call.md) |
@@ -106,8 +107,8 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A `clean` copy held the verifier's wrong `extra`](bug-clean-copy-has-the-verifiers-wrong-extra.md)
 - [A `verify` that was killed lost its job's dissent](bug-killed-verify-loses-its-dissent.md)
 - [A backup hung on a paused node](bug-backup-hangs-on-a-paused-node.md)
-- [A bad cable shielded a faulty chip (narrowed, and still open)](bug-a-bad-cable-shields-a-faulty-chip.md)
-- [A bad cable to a relay got a healthy chip named (narrowed, and still open)](bug-a-bad-cable-to-a-relay-gets-a-healthy-chip-named.md)
+- [A bad cable shielded a faulty chip](bug-a-bad-cable-shields-a-faulty-chip.md)
+- [A bad cable to a relay got a healthy chip named](bug-a-bad-cable-to-a-relay-gets-a-healthy-chip-named.md)
 - [A batch at an odd address got a healthy chip named](bug-a-batch-at-an-odd-address-names-a-healthy-chip.md)
 - [A brief outage hid the proved checkpoint](bug-brief-outage-hides-the-proved-checkpoint.md)
 - [A caller with no credential could exhaust a node's memory](bug-no-credential-needed-to-exhaust-a-nodes-memory.md)
@@ -335,7 +336,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [One rotten bit under a running node cut a backup short](bug-a-rotten-key-cuts-a-backup-short.md)
 - [One run's folder could take a node's memory, and make `status` doubt other runs](bug-one-folder-takes-a-nodes-memory.md)
 - [Open: a Megatron job that is killed just after its first save does not restart by itself](bug-megatron-killed-after-its-first-save.md)
-- [Open: a bad switch port gets its host's chip named](bug-a-bad-switch-port-gets-its-hosts-chip-named.md)
+- [A bad switch port got its host's chip named](bug-a-bad-switch-port-gets-its-hosts-chip-named.md)
 - [Open: a crafted call reaches a witness's other memory](bug-a-crafted-call-reaches-other-memory.md)
 - [Open: a fault in a kernel that witnesses cannot generate names nobody](bug-a-fault-in-a-kernel-that-witnesses-cannot-generate-names-nobody.md)
 - [Outsiders can fail `check` for a host that has not trained](bug-outsiders-fail-check-for-a-host-that-has-not-trained.md)
@@ -360,7 +361,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [The runbook shipped a second spool unchecked](bug-runbook-ships-a-second-spool-unchecked.md)
 - [The stand-in's workers waited an hour for a dead coordinator](bug-rendezvous-waits-for-dead-coordinator.md)
 - [The wrong result of a sum was blamed on the script](bug-wrong-result-of-a-sum-is-blamed-on-the-script.md)
-- [Three damaged messages name nobody after a damaged probe (open)](bug-three-damaged-messages-name-nobody-after-a-probe.md)
+- [Three damaged messages named nobody after a damaged probe](bug-three-damaged-messages-name-nobody-after-a-probe.md)
 - [TorchTitan deleted certified checkpoints that it took for abandoned](bug-titan-deletes-what-it-takes-for-abandoned.md)
 - [Trainer's checkpoint on SIGTERM destroyed the certified one](bug-sigterm-checkpoint-destroys-the-certified-one.md)
 - [Training from a refuted checkpoint was given back](bug-training-from-a-refuted-checkpoint-is-given-back.md)

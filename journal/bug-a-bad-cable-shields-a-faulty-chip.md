@@ -13,3 +13,5 @@ with a faulty switch. A longer run of faults could tell the two apart, but we ke
 **Test.** `test_but_ten_faults_in_a_row_name_a_chip_beside_a_bad_cable` in `tests/exact/test_links.py`. `test_a_chip_is_named_in_spite_of_two_stray_faults_elsewhere` is an expected failure for what is open.
 
 **Cost.** No figure for a faulty network in `bench/links.py` changed. With eight faults in place of ten, some rose a little. The workers keep up to ten records of a link.
+
+**Closed** by [Name only what replays prove](name-only-what-replays-prove.md). The rule of ten faults is gone, and three links make a lone suspect beside one bad cable.

@@ -20,3 +20,5 @@ Before there were probes, it was over three jobs in four. On eight hosts it is n
 **Test.** `test_a_bad_cable_to_a_relay_does_not_bring_those_ten` and `test_nor_do_two_bad_cables_and_one_stray_fault` in `tests/exact/test_links.py`.
 
 **Cost.** A faulty chip beside a bad cable is named in as many of those jobs as before. Two figures of `bench/links.py` for four hosts rose by one job in 1,000, from 1.7% to 1.8%. Those for more hosts are older.
+
+**Closed** by [Name only what replays prove](name-only-what-replays-prove.md). Damaged messages now make a lone suspect, and name nobody.

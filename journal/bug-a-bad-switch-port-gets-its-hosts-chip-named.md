@@ -16,3 +16,5 @@ So any rule that spares this chip also spares that one, which we promise to name
 Only a checksum taken between the chip and its port could tell, and a job cannot take one there. Each fault is caught in its step, and taking the named host out does end them.
 
 **Test.** `test_nor_do_three_bad_cables_of_one_host_or_its_switch_port` in `tests/exact/test_links.py` is an expected failure.
+
+**Closed** by [Name only what replays prove](name-only-what-replays-prove.md). Damaged messages now make a lone suspect, and name nobody.

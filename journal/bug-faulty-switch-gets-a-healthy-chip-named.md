@@ -51,3 +51,5 @@ The last row is too small for 1,000 jobs. On 4 hosts, 100,000 jobs gave 0.22% an
 We also tried probing for only 2,500 steps, which names 94% of faulty chips in time and spares few healthy ones. And we tried excusing a stray fault once the suspect had three newer ones, which nearly doubled the false namings.
 
 On 4 hosts, and before the rule of five faults, detours from the first fault on took 10.5% to 8% at one fault in 10 steps, but would slow every job that has one stray fault.
+
+**Closed** by [Name only what replays prove](name-only-what-replays-prove.md). Damaged messages now make a lone suspect, and name nobody.

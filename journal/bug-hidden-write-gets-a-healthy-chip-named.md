@@ -14,3 +14,5 @@
 Such a write leaves the very bytes and flags that failing memory does, so no rule can tell them apart. [We tried several](one-call-at-a-time.md#a-change-at-rest-the-chip-or-the-script).
 To name neither would break the promise to name a faulty chip, for a fault that is far more common than such a script.
 `test_nor_does_a_hidden_write_of_one_bit_to_a_replicated_weight` is a strict expected failure.
+
+**Closed** by [Name only what replays prove](name-only-what-replays-prove.md). No change at rest names a chip any more.

@@ -18,3 +18,5 @@ With 100,000 jobs, the first row has 0.22% without probes and 0.18% with five fa
 **Test.** `test_probes_that_draw_a_networks_faults_to_one_chip_get_it_named_no_sooner` in `tests/exact/test_links.py`. Three tests of probes now give their chip five faults, and expect what they did.
 
 **Cost.** Of chips that damage one message in 5,000 steps at random, 7% are named late, where it was 3%, and 24% without probes. Three faults still name a chip if no probe was damaged, but [otherwise that promise is broken](bug-three-damaged-messages-name-nobody-after-a-probe.md). A job that stops at each fault may need more restarts before the chip is named.
+
+**Closed** by [Name only what replays prove](name-only-what-replays-prove.md). Damaged messages now make a lone suspect, and name nobody.

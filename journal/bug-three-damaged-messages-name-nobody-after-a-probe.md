@@ -19,3 +19,5 @@ Now probes take some of those faults, and it stays a suspect. Each fault is stil
 Only the last two keep the promise. A healthy chip named is worse than a faulty one that stays a suspect, so the five faults stay.
 
 **Test.** `test_three_damaged_messages_name_a_chip_though_some_were_probes` in `tests/exact/test_links.py` is an expected failure. Its case `four` has the older test's faults.
+
+**Closed** by [Name only what replays prove](name-only-what-replays-prove.md). Three damaged messages now make a lone suspect, whether or not some were probes.

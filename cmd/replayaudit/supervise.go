@@ -28,7 +28,8 @@ newest checkpoint that is not in doubt. A job whose training turns out to be tai
 too, and so is one that fails for another reason, up to twice from one place.
 That checkpoint may be screened or sampled, since it holds what an unbroken job would hold. The log then says
 "going on, unproved". Give --accept clean to restart only from a proved one.
-If an unresolved case suspects one host alone, that host is left out without a verdict, while spares last.
+If an unresolved case suspects one host alone, that host is left out without a verdict, while spares last,
+until its repair is recorded. If damaged messages point to it, a running job is stopped for that.
 If every checkpoint after step 0 holds unproved steps of such a chip, it stops: run 'replayaudit verify',
 or give --accept-doubtful.
 

@@ -145,7 +145,7 @@ export function evidence(v) {
 export function cases(run, verdicts) {
   const undecided = (title) => (c) => h("article",
     h("h3.warn", `${title}: ${WORK[c.work.kind] ?? "work"} at ${at(c.work)}`), h("p", c.reason),
-    c.suspects.length > 0 && h("p.quiet", `Suspects: ${some(c.suspects.map((chip) => chip.name), 16)}`, c.lone_suspect && `. Host ${c.lone_suspect} is not named, but is best left out.`));
+    c.suspects.length > 0 && h("p.quiet", `Suspects: ${some(c.suspects.map((chip) => chip.name), 16)}`, c.lone_suspect && `. Host ${c.lone_suspect} ${c.repaired ? "has since been repaired" : "is not named, but is best left out"}.`));
   const total = verdicts.length + run.unresolved.length + run.open.length;
   const articles = [...verdicts.slice(0, CASES_SHOWN).map(evidence), ...run.unresolved.map(undecided("⚠ Unresolved")), ...run.open.map(undecided("○ Open"))];
   if (!total) return h("p.quiet", "No work has been disputed. A named chip's claim appears here, beside the two replays that contradict it.");
