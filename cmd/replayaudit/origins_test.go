@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -120,4 +121,18 @@ func TestAnHeirIsNotRecommendedIfAnotherSharedServiceHasDisputedItsOrigin(t *tes
 		t.Error("it is recommended")
 	}
 	expect(t, "resume heir"+other.service, exitFinding, "cannot follow")
+}
+
+// A proof takes as long as the steps did, and its clean copy would be in the same doubt.
+func TestNoProofIsAdvisedForADoubtThatItCannotEnd(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.certify("first", 20, pb.Grade_clean)
+	c.certifyHeir("heir", "first", lineageAt(20, pb.Grade_clean), pb.Grade_screened)
+	c.write(missedError("first", 50, 2)...)
+	c.drain()
+	if said := expect(t, "status heir"+c.service, 0, "No proof ends that doubt"); strings.Contains(said, "replayaudit verify") {
+		t.Errorf("status advises a proof:\n%s", said)
+	}
+	expect(t, "resume heir --accept screened"+c.service, exitFinding, "No proof ends that doubt")
 }

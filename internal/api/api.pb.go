@@ -1297,7 +1297,9 @@ type Doubtful struct {
 	// verifier may have been wrong, or have had another job.
 	Suspects []*pb.Chip `protobuf:"bytes,21,rep,name=suspects,proto3" json:"suspects,omitempty"`
 	// Their host, if those that two verifiers agree against in `newest` are all on one.
-	LoneSuspect   string `protobuf:"bytes,22,opt,name=lone_suspect,json=loneSuspect,proto3" json:"lone_suspect,omitempty"`
+	LoneSuspect string `protobuf:"bytes,22,opt,name=lone_suspect,json=loneSuspect,proto3" json:"lone_suspect,omitempty"`
+	// A halt or an origin puts `newest` in doubt whatever its grade, so no proof of it would help.
+	BeyondProof   bool `protobuf:"varint,23,opt,name=beyond_proof,json=beyondProof,proto3" json:"beyond_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1393,6 +1395,13 @@ func (x *Doubtful) GetLoneSuspect() string {
 		return x.LoneSuspect
 	}
 	return ""
+}
+
+func (x *Doubtful) GetBeyondProof() bool {
+	if x != nil {
+		return x.BeyondProof
+	}
+	return false
 }
 
 type VerdictsRequest struct {
@@ -4508,7 +4517,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\bdisputed\x18\r \x01(\bR\bdisputed\x12\x18\n" +
 	"\aremoved\x18\x0e \x01(\bR\aremoved\x12\x14\n" +
 	"\x05doubt\x18< \x01(\tR\x05doubt\x12\x1c\n" +
-	"\twithdrawn\x18= \x01(\bR\twithdrawnJ\x04\b\x1e\x10\x1f\"\xfc\x02\n" +
+	"\twithdrawn\x18= \x01(\bR\twithdrawnJ\x04\b\x1e\x10\x1f\"\x9f\x03\n" +
 	"\bDoubtful\x12 \n" +
 	"\vcheckpoints\x18\x01 \x01(\rR\vcheckpoints\x12\x1c\n" +
 	"\twithdrawn\x18\x02 \x01(\rR\twithdrawn\x129\n" +
@@ -4518,7 +4527,8 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\adissent\x18\x06 \x01(\bR\adissent\x12'\n" +
 	"\x0fverifiers_agree\x18\x14 \x01(\bR\x0everifiersAgree\x12-\n" +
 	"\bsuspects\x18\x15 \x03(\v2\x11.replayaudit.ChipR\bsuspects\x12!\n" +
-	"\flone_suspect\x18\x16 \x01(\tR\vloneSuspect\"_\n" +
+	"\flone_suspect\x18\x16 \x01(\tR\vloneSuspect\x12!\n" +
+	"\fbeyond_proof\x18\x17 \x01(\bR\vbeyondProof\"_\n" +
 	"\x0fVerdictsRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +

@@ -23,7 +23,7 @@ const NoProof = "No proof can pass, since the job's backward pass is not determi
 
 // WaysOn says how a run can go on from checkpoints that are in doubt.
 func WaysOn(d *api.Doubtful) string {
-	if d.Newest.GetGrade() == pb.Grade_clean { // Only a halt or an origin puts that in doubt.
+	if d.BeyondProof {
 		return fmt.Sprintf("No proof ends that doubt. After a halt, see 'replayaudit lift-halt --help'. If a run's folder has moved, leave a link in its place.\n"+
 			"    Or go on at your own risk, with --accept-doubtful or %s=1.", AcceptDoubtful)
 	}

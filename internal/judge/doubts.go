@@ -484,6 +484,8 @@ type Doubtful struct {
 	Oldest, Newest         Checkpoint
 	// ToProve is the oldest checkpoint whose proof would clear Newest.
 	ToProve Checkpoint
+	// BeyondProof says that Newest would be in doubt even if it were clean.
+	BeyondProof bool
 }
 
 // Doubtful covers the checkpoints that would be offered but for a doubt.
@@ -497,7 +499,7 @@ func (j *Judge) Doubtful(noted ...Note) (sum Doubtful) {
 			continue
 		}
 		if sum.Checkpoints++; sum.Checkpoints == 1 {
-			sum.Newest = c
+			sum.Newest, sum.BeyondProof = c, j.doubtEvenIfClean(c) != ""
 		}
 		if sum.Oldest = c; c.Doubt.Withdrawn {
 			sum.Withdrawn++

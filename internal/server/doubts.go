@@ -37,7 +37,7 @@ func (r *run) doubtful(noted ...judge.Note) *api.Doubtful {
 		return nil
 	}
 	shown := &api.Doubtful{
-		Checkpoints: sum.Checkpoints, Withdrawn: sum.Withdrawn, Dissent: sum.Newest.Doubt.Dissent,
+		Checkpoints: sum.Checkpoints, Withdrawn: sum.Withdrawn, Dissent: sum.Newest.Doubt.Dissent, BeyondProof: sum.BeyondProof,
 		Oldest: showWithDoubt(sum.Oldest, withdrawal(sum.Oldest)), Newest: showWithDoubt(sum.Newest, withdrawal(sum.Newest)),
 		VerifyCommand: r.verifyCommand(sum.ToProve.Path, sum.Newest.Screening),
 	}
