@@ -115,7 +115,7 @@ func (q *query) resume(ctx context.Context, run string, accept pb.Grade, doubtfu
 		list := func() (*api.CheckpointsResponse, error) {
 			return ask(ctx, q, apiconnect.AuditClient.Checkpoints, &api.CheckpointsRequest{Run: run})
 		}
-		if problem := client.CheckStepZero(folder, answer, list); problem != nil {
+		if problem := client.CheckStepZero(folder, accept, answer, list); problem != nil {
 			answer = &api.NewestCleanResponse{Lost: answer.Lost, Problem: problem.Error()}
 		}
 		if q.ownService != "" && answer.Available && !doubtful && notes.LeftOwnService(folder) {

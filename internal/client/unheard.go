@@ -51,13 +51,20 @@ func Ungraded(folder string, listed []*api.CheckpointStatus) []Point {
 
 // CheckStepZero returns an error if an answer of step 0 would give up work that the service knows nothing of. One
 // such checkpoint is no sign of that: the job may have been killed as it wrote it.
-func CheckStepZero(folder string, answer *api.NewestCleanResponse, list func() (*api.CheckpointsResponse, error)) error {
+//
+// Nor may it give up unproved work, if only clean checkpoints are accepted. A node of release 0.3 offers that.
+func CheckStepZero(folder string, accept pb.Grade, answer *api.NewestCleanResponse, list func() (*api.CheckpointsResponse, error)) error {
 	if !answer.GetAvailable() || answer.Step > 0 {
 		return nil
 	}
 	listed, err := list()
 	if err != nil {
 		return err
+	}
+	for _, c := range listed.Checkpoints {
+		if accept == pb.Grade_clean && c.Available && c.Grade != pb.Grade_clean && c.Step > 0 && c.Attempt >= answer.Attempt {
+			return fmt.Errorf("no checkpoint after step 0 is clean, and that of step %d is only %s. Verify it, or give --accept %[2]s", c.Step, c.Grade)
+		}
 	}
 	later := slices.DeleteFunc(Ungraded(folder, listed.Checkpoints), func(p Point) bool { return p.Step == 0 })
 	// Restarts from step 0 may each have been killed at their first checkpoint.

@@ -284,7 +284,7 @@ func (c Config) resumePoint(ctx context.Context) (*api.NewestCleanResponse, erro
 			_, err = ask(ctx, c, apiconnect.AuditClient.NewestClean, &api.NewestCleanRequest{Run: c.Run})
 		}
 		if err == nil {
-			err = client.CheckStepZero(folder, answer, func() (*api.CheckpointsResponse, error) { return c.checkpoints(ctx, status) })
+			err = client.CheckStepZero(folder, c.Accept, answer, func() (*api.CheckpointsResponse, error) { return c.checkpoints(ctx, status) })
 		}
 		if err != nil || answer.Available {
 			return answer, err
