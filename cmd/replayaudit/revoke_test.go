@@ -153,7 +153,7 @@ func TestANodeThatLostItsDiskServesNobodyUntilItHasReadTheLedger(t *testing.T) {
 	if got := c.statusAs("operator-eve", http.MethodGet, c.addresses[0], "/healthz"); got != http.StatusOK {
 		t.Errorf("/healthz gives %d", got)
 	}
-	expect(t, "ledger members"+c.as("operator-ana"), exitUnreachable, "no answer from n1, n2")
+	expect(t, "ledger members"+c.as("operator-ana"), exitUnreachable, c.addresses[0]+": this node is not ready", "no answer from n1, n2")
 	c.start(1)
 	c.awaitProblem(1, "no answer from n2:") // Her try at an override has started nothing.
 	c.awaitProblem(0, "no answer from n2:")

@@ -117,6 +117,10 @@ func call(ctx context.Context, client *http.Client, method, url string) (io.Read
 	if resp.StatusCode != http.StatusOK {
 		defer resp.Body.Close()
 		text, _ := io.ReadAll(io.LimitReader(resp.Body, 4096))
+		// The check of credentials, ahead of the ledger's handlers, refuses in the API's JSON.
+		if refused := (struct{ Message string }{}); resp.Header.Get("Content-Type") == "application/json" && json.Unmarshal(text, &refused) == nil {
+			text = []byte(refused.Message)
+		}
 		return nil, refusal{strings.TrimSpace(string(text)), resp.StatusCode}
 	}
 	return resp.Body, nil
