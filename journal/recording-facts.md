@@ -15,7 +15,7 @@ Each had been patched two or three times, by making the guess finer.
 
 Every weight is now fingerprinted at the start and at each save. One that has changed must be in the checkpoint.
 
-The first trial only widened that list. Reading the code showed that this was half of it: a weight that no optimizer has was excused in another place, so one that a callback changes by hand was still lost. Now `Framework.needed` overrules both excuses.
+The first trial only widened that list. Reading the code showed that this was half of it: a weight that no optimizer has was excused in another place, so one that a callback changes by hand was still lost. Now `Framework.needed` overrules both excuses. The same holds for the two other ways to leave a weight out: a model's `_keys_to_ignore_on_save`, and ZeRO 3's `exclude_frozen_parameters`.
 
 **Cost.** One more pass of the fingerprint over the base at the start and in each save, on the ranks that list the model. None in a step.
 

@@ -93,6 +93,20 @@ def test_all_that_a_restart_loads_is_read_back(tmp_path, service, stage):
     assert grades == ["tainted", "tainted", "tainted", "screened"]
 
 
+def test_a_frozen_shard_may_be_left_out_only_until_it_changes(tmp_path, service):
+    edits = {
+        "config = {": "model.model.norm.weight.requires_grad = False\nconfig = {",
+        "    engine.step()\n": "    engine.step()\n    if len(losses) == 3:\n"
+        "        model.model.norm.weight.ds_tensor.mul_(2)\n",
+        "client_state=": "exclude_frozen_parameters=True, client_state=",
+        "% 6": "% 2",
+        "2 * STEPS": "4",
+    }
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=1)
+    assert job.train(tmp_path / "out", 3)[0].error == ""
+    assert job.grades == {"global_step1": "screened", "global_step2": "tainted"}
+
+
 def test_a_sharded_model_brings_the_taint_of_its_weights(tmp_path, service):
     """A checkpoint whose manifest is damaged counts as tainted."""
     loads = """model.save_pretrained(base := output.with_name("base"))

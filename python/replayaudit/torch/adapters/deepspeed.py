@@ -21,8 +21,10 @@ from replayaudit.record.files import write_file
 from replayaudit.torch import adapters
 from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.checkpoint.formats import read_torch
+from replayaudit.torch.checkpoint.state import fingerprint_of
 from replayaudit.torch.checkpoint.weights import sources_of
 from replayaudit.torch.framework import FrameworkAudit
+from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import SetupError
 
 _WRAPPED = ("forward", "step", "load_checkpoint", "save_checkpoint")
@@ -199,9 +201,20 @@ class AuditedEngine(Framework):
         with self.audit.saving(Path(save_dir) / name) as pending:
             if pending.expected and self._engine.save_non_zero_checkpoint:
                 call = inspect.signature(save).bind(save_dir, tag, *args, **kwargs).arguments
-                more = self._also_written(not call.get("exclude_frozen_parameters"))
+                more = self._also_written(with_frozen := not call.get("exclude_frozen_parameters"))
+                if not with_frozen and (lost := self._frozen().items() - self._at_start.items()):
+                    pending.problem = f"{min(lost)[0]} has changed, and the script does not save it"
                 pending.expect_too(more, self._engine.global_rank, _classes())
             return self.audit.verifying or save(save_dir, tag, *args, **kwargs)
+
+    def _frozen(self) -> dict[str, int]:
+        """Fingerprints ZeRO 3's shards that have no master weights, and so may be left out."""
+        if not self._engine.zero_optimization_partition_weights():  # `contents` has every weight.
+            return {}
+        trained = {id(each) for group in self._engine.optimizer.fp16_groups for each in group}
+        weights = self._engine.module.named_parameters()
+        with unwatched():
+            return {n: fingerprint_of(p.ds_tensor) for n, p in weights if id(p) not in trained}
 
     def _also_written(self, with_frozen: bool) -> dict[str, Any]:
         """What a rank puts in the model's file besides `contents`. Its buffers may be its own."""
@@ -230,6 +243,7 @@ class AuditedEngine(Framework):
             if engine.zero_optimization_partition_weights():  # Only the shards stay in memory.
                 shards = [nn.Parameter(each.ds_tensor, False) for each in model.parameters()]
                 model = nn.ModuleDict({f"rank{engine.global_rank}": nn.ParameterList(shards)})
+            self._at_start = self._frozen()
             sources = sources_of(engine.module.modules())
             self.audit.start(model, self._masters, engine.global_steps, {"engine": self}, sources)
 

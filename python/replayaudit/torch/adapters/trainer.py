@@ -94,7 +94,7 @@ class AuditedTrainer(Framework):
         self.audit = FrameworkAudit(self, self._args.device, **options)
         self._started = self._in_step = self._replayed = False
         self._loss_before: Any = None
-        #: With an adapter: the weights' fingerprints as this job began.
+        #: The fingerprints, as this job began, of the weights that a checkpoint may lack.
         self._at_start: dict[str, int] = {}
         # What it writes in the trainer is undone both before and after each rerun of a micro-batch.
         self.reruns_lack_hooks = is_the_scripts(getattr(trainer.training_step, "__module__", None))
@@ -185,19 +185,20 @@ class AuditedTrainer(Framework):
     def derived(self, name: str) -> bool:
         """`save_pretrained` may split, join or transpose weights, and `contents` does the same.
 
-        But with an adapter it drops the base's weights. Those that have changed are `needed`.
+        But it may drop some, as an adapter's base. Those that have changed are `needed`.
         """
         return name.startswith("model.") or not self._lists_the_model()
 
     def _fingerprints(self) -> dict[str, int]:
-        """Fingerprints this rank's part of each weight, if the model has an adapter.
+        """Fingerprints this rank's part of each weight that `save_pretrained` may drop.
 
         Even one that is frozen at the start and at every save may have been trained in between.
         """
         model, found = self._model(), {}
-        for name, each in model.named_parameters() if hasattr(model, "peft_config") else ():
+        ignored = getattr(model, "_keys_to_ignore_on_save", None) or ()
+        for name, each in model.named_parameters():
             bare = ".".join(part for part in name.split(".") if part not in WRAPPED)
-            if not name.endswith(_JOINED):
+            if (hasattr(model, "peft_config") or bare in ignored) and not name.endswith(_JOINED):
                 with unwatched():
                     found[bare] = fingerprint_of(local(each))
         return found
@@ -207,7 +208,7 @@ class AuditedTrainer(Framework):
         changed = {name for name, _ in self._fingerprints().items() - self._at_start.items()}
         changed -= saved.keys()
         if changed and self._trainer.is_fsdp_enabled:  # PEFT gathers its own, so they differ.
-            own = self._model().peft_config.keys()
+            own = getattr(self._model(), "peft_config", {}).keys()
             return {n for n in changed if own.isdisjoint(n.split("."))}
         return changed
 
