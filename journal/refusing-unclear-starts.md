@@ -33,6 +33,8 @@ A proof that lacks a scheduler's score never dissents. A failed sample still doe
 
 A job that finds its backward pass not to repeat said so in its log, and `resume` still advised `verify`. That withdrew everything. Now the proof refuses before its first step, and the service gives no command.
 
-A new field in the lineage would have missed the runs that exist. Their certificates already list the finding among what the checks do not see, so both sides look for that sentence, and a job without a screen now lists it too. The proof also reads the attempt's newest step log, as a race may show only after its target was saved.
+A new field in the lineage would have missed the runs that exist. Their certificates already list the finding among what the checks do not see, so both sides look for that sentence, and a job without a screen now lists it too.
+
+At first the proof also read the attempt's newest step log, in case the race had shown only after its target. A test of that could not be written: a race is recognised only until a sample has passed, and a later one has the job refused. So that code went.
 
 **Cost.** The sentence is part of the stored format, and must not be reworded. A race that no sample has met is still a dissent.

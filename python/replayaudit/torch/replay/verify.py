@@ -4,7 +4,6 @@ The job's own script is started on other machines, from the last proved checkpoi
 match the original run's step log bit for bit. If all do, the checkpoint becomes `clean`.
 """
 
-import contextlib
 from collections.abc import Container
 from dataclasses import replace
 from pathlib import Path
@@ -170,7 +169,7 @@ class Proof:
             return f"{self.target} is the start, or has a clean copy already"
         if self.step_logs[-1].lineage.grade == Grade.tainted:
             return f"{self.target} is tainted; verify an earlier checkpoint"
-        if world.rank == 0 and _is_racy(world, self.step_logs[-1]):
+        if RACY in self.step_logs[-1].lineage.screening.unseen:
             return NO_PROOF
         if world.rank == 0 and len(self.step_logs[-1].serials) != world.group.size:
             return "start as many ranks as the original job had"
@@ -182,16 +181,6 @@ class Proof:
             if differs := preflight.difference(setup, step_log.setup, "the original run"):
                 return differs
         return "it has been named; leave it out" if world.chip.serial in world.named else ""
-
-
-def _is_racy(world: World, target: StepLog) -> bool:
-    """Whether its job has found its backward pass not to repeat, be it only after the target."""
-    trails = world.folder.path.glob(f"trails/attempt-{target.lineage.attempt}-step-*[0-9]")
-    last = max(trails, key=lambda each: int(each.name.rpartition("-")[2]))
-    unseen = [*target.lineage.screening.unseen]
-    with contextlib.suppress(ValueError):  # The job may be writing it.
-        unseen += StepLog.read(world.folder.path, last.name, 0).lineage.screening.unseen
-    return RACY in unseen
 
 
 def _clean_origin(world: World, target: str, own: Container[str]) -> dict[str, Path]:
