@@ -41,7 +41,8 @@ a step of a given optimizer, and any weight whose fingerprint the gradient has c
 A weight that is still held is not read again. An optimizer that steps after its step has ended was just as unchecked, and is refused unless replicas vote.
 
 The price is `max_norm`, and a momentum encoder that is updated in the forward pass, on one GPU or under FSDP2. A weight that is perturbed and put back is fine.
-So is one that no optimizer has, and that the loop writes between micro-batches: Lightning's `on_train_batch_end` does that to a teacher.
+So is one that is frozen or in no optimizer, and that the loop writes between micro-batches: Lightning's `on_train_batch_end` does that to a teacher.
+At first we forgot that an optimizer may list a frozen weight, and refused such a job.
 
 ## Placed copies
 

@@ -34,9 +34,10 @@ class EarlyWrites:
         self._state, self._held = state, held
         voted = state.replicated() if len(state.replica_ranks) > 1 else {}
         self._alone = {name for name in self._weights() if f"model.{name}" not in voted}
-        named = state.parameters.items()
         self._untrained = {
-            n: w for n, w in named if n in self._alone and id(w) not in state.trained
+            name: each
+            for name, each in state.parameters.items()
+            if name in self._alone and not (each.requires_grad and id(each) in state.trained)
         }
         #: Those of them that were still held as the last micro-batch ended.
         self._unwritten: list[str] = []
