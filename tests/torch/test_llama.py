@@ -390,7 +390,7 @@ def test_a_bit_that_flips_on_its_way_into_a_sum_is_not_applied_and_shows_its_chi
     record = job.train(fault("h1w0", 3, output="grad_after_evidence", bits=[0], on_recompute=again))
     assert (job.named, job.suspects) == ([], {"h1w0"})
     assert {line["step"] for line in record.of("alarm")} == {3}
-    if again == "identical":
+    if again == "identical" or not share:  # Only a step that was due for a sample is redone.
         assert record.codes == {STOPPED}
         assert all(int(name.split("-")[-1]) < 3 for name in job.grades)
     else:
@@ -410,15 +410,21 @@ def test_a_bit_that_flips_on_its_way_into_a_sum_names_its_chip(tmp_path, service
 
 
 @pytest.mark.parametrize(
-    ("parallel", "output", "again"),
-    [("ddp", "grad_after_evidence", "identical"), ("fsdp", "reduction_sum", "correct")],
+    ("parallel", "output", "again", "share"),
+    [
+        ("ddp", "grad_after_evidence", "identical", 0),
+        *(("fsdp", "reduction_sum", "correct", share) for share in (0, 1)),
+    ],
 )
-def test_the_lowest_bits_of_a_sum_are_not_applied(tmp_path, service, parallel, output, again):
-    job = Job(tmp_path, service, parallel)
+def test_the_lowest_bits_of_a_sum_are_not_applied(
+    tmp_path, service, parallel, output, again, share
+):
+    """Only a step that was due for a sample is redone."""
+    job = Job(tmp_path, service, parallel, replay_share=share)
     spare_from_samples(job, 3)
     record = job.train(fault("h1w0", 3, output=output, bits=[0], elements=64, on_recompute=again))
     assert (job.named, job.suspects) == ([], {"h0w0", "h1w0", "h2w0"})
-    if again == "identical":
+    if not share:
         assert record.codes == {STOPPED}
         assert all(int(name.split("-")[-1]) < 3 for name in job.grades)
     else:

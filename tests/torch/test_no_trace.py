@@ -399,8 +399,10 @@ def weighted_by_a_hidden_count(me, resume):
 
 
 def test_a_restart_does_not_train_on_a_rerun_that_is_another_step(tmp_path):
-    unbroken = run(tmp_path, weighted_by_a_hidden_count, None)
-    restarted = run(tmp_path, weighted_by_a_hidden_count, tmp_path / "run" / "attempt-1-step-4")
+    job, saved = weighted_by_a_hidden_count, tmp_path / "run" / "attempt-1-step-4"
+    unbroken, refused = run(tmp_path, job, None), run(tmp_path, job, saved)
+    assert refused.error.startswith("SetupError: on most replicas") and not refused.states
+    restarted = run(tmp_path, job, saved, reruns=False)
     assert restarted.states["size"] == pytest.approx(unbroken.states["size"], rel=1e-4)
 
 

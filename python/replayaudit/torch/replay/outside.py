@@ -127,10 +127,15 @@ def _name_of(path: Any) -> str:
 
 
 def _is_let_pass(frame: FrameType | None) -> bool:
-    """Whether a write from that frame is a log's, a cache's or an import's."""
-    homes = list[str]()
+    """Whether a write from that frame is a log's, a cache's, an import's or a fault injector's."""
+    homes, in_a_mode = list[str](), False
     while frame and frame.f_globals.get("__name__") not in _CALLERS:
-        homes.append(f"{frame.f_globals.get('__name__')}.")
+        home = f"{frame.f_globals.get('__name__')}."
+        if frame.f_code.co_name == "__torch_dispatch__":
+            if in_a_mode and home.startswith("replayaudit."):  # That mode is beneath the audit's.
+                return True
+            in_a_mode |= "torch._ops." not in homes  # Otherwise an operator's own code writes.
+        homes.append(home)
         frame = frame.f_back
     if internals.is_compiling() or any(each.startswith((*LOGS, "importlib.")) for each in homes):
         return True
