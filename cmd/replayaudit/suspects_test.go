@@ -143,6 +143,9 @@ func TestHooksHearOfASuspectNetworkPathOnceUntilItsRepair(t *testing.T) {
 	hear("suspect h2 3", "suspect {h2 3 true}")
 	expect(t, "verdicts run"+c.service, 0)
 	c.write(damagedMessages("run", 1, 4, 5, 6)...)
+	refused := untraced("run", 6, 1)
+	refused[0].GetCaseFile().BlamesScript = true // Its copies share this.
+	c.write(refused...)
 	c.drain()
 	c.write(fixture.Inquest("other", 7, 3)...)
 	hear("verdict h3 7 id", "verdict {h3 7 false}")

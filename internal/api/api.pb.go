@@ -2262,9 +2262,10 @@ type Suspicion struct {
 	Time  *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
 	// The evidence points to this host alone: `check` fails for it, and hooks are sent this message.
 	Lone bool `protobuf:"varint,6,opt,name=lone,proto3" json:"lone,omitempty"`
-	// If `lone`: it is the same on every node, and never changes.
+	// If a repair can answer it: the same on every node, and never changes. That is so if it is `lone`, and for a
+	// refused script on a single host.
 	Id string `protobuf:"bytes,7,opt,name=id,proto3" json:"id,omitempty"`
-	// If `lone`: the repair that has answered it, if any.
+	// The repair that has answered it, if any.
 	Repair *Repair `protobuf:"bytes,8,opt,name=repair,proto3" json:"repair,omitempty"`
 	// These are as in Verdict. The chip is the host's first among the suspects.
 	RunFullName   string `protobuf:"bytes,9,opt,name=run_full_name,json=runFullName,proto3" json:"run_full_name,omitempty"`

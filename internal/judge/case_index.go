@@ -151,10 +151,10 @@ func (ix *caseIndex) floodedAndSpoiled(p point) bool {
 func merge(old, update *pb.Case) *pb.Case {
 	c := &pb.Case{
 		Work: update.Work, Outcome: old.GetOutcome(), Reason: old.GetReason(),
-		ClosedBy: old.GetClosedBy(), Suspects: old.GetSuspects(), Links: old.GetLinks(),
+		ClosedBy: old.GetClosedBy(), Suspects: old.GetSuspects(), Links: old.GetLinks(), BlamesScript: old.GetBlamesScript(),
 	}
 	if len(update.ClosedBy) > 0 {
-		c.ClosedBy, c.Suspects = update.ClosedBy, update.Suspects
+		c.ClosedBy, c.Suspects, c.BlamesScript = update.ClosedBy, update.Suspects, update.BlamesScript
 	}
 	if len(update.Links) > 0 {
 		c.Links = update.Links

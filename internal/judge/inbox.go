@@ -154,7 +154,7 @@ func (b *bundle) admit(hostsToClose int) (update *pb.Case, note string) {
 		senders[r.digest] = append(senders[r.digest], r.Sender.Host)
 		if update.ClosedBy == nil && len(senders[r.digest]) == hostsToClose {
 			update.Heard, update.Suspects, update.Links, note = file.Claims, file.Suspects, file.Links, file.Note
-			update.ClosedBy = slices.Clone(senders[r.digest])
+			update.ClosedBy, update.BlamesScript = slices.Clone(senders[r.digest]), file.BlamesScript
 		}
 	}
 	return update, note

@@ -104,6 +104,9 @@ func digestOfCaseFile(file *pb.CaseFile) digest {
 		d := digestOf(l)
 		parts = append(parts, "l"+string(d[:]))
 	}
+	if file.BlamesScript {
+		parts = append(parts, "b")
+	}
 	return sha256.Sum256([]byte(strings.Join(parts, "")))
 }
 

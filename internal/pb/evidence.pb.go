@@ -908,7 +908,9 @@ type CaseFile struct {
 	Links []*Link `protobuf:"bytes,15,rep,name=links,proto3" json:"links,omitempty"`
 	// One for each chip that the case convicts, or that a sample made a suspect. None in a job whose
 	// steps are all verified exactly.
-	Doubts        []*Doubt `protobuf:"bytes,60,rep,name=doubts,proto3" json:"doubts,omitempty"`
+	Doubts []*Doubt `protobuf:"bytes,60,rep,name=doubts,proto3" json:"doubts,omitempty"`
+	// The workers put the error down to the script, and refuse it. The suspects are then all of the job's chips.
+	BlamesScript  bool `protobuf:"varint,61,opt,name=blames_script,json=blamesScript,proto3" json:"blames_script,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -983,6 +985,13 @@ func (x *CaseFile) GetDoubts() []*Doubt {
 		return x.Doubts
 	}
 	return nil
+}
+
+func (x *CaseFile) GetBlamesScript() bool {
+	if x != nil {
+		return x.BlamesScript
+	}
+	return false
 }
 
 // Doubt says which earlier steps a chip may have got wrong without any check noticing.
@@ -1977,14 +1986,15 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\x06passed\x10\x01\x12\x14\n" +
 	"\x10within_tolerance\x10\x02\x12\n" +
 	"\n" +
-	"\x06failed\x10\x03\"\xf5\x01\n" +
+	"\x06failed\x10\x03\"\x9a\x02\n" +
 	"\bCaseFile\x12%\n" +
 	"\x04work\x18\x01 \x01(\v2\x11.replayaudit.WorkR\x04work\x12*\n" +
 	"\x06claims\x18\x02 \x03(\v2\x12.replayaudit.ClaimR\x06claims\x12-\n" +
 	"\bsuspects\x18\x03 \x03(\v2\x11.replayaudit.ChipR\bsuspects\x12\x12\n" +
 	"\x04note\x18\x04 \x01(\tR\x04note\x12'\n" +
 	"\x05links\x18\x0f \x03(\v2\x11.replayaudit.LinkR\x05links\x12*\n" +
-	"\x06doubts\x18< \x03(\v2\x12.replayaudit.DoubtR\x06doubts\"\xfd\x01\n" +
+	"\x06doubts\x18< \x03(\v2\x12.replayaudit.DoubtR\x06doubts\x12#\n" +
+	"\rblames_script\x18= \x01(\bR\fblamesScript\"\xfd\x01\n" +
 	"\x05Doubt\x12%\n" +
 	"\x04chip\x18\x01 \x01(\v2\x11.replayaudit.ChipR\x04chip\x12\"\n" +
 	"\x02at\x18\x02 \x01(\v2\x12.replayaudit.PointR\x02at\x12#\n" +

@@ -720,7 +720,9 @@ type Case struct {
 	Contested bool                   `protobuf:"varint,25,opt,name=contested,proto3" json:"contested,omitempty"`
 	Time      *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=time,proto3" json:"time,omitempty"`
 	// As in CaseFile.
-	Links         []*Link `protobuf:"bytes,20,rep,name=links,proto3" json:"links,omitempty"`
+	Links []*Link `protobuf:"bytes,20,rep,name=links,proto3" json:"links,omitempty"`
+	// As in CaseFile.
+	BlamesScript  bool `protobuf:"varint,26,opt,name=blames_script,json=blamesScript,proto3" json:"blames_script,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -830,6 +832,13 @@ func (x *Case) GetLinks() []*Link {
 		return x.Links
 	}
 	return nil
+}
+
+func (x *Case) GetBlamesScript() bool {
+	if x != nil {
+		return x.BlamesScript
+	}
+	return false
 }
 
 // Summary gives the outcomes of many cases without their claims. It takes the place of Case
@@ -1683,7 +1692,7 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\aWitness\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04chip\x18\x02 \x01(\tR\x04chip\x12 \n" +
-	"\vfingerprint\x18\x03 \x01(\tR\vfingerprint\"\xef\x03\n" +
+	"\vfingerprint\x18\x03 \x01(\tR\vfingerprint\"\x94\x04\n" +
 	"\x04Case\x12%\n" +
 	"\x04work\x18\x01 \x01(\v2\x11.replayaudit.WorkR\x04work\x123\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x19.replayaudit.Case.OutcomeR\aoutcome\x12(\n" +
@@ -1695,7 +1704,8 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\bsuspects\x18\b \x03(\v2\x11.replayaudit.ChipR\bsuspects\x12\x1c\n" +
 	"\tcontested\x18\x19 \x01(\bR\tcontested\x12.\n" +
 	"\x04time\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12'\n" +
-	"\x05links\x18\x14 \x03(\v2\x11.replayaudit.LinkR\x05links\"@\n" +
+	"\x05links\x18\x14 \x03(\v2\x11.replayaudit.LinkR\x05links\x12#\n" +
+	"\rblames_script\x18\x1a \x01(\bR\fblamesScript\"@\n" +
 	"\aOutcome\x12\b\n" +
 	"\x04open\x10\x00\x12\f\n" +
 	"\bharmless\x10\x01\x12\r\n" +

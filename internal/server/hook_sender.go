@@ -107,7 +107,9 @@ func (hs *hookSender) due() (due []hook.Event) {
 			due = append(due, v)
 		}
 	}
-	standing := hs.server.loneSuspicions(func(_ *run, s judge.Suspicion) bool { return hs.server.machines.repairOfSuspicion(s) == nil })
+	standing := hs.server.loneSuspicions(func(_ *run, s judge.Suspicion) bool {
+		return !s.BlamesScript && hs.server.machines.repairOfSuspicion(s) == nil
+	})
 	for _, s := range standing {
 		covered[s.Host] = covered[s.Host] || hs.done[s.Id]
 	}

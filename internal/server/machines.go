@@ -303,7 +303,7 @@ func (s *server) Repair(ctx context.Context, request *api.RepairRequest) (*api.M
 		if i < 0 {
 			return nil, invalid(fmt.Errorf("%.140q is not a suspicion against %.140q", id, request.Machine))
 		}
-		if isStanding(record.Suspicions[i]) {
+		if record.Suspicions[i].Repair == nil {
 			repair.Suspicions = append(repair.Suspicions, id)
 		}
 	}

@@ -15,6 +15,9 @@ import (
 // A lone suspect is kept out like a named host: `check` fails for it and hooks hear of it, until a repair is
 // recorded. Unlike a verdict, a suspicion can also end by itself, when a proof or a later replay explains it. So
 // each run's list is replaced whenever its stream grows.
+//
+// A job on one host has no other suspect even if its workers blame the script. That keeps its steps in doubt, but not
+// the host out, or a faulty script would drain every machine that it is tried on.
 
 func (m *machines) setSuspicions(r *run, all []judge.Suspicion) {
 	m.mu.Lock()
@@ -37,7 +40,7 @@ func (s *server) loneSuspicions(wanted func(*run, judge.Suspicion) bool) (found 
 		for _, each := range all {
 			if wanted(r, each) && r.members.has(each.Host) {
 				shown := showSuspicion(r.name, each.Case, each.Host)
-				shown.Id, shown.Lone, shown.Repair = each.ID, true, s.machines.repairOfSuspicion(each)
+				shown.Id, shown.Lone, shown.Repair = each.ID, !each.BlamesScript, s.machines.repairOfSuspicion(each)
 				found = append(found, shown)
 			}
 		}

@@ -200,7 +200,7 @@ func suspicionOf(host string, run *api.RunStatus, record *api.MachineResponse) *
 	}
 	for _, s := range slices.Backward(record.Suspicions) {
 		isOwnDissent := s.Work.Kind == pb.Work_unknown && s.RunFullName == run.GetFullName() // goodHosts has a rule for that.
-		if s.Repair == nil && !isOwnDissent {
+		if s.Lone && s.Repair == nil && !isOwnDissent {
 			return s.Work
 		}
 	}

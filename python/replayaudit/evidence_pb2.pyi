@@ -165,20 +165,22 @@ class Claim(_message.Message):
     def __init__(self, work: _Optional[_Union[Work, _Mapping]] = ..., chip: _Optional[_Union[Chip, _Mapping]] = ..., replay: _Optional[bool] = ..., fingerprint: _Optional[str] = ..., result: _Optional[str] = ..., checks: _Optional[_Union[Claim.Checks, str]] = ..., result_unconfirmed: _Optional[bool] = ..., found_by_sample: _Optional[bool] = ..., barred: _Optional[bool] = ...) -> None: ...
 
 class CaseFile(_message.Message):
-    __slots__ = ("work", "claims", "suspects", "note", "links", "doubts")
+    __slots__ = ("work", "claims", "suspects", "note", "links", "doubts", "blames_script")
     WORK_FIELD_NUMBER: _ClassVar[int]
     CLAIMS_FIELD_NUMBER: _ClassVar[int]
     SUSPECTS_FIELD_NUMBER: _ClassVar[int]
     NOTE_FIELD_NUMBER: _ClassVar[int]
     LINKS_FIELD_NUMBER: _ClassVar[int]
     DOUBTS_FIELD_NUMBER: _ClassVar[int]
+    BLAMES_SCRIPT_FIELD_NUMBER: _ClassVar[int]
     work: Work
     claims: _containers.RepeatedCompositeFieldContainer[Claim]
     suspects: _containers.RepeatedCompositeFieldContainer[Chip]
     note: str
     links: _containers.RepeatedCompositeFieldContainer[Link]
     doubts: _containers.RepeatedCompositeFieldContainer[Doubt]
-    def __init__(self, work: _Optional[_Union[Work, _Mapping]] = ..., claims: _Optional[_Iterable[_Union[Claim, _Mapping]]] = ..., suspects: _Optional[_Iterable[_Union[Chip, _Mapping]]] = ..., note: _Optional[str] = ..., links: _Optional[_Iterable[_Union[Link, _Mapping]]] = ..., doubts: _Optional[_Iterable[_Union[Doubt, _Mapping]]] = ...) -> None: ...
+    blames_script: bool
+    def __init__(self, work: _Optional[_Union[Work, _Mapping]] = ..., claims: _Optional[_Iterable[_Union[Claim, _Mapping]]] = ..., suspects: _Optional[_Iterable[_Union[Chip, _Mapping]]] = ..., note: _Optional[str] = ..., links: _Optional[_Iterable[_Union[Link, _Mapping]]] = ..., doubts: _Optional[_Iterable[_Union[Doubt, _Mapping]]] = ..., blames_script: _Optional[bool] = ...) -> None: ...
 
 class Doubt(_message.Message):
     __slots__ = ("chip", "at", "first_attempt", "last_passed_sample", "open", "dissent")

@@ -1,9 +1,11 @@
 """A lone suspect is kept out, and its steps are in doubt, until its repair is recorded."""
 
+import os
 import subprocess
+import time
 
 from tests.support.service import BINARY
-from tests.torch.small_jobs import run
+from tests.torch.small_jobs import DDP, NOW, mlp, run
 from tests.torch.test_stray_writes import stray_write
 
 
@@ -21,3 +23,26 @@ def test_a_lone_suspect_fails_check_and_is_trusted_again_after_its_repair(tmp_pa
     assert (exit_code("repair", "h1", "--note", "swapped"), exit_code("check", "h1")) == (0, 0)
     repaired = train_anew()
     assert (repaired.error, repaired.recommended) == ("", 4)
+
+
+def reads_the_clock(me):
+    """All ranks are on one host, and from the third step no run of the gradient repeats."""
+    os.environ["REPLAYAUDIT_HOST"] = "box"
+    model = DDP(mlp())
+
+    def gradient(rows):
+        scale = 1 + time.monotonic() % 1 * (NOW["step"] > 2)
+        (model(rows).square().mean() * scale).backward()
+
+    me.train(model, gradient, replay_share=1.0)
+
+
+def test_a_refused_script_on_one_host_keeps_its_steps_in_doubt_but_not_the_host_out(tmp_path):
+    def exit_code(*words):
+        return subprocess.run([BINARY, *words, "--service", tmp_path / "run"]).returncode
+
+    refused = run(tmp_path, reads_the_clock, ranks=2)
+    assert refused.error.startswith("SetupError: reruns of the gradient differ")
+    assert (refused.listed_suspects, refused.recommended) == ({"box"}, 0)
+    assert exit_code("check", "box") == 0
+    assert (exit_code("repair", "box", "--note", "the script"), exit_code("check", "box")) == (0, 0)

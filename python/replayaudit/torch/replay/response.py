@@ -27,7 +27,7 @@ class Response:
         # In step 1 the script is far likelier to be at fault than a chip, and stopping is free.
         if self._world.step == 1 and (refusal or inquest.set_up_in_doubt):
             raise SetupError(refusal or inquest.note)
-        inquest.note = refusal or inquest.note
+        inquest.note, inquest.blames_script = refusal or inquest.note, bool(refusal)
         finding = inquest.close()
         if refusal:
             raise SetupError(refusal)
