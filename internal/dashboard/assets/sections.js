@@ -69,8 +69,8 @@ export function verdict(run, verdicts) {
   return [h("h2", "Verdict"), body, problems.map((text) => h("p.warn", `⚠ ${text}`))];
 }
 
-/** Only a halt or an origin puts a clean checkpoint in doubt, and no proof ends that. */
-const noProof = (d) => d.newest.grade === "clean" ? "No proof ends that doubt."
+/** No proof ends the doubt of a halt or an origin, whatever the grade. */
+const noProof = (d) => d.beyond_proof ? "No proof ends that doubt."
   : !d.verify_command && "No proof can pass, since the job's backward pass is not deterministic.";
 
 /** The checkpoints in doubt, and the command that proves them. */
