@@ -9,11 +9,13 @@ ANOMALIES = ["overflow", "loss_spike", "zero_grad", "denormal"]
 
 
 def corruption(r, name, chip):
-    """A `[[corruption]]` of the scenario format, drawn from the `random.Random` that `r` is."""
+    """A `[[corruption]]` of the scenario format, drawn from the `random.Random` that `r` is.
+
+    Without a `chip` it is for an injector's plan, whose `chips` the caller adds.
+    """
     fault = {
         "id": name,
-        "run": "r",
-        "worker": chip,
+        **({} if chip is None else {"run": "r", "worker": chip}),
         "output": r.choice(OUTPUTS),
         "op": r.choice(OPS),
         "bits": r.choice([[0], [22], [30], [31], list(range(32))]),
