@@ -82,8 +82,16 @@ def test_in_report_only_mode_an_audit_that_breaks_on_one_rank_stops_no_training(
 
 def note_sampled_steps(share):
     os.environ["REPLAYAUDIT_REPLAY_SHARE"] = str(share)
-    check, steps = Witness.cross_check, []
-    Witness.cross_check = lambda self, *args: steps.append(self.world.step) or check(self, *args)
+    check, steps = Witness.cross_check, {"gradient": [], "update": []}
+
+    def cross_check(self, calls, pairing):
+        part = (
+            "update" if any("addcdiv" in each.call.operator.name for each in calls) else "gradient"
+        )
+        steps[part].append(self.world.step)
+        return check(self, calls, pairing)
+
+    Witness.cross_check = cross_check
     return steps.copy
 
 
@@ -93,7 +101,7 @@ def test_updates_are_sampled_at_the_usual_rate_if_a_step_cannot_be_run_again(job
     (folder / "key").write_bytes(bytes(16))
     job.prepare = partial(note_sampled_steps, share)
     endings = job.train(job.root / "out", 3, "no-function")
-    assert [each.seen for each in endings] == [sampled] * 3
+    assert [each.seen for each in endings] == [{"gradient": sampled, "update": sampled}] * 3
 
 
 def keep_output():
