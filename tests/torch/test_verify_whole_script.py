@@ -24,11 +24,13 @@ FAULTS = {
 }
 #: The first sample stops this one's job, so only a job without reruns leaves it to a proof.
 SEEN_BY_A_SAMPLE = "rope outside a buffer"
+#: Ranks compare the host's numbers, so only a job that keeps it in a tensor leaves it to a proof.
+SEEN_IN_A_NUMBER = "counter"
 #: Faults in the last thing that is computed before a checkpoint.
 MEANS = {"saved mean": ("running mean", 2), "last mean": ("running mean", 4)}
 
 
-def script(rank, coordinator, root, fault, verify=None, reruns=True):
+def script(rank, coordinator, root, fault, verify=None, reruns=True, number=int):
     """The original's rank 1 has the fault. Returns how the script ended."""
     join(rank, coordinator, root, "v" if verify else "h")
     with Chip() as chip:
@@ -39,7 +41,7 @@ def script(rank, coordinator, root, fault, verify=None, reruns=True):
 
         try:
             options = {"verify": str(verify or ""), "reruns": reruns}
-            train(rank, site, run=root.name, folder=root / "run", **options)
+            train(rank, site, number, run=root.name, folder=root / "run", **options)
         except StoppedError as stop:
             return str(stop)
         except SystemExit:
@@ -47,7 +49,7 @@ def script(rank, coordinator, root, fault, verify=None, reruns=True):
     return "finished"
 
 
-def train(rank, site, **options):
+def train(rank, site, number, **options):
     model, teacher, average = nn.Linear(8, 6), nn.Linear(8, 6), nn.Module()
     with site("rope", "cos"):
         model.register_buffer("cos", torch.arange(8.0).cos(), persistent=False)
@@ -91,15 +93,15 @@ def train(rank, site, **options):
         with site("counter", "add", step):
             count = average.count + 1
         average.count.copy_(count)
-        average.bias.lerp_(model.bias.detach().to_local(), 1 / int(count))
+        average.bias.lerp_(model.bias.detach().to_local(), 1 / number(count))
 
 
 def train_and_verify(root, service, fault, *steps):
     """Returns how each proof ended, and the checkpoints that are clean."""
-    reruns = fault != SEEN_BY_A_SAMPLE
-    assert on_ranks(RANKS, script, root, fault, None, reruns) == ["finished"] * RANKS
+    setup = fault != SEEN_BY_A_SAMPLE, torch.as_tensor if fault == SEEN_IN_A_NUMBER else int
+    assert on_ranks(RANKS, script, root, fault, None, *setup) == ["finished"] * RANKS
     paths = [root / "run" / f"attempt-1-step-{step}" for step in steps]
-    ends = [on_ranks(RANKS, script, root, "", path, reruns)[0] for path in paths]
+    ends = [on_ranks(RANKS, script, root, "", path, *setup)[0] for path in paths]
     service.catch_up(root / "spools")
     assert not service.named(root.name)
     return ends, [name for name, grade in service.grades(root.name).items() if grade == "clean"]
@@ -122,8 +124,9 @@ def test_one_wrong_operator_anywhere_keeps_a_checkpoint_from_being_proved(tmp_pa
     ]
 
 
-def test_a_wrong_table_that_a_sample_sees_stops_the_job_in_its_first_step(tmp_path, service):
-    for end in on_ranks(RANKS, script, tmp_path, SEEN_BY_A_SAMPLE):
+@pytest.mark.parametrize("fault", [SEEN_BY_A_SAMPLE, SEEN_IN_A_NUMBER])
+def test_a_wrong_value_that_training_sees_stops_the_job_in_its_first_step(tmp_path, service, fault):
+    for end in on_ranks(RANKS, script, tmp_path, fault):
         assert f"h1.{tmp_path.name}/cpu1" in end and "h0." not in end and "h2." not in end
     service.catch_up(tmp_path / "spools")
     assert not service.named(tmp_path.name)
