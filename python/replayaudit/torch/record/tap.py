@@ -12,8 +12,9 @@ from typing import Any
 
 import torch
 
-from replayaudit.torch import dispatcher, internals
+from replayaudit.torch import internals
 from replayaudit.torch.check.fingerprint import is_wrapper
+from replayaudit.torch.internals import dispatcher
 from replayaudit.torch.record.call import Call
 from replayaudit.torch.record.compiled import KERNELS
 from replayaudit.torch.record.operator import Operator, operator_of

@@ -20,7 +20,8 @@ from typing import Any
 import torch
 
 from replayaudit.digest import draw
-from replayaudit.torch import dispatcher, internals
+from replayaudit.torch import internals
+from replayaudit.torch.internals import dispatcher
 
 #: Libraries that only take what a job logs.
 LOGS = (

@@ -45,8 +45,9 @@ import numpy as np
 from torch import Tensor, nn
 from torch.nn.parallel import DistributedDataParallel
 
-from replayaudit.torch import dispatcher, internals
+from replayaudit.torch import internals
 from replayaudit.torch.checkpoint.state import State
+from replayaudit.torch.internals import dispatcher
 from replayaudit.torch.replay import outside, script
 from replayaudit.torch.replay.outside import FILE_WRITES, FRAMEWORKS, LOGS
 from replayaudit.torch.replay.script import MAX_ITEMS, NUMBERS

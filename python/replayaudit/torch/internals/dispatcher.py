@@ -1,4 +1,4 @@
-"""The private names of PyTorch's dispatcher that the audit needs. internals.py has the others."""
+"""The private names of PyTorch's dispatcher that the audit needs."""
 
 import functools
 import re
