@@ -59,6 +59,8 @@ type drill struct {
 	trained context.Context
 	// busy counts the events and readers that drain has to wait for. everBusy counts all that ever began.
 	busy, everBusy atomic.Int64
+	// built is set once jobs is complete. The proxies listen sooner, on ports that another drill may still call.
+	built atomic.Bool
 }
 
 // Run plays scenario s, checks the history, and returns the summary. A broken promise is in the summary's
@@ -195,6 +197,7 @@ func (d *drill) build(trainers []trainer) (err error) {
 		}
 		d.jobs = append(d.jobs, j)
 	}
+	d.built.Store(true)
 	return nil
 }
 

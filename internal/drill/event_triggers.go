@@ -135,7 +135,7 @@ func (j *job) culprit(id, chip string) string {
 // spotProposals looks for a verdict in the bytes that pass between nodes. The first time that one appears,
 // the leader has proposed it and no other node has it yet.
 func (d *drill) spotProposals(data []byte) {
-	if !slices.ContainsFunc(d.scenario.Events, func(e scenario.Event) bool { return e.On == "verdict_proposed" }) {
+	if !d.built.Load() || !slices.ContainsFunc(d.scenario.Events, func(e scenario.Event) bool { return e.On == "verdict_proposed" }) {
 		return
 	}
 	for _, j := range d.jobs {
