@@ -130,6 +130,11 @@ demo-llama: torch
 docs: build/docs-tools/.installed
 	NO_MKDOCS_2_WARNING=1 build/docs-tools/bin/mkdocs $(if $(SERVE),serve,build) --strict
 
+# Moves the fragments in changelog.d into CHANGELOG.md, under the version of pyproject.toml.
+.PHONY: changelog
+changelog: build/docs-tools/.installed
+	build/docs-tools/bin/towncrier build --yes --version "$$(sed -n 's/^version = "\(.*\)"/\1/p' pyproject.toml)"
+
 build/docs-tools/.installed: requirements-docs.lock
 build/dist-tools/.installed: requirements-dist.txt
 build/docs-tools/.installed build/dist-tools/.installed:
