@@ -21,6 +21,8 @@ A stack is now tried as one tall matrix too.
 **Frozen matrices.** Nothing cheap tells an idle one from one in another library's kernel. Forward hooks would, but they change compiled graphs and some fast paths.
 So one with no product of its size lowers the figure, and leaves the grade alone. The figure is then too low for a job with an unused frozen tower.
 
-**Still missed.** A head that is tied to an embedding is not counted, since its gradient comes even if no head ran. `_foreach_mm` has no override, and shows only as unseen weights.
+A head that is tied to an embedding is treated in the same way, since its gradient comes even if no head ran.
+
+**Still missed.** `_foreach_mm` has no override, and shows only as unseen weights.
 
 **Cost.** A few counters for each product. `addmm_`, `baddbmm_`, `addbmm` and `_addmm_activation` now run twice, where they were not checked, and so do their float8 forms. The test has a head of that form. TRL's own function, under a small Llama with a reference model, was `screened` at four sizes of slice; its trainer was not run.

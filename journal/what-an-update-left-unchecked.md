@@ -25,7 +25,7 @@ computes with, and the ranks compare a hash in the tally. The hard part is the h
 - PyTorch's elementwise optimizers depend on nothing else, so all ranks compare them, across stages, and any difference stops the job.
 - For other code, and for clipping, the key also has the weights' names and the order of calls. A difference stops the job if one host would explain it. Otherwise it is the script's.
   If it shows in a start's first update, the shards' shapes are added to the key and the ranks compare again, since the last shard is often smaller.
-- Between optimizers' steps only calls that depend on a gradient or a weight count. Otherwise `loss.item()` would give each rank its own key.
+- Between optimizers' steps only calls that depend on a gradient or a weight count. Otherwise `loss.item()` would give each rank its own key. And their numbers count only if they reach the state, [and not just a log](independent-review-of-the-pytorch-checks.md).
 - Nobody is named, as no replay shows the fault. The outvoted rank is a suspect.
 - Where no other rank has the same key, as in a job of one rank, the certificate says so.
 
@@ -50,7 +50,7 @@ At first we forgot that an optimizer may list a frozen weight, and refused such 
 The optimizer's state turned out to matter. In the review's job Adam's first step left the weights equal, and only the moments differed.
 A difference in the first update is a `SetupError`, as under DDP. Later the outvoted ranks are suspects.
 
-Not covered: a plain weight that FSDP2 shards over one dimension, and whose copies along another no placement mentions. It may as well be each rank's own expert.
+A plain weight that FSDP2 shards over one dimension may have copies along another, which no placement mentions. It was left out at first, as it may be each rank's own expert; [a review](independent-review-of-the-pytorch-checks.md) added it.
 Not tried: NCCL. If two groups add the same gradients in different orders, their copies really differ, and the job is refused.
 
 ## Cost

@@ -79,12 +79,27 @@ class Attention(nn.Module):
         return InNumpy.apply(InNumpy.apply(rows, rows).softmax(1), rows.T)
 
 
+class Tied(nn.Module):
+    """A head whose weight is an embedding's too."""
+
+    def __init__(self, head):
+        super().__init__()
+        self.table, self.head = nn.Embedding(500, 32), head
+        head.weight = self.table.weight
+
+    def forward(self, rows):
+        return self.head(rows + self.table(torch.arange(len(rows))))
+
+
 LAST_LAYERS = {
     "nothing": nn.Identity,
     "another library's": lambda: Layer(InNumpy, 512),
     "another library's, of the others' size": lambda: Layer(InNumpy, 32),
     "another library's, frozen": lambda: Layer(InNumpy, 512).requires_grad_(False),
     "frozen": lambda: nn.Linear(32, 512).requires_grad_(False),
+    "another library's, tied": lambda: Tied(Layer(InNumpy, 500)),
+    "tied": lambda: Tied(nn.Linear(32, 500)),
+    "tied, in slices": lambda: Tied(Layer(InSlices, 500)),
     "stacked": Stacked,
     "in slices": lambda: Layer(InSlices, 500),
     "in slices of another's size": lambda: nn.Sequential(
@@ -136,6 +151,7 @@ def reports(tmp_path_factory):
         ("another library's", 32 * 512, "sampled"),
         ("another library's, of the others' size", 32 * 32, "sampled"),
         ("another library's, frozen", 32 * 512, "screened"),
+        ("another library's, tied", 32 * 500, "screened"),
     ],
 )
 def test_another_librarys_products_count_as_unchecked(reports, last_layer, unseen, grade):
@@ -146,7 +162,11 @@ def test_another_librarys_products_count_as_unchecked(reports, last_layer, unsee
 
 
 @pytest.mark.parametrize(
-    "last_layer", ["nothing", "frozen", "stacked", "in slices", "in slices of another's size"]
+    "last_layer",
+    [
+        *("nothing", "frozen", "stacked", "in slices", "in slices of another's size"),
+        *("tied", "tied, in slices"),
+    ],
 )
 def test_pytorchs_own_products_count_as_checked(reports, last_layer):
     report = reports[last_layer]

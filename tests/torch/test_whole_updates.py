@@ -72,7 +72,7 @@ def wrong_number(me, where):
         optimizer = Decaying(model.parameters(), lambda rate, _: on_a_bad_core(rate))
     elif where == "as a tensor":
         optimizer = Decaying(model.parameters(), lambda rate, _: torch.tensor(on_a_bad_core(rate)))
-    elif where != "clipping":
+    elif where not in ("clipping", "new gradients"):
         function = "_multi_tensor_adam" if where == "foreach" else "_single_tensor_adam"
         spoil_powers(function, once=where == "once")
     for rows in me.steps(model, optimizer, 6):
@@ -80,6 +80,8 @@ def wrong_number(me, where):
         loss.item()  # as for a log
         if where == "clipping":
             nn.utils.clip_grad_norm_(model.parameters(), on_a_bad_core(0.01))
+        for each in model.parameters() if where == "new gradients" else ():
+            each.grad = (each.grad * on_a_bad_core(0.5)).tanh()
         optimizer.step()
         optimizer.zero_grad()
 
@@ -90,7 +92,11 @@ def backward(model, rows):
 
 
 @pytest.mark.parametrize(
-    "where", ["adam", "once", "foreach", "stages", "own optimizer", "as a tensor", "clipping"]
+    "where",
+    [
+        *("adam", "once", "foreach", "stages", "own optimizer", "as a tensor", "clipping"),
+        "new gradients",
+    ],
 )
 def test_a_number_that_one_host_gets_wrong_stops_a_job_without_replicas(tmp_path, where):
     ending = run(tmp_path, wrong_number, where)
@@ -136,6 +142,28 @@ def own_numbers(me, why):
 def test_ranks_that_rightly_have_other_numbers_go_on(tmp_path, why):
     ending = run(tmp_path, own_numbers, why)
     assert (ending.error, max(ending.states)) == ("", 4)
+
+
+def logs(me, what):
+    model = sharded(mlp())
+    optimizer = torch.optim.AdamW(model.parameters())
+    for rows in me.steps(model, optimizer, 4):
+        loss = me.gradient(lambda rows: backward(model, rows), rows)
+        if what == "a shard's mean" and NOW["step"] == 3:
+            part = next(model.parameters()).grad.to_local()
+            (part.sum() / part.numel()).abs()
+        if what == "a mean over ranks":
+            dist.all_reduce(total := loss.clone())
+            total /= 100 + (me.rank == 2)
+        nn.utils.clip_grad_norm_(model.parameters(), 0.01)
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+@pytest.mark.parametrize("what", ["a shard's mean", "a mean over ranks"])
+def test_a_ranks_own_number_that_only_goes_into_a_log_stops_nothing(tmp_path, what):
+    ending = run(tmp_path, logs, what)
+    assert (ending.error, max(ending.states), ending.listed_suspects) == ("", 4, set())
 
 
 @pytest.mark.parametrize(
@@ -268,3 +296,33 @@ def test_placed_copies_that_stay_equal_keep_their_bits(tmp_path):
     how = tmp_path, tensor_parallel, (2, 2), ""
     ending, oracle = run(*how, ranks=4), run(*how, ranks=4, audited=False)
     assert (ending.error, ending.states) == ("", oracle.states)
+
+
+def with_a_plain_norm(me, how):
+    """Tensor parallelism leaves the norm alone, and FSDP2 shards it over its own dimension."""
+    mesh = dist.init_device_mesh("cpu", (2, 2), mesh_dim_names=("dp", "tp"))
+    model = nn.Sequential(nn.Linear(32, 48), nn.Linear(48, 32), nn.LayerNorm(32))
+    layout = Replicate() if how == "whole sequence" else Shard(0)
+    plan = {"0": ColwiseParallel(), "1": RowwiseParallel(output_layouts=layout)}
+    parallelize_module(model, mesh["tp"], plan)
+    if how == "each rank's own":
+        nn.init.constant_(model[2].weight, 1 + mesh["tp"].get_local_rank())
+    fully_shard(model, mesh=mesh["dp"])
+    optimizer = torch.optim.AdamW(model.parameters(), 0.01, foreach=False)
+    for _ in me.steps(model, optimizer, 3):
+        rows = batch(NOW["step"], mesh["dp"].get_local_rank())[:6]
+        me.gradient(lambda rows: backward(model, rows), rows)
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+def test_copies_that_drift_along_a_dimension_that_their_mesh_lacks_are_refused(tmp_path):
+    ending = run(tmp_path, with_a_plain_norm, "part of the sequence", ranks=4)
+    assert ending.error.startswith("SetupError") and "copy of model.2.bias differs" in ending.error
+    assert not ending.named and not list(ending.folder.glob("attempt-*-step-[1-9]"))
+
+
+@pytest.mark.parametrize("how", ["whole sequence", "each rank's own"])
+def test_weights_on_a_narrower_mesh_may_stay_equal_or_differ_from_the_start(tmp_path, how):
+    ending = run(tmp_path, with_a_plain_norm, how, ranks=4)
+    assert (ending.error, max(ending.states)) == ("", 3)

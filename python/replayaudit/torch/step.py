@@ -130,7 +130,7 @@ class Stepper:
         self._verifier = proof and Verifier(proof, world, self._gradients)
         self._coverages = Coverages(world, level, settings.replay_share == 1)
         self.held, self.shared = Held(), SharedValues(world, state)
-        self._numbers, self._copies = HostNumbers(world, state), PlacedCopies(world)
+        self._numbers, self._copies = HostNumbers(world, state), PlacedCopies(world, state)
         self._early_writes = EarlyWrites(state, self.held)
         #: The fingerprints of `state.tensors()`, as of the last tally.
         self.state_fingerprints: list[Fingerprint] = []
@@ -445,7 +445,7 @@ class Stepper:
             disputes=bool(dispute),
             abstained=self._witness.abstained_at == world.step,
             replicas=replicas.vote(self.state_fingerprints),
-            numbers=self._numbers.term(),
+            numbers=self._numbers.term(self._lasting.values()),
             copies=self._copies.term(),
             wavered=(wavered := Rehashing.wavered and not self._told_of_wavering),
             **exchange_fields(check.exchange, wrong_sums),

@@ -12,8 +12,9 @@ import functools
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from numbers import Number
+from operator import or_
 from typing import Any
-from weakref import WeakSet
+from weakref import WeakKeyDictionary, WeakSet
 
 import torch
 from torch import Tensor, UntypedStorage, optim
@@ -66,6 +67,51 @@ class _Part:
     numbers: list[tuple[str, object]] = field(default_factory=list)
 
 
+class _Flow:
+    """Follows the numbers that are passed between optimizers' steps, to find those that count.
+
+    One counts if it reaches a gradient, a weight, an optimizer's step or other state that lasts.
+    One that only goes into a log, such as a shard's size, may well be each rank's own.
+    """
+
+    def __init__(self, origins: Iterable[Tensor] = ()) -> None:
+        self._origins = WeakSet(_storages(origins))
+        #: The numbers of each call that had any. A set of those calls is an integer's bits.
+        self._calls: list[tuple[_Part, list[tuple[str, object]]]] = []
+        #: The origins and all that has been computed from them, each with the calls behind it.
+        self._behind = WeakKeyDictionary(dict.fromkeys(self._origins, 0))
+        self._used = 0
+
+    @property
+    def is_all_used(self) -> bool:
+        return self._used.bit_count() == len(self._calls)
+
+    def reaches(self, tensors: Iterable[Tensor]) -> bool:
+        return any(each in self._behind for each in _storages(tensors))
+
+    def add(self, part: _Part, numbers: list[tuple[str, object]]) -> int:
+        """Notes a call's numbers, and returns the set of just that call."""
+        self._calls.append((part, numbers))
+        return 1 << len(self._calls) - 1
+
+    def follow(self, given: Iterable[Tensor], made: Iterable[Tensor], calls: int = 0) -> None:
+        calls |= self._calls_behind(given)
+        for each in _storages(made):
+            self._behind[each] = self._behind.get(each, 0) | calls
+            self._used |= calls if each in self._origins else 0
+
+    def use(self, tensors: Iterable[Tensor]) -> None:
+        self._used |= self._calls_behind(tensors)
+
+    def end(self) -> None:
+        """Gives each part those of its numbers that count."""
+        for at, (part, numbers) in enumerate(self._calls):
+            part.numbers += numbers if self._used >> at & 1 else ()
+
+    def _calls_behind(self, tensors: Iterable[Tensor]) -> int:
+        return functools.reduce(or_, (self._behind.get(t, 0) for t in _storages(tensors)), 0)
+
+
 class HostNumbers:
     """Every rank has one. Each update calls `begin`, and its tally `term` and `differ`."""
 
@@ -78,8 +124,7 @@ class HostNumbers:
         self._only_stock = bool(ddp_wrappers(state.models))
         #: The newest update's parts, and those that are running, the innermost last.
         self._parts, self._running = list[_Part](), list[_Part]()
-        #: The gradients, the weights, and what has been computed from them between the steps.
-        self._derived = WeakSet[UntypedStorage]()
+        self._flow = _Flow()
         #: By name: the parts that have been compared, those whose numbers depend on the shapes of
         #: the shards, and those in which each rank has its own.
         self._seen, self._by_shape, self._own = set[str](), set[str](), set[str]()
@@ -98,7 +143,7 @@ class HostNumbers:
 
     def begin(self, gradients: Iterable[Tensor]) -> None:
         weights = layouts.plain_parts(self._state.parameters).values()
-        self._derived = WeakSet(_storages([*gradients, *weights]))
+        self._flow = _Flow([*gradients, *weights])
         self._open(_Part(_BETWEEN))
         if self._depth:  # The gradient was the closure of that step.
             self._open(_Part("the optimizer's step", settings=_settings(self._state.optimizers)))
@@ -107,29 +152,31 @@ class HostNumbers:
         """Is given each call of the update, once it has run."""
         if not self._running:
             return
-        part, func = self._running[-1], call.operator.func
-        is_derived = part.name is not _BETWEEN
-        if not is_derived and any(each in self._derived for each in _storages(call.tensors())):
-            is_derived = True
-            self.follow([*call.written(), *tensors_in(result)])
-        if func is internals.item:
+        part, flow = self._running[-1], self._flow
+        in_step = part.name is not _BETWEEN
+        is_derived = in_step or flow.reaches(call.tensors())
+        if call.operator.func is internals.item:
             if is_derived or not self._is_placed:
                 # A wrong reading must change the numbers, and not the key.
                 part.reads.add(fingerprint(call.args[0]) if call.args[0].is_cpu else repr(result))
-        elif is_derived and func is _FROM_PYTHON and result.is_cpu and result.numel() == 1:
-            part.numbers.append(("tensor", fingerprint(result)))
+        elif in_step:
+            part.numbers += _numbers_of(call, result)
+            if not flow.is_all_used:
+                flow.use(call.tensors())
         elif is_derived:
-            for place, value in (*enumerate(call.args), *call.kwargs.items()):
-                values = value if type(value) in SEQUENCES else (value,)
-                if values and type(values[0]) in _NUMBERS and (site := _site(call.operator, place)):
-                    part.numbers += [(site, each) for each in values]
+            own = flow.add(part, numbers) if (numbers := _numbers_of(call, result)) else 0
+            flow.follow(call.tensors(), [*call.written(), *tensors_in(result)], own)
 
     def follow(self, tensors: list[Tensor]) -> None:
         """For tensors that may depend on a gradient or a weight, as any collective's do."""
-        self._derived.update(_storages(tensors))
+        self._flow.follow(tensors, tensors)
 
-    def term(self) -> int:
+    def term(self, lasting: Iterable[Tensor]) -> int:
         """Ends the update. Gives a term for the tally, which is the same if all ranks are alike."""
+        if not self._flow.is_all_used:
+            self._flow.use(lasting)
+        self._flow.end()
+        self._flow = _Flow()
         self._running, self._term = [], draw(repr(sorted(self._ballots()[0].items())))
         return self._term
 
@@ -198,6 +245,9 @@ class HostNumbers:
     def _stepping(self, optimizer: optim.Optimizer) -> None:
         self._depth += 1
         if self._running:
+            if not self._flow.is_all_used:  # Its kernels may be another library's, and unseen.
+                weights = (each for group in optimizer.param_groups for each in group["params"])
+                self._flow.use(each.grad for each in weights if each.grad is not None)
             own_hooks = 2 * any(optimizer is each for each in self._state.optimizers)
             is_stock = type(optimizer) in _STOCK and internals.step_hooks(optimizer) <= own_hooks
             settings = _stock_inputs(optimizer) if is_stock else _settings([optimizer])
@@ -209,6 +259,17 @@ class HostNumbers:
         if len(self._running) == 1:
             self._running = []
             self._open(_Part(_BETWEEN))
+
+
+def _numbers_of(call: Call, result: Any) -> list[tuple[str, object]]:
+    if call.operator.func is _FROM_PYTHON and result.is_cpu and result.numel() == 1:
+        return [("tensor", fingerprint(result))]
+    numbers = list[tuple[str, object]]()
+    for place, value in (*enumerate(call.args), *call.kwargs.items()):
+        values = value if type(value) in SEQUENCES else (value,)
+        if values and type(values[0]) in _NUMBERS and (site := _site(call.operator, place)):
+            numbers += [(site, each) for each in values]
+    return numbers
 
 
 @functools.cache

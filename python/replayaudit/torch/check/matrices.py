@@ -6,7 +6,7 @@ the two are matched by size.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 
 import torch
 from torch import Tensor
@@ -21,6 +21,8 @@ class Matrices:
     def __init__(self) -> None:
         #: The shapes of those that do not train.
         self.frozen: Iterable[torch.Size] = ()
+        #: The heads that are tied to an embedding, whose gradient comes even if no head ran.
+        self.tied: Container[int] = ()
         #: The shape of each weight that has had a gradient.
         self._trained: dict[int, torch.Size] = {}
         #: How many gradients each of them has had.
@@ -51,17 +53,26 @@ class Matrices:
     def shares_seen(self) -> tuple[float, float]:
         """The share of the trained matrices whose products came both ways, and that of all.
 
-        A frozen matrix with no product counts as unseen, though it may just have been idle.
+        A frozen or tied matrix with no product may just have been idle. So it counts as unseen only
+        in the second share.
         """
-        trained = sum(each.numel() for each in self._trained.values())
-        unseen = self._unseen_among(self._trained)
-        if unseen:  # A stack may be multiplied as one tall matrix, as a fused gate and up are.
-            tall = {weight: self._as_multiplied(each) for weight, each in self._trained.items()}
-            unseen = min(unseen, self._unseen_among(tall))
+        untied = {weight: each for weight, each in self._trained.items() if weight not in self.tied}
+        unseen, trained = self._unseen_and_all(untied)
+        share = 1 - unseen / max(1, trained)
+        if len(untied) < len(self._trained):
+            unseen, trained = self._unseen_and_all(self._trained)
         frozen = [self._as_multiplied(each) for each in self.frozen if min(each[-2:]) > 1]
         everything = trained + sum(each.numel() for each in frozen)
         unseen_frozen = sum(each.numel() for each in frozen if not self._read[_size(each)])
-        return 1 - unseen / max(1, trained), 1 - (unseen + unseen_frozen) / max(1, everything)
+        return share, 1 - (unseen + unseen_frozen) / max(1, everything)
+
+    def _unseen_and_all(self, trained: dict[int, torch.Size]) -> tuple[float, int]:
+        """Counts their elements."""
+        unseen = self._unseen_among(trained)
+        if unseen:  # A stack may be multiplied as one tall matrix, as a fused gate and up are.
+            tall = {weight: self._as_multiplied(each) for weight, each in trained.items()}
+            unseen = min(unseen, self._unseen_among(tall))
+        return unseen, sum(each.numel() for each in trained.values())
 
     def _as_multiplied(self, shape: torch.Size) -> torch.Size:
         is_flattened = shape.numel() in self._read

@@ -2,23 +2,31 @@
 
 Under tensor parallelism such ranks are no replicas, but share a few weights, like the norms'. If
 nobody sums the gradients of those, the copies drift apart, and no checkpoint holds one model.
+A norm that tensor parallelism has left alone, and that FSDP2 then shards, has such copies too,
+though its own mesh does not say so. The wider mesh of the other weights does.
 """
 
+from collections.abc import Iterable
 from typing import Any, NamedTuple
 
 from torch import Tensor
+from torch.distributed.device_mesh import DeviceMesh
 from torch.distributed.tensor import DTensor
 
 from replayaudit.digest import draw
 from replayaudit.group.world import World
 from replayaudit.torch import internals
 from replayaudit.torch.check.agreement import compare
-from replayaudit.torch.check.fingerprint import Fingerprint, combine
+from replayaudit.torch.check.fingerprint import Fingerprint, combine, fingerprint, local, resolve
+from replayaudit.torch.checkpoint import layouts
+from replayaudit.torch.checkpoint.state import State
 
 DRIFTED = (
-    "its copy of {} differs from another rank's, though its placement is Replicate. Start the "
-    "copies alike, and sum their gradients over those ranks"
+    "its copy of {} differs from another rank's. Start the copies alike, and sum their gradients "
+    "over those ranks"
 )
+#: Those of a mesh's dimensions.
+Names = tuple[str, ...]
 
 
 class _Holders(NamedTuple):
@@ -31,9 +39,9 @@ class _Holders(NamedTuple):
 
 
 class PlacedCopies:
-    """Every rank has one. Each update calls `note`, and its tally `term` and `differ`."""
+    """All ranks make one together. Each update calls `note`, and its tally `term` and `differ`."""
 
-    def __init__(self, world: World) -> None:
+    def __init__(self, world: World, state: State) -> None:
         self._world = world
         self._holders: dict[tuple[int, Any], tuple[Any, _Holders]] = {}
         #: The names of this rank's copies, by who holds them and whether they are an optimizer's.
@@ -43,15 +51,23 @@ class PlacedCopies:
         #: After `differ`: None if no copies differ. Otherwise the name of one that may be wrong on
         #: this rank, or "".
         self.wrong: str | None = None
+        weights = layouts.plain_parts(state.parameters)
+        self._wider = _wider_meshes(weights.values())
+        narrow = {n: w for n, w in weights.items() if _dimensions(w) in self._wider}
+        self.note(narrow, {name: fingerprint(local(each)) for name, each in narrow.items()})
+        resolve(self.fingerprints)
+        # If any of them differ from the start, they are each rank's own, as experts may be.
+        if world.tally.take(copies=self.term())["copies"]:
+            self._wider, self._holders = {}, {}
 
     def note(self, tensors: dict[str, Tensor], fingerprints: dict[str, Fingerprint]) -> None:
         self._names, self.fingerprints = {}, []
-        for name, fingerprint in fingerprints.items():
+        for name, value in fingerprints.items():
             tensor = tensors[name]
             if isinstance(tensor, DTensor) and (holders := self._holders_of(tensor)).size > 1:
                 names = self._names.setdefault((holders, name.startswith("optimizer.")), {})
                 names[name] = len(self.fingerprints)
-                self.fingerprints.append(fingerprint)
+                self.fingerprints.append(value)
 
     def term(self) -> int:
         """A term for the tally. The sum over all ranks is 0 only if all copies are equal."""
@@ -93,11 +109,34 @@ class PlacedCopies:
         mesh = tensor.device_mesh
         if (key := (id(mesh), tensor.placements)) not in self._holders:
             ranks = [self._world.rank]
-            if coordinates := mesh.get_coordinate():
-                places = zip(tensor.placements, coordinates, strict=True)
-                index = tuple(slice(None) if p.is_replicate() else at for p, at in places)
+            whole, splits = mesh, [not each.is_replicate() for each in tensor.placements]
+            if wider := self._wider.get(_dimensions(tensor)):
+                whole, splits = wider, [n in _splits(tensor) for n in wider.mesh_dim_names or ()]
+            if coordinates := whole.get_coordinate():
+                places = zip(splits, coordinates, strict=True)
+                index = tuple(at if is_split else slice(None) for is_split, at in places)
                 with internals.unwatched():
-                    ranks = sorted(mesh.mesh[index].flatten().tolist())
+                    ranks = sorted(whole.mesh[index].flatten().tolist())
             # It keeps the mesh, so that no other gets its `id`.
             self._holders[key] = mesh, _Holders(ranks[0], len(ranks), draw(*ranks))
         return self._holders[key][1]
+
+
+def _wider_meshes(weights: Iterable[Tensor]) -> dict[Names, DeviceMesh]:
+    """For the dimensions of some weights: a mesh with more, along which another weight is split."""
+    kinds = {(_dimensions(w), _splits(w)): w for w in weights if isinstance(w, DTensor)}
+    return {
+        narrow: weight.device_mesh
+        for (wide, splits), weight in sorted(kinds.items(), key=lambda pair: len(pair[0][0]))
+        for narrow, _ in kinds
+        if narrow and set(narrow) < set(wide) <= {*narrow, *splits}
+    }
+
+
+def _dimensions(tensor: Tensor) -> Names:
+    return tensor.device_mesh.mesh_dim_names or () if isinstance(tensor, DTensor) else ()
+
+
+def _splits(tensor: DTensor) -> Names:
+    places = zip(_dimensions(tensor), tensor.placements, strict=False)
+    return tuple(name for name, each in places if not each.is_replicate())

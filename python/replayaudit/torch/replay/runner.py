@@ -130,6 +130,10 @@ class Runner:
         self._unhooked = _weights_that_autograd_sees(state)
         tables = (each for each in state.modules if hasattr(each, "num_embeddings"))
         self._lookups = {id(getattr(each, "weight", None)) for each in tables}
+        heads = {id(each.weight) for each in state.modules if isinstance(each, nn.Linear)}
+        tied = heads & self._lookups
+        self._lookups -= tied
+        self._tied = {number_for(n) for n, (w, _) in self._unhooked.items() if id(w) in tied}
         #: The shapes of the matrices that have never trained, by name.
         self._frozen: dict[str, torch.Size] = {}
         self._is_first_step = True
@@ -210,7 +214,7 @@ class Runner:
         # DDP has other buckets in its first step than in a replay of it.
         recorder.all_reduces_compare = gradient.began_empty and not self._is_first_step
         self._hook_weights()
-        recorder.matrices.frozen = self._frozen.values()
+        recorder.matrices.frozen, recorder.matrices.tied = self._frozen.values(), self._tied
         run, self._recorder, self._stale = Run(recorder, shift), recorder, gradient.stale
         recorder.doubles = (
             not trace and gradient.repeatable and gradient.step <= self._doubles_until
