@@ -42,7 +42,7 @@ def difference_after(monkeypatch, name):
     [
         *("DNNL_DEFAULT_FPMATH_MODE", "ONEDNN_YET_TO_BE_INVENTED", "MKL_DEBUG_CPU_TYPE"),
         *("NCCL_ALGO", "NCCL_MAX_NCHANNELS", "CUBLASLT_WORKSPACE_SIZE", "NVTE_EXT_MARGIN_SM"),
-        "TORCHINDUCTOR_MAX_AUTOTUNE",
+        *("TORCHINDUCTOR_MAX_AUTOTUNE", "PTXAS_OPTIONS", "OMP_MAX_ACTIVE_LEVELS"),
     ],
 )
 def test_any_variable_of_a_maths_library_is_compared(monkeypatch, name):
@@ -86,6 +86,16 @@ def test_a_chip_with_other_results_stops_the_job_as_a_suspect_and_a_spare_goes_o
     assert got.recommended < 2, "what the chip did before is in doubt"
     spares = run(tmp_path, unlike, [], 4, "spare", accept_doubtful=True)
     assert (spares.error, list(spares.states)) == ("", [3, 4])
+
+
+def stuck_from_the_start(me):
+    override("aten::gelu", after=lambda result: me.rank == 1 and result.mul_(2))
+    train(me)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is only the lone suspect")
+def test_a_chip_that_is_far_wrong_on_the_fixed_inputs_is_named(tmp_path):
+    assert run(tmp_path, stuck_from_the_start).named == {"h1"}
 
 
 def test_of_two_hosts_with_other_results_both_are_suspects(tmp_path):

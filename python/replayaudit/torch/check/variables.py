@@ -10,16 +10,18 @@ import os
 _SINGLE = (
     *("ATEN_CPU_CAPABILITY", "ONEDNN_MAX_CPU_ISA", "DNNL_MAX_CPU_ISA", "GLIBC_TUNABLES"),
     *("MKL_CBWR", "MKL_ENABLE_INSTRUCTIONS", "MKL_DEBUG_CPU_TYPE"),
-    *("OMP_DYNAMIC", "OMP_THREAD_LIMIT", "KMP_DETERMINISTIC_REDUCTION"),
+    *("OMP_DYNAMIC", "OMP_THREAD_LIMIT", "OMP_MAX_ACTIVE_LEVELS", "KMP_DETERMINISTIC_REDUCTION"),
     *("CUBLAS_WORKSPACE_CONFIG", "NVIDIA_TF32_OVERRIDE", "TORCH_ALLOW_TF32_CUBLAS_OVERRIDE"),
     *("DISABLE_ADDMM_CUDA_LT", "TRITON_DEFAULT_FP_FUSION"),
-    *("TRITON_PTXAS_PATH", "TRITON_LIBDEVICE_PATH"),
+    *("TRITON_PTXAS_PATH", "TRITON_PTXAS_BLACKWELL_PATH", "TRITON_LIBDEVICE_PATH"),
+    # Triton reads these too, and the fixed inputs go through none of its kernels.
+    *("PTXAS_OPTIONS", "DISABLE_PTXAS_OPT", "DISABLE_LLVM_OPT", "DISABLE_MMA_V3", "DISABLE_MMA_V5"),
 )
 _FAMILIES = (
     *("ATEN_", "ONEDNN_", "DNNL_", "MKLDNN_", "TORCH_MKLDNN_", "ZENDNN_", "FBGEMM_"),
     *("MKL_", "OPENBLAS_", "BLIS_", "TORCH_BLAS_", "TORCH_LINALG_", "PYTORCH_TUNABLEOP_"),
-    *("CUBLAS_", "CUBLASLT_", "TORCH_CUBLASLT_", "CUDNN_", "TORCH_CUDNN_", "NCCL_"),
-    *("TRITON_", "TORCHINDUCTOR_", "NVTE_", "FLASH_ATTENTION_"),
+    *("CUBLAS_", "CUBLASLT_", "TORCH_CUBLAS_", "TORCH_CUBLASLT_", "CUDNN_", "TORCH_CUDNN_"),
+    *("NCCL_", "TRITON_", "TORCHINDUCTOR_", "NVTE_", "FLASH_ATTENTION_"),
 )
 #: A name that has one of these words is left out. Such variables rightly differ between hosts,
 #: ranks or starts, or may hold a secret. The number of threads is compared as PyTorch gives it.
