@@ -424,7 +424,7 @@ These describe code that is gone.
 | | [What the whole PyTorch audit costs](the-whole-pytorch-audit.md) |
 | | [An independent review of the shadow engine](independent-review-of-the-shadow.md) |
 | | [An independent review of the speed work](independent-review-of-the-speed-work.md) |
-| | [An independent review of the PyTorch path](independent-review-of-pytorch.md) |
+| | [An independent review of the PyTorch path](independent-review-of-pytorch.md), and [of its later checks](independent-review-of-the-pytorch-checks.md) |
 | [Removing the peer](removing-the-peer.md) | [Linear layers in int8](linear-layers-in-int8.md), and what their audit costs |
 | | [A peer that redoes every call](a-peer-that-redoes-every-call.md), and [making it cheaper](making-the-peer-cheap.md) |
 | | [An independent review of `clean` with a peer](independent-review-of-clean.md) |

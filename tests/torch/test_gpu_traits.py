@@ -35,6 +35,10 @@ def refuse_float32_results(monkeypatch, error):
     monkeypatch.setattr(products.sums, "unrounded", unrounded)
 
 
+BY_ROWS = pytest.mark.skipif(torch.__version__ < "2.12", reason="a CPU has no scales by row there")
+
+
+@BY_ROWS
 def test_float8_that_has_no_float32_result_is_checked_on_its_rounded_one(monkeypatch):
     refuse_float32_results(monkeypatch, RuntimeError("Only bf16 is supported for row-wise scaling"))
     product = products.multiply(SCALED, args := float8_call("cpu", False), {})
@@ -42,6 +46,7 @@ def test_float8_that_has_no_float32_result_is_checked_on_its_rounded_one(monkeyp
     assert list(products._methods.values()) == ["result"]
 
 
+@BY_ROWS
 def test_a_lack_of_memory_in_the_probe_chooses_no_kernel(monkeypatch):
     refuse_float32_results(monkeypatch, torch.OutOfMemoryError())
     with pytest.raises(torch.OutOfMemoryError):
