@@ -38,6 +38,7 @@ func TestADissentShowsItsSuspectAndNamesNobody(t *testing.T) {
 	c.leader(0)
 	expect(t, "status run"+c.service, 1, "Two verifiers agree", "1 suspect: h2w0")
 	expect(t, "resume run"+c.service, 1, "5 unproved checkpoints", "--accept-doubtful")
+	expect(t, "resume run --accept screened"+c.service, 1, "5 unproved checkpoints", "--accept-doubtful")
 	expect(t, "machines"+c.service, 0, "h2", "a verifier got another result")
 	expect(t, "verdicts run"+c.service, 0)
 }

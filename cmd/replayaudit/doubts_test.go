@@ -258,5 +258,6 @@ func TestACleanStep0IsNotGivenInPlaceOfWhatAnotherRunsNamingPutsInDoubt(t *testi
 	c.write(inquest...)
 	c.drain()
 	expect(t, "resume run"+c.service, exitFinding, "--accept-doubtful")
+	expect(t, "resume run --accept best"+c.service, exitFinding, "--accept-doubtful")
 	expect(t, "resume run --accept-doubtful"+c.service, 0, "Resume from step 50")
 }

@@ -321,12 +321,22 @@ func TestAnHeirIsNotRecommendedThoughNobodySeesItsOriginsNote(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	c.certify("first", 20, pb.Grade_screened)
-	c.isStillOffered(c.job("first"), pb.Grade_screened, func() {
+	c.expectOnlyUnproved(t, c.isStillOffered(c.job("first"), pb.Grade_screened, func() {
 		folder := c.job("first").Membership.Folder
 		fixture.Must(t, os.MkdirAll(filepath.Join(folder, "withdrawn", "1-15-1"), 0o700))
 		fixture.Must(t, os.Rename(folder, filepath.Join(t.TempDir(), "unseen")))
-	})
+	}))
+}
+
+// expectOnlyUnproved is for an heir that a doubt cannot reach. A plain resume refuses it as it does any unproved
+// checkpoint, so that alone says nothing of the doubt. At its own grade it is still offered, and called unproved.
+func (c *cluster) expectOnlyUnproved(t *testing.T, offered bool) {
+	t.Helper()
 	expect(t, "resume heir"+c.service, exitFinding, "replayaudit verify")
+	if !offered {
+		t.Fatal("the limit is gone: demand that refusal here, and delete its line in docs/limits.md")
+	}
+	expect(t, "status heir"+c.service, 0, "no checkpoint is recommended", "UNPROVED")
 }
 
 func TestAnEarlierLaunchAnswersForItsOwnChipsAndTime(t *testing.T) {
@@ -473,8 +483,7 @@ func (c *cluster) isOfferedAfterADissentInNext(change func(firstFolder string)) 
 func TestAnHeirIsNotRecommendedThoughADissentInACopyDoesNotReachIt(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	c.isOfferedAfterADissentInNext(func(string) {})
-	expect(t, "resume heir"+c.service, exitFinding, "replayaudit verify")
+	c.expectOnlyUnproved(t, c.isOfferedAfterADissentInNext(func(string) {}))
 }
 
 // The other run has nothing of the first but its key, which is no secret.

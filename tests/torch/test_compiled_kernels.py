@@ -29,6 +29,7 @@ def job(rank, coordinator, root, reads_past, steps):
     Whether Inductor's own code reads past an input depends on the processor, so that is staged.
     """
     start_rank(rank, coordinator, root)
+    torch._inductor.config.compile_threads = 2  # Users have a pool, which conftest.py turns off.
     torch.manual_seed(0)
     due, load = [], Kernels.load_pybinding_async.__func__
 

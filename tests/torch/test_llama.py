@@ -82,7 +82,9 @@ def test_damage_at_rest_makes_a_suspect_the_second_time_too(tmp_path, service, p
     assert job.named == []
     assert {"h1w0"} <= job.suspects <= {"h1w0", "h1w1"}
     assert all(int(name.split("-")[-1]) < 5 for name in job.grades)
-    job.train(fault("h1w0", 5, **LARGE), resume="attempt-1-step-0")  # Only a call can name it.
+    in_a_call = fault("h1w0", 5, **LARGE)  # Only that can name it.
+    ended = FINISHED if parallel == "hsdp" else STOPPED  # That job repairs.
+    assert job.train(in_a_call, resume="attempt-1-step-0").codes == {ended}
     assert job.named == [("h1w0", 5)]
 
 

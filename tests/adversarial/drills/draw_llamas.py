@@ -217,6 +217,9 @@ def always_refused(drawn, said, record):
 def excuses(drawn, outcome):
     """The limits in docs/pytorch.md. A chip is excused only if each of its injections is."""
     (job,), record, said = drawn["run"], Run(outcome.history, "r"), outcome.output
+    for _, verdict in record.verdicts().values():
+        own = (fault for fault in record.injected if fault["chip"] == verdict["chip"])
+        assert not all(at_rest(drawn, fault) for fault in own), "named without a wrong call"
     for chip in {fault["chip"] for fault in record.tainting}:
         if all(
             (beyond_replays(drawn, fault) and in_a_caught_step(drawn, record, fault))

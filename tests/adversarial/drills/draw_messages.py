@@ -7,6 +7,8 @@ from tests.adversarial.drills import draw_basic
 from tests.adversarial.history import MESSAGES, Run, point
 
 STEPS = [[101], [98, 99, 100], [1, 150, 200], [100, 237, 300, 350], [60, 130, 200, 270, 340]]
+DURING_REPLAYS = {"replay_started", "first_replay_done"}
+AT_THE_VERDICT = {"verdict_proposed", "verdict_acked"}
 
 
 def scenario(seed):
@@ -21,12 +23,40 @@ def scenario(seed):
         drawn["run"][0]["hosts"] = max(drawn["run"][0]["hosts"], 4)
     if output == "sent":
         fault["peers"] = r.choice([1, 1, 2, 3])
-    return drawn | {"name": f"messages-{seed}", "corruption": [fault | {"output": output}]}
+    faults = [fault | {"output": output}]
+    if output in MESSAGES and len(steps) >= 3:
+        faults = aim_at_the_third_message(drawn, faults[0])
+    return drawn | {"name": f"messages-{seed}", "corruption": faults}
+
+
+def aim_at_the_third_message(drawn, fault):
+    """Messages bring no replay and no verdict, so events that wait for one would never happen.
+
+    They come as the third message is damaged, or once its step is done. If restarts meet the
+    first fault again, all three are in its step, and they come at a restart. Returns the faults.
+    """
+    events, restarts = drawn["event"], drawn["run"][0]["on_named"] == "replace_and_resume"
+    third = fault | {"id": "third", "steps": fault["steps"][2:3]}
+    for event in events:
+        if event.get("on") not in DURING_REPLAYS | AT_THE_VERDICT:
+            continue
+        if event.get("target") == "auditor":
+            event["target"] = "worker:any"
+        if restarts and fault["on_recompute"] != "correct":
+            event["on"] = "resumed"
+        elif event["on"] in DURING_REPLAYS:
+            event |= {"on": "injected", "of": "third"}
+        else:
+            del event["on"], event["of"]
+            event["at_step"] = third["steps"][0]
+    if not any(event.get("of") == "third" for event in events):
+        return [fault]
+    return [fault | {"steps": fault["steps"][:2] + fault["steps"][3:]}, third]
 
 
 def excuses(scenario, outcome):
     """A limit that docs/limits.md lists. It holds only if the record shows its cause."""
-    run, (job,), (fault,) = Run(outcome.history, "r"), scenario["run"], scenario["corruption"]
+    run, (job,), (fault, *_) = Run(outcome.history, "r"), scenario["run"], scenario["corruption"]
     if fault["output"] == "checker" and job["on_named"] == "continue":
         # A step that was checked with damaged keys taints the run, though it may be right. But
         # `clean` must still reach the last sound checkpoint before the first such step.
