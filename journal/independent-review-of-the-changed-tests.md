@@ -1,0 +1,22 @@
+# An independent review of the tests that the seven rules changed
+
+A model that wrote none of it read the whole diff of the tests, drills and CI since 325464a1. It asked of each change whether a rule forced it, and whether the test still has its fault and demands as much.
+
+| group | what changed | finding |
+|---|---|---|
+| Only `clean` is recommended | `resume` is asked at the job's own grade | Sound. Two Go refusals were still asked only plainly, where any unproved run is refused. They now ask both ways |
+| A doubt that misses an heir | Two known bugs became tests of a plain `resume` | **Empty:** they would pass without their fault. They now also pin the limit, that the heir is still offered as `screened` |
+| Damaged messages | A name became exactly that lone suspect, and no verdict | Sound. With the rules of five and ten faults gone, healthy hosts become lone suspects in two tests that once blamed nobody. Four cases of deleted code are gone |
+| Drawn drills of messages | Nothing, and that was the fault | **Emptied:** machine faults that wait for a replay or a verdict never came, in 11 of 30 seeds, one of them in CI. They now come at the third message, or at a restart. All 11 pass, with no event skipped |
+| Damage at rest | A suspect in place of a name | An exit code had been dropped, and is back. Drawn Llamas now forbid that name, but do not demand the suspect; `test_llama.py` does |
+| Reruns | Stops in place of redone steps, and a refused restart | Forced by the rule, and each redo keeps a case. Only the two tests of `test_no_trace.py` that mean to do so lose their reruns |
+| Halts, origins, the ledger | `--trust`, local overrides, skips | Same faults, and as strict or stricter |
+| Lightning | Restarts are ordered, and unclear proofs refuse | Sound |
+| PEFT | A plain prompt under FSDP2 is refused, and was `screened` | No rule asks for it, but PEFT cannot load that checkpoint. The changelog has the step |
+| Megatron | Bit 17 of 16 values in place of bit 10 of one | A larger fault, as it must reach the weights. The same assertions, and the old fault is a case of the test beside it |
+| Faster CI | Warm forks, lanes, one compiler thread | No test compiled with Inductor's pool any more; one does again. A Llama drill's ranks now share one seed for Python's hashes, so only jobs under `torchrun` can show an order that depends on it. The test marked `alone` has only its lane's cores to itself |
+| Mutants | Two renamed, two refreshed | All apply. Those four were run, and are caught |
+
+**Counts.** CI's commands collect over 4,260 Python tests, against 3,994. Of the 149 ids that are gone, 40 were only renumbered, four went with the code that they tested, and the rest were renamed or replaced as above. Ten of Go's 334 names are gone, and each has a successor. No expected failure is new. The new skips need a GPU, TensorBoard or a recent PyTorch, and CI has the last two.
+
+**Lesson.** A drill passes if an event never comes. When a rule removes a moment, look for the scenarios that wait for it.
