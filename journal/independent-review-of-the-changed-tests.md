@@ -17,6 +17,6 @@ A model that wrote none of it read the whole diff of the tests, drills and CI si
 | Faster CI | Warm forks, lanes, one compiler thread | No test compiled with Inductor's pool any more; one does again. A Llama drill's ranks now share one seed for Python's hashes, so only jobs under `torchrun` can show an order that depends on it. The test marked `alone` has only its lane's cores to itself |
 | Mutants | Two renamed, two refreshed | All apply. Those four were run, and are caught |
 
-**Counts.** CI's commands collect over 4,260 Python tests, against 3,994. Of the 149 ids that are gone, 40 were only renumbered, four went with the code that they tested, and the rest were renamed or replaced as above. Ten of Go's 334 names are gone, and each has a successor. No expected failure is new. The new skips need a GPU, TensorBoard or a recent PyTorch, and CI has the last two.
+**Counts.** CI's commands collect over 4,260 Python tests, against 3,994. Of the 149 ids that are gone, 40 were only renumbered, four went with the code that they tested, and the rest were renamed or replaced as above. Ten of Go's 334 names are gone, and each has a successor. One expected failure is new: a chip that is far wrong on the fixed inputs at the start is only a suspect. It is strict, and in the known issues. The new skips need a GPU, TensorBoard or a recent PyTorch, and CI has the last two.
 
 **Lesson.** A drill passes if an event never comes. When a rule removes a moment, look for the scenarios that wait for it.
