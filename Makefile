@@ -39,7 +39,7 @@ torch: all .venv/.torch
 # Builds, and then tests, side by side. CI adds MORE targets; see .ci/run.
 test:
 	$(MAKE) --no-print-directory -j4 --output-sync $(sort $(foreach target,lint $(MORE),$(NEEDS.$(target))))
-	.venv/bin/python -m tests.side_by_side lint test-python test-go $(MORE)
+	.venv/bin/python -m tests.side_by_side lint test-python test-judge test-service $(MORE)
 
 NEEDS.lint := torch go-tests-built
 NEEDS.test-frameworks := .venv-frameworks/.installed
@@ -51,13 +51,14 @@ quick:
 	$(MAKE) --no-print-directory -j2 --output-sync torch go-tests-built
 	.venv/bin/python -m tests.side_by_side lint quick-python quick-go
 
-.PHONY: quick-python quick-go go-tests-built
+.PHONY: quick-python quick-go go-tests-built test-judge test-service
 quick-python: torch
 	$(MAY_MOUNT) $(PYTEST) -n $(call workers,4) tests/library tests/documents tests/promises tests/exact/test_named_chips.py \
 		tests/torch/test_fsdp.py tests/torch/test_stops.py tests/torch/test_verify.py
 
 quick-go: all
-	go test -count 1 ./internal/agent ./internal/checkpoint ./internal/checksum ./internal/judge ./internal/proof ./internal/server
+	go test -count 1 ./internal/agent ./internal/checkpoint ./internal/checksum ./internal/proof ./internal/server
+	go test -count 1 ./internal/judge -run Transcripts
 	go test -count 1 ./internal/ledger -run 'Stream|Backup'
 	.venv/bin/replayaudit drill scenarios/demo.toml --out out/quick
 
@@ -105,13 +106,19 @@ test-oldest: torch build/oldest/.installed
 	PYTHONPATH=$(CURDIR)/build/oldest $(MAY_MOUNT) $(PYTEST) -n $(call workers,4) \
 		-k 'not ([pp or -pp] or (test_workloads and pp) or [stages or compiled_pipeline)' $(or $(ARGS),tests/torch tests/documents)
 
-# One package at a time: each of the large ones fills every core, and together they starve the clusters
-# that they start. -p also limits the compiler, so the build comes first.
 go-tests-built: all
 	go test -race -exec true ./... >/dev/null
 
-test-go: go-tests-built
-	go test -race -count 1 -p 1 ./...
+test-go: test-judge test-service
+
+# The judge has no clock, so its long simulations can share cores with anything.
+test-judge: go-tests-built
+	go test -race -count 1 -timeout 1h ./internal/judge
+
+# One package at a time: each of the large ones fills every core, and together they starve the clusters
+# that they start. -p also limits the compiler, so the build comes first.
+test-service: go-tests-built
+	go test -race -count 1 -p 1 $$(go list ./... | grep -v '/internal/judge$$')
 	@command -v chromium >/dev/null || echo "SKIPPED: the dashboard's tests need chromium"
 	@command -v prometheus >/dev/null || echo "SKIPPED: the alerts' tests need prometheus and promtool"
 

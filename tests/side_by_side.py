@@ -13,7 +13,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 #: Each lane's share of the cores, and the targets that it makes in turn.
-LANES = [(1 / 4, ["test-go", "check-dist"]), (7 / 16, ["test-drills"])]
+LANES = [(1 / 4, ["test-service", "check-dist"]), (7 / 16, ["test-drills"])]
 #: With fewer, a lane would be too narrow for the clusters that its tests start.
 FEWEST_CORES = 24
 
