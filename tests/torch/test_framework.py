@@ -85,10 +85,8 @@ def note_sampled_steps(share):
     check, steps = Witness.cross_check, {"gradient": [], "update": []}
 
     def cross_check(self, calls, pairing):
-        part = (
-            "update" if any("addcdiv" in each.call.operator.name for each in calls) else "gradient"
-        )
-        steps[part].append(self.world.step)
+        is_adam = any("addcdiv" in each.call.operator.name for each in calls)
+        steps["update" if is_adam else "gradient"].append(self.world.step)
         return check(self, calls, pairing)
 
     Witness.cross_check = cross_check

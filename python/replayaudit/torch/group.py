@@ -26,12 +26,7 @@ def patience_s(deadline_s: float) -> float:
 
     So a pause that the job would survive by itself never ends it.
     """
-    timeouts_s = [0.0]
-    for group in list(dist.distributed_c10d._world.pg_map):
-        for device in group._device_types if group.group_desc != _DESCRIPTION else ():
-            with contextlib.suppress(AttributeError, RuntimeError):  # It may have no options.
-                timeouts_s.append(group._get_backend(device).options._timeout.total_seconds())
-    return deadline_s + max(timeouts_s)
+    return deadline_s + max(internals.group_timeouts_s(but=_DESCRIPTION), default=0.0)
 
 
 class GlooGroup:

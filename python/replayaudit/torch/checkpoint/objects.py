@@ -16,6 +16,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from replayaudit.torch import internals
 from replayaudit.torch.checkpoint.formats import load
 from replayaudit.torch.checkpoint.state import fingerprint_of, leaves_of
 from replayaudit.torch.internals import unwatched
@@ -51,7 +52,7 @@ def _tensor_parts(tensor: Tensor) -> list[Any]:
     if tensor.is_meta:
         parts = []
     elif tensor.layout == torch.sparse_coo:
-        parts = [tensor._indices(), tensor._values()]
+        parts = internals.uncoalesced_parts(tensor)
     elif tensor.layout in (torch.sparse_csr, torch.sparse_bsr):
         parts = [tensor.crow_indices(), tensor.col_indices(), tensor.values()]
     elif tensor.layout in (torch.sparse_csc, torch.sparse_bsc):

@@ -764,3 +764,16 @@ def cpp_compiler() -> str:
     flags = torch._inductor.config.cpp
     build = flags.enable_floating_point_contract_flag, flags.enable_unsafe_math_opt_flag
     return f"{get_compiler_version_info(get_cpp_compiler())} {build}"
+
+
+def group_timeouts_s(but: str) -> Iterator[float]:
+    """The time-outs of all process groups, but for those with that description."""
+    for group in list(torch.distributed.distributed_c10d._world.pg_map):
+        for device in group._device_types if group.group_desc != but else ():
+            with suppress(AttributeError, RuntimeError):  # It may have no options.
+                yield group._get_backend(device).options._timeout.total_seconds()
+
+
+def uncoalesced_parts(tensor: Tensor) -> list[Tensor]:
+    """A sparse COO tensor's indices and values. The public methods need it coalesced."""
+    return [tensor._indices(), tensor._values()]
