@@ -98,6 +98,18 @@ def test_a_step_that_a_rerun_would_get_wrong_is_not_repaired(tmp_path, service, 
     assert job.named == [("h1/cpu1", 5)]
 
 
+def test_a_healthy_job_that_reads_the_trainers_count_trains_and_is_proved(tmp_path, service):
+    edits = {
+        "\n        return loss\n": BETWEEN_MICRO_BATCHES["a counter that no replay can put back"]
+    }
+    job, output = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits)), tmp_path / "out"
+    expected = outcome(tmp_path / "plain", job.train(tmp_path / "plain", audited=False))
+    assert outcome(output, job.train(output)) == expected
+    [target] = output.glob("**/epoch=3-step=12.ckpt")
+    endings = job.train(output, REPLAYAUDIT_VERIFY=str(target), REPLAYAUDIT_HOST="v{rank}")
+    assert ({each.error for each in endings}, job.grades[target.name]) == ({""}, "clean")
+
+
 #: It counts its calls, and asks the trainer for another callback.
 MASKED = """
 class Mask(lightning.Callback):

@@ -400,9 +400,7 @@ def weighted_by_a_hidden_count(me, resume):
 
 def test_a_restart_does_not_train_on_a_rerun_that_is_another_step(tmp_path):
     job, saved = weighted_by_a_hidden_count, tmp_path / "run" / "attempt-1-step-4"
-    unbroken, refused = run(tmp_path, job, None), run(tmp_path, job, saved)
-    assert refused.error.startswith("SetupError: on most replicas") and not refused.states
-    restarted = run(tmp_path, job, saved, reruns=False)
+    unbroken, restarted = run(tmp_path, job, None), run(tmp_path, job, saved)
     assert restarted.states["size"] == pytest.approx(unbroken.states["size"], rel=1e-4)
 
 
@@ -1175,6 +1173,38 @@ def first_runs_that_never_repeat(me):
 def test_a_script_whose_first_runs_never_repeat_is_refused(tmp_path):
     got = run(tmp_path, first_runs_that_never_repeat)
     assert got.error.startswith("SetupError: on most replicas") and not got.states
+
+
+def counts_micro_batches_unseen(me, struck_step):
+    """Reruns all read the loop's last count. Rank 1 errs once, in `struck_step`."""
+    model, hidden = DDP(mlp()), Outside(count=0)
+    optimizer = torch.optim.SGD(model.parameters(), 0.5)
+
+    def gradient(rows):
+        (model(rows).square().mean() * (1 + hidden["count"])).backward()
+
+    due = lambda: (me.rank, NOW["step"], NOW["strikes"]) == (1, struck_step, 0)  # noqa: E731
+    override("aten::gelu_backward", after=lambda result: due() and flip(result))
+    for rows in me.steps(model, optimizer, 4, replay_share=1):
+        for count in range(2):
+            hidden["count"] = count
+            me.audit.micro_batch(gradient, rows)
+        me.audit.end_gradient()
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+def test_a_job_that_reads_its_loops_count_goes_on_without_reruns(tmp_path):
+    got = run(tmp_path / "a", counts_micro_batches_unseen, 0)
+    plain = run(tmp_path / "b", counts_micro_batches_unseen, 0, reruns=False)
+    assert not (got.error or got.listed_suspects)
+    assert got.states == plain.states and list(got.states) == [1, 2, 3, 4]
+
+
+@pytest.mark.parametrize("step", [2, 3])
+def test_a_job_that_reads_its_loops_count_is_still_sampled(tmp_path, step):
+    got = run(tmp_path, counts_micro_batches_unseen, step)
+    assert (got.named, list(got.states)) == ({"h1"}, list(range(1, step)))
 
 
 def tries_itself_out_once(me):

@@ -50,6 +50,12 @@ NO_MORE_RERUNS = (
     "%d on it makes none: no step is repaired, and samples replay only single calls. To get reruns "
     "back, move that out of the function"
 )
+READS_THE_LOOP = (
+    "replayaudit: on most replicas, reruns of step %d differ from its first run. The gradient may "
+    "read what the loop changes between micro-batches. From now on the audit makes no reruns: no "
+    "step is repaired, and samples replay only single calls. To get reruns back, pass that state "
+    "as an argument"
+)
 
 log = logging.getLogger("replayaudit")
 
@@ -279,7 +285,9 @@ class GradientAudit:
                 rendezvous.begin_attempt(world)
         if finding.spoiled and policy == "repair":
             repairs |= calls.repairs()
-        if inquest.only_backward:
+        if inquest.reads_the_loop:
+            self._give_up_on_reruns(gradient)
+        elif inquest.only_backward:
             self._give_up_on_backward(inquest.unrepeatable)
         elif inquest.unrepeatable:
             self.strays |= inquest.rerun_strays
@@ -366,6 +374,12 @@ class GradientAudit:
     def _sampler(self, step: int) -> Sampler:
         seed = draw(self._key, "pairing", step)
         return Sampler(self._settings.max_sample_bytes, self._offered_bytes, seed)
+
+    def _give_up_on_reruns(self, gradient: Gradient) -> None:
+        """The step has had no sample, so the next one gets one, from the run that trains."""
+        gradient.repeatable, self.reruns_ended, self._owed = False, True, True
+        if self._world.rank == 0:
+            log.warning(READS_THE_LOOP, gradient.step)
 
     def _give_up_on_backward(self, operator: str) -> None:
         self._runner.forward_only = self._owed = True

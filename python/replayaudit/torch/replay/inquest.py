@@ -93,6 +93,8 @@ class StepInquest:
         self.rerun_strays = False
         #: Whether the first run differs only for state that it changed, and that reruns kept.
         self.first_run_stands = False
+        #: Whether reruns have always computed another step, as when the loop keeps a count.
+        self.reads_the_loop = False
         #: The hosts that were suspected for their claims.
         self._odd_hosts: set[str] = set()
         #: The host that had a part in every batch whose traces differed, if there is just one.
@@ -354,7 +356,11 @@ class StepInquest:
             if harmless or self._gave_the_same_summands(first):
                 self.unrepeatable = self.unrepeatable or FIRST_RUN
             elif not (mixed or self.unrepeatable or calls.convicted):
-                self.refusal = NOT_THE_SAME_STEP
+                # With one micro-batch, or after a sample has passed, the loop is no explanation.
+                if not self._runner.has_passed and calls.anyone(self._gradient.spans_the_loop):
+                    self.unrepeatable, self.reads_the_loop = FIRST_RUN, True
+                else:
+                    self.refusal = NOT_THE_SAME_STEP
         if self.unrepeatable or harmless:
             return [s for s in wrong if (counts if s is mine else not self.unrepeatable)]
         return wrong

@@ -108,6 +108,11 @@ class Gradient:
         return self._before is not None
 
     @property
+    def spans_the_loop(self) -> bool:
+        """Whether the job's loop ran between its micro-batches, as it does in no rerun."""
+        return len(self._script) > 1
+
+    @property
     def is_pictured(self) -> bool:
         """Whether it knows how all that the function reaches was before the first run."""
         return self._hidden is not None
