@@ -39,7 +39,8 @@ _DATABASES = {"dbm", "_dbm", "_gdbm", "shelve", "sqlite3", "_sqlite3"}
 #: The packages whose native code keeps nothing from call to call that a job computes from.
 _KNOWN_NATIVE = {
     *("numpy", "scipy", "torch", "torchao", "torchaudio", "torchvision", "triton", "replayaudit"),
-    *("flash_attn", "flash_attn_2_cuda", "xformers", "pybind11_builtins"),
+    *("flash_attn", "flash_attn_2_cuda", "flash_attn_3", "flash_attn_3_cuda", "xformers"),
+    *("pybind11_builtins", "pydantic_core"),
     *("PIL", "psutil", "regex", "sentencepiece", "tiktoken", "tokenizers", "yaml"),
     *(sys.stdlib_module_names - _DATABASES),
 }

@@ -65,6 +65,7 @@ _MACHINERY = (
     *("replayaudit.", "torch._", "torch.amp.", "torch.autograd.", "torch.cuda.", "torch.fx."),
     *("torch.distributed.", "torch.library.", "torch.profiler.", "triton.", *FRAMEWORKS, *LOGS),
     *outside.CACHES,
+    "omegaconf.grammar_parser.",  # It resets its one parser, of thousands of objects, for each use.
 )
 _OUTLETS = io.IOBase, socket.socket, mmap.mmap
 #: Nothing shows afterwards whether one of these was used.
@@ -260,7 +261,8 @@ class Walk:
         is_loaders = _is_in(value, ("torch.utils.data.dataloader.",))
         if hasattr(kind, "__next__") or is_loaders:
             way = Way.DRAWN_FROM
-        if any(issubclass(type(each), self._fences) for each in held):
+        fences = (each for each in held if issubclass(type(each), self._fences))
+        if not all(issubclass(type(e), io.IOBase) and outside.is_console(e) for e in fences):
             self._shared |= {id(each): each for each in (value, space)}
             way = Way.SHARED if way is Way.DIRECT else way
         if is_loaders and not self._is_of_others:
