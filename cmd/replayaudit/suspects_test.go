@@ -154,6 +154,28 @@ func TestHooksHearOfASuspectNetworkPathOnceUntilItsRepair(t *testing.T) {
 	hear("suspect h2 10", "suspect {h2 10 true}")
 }
 
+// Both verifiers may have had a changed job. A proof ends that suspicion, but would not undo a hook's drain.
+func TestHooksDoNotHearOfAHostThatOnlyVerifiersDifferFrom(t *testing.T) {
+	t.Parallel()
+	log, program := filepath.Join(t.TempDir(), "log"), filepath.Join(t.TempDir(), "hook")
+	writeProgram(t, program, []byte("#!/bin/sh\necho $REPLAYAUDIT_HOST >>"+log))
+	c := startCluster(t, 1, "--hook", program)
+	c.screenBetweenSamples()
+	c.dissent(0, "a")
+	c.dissent(3, "a")
+	expect(t, "check h2"+c.service, exitFinding, "h2 is the lone suspect")
+
+	c.write(untraced("other", 15, 1)...) // Suspects are delivered oldest first.
+	var heard []byte
+	fixture.Eventually(t, "the hook has heard of h1", func() bool {
+		heard, _ = os.ReadFile(log)
+		return strings.Contains(string(heard), "h1")
+	})
+	if strings.Contains(string(heard), "h2") {
+		t.Errorf("the hook has heard of %q", heard)
+	}
+}
+
 func TestThePrologRefusesALoneSuspectEvenWithoutAQuorum(t *testing.T) {
 	t.Parallel()
 	c, bin, self := startCluster(t, 3), t.TempDir(), command()

@@ -16,6 +16,8 @@ type Suspicion struct {
 	*pb.Case // Without its claims and links.
 	// ID is the same on every node, and never changes.
 	ID, Host string
+	// OnlyVerifiers is set if it rests on two verifiers alone. Both may have had a changed job, and a proof ends it.
+	OnlyVerifiers bool
 }
 
 // RepairedAt returns when an operator answered a suspicion with a repair. It is zero while the suspicion stands.
@@ -93,10 +95,12 @@ func (j *Judge) Suspicions() []Suspicion {
 	all := slices.Clip(j.suspicions.all)
 	for _, d := range j.Dissents() {
 		if d.Confirmed && onOneHost(d.Suspects) {
-			all = append(all, j.SuspicionOf(&pb.Case{
+			s := j.SuspicionOf(&pb.Case{
 				Work: &pb.Work{Attempt: d.At.Attempt, Step: d.At.Step}, Outcome: pb.Case_unresolved, Suspects: d.Suspects, Time: d.Time,
 				Reason: "two verifiers agree on another result, though both may have had a changed job",
-			}))
+			})
+			s.OnlyVerifiers = true
+			all = append(all, s)
 		}
 	}
 	return all

@@ -99,7 +99,8 @@ func (hs *hookSender) round(ctx context.Context) (failure error) {
 }
 
 // due lists the unrepaired verdicts that have not been delivered, and then the lone suspects. A host that is
-// suspected again and again is delivered once, and not at all while it is named.
+// suspected again and again is delivered once, and not at all while it is named. One that only verifiers differ
+// from is not delivered: their job may have been wrong, and the proof that shows it would not undo a drain.
 func (hs *hookSender) due() (due []hook.Event) {
 	covered := map[string]bool{} // by host
 	for _, v := range hs.server.machines.standingVerdicts() {
@@ -108,7 +109,7 @@ func (hs *hookSender) due() (due []hook.Event) {
 		}
 	}
 	standing := hs.server.loneSuspicions(func(_ *run, s judge.Suspicion) bool {
-		return !s.BlamesScript && hs.server.machines.repairOfSuspicion(s) == nil
+		return !s.BlamesScript && !s.OnlyVerifiers && hs.server.machines.repairOfSuspicion(s) == nil
 	})
 	for _, s := range standing {
 		covered[s.Host] = covered[s.Host] || hs.done[s.Id]
