@@ -200,6 +200,58 @@ class Run:
         if hooked is not None and f"suspect:{host}" not in hooked:
             yield 22, f"the hook never heard of {host}"
 
+    def unproved_work(self):
+        """Work that is only `screened` is shown beside the recommendation, if it is in no doubt."""
+        disputed = {
+            key
+            for answer in self.answers
+            for key, each in certificates_in(answer).items()
+            if each.get("disputed")
+        }
+        work = [
+            (seen, key)
+            for key, (seen, each) in self.certificates.items()
+            if each["grade"] == "screened" and key[1] and key not in disputed
+        ]
+        for answer in self.offers:
+            offer, sent = answer["body"], answer["sent"]
+            is_step_0 = offer.get("available") and not offer.get("step")
+            if is_step_0 and any(seen < sent and key > point(offer) for seen, key in work):
+                yield 73, "step 0 is offered in place of unproved work"
+            if shown := offer.get("unproved", {}).get("checkpoint"):
+                if any(map(shown.get, ("disputed", "doubt", "withdrawn"))):
+                    yield 101, f"{point(shown)[:2]} is shown as unproved, and is in doubt"
+                if shown["grade"] not in ("screened", "sampled"):
+                    yield 101, f"{point(shown)[:2]} is shown as unproved, and is {shown['grade']}"
+        for each in self.of["settled"]:
+            offer, status = each["offer"], each["status"].get("runs", [{}])[0]
+            is_marked = offer.get("doubt") or offer.get("withdrawn")
+            if offer.get("available") and offer["grade"] == "screened" and not is_marked:
+                for name, body in ("status", status), ("resume", each["recommendation"]):
+                    if point(body.get("unproved", {}).get("checkpoint", {})) != point(offer):
+                        yield 101, f"`{name}` does not show {point(offer)[:2]} as unproved"
+
+    def lone_suspects(self):
+        """Cases and hooks single out only a host that erred, and `Watch` tells of each case."""
+        watched = [e["body"]["unresolved"] for e in self.of["event"] if "unresolved" in e["body"]]
+        listed = [
+            case
+            for each in self.of["settled"]
+            for case in each["status"].get("runs", [{}])[0].get("unresolved", ())
+        ]
+        suspects = {case.get("lone_suspect") for case in watched + listed}
+        struck = {each["host"] for each in self.whole["struck"]}  # Runs may share hosts.
+        for host in suspects - struck - {None, ""}:
+            yield 103, f"the healthy host {host} is the lone suspect"
+        for each in self.whole["end"][0].get("hooked", ()):
+            host = each.removeprefix("suspect:")
+            if host.startswith(f"{self.job['run']}-h") and host not in struck:
+                promise = 49 if self.job["story"].startswith("verifier") else 103
+                yield promise, f"the hook is told to take out the healthy host {host}"
+        for case in listed if self.of["watched to the end"] else ():
+            if not any(each["work"] == case["work"] for each in watched):
+                yield 23, "`Watch` lacks an unresolved case"
+
     def supervision(self):
         """`since` is a time before the supervisor can have begun to plan that start."""
         for start in self.of["supervised launch"]:
@@ -233,6 +285,7 @@ class Run:
 
     def broken(self):
         rules = self.namings, self.durability, self.cleanliness, self.recommendations, self.outcomes
+        rules += self.unproved_work, self.lone_suspects
         rules += self.supervision, self.watching, self.own_service
         return {finding for rule in rules for finding in rule()}
 

@@ -90,6 +90,18 @@ def damaged_messages(make, draws, spec, steps, promise):
     job.fault = {"host": draws.choice(job.hosts), "messages": [6 * step for step in steps]}
     job.train(33, FINISHED)  # A chip sends six messages a step.
     job.settle(promise, suspected_path=job.fault["host"], ends="clean")
+    suspect_is_repaired(job, job.fault["host"])
+
+
+def suspect_is_repaired(job, host):
+    """`check` fails for a lone suspect and for no other host, until its repair is recorded."""
+    for each in job.hosts:
+        job.expect(82, f"check of {each}", job.command("check", each)[0], int(each == host))
+    hooked = job.cluster.home / "hooked"  # After the repair, hooks need not hear of it.
+    until(lambda: f"suspect:{host}" in hooked.read_text().split(), 120, pause_s=1)
+    job.expect(82, "repair of a lone suspect", job.command("repair", host, "--note", "cable")[0], 0)
+    job.cluster.disturb("kill all", job.draws)
+    job.expect(96, "check of a repaired suspect", job.command("check", host)[0], 0)
 
 
 def vanished_host(make, draws):
@@ -128,6 +140,9 @@ def torch_faulty(make, draws, policy, **spec):
         job.settle(39, named=[host])
         job.hosts[slot] = job.new_hosts(1)[0]
     job.train(35 if policy == "stop" else 33, FINISHED)
+    if policy == "stop":
+        said = "going on, unproved" in (job.home / "log").read_text()
+        job.expect(102, "the restart says that it is unproved", said, True)
     job.settle(39, named=[host], ends="screened")
     job.accepts_doubtful = False
     job.expect(47, "verify", job.verify(), 0)
@@ -206,6 +221,8 @@ def verifiers_differ(make, draws, **limits):
     job.edit_limits()
     job.verify()
     job.settle(49, ends="clean")
+    for host in job.hosts:
+        job.expect(49, f"check of {host} after the proof", job.command("check", host)[0], 0)
 
 
 def wrapper_without_launcher(make, draws):

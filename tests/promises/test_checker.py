@@ -82,6 +82,17 @@ def test_a_sound_record_passes(tmp_path, capsys):
 
 
 GONE = {"kind": "nothing"}
+
+
+def suspecting(host, step=15):
+    """Edits by which the story wants h2's path suspected, and `status` has `host` as that."""
+    case = {"lone_suspect": host, "work": {"step": step}}
+    return {
+        "settled.want.suspected_path": "h2",
+        "settled.status": {"runs": [{"unresolved": [case]}]},
+    }
+
+
 DOCTORED = [
     (1, "the healthy host h2", {"struck.host": "h3"}),
     (1, "no two other hosts", {"first verdicts.body.verdicts.0.witnesses.0.host": "h1"}),
@@ -140,6 +151,27 @@ DOCTORED = [
     ),
     (51, "offers a corrupt", {"offered.state": "wrong", "armed.kind": "screen is blind"}),
     (73, "in place of later work", {"settled.recommendation.step": 0}),
+    (
+        73,
+        "in place of unproved work",
+        {"first listing.body.checkpoints.1.grade": "screened", "offer.body.step": 0},
+    ),
+    (1, "only messages were damaged", suspecting("h2")),
+    (5, "the lone suspects are ['h1']", suspecting("h1")),
+    (5, "more than 20,000 steps", suspecting("h2", step=20_016)),
+    (22, "never heard of h2", suspecting("h2")),
+    (23, "lacks an unresolved case", suspecting("h2")),
+    (101, "`status` does not show", {"settled.offer.grade": "screened"}),
+    (101, "`resume` does not show", {"settled.offer.grade": "screened"}),
+    (101, "and is tainted", {"offer.body.unproved": {"checkpoint": {"grade": "tainted"}}}),
+    (
+        101,
+        "and is in doubt",
+        {"offer.body.unproved": {"checkpoint": {"grade": "screened", "doubt": "h2 is named"}}},
+    ),
+    (103, "the healthy host h1", suspecting("h1")),
+    (103, "take out the healthy host", {"end.hooked": ["v", "suspect:run-h1"]}),
+    (49, "take out the healthy", {"end.hooked": ["v", "suspect:run-h1"], "job.story": "verifiers"}),
 ]
 
 
