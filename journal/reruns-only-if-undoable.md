@@ -21,6 +21,12 @@ Ranks tell each other only before a rerun, in a tally that was there already. So
 If only a replay writes, the first run gave no warning. A changed file then refuses the job before the update. A file that the replay made new only ends the reruns: a rank
 that dumps rare batches is ordinary, and takes nothing from its dumps. A shared object that changes only during the reruns, after a first run that left it alone, is put down to its thread.
 
+Two fault tests showed how a needless end of reruns lets a flip pass, or changes who finds it.
+
+- The injector of the `Rot` cases wrote a note to a file as it struck. That ended the reruns in the very step of the flip. A mode beneath the audit's now stands for the chip.
+- A job's class had a method `layers` that called `from_pretrained`. The walk goes by names, and Llama's code says `self.layers`, so it went through that method to safetensors, whose native code was unknown.
+  That code keeps nothing, so it is now known, and its one writer is heard like `torch.save`. Following only the script's own names would mend more such jobs, but miss a library's calls back into the script.
+
 ## Keeping calls of the run that trains
 
 | way | result |

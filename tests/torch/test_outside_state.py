@@ -22,11 +22,13 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 import torch
+from safetensors.torch import load_file, save_file
 from torch import nn
 from torch.distributed.fsdp import fully_shard
 from torch.utils.checkpoint import checkpoint
 from torch.utils.data import DataLoader
 from tqdm import tqdm
+from transformers import LlamaForCausalLM
 
 from replayaudit.standin import llama
 from replayaudit.torch.checkpoint.state import State
@@ -94,6 +96,14 @@ def by_a_descriptor(path):
 def by_torch_save(path):
     torch.save(0, path)
     return lambda: torch.save(torch.load(path) + 1, path), lambda: torch.load(path)
+
+
+def by_safetensors(path):
+    def read():
+        return int(load_file(path)["count"])
+
+    save_file({"count": torch.tensor(0)}, path)
+    return lambda: save_file({"count": torch.tensor(read() + 1)}, path), read
 
 
 def by_deleting_files(path):
@@ -211,7 +221,7 @@ def steered_by_a_count(me, where, folder):
     "where",
     [
         *(in_an_opened_file, in_an_open_file, in_a_csv_file, by_a_descriptor, by_torch_save),
-        *(by_deleting_files, by_reading_lines, in_a_mapped_file, in_a_database),
+        *(by_safetensors, by_deleting_files, by_reading_lines, in_a_mapped_file, in_a_database),
         *(in_an_extension, in_an_extension_that_it_imports, through_ctypes),
         *(in_a_database_that_it_opens, through_a_library_that_it_loads),
         *(shared_with_a_thread, in_a_queue, in_a_loader_with_workers),
@@ -334,6 +344,28 @@ def obstacle_in_a_stock_model(_, __, experts):
 def test_nothing_in_a_model_of_transformers_ends_reruns(experts):
     """Its code imports much on demand, and some of that calls native code."""
     assert on_ranks(1, obstacle_in_a_stock_model, experts) == [""]
+
+
+class LoadsItsModel:
+    """The walk follows names, and the model's own code says `layers`, so it enters that method."""
+
+    def layers(self, folder):
+        llama.model(32, 2, torch.float32, 0, 0).save_pretrained(folder)
+        self.model = LlamaForCausalLM.from_pretrained(folder)
+
+    def gradient(self, tokens):
+        self.model(tokens, labels=tokens).loss.backward()
+
+
+def obstacle_beside_a_loader(_, __, folder):
+    (job := LoadsItsModel()).layers(folder)
+    job.gradient(torch.ones(1, 4, dtype=torch.long))
+    state = State([job.model], [torch.optim.SGD(job.model.parameters())], {})
+    return Reach.of(state, [job.gradient], []).obstacle
+
+
+def test_a_method_that_only_loads_the_model_ends_no_reruns(tmp_path):
+    assert on_ranks(1, obstacle_beside_a_loader, tmp_path) == [""]
 
 
 def logs_and_prefetches(me, folder):

@@ -8,6 +8,7 @@ import builtins
 import contextlib
 import dis
 import functools
+import importlib
 import io
 import os
 import sys
@@ -41,7 +42,7 @@ _KNOWN_NATIVE = {
     *("numpy", "scipy", "torch", "torchao", "torchaudio", "torchvision", "triton", "replayaudit"),
     *("flash_attn", "flash_attn_2_cuda", "flash_attn_3", "flash_attn_3_cuda", "xformers"),
     *("pybind11_builtins", "pydantic_core"),
-    *("PIL", "psutil", "regex", "sentencepiece", "tiktoken", "tokenizers", "yaml"),
+    *("PIL", "psutil", "regex", "safetensors", "sentencepiece", "tiktoken", "tokenizers", "yaml"),
     *(sys.stdlib_module_names - _DATABASES),
 }
 #: What these write by themselves is a cache or a lock. `torch.save` writes for its caller.
@@ -69,6 +70,7 @@ class FileWrites:
             *((os, name, lambda _, dst, **__: dst) for name in ("rename", "replace")),
             *((os, name, lambda path, *_, **__: path) for name in ("remove", "unlink", "truncate")),
             (torch.serialization, "_open_zipfile_writer", _saved_to),  # It opens a path natively.
+            *((each, "serialize_file", _serialized_to) for each in _modules_of_safetensors()),
         ]
         self._originals = {id(getattr(owner, name)) for owner, name, _ in writers}
         self._places = [
@@ -124,6 +126,18 @@ def _saved_to(target: Any) -> object:
     return isinstance(target, str | os.PathLike) and target
 
 
+def _modules_of_safetensors() -> list[ModuleType]:
+    """Those that hold its one native function that writes a file, if it is installed."""
+    try:
+        return [importlib.import_module(f"safetensors{each}") for each in ("", ".numpy", ".torch")]
+    except ImportError:
+        return []
+
+
+def _serialized_to(tensor_dict: Any, filename: Any, *_: Any, **__: Any) -> object:
+    return filename
+
+
 def _name_of(path: Any) -> str:
     return f"/proc/self/fd/{path}" if isinstance(path, int) else os.fsdecode(path)
 
@@ -143,7 +157,7 @@ def _is_let_pass(frame: FrameType | None) -> bool:
         return True
     for home in homes:
         passes_on = home.partition(".")[0] in sys.stdlib_module_names or home.startswith(
-            ("torch.serialization.", "torch._dynamo.eval_frame.", "torch._compile.")
+            ("safetensors.", "torch.serialization.", "torch._dynamo.eval_frame.", "torch._compile.")
         )
         if not passes_on:
             return home.startswith(_OWN_FILES)

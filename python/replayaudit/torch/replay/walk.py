@@ -64,7 +64,7 @@ _MACHINERY = (
     *("subprocess.", "threading.", "typing.", "enum.", "pathlib."),
     *("replayaudit.", "torch._", "torch.amp.", "torch.autograd.", "torch.cuda.", "torch.fx."),
     *("torch.distributed.", "torch.library.", "torch.profiler.", "triton.", *FRAMEWORKS, *LOGS),
-    *outside.CACHES,
+    *("safetensors.", *outside.CACHES),
     "omegaconf.grammar_parser.",  # It resets its one parser, of thousands of objects, for each use.
 )
 _OUTLETS = io.IOBase, socket.socket, mmap.mmap
