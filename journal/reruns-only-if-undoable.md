@@ -50,6 +50,10 @@ A host whose copy out of FSDP2's all-gather delivered zeros got a `SetupError`, 
 
 A first run that no rerun repeats was excused in a start's first sample. Now it must leave the same gradients, or the job is refused. In DDP's first step, whose sums no rerun repeats, each rank's own gradients decide.
 
+That refused a healthy Lightning job whose loss reads the trainer's count of batches: every rerun of a micro-batch reads the step's last count. So a step of several micro-batches, in a start's first sample, now ends the job's reruns instead.
+The old excuse was wrong because it came again in every sample, and hid any error there. Now one step goes unsampled, and later samples replay calls of the run that trains, which name a one-off in step 2 or 3.
+With one micro-batch no loop explains the difference, and after a sample has passed it may be a fault, so those are still refused.
+
 ## Waiting
 
 The audit gave a rank up after 300 s, and NCCL does after 600. It now waits as long as the job's most patient group, and `deadline_s` more, since its waits also span its own work.
