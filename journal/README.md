@@ -28,6 +28,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Are the files still there?](are-the-files-still-there.md) |
 | | [Evidence that comes late, or never](late-and-missing-evidence.md) |
 | | [Only a clean checkpoint is recommended](only-clean-is-recommended.md) |
+| | [Facts, and one function for a checkpoint's standing](facts-and-standing.md) |
 | | [What a naming says of earlier checkpoints](doubting-earlier-steps.md) |
 | | [An origin that cannot be followed is in doubt](an-origin-that-cannot-be-followed.md), and a halt is lifted by naming a checkpoint |
 | | [Keeping a job off a named chip](keeping-off-named-chips.md), also without the service |
