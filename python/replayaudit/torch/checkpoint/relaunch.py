@@ -33,7 +33,7 @@ def objection(folder: Path) -> str:
     same = {key: now for key, now in _now().items() if key in noted and now[0] == noted[key][0]}
     if any(count > noted[key][1] for key, (_, count) in same.items()):
         return ""
-    # Jobs may share a name, as torchrun's do by default. This one's retry must not get in either.
+    # Jobs may share a name, as with a fixed --rdzv-id. This one's retry must not get in either.
     if shared := {key for key, (name, _) in same.items() if name}:
         _write(folder, {key: each for key, each in noted.items() if key not in shared})
     return (
@@ -45,7 +45,14 @@ def objection(folder: Path) -> str:
 
 def _now() -> dict[str, tuple[str, int]]:
     pairs = _SCHEDULERS.items()
-    return {key: (os.environ.get(name, ""), int(os.environ.get(key) or 0)) for key, name in pairs}
+    return {key: (_name_in(name), int(os.environ.get(key) or 0)) for key, name in pairs}
+
+
+def _name_in(variable: str) -> str:
+    """By default torchrun calls every job "none", but each launch has its own folder of logs."""
+    if (name := os.environ.get(variable, "")) == "none":
+        return os.environ.get("TORCHELASTIC_ERROR_FILE", "").rpartition("/attempt_")[0] or name
+    return name
 
 
 def _write(folder: Path, jobs: dict[str, tuple[str, int]]) -> None:
