@@ -76,6 +76,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [An independent review for the release](independent-review-for-the-release.md), also across machines |
 | | [An independent review for release 0.3](independent-review-for-release-0.3.md): `verify`, the frameworks, and separate machines |
 | | [An independent review of the service's rules](independent-review-of-the-services-rules.md), and of data that an earlier release stored |
+| | [An independent review of reruns, time-outs and restarts](independent-review-of-reruns-and-restarts.md) |
 | | [An independent review of the tests that the seven rules changed](independent-review-of-the-changed-tests.md) |
 | | [Independent reviews of the fixes after release 0.3](independent-review-of-the-fixes.md), and [of the later ones](independent-review-of-the-later-fixes.md) |
 | | [Testers try to break the system](testers-try-to-break-the-system.md) |
