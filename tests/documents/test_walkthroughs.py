@@ -98,10 +98,11 @@ def test_the_tutorial_restarts_and_repairs_to_the_same_weights(shell, tmp_path):
     [
         ("CHANGELOG.md", "## {}\n"),
         ("README.md", "Status: {},"),
-        ("deploy/helm/replayaudit/Chart.yaml", 'version: {0}\nappVersion: "{0}"'),
+        ("deploy/helm/replayaudit/Chart.yaml", 'version: {1}\nappVersion: "{0}"'),
         ("deploy/helm/replayaudit/values.yaml", "image: replayaudit:{}\n"),
     ],
 )
 def test_the_version_is_the_same_everywhere(file, text):
     version = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]["version"]
-    assert text.format(version) in (ROOT / file).read_text()
+    as_helm_spells_it = version.replace(".dev", "-dev")
+    assert text.format(version, as_helm_spells_it) in (ROOT / file).read_text()
