@@ -27,7 +27,7 @@ The first trial only widened that list. Reading the code showed that this was ha
 | Have DDP rebuild its buckets early | Not tried: it would move gradients between the gradient and the update |
 | Sort the weights by `get_backward_stats`, the nanosecond that DDP notes for each gradient | Chosen. It needs no hook, is read once, and also reaches the record that a framework's restart uses |
 
-If two times are equal, as on a coarse clock, or the script has frozen a weight since it made its DDP, the order counts as unknown, as before. So it does with `static_graph`, whose first step reduces in another way.
+If two times are equal, as on a coarse clock, or the script has frozen a weight since it made its DDP, the order counts as unknown, as before. A DDP with `static_graph` is refused at the start. One that got it later, by `_set_static_graph`, slipped past, and a restart from step 1 had other bits at step 3. It is now refused after its first gradient.
 
 ## Odd values
 

@@ -47,6 +47,8 @@ _GPU_PACKAGES = "transformer_engine", "flash_attn", "flash_attn_3", "flash_attn_
 #: it.
 _HEAD_BYTES = 1 << 16
 
+STATIC_GRAPH = "with static_graph, a step that is run again would change DDP's sums; turn it off"
+
 
 class SetupError(ValueError):
     """The job cannot be audited as it is set up. The message says what to change."""
@@ -87,7 +89,7 @@ def unsupported(state: State) -> str:
     if any(map(internals.has_communication_hooks, modules)):
         return "DDP's communication hooks compute on other threads, in no fixed order; remove them"
     if any(isinstance(each, DistributedDataParallel) and each.static_graph for each in modules):
-        return "with static_graph, a step that is run again would change DDP's sums; turn it off"
+        return STATIC_GRAPH
     if any(isinstance(each, nn.Embedding | nn.EmbeddingBag) and each.sparse for each in modules):
         return "sparse gradients are not supported; make embeddings with sparse=False"
     if state.tracker and not all(map(torch.is_tensor, state.tracker.get_states().values())):

@@ -22,6 +22,7 @@ from replayaudit.group.world import World
 from replayaudit.record.files import write_file
 from replayaudit.torch import internals
 from replayaudit.torch.checkpoint.state import State, ddp_wrappers
+from replayaudit.torch.preflight import STATIC_GRAPH, SetupError
 
 _NAME = "ddp-buckets.json"
 
@@ -29,6 +30,8 @@ _NAME = "ddp-buckets.json"
 def note(state: State) -> None:
     """Keeps `State.buckets` up to date. Call it after each gradient."""
     wrappers = ddp_wrappers(state.models)
+    if any(each.static_graph for each in wrappers):  # It was turned on after the preflight.
+        raise SetupError(STATIC_GRAPH)
     takes_a_pass = not any(map(internals.learns_from_each_pass, wrappers))
     for place, (ddp, was) in enumerate(zip(wrappers, state.buckets, strict=False)):
         if not was and (order := _order_of(ddp) if takes_a_pass else []):
@@ -98,7 +101,7 @@ def _order_of(ddp: DistributedDataParallel) -> list[int]:
 
 def _by_arrival(ddp: DistributedDataParallel) -> list[torch.nn.Parameter]:
     """Goes by the nanosecond that DDP notes for each gradient, so no weight needs a hook."""
-    if ddp.find_unused_parameters or ddp.static_graph or not internals.has_reduced(ddp):
+    if ddp.find_unused_parameters or not internals.has_reduced(ddp):
         return []
     ignored = {
         id(each) for n, each in ddp.module.named_parameters() if n in ddp.parameters_to_ignore
