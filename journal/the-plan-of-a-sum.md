@@ -33,7 +33,7 @@ A result is hashed in seven interleaved parts, and two plans differ only if most
 A registered buffer shows only in the job's own twins. They count as another order if the kind is new, the group has over two ranks, the bound and known sums in that very shape hold, at least 16 elements and 1 in 256 differ, and a rerun fails too.
 
 **What is left.** Without reruns, an error that changes that many elements, each within rounding, in the first sum of its kind, passes for a plan. So does one that a chip repeats from the start in the job's own sums and in no known one. The certificate then lists small errors in sums as unseen, and `verify` sees them.
-A plan that differs in only a few elements is not noticed, and stops a healthy job or makes a proof dissent. Of a registered buffer's plan we know only that it is not the ordinary one, so two such that differ make a proof dissent. So does any other plan if the step log is older than this change.
+A plan that differs in only a few elements stops a healthy job. A proof that differs is refused, and does not dissent, if even one part of a trial differs. That may be a faulty chip, but a refusal proves nothing either. It still dissents if no part does, as when those elements lie past the trial's length: that looks just like a small error in the original's sum, which `verify` must find. Of a registered buffer's plan we know only that it is not the ordinary one, so two such that differ make a proof dissent. So does any other plan if the step log is older than this change.
 The tally's own sums still queue behind a receive that is posted on the same communicator.
 
 **Cost.** One more field in each tally. A step that has a new kind of sum has its trial, and about seven more rounds. A family without twins halves its traffic, and sees only large errors.

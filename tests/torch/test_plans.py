@@ -1,5 +1,6 @@
 """A library may add in any order. That accuses nobody, and excuses no faulty chip."""
 
+import contextlib
 import os
 
 import pytest
@@ -192,3 +193,41 @@ def test_a_run_whose_sums_vary_passes_every_sample_but_cannot_be_proved(tmp_path
     )
     assert refused.error.startswith("SetupError") and "other bits each time" in refused.error
     assert original.recommended == 4
+
+
+def with_few_reordered(me, hosts, places):
+    """Its library adds backwards in those places of a long sum."""
+    os.environ["REPLAYAUDIT_HOST"] = f"{hosts}{me.rank}"
+
+    def order(terms, _):
+        mixed = [each.clone() for each in terms]
+        for into, other in zip(mixed, terms[::-1], strict=True):
+            if into.numel() >= 2048:
+                into.view(-1)[places] = other.view(-1)[places]
+        return mixed
+
+    with contextlib.suppress(SystemExit):  # A proof ends so.
+        with_sums_by_hand(me, like_nccl.new_group(order=order))
+
+
+@like_nccl.needed
+@pytest.mark.parametrize(
+    "places",
+    [
+        pytest.param(slice(-8, None), id="the last eight"),
+        pytest.param(
+            slice(3160, None),
+            id="past the length that is tried",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the sum that is tried is shorter"
+            ),
+        ),
+    ],
+)
+def test_a_proof_whose_plan_differs_in_a_few_elements_withdraws_nothing(tmp_path, places):
+    original = run(tmp_path, with_few_reordered, "h", slice(0))
+    proof = run(
+        tmp_path, with_few_reordered, "v", places, verify=str(tmp_path / "run/attempt-1-step-4")
+    )
+    assert proof.error.startswith("SetupError") and "add in different orders" in proof.error
+    assert (original.recommended, original.listed_suspects) == (4, set())

@@ -123,6 +123,20 @@ def difference(mine: Mapping[str, str], theirs: Mapping[str, str], whose: str) -
     return ""
 
 
+def slight_difference(mine: Mapping[str, str], theirs: Mapping[str, str]) -> str:
+    """Says why a proof that differs decides nothing, if any fixed sum differs at all, or gives "".
+
+    A plan that changes only a few elements cannot be told from a faulty chip.
+    """
+    for name in sorted(mine.keys() & theirs.keys()):
+        if mine[name] != theirs[name]:
+            return (
+                f"it and the original run add in different orders in a few elements of {name}, or "
+                f"one of their chips errs there. Nothing is proved or withdrawn. {_MAKE_ALIKE}"
+            )
+    return ""
+
+
 def _try(kind: Kind, device: torch.device) -> tuple[str, bool]:
     """Its plan, and whether its twin cancels. All ranks of its group call it."""
     generator = torch.Generator("cpu").manual_seed(group_named(kind.group).rank())

@@ -273,6 +273,7 @@ class Verifier:
         if sums["plan"]:
             preflight.refuse(world, other_plan)
         if sums["state"] or sums["value"]:
+            preflight.refuse(world, plans.slight_difference(found, step_log.plans))
             reason = f"step {step} differs from the original run"
             # A later step may also depend on what a restart loses of its epoch, such as a mean.
             has_position = step == proof.first_step + 1 and not sums["data"]
