@@ -48,7 +48,23 @@ So a write between the gradient and `optimizer.step()`, or to a moment without a
 We tried stray writes to weights, moments and gradients at four moments of a step, under DDP and FSDP2, with and without spare copies, samples and the screen. All 36 gave the one suspect, and no verdict.
 
 **The cost.** Failing memory is never named in a PyTorch job. Its host is taken out as soon as before, and `on_error="repair"` still restores the rank from its replicas.
-**What is left:** another thread that writes to the state in the middle of `optimizer.step()` still looks like a faulty update.
+
+## A thread that writes during the update
+
+That still named a healthy chip, in two ways. Replicas outvoted its update. And in a sharded job, a write between a call's two runs gave two results, so witnesses convicted the first.
+
+| option | why not, or why |
+|---|---|
+| Read the inputs again after the step | The update has overwritten the weights and moments |
+| Name only if a kept call shows the error | A kept call is framed in the same way |
+| Name only if the wrong result repeats | No one-off in an update would be named, even in a job without threads |
+| Ask each thread's clock whether it ran | Not tried: a coarse clock misses a short write |
+| **Note the threads that are alive or start during the update. With one, name only a result that repeats** | Chosen |
+
+Threads that began in the audit, a log, a `DataLoader` or the compiler do not count. The example `Trainer` job has no other.
+
+**The cost.** One list of the threads in each step. A script with a thread of its own, even an idle pool, gets a lone suspect where it got a name.
+**What is left:** threads that `threading` did not start are not seen. Writes during the gradient's products were not tried.
 
 ## Suspects in the service
 

@@ -12,6 +12,7 @@ from torch.utils.checkpoint import checkpoint
 from replayaudit.torch import Audit, SetupError, StoppedError
 from tests.support import faulty_chip
 from tests.support.ranks import on_ranks
+from tests.torch.small_jobs import DDP, NOW, mlp, run
 
 
 @torch.library.custom_op("tests::racy", mutates_args=())
@@ -109,3 +110,27 @@ def test_the_service_does_not_advise_its_proof(tmp_path, service, fault):
     said = service.command("resume", tmp_path / "run").stderr
     assert ("DOUBTFUL" if fault else "UNPROVED") in said
     assert "No proof can pass" in said and "replayaudit verify" not in said
+
+
+def with_a_late_race(me):
+    """As if a longer batch took another kernel, the race begins in step 3."""
+    layers = mlp()
+    model = DDP(layers)
+    layers[0].register_forward_hook(lambda _, __, x: LateRace.apply(x))
+    me.train(model, count=4)
+
+
+class LateRace(torch.autograd.Function):
+    forward = staticmethod(lambda _, x: x.sin())
+    backward = staticmethod(lambda _, gradient: racy_later(gradient))
+
+
+@torch.library.custom_op("tests::racy_later", mutates_args=())
+def racy_later(x: torch.Tensor) -> torch.Tensor:
+    return x * (1 + 2**-20 * os.urandom(1)[0] * (NOW["step"] >= 3))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sample has passed before it")
+def test_a_race_that_first_shows_after_a_sample_has_passed_stops_no_job(tmp_path):
+    got = run(tmp_path, with_a_late_race, replay_share=1)
+    assert (got.error, len(got.states), got.listed_suspects) == ("", 4, set())

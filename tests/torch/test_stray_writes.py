@@ -3,11 +3,14 @@
 The job must stop before it trains on that, with the host as its lone suspect, and name nobody.
 """
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 import torch
 
 from replayaudit.standin.torch_memory import bits
-from tests.torch.small_jobs import DDP, NOW, Outside, mlp, run
+from tests.torch.small_jobs import DDP, NOW, Outside, flip, mlp, override, run
+from tests.torch.test_whole_updates import sharded
 
 STEP = 3
 
@@ -73,3 +76,61 @@ def test_a_kernel_that_overruns_again_after_a_restart_names_nobody(tmp_path, lay
         assert (got.strikes, got.named, got.suspects) == (1, set(), {"h1"})
         assert "a kernel that writes past its buffer" in got.error
         assert max(got.states, default=0) < STEP
+
+
+def threaded_update(me, target, thread, fault=None):
+    """On rank 1 a thread writes in the middle of the update. With a `fault` it only waits."""
+    layers, seen = mlp(), Outside(done=False)
+    model = sharded(layers) if target.startswith("sharded") else DDP(layers)
+    optimizer = torch.optim.AdamW(model.parameters(), foreach=False)
+    pool = ThreadPoolExecutor(1)
+    if thread == "waiting":
+        pool.submit(int).result()
+
+    def write(tensor):
+        tensor.data.add_(1)
+        NOW["strikes"] += 1
+
+    def before(moment, gradient, *_):
+        seen["tensors"] = {"weight": layers[0].weight, "gradient": gradient, "moment": moment}
+
+    def after(result):
+        if me.rank != 1 or NOW["step"] < STEP or seen["done"]:
+            return
+        seen["done"] = fault != "for good"
+        if fault:
+            return flip(result)
+        pool.submit(write, seen["tensors"][target.split()[-1]]).result()
+        if thread == "brief":
+            pool.shutdown()
+
+    override("aten::lerp_.Scalar", before, after)
+    me.train(model, count=STEP + 1, optimizers=[optimizer])
+
+
+@pytest.mark.parametrize(
+    ("target", "thread"),
+    [
+        *(("weight", "waiting"), ("weight", "brief"), ("gradient", "waiting")),
+        *(("sharded gradient", "waiting"), ("sharded moment", "brief")),
+    ],
+)
+def test_a_thread_that_writes_during_the_update_names_nobody(tmp_path, target, thread):
+    got = run(tmp_path, threaded_update, target, thread)
+    assert (got.strikes, got.named, got.listed_suspects) == (1, set(), {"h1"})
+    assert got.error.startswith("StoppedError") and "thread" in got.error
+
+
+@pytest.mark.parametrize("layout", ["replicas", "sharded"])
+def test_a_one_off_in_the_update_of_a_script_without_threads_is_named(tmp_path, layout):
+    assert run(tmp_path, threaded_update, layout, None, "once").named == {"h1"}
+
+
+def test_a_sampled_call_that_stays_wrong_is_named_despite_a_thread(tmp_path):
+    got = run(tmp_path, threaded_update, "sharded", "waiting", "for good", replay_share=1)
+    assert got.named == {"h1"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a thread's write looks the same")
+def test_a_one_off_in_the_update_of_a_script_with_threads_is_named(tmp_path):
+    assert run(tmp_path, threaded_update, "replicas", "waiting", "once").named == {"h1"}

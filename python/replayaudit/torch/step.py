@@ -61,6 +61,7 @@ from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.response import Response
 from replayaudit.torch.replay.runner import InnerMode, Run, Runner, exchange_failed, exchange_fields
 from replayaudit.torch.replay.step_log import FRAMEWORK, Entry, StepLog, advice
+from replayaudit.torch.replay.threads import OtherThreads
 from replayaudit.torch.replay.unfinished import Unfinished
 from replayaudit.torch.replay.updates import Ballot, UpdateInquest
 from replayaudit.torch.replay.verify import Proof, Verifier
@@ -92,6 +93,7 @@ class Update:
     #: Those of the buffers that checkpoints hold. A verifier that starts at one lacks the others.
     saved: list[Fingerprint] = field(default_factory=list)
     ballot: Ballot | None = None
+    threads: OtherThreads = field(default_factory=OtherThreads)
     #: The gradient's exchange, if its tally left out a collective that was unfinished.
     late: Exchange | None = None
     #: Whether its step has ended, so that no operator is checked any more.
@@ -423,6 +425,7 @@ class Stepper:
         if FRAMEWORK in self.step_log.setup:
             self._update.saved = fingerprints_of(state.persistent_buffers())
         self.held.hold(list(self._carried().values()))
+        self._watching.enter_context(self._update.threads.noting())
         self._watching.enter_context(
             self._runner.watching(step, "update", check.on_call, check.run)
         )
@@ -476,8 +479,9 @@ class Stepper:
             finding = Finding(spoiled=True)
             if not self.manager.inquests_paused:
                 never_agreed = self._first_step == 1 and not self._has_updated
+                thread = update.threads.writer
                 finding = inquest.hold(
-                    reasons, check, failed, update.ballot, dispute, changed, never_agreed
+                    reasons, check, failed, update.ballot, dispute, changed, never_agreed, thread
                 )
                 finding = self._repaired(update, inquest, finding, failed)
                 self._response.to(finding, repairable=False)

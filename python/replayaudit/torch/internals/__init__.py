@@ -444,6 +444,13 @@ def is_for_a_single_message(work: Any) -> bool:
     return True
 
 
+def is_compilers(thread: threading.Thread) -> bool:
+    """Whether it is in the pool that builds Inductor's kernels."""
+    module = sys.modules.get("torch._inductor.async_compile")
+    pool = getattr(getattr(module, "AsyncCompile", None), "pool", None)
+    return bool(pool and pool.cache_info().currsize and thread in pool()._threads)
+
+
 def learns_from_each_pass(ddp: DistributedDataParallel) -> bool:
     """Whether a further backward pass may change more in it than its buckets."""
     return bool(ddp.static_graph or ddp._comm_hooks)

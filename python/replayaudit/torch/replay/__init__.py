@@ -9,6 +9,7 @@ To read the code:
 2. gradients.py: samples a gradient, and acts on what is found. inquest.py is the inquest.
 3. disputes.py and witness.py: the inquest into a single call, which any chip can replay.
 4. updates.py and replicas.py: the same for an update, and the vote of ranks with the same state.
+   threads.py notes whether another thread could have caused an update's error.
 5. step_log.py and verify.py: a record of every step, and proving it later on other machines.
    framework_proof.py adds what a framework's job needs for that. proof_folder.py is where a proof
    is written, and isolation.py and private_files.py keep it from writing elsewhere.

@@ -13,7 +13,7 @@ from collections.abc import Iterable, Sequence
 
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Grade, Work
-from replayaudit.replay.inquest import MAX_SUSPECTS, Finding, Inquest
+from replayaudit.replay.inquest import MAX_SUSPECTS, Finding, Inquest, majority_of
 from replayaudit.replay.ruling import Ruling, rule
 from replayaudit.replay.witnesses import announce_replay, cases_of
 from replayaudit.torch.check.exchange import Exchange
@@ -60,6 +60,8 @@ class CallInquest(Inquest):
         self.note = ""
         #: Whether the script or the set-up may be what is wrong.
         self.set_up_in_doubt = False
+        #: Why a wrong result of this chip's that does not repeat may be software's doing, or "".
+        self.excuse_for_one_offs = ""
 
     @property
     def convicted(self) -> set[str]:
@@ -155,13 +157,14 @@ class CallInquest(Inquest):
 
     def vote(self, mine: Claim, replicas: Sequence[int], reopened: Sequence[Claim] = ()) -> None:
         """Opens a case if replicas got other results from the same update's inputs."""
-        self._votes += 1
-        world, key = self._world, f"ballot/{mine.work.attempt}/{mine.work.step}/{self._votes}"
         if reopened:
             return self._vote_again(mine, replicas, reopened)
-        world.side_channel.post(key, mine.SerializeToString())
-        panel = (world.side_channel.fetch(rank, key) for rank in self._panel_of(replicas))
-        self._vote(mine, list(map(Claim.FromString, panel)))
+        self._vote(mine, self._ballots(mine, replicas))
+
+    def would_be_outvoted(self, mine: Claim, replicas: Sequence[int]) -> bool:
+        """Whether most replicas got another result from the same inputs. It opens no case."""
+        majority = majority_of(self._ballots(mine, replicas))
+        return mine.work == majority.work and mine.fingerprint != majority.fingerprint
 
     def suspect(self, reason: str, chips: Sequence[Chip] = (), when: object = True) -> list[Chip]:
         """Given a reason, makes `chips` or else this one suspects. Returns those of all ranks."""
@@ -267,6 +270,14 @@ class CallInquest(Inquest):
         """Whether `gather` finds chips, and all on the same host."""
         return len({chip.host for chip in self.gather(mine, chips)}) == 1
 
+    def _ballots(self, mine: Claim, replicas: Sequence[int]) -> list[Claim]:
+        """Posts this rank's claim, and fetches those of its panel."""
+        self._votes += 1
+        world, key = self._world, f"ballot/{mine.work.attempt}/{mine.work.step}/{self._votes}"
+        world.side_channel.post(key, mine.SerializeToString())
+        panel = (world.side_channel.fetch(rank, key) for rank in self._panel_of(replicas))
+        return list(map(Claim.FromString, panel))
+
     def _merged(self, mine: CaseFile) -> CaseFile:
         return CaseFile.FromString(
             self._world.side_channel.all_reduce(mine.SerializeToString(), _first)
@@ -328,6 +339,8 @@ class CallInquest(Inquest):
             return NOT_OWN.format(operator.name)
         if self.witness.reads_past_its_inputs(evidence.call):
             return READS_PAST.format(operator.name)
+        if self.excuse_for_one_offs and self.witness.result_here(claim) != evidence.result:
+            return self.excuse_for_one_offs
         return ""
 
 

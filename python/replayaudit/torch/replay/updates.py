@@ -25,6 +25,7 @@ from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.replay.disputes import CHANGED_AT_REST, CallInquest
 from replayaudit.torch.replay.replicas import Replicas
 from replayaudit.torch.replay.response import Response
+from replayaudit.torch.replay.threads import OTHER_THREAD
 from replayaudit.torch.replay.witness import Witness
 
 
@@ -76,7 +77,7 @@ class UpdateInquest:
         self._world, self._witness, self._state = witness.world, witness, state
         self._replicas, self._response = replicas, response
         self._dissenters: set[int] = set()
-        #: The ranks whose update read something that had changed at rest.
+        #: The ranks whose update read something that had changed at rest, or may have.
         self._misfed: set[int] = set()
 
     def hold(
@@ -88,10 +89,15 @@ class UpdateInquest:
         dispute: Claim | None,
         changed: Sequence[Recheck],
         never_agreed: bool,
+        thread: str,
     ) -> Finding:
-        """`never_agreed` says that this was the job's first update."""
+        """`never_agreed` says that this was the job's first update.
+
+        `thread` is the name of another that could have written to the state during it, or "".
+        """
         world, calls, failed = self._world, CallInquest(self._witness, reasons[0]), check.failed()
         calls.by_sample = "disputes" in reasons and "alarms" not in reasons
+        calls.excuse_for_one_offs = thread and OTHER_THREAD.format(thread)
         calls.examine_calls(list(filter(None, failed))[:1])
         calls.examine_samples(check.sampler.kept if check.sampler else (), dispute)
         changed = () if world.chip.serial in calls.convicted else changed[:2]
@@ -110,6 +116,8 @@ class UpdateInquest:
                 assert ballot
                 misfed = changed or ballot.began_on_changed_state()
                 chips = calls.suspect(CHANGED_AT_REST, when=misfed)
+                outvoted = calls.would_be_outvoted(self._claim(ballot), self._replicas.ranks)
+                chips += calls.suspect(calls.excuse_for_one_offs, when=outvoted)
                 self._misfed = {world.roster.rank_of[chip.serial] for chip in chips}
                 calls.vote(self._claim(ballot), self._replicas.ranks)
             if (
