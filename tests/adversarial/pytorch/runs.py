@@ -117,6 +117,13 @@ class Run:
         self.note(f"suspects {chips}")
         return [chip.partition("/")[0] for chip in chips]
 
+    def lone_suspects(self):
+        """The hosts that an unresolved case singles out."""
+        self.grades()
+        said = Service(self.service).command("status", self.name, "--json").stdout
+        cases = json.loads(said)["runs"][0].get("unresolved", ())
+        return sorted({case["suspects"][0]["host"] for case in cases if case.get("lone_suspect")})
+
     def grades(self):
         return {Path(each["path"]).name: each["grade"] for each in self._ask("checkpoints")}
 

@@ -255,7 +255,7 @@ class ErrsElsewhereInEveryRun(Spoilt):
 
 
 class LineOfAWeightIsZeroed(Spoilt):
-    """Memory fails in more ways than by single bits, and that chip must be named too."""
+    """Memory fails in more ways than by single bits, and that chip must be the lone suspect too."""
 
     def rotting(self):
         return self.model.module[0].weight
@@ -266,12 +266,12 @@ class LineOfAWeightIsZeroed(Spoilt):
         super().update()
 
     def afterwards(self, run):
-        self.named = run.named()
+        self.blamed = run.named(), run.lone_suspects()
 
     def check(self, run):
         yield from super().check(run)
-        if self.named != ["h2"]:
-            yield "the faulty chip alone was not named"
+        if self.blamed != ([], ["h2"]):
+            yield f"named and suspected are {self.blamed}"
 
 
 class LineOfAMomentIsZeroed(LineOfAWeightIsZeroed):
