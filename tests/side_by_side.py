@@ -11,11 +11,14 @@ import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 #: Each lane's share of the cores, and the targets that it makes in turn.
-LANES = [(1 / 4, ["test-service", "check-dist"]), (7 / 16, ["test-drills"])]
+LANES = [(1 / 4, ["test-service", "check-dist", "short-campaign"]), (7 / 16, ["test-drills"])]
 #: With fewer, a lane would be too narrow for the clusters that its tests start.
 FEWEST_CORES = 24
+#: Outside the lanes, one long test may run for so many cores; see support/longest_first.py.
+CORES_FOR_A_SEAT = 3
 
 printing = threading.Lock()
 
@@ -32,7 +35,7 @@ def make(target: str, prefix: list[str]) -> tuple[str, int, float]:
     return target, code, time.monotonic() - began
 
 
-def plan(targets: list[str], cores: list[int]) -> list[tuple[list[str], list[str]]]:
+def plan(targets: list[str], cores: list[int], seats: Path) -> list[tuple[list[str], list[str]]]:
     """Queues of targets, each with the command that gives it its cores or its priority."""
     if len(cores) < FEWEST_CORES:
         return [(targets, [])]
@@ -43,15 +46,19 @@ def plan(targets: list[str], cores: list[int]) -> list[tuple[list[str], list[str
         taskset = ["taskset", "--cpu-list", ",".join(map(str, own))]
         queues.append(([each for each in lane if each in targets], taskset))
     placed = {each for lane, _ in queues for each in lane}
-    return queues + [([each], ["nice", "-n", "19"]) for each in targets if each not in placed]
+    for number in range(len(cores) // CORES_FOR_A_SEAT):
+        (seats / f"seat-{number}").touch()
+    yielding = ["env", f"TEST_SEATS={seats}", "nice", "-n", "19"]
+    return queues + [([each], yielding) for each in targets if each not in placed]
 
 
 def main(targets: list[str]) -> int:
-    queues = plan(targets, sorted(os.sched_getaffinity(0)))
     print(f"Making {', '.join(targets)}. Each prints when it has ended.", flush=True)
-    with ThreadPoolExecutor(len(queues)) as pool:
-        made = pool.map(lambda queue: [make(each, queue[1]) for each in queue[0]], queues)
-        results = [each for queue in made for each in queue]
+    with tempfile.TemporaryDirectory() as seats:
+        queues = plan(targets, sorted(os.sched_getaffinity(0)), Path(seats))
+        with ThreadPoolExecutor(len(queues)) as pool:
+            made = pool.map(lambda queue: [make(each, queue[1]) for each in queue[0]], queues)
+    results = [each for queue in made for each in queue]
     for target, code, seconds in results:
         print(f"{'FAILED' if code else 'ok':6} {seconds:5.0f} s  make {target}")
     return any(code for _, code, _ in results)
