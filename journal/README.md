@@ -70,6 +70,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Ready for a fleet](ready-for-a-fleet.md), and four bugs in the judge |
 | | [An independent review of the fixes for faults from outside](independent-review-of-outside-faults.md) |
 | | [One test tree](one-test-tree.md), with the reviews' attacks in CI |
+| | [A faster CI](a-faster-ci.md) |
 | | [Restoring the fault tests](restoring-the-fault-tests.md) that we had loosened, and [an independent review of them](independent-review-of-the-fault-tests.md) |
 | | [Reading it as a newcomer](reading-it-as-a-newcomer.md) |
 | | [Release 0.2](release-0.2.md): the README, a rehearsal in your own script, the site and the wheel |
