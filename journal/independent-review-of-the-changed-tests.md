@@ -20,3 +20,19 @@ A model that wrote none of it read the whole diff of the tests, drills and CI si
 **Counts.** CI's commands collect over 4,260 Python tests, against 3,994. Of the 149 ids that are gone, 40 were only renumbered, four went with the code that they tested, and the rest were renamed or replaced as above. Ten of Go's 334 names are gone, and each has a successor. One expected failure is new: a chip that is far wrong on the fixed inputs at the start is only a suspect. It is strict, and in the known issues. The new skips need a GPU, TensorBoard or a recent PyTorch, and CI has the last two.
 
 **Lesson.** A drill passes if an event never comes. When a rule removes a moment, look for the scenarios that wait for it.
+
+## A second reading
+
+Another model, which also wrote none of it, read that review's own edits and the later changes. It ran nothing for this, and found no test that is weaker than at 325464a1.
+
+| what changed | finding |
+|---|---|
+| `LineOfAWeightIsZeroed`, and the moment's case that inherits from it | The same fault. It demands no name and exactly `h2` as the lone suspect, as the rule for damage at rest gives. The checkpoint on offer must still be right |
+| Three stories of the promises, and their checker | They only gained demands |
+| A restart of a job that reads its loop's count | It is no longer refused, and its test is back to its assertion of 325464a1 |
+| Seats | A long test waits before it starts. No test's limit, seed or workload changed, but fewer run beside it |
+| The judge's Go tests | They now yield to the lanes, so the package may take an hour, in place of Go's ten minutes. None reads the clock, so that only guards against a hang |
+| `make quick` | Of the judge's tests it runs only the transcripts. CI runs all |
+
+Five tests are now new expected failures: the one above, a late race, shared state that first changes in a rerun, a proof whose plan differs past the trial's length, and a one-off in the update of a script with threads.
+Each is strict, has `raises=` and is in the known issues, and each known issue has its test. The changelog said that `verify` no longer withdraws a healthy run, though that proof still does. It now claims only its two cases.

@@ -1,7 +1,7 @@
 """A pytest plugin that begins with the longest tests, so that no process is left working alone.
 
-tests/durations.json has the seconds of each long test. It only sets the order, so it may be out of
-date. `make durations` writes it anew.
+tests/durations.json has the seconds of each long test. It sets the order, and which tests wait for
+a seat. `make durations` writes it anew.
 
 Long tests start the most ranks, and too many at once starve each other past their time limits. So
 under tests/side_by_side.py each first takes one of the *seats* that all pytest runs share.
