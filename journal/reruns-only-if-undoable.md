@@ -65,3 +65,10 @@ The limit on a whole replay became one on the time without a collective. It coun
 - A damaged message or a slightly wrong sum now stops a job, with a rescue checkpoint, unless the step was due for a sample or the job has `on_error="repair"`. A picture before every step would take 27 to 50 ms.
 - A job that loses its reruns loses its repairs and most of a sample's strength. Custom operators, and operators on DTensors other than products, are not sampled at all.
 - A rank that hangs is given up after 35 minutes under gloo's default timeout, and not after 5.
+
+## A race that spared one batch
+
+One run of CI refused a job with a racy backward pass, which it should have told and let go on. The test's race has 256 outcomes, so about one job in 85 has a batch whose two runs agree.
+On three hosts, one host then has a part in both other batches, and the new rule for hosts that are faulty from the start took the race for its fault.
+With 12 outcomes, 6 of 24 jobs were refused. But a call that wavers does so without any witness, so if it does on two hosts, no one host explains it. That now comes first.
+3 of 24 are still refused with 12 outcomes. Each had two coincidences, after which only one host is seen to waver.

@@ -12,7 +12,7 @@ from torch.utils.checkpoint import checkpoint
 from replayaudit.torch import Audit, SetupError, StoppedError
 from tests.support import faulty_chip
 from tests.support.ranks import on_ranks
-from tests.torch.small_jobs import DDP, NOW, mlp, run
+from tests.torch.small_jobs import DDP, NOW, batch, mlp, run
 
 
 @torch.library.custom_op("tests::racy", mutates_args=())
@@ -47,11 +47,11 @@ def job(rank, coordinator, root, fault, replay_share, resume=None, more=()):
     def block(x):
         return layers[2](layers[1](Attention.apply(layers[0](x)).tanh()).relu())
 
-    def gradient(batch):
+    def gradient(rows):
         due = rank == 1 and done == 5 and not audit.replaying
         once = due and fault in ("once", "one call")
         with chip.wrong("tanh") if once else contextlib.nullcontext():
-            loss = model(batch).square().sum()
+            loss = model(rows).square().sum()
         with chip.wrong("tanh") if due and fault == "recomputed" else contextlib.nullcontext():
             loss.backward()
 
@@ -110,6 +110,39 @@ def test_the_service_does_not_advise_its_proof(tmp_path, service, fault):
     said = service.command("resume", tmp_path / "run").stderr
     assert ("DOUBTFUL" if fault else "UNPROVED") in said
     assert "No proof can pass" in said and "replayaudit verify" not in said
+
+
+@torch.library.custom_op("tests::racy_if", mutates_args=())
+def racy_if(x: torch.Tensor, races: bool) -> torch.Tensor:
+    noise = torch.frombuffer(bytearray(os.urandom(x.numel())), dtype=torch.uint8).view(x.shape)
+    return x * (1 + 2**-20 * noise * races)
+
+
+class RaceInSomeBatches(torch.autograd.Function):
+    @staticmethod
+    def forward(context, x, races):
+        context.races = races
+        return x.sin()
+
+    @staticmethod
+    def backward(context, gradient):
+        return racy_if(gradient, context.races), None
+
+
+def with_a_race_that_spares_one_batch(me):
+    model, spared = DDP(mlp()), batch(0, 1)
+
+    def gradient(rows):
+        out = RaceInSomeBatches.apply(model(rows), not torch.equal(rows, spared))
+        out.square().mean().backward()
+
+    me.train(model, gradient, count=3)
+
+
+def test_a_race_that_spares_one_batch_of_the_first_sample_is_not_taken_for_a_hosts_fault(tmp_path):
+    """With three hosts, one has a part in both of the other batches, as owner or witness."""
+    got = run(tmp_path, with_a_race_that_spares_one_batch)
+    assert (got.error, len(got.states), got.listed_suspects) == ("", 3, set())
 
 
 def with_a_late_race(me):

@@ -492,10 +492,14 @@ class StepInquest:
 
         One chip's error shows in two batches: its own, and the one that it witnesses.
         """
-        if self._runner.has_passed or self._common_hosts(trace.differing, witness):
+        if self._runner.has_passed:
             return False
         foreign = bool(trace.differing and not trace.differing.call.operator.own)
         wavers, everyone = self._wavers(trace), self._runner.pairing.count - 1
+        # A call wavers without any witness, so no one host explains that it does on two.
+        wavering_hosts = {chip.host for chip in self._calls.gather(wavers)}
+        if len(wavering_hosts) < 2 and self._common_hosts(trace.differing, witness):
+            return False
         return (
             self._on_most_replicas(foreign, 2)
             or self._on_most_replicas(wavers and foreign)
