@@ -26,3 +26,16 @@ The stories now also run `check` and `repair` on a suspect, across a power cut, 
 
 **oneDNN's fast-math variable** changes no bit on this AMD EPYC, which has `avx512_bf16` and no AMX: oneDNN logs `attr-fpmath:bf16`, and still picks its float32 convolution.
 `DNNL_MAX_CPU_ISA=SSE41` and `MKL_CBWR=COMPATIBLE` do change bits, and with either on one host nobody is named. We found no variable outside the compared families that changes bits here.
+
+## The repeat after the last fixes
+
+A model that wrote none of the code ran all 38 stories with two new seeds at once, on 18 cores. It gave `--minutes 7` in place of 10, for lack of time, so fewer stories were drawn a second time.
+One more fix came in meanwhile, for a race that shows on two hosts. Only the third row has it: six PyTorch stories, of unseen errors, DDP and FSDP2. No seed was run twice.
+
+| seed | nodes | stories | jobs | faults of nodes, processes, chips | answers | result |
+|---|---|---|---|---|---|---|
+| 29219 | 3 | 38 | 46 | 45, 25, 60 | 20,871 | held |
+| 26572 | 5 | 38 | 40 | 43, 26, 56 | 20,081 | held |
+| 6471 | 3 | 6 | 6 | 8, 5, 9 | 2,003 | held |
+
+In each, the checker caught all six doctored records.
