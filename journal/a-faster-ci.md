@@ -36,7 +36,7 @@ One pytest run for everything is not possible: the frameworks need packages on t
 **The first try failed.** Three pytest runs each began with their longest tests, just when the lanes were busiest, and the load reached 190.
 It took 16.4 minutes, but four jobs were starved past their 180 s. One needed 20 s of processor time for each rank, and its files show it advancing at 27 s a step.
 The limits stayed. Instead all runs share ten *seats*, and a long test waits for one before its clock starts.
-Ten alone left a third of the cores idle once the drills had ended, so a lane that ends adds seats.
+Ten alone left a third of the cores idle once the drills had ended, so a lane that ends adds seats. With four added by hand at that point, a run took 17.5 minutes, and no job was starved.
 Seats for every test would not do, by arithmetic: each of 2,500 tiny tests would wait for a whole turn of the line.
 
 ## The test that failed on AMX
