@@ -62,7 +62,8 @@ def main() -> None:
         os.dup2(each, number)
         os.close(each)
     sys.argv[1:] = json.loads(request)
-    runpy.run_module("replayaudit.standin", run_name="__main__")
+    # A proof compares the main script with its own, so this must look like `python -m`.
+    runpy.run_module("replayaudit.standin", run_name="__main__", alter_sys=True)
 
 
 if __name__ == "__main__":
