@@ -22,6 +22,8 @@ We sampled every process of some tests of each kind with py-spy, and counted eac
 | pip compiled PyTorch on one core | `compileall` on all, and the builds side by side | The build takes under 2 minutes, against 2.7 for less, both with Go's cache partly warm |
 | Passed tests left 30 GB | Only failed tests keep their folders | |
 
+Forking broke `make demo-llama` at first: a proof compares the main script, and the ranks' was the forker. No test saw that, so CI now runs the demo.
+
 Inductor's cache was already shared by all of a user's processes, so we did not warm one.
 
 Left for later: reading the dispatcher's registrations (`replaced_kernels`) takes 0.12 s and runs twice, which is a quarter of a small job's rank.

@@ -14,7 +14,10 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 #: Each lane's share of the cores, and the targets that it makes in turn.
-LANES = [(1 / 4, ["test-service", "check-dist", "short-campaign"]), (7 / 16, ["test-drills"])]
+LANES = [
+    (1 / 4, ["test-service", "check-dist", "short-campaign"]),
+    (7 / 16, ["test-drills", "demo-llama"]),
+]
 #: With fewer, a lane would be too narrow for the clusters that its tests start.
 FEWEST_CORES = 24
 #: Outside the lanes, one long test may run for so many cores; see support/longest_first.py.
