@@ -1,6 +1,6 @@
 # The service and the agent are one static binary, so the image holds nothing else. Build it after `make`:
 #   docker build -t replayaudit .
-# A hook that is a script needs a shell: copy /replayaudit from this image into one that has it.
+# `serve --cordon` works in it. A hook that is a script needs a shell: copy /replayaudit from this image into one that has it.
 FROM scratch
 COPY bin/replayaudit /replayaudit
 USER 65532:65532

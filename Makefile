@@ -42,8 +42,8 @@ test:
 	.venv/bin/python -m tests.side_by_side lint test-python test-judge test-service $(MORE)
 
 NEEDS.lint := torch go-tests-built
-NEEDS.test-frameworks := .venv-frameworks/.installed
-NEEDS.docs := build/docs-tools/.installed
+NEEDS.test-frameworks := deepspeed-compiled titan-compiled
+NEEDS.docs := all build/docs-tools/.installed
 NEEDS.check-dist := build/dist-tools/.installed
 
 # Lint, and a few tests of each part.
@@ -92,6 +92,14 @@ test-python: torch
 	$(COMPILE) .venv-frameworks
 	touch $@
 
+# These only fill caches; see tests/frameworks/precompile.py. If one fails, the tests will say why.
+.PHONY: deepspeed-compiled titan-compiled
+deepspeed-compiled: torch .venv-frameworks/.installed
+	-PYTHONPATH=$(CURDIR)/.venv-frameworks .venv/bin/python -c 'from deepspeed.comm.torch import build_shm_op; build_shm_op()'
+
+titan-compiled: torch .venv-frameworks/.installed
+	-PYTHONPATH=$(CURDIR)/.venv-frameworks .venv/bin/python -m tests.frameworks.precompile >.venv/$@.log 2>&1
+
 .PHONY: test-frameworks
 test-frameworks: torch .venv-frameworks/.installed
 	PYTHONPATH=$(CURDIR)/.venv-frameworks $(MAY_MOUNT) $(PYTEST) -n $(call workers,6) tests/frameworks $(ARGS)
@@ -134,7 +142,7 @@ demo-llama: torch
 # The documentation site, in build/site. A broken link or anchor fails it. To browse: make docs SERVE=1
 # SERVE is off, as it never ends. Gain not measured; no journal entry.
 .PHONY: docs dist check-dist
-docs: build/docs-tools/.installed
+docs: all build/docs-tools/.installed
 	NO_MKDOCS_2_WARNING=1 build/docs-tools/bin/mkdocs $(if $(SERVE),serve,build) --strict
 
 # Moves the fragments in changelog.d into CHANGELOG.md, under the version of pyproject.toml.
@@ -172,14 +180,15 @@ lock:
 	$(PYTHON) -m venv --clear build/lock
 	build/lock/bin/pip install -q '.[dev]' hatchling editables
 	build/lock/bin/pip freeze --exclude replayaudit > requirements.lock
-	build/lock/bin/pip install -q '.[trainer]' psutil sdcguard torchao
+	build/lock/bin/pip install -q '.[trainer,s3]' psutil sdcguard torchao
 	build/lock/bin/pip freeze --exclude replayaudit | grep -viE '^(nvidia|cuda|triton)' \
 		| grep -vxFf requirements.lock > requirements-torch.lock
 
 clean:
 	rm -rf .venv bin build dist out python/*/*.so python/*/*/*.so
 
-# Over 17,000 single injections, and a million fault-free worker-steps. About 45 minutes on 8 cores.
+# Over 17,000 single injections, and a million fault-free worker-steps. Its one service slows down
+# with each naming, so this takes many hours; see journal/checks-of-release-0-4.md.
 .PHONY: campaign
 campaign: all
 	.venv/bin/python bench/campaign.py
@@ -226,6 +235,11 @@ recall: torch
 healthy-jobs: torch
 	.venv/bin/python -m tests.torch.healthy_jobs $(ARGS)
 
+# About ten minutes.
+.PHONY: lost-ranks
+lost-ranks: torch
+	.venv/bin/pytest -q -n 2 tests/torch/lost_ranks_everywhere.py $(ARGS)
+
 python-time: torch
 	.venv/bin/python bench/screen/python_time.py $(ARGS)
 
@@ -239,11 +253,21 @@ pytorch-overhead: torch
 framework-overhead: torch .venv-frameworks/.installed
 	PYTHONPATH=$(CURDIR)/.venv-frameworks .venv/bin/python bench/frameworks.py $(ARGS)
 
+# For less: make setup-overhead ARGS='megatron megatron-overlap'
+.PHONY: setup-overhead
+setup-overhead: torch .venv-frameworks/.installed
+	PYTHONPATH=$(CURDIR)/.venv-frameworks .venv/bin/python bench/setups.py $(ARGS)
+
 # A fault in every step of small Llamas. Hours on 8 cores.
 # For less: ARGS='--minutes 10'. For bit flips from another process (Linux only): ARGS='--injector outside'
 .PHONY: pytorch-campaign
 pytorch-campaign: torch
 	.venv/bin/python bench/screen/campaign.py $(ARGS)
+
+# 50 supervised Llamas whose chip errs at random, and is named later. For less: ARGS='--faults 5'
+.PHONY: look-back-campaign
+look-back-campaign: torch
+	$(MAY_MOUNT) .venv/bin/python -m tests.torch.supervised_llama $(ARGS)
 
 # A lowest-bit fault in a Llama with activation checkpointing, in 20 seeds. About 3 minutes on 10 cores.
 .PHONY: lowest-bit
@@ -306,12 +330,13 @@ llama-drills:
 check-promises: torch
 	$(MAY_MOUNT) .venv/bin/python -m tests.promises $(if $(SEED),--seed $(SEED)) $(ARGS)
 
-# The service under synthetic hosts; see docs/drills.md. About 25 minutes on 32 cores.
+# The service under synthetic hosts; see docs/drills.md. About 35 minutes on 32 cores.
 .PHONY: scale
 scale: all
-	for name in ceiling capacity storm flood flood-and-dying-leaders fifty-runs million-in-one forty-days eighty-days; do \
+	for name in ceiling capacity storm flood flood-and-dying-leaders fifty-runs million-in-one many-restarts forty-days eighty-days; do \
 		.venv/bin/replayaudit drill scenarios/$$name.toml --out out/$$name || exit; \
 	done
+	unshare -rm .venv/bin/replayaudit drill scenarios/hung-storage.toml --out out/hung-storage
 
 # The one command for a machine with a GPU; see docs/limits.md. Without one it rehearses on the CPU.
 # To use your own PyTorch, run `pip install -e .` beside it: make gpu-check WITH=python3
@@ -334,7 +359,8 @@ check-chart: all
 	GOBIN=$(CURDIR)/build/tools/bin go install helm.sh/helm/v4/cmd/helm@v4.3.2
 	PATH=$(CURDIR)/build/tools/bin:$$PATH tests/deployment/chart.sh
 
-# Upgrades three nodes one at a time under load, and restores an old backup. It builds old commits.
+# Upgrades three nodes one at a time under load, and opens what older releases wrote. It builds old commits.
 .PHONY: upgrade
-upgrade: all
+upgrade: torch
 	go test -tags upgrade -run Upgrade -count 1 -v ./cmd/replayaudit
+	tests/deployment/last_release.sh

@@ -10,24 +10,33 @@ nav:
       - Overview: README.md
       - Tutorial: docs/tutorial.md
       - docs/concepts.md
+      - docs/faults.md
+      - docs/set-ups.md
   - Guides:
       - Trainer and other frameworks: docs/frameworks.md
       - Your own PyTorch loop: docs/pytorch.md
       - A trainer without PyTorch: docs/integration.md
       - examples/README.md
+      - docs/checkpoints.md
+      - docs/verify.md
+      - docs/looking-back.md
+      - docs/replay-log.md
   - Operate:
       - docs/operations.md
+      - docs/object-stores.md
       - docs/runbook.md
       - docs/security.md
   - Reference:
       - docs/api.md
+      - docs/reference.md
       - docs/python-api.md
-      - The screen: docs/screen.md
+      - docs/screen.md
       - docs/protocol.md
       - docs/drills.md
   - Results and limits:
       - docs/results.md
       - docs/limits.md
+      - docs/known-issues.md
       - tests/promises.md
       - tests/adversarial/promises.md
   - Project:

@@ -22,7 +22,8 @@ from statistics import mean
 ROOT = Path(__file__).resolve().parents[1]
 RANKS, WORDS, HEAD_WIDTH = 3, 2048, 128
 PATIENCE_S = 600
-WARM_STEPS = 3  # The first is sampled, and DDP settles on its buckets in the second.
+#: The first is sampled, DDP settles in the second, and the replay log is tried until the sixth.
+WARM_STEPS = 6
 MICRO_BATCHES, SEQUENCES, LENGTH = 2, 2, 512  # 2,048 tokens for each rank in each step
 
 
@@ -46,7 +47,7 @@ def llama(width):
     return transformers.LlamaForCausalLM(config)
 
 
-def trainer(width, steps, output):
+def trainer(width, steps, output, **changes):
     """DDP in float32."""
     import transformers
 
@@ -57,7 +58,7 @@ def trainer(width, steps, output):
         gradient_accumulation_steps=MICRO_BATCHES,
         logging_steps=1,
         save_strategy="no",
-        use_cpu=True,
+        **{"use_cpu": True} | changes,
     )
     data = [{"input_ids": each, "labels": each} for each in texts(4096)]
     transformers.Trainer(llama(width), arguments, train_dataset=data).train()
@@ -110,7 +111,7 @@ def deepspeed(width, steps, output):
         engine.step()
 
 
-def titan(width, steps, output, train=None):
+def titan(width, steps, output, train=None, attention="varlen", change=lambda config: config):
     """FSDP2 in bfloat16: the tests' recipe, with a wider model."""
     import titan_on_cpu
 
@@ -137,19 +138,20 @@ def titan(width, steps, output, train=None):
         n_heads=width // HEAD_WIDTH,
         hidden_dim=width * 7 // 2,
         rope=replace(model.layers[0].attention.rope, dim=HEAD_WIDTH, max_context_length=LENGTH),
-        attn_backend="varlen",
+        attn_backend=attention,
         enable_sp=config.parallelism.enable_sequence_parallel,
     )
     training.steps, config.checkpointer = steps, None
     training.num_tokens_per_microbatch_per_dp_rank = SEQUENCES * LENGTH
-    training.num_tokens_per_train_step = RANKS * MICRO_BATCHES * SEQUENCES * LENGTH
+    ranks = int(os.environ["WORLD_SIZE"])
+    training.num_tokens_per_train_step = ranks * MICRO_BATCHES * SEQUENCES * LENGTH
     config.debug.deterministic = False  # so that the audited job alone pays for determinism
-    titan_on_cpu.wide = lambda: config
+    titan_on_cpu.wide = lambda: change(config)
     sys.argv[1:] = "--module", "titan_on_cpu", "--config", "wide", "--output-dir", str(output)
     main()
 
 
-def megatron(width, steps, output, train=None):
+def megatron(width, steps, output, train=None, **changes):
     """Its DDP and distributed optimizer in bfloat16: the example, with a wider model."""
     import megatron_on_cpu
 
@@ -166,10 +168,12 @@ def megatron(width, steps, output, train=None):
         "activation_func": torch.nn.functional.silu,
         "add_bias_linear": False,
     }
-    megatron_on_cpu.vary(vars(example), {"TransformerConfig": layer})
+    layer |= changes.get("TransformerConfig", {})
+    megatron_on_cpu.vary(vars(example), changes | {"TransformerConfig": layer})
     example.DistributedDataParallel = train or example.DistributedDataParallel
     example.STEPS, example.LENGTH, example.WORDS = steps, LENGTH, WORDS
-    example.SEQUENCES, example.SAVE_EVERY = SEQUENCES, steps + 1
+    example.SEQUENCES = SEQUENCES * layer.get("context_parallel_size", 1)
+    example.SAVE_EVERY = steps + 1
     example.main(output)
 
 
@@ -278,7 +282,7 @@ GROUPS = {
 }
 
 
-def train_by_turns(name, width, steps, output, pipe):
+def train_by_turns(train, width, steps, output, pipe):
     """Every job here ends in PyTorch's Adam, so a step lasts from one update to the next."""
     from torch.optim import Adam
     from torch.optim.optimizer import register_optimizer_step_post_hook
@@ -291,29 +295,39 @@ def train_by_turns(name, width, steps, output, pipe):
             pipe.send("stepped")
             pipe.recv()
 
+    if "REPLAYAUDIT_FOLDER" in os.environ:
+        from replayaudit.torch.internals import StepWatcher
+        from replayaudit.torch.replay.gradients import GradientAudit
+
+        GradientAudit._is_drawn = lambda *_: False
+        wait_for_turn = StepWatcher(wait_for_turn)  # Any other hook keeps replicas from voting.
     register_optimizer_step_post_hook(wait_for_turn)
     sys.path += [str(ROOT / "examples"), str(ROOT / "tests/frameworks")]
-    globals()[name](width, steps, output)
+    train(width, steps, output)
 
 
 class Job:
-    def __init__(self, stack, name, audited, options):
+    script, size = __file__, RANKS
+
+    def __init__(self, stack, name, audited, options, checkout=None):
+        """`checkout` is a built one of another commit."""
         self.name, self.audited, self.steps_s, self.pipes, self.ranks = name, audited, [], [], []
         folder = tempfile.TemporaryDirectory(ignore_cleanup_errors=True)
         self._output = output = Path(stack.enter_context(folder))
-        command = [sys.executable, *["-m", "replayaudit.launch"] * (audited and name not in GROUPS)]
+        python = f"{checkout}/.venv/bin/python" if checkout else sys.executable
+        command = [python, *["-m", "replayaudit.launch"] * (audited and name not in GROUPS)]
         steps = WARM_STEPS + options.rounds * options.steps
-        command += [__file__, name, f"--width={options.width}", f"--steps={steps}"]
+        command += [self.script, name, f"--width={options.width}", f"--steps={steps}"]
         with socket.create_server(("127.0.0.1", 0)) as free:
             host, port = free.getsockname()
         env = {"MASTER_ADDR": host, "MASTER_PORT": port, "GLOO_SOCKET_IFNAME": "lo"}
-        env |= {"WORLD_SIZE": RANKS, "LOCAL_WORLD_SIZE": RANKS, "OMP_NUM_THREADS": 1}
+        env |= {"WORLD_SIZE": self.size, "LOCAL_WORLD_SIZE": self.size, "OMP_NUM_THREADS": 1}
         # DeepSpeed compiles an extension, which other checkouts must not rebuild meanwhile.
         env["TORCH_EXTENSIONS_DIR"] = ROOT / ".venv/torch-extensions"
         if audited:
             env |= {"REPLAYAUDIT_HOST": "h{rank}", "REPLAYAUDIT_FOLDER": output / "audit"}
         log = stack.enter_context((output / "log").open("w"))
-        for rank in range(RANKS):
+        for rank in range(self.size):
             mine, theirs = Pipe()
             place = env | {"RANK": rank, "LOCAL_RANK": rank}
             process = subprocess.Popen(
@@ -355,13 +369,20 @@ def kill(process):
     process.wait()
 
 
+def added_in_each_round(base, audited, options):
+    rounds = [slice(n * options.steps, (n + 1) * options.steps) for n in range(options.rounds)]
+    return [100 * (sum(audited.steps_s[r]) / sum(base.steps_s[r]) - 1) for r in rounds]
+
+
 def measure(plain, frameworks, options):
     from job import record
     from turns import take_turns
 
     with ExitStack() as stack:
-        names = [plain, *frameworks]
-        jobs = [Job(stack, name, audited, options) for name in names for audited in (False, True)]
+        names = [*[plain] * options.plain, *frameworks]
+        kinds = [(False, options), (True, options), *((True, options, old) for old in options.old)]
+        groups = [[Job(stack, name, *kind) for kind in kinds] for name in names]
+        jobs = [job for group in groups for job in group]
         for job in jobs:
             job.wait()
         for _ in range(options.rounds * options.steps):
@@ -372,16 +393,18 @@ def measure(plain, frameworks, options):
             for job in jobs:
                 action(job)
     means = {}
-    for base, audited in zip(jobs[::2], jobs[1::2], strict=True):
-        rounds = [slice(n * options.steps, (n + 1) * options.steps) for n in range(options.rounds)]
-        added = [100 * (sum(audited.steps_s[r]) / sum(base.steps_s[r]) - 1) for r in rounds]
+    for base, audited, *olds in groups:
+        added = added_in_each_round(base, audited, options)
         means[base.name] = mean(added)
         results = {
             "baseline": f"{mean(base.steps_s):.2f} s",
             "added": f"{1000 * (mean(audited.steps_s) - mean(base.steps_s)):.0f} ms",
             "time added": f"{mean(added):+.1f}% ({' '.join(f'{each:+.1f}%' for each in added)})",
-            "above the plain loop": f"{mean(added) - means[plain]:+.1f} points",
         }
+        if options.plain:
+            results["above the plain loop"] = f"{mean(added) - means[plain]:+.1f} points"
+        for path, old in zip(options.old, olds, strict=True):
+            results[Path(path).name] = f"{mean(added_in_each_round(base, old, options)):+.1f}%"
         print(f"{base.name}:", "; ".join(f"{k} {v}" for k, v in results.items()), flush=True)
         steps = {"unaudited_s": base.steps_s, "audited_s": audited.steps_s}
         record(options, job=base.name, load=round(os.getloadavg()[0]), **results, **steps)
@@ -394,13 +417,15 @@ if __name__ == "__main__":
     parser.add_argument("--width", type=int, default=1024)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--steps", type=int, default=3, help="of each job, in a round")
+    parser.add_argument("--plain", action=argparse.BooleanOptionalAction, default=True, help="loop")
+    parser.add_argument("--old", nargs="*", default=[], help="built checkouts, to take turns too")
     parser.add_argument("--out", type=Path, help="also append the results to this file, as JSON")
     parser.add_argument("--output", type=Path, default=argparse.SUPPRESS, help=argparse.SUPPRESS)
     parser.add_argument("--pipe", type=int, default=argparse.SUPPRESS, help=argparse.SUPPRESS)
     options = parser.parse_args()
     if "pipe" in options:
         how = options.width, options.steps, options.output, Connection(options.pipe)
-        train_by_turns(*options.frameworks, *how)
+        train_by_turns(globals()[options.frameworks[0]], *how)
     else:
         signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))
         sys.path.insert(0, str(ROOT / "bench/screen"))

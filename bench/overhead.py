@@ -2,7 +2,7 @@
 
 A round runs the scenario's job once for each variant, all at once and by turns (turns.py). On one
 machine the audited job's agents and service share its cores and its turns. For separate
-machines, start this on each, with --slot, --hosts, --coordinator, --service and --folder.
+machines, start this on each, with --slot, --hosts, --coordinator, --service and --shared.
 """
 
 import argparse
@@ -44,7 +44,8 @@ class Run:
         name = f"{variant}-{job['hosts']}-{number}"
         self.team = Team(args.folder / name)
         self._job = job | VARIANTS.get(variant, VARIANTS["off"])
-        self._job |= {"id": name, "folder": str(self.team.folder / "checkpoints")}
+        folder = (args.shared or args.folder) / name / "checkpoints"
+        self._job |= {"id": name, "folder": str(folder)}
         self._accept, self._service = self._job.pop("accept", "clean"), args.service
         self._audited = self._job.get("audit") != "off"
         self._slots = range(job["hosts"]) if args.slot is None else [args.slot]
@@ -52,9 +53,9 @@ class Run:
     def start(self, nodes: int) -> None:
         args, job, team, folder = self._args, self._job, self.team, self.team.folder
         (folder / "job.json").write_text(json.dumps(job))
-        Path(job["folder"]).mkdir()
-        # Separate machines need no common storage if each writes the same key.
-        Path(job["folder"], "key").write_bytes(random.Random(self._number).randbytes(16))
+        if args.slot is None:
+            Path(job["folder"]).mkdir()
+            Path(job["folder"], "key").write_bytes(random.Random(self._number).randbytes(16))
         if self._audited and not self._service:
             self._start_service(nodes)
         host, _, port = (args.coordinator or f"{loopback_address()}:7400").rpartition(":")
@@ -102,7 +103,7 @@ class Run:
         if lines["alarm"] or lines["complaint"] or {a["attempt"] for a in lines["attempt"]} != {1}:
             problems.append("an alarm was raised, or a worker complained")
         if self._audited and 0 in self._slots:
-            # Separate machines cannot read each other's files back, so nothing is certified there.
+            # A service on a machine of its own may not see the files.
             apart = self._args.slot is not None
             question = ["checkpoints"] if apart else ["resume", "--accept", self._accept]
             if not self._answers(*question, job["id"], wanted=f"step-{job['steps']}"):
@@ -118,6 +119,8 @@ class Run:
             result |= {"sha256": finished["sha256"], "machine": machine()}
         exchanges = [self._lengths_s(line["exchange"]) for line in lines["spans"]]
         result["exchange_s"] = shortest(exchanges)
+        gradients = [self._lengths_s(line["gradient"]) for line in lines["spans"]]
+        result["slowest_gradient_s"] = longest(gradients)
         result["tallies_s"] = [round(sum(self._lengths_s(s["tally"])), 3) for s in lines["spans"]]
         phases = [line["phases_s"] for line in lines["spans"]]
         result["phases_ms"] = {
@@ -142,6 +145,10 @@ def loopback_address() -> str:
 def shortest(exchanges: list[list[float]]) -> list[float]:
     """In each step, whoever comes last to the exchange waits for nobody."""
     return [min(step) for step in zip(*exchanges, strict=True)]
+
+
+def longest(lengths_s: list[list[float]]) -> list[float]:
+    return [max(step) for step in zip(*lengths_s, strict=True)]
 
 
 def run_rounds(args: argparse.Namespace) -> list[dict]:
@@ -188,6 +195,7 @@ def merged(results: list[dict]) -> list[dict]:
     return [
         parts[0]
         | {"exchange_s": shortest([part["exchange_s"] for part in parts])}
+        | {"slowest_gradient_s": longest([part.get("slowest_gradient_s", []) for part in parts])}
         | {key: [x for part in parts for x in part[key]] for key in ("tallies_s", "problems")}
         for parts in runs.values()
     ]
@@ -277,10 +285,11 @@ def main() -> int:
     add("--slot", type=int, help="run only this host, from 0")
     add("--coordinator", help="HOST:PORT at which slot 0 listens; each variant takes the next port")
     add("--service", help="the nodes of a service that is running")
-    add("--folder", type=Path, help="for checkpoints and spools; name it alike on all machines")
+    add("--folder", type=Path, help="for checkpoints and spools")
+    add("--shared", type=Path, help="with --slot: for checkpoints, where all machines see it")
     args = parser.parse_args()
-    if args.slot is not None and not (args.coordinator and args.service and args.folder):
-        parser.error("with --slot, give --coordinator, --service and --folder")
+    if args.slot is not None and not (args.coordinator and args.service and args.shared):
+        parser.error("with --slot, give --coordinator, --service and --shared")
     if "OPENBLAS_CORETYPE" in os.environ and not args.load:
         print("OPENBLAS_CORETYPE is set. If it slows the products, it hides the audit's cost.")
     with tempfile.TemporaryDirectory() as scratch:

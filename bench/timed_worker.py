@@ -15,14 +15,14 @@ from replayaudit.standin.exchange import Butterfly
 from replayaudit.standin.model import Model
 
 PLANTED_S = float(sys.argv.pop(1))
-spans = {"exchange": [], "tally": []}
+spans = {"gradient": [], "exchange": [], "tally": []}
 plain_commit, plain_replay_part = Model.commit, Model.replay_part
 samples = {"taken": 0, "period": sampling.VERIFIED_PERIOD_STEPS}
 phases_s, nested_s = {}, [0.0]
 
 
-def meter(method: str) -> None:
-    plain = getattr(Butterfly, method)
+def meter(owner: type, method: str) -> None:
+    plain = getattr(owner, method)
 
     def timed(*arguments):
         start = time.time()
@@ -30,7 +30,7 @@ def meter(method: str) -> None:
         spans[method].append((start, time.time()))
         return result
 
-    setattr(Butterfly, method, timed)
+    setattr(owner, method, timed)
 
 
 def account(owner: type, method: str) -> None:
@@ -63,7 +63,7 @@ def replay_part(*arguments):
 
 Model.replay_part = replay_part
 for each in spans:
-    meter(each)
+    meter(Model if each == "gradient" else Butterfly, each)
 # On a small model the clock's own calls would slow both jobs, and so flatter the audit.
 if json.loads(Path(sys.argv[1]).read_text())["width"] >= 1024:
     account(Chip, "product")

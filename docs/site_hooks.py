@@ -3,10 +3,12 @@
 Pages link to each other and to source files by relative paths, so that they also read well in a
 checkout. The site therefore mirrors the repository's root, and not just docs/. Each source file
 or folder that a page links to becomes a page too, so that no link needs the network.
+They also fill in docs/reference.md.
 """
 
 import os
 import re
+import subprocess
 from pathlib import Path
 
 from mkdocs.structure.files import File, Files, InclusionLevel
@@ -16,6 +18,8 @@ PAGES = ["*.md", "docs/*.md", "journal/*.md", "examples/README.md", "tests/**/*.
 PICTURES = ["docs/*.png", "docs/*.svg"]
 #: The path in a relative Markdown link.
 LINK = re.compile(r"(?<=\]\()(?!\w+:)[^)#\s]+")
+#: A comment that stands for the definitions in a source file.
+DEFINITIONS = re.compile(r"<!-- definitions: (.*) -->")
 
 
 def matching(patterns):
@@ -53,6 +57,35 @@ def on_files(files, config):
         page.content_string, page.inclusion = listing(source), InclusionLevel.NOT_IN_NAV
         site.append(page)
     return site
+
+
+def on_page_markdown(markdown, page, **_):
+    if page.file.src_uri != "docs/reference.md":
+        return markdown
+    markdown = markdown.replace("<!-- commands -->", command_help())
+    return DEFINITIONS.sub(lambda found: definitions(*found[1].split()), markdown)
+
+
+def command_help(*words):
+    """A section for a command, and for each below it."""
+    binary = ROOT / ".venv/bin/replayaudit"
+    text = subprocess.check_output([binary, "help", *words], text=True, env={})
+    listed = text.partition("Available Commands:\n")[2].partition("\n\n")[0]
+    names = [line.split()[0] for line in listed.splitlines()]
+    below = [command_help(*words, name) for name in names if name not in ("help", "completion")]
+    return section(" ".join(["replayaudit", *words]), "text", text) + "".join(below)
+
+
+def definitions(file, *names):
+    """A section for each named type of a Go or .proto file, or for all of them."""
+    path = ROOT / file
+    pattern = r"^(?://.*\n)*(?:type|service|message|enum) (\w+).*\{(?:\}|\n(?:.*\n)*?\})$"
+    found = {each[1]: each[0] for each in re.finditer(pattern, path.read_text(), re.M)}
+    return "".join(section(name, path.suffix[1:], found[name]) for name in names or found)
+
+
+def section(title, language, code):
+    return f"### {title}\n\n```{language}\n{code.rstrip()}\n```\n\n"
 
 
 def source_page(path):

@@ -27,27 +27,50 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [A ledger node that cannot know does not act](a-node-that-cannot-know-does-not-act.md) |
 | | [Are the files still there?](are-the-files-still-there.md) |
 | | [Evidence that comes late, or never](late-and-missing-evidence.md) |
+| | [Filling new memory](filling-new-memory.md) |
+| | [Jobs that are not deterministic](jobs-that-are-not-deterministic.md) |
+| | [Loops on Accelerate, and `Trainer` with DeepSpeed](accelerate-and-trainer-with-deepspeed.md) |
+| | [Overlapped gathers, and context parallelism](overlapped-gathers-and-context-parallelism.md) |
+| | [Convolutions, other attention, and other libraries' kernels](other-kernels.md) |
 | | [Only a clean checkpoint is recommended](only-clean-is-recommended.md) |
+| | [Looking back: the command, the ledger and the supervisor](looking-back-under-supervise.md), and [its log and replayer](looking-back-log.md) |
+| | [Keeping a way back](keeping-a-way-back.md), and [what a clearance claims](what-a-clearance-claims.md) |
+| | [An independent review of looking back](independent-review-of-looking-back.md) |
+| | [Rescuing a wrong update](rescuing-a-wrong-update.md), [looking back in teams](looking-back-in-teams.md), [the log on own disks](the-log-on-own-disks.md), and [replays of drawn steps](replays-of-drawn-steps.md) |
 | | [Facts, and one function for a checkpoint's standing](facts-and-standing.md) |
+| | [Drills that send what PyTorch jobs do](drills-of-pytorch-jobs-at-scale.md) |
+| | [A restart without the service](restart-without-the-service.md) |
 | | [What a naming says of earlier checkpoints](doubting-earlier-steps.md) |
 | | [An origin that cannot be followed is in doubt](an-origin-that-cannot-be-followed.md), and a halt is lifted by naming a checkpoint |
 | | [Keeping a job off a named chip](keeping-off-named-chips.md), also without the service |
-| | [From a verdict to a resumed run](the-operators-side.md) |
+| | [From a verdict to a resumed run](the-operators-side.md), and [cordoning from the shipped image](cordoning.md) |
+| | [Timing every command](timing-every-command.md) |
 | | [Who belongs to a run](who-belongs-to-a-run.md), revocation, and a forgotten `--resume` |
 | | [Typed input is cleaned or refused](typed-input.md), and a URL is no path |
 | **Scale** | [Every claim, or a tally](every-claim-or-a-tally.md) |
 | | [Raising the load](raising-the-load.md) |
 | | [What a large job costs one worker](joining-a-large-job.md) |
 | | [Checkpoints that cost a rank the same in any job](checkpoints-at-any-size.md) |
+| | [Saving in the background](saving-in-the-background.md) |
+| | [Finishing a read-back after a restart](finishing-a-read-back-after-a-restart.md) |
+| | [A run on an object store](object-stores.md) |
+| | [Restarting on other ranks, and proving it in stretches](restarting-on-other-ranks.md) |
 | | [Reads through an election](reads-through-an-election.md) |
 | **PyTorch** | [Alarms and samples](alarms-and-samples.md), in place of following every operator |
+| | [One tree for all of the audit's messages](one-tree-for-all-ranks.md), and what 131,072 ranks would cost |
+| | [The step log keeps a summary of each claim](a-summary-of-each-claim.md) |
+| | [Of an old step log, only sums over all ranks are kept](old-step-logs.md) |
+| | [4,096 ranks on separate machines](4096-ranks.md), and the stand-in on 64 |
 | | [Run a script again only if that can be undone](reruns-only-if-undoable.md), and hosts that are faulty from the start |
 | | [Outliers](outliers.md) |
 | | [Comparing hosts by what they compute](comparing-hosts.md) |
 | | [Counting coverage from what was seen](counting-coverage.md) |
 | | [Four assumptions about a GPU](assumptions-about-a-gpu.md): float8, CUDA graphs and launch configurations |
 | | [The plan of a sum](the-plan-of-a-sum.md), and what else NCCL does that gloo does not |
+| | [Sums without twins](sums-without-twins.md) |
 | | [A message is checked when the job waits for it](late-messages.md) |
+| | [Reading each buffer once](reading-each-buffer-once.md), and the bytes that must move |
+| | [Timing the cheaper step](timing-the-cheaper-step.md) on an idle machine |
 | | [Whole lists at once](whole-lists-at-once.md), and why the 70B job is still over its limit |
 | | [An independent review of alarms and samples](independent-review-of-alarms-and-samples.md) |
 | | [Checking products before they are rounded](products-before-rounding.md) |
@@ -58,6 +81,14 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Record a fact, and do not infer it later](recording-facts.md) |
 | | [A start that is unclear or inexact is refused](refusing-unclear-starts.md) |
 | | [Voting on shared values](voting-on-shared-values.md), and proving step 0 |
+| | [One tally in a step](one-tally-in-a-step.md)
+| | [The Python that the audit adds to a step](the-hosts-python.md), and why it misses its limit
+| | [The device waits for the host](the-device-waits-for-the-host.md), and why the update is not launched before the tally |
+| | [Planning each call site](planning-each-call-site.md), the floor of Python, and why replicas never voted under the launcher |
+| | [The log's pass, and the heap](the-logs-pass-and-the-heap.md) |
+| | [The last passes, and a sample's memory](the-last-passes-and-a-samples-memory.md) |
+| | [Timing release 0.4](timing-release-0.4.md) |
+| | [Figures before release 0.4](figures-before-release-0.4.md) |
 | | [What an update left unchecked](what-an-update-left-unchecked.md): numbers from the host, steps inside the gradient, and placed copies |
 | | [Removing the peer](removing-the-peer.md), the int8 layers and the fast Adam |
 | **Proof** | [Simulating the judge](simulating-the-judge.md) |
@@ -71,23 +102,26 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [An independent review of the fixes for faults from outside](independent-review-of-outside-faults.md) |
 | | [One test tree](one-test-tree.md), with the reviews' attacks in CI |
 | | [A faster CI](a-faster-ci.md) |
+| | [The long checks of release 0.4](checks-of-release-0-4.md) |
 | | [Restoring the fault tests](restoring-the-fault-tests.md) that we had loosened, and [an independent review of them](independent-review-of-the-fault-tests.md) |
-| | [Reading it as a newcomer](reading-it-as-a-newcomer.md) |
+| | [Reading it as a newcomer](reading-it-as-a-newcomer.md), and [a manual for one](a-manual-for-a-newcomer.md) |
 | | [Release 0.2](release-0.2.md): the README, a rehearsal in your own script, the site and the wheel |
 | | [An independent review for the release](independent-review-for-the-release.md), also across machines |
 | | [An independent review for release 0.3](independent-review-for-release-0.3.md): `verify`, the frameworks, and separate machines |
 | | [An independent review of the service's rules](independent-review-of-the-services-rules.md), and of data that an earlier release stored |
 | | [An independent review of reruns, time-outs and restarts](independent-review-of-reruns-and-restarts.md) |
 | | [An independent review of the tests that the seven rules changed](independent-review-of-the-changed-tests.md) |
+| | [The fault tests that changed in release 0.4](fault-tests-changed-in-0-4.md), and which are weaker or unchecked |
 | | [Independent reviews of the fixes after release 0.3](independent-review-of-the-fixes.md), and [of the later ones](independent-review-of-the-later-fixes.md) |
 | | [An independent check of the promises](independent-check-of-the-promises-after-the-rules.md), and a hook that drained a healthy host |
+| | [An independent check of the new promises](independent-check-of-the-new-promises.md), and a store that lost a step log |
 | | [Testers try to break the system](testers-try-to-break-the-system.md) |
 | | [A stop that is easy to act on](stops-and-cost.md), and no figure for the cost |
 | | [What a restart must check](what-a-restart-must-check.md) |
 
 ## Bugs
 
-One file for each: how it showed, its cause, the fix, the test and the cost. [The README](../README.md#known-issues) lists those that are open.
+One file for each: how it showed, its cause, the fix, the test and the cost. [The known issues](../docs/known-issues.md) list those that are open.
 
 - [A DDP job that made a backward pass before its `Audit` crashed at every restart](bug-a-dry-run-crashes-every-restart.md)
 - [A DDP job whose steps cannot be run again restarted with other bits](bug-job-without-reruns-restarts-with-other-bits.md)
@@ -212,7 +246,9 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A report-only job died in a replay](bug-report-only-job-dies-in-a-replay.md)
 - [A report-only job sometimes waited for a group that was closed](bug-report-only-job-waits-for-a-closed-group.md)
 - [A rerun got a batch that had not yet arrived](bug-a-rerun-gets-a-batch-that-had-not-arrived.md)
+- [A moment that changed just before its call left a wrong weight in the rescue checkpoint](bug-a-moment-that-rots-before-its-call-is-rescued.md)
 - [A rescue checkpoint had the phase of the step that failed](bug-a-rescue-has-the-failed-steps-phase.md)
+- [Gloo aborts a job that has ended well](bug-gloo-aborts-a-job-at-its-exit.md)
 - [A rescue deleted the checkpoint that the run began from](bug-rescue-deletes-the-checkpoint-that-the-run-began-from.md)
 - [A restart and a repair applied a gradient that the script never computes](bug-a-rerun-replaces-a-step-that-it-does-not-repeat.md)
 - [A restart asked before the service had heard of a failed sample](bug-restart-outruns-the-evidence.md)
@@ -286,6 +322,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A verifier's script could write in the audit's folder](bug-verifier-writes-in-the-audits-folder.md)
 - [A wait for any earlier message costs a step that changes its batch its reruns](bug-any-earlier-wait-costs-a-changed-batch-its-reruns.md)
 - [A write that moves no version stops a job which waits in the next step](bug-a-write-without-a-version-stops-a-late-wait.md)
+- [A fused optimizer dropped the fingerprints of gradients that it had yet to read](bug-a-fused-optimizer-drops-gradients-fingerprints.md)
 - [A wrong fingerprint stopped or tainted a sound job](bug-wrong-fingerprint-stops-or-taints-a-sound-job.md)
 - [A wrong product in a compiled graph only made a suspect](bug-compiled-products-buffer-hides-the-faulty-chip.md)
 - [A wrong sum that the gradient only returned was seen, and applied](bug-a-wrong-sum-that-is-only-returned-is-applied.md)
@@ -429,9 +466,14 @@ These describe code that is gone.
 | | [What the whole PyTorch audit costs](the-whole-pytorch-audit.md) |
 | | [An independent review of the shadow engine](independent-review-of-the-shadow.md) |
 | | [An independent review of the speed work](independent-review-of-the-speed-work.md) |
+| | [An independent review of the cheaper step](independent-review-of-the-cheaper-step.md), [of its later changes](independent-review-of-the-later-step.md), and [of plans for call sites](independent-review-of-call-sites.md) |
 | | [An independent review of the PyTorch path](independent-review-of-pytorch.md), and [of its later checks](independent-review-of-the-pytorch-checks.md) |
 | [Removing the peer](removing-the-peer.md) | [Linear layers in int8](linear-layers-in-int8.md), and what their audit costs |
 | | [A peer that redoes every call](a-peer-that-redoes-every-call.md), and [making it cheaper](making-the-peer-cheap.md) |
+| | [An independent review of one record of the truth](independent-review-of-one-record.md) |
+| | [An independent review of drawn steps, teams and the rewritten standings](independent-review-of-drawn-steps-and-standings.md) |
 | | [An independent review of `clean` with a peer](independent-review-of-clean.md) |
+| | [An independent review of background saves, other ranks and the tree](independent-review-of-saves-and-the-tree.md) |
+| | [An independent review of object stores, unread saves and old step logs](independent-review-of-stores-and-unread-saves.md) |
 | | [Naming the chip that damages messages in a PyTorch job](links-in-a-collective.md) |
 | [One pass after the micro-batch](one-pass-after-the-micro-batch.md), for the most part | [Making the checks cheap](making-the-checks-cheap.md) |

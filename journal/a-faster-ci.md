@@ -51,3 +51,24 @@ The old fault is now a case of the test that allows either outcome. We had no pr
 
 Side by side, the race detector caught a drill's proxy reading its jobs while they were being built. That takes a call before its own nodes exist,
 most likely from another drill's node to a port that had been reused. The proxy now ignores what it sees until the jobs exist.
+
+## A fault that a race aimed
+
+`test_a_wrong_fingerprint_that_repeats_names_its_chip` passed in a fresh clone, and then failed on CI's machine, in two of its three DDP cases with an onset of 1.
+We first blamed the processor, but other instruction sets changed nothing. On two crowded cores it failed 7 times of 9.
+
+The injector draws one of the fingerprints that the job's thread took in the step before. A sum's checksum had added one, in the callback of DDP's future.
+That runs on Gloo's thread, unless the sum is over already. So a step had one fingerprint more or fewer by chance, and the fault moved among five of AdamW's calls.
+The injector now leaves that callback out on either thread, and three runs of one plan strike the same call.
+
+The test was wrong too. It demanded a taint wherever the step was not redone, but only a print that the state keeps can taint, and the weights are right in any case.
+Of ten plans under DDP, none tainted anything. It now demands `tainted` if the named call is the last to write a moment or a weight, and `screened` otherwise.
+
+## Compiling within a job's time limit
+
+With a load of 200 on 32 cores, four of the frameworks' jobs passed their limit of 180 s. None hung. Three had waited for the C++ compiler, at the lowest priority:
+DeepSpeed's operator took 269 s to build, and TorchTitan needs 27 libraries from Inductor. The fourth, Megatron's on six ranks, was only starved: alone it takes 28 s.
+Even an undisturbed CI had little slack, since DeepSpeed's tests took about 150 s each there, against 46 s with the operator built.
+
+`make test` now compiles both before any test starts. Under a load of 130 they took 64 s and 76 s, and they run side by side. No test changed.
+Only unaudited jobs fill the cache, and an audited job still generates graphs of its own.

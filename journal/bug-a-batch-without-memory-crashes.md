@@ -8,6 +8,6 @@
 
 **Fix.** Both are refused, like other arguments that cannot be copied.
 
-**Test.** `test_so_is_a_tensor_without_memory` in `tests/torch/test_batch.py`.
+**Test.** `test_a_batch_with_a_tensor_without_memory_is_refused` in `tests/torch/test_batch.py`.
 
 **Cost.** A job that passes one of PyTorch's private zero tensors must make it in its function.

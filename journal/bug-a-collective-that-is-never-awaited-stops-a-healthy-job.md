@@ -8,6 +8,6 @@
 An independent review found that a script which neither waits nor polls, and writes in the result of a gather or a scatter, was still stopped. Gloo's own copies count as writes there, so the audit had not looked.
 Gloo makes a fixed number of them, and now only a write beyond those counts. One through `.data` is [still not noticed](bug-sums-that-look-wrong-stop-a-healthy-job.md).
 
-**Test.** `test_nor_does_another_collective_that_is_never_awaited`, `test_nor_does_a_gather_or_a_scatter_that_is_written_and_never_awaited` and `test_gloos_own_copies_into_a_result_excuse_no_damage` in `tests/torch/test_differences.py`.
+**Test.** `test_a_collective_that_ends_by_a_barrier_or_polling_stops_no_job`, `test_a_gather_or_a_scatter_that_is_written_and_never_awaited_stops_no_job` and `test_gloos_own_copies_into_a_result_excuse_no_damage` in `tests/torch/test_differences.py`.
 
 **Cost.** The poll that finds a sum done also waits for its twin. If the job writes elsewhere in an unfinished gather's buffer, that gather is checked only when the job waits for it.

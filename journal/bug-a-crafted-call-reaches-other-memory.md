@@ -25,7 +25,7 @@ So the documents promise no such safety: a job's hosts must trust each other.
 
 **What is left.** Only a true sandbox: a lasting process for each worker, without files or network, that still reaches the chip and the compiler. That is a new design, which needs accelerators to test. No smaller fix is left to try.
 
-**Test.** In tests/torch/test_bundle.py, `test_an_operator_that_trusts_its_arguments_is_reproduced_only_on_request` and `test_and_its_tensors_hold_only_what_was_sent` pass.
+**Test.** In tests/torch/test_bundle.py, `test_an_operator_that_trusts_its_arguments_is_reproduced_only_on_request` and `test_a_parcels_tensors_hold_only_what_was_sent` pass.
 `test_a_call_reaches_no_other_memory_of_a_witness` is expected to fail.
 
 **Cost.** A reproducer of any other operator, such as attention, needs `--compile` for both commands.

@@ -8,6 +8,6 @@
 
 **Fix.** The note moves to `dissents/`, until a proof covers its steps. A checkpoint whose contents differ gets a note in `refuted/`, which only its own proof deletes. A job that `verify` has started cannot write there, so it lists them in its proof's folder, and the command passes them on. Only a service that follows the run by its folder heeds these two.
 
-**Test.** `TestADissentReachesARunOfAnotherServiceThoughItsOwnHasHeardOfIt` and `TestAnOriginOfAnotherServiceIsFollowedByItsFolderOrElseInDoubt` in `cmd/replayaudit`; `TestOnlyItsOwnProofTakesBackTheNoteOfARefutedCheckpoint` in `internal/proof`; `test_the_folder_says_so_to_other_runs_services_until_its_own_proof` in `tests/torch/test_verify_files.py`.
+**Test.** `TestADissentReachesARunOfAnotherServiceThoughItsOwnHasHeardOfIt` and `TestAnOriginOfAnotherServiceIsFollowedByItsFolderOrElseInDoubt` in `cmd/replayaudit`; `TestOnlyItsOwnProofTakesBackTheNoteOfARefutedCheckpoint` in `internal/proof`; `test_a_refuted_checkpoint_has_a_note_in_its_folder_until_its_own_proof` in `tests/torch/test_verify_files.py`.
 
 **Cost.** Two more folders. Until it is answered, a dissent puts in doubt such a run that began from any unproved checkpoint of those attempts, even one from before the step that differs. Dissents that an earlier release has deleted stay unknown.

@@ -6,6 +6,6 @@
 
 **Fix.** A launch that raises an error is taken back, so the step's other collectives are still checked. A group that is gone gets no known sum.
 
-**Test.** `test_nor_does_one_that_is_made_in_an_unusual_way` and `test_a_small_error_in_a_sum_of_the_update_stops_the_job` in `tests/torch/test_differences.py`.
+**Test.** `test_a_sum_that_is_made_in_an_unusual_way_stops_no_job` and `test_a_small_error_in_a_sum_of_the_update_stops_the_job` in `tests/torch/test_differences.py`.
 
 **Cost.** None.

@@ -7,6 +7,6 @@ And a table of addresses was made on the script's default device, and cannot be 
 
 **Fix.** Such products are checked with ordinary operators, as those of float32 are. The table is made on the CPU.
 
-**Test.** Both halves of `test_kernels` in tests/torch/test_kernels.py.
+**Test.** Both halves of `test_the_triton_kernels_pass_when_interpreted_and_compile` in tests/torch/test_kernels.py.
 
 **Cost.** Those products' checks are slower, and need float64 copies of their left operands.

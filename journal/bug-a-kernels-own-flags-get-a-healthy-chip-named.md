@@ -8,6 +8,6 @@
 Inductor does not record a graph's options, so the sender lists each set that its process uses. The witness tries them, and takes only numbers and switches from a short list.
 
 **Test.** `test_a_witness_replays_only_a_kernel_that_it_built_with_the_same_flags` and `test_a_graph_brings_no_option_that_names_a_program_or_a_flag` in tests/torch/test_compiled_kernels.py;
-`test_so_does_one_in_a_kernel_with_an_option_of_its_own` in tests/torch/test_split_replicas.py.
+`test_a_stuck_lane_in_a_kernel_with_an_option_of_its_own_names_its_chip` in tests/torch/test_split_replicas.py.
 
 **Cost.** Hosts that have Python or PyTorch under different paths abstain on each other's C++ kernels, and checkpoints say so. `export` and `reproduce` still build with the default flags.

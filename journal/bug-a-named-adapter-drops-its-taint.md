@@ -8,6 +8,6 @@
 
 **Fix.** A folder directly inside a checkpoint stands for that checkpoint. A `manifest.json` there that cannot be read counts as a damaged one only beside `trainer_state.json`, since other tools use that name too.
 
-**Test.** `test_also_an_adapter_with_a_name_of_its_own` in `tests/frameworks/test_peft.py`.
+**Test.** `test_a_named_adapter_brings_its_checkpoints_taint` in `tests/frameworks/test_peft.py`.
 
 **Cost.** None.

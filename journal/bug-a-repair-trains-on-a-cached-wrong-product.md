@@ -15,7 +15,7 @@ Trying that showed the same bug under the default `stop`, in a step that is redo
 **Open.** Until then, state that only a wrong run writes goes unseen in such a step. A picture took 27 ms for a Llama of 2 layers and about 50 ms for one of 32, which is too much for every step of every job.
 To redo no step without a picture would stop every job at its first damaged message. `test_also_if_no_earlier_step_wrote_that_maximum` is a strict expected failure.
 
-**Test.** `test_a_repair_does_not_train_on_the_wrong_product_that_a_cache_kept`, `test_nor_on_one_that_a_running_maximum_kept` and `test_nor_does_a_step_that_is_redone_for_a_damaged_message` in `tests/torch/test_no_trace.py`.
+**Test.** `test_a_repair_does_not_train_on_the_wrong_product_that_a_cache_kept`, `test_a_repair_does_not_train_on_a_wrong_product_that_a_running_maximum_kept` and `test_nor_does_a_step_that_is_redone_for_a_damaged_message` in `tests/torch/test_no_trace.py`.
 
 **Cost.** One more tally for each repair. A job that leaves out a product in reruns, as for its log, is no longer redone after a fault for which witnesses gave no result.
 Nor is one that keeps a count in a library's object and skips it while `audit.replaying`. Each picture walks all that the function reaches, and copies up to 64 MiB of it.

@@ -13,7 +13,7 @@ For damage that passes, members tell each other their log index and revision, at
 
 **Cost.** A read that follows an append checks every head once more. A node's report has a new field, `progress`, which older nodes ignore.
 
-**Since.** If the bit was right again before the next read, the node still answered wrongly for about three seconds. So each append now has a tripwire: a member whose fence fails, though the stream's entries end just where the fence says, puts a value in the head that fails its checksum. Its revision grows, its answers are stale, and it takes a new copy. No sound member can meet that condition, whatever the proposer believes (`TestASkipLeavesAMarkThatOutlastsTheDamage`, `TestEveryAppendCarriesThatTripwire`). It costs one local read and about 300 bytes of log for each append. It is in the branch of etcd's transaction that older nodes apply but do not decode.
+**Since.** If the bit was right again before the next read, the node still answered wrongly for about three seconds. So each append now has a tripwire: a member whose fence fails, though the stream's entries end just where the fence says, puts a value in the head that fails its checksum. Its revision grows, its answers are stale, and it takes a new copy. No sound member can meet that condition, whatever the proposer believes (`TestASkipLeavesAMarkThatOutlastsTheDamage`, `TestEveryAppendLeavesAMarkIfItIsSkipped`). It costs one local read and about 300 bytes of log for each append. It is in the branch of etcd's transaction that older nodes apply but do not decode.
 
 Another tester found that every waiting reader checked all heads by itself. With 12,000 streams and 512 readers, two thirds of the answers were stale. Readers now share one check (`TestReadersThatComeTogetherShareOneCheckOfTheHeads`).
 

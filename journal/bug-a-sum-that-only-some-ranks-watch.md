@@ -11,6 +11,6 @@
 **Open.** The script itself may make one sum on another thread on only some ranks, or inside the marked function on some and after it on others. Ranks cannot agree beforehand, since one that is not watching would not answer.
 Watching every thread would mix a data loader's or a checkpoint writer's sums into the step, at other places on each rank.
 
-**Test.** `test_nor_does_a_sum_after_a_step_that_only_some_ranks_skip` and `test_nor_does_one_that_is_made_in_an_unusual_way` in `tests/torch/test_differences.py`. `test_nor_does_one_that_only_some_ranks_make_on_the_jobs_thread` is a strict expected failure.
+**Test.** `test_a_sum_after_a_step_that_only_some_ranks_skip_stops_no_job` and `test_a_sum_that_is_made_in_an_unusual_way_stops_no_job` in `tests/torch/test_differences.py`. `test_a_sum_that_only_some_ranks_make_on_the_jobs_thread_stops_no_job` is a strict expected failure.
 
 **Cost.** Twice the traffic of sums that follow the optimizer's step, such as an evaluation's. A callback whose future was done already used to be checked.

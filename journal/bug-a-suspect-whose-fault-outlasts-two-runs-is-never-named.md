@@ -6,6 +6,6 @@
 
 **Fix.** A suspect also remembers each call's result by a hash of its inputs. If the job makes that call again and gets another result, both results go to witnesses.
 
-**Test.** `test_a_one_off_there_makes_a_suspect_that_is_named_at_its_next_fault` in `tests/torch/test_nondeterministic_backward.py`.
+**Test.** `test_a_one_off_in_the_forward_pass_makes_a_suspect_that_is_named_at_its_next_fault` in `tests/torch/test_nondeterministic_backward.py`.
 
 **Cost.** On a suspect, one more hash of each call's inputs and outputs.

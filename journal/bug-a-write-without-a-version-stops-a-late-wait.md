@@ -10,6 +10,6 @@
 
 **Still open** for a fused optimizer, as for `.data` and NumPy. Nothing was tried for it: the audit would have to see every such write, also between steps, where it watches no operator. Undoing the check would let a damaged collective into a checkpoint, which is worse than a stop.
 
-**Test.** `test_nor_if_that_buffer_is_an_inference_tensor` in `tests/torch/test_differences.py`. `test_nor_if_a_fused_optimizer_wrote_it` is expected to fail.
+**Test.** `test_writing_an_inference_tensor_before_its_late_wait_stops_no_job` in `tests/torch/test_differences.py`. `test_a_fused_optimizers_write_before_a_late_wait_stops_no_job` is expected to fail.
 
 **Cost.** Damage to such a tensor goes unseen, as it did before. Certificates say that a message was unchecked.

@@ -8,6 +8,6 @@
 
 **Fix.** None was tried. The refusal withdraws nothing, and gives no wrong answer.
 
-**Test.** `test_and_such_a_run_can_be_proved` in tests/frameworks/test_lightning.py is expected to fail.
+**Test.** `test_a_run_with_objects_as_keys_of_hyperparameters_can_be_proved` in tests/frameworks/test_lightning.py is expected to fail.
 
 **Cost.** None.

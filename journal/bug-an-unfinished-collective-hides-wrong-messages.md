@@ -14,7 +14,7 @@ A result that arrives on another thread meanwhile stays out as a whole. That was
 What a gradient's tally left out is tallied once more with the update, which has usually waited for it. If it is wrong, that update is not committed. If anything is unchecked even then, all later certificates say so.
 
 An independent tester found that this late tally stopped a healthy ring which always keeps a receive posted: it set the gradient's send against a later message.
-So a single message counts there only if the update has none with its sender, receiver and tag, and it can fail only once those have passed in an earlier step. Otherwise it is unchecked, and certificates say so. `test_nor_does_one_that_is_begun_for_a_send_later_in_its_step` shows it.
+So a single message counts there only if the update has none with its sender, receiver and tag, and it can fail only once those have passed in an earlier step. Otherwise it is unchecked, and certificates say so. `test_a_receive_that_is_begun_for_a_send_later_in_its_step_stops_no_job` shows it.
 Nor does it count if the gradient [waited for something older](bug-a-ring-with-a-receive-posted-is-stopped-or-hangs.md).
 
 A collective that is still unfinished then is tallied a last time with the next step's update. Nothing can have used its result before the job waited, so it is enough that this later step is not committed.
@@ -25,10 +25,10 @@ Such a write before `wait` already stopped a job within one step, and we took th
 Single messages with one sender, receiver and tag are left out together. They cannot be numbered, since a receive may be begun a step ahead, and a wrong match would stop a healthy job. An unfinished sum takes its group's bound with it, but not the twins.
 To refuse such jobs would stop healthy ones that overlap a transfer with the next step.
 
-A late receive is unchecked on its first use, too. A mismatch there may come from a receive for a later send. That the gradient waited for nothing older does not rule this out, since the job may wait outside the step. We tried failing a first use too. That caught the damage, and stopped the healthy ring of `test_also_if_the_gradient_waits_for_nothing`, so it was undone.
+A late receive is unchecked on its first use, too. A mismatch there may come from a receive for a later send. That the gradient waited for nothing older does not rule this out, since the job may wait outside the step. We tried failing a first use too. That caught the damage, and stopped the healthy ring of `test_a_ring_that_waits_for_its_receives_only_between_steps_is_not_stopped`, so it was undone.
 
-**Test.** In `tests/torch/test_differences.py`: `test_a_collective_that_outlasts_the_gradient_hides_no_error`, `test_nor_does_one_in_a_group_without_sums_of_real_numbers`, `test_an_unfinished_message_hides_no_other`, `test_it_is_itself_checked_with_the_update_that_waits_for_it` and `test_a_certificate_tells_of_a_message_that_any_step_left_unchecked`.
-For the next step: `test_nor_is_one_that_is_awaited_only_in_the_next_step`, `test_the_step_that_waits_for_it_is_not_committed` and `test_a_job_that_has_used_its_buffer_again_by_then_is_not_stopped`.
+**Test.** In `tests/torch/test_differences.py`: `test_a_collective_that_outlasts_the_gradient_hides_no_error`, `test_a_late_collective_in_a_group_without_sums_of_real_numbers_hides_no_error`, `test_an_unfinished_message_hides_no_other`, `test_an_unfinished_message_is_checked_with_the_update_that_waits_for_it` and `test_a_certificate_tells_of_a_message_that_any_step_left_unchecked`.
+For the next step: `test_a_damaged_broadcast_that_is_awaited_in_the_next_step_is_not_certified`, `test_the_step_that_waits_late_for_a_damaged_collective_is_not_committed` and `test_a_job_that_has_used_its_buffer_again_before_a_late_wait_is_not_stopped`.
 
 **Cost.** A sum that the tally waits for no longer overlaps with what follows. A step that leaves something else unfinished in its gradient has three more rounds there, and two to five at its update. If a collective outlasts the step, the next update has two to five more. Other steps have none.
 A script that never waits for a sum, and writes its result through `.data`, is now [stopped](bug-sums-that-look-wrong-stop-a-healthy-job.md). So is one that writes a message of the gradient before it waits for it in the update.

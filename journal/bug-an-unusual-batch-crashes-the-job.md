@@ -7,6 +7,6 @@
 **Fix.** No replica takes on a batch with another kind of tensor, so that sample replays single calls. A tensor that cannot even be copied is refused with a `TypeError` that says what to pass.
 A second review found that a slice of a wrapper still crashed: its offset was taken for an address. It is refused too.
 
-**Test.** `test_an_unusual_batch_stops_no_job` and `test_one_that_cannot_be_copied_is_refused` in tests/torch/test_parcel.py.
+**Test.** `test_an_unusual_batch_stops_no_job` and `test_a_batch_that_cannot_be_copied_is_refused` in tests/torch/test_parcel.py.
 
 **Cost.** Each rank that cannot take a batch on logs a warning at that sample.

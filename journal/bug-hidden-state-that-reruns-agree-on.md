@@ -10,7 +10,7 @@ A sampled step also notes that state before its first run. If the first run stan
 
 The first form of this fix hung now and then: Python 3.11.7 deadlocks if it frees a `threading.local` while it lists the threads' frames. So the walk runs with the collector off (`test_looking_for_other_threads_does_not_deadlock`).
 
-**Test.** In `tests/torch/test_no_trace.py`: `test_hidden_state_that_reruns_agree_on_changes_no_bits`, `test_nor_to_a_list_that_only_another_method_names`, and the tests from `test_a_sample_adds_to_no_count_in_a_library` on.
+**Test.** In `tests/torch/test_no_trace.py`: `test_hidden_state_that_reruns_agree_on_changes_no_bits`, `test_a_sample_adds_to_no_list_that_only_another_method_names`, and the tests from `test_a_sample_adds_to_no_count_in_a_library` on.
 
 **Cost.** Two walks in a sampled step, each about 40 ms for a Llama of 32 layers, and copies of up to 64 MiB for each. A job whose steps can never be run again stays due for a sample, and so has one walk in every step. A job that updates a library's meter in its function stops at a fault that was repaired before.
 

@@ -6,6 +6,6 @@
 
 **Fix.** That result is no longer claimed. If it is wrong and is used, what follows from it differs.
 
-**Test.** `test_it_keeps_its_bits_and_has_no_suspect` in `tests/torch/test_no_trace.py`, for `slowest_rank_logged`.
+**Test.** `test_an_unusual_job_that_is_sampled_in_every_step_keeps_its_bits_and_has_no_suspect` in `tests/torch/test_no_trace.py`, for `slowest_rank_logged`.
 
 **Cost.** A sample misses a wrong maximum that no product or gradient of the step depends on. Such a job's step logs have fewer values.

@@ -6,6 +6,6 @@
 
 **Fix.** Two claims agree if one has all of the other's products, in order and with the same bits, and both have the very same gradients, summands and messages. So nothing that both chips computed may differ, and nothing is blamed on the script. The extra product still has its checksum. A case leaves out a witness whose claim has such a product, since the judge compares digests.
 
-**Test.** `test_one_rank_may_compute_a_product_for_its_log_in_a_sampled_step` and `test_such_a_product_costs_no_sample_and_hides_no_fault` in `tests/torch/test_no_trace.py`.
+**Test.** `test_one_rank_may_compute_a_product_for_its_log_in_a_sampled_step` and `test_one_ranks_product_for_its_log_costs_no_sample_and_hides_no_fault` in `tests/torch/test_no_trace.py`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** The repairing run is itself watched. If it writes or moves what a rewind leaves out, the job stops before the update.
 
-**Test.** `test_nor_is_one_whose_inquest_needed_no_rerun` in `tests/torch/test_no_trace.py`.
+**Test.** `test_a_step_that_cannot_be_undone_is_not_redone_though_its_inquest_needed_no_rerun` in `tests/torch/test_no_trace.py`.
 
 **Cost.** Two walks for each repair, and that stop. It also comes where a repair would have been right, since a new value cannot be told from a sum: if a backward hook notes a norm, or a module keeps its last distribution.

@@ -6,6 +6,6 @@
 
 **Fix.** Those weights begin every rerun with no gradient. A job in which they begin a step with one is refused anyway.
 
-**Test.** `test_nor_is_one_in_a_pipeline_that_splits_some_backward_passes` in `tests/torch/test_split_replicas.py`.
+**Test.** `test_a_one_off_in_a_pipeline_that_splits_some_backward_passes_is_not_applied` in `tests/torch/test_split_replicas.py`.
 
 **Cost.** A list of FSDP2's weights in each step.

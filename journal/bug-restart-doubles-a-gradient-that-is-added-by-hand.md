@@ -6,6 +6,6 @@
 
 **Fix.** They get back what the first run left.
 
-**Test.** `test_so_does_one_that_adds_to_gradients_by_hand` in `tests/torch/test_no_trace.py`.
+**Test.** `test_a_job_that_adds_to_gradients_by_hand_restarts_with_the_same_bits` in `tests/torch/test_no_trace.py`.
 
 **Cost.** One more copy of those gradients, once for each restart.

@@ -11,4 +11,4 @@
 **Cost.** That stop.
 
 **Later.** A report-only job may not stop. It made a trial first, and kept its first run if that was short of memory. An independent review made only the run after the trial short. The first was gone by then, and the job trained on by the script's way round.
-Now there is no trial. The job holds its first run's results until the second has ended well, and otherwise goes back to them. That takes no more memory than the trial did. `test_nor_does_a_report_only_one_whichever_rerun_is_short` shows it.
+Now there is no trial. The job holds its first run's results until the second has ended well, and otherwise goes back to them. That takes no more memory than the trial did. `test_a_report_only_restart_does_not_train_on_a_rerun_that_was_short_of_memory` shows it.

@@ -6,6 +6,6 @@
 
 **Fix.** The gradient of every leaf that the function can reach from Python is set aside too. In a step that was not due for a sample, such a leaf is found only after the first run. If a rerun then adds to it, the step is not redone.
 
-**Test.** In `tests/torch/test_no_trace.py`: `test_it_keeps_its_bits_and_has_no_suspect` for `sharded_critic_in_a_library`, and `test_nor_is_one_that_added_to_a_gradient_by_hand_before_it_was_found`.
+**Test.** In `tests/torch/test_no_trace.py`: `test_an_unusual_job_that_is_sampled_in_every_step_keeps_its_bits_and_has_no_suspect` for `sharded_critic_in_a_library`, and `test_a_step_that_added_to_a_gradient_by_hand_before_its_error_was_found_is_not_redone`.
 
 **Cost.** A copy of those gradients during reruns, and a stop in place of that repair.

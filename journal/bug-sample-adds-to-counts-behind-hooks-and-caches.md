@@ -6,7 +6,7 @@
 
 **Fix.** It follows the hooks of tensors, of the backward pass and of all modules, and those attributes of a tensor that the code names. It also looks inside caches, weak references and containers, `threading.local`, context variables, read-only containers and NumPy's bit generators.
 
-**Test.** `test_nor_to_one_behind_a_hook_a_cache_or_a_weak_reference` in `tests/torch/test_no_trace.py`.
+**Test.** `test_a_sample_adds_to_no_count_behind_a_hook_a_cache_or_a_weak_reference` in `tests/torch/test_no_trace.py`.
 
 **Cost.** A step that writes such a count is no longer redone or repaired.
 

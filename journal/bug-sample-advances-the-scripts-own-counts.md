@@ -6,7 +6,7 @@
 
 **Fix.** It follows callable objects, `partial`s, the numbers and tensors that a bound method's other methods name, slots, classes and the script's modules. It watches what it cannot put back: arrays by their bytes, large tensors and other weights by their versions. A step that changed those is not run again. Arrays are never written, since another thread may be filling them.
 
-**Test.** `test_a_sample_adds_to_no_count`, and the last two jobs of `test_it_keeps_its_bits_and_has_no_suspect`, in `tests/torch/test_no_trace.py`.
+**Test.** `test_a_sample_adds_to_no_count`, and the last two jobs of `test_an_unusual_job_that_is_sampled_in_every_step_keeps_its_bits_and_has_no_suspect`, in `tests/torch/test_no_trace.py`.
 
 A container that only those other methods name is [put back once the reruns are over](bug-hidden-state-that-reruns-agree-on.md).
 

@@ -6,6 +6,6 @@
 
 **Fix.** Each backward pass's graph is walked for its leaves, whose gradients are set aside too (`replay/leaves.py`). A step is not run again if its first run changed weights, optimizers or `extra` in a way that rewinding does not undo, judged by fingerprint (`Gradient.can_be_undone`).
 
-**Test.** `test_it_keeps_its_bits_and_has_no_suspect` in `tests/torch/test_no_trace.py`, for `other_leaves` and `scheduler_in_the_function`.
+**Test.** `test_an_unusual_job_that_is_sampled_in_every_step_keeps_its_bits_and_has_no_suspect` in `tests/torch/test_no_trace.py`, for `other_leaves` and `scheduler_in_the_function`.
 
 **Cost.** A walk of the graph in every step, and two readings of `extra` in every micro-batch. A job that changes such state in its function has no samples.

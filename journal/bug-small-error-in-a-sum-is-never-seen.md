@@ -12,7 +12,7 @@ and each sample one of every shape. A functional sum's input is compared with th
 **What is left.**
 
 - **Open:** no chip is named for this. A collective is no call that two other hosts can replay, and a chip's two readings of its own summand are one comparison. It is the only suspect if its summand changed, and otherwise its group are. `test_a_bit_that_flips_on_its_way_into_a_sum_names_its_chip` is a strict expected failure. The same argument holds for [damage at rest to a shard](bug-hidden-write-gets-a-healthy-chip-named.md).
-- **Open:** an error that ignores the sign and strikes only one particular sum waits for a sample, or for `verify` if it also depends on the values. A change of sign or of scale is all that keeps a sum's rounding, and neither changes a mantissa, so every twin has that error too. `test_nor_is_one_that_repeats_in_just_one_sum_between_samples` is a strict expected failure.
+- **Open:** an error that ignores the sign and strikes only one particular sum waits for a sample, or for `verify` if it also depends on the values. A change of sign or of scale is all that keeps a sum's rounding, and neither changes a mantissa, so every twin has that error too. `test_a_small_error_that_repeats_in_just_one_sum_between_samples_is_not_applied` is a strict expected failure.
 - A `report_only` job has no twins. Its audit may stop on one rank, whose next sum would then meet a peer's twin and spoil the job.
 
 **Test.** `test_no_small_error_in_a_sum_is_applied` and its neighbours in `tests/torch/test_differences.py`; `test_a_bit_that_flips_on_its_way_into_a_sum_is_not_applied_and_shows_its_chip` and

@@ -9,4 +9,4 @@
 **Why neither is mended.** The first leaves the same records as a chip that gets low bits of a sum wrong from the start: twins that differ within the bound on rounding. Only the user can tell them apart, so the error in step 1 names `screen="light"`.
 For the second, a tensor's version could show the script's write. But all views of a buffer share one, so a job that fills one bucket while another is on its way would have every wrong sum excused. And a write through `.data` leaves it alone.
 
-**Test.** `test_nor_does_one_whose_result_is_written_before_its_wait` in `tests/torch/test_differences.py` is a strict expected failure.
+**Test.** `test_a_sum_whose_result_is_written_before_its_wait_stops_no_job` in `tests/torch/test_differences.py` is a strict expected failure.

@@ -6,6 +6,6 @@
 
 **Fix.** Each function through which PyTorch enters the audit is hidden from Dynamo. Within a compiled optimizer, the mode stays until the step ends.
 
-**Test.** `test_it_may_compile` in `tests/torch/test_no_trace.py`.
+**Test.** `test_a_compiled_job_keeps_its_bits` in `tests/torch/test_no_trace.py`.
 
 **Cost.** One more Python call for each product and collective.

@@ -9,6 +9,6 @@ So a chip that was named and repaired in between would cast no doubt on it.
 
 **Fix.** A job at step 0 has no earlier attempt for that launch, so its own launch takes the older time.
 
-**Test.** `test_a_run_that_takes_only_its_weights_counts_from_that_start` in `tests/torch/test_named_chips.py`.
+**Test.** `test_a_run_that_takes_weights_trained_on_one_host_counts_from_their_start` in `tests/torch/test_named_chips.py`.
 
 **Cost.** If one of such a job's own chips was repaired between the two starts, it is doubtful without need.

@@ -22,6 +22,6 @@ all agree with another host's by the second, and the run leaves the first run's 
 Without a spare copy, nothing tells a wrong fingerprint from a flip just after it. Trusting the later readings was tried, and applied the flip above. A GPU's readings come too late to be taken again, and its test stands on a CPU without spare copies: `test_a_wrong_fingerprint_that_nothing_can_correct_stops_no_job`.
 
 **Test.** `test_a_wrong_fingerprint_of_a_right_gradient_stops_and_taints_nothing` in `tests/torch/test_differences.py`, `test_wrong_prints_of_a_right_state_do_not_stop_the_job` in `tests/torch/test_setups.py`,
-and `test_such_wrong_prints_make_no_other_chip_a_suspect` and `test_wrong_prints_in_every_step_spoil_nothing` in `tests/torch/test_llama.py`.
+and `test_wrong_prints_that_do_not_repeat_make_no_other_chip_a_suspect` and `test_wrong_prints_in_every_step_spoil_nothing` in `tests/torch/test_llama.py`.
 
 **Cost.** On a CPU, one more pass over each message, and over the gradients and the state if they have spare copies, in each step.

@@ -47,3 +47,25 @@ It now waits for the disk (2746a10). We ran that seed again, and not the whole c
 The next one was stopped after 18 drills, as one had [found a hang](starved-cores.md#a-real-hang). With that fixed, at 6453915, we ran all of it:
 `make chaos CHAOS='-parallel 3'` on 4 cores of a busy Xeon, in 20 minutes. All 32 drills passed, and 2,072 faults broke no promise.
 After a heal, clean moved within 12.4 s and a node served within 14.8 s. A leader's death added at most 1.4 s.
+
+## After the switch to facts
+
+We ran `make chaos CHAOS='-parallel 4'` twice, on 14 cores of a busy AMD EPYC that `make ledger-faults` shared. No drill missed a time limit.
+
+| run | drills that passed | faults | `clean` moved within | a node served within | a leader's death added at most |
+|---|---|---|---|---|---|
+| first | 29 of 32 | 2,351 | 13.7 s | 11.1 s | 1.6 s |
+| with both changes below | 32 of 32 | 2,252 | 13.3 s | 10.3 s | 1.6 s |
+
+**Promise 2 broke twice** (seeds 1 and 7, on 5 nodes). Each time a checkpoint rotted while all nodes were without power. In seed 1, every node's first answers offered it, and were not stale.
+A node took a run that it found in the ledger for a new one, whose files a host had just read back. Such a run now starts dormant, so answers are stale until the first look.
+`Sweep` also waits for the ancestors' files. That part came after the second run had begun.
+
+**The test was wrong once** (seed 13, on 5 nodes). The scheduler asked at 34.319 s, rot struck at 34.395 s, and the answer arrived at 34.498 s. The test now dates a choice by its question.
+The scheduler still calls no `Sweep`, so a question within about 0.2 s after the damage can fail a drill.
+
+**A write during the first hashing went unnoticed.** `TestACheckpointThatWasWrittenOverIsNotRecommendedWhileANodeHashesIt` failed once beside these: a fresh answer gave the checkpoint that was written over.
+A new certificate stands in for a node's first hashing, and nothing looked at the files' stamps until that had ended. A new test of the monitor showed this gap three times of three, and we take it for the cause.
+A sweep now compares the stamps during a hashing, and the look begins anew if they differ. Our first guess, a wait that ends before the hashing begins, was not confirmed, and remains possible after a stall of 0.3 s.
+
+`make ledger-faults` passed with 500 faults on each size, and so did `make simulate` with 100,000 schedules.

@@ -6,7 +6,7 @@ is worse than either, so each change below comes with the reason why it cannot d
 ## The review excused too much
 
 `review/llamas.py` let any chip go unnamed in a scenario with a crash, or without `replay_share = 1`. Now it
-reads the history, and excuses a chip only if each of its injections is under a limit in [pytorch.md](../docs/pytorch.md).
+reads the history, and excuses a chip only if each of its injections is under a limit in [the table of faults](../docs/faults.md).
 The screen's tolerance excuses nothing in a step that raised an alarm, and nothing but operators and sums.
 
 With no excuse for an unfinished or tainted job, seeds 1 to 40 failed five times at 570c1a9. Three were a fault

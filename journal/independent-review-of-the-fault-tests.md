@@ -29,7 +29,7 @@ The rows on [sums](bug-small-error-in-a-sum-is-never-seen.md) and [fingerprints]
 
 ## Other differences
 
-- [The changelog](../CHANGELOG.md) lists what is withdrawn.
+- What is withdrawn is listed [below](#the-promises-that-030-withdrew).
 - A drill may end on an older checkpoint once a sample has found a fault, since [doubts](../docs/protocol.md#doubts) withdraw steps. That excuse does not bound how much older.
 - `test_memory_damage.py` runs only at `replay_share=1`, also where it strikes weights and moments.
 - Five tests have another fault, to reach an inquest, a repair or a wrong state. Other tests keep the old faults.
@@ -39,3 +39,32 @@ The rows on [sums](bug-small-error-in-a-sum-is-never-seen.md) and [fingerprints]
 - The stand-in does not cast ahead in a step that has an injected fault. Only a unit test and `make bitflips` can strike that path.
 - The tests of tapes, flows and shadows went with their code. `make gpu-check` replaces `test_cuda.py`.
 - `make test-go` runs one package at a time, which lessens incidental load.
+
+## The promises that 0.3.0 withdrew
+
+**No longer caught at the default,** unless it is huge or its step is sampled. `replay_share=1` catches it before it is applied:
+
+- A one-off outside products: in the backward pass, and without activation checkpointing in the forward pass too. So also in compiled kernels, FSDP2's copies, and a maximum over ranks.
+- An activation, a batch, a gathered weight or a temporary that changes in memory after its check.
+
+**Not caught even at `replay_share=1`:** a small error that repeats in an all-reduce, on its way into one, or in FSDP2's cast after one; any in DDP's buckets in its first step. Under tensor parallelism, one that differs in every run is taken for the script's doing, and applied. Only `verify` refuses these.
+
+**Named only at a second fault,** and a suspect until then:
+
+- A one-off that only a sample saw, a witness's included. The step is redone.
+- Damage at rest to more than one bit, or to a sign, a flag or a count. The job stops, and is no longer repaired from a replica.
+
+**No longer named:**
+
+- A value that changes on its way into a collective.
+- Wrong fingerprints, between samples. In a gradient, or of the state at rest, a chip's first is no longer told from a wrong value, so it can stop a sound job or taint its checkpoints.
+- A one-off that only a sample saw, in a job without two other replicas. Wide damage at rest that always strikes the same tensor.
+- By `verify`: a wrong update, or any fault in a job with one replica or a script that depends on its rank. It refuses `clean` and withdraws the checkpoint, as after a wrong sum.
+  An error where changed data would first show, as in the first product, makes only a suspect.
+
+**No longer spared:** a sound checkpoint whose verifier errs or runs changed code. It is withdrawn until a second verifier proves it.
+
+**No longer refused:**
+
+- A script that writes through NumPy, or replaces a kernel after the start. Arithmetic outside PyTorch no longer lowers the grade; the certificate says that it is unseen.
+- A script with a hidden counter, as in a custom operator. Replays advance it, so **the job's bits change,** and the warning comes only if a sample differs.

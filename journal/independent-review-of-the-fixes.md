@@ -1,7 +1,7 @@
 # Independent reviews of the fixes after release 0.3
 
 Each part was reviewed by somebody who had not written it: the fault tests that changed, and then attacks on the fixes.
-[The README](../README.md#known-issues) lists what stays open.
+[The README](../docs/known-issues.md) lists what stays open.
 
 ## Retention
 

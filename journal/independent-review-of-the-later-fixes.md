@@ -1,7 +1,7 @@
 # Independent reviews of the later fixes
 
 These cover the fixes after 17ca23d, in the way of [the first reviews](independent-review-of-the-fixes.md). In each area a second review then attacked the first one's own fixes.
-Each section is as of its time. [The README](../README.md#known-issues) lists what stays open.
+Each section is as of its time. [The README](../docs/known-issues.md) lists what stays open.
 
 ## Restarts, doubts and `supervise`
 
@@ -35,7 +35,7 @@ Each section is as of its time. [The README](../README.md#known-issues) lists wh
 
 ## Origins, and the promises once more
 
-**Changed tests.** `test_nor_one_that_comes_after_it_has_begun` lost its expected failure and keeps its dissent. It is stricter.
+**Changed tests.** `test_a_new_run_inherits_a_dissent_that_comes_after_it_has_begun` lost its expected failure and keeps its dissent. It is stricter.
 
 **What held.** Three nodes give the same answers to concurrent questions about a chain of runs, before a dissent, after it and after a proof, with no data race. A doubtful heir keeps its pin. A disputed one has no pin and no `certified`, so retention that waits for certificates keeps everything. By reading: marks flow only to the run that names an origin, so an outsider cannot mark another's run, and a circle ends.
 

@@ -51,7 +51,7 @@ majority of the disks lived. The findings were about culprits that got away and 
 | 7 | In a job of three hosts, one that is cut off stops certificates | *three-hosts-one-cut-off* | Kept; the scenario allows it |
 | 8 | The drill says that promise 4 broke when the only node loses its disk, which the promise does not cover | | Reported |
 | 9 | Eight drills could not start, as the machine ran out of ports while 4,096 real chips ran beside them | | See 2429cb8; not checked again |
-| 10 | In a Llama job, a witness that dies during the inquest loses the case, and a one-off culprit goes unnamed | `scenarios/llama.toml` | Fixed in c524902 where the screen failed; the first drill now passes. Other cases are [still lost](../docs/pytorch.md) |
+| 10 | In a Llama job, a witness that dies during the inquest loses the case, and a one-off culprit goes unnamed | `scenarios/llama.toml` | Fixed in c524902 where the screen failed; the first drill now passes. Other cases are [still lost](../docs/limits.md#errors-that-are-caught-but-name-nobody) |
 
 Documented limits were confirmed too. With one of three nodes gone for good, restarting another stops
 the service until an operator acts. So does a power cut of four nodes when the fifth is gone. And a one-off

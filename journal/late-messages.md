@@ -7,7 +7,7 @@
 | option | result |
 |---|---|
 | Keep exchanges until they are awaited | It mends collectives, and not single messages |
-| Let a first use fail, as a refusal | It catches the damage, and refuses the healthy ring of `test_also_if_the_gradient_waits_for_nothing` |
+| Let a first use fail, as a refusal | It catches the damage, and refuses the healthy ring of `test_a_ring_that_waits_for_its_receives_only_between_steps_is_not_stopped` |
 | Learn which sends and receives pair up | `ring_that_passes_a_flag` pairs up by chance until step 4 |
 | **Look up what a receive got among the recent sends to that rank** | Chosen. It catches the damage, passes all four rings, and replaces three special cases |
 

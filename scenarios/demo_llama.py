@@ -1,4 +1,4 @@
-"""Plays demo-llama.toml, then proves its last checkpoint on other hosts with `replayaudit verify`.
+"""Plays demo-llama.toml, looks back at the named chip's steps, and proves the last checkpoint.
 
 With --stay, the dashboard stays up afterwards.
 """
@@ -23,18 +23,27 @@ def show(command: str, **options) -> None:
     subprocess.run(shlex.split(command), check=True, **options)
 
 
-def verify(service: str) -> None:
-    os.environ["REPLAYAUDIT_SERVICE"] = service
-    print(
-        "\nThe checkpoints are only screened. To prove the last, other hosts run the steps again."
-    )
-    log = OUT / "drill-logs/verify.log"
+def run_again(verb: str, service: str) -> None:
+    """Runs the job under a subcommand, and shows its conclusion."""
+    log = OUT / f"drill-logs/{verb}.log"
     try:
         with log.open("w") as file:
-            show(f"replayaudit verify llama -- {JOB} --service {service}", stderr=file)
+            show(f"replayaudit {verb} llama -- {JOB} --service {service}", stderr=file)
     except subprocess.CalledProcessError:
         sys.exit(log.read_text())
-    print(log.read_text().splitlines()[-1])
+    for line in log.read_text().splitlines():
+        if line.startswith(("Looked back", "Other machines")):
+            print(line)
+
+
+def end_the_doubt(service: str) -> None:
+    os.environ["REPLAYAUDIT_SERVICE"] = service
+    print(
+        "\nThe chip may have erred before, unseen. Other hosts replay only its part of each step."
+    )
+    run_again("look-back", service)
+    print("\nTo make the last checkpoint clean, other hosts run all of the steps again.")
+    run_again("verify", service)
     show("replayaudit checkpoints llama")
     show("replayaudit resume llama")
 
@@ -47,7 +56,7 @@ def main() -> int:
             for line in drill.stdout:
                 if line.startswith("The dashboard stays up"):
                     hint = next(drill.stdout)
-                    verify(hint.rpartition("=")[2].strip())
+                    end_the_doubt(hint.rpartition("=")[2].strip())
                     if "--stay" in sys.argv:
                         print(f"\n{line}{hint}", end="", flush=True)
                         with contextlib.suppress(KeyboardInterrupt):

@@ -10,24 +10,29 @@ from collections import Counter
 from contextlib import contextmanager
 
 EVERY_S = 0.005
-#: The first pattern that matches a stack names its part. A stack has a line for each frame, the
-#: innermost first, of the form "file:function:source".
+#: A stack has a line for each frame, the innermost first, of the form "file:function:source".
+#: This matches one in which the audit has only handed a call on to the job's own kernel.
+HANDED_ON = (
+    r"\A(?:(?!.*/replayaudit/).*\n)*"
+    r"(?:\Z|.*/replayaudit/.*(?:\(.*\*[\w.]*args\b|\blaunch\(\)|handles\.py:__del__))"
+)
+#: The first pattern that matches a stack names its part.
 PARTS = {
     "checksums of products": r"products/native\.py",
-    "checks of sums over ranks": r"check/sums\.py:(sent|received)",
-    "fingerprints of messages": r"(?s)fingerprint\.py.*check/exchange\.py:_add",
-    "fingerprints in the update": r"(?s)fingerprint\.py.*check/update\.py:_run_part",
-    "fingerprints of state at rest": r"(?s)fingerprint\.py.*check/held\.py",
-    "fingerprints in the claim": r"check/fingerprint\.py",
-    "outliers": r"aminmax",
+    "waiting for collectives": r"\A.*:(_wait_and_complete|wait):|screen/sums\.py:_unbalanced",
+    "checks of sums over ranks": r"screen/(sums|sum_checksums)\.py|block_sums\.py|py:negated",
+    "fingerprints of messages": r"(?s)fingerprint\.py.*screen/exchange\.py",
+    "fingerprints in the update": r"(?s)fingerprint\.py.*screen/(update|slices)\.py",
+    "fingerprints of state at rest": r"(?s)fingerprint\.py.*screen/held\.py",
+    "fingerprints in the claim": r"kernels/fingerprint\.py",
     "copies for the update": r"parcel\.py:copy_tensors|held\.py:hold",
-    "the update, twice": r"\A.*_ops\.py:.*\n.*call\.py:run:.*\n.*check/update\.py",
-    "tallies, and waiting for them": r"replayaudit/(group/side_channel|torch/group)\.py",
-    "waiting for collectives": r"\A.*:(_wait_and_complete|wait):|check/sums\.py:_unbalanced",
-    "products with checksums": r"onednn\.py:matmul|\A.*\n.*products/__init__\.py.*= func\(",
-    "products": r"\A(.*_ops\.py.*\n)?.*replayaudit/.*[ .]run\(.*\n(.*\n)*.*extern_kernels\.",
-    "the audit's other work": r"\A.*replayaudit/(?!.*(run|func)\()",
-    "attention": r"aten\._scaled_dot_product",
+    "the update, twice": HANDED_ON + r"(?s:.*)screen/(update|slices)\.py",
+    "tallies, and waiting for them": r"replayaudit/group/",
+    "products with checksums": rf"onednn\.py|{HANDED_ON}(?s:.*)kernels/products/"
+    r"|\A(.*_ops\.py.*\n)?.*kernels/products/.*\bfunc\(",
+    "the audit's other work": rf"\A(?!{HANDED_ON})",
+    "products": r"extern_kernels\.|recorder\.py:_product",
+    "attention": r"aten\._scaled_dot_product|recorder\.py:_layer",
     "compiled kernels": r":call:\s*cpp_fused",
     "update": r"job\.py:update",
     "the job's other work, and its exchange": r"",

@@ -21,11 +21,13 @@ from unittest.mock import patch
 import psutil
 import torch
 import torch.distributed as dist
+import torch.distributed.checkpoint as dcp
 from job import MODELS, Job
 from parts import account
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import MixedPrecisionPolicy, fully_shard
 from torch.nn.parallel import DistributedDataParallel
+from traffic import count
 
 from replayaudit.replay.sampling import Sampling
 
@@ -44,9 +46,17 @@ class Step(NamedTuple):
 def add_arguments(parser):
     parser.add_argument("--model", default="dense", choices=MODELS)
     parser.add_argument("--micro-batches", type=int, default=1)
+    # Also charges the audit for the settings that it asks of a job. Off, as jobs that want to
+    # repeat their bits have those anyway; give it for one that does not. See
+    # journal/filling-new-memory.md.
+    parser.add_argument(
+        "--unchanged",
+        action="store_true",
+        help="only the audited job has deterministic algorithms, and it fills new memory",
+    )
 
 
-def take_turns(jobs):
+def take_turns(jobs, *order):
     """Runs a step of each job, and gives the seconds that each took. Their answers are left unread.
 
     A machine's speed drifts within a long step, so all jobs but one are frozen, in short turns.
@@ -64,7 +74,7 @@ def take_turns(jobs):
     spent_s, unfinished = dict.fromkeys(jobs, 0.0), list(jobs)
     for job in jobs:
         send(job, signal.SIGSTOP)
-        job.go()
+        job.go(*order)
     while unfinished:
         job, start_s = unfinished.pop(0), time.perf_counter()
         send(job, signal.SIGCONT)
@@ -91,7 +101,10 @@ class Running:
         return Step(*map(max, figures), parts)
 
     def step(self, order=""):
-        """The order "sample" has the step sampled, and "account" tells where its time went."""
+        """The order "sample" has it sampled, and "save" ends it with a checkpoint.
+
+        "account" tells of its time, and "count" of its bytes.
+        """
         self.go(order)
         return self.answer()
 
@@ -124,23 +137,27 @@ def train(options, parallel, mode, folder, audited, rank, pipe):
     if options.pin:
         os.sched_setaffinity(0, cores[rank * options.threads :][: options.threads])
     torch.set_num_threads(options.threads)
-    torch.utils.deterministic.fill_uninitialized_memory = False  # as a tuned job has it
+    torch.utils.deterministic.fill_uninitialized_memory = options.unchanged
     store = dist.FileStore(f"{folder}/store", RANKS)
     dist.init_process_group("gloo", store=store, rank=rank, world_size=RANKS)
     job = Job(options, options.model, DistributedDataParallel) if parallel == "ddp" else None
     job = job or Job(options, options.model, partial(shard, options.dtype), torch.float32)
+    torch.use_deterministic_algorithms(bool(audited or not options.unchanged))
     job.wrap_layers(mode)
-    steps, gradient, labels = iter(range(10**9)), job.gradient, set()
+    writers = None if audited else dist.new_group()
+    steps, gradient, labels, order = iter(range(10**9)), job.gradient, set(), ""
     if audited:
         # A sample comes at a secret step. Here it comes only when it is asked for.
         Sampling.at = lambda *_: None  # in commit 9d861bf
         with suppress(ImportError):
+            from replayaudit.manager import Manager
             from replayaudit.torch.replay.gradients import GradientAudit
 
+            Manager.checkpoint_is_due = lambda *_: order == "save"
             GradientAudit.is_due = lambda _, step: step == 1 or order == "sample"
         audit = job.audit(folder, inner_mode=lambda _, during: nullcontext(labels.add(during)))
         steps, gradient = audit.steps(10**9), audit.gradient(gradient)
-    order, parameters = "", sum(weight.numel() for weight in job.model.parameters())
+    parameters = sum(weight.numel() for weight in job.model.parameters())
     done = next(steps)
     pipe.send("ready")
     while True:
@@ -151,11 +168,15 @@ def train(options, parallel, mode, folder, audited, rank, pipe):
             batches = [tokens[:1, :32].clone() for tokens in batches]
         labels.clear()
         Path("/proc/self/clear_refs").write_text("5")  # forgets the peak so far
-        with account() if order == "account" else nullcontext(Counter()) as parts:
+        observer = {"account": account, "count": count}.get(order, lambda: nullcontext(Counter()))
+        with observer() as parts:
             start_s, start_cpu_s = time.perf_counter(), time.process_time()
             gradient(*batches)
             job.update()
             done = next(steps)
+            if order == "save" and not audited:
+                state = {"model": job.model.state_dict(), "optimizer": job.optimizer.state_dict()}
+                dcp.async_save(state, checkpoint_id=folder / str(done), process_group=writers)
             spent = time.perf_counter() - start_s, time.process_time() - start_cpu_s
         peak_kb = int(re.search(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())[1])
         pipe.send(Step(*spent, peak_kb << 10, "replay" in labels, parameters, parts))

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -33,8 +35,22 @@ Exit codes:
 			return err
 		}
 		usable := slices.ContainsFunc(all.Checkpoints, (*api.CheckpointStatus).GetAvailable)
-		return q.print(all, func() { printCheckpoints(q.out, all) }, findingIf(!usable))
+		return q.print(all, func() {
+			all.Checkpoints = append(unreported(cmp.Or(q.folder, verifier{q: q, run: args[0]}.folder(ctx)), all.Checkpoints), all.Checkpoints...)
+			printCheckpoints(q.out, all)
+		}, findingIf(!usable))
 	})
+}
+
+// unreported returns the saves that the run's folder shows after the newest listed one, newest first.
+func unreported(folder string, listed []*api.CheckpointStatus) (pending []*api.CheckpointStatus) {
+	for _, p := range slices.Backward(client.Ungraded(folder, listed)) {
+		if !slices.ContainsFunc(listed, func(c *api.CheckpointStatus) bool { return c.Attempt == p.Attempt && c.Step == p.Step }) {
+			const problem = "it is still being written and read back, or its job ended first"
+			pending = append(pending, &api.CheckpointStatus{Attempt: p.Attempt, Step: p.Step, Grade: pb.Grade_pending, Path: "-", Problem: problem})
+		}
+	}
+	return pending
 }
 
 // listCheckpoints fetches up to limit of a run's checkpoints, page by page.

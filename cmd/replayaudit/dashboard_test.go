@@ -177,11 +177,11 @@ func TestTheDashboardShowsSilenceAndDisputes(t *testing.T) {
 	c.certify("run", 10, pb.Grade_clean)
 	c.certify("run", 20, pb.Grade_clean)
 	p.shows("verdict", "Silent since step 20", "replayaudit end run")
-	p.shows("hosts", "h0\t○ Silent")
+	p.shows("hosts", "h0\t○ Silent", "Its reports have stopped")
 
 	c.write(untraced("run", 15, 1)...)
 	p.shows("verdict", "1 certificate disputed")
 	p.shows("resume", "Step 10 is clean", "step 20 of attempt 1 is disputed")
-	p.shows("cases", "Host h1 is not named")
+	p.shows("cases", "Host h1 is not named", "does not prove whose fault")
 	p.screenshot("silence")
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/replayaudit/replayaudit/internal/embedded"
+	"github.com/replayaudit/replayaudit/internal/idle"
 )
 
 func init() {
@@ -23,6 +24,7 @@ func init() {
 				_, _ = io.Copy(io.Discard, cmd.InOrStdin())
 				cancel()
 			}()
+			idle.UseCoresAsNeeded(ctx)
 			return embedded.Serve(ctx, args[0], slog.Default())
 		},
 	})

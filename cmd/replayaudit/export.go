@@ -17,6 +17,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/drill"
+	"github.com/replayaudit/replayaudit/internal/storage"
 	"github.com/replayaudit/replayaudit/internal/version"
 )
 
@@ -47,14 +48,13 @@ Exit codes:
 			return err
 		}
 		v, bundle := answer.Verdict, cmp.Or(*out, "verdict-"+answer.Verdict.Id+".zip")
-		// This must match the library's RunFolder.convicted_call_path.
-		call := filepath.Join(answer.Folder, "evidence", filepath.Base(fmt.Sprintf("%d-%d-%s.call", v.Attempt, v.Step, v.Work.GetInputs())))
+		call := savedCall(answer)
 		answer.Folder, answer.Doubtful = "", nil // The run's paths and other suspects are not for the vendor.
 		if err := writeBundle(bundle, answer); err != nil {
 			return err
 		}
 		fmt.Fprintf(q.out, "Wrote %s, about %s (serial %s).\n", bundle, v.Chip, v.Serial)
-		if _, err := os.Stat(call); err != nil {
+		if _, err := storage.Stat(call); err != nil {
 			fmt.Fprintf(q.out, "It has the verdict and its claims. There is no reproducer, since this machine sees no saved call at %s.\n", call)
 			return nil
 		}
@@ -91,6 +91,12 @@ Exit codes:
 		return runBundleModule(cmd.Context(), args[0], *compileBundled, "--times", fmt.Sprint(*times))
 	}
 	root.AddCommand(reproduce)
+}
+
+// savedCall returns where a job keeps the call of a verdict. It must match the library's RunFolder.convicted_call_path.
+func savedCall(answer *api.VerdictResponse) string {
+	v := answer.Verdict
+	return storage.Join(answer.Folder, "evidence", filepath.Base(fmt.Sprintf("%d-%d-%s.call", v.Attempt, v.Step, v.Work.GetInputs())))
 }
 
 func compileFlag(cmd *cobra.Command) *bool {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 func init() {
@@ -69,7 +70,7 @@ Exit codes:
 
 // asCertified spells a checkpoint's path as jobs do: in full, and with no link on the way to its folder.
 func asCertified(path string) (string, error) {
-	path, err := filepath.Abs(path)
+	path, err := storage.Abs(path)
 	if folder, unseen := filepath.EvalSymlinks(filepath.Dir(path)); unseen == nil {
 		path = filepath.Join(folder, filepath.Base(path))
 	}

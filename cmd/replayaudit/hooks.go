@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"errors"
+	"net"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -12,12 +13,13 @@ import (
 
 // hookFlags adds the flags for hooks to cmd. Call the function that it returns once they are parsed.
 func hookFlags(cmd *cobra.Command) func() ([]hook.Hook, error) {
-	// These two pass a verdict on without anyone having to look. Off, as only you know where it should go. Set
-	// --webhook to page someone, and --hook once you want named hosts drained unattended. Gain not measured. See
-	// journal/the-operators-side.md.
+	// These pass a verdict on without anyone having to look. Off, as only you know where it should go. Set
+	// --webhook to page someone, and --hook or --cordon once you want named hosts drained unattended. Gain not
+	// measured. See journal/the-operators-side.md.
 	webhook := cmd.Flags().String("webhook", "", "POST each verdict and lone suspect to this URL, at least once (default $REPLAYAUDIT_WEBHOOK)")
 	program := cmd.Flags().String("hook", "", "run this program for each verdict and lone suspect, at least once; see docs/operations.md")
-	limit := cmd.Flags().Int("hook-hosts-per-hour", 4, "run --hook for at most this many hosts in any hour; the others wait")
+	cordon := cmd.Flags().Bool("cordon", false, "in a Kubernetes pod: cordon the node of each verdict and lone suspect")
+	limit := cmd.Flags().Int("hook-hosts-per-hour", 4, "run --hook, and cordon, for at most this many hosts in any hour; the others wait")
 	return func() (hooks []hook.Hook, failure error) {
 		add := func(h hook.Hook, err error) { hooks, failure = append(hooks, h), cmp.Or(failure, err) }
 		if *limit < 1 {
@@ -28,6 +30,10 @@ func hookFlags(cmd *cobra.Command) func() ([]hook.Hook, error) {
 		}
 		if *program != "" {
 			add(hook.Command(*program, *limit))
+		}
+		if *cordon {
+			address := net.JoinHostPort(os.Getenv("KUBERNETES_SERVICE_HOST"), os.Getenv("KUBERNETES_SERVICE_PORT"))
+			add(hook.Cordon(address, hook.PodAccount, *limit))
 		}
 		return hooks, failure
 	}

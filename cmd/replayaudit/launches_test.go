@@ -2,6 +2,7 @@ package main
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -149,7 +150,7 @@ func TestALaterDissentReachesTheRunsThatBeganFromTheCheckpoint(t *testing.T) {
 	expect(t, "ledger verify"+c.service, 0)
 }
 
-func TestSoDoesALaterDisputeOfACleanOne(t *testing.T) {
+func TestALaterDisputeOfACleanCheckpointReachesItsHeirs(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	c.certify("first", 10, pb.Grade_clean)
@@ -301,16 +302,19 @@ func TestResumeReadsAnOriginsNotesForANodeThatSeesNoFolders(t *testing.T) {
 		c.certifyHeir("third", "heir", heir, pb.Grade_screened)
 		note("1-20-1-at-1-25") // about later steps
 		both(0)
+		label := filepath.Join(folder, "run.json")
+		own, err := os.ReadFile(label)
+		fixture.Must(t, errors.Join(err, os.WriteFile(label, []byte(`{"run": "another"}`), 0o600), os.Remove(filepath.Join(folder, "key"))))
 		note("1-15-1")
+		both(0) // It is another run's folder now.
+		fixture.Must(t, os.WriteFile(label, own, 0o600))
 		both(exitFinding, "no longer trusts")
 		if said, _ := command("checkpoints", "heir", c.service[1:]).Output(); !blind && !strings.Contains(string(said), "no longer trusts") {
 			t.Errorf("a node that sees the folder does not read it: %s", said)
 		}
 		expect(t, "resume --accept-doubtful heir"+c.service, 0, "It is doubtful")
 
-		fixture.Must(t, os.WriteFile(filepath.Join(folder, "key"), []byte("another run's"), 0o600))
-		both(0)
-		fixture.Must(t, os.WriteFile(filepath.Join(folder, "key"), []byte("k"), 0o600))
+		fixture.Must(t, os.RemoveAll(filepath.Join(folder, "withdrawn"))) // The ledger has it by now.
 		both(exitFinding)
 		c.certify("first", 30, pb.Grade_clean) // The folder has no copy that shows this proof.
 		both(0)
@@ -363,7 +367,7 @@ func TestAnEarlierLaunchAnswersForItsOwnChipsAndTime(t *testing.T) {
 	expect(t, "resume --accept screened has-it-now"+c.service, 0)
 }
 
-func TestSoDoesEachOfSeveralEarlierStarts(t *testing.T) {
+func TestEachOfSeveralEarlierStartsAnswersForItsOwnChipsAndTime(t *testing.T) {
 	t.Parallel()
 	c, now := startCluster(t, 1), func() float64 { return float64(time.Now().UnixMicro()) / 1e6 }
 	before, faulty := now(), fixture.Chip("other", 2)
@@ -442,7 +446,7 @@ func TestWhatIsFoundInAMovedRunReachesThoseThatBeganFromItBefore(t *testing.T) {
 	}
 }
 
-func TestButNotAFaultyChipThatOnlyTheMovedRunHad(t *testing.T) {
+func TestAFaultyChipThatARunHadOnlyAfterAMoveCastsNoDoubtOnEarlierHeirs(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	c.certify("first", 20, pb.Grade_screened)

@@ -36,7 +36,7 @@ func TestANodeWithAnOldListOfRevocationsTellsNoOtherThatItWasRemoved(t *testing.
 
 func TestKnownBugANodeWithAnOldListOfRevocationsStaysOut(t *testing.T) {
 	t.Parallel()
-	c := withAnOldList(t) // If the bug is gone this fails: delete it, and its line in the README's known issues.
+	c := withAnOldList(t) // If the bug is gone this fails: delete it, and its line in docs/known-issues.md.
 	kill(c.nodes[2])
 	fixture.Must(t, os.Remove(filepath.Join(c.data(2), "revoked.json")))
 	c.start(2)

@@ -11,7 +11,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -23,9 +23,13 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/embedded"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 const defaultAddress = "127.0.0.1:7300"
+
+// sweepWait is how long a command lets the node look at a run's storage before it asks.
+const sweepWait = time.Second
 
 // Exit codes of the commands that ask the service, besides 0 and exitUsage.
 const (
@@ -33,6 +37,7 @@ const (
 	exitUnreachable = 3
 	exitUnknownRun  = 4
 	exitStale       = 5
+	exitAlone       = 6 // resume printed a path without the service
 )
 
 const exitCodesHelp = `
@@ -99,15 +104,15 @@ func addQuery(cmd *cobra.Command, run func(ctx context.Context, q *query, args [
 		if byFolder && noService && embedded.Exists(args[0]) {
 			service = args[0]
 		}
-		if strings.Contains(service, "/") && embedded.Exists(service) {
-			slog.SetLogLoggerLevel(slog.LevelError)
-			if q.access, err = embedded.Reach(cmd.Context(), service, q.timeout, q.err); err != nil {
-				return ownServiceError(err)
-			}
-			defer q.access.Close()
-			q.service, q.ownService = embedded.Client(service), service
-		} else if q.service, err = client.NewAs(ownCredential, service); err != nil {
+		done, err := q.connect(cmd.Context(), service)
+		if err != nil {
 			return err
+		}
+		defer done()
+		if grade := cmd.Flag(ifAwayFlag); byFolder && grade != nil && grade.Changed && q.ownService == "" {
+			if err := q.goOnIfAway(cmd.Context(), args[0], grade.Value.String()); err != nil {
+				return err
+			}
 		}
 		if byFolder {
 			q.folder = args[0]
@@ -115,9 +120,26 @@ func addQuery(cmd *cobra.Command, run func(ctx context.Context, q *query, args [
 				return err
 			}
 		}
+		if takesRun {
+			client.Sweep(cmd.Context(), q.service, append(slices.Clip(args), "")[0], min(sweepWait, q.timeout/2))
+		}
 		return run(cmd.Context(), q, args)
 	}
 	root.AddCommand(cmd)
+}
+
+// connect makes q ask a service, given as its nodes or as the folder of a run that has its own. That one is started.
+func (q *query) connect(ctx context.Context, service string) (done func(), err error) {
+	if !strings.Contains(service, "/") || !embedded.Exists(service) {
+		q.service, err = client.NewAs(ownCredential, service)
+		return func() {}, err
+	}
+	slog.SetLogLoggerLevel(slog.LevelError)
+	if q.access, err = embedded.Reach(ctx, service, q.timeout, q.err); err != nil {
+		return nil, ownServiceError(err)
+	}
+	q.service, q.ownService = embedded.Client(service), service
+	return func() { q.access.Close() }, nil
 }
 
 func ownServiceError(err error) error {
@@ -127,8 +149,8 @@ func ownServiceError(err error) error {
 // auditFolder returns the audit's own folder, if folder is a framework's output folder that holds one.
 // Otherwise it returns folder.
 func auditFolder(folder string) string {
-	inside := filepath.Join(folder, "replayaudit")
-	if _, err := os.Stat(filepath.Join(inside, "run.json")); err == nil {
+	inside := storage.Join(folder, "replayaudit")
+	if _, err := storage.Stat(storage.Join(inside, "run.json")); err == nil {
 		return inside + "/"
 	}
 	return folder

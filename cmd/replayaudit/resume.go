@@ -6,14 +6,16 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/client"
-	"github.com/replayaudit/replayaudit/internal/notes"
+	"github.com/replayaudit/replayaudit/internal/outbox"
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 func init() {
@@ -31,6 +33,9 @@ also those that the service takes for lost.
 Of a checkpoint over 1 GiB it reads only the manifest, and checks the others' sizes: the ranks hash them as they load it, and
 mark it if it has rotted, so that it is passed over from then on.
 
+A crashed job gives its folder and --if-away GRADE. If the service gives no fresh answer within 3 s, this then prints the job's own newest
+checkpoint, if that has earned the grade and no fact in reach speaks against it, and exits with 6. That is no recommendation.
+
 Exit codes:
   0  a path was printed
   1  there is no usable checkpoint of that grade that is not in doubt, or the folder has checkpoints that the service does not know`,
@@ -41,6 +46,9 @@ Exit codes:
 	// A lesser grade saves the wait for a proof, which takes as long as the unproved steps did. Off, as every screen
 	// misses some errors. Give it to go on after a crash. See journal/only-clean-is-recommended.md.
 	accept, acceptDoubtful := acceptFlag(cmd, "clean"), acceptDoubtfulFlag(cmd)
+	// Lets a crashed job go on in seconds while the service is down. Off, as nothing has certified that checkpoint and the
+	// service may know more. Jobs give it when they restart. See journal/restart-without-the-service.md.
+	cmd.Flags().String(ifAwayFlag, "", "the lowest grade to go on from if the service is away: screened or sampled")
 	addQuery(cmd, func(ctx context.Context, q *query, args []string) error {
 		grade, err := accept()
 		if err != nil {
@@ -93,6 +101,35 @@ Exit codes:
 	})
 }
 
+const ifAwayFlag = "if-away"
+
+// goOnIfAway returns nil if the service answers. A job that cannot go on alone waits for that until the timeout.
+func (q *query) goOnIfAway(ctx context.Context, folder, accept string) error {
+	grade := pb.Grade(pb.Grade_value[accept])
+	if grade < pb.Grade_sampled {
+		return fmt.Errorf("--%s takes screened or sampled, not %q", ifAwayFlag, accept)
+	}
+	folder, err := storage.Abs(folder)
+	if err != nil {
+		return err
+	}
+	deadline, hasSaid := time.Now().Add(q.timeout), false
+	for client.IsAway(ctx, q.service) {
+		switch save, err := client.GoOnAlone(ctx, q.service, folder, grade); {
+		case err == nil:
+			fmt.Fprintln(q.out, save.Path)
+			fmt.Fprintf(q.err, "THE SERVICE IS AWAY. Going on, unproved, from %s: the run's folder holds nothing against it.\n", describeStep(save.Lineage))
+			return exitError{code: exitAlone}
+		case time.Now().After(deadline):
+			return exitError{exitUnreachable, fmt.Errorf("the service did not answer, or its answer may be out of date, and the job cannot go on without it: %w", err)}
+		case !hasSaid:
+			fmt.Fprintln(q.err, "Waiting for the service.")
+			hasSaid = true
+		}
+	}
+	return nil
+}
+
 // resume asks where a run should resume, and holds the answer against the run's folder.
 func (q *query) resume(ctx context.Context, run string, accept pb.Grade, doubtful bool) (answer *api.NewestCleanResponse, verified bool, err error) {
 	folder := q.folder
@@ -105,9 +142,13 @@ func (q *query) resume(ctx context.Context, run string, accept pb.Grade, doubtfu
 			folder = each.Folder
 		}
 	}
-	answer, verified, err = client.Resume(run, accept, client.HeedingFolder(folder, doubtful, func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
+	newest := client.HeedingFolder(ctx, q.service, folder, doubtful, func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
 		return ask(ctx, q, apiconnect.AuditClient.NewestClean, request)
-	}))
+	})
+	if os.Getenv(client.LooksBack) == "1" {
+		newest = client.LookingBack(newest)
+	}
+	answer, verified, err = client.Resume(run, accept, newest)
 	if exit := (exitError{}); errors.As(err, &exit) && exit.code == exitUnknownRun && client.HasCheckpoints(folder) {
 		err = exitError{exitFinding, fmt.Errorf("%s has checkpoints, but %w", folder, err)}
 	}
@@ -118,7 +159,7 @@ func (q *query) resume(ctx context.Context, run string, accept pb.Grade, doubtfu
 		if problem := client.CheckStepZero(folder, accept, answer, list); problem != nil {
 			answer = &api.NewestCleanResponse{Lost: answer.Lost, Problem: problem.Error()}
 		}
-		if q.ownService != "" && answer.Available && !doubtful && notes.LeftOwnService(folder) {
+		if q.ownService != "" && answer.Available && !doubtful && outbox.LeftOwnService(folder) {
 			answer = &api.NewestCleanResponse{Problem: "the run has gone on under a shared service, and its own does not know what that " +
 				"has found; set REPLAYAUDIT_SERVICE, or give the job a checkpoint's path"}
 		}

@@ -26,7 +26,15 @@ func init() {
 		Short: "Run one node of the service",
 		Long: `Run one node of the service. Alone it needs nothing else; 3 or 5 make a cluster.
 
-Start a node with the same flags every time, whatever state its disk is in.`,
+Start a node with the same flags every time, whatever state its disk is in.
+
+Hooks are told of each verdict and lone suspect, until they take it or its repair is recorded:
+  --webhook  is sent the API's Verdict or Suspicion as JSON. Its id is also in the header Idempotency-Key, and
+             Replayaudit-Event says verdict or suspect. It must answer 2xx within 10 s.
+  --hook     gets that JSON on standard input, and REPLAYAUDIT_EVENT, _HOST, _CHIP, _SERIAL, _RUN, _STEP and
+             _VERDICT (empty for a suspect) in its environment. It must exit with 0 within a minute.
+  --cordon   uses the pod's service account. After the repair, run 'kubectl uncordon'.
+A hook that is newly switched on is told of all that still stand. A host's further suspicions are not sent until its repair.`,
 		Example: `  replayaudit serve --data /var/lib/replayaudit
 
   replayaudit serve --data /var/lib/replayaudit --listen n0:7300 --credential secrets/node-n0 \

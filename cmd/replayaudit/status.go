@@ -14,6 +14,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/identity"
+	"github.com/replayaudit/replayaudit/internal/lookback"
 	"github.com/replayaudit/replayaudit/internal/pb"
 	"github.com/replayaudit/replayaudit/internal/server"
 )
@@ -84,6 +85,9 @@ func printStatus(out io.Writer, status *api.StatusResponse, folder string) {
 			fmt.Fprintln(out, " ", describeUnproved(u))
 			printUnseen(out, "  its checks do not see:", u.Checkpoint.Screening)
 		}
+		if p := r.PendingSave; p != nil {
+			fmt.Fprintf(out, "  the save at %s is pending\n", describeStep(p))
+		}
 		if r.Named > r.Unrepaired {
 			fmt.Fprintf(out, "  %s named and since repaired\n", count(int(r.Named-r.Unrepaired), "chip"))
 		}
@@ -92,6 +96,14 @@ func printStatus(out io.Writer, status *api.StatusResponse, folder string) {
 		}
 		if d := r.Doubtful; d != nil && !d.Newest.Withdrawn {
 			fmt.Fprintln(out, " ", describeDoubtful(d))
+		}
+		for _, l := range r.LookBacks {
+			fmt.Fprintln(out, " ", lookback.Describe(l))
+		}
+		if log := r.Log; log != nil && !log.On {
+			fmt.Fprintf(out, "  the log is off, so nobody can look back after a naming: %s\n", log.Reason)
+		} else if log.GetReason() != "" {
+			fmt.Fprintf(out, "  the log is on, but: %s\n", log.Reason)
 		}
 		for _, lifted := range r.LiftedHalts {
 			fmt.Fprintln(out, " ", describeLiftedHalt(lifted))

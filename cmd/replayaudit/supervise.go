@@ -7,13 +7,17 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/identity"
+	"github.com/replayaudit/replayaudit/internal/lookback"
+	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/storage"
 	"github.com/replayaudit/replayaudit/internal/supervisor"
 	"github.com/replayaudit/replayaudit/internal/typed"
 )
@@ -30,8 +34,13 @@ That checkpoint may be screened or sampled, since it holds what an unbroken job 
 "going on, unproved". Give --accept clean to restart only from a proved one.
 If an unresolved case suspects one host alone, that host is left out without a verdict, while spares last,
 until its repair is recorded. If damaged messages point to it, a running job is stopped for that.
-If every checkpoint after step 0 holds unproved steps of such a chip, it stops: run 'replayaudit verify',
-or give --accept-doubtful.
+
+Such a chip may have erred before, unseen. If a PyTorch job has a log, it goes on at once from its newest checkpoint,
+while COMMAND also runs on the spares that are left, as 'replayaudit look-back' would run it. If the chip had erred,
+the job returns to before that step. If no spare is left, or the spares cannot settle it, the job's own hosts look
+back: when it ends, after 1,000 steps, or as soon as an error needs a second host to confirm it.
+Without a log it restarts from before the chip joined, or stops: run 'replayaudit verify', or give --accept-doubtful.
+Idle spares replay random chips' logged steps. If that shows an error, the job returns to before the chip's earliest.
 
 COMMAND starts the whole job and ends with it. It finds in its environment:
   REPLAYAUDIT_RUN         the run's name
@@ -40,13 +49,25 @@ COMMAND starts the whole job and ends with it. It finds in its environment:
   REPLAYAUDIT_OFFERED     the same, which tells the library that the job is supervised
   REPLAYAUDIT_OFFERED_BY  the service that was asked
   REPLAYAUDIT_ACCEPT      the lowest grade to resume from, if one is known
-  REPLAYAUDIT_ACCEPT_DOUBTFUL  1 with --accept-doubtful, else 0
+  REPLAYAUDIT_ACCEPT_DOUBTFUL  1 with --accept-doubtful or while a look back is due, else 0
+  REPLAYAUDIT_OFFERED_IN_DOUBT  1 while a look back is due
+  REPLAYAUDIT_DISCARDED   only for a start from scratch: the last attempt that it gives up
+  REPLAYAUDIT_LOOK_BACK   only for a replayer: the folder with its tasks
   REPLAYAUDIT_VERIFY      only for a verifier: the checkpoint to prove
 It must pass them all on to its workers. A PyTorch job asks the service again whenever its workers
 start, and begins at step 0 only in a folder without checkpoints.
 
 With --verify, COMMAND also runs on N of the spare hosts, as 'replayaudit verify --follow' would run it.
-The job has then ended well only once its last checkpoint is clean.
+The job has then ended well only once its last checkpoint is clean. A verifier that gets another result stops the
+job only once a second one, on other hosts, agrees. The job then goes back to a clean checkpoint, and the suspect is
+left out, or becomes the last spare if too few would remain.
+
+It gives up, for a person to look, when:
+  - no spare is left, or it would exceed --removals-per-hour;
+  - the job fails three times from the same checkpoint on the same hosts;
+  - the run has checkpoints, but none that it may resume from, or some that the service does not know;
+  - the job ends, and none of its evidence has reached the service within --settle, or its last checkpoint has
+    no grade within --grace more (at least 20 s, if some host has reported it).
 
 Exit codes:
   0  the job ended well, its evidence reached the service, its last checkpoint is neither tainted nor in doubt,
@@ -72,6 +93,8 @@ Exit codes:
 	// many hosts again. Give it if you have them to spare. Gain not measured. See
 	// journal/bug-named-chips-earlier-error-is-recommended.md.
 	verify := flags.Bool("verify", false, "prove a PyTorch job's checkpoints as it runs, on the spare hosts")
+	lookBack := flags.Bool("look-back", true, "after a naming, train on while other hosts replay the chip's steps; off by default with --verify, --accept-doubtful or --accept clean")
+	flags.DurationVar(&config.SamplePeriod, "idle-replays", 10*time.Minute, "if it looks back: how long idle spares wait, and then replay each random chip's steps; 0 for never")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if cmd.ArgsLenAtDash() != 1 || len(args) < 2 {
 			return errors.New("give the run's name, then --, then the command that starts the job")
@@ -81,7 +104,7 @@ Exit codes:
 		}
 		config.Run, config.Command, config.Log = args[0], args[1:], slog.Default()
 		if config.Folder != "" {
-			if config.Folder, err = filepath.Abs(config.Folder); err != nil {
+			if config.Folder, err = storage.Abs(config.Folder); err != nil {
 				return err
 			}
 		}
@@ -94,6 +117,19 @@ Exit codes:
 		}
 		if config.AcceptDoubtful, err = acceptDoubtful(); err != nil {
 			return err
+		}
+		hasOtherWay := *verify || config.Accept == pb.Grade_clean
+		if *lookBack && flags.Changed("look-back") && hasOtherWay {
+			return errors.New("--look-back makes nothing clean, so it cannot go with --verify or --accept clean")
+		}
+		if *lookBack && (flags.Changed("look-back") || !hasOtherWay && !config.AcceptDoubtful) {
+			config.Replayers = func(run *api.RunStatus, hosts []string) lookback.Config {
+				env := []string{"REPLAYAUDIT_RUN=" + config.Run, "REPLAYAUDIT_HOSTS=" + strings.Join(hosts, ",")}
+				return query{service: config.Service, folder: config.Folder, out: os.Stdout, err: os.Stderr}.replayers(run, config.Command, env)
+			}
+			config.LookBack = func(ctx context.Context, run *api.RunStatus, hosts []string) error {
+				return lookback.Run(ctx, config.Replayers(run, hosts))
+			}
 		}
 		if *verify {
 			if len(config.Hosts) < 2*config.Need {

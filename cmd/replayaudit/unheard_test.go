@@ -51,7 +51,7 @@ func TestOneHostsReportOfTheLastCheckpointIsNoSuccess(t *testing.T) {
 	expect(t, "verify run"+c.service+" -- true", exitFinding, "no certificate yet")
 }
 
-func TestNorIsAResultThatOnlyTheFolderPutsInDoubt(t *testing.T) {
+func TestAResultThatOnlyTheFolderPutsInDoubtIsNoSuccess(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	c.superviseJob(func() {
@@ -85,14 +85,14 @@ func TestStepZeroIsNotGivenInPlaceOfCheckpointsThatTheServiceLacks(t *testing.T)
 	expect(t, "supervise run --hosts h0 --need 1 --settle 0s"+c.service+" -- true", exitFinding, "up to step 80")
 }
 
-func TestKnownBugStepZeroIsGivenInPlaceOfALoneCheckpointThatTheServiceLacks(t *testing.T) {
+func TestStepZeroIsNotGivenInPlaceOfALoneCheckpointThatTheJobTrainedPast(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	start := c.certify("run", 0, pb.Grade_clean)
 	c.leave("attempt-1-step-400")
-	if said, _ := command("resume", "run", c.service[1:]).Output(); !strings.Contains(string(said), start.Path) {
-		t.Error("the bug is gone: delete this test, and its line in the README's known issues")
-	}
+	expect(t, "resume run"+c.service, 0, start.Path)
+	c.leave("trained-past/attempt-1-step-400")
+	expect(t, "resume run"+c.service, exitFinding, "up to step 400")
 }
 
 func TestKnownBugAProofOfARunsFormerServiceAnswersNoNote(t *testing.T) {
@@ -129,7 +129,7 @@ func TestAJobOfAHaltedRunIsNoSuccess(t *testing.T) {
 		"REPLAYAUDIT_ACCEPT_DOUBTFUL=1")
 }
 
-func TestNorIsOneWhoseLastSaveIsTainted(t *testing.T) {
+func TestAJobWhoseLastSaveIsTaintedIsNoSuccess(t *testing.T) {
 	t.Parallel()
 	for spoilt, code := range map[uint32]int{10: 0, 20: exitFinding} {
 		c := startCluster(t, 1)

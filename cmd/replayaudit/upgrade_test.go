@@ -14,6 +14,7 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/fact"
 	"github.com/replayaudit/replayaudit/internal/fixture"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
@@ -38,7 +39,28 @@ func startOld(t *testing.T, binary string, args ...string) *exec.Cmd {
 }
 
 func TestUpgradeOneNodeAtATimeUnderLoad(t *testing.T) {
-	old := buildAt(t, "$(git log --diff-filter=A --format=%H -- internal/version/version.go)")
+	upgradeUnderLoad(t, "$(git log --diff-filter=A --format=%H -- internal/version/version.go)", func(*cluster, int) {})
+}
+
+func TestUpgradeFromTheLastReleaseKeepsItsDoubtsAndLosesNoChipOfALaunch(t *testing.T) {
+	var j *largeJob
+	upgradeUnderLoad(t, "325464a1", func(c *cluster, upgraded int) {
+		if upgraded == 0 {
+			j = c.largeJob("large", 4096)
+			faulty := fact.ChipOf("h2", fixture.Chip("named-1", 2).Serial)
+			copy(j.hosts[2], faulty[:])
+		}
+		j.lineage = &pb.Lineage{Grade: pb.Grade_screened, Attempt: j.lineage.Attempt + 1} // It inherits no doubt.
+		j.save(1, 4)
+		for _, address := range c.addresses {
+			expect(t, "resume large --accept screened --service "+address, exitFinding, fmt.Sprint("DOUBTFUL: ", upgraded+1), "h2w0 worked on it")
+		}
+	})
+}
+
+// upgradeUnderLoad calls meanwhile before each node's upgrade, and after the last.
+func upgradeUnderLoad(t *testing.T, commit string, meanwhile func(c *cluster, upgraded int)) {
+	old := buildAt(t, commit)
 	c := startCluster(t, 3)
 	for i := range c.nodes {
 		kill(c.nodes[i])
@@ -70,7 +92,7 @@ func TestUpgradeOneNodeAtATimeUnderLoad(t *testing.T) {
 		if members := expect(t, "ledger members"+c.service, 0); strings.Count(members, " old ") != 3-upgraded {
 			t.Errorf("after %d upgrades:\n%s", upgraded, members)
 		}
-		if upgraded == 3 {
+		if meanwhile(c, upgraded); upgraded == 3 {
 			break
 		}
 		c.signal(upgraded, syscall.SIGTERM)

@@ -3,15 +3,14 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,9 +18,9 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/client"
-	"github.com/replayaudit/replayaudit/internal/notes"
 	"github.com/replayaudit/replayaudit/internal/pb"
 	"github.com/replayaudit/replayaudit/internal/proof"
+	"github.com/replayaudit/replayaudit/internal/storage"
 	"github.com/replayaudit/replayaudit/internal/typed"
 	"github.com/replayaudit/replayaudit/internal/view"
 )
@@ -218,7 +217,7 @@ func (v verifier) look(ctx context.Context) (proof.Run, error) {
 		return proof.Run{}, exitError{exitStale, errors.New("the service cannot tell which copies are clean now; 'replayaudit status' says why")}
 	}
 	run := proof.Run{Folder: v.folder(ctx), Checkpoints: all.Checkpoints}
-	if _, err := os.Stat(run.Folder); err != nil {
+	if _, err := storage.Stat(run.Folder); err != nil {
 		return run, exitError{exitFinding, fmt.Errorf("a verifier must see the run's folder: %w", err)}
 	}
 	return run, nil
@@ -241,7 +240,7 @@ func (v *verifier) newest(ctx context.Context) (_ *api.CheckpointStatus, err err
 		}
 	}
 	request := &api.NewestCleanRequest{Run: v.run, Accept: pb.Grade_sampled, AcceptDoubtful: true}
-	request.NotedAttempt, request.NotedTraining = notes.NewestLaunch(cmp.Or(v.q.folder, v.folder(ctx)))
+	_ = client.Share(ctx, v.q.service, v.run, v.q.folder) // It only says which training goes on: any doubt will do here.
 	offer, err := ask(ctx, v.q, apiconnect.AuditClient.NewestClean, request)
 	if err != nil {
 		return nil, err
@@ -285,9 +284,9 @@ func (v verifier) prove(ctx context.Context, path string) (*api.CheckpointStatus
 		}
 	}
 	// A framework's retention spares the checkpoint that this file names. The job says so if that failed.
-	pin := filepath.Join(run.Folder, "verifying")
-	_ = os.WriteFile(pin, []byte(target.Path), 0o666)
-	defer os.Remove(pin)
+	pin := storage.Join(run.Folder, "verifying")
+	_ = storage.WriteFile(pin, []byte(target.Path))
+	defer storage.RemoveAll(pin)
 	folder, err := run.Begin(target.Attempt, target.Step)
 	if err != nil {
 		return nil, exitError{exitFinding, err}
@@ -350,19 +349,15 @@ func (v verifier) withdraw(ctx context.Context, folder *proof.Folder, target *ap
 func findCheckpoint(run proof.Run, path string) (*api.CheckpointStatus, error) {
 	// The checkpoint itself may have been pruned. Its step logs are enough for a proof.
 	within, name := filepath.Split(strings.TrimRight(path, "/"))
-	parent, _ := os.Stat(within + ".")
-	whole, _ := os.Stat(path)
+	parent := within + "."
 	for _, c := range run.Checkpoints {
-		theirParent, _ := os.Stat(filepath.Dir(c.Path))
-		theirs, _ := os.Stat(c.Path)
-		if c.Path == path || os.SameFile(whole, theirs) || filepath.Base(c.Path) == name && os.SameFile(parent, theirParent) {
+		if c.Path == path || storage.Same(path, c.Path) || filepath.Base(c.Path) == name && storage.Same(parent, storage.Dir(c.Path)) {
 			return c, nil
 		}
 	}
 	// Its certificate may be on its way, or too old to be listed.
-	own := &api.CheckpointStatus{Path: filepath.Join(run.Folder, name)}
-	folder, _ := os.Stat(run.Folder)
-	if _, err := fmt.Sscanf(name, "attempt-%d-step-%d", &own.Attempt, &own.Step); err != nil || !os.SameFile(parent, folder) {
+	own := &api.CheckpointStatus{Path: storage.Join(run.Folder, name)}
+	if _, err := fmt.Sscanf(name, "attempt-%d-step-%d", &own.Attempt, &own.Step); err != nil || !storage.Same(parent, run.Folder) {
 		return nil, exitError{exitFinding, fmt.Errorf("the service knows no checkpoint of this run at %s", path)}
 	}
 	return own, nil
@@ -370,27 +365,15 @@ func findCheckpoint(run proof.Run, path string) (*api.CheckpointStatus, error) {
 
 // runJob runs the command in its private view of the files.
 func (v verifier) runJob(ctx context.Context, runFolder, target string, folder *proof.Folder) error {
-	self, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	inView := []string{"private-view", "--run", runFolder, "--output", filepath.Dir(target), "--proof", folder.Path, "--"}
-	job := exec.CommandContext(ctx, self, slices.Concat(inView, v.command)...)
-	job.SysProcAttr, job.WaitDelay = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}, time.Minute
-	view.MayMount(job.SysProcAttr)
-	job.Cancel = func() error { return syscall.Kill(-job.Process.Pid, syscall.SIGTERM) } // so that torchrun ends its workers
-	// If a worker gets only the second of these, it refuses to train.
-	job.Env = slices.Concat(os.Environ(), v.env, []string{"REPLAYAUDIT_VERIFY=" + target, "REPLAYAUDIT_RESUME=verify-only"})
+	command, _ := json.Marshal(v.command) // The job may have to say how to prove each of several stretches.
+	env := slices.Concat(v.env, []string{"REPLAYAUDIT_VERIFY=" + target, "REPLAYAUDIT_VERIFY_COMMAND=" + string(command)})
 	if v.service != "" {
-		job.Env = append(job.Env, "REPLAYAUDIT_SERVICE="+v.service)
+		env = append(env, "REPLAYAUDIT_SERVICE="+v.service)
 	}
 	if v.need > 0 {
-		job.Env = append(job.Env, "REPLAYAUDIT_HOSTS="+strings.Join(v.hosts[:v.need], ","))
+		env = append(env, "REPLAYAUDIT_HOSTS="+strings.Join(v.hosts[:v.need], ","))
 	}
-	job.Stdout, job.Stderr, job.ExtraFiles = v.q.err, v.q.err, []*os.File{folder.Lock}
-	runtime.LockOSThread() // Pdeathsig goes by the thread that started the job.
-	defer runtime.UnlockOSThread()
-	return job.Run()
+	return view.Run(ctx, view.Places{Run: runFolder, Output: storage.Dir(target), Proof: folder.Path}, v.command, env, v.q.err, folder.Lock)
 }
 
 func (v verifier) print(c *api.CheckpointStatus) error {

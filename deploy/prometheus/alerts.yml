@@ -19,6 +19,15 @@ groups:
           summary: "Run {{ $labels.run }} has not ended, but too few of its hosts are heard from; nothing is certified"
           action: "Check the job, its agents and their disks. If it is over: replayaudit end {{ $labels.run }}"
 
+      # The minutes let a short look back end the doubt.
+      - alert: NoCheckpointFreeOfDoubt
+        expr: max by (run) (replayaudit_run_all_in_doubt) > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Every usable checkpoint of run {{ $labels.run }} is in doubt"
+          action: "See whether a look back is under way, and start one if not: replayaudit status {{ $labels.run }}"
+
       # What a run has suffered stays on record, so these rules let go once it is an hour or a day old.
       - alert: CaseUnresolved
         expr: |

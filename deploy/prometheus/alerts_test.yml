@@ -61,3 +61,11 @@ tests:
         expr: count(ALERTS{alertname="LedgerNearQuota", alertstate="firing"})
         exp_samples: [{ labels: "{}", value: 1 }]
       - { eval_time: 9m, expr: 'ALERTS{alertname="LedgerNearQuota"}', exp_samples: [] }
+  - interval: 1m
+    input_series:
+      - { series: 'replayaudit_run_all_in_doubt{run="named"}', values: 0 1x8 0x3 }
+    promql_expr_test:
+      - eval_time: 7m
+        expr: count by (run) (ALERTS{alertname="NoCheckpointFreeOfDoubt", alertstate="firing"})
+        exp_samples: [{ labels: '{run="named"}', value: 1 }]
+      - { eval_time: 11m, expr: 'ALERTS{alertname="NoCheckpointFreeOfDoubt"}', exp_samples: [] }

@@ -15,11 +15,13 @@ const (
 	// faster.
 	smallJobHosts        = 32
 	spreadPerFurtherHost = 10 * time.Millisecond
-	maxSpread            = 16 * time.Second
-	pollIntervalPerHost  = 4 * time.Millisecond
-	maxPollInterval      = 50 * time.Second // less than the timeout of an idle connection
-	firstBackOff         = 500 * time.Millisecond
-	maxBackOff           = 8 * time.Second
+	// The spread stops growing at largeSpread, until that would bring more than reportsPerS.
+	largeSpread         = 16 * time.Second
+	reportsPerS         = 2500
+	pollIntervalPerHost = 4 * time.Millisecond
+	maxPollInterval     = 50 * time.Second // less than the timeout of an idle connection
+	firstBackOff        = 500 * time.Millisecond
+	maxBackOff          = 8 * time.Second
 )
 
 // senders is how many hosts send the same record: all of the job's for a report, and 0 for any other.
@@ -28,7 +30,11 @@ type senders uint32
 // delay picks the random time for which this host lets the others go first.
 func (n senders) delay() time.Duration {
 	spread := max(time.Duration(n)*spreadPerHost, (time.Duration(n)-smallJobHosts)*spreadPerFurtherHost)
-	return rand.N(min(spread, maxSpread) + 1)
+	return rand.N(min(spread, n.maxSpread()) + 1)
+}
+
+func (n senders) maxSpread() time.Duration {
+	return min(max(largeSpread, time.Duration(n)*time.Second/reportsPerS), maxPollInterval)
 }
 
 // pollInterval is the least time between two calls that only fetch feedback.

@@ -78,6 +78,72 @@ func (Receipt_Outcome) EnumDescriptor() ([]byte, []int) {
 	return file_replayaudit_api_proto_rawDescGZIP(), []int{4, 0}
 }
 
+// From best to worst. A person may accept up to `withdrawn`.
+type Standing_Level int32
+
+const (
+	// Nothing does. Whether it is proved is a matter of its grade.
+	Standing_sound    Standing_Level = 0
+	Standing_doubtful Standing_Level = 1
+	// Some of its history cannot be followed.
+	Standing_unknown   Standing_Level = 2
+	Standing_withdrawn Standing_Level = 3
+	// An operator went back past it after a halt.
+	Standing_abandoned Standing_Level = 4
+	// A case about it is open.
+	Standing_suspended Standing_Level = 5
+	Standing_tainted   Standing_Level = 6
+)
+
+// Enum value maps for Standing_Level.
+var (
+	Standing_Level_name = map[int32]string{
+		0: "sound",
+		1: "doubtful",
+		2: "unknown",
+		3: "withdrawn",
+		4: "abandoned",
+		5: "suspended",
+		6: "tainted",
+	}
+	Standing_Level_value = map[string]int32{
+		"sound":     0,
+		"doubtful":  1,
+		"unknown":   2,
+		"withdrawn": 3,
+		"abandoned": 4,
+		"suspended": 5,
+		"tainted":   6,
+	}
+)
+
+func (x Standing_Level) Enum() *Standing_Level {
+	p := new(Standing_Level)
+	*p = x
+	return p
+}
+
+func (x Standing_Level) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Standing_Level) Descriptor() protoreflect.EnumDescriptor {
+	return file_replayaudit_api_proto_enumTypes[1].Descriptor()
+}
+
+func (Standing_Level) Type() protoreflect.EnumType {
+	return &file_replayaudit_api_proto_enumTypes[1]
+}
+
+func (x Standing_Level) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Standing_Level.Descriptor instead.
+func (Standing_Level) EnumDescriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{8, 0}
+}
+
 type MachineHistory_State int32
 
 const (
@@ -114,11 +180,11 @@ func (x MachineHistory_State) String() string {
 }
 
 func (MachineHistory_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_replayaudit_api_proto_enumTypes[1].Descriptor()
+	return file_replayaudit_api_proto_enumTypes[2].Descriptor()
 }
 
 func (MachineHistory_State) Type() protoreflect.EnumType {
-	return &file_replayaudit_api_proto_enumTypes[1]
+	return &file_replayaudit_api_proto_enumTypes[2]
 }
 
 func (x MachineHistory_State) Number() protoreflect.EnumNumber {
@@ -127,7 +193,7 @@ func (x MachineHistory_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MachineHistory_State.Descriptor instead.
 func (MachineHistory_State) EnumDescriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{23, 0}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{29, 0}
 }
 
 type SubmitRequest struct {
@@ -556,6 +622,467 @@ func (x *FileCheck) GetProblem() string {
 	return ""
 }
 
+type StandingsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	// As in their checkpoints' manifests; at most 64.
+	States []*pb.Lineage `protobuf:"bytes,2,rep,name=states,proto3" json:"states,omitempty"`
+	// If one of them was saved at this path, only that save counts.
+	Path          string `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StandingsRequest) Reset() {
+	*x = StandingsRequest{}
+	mi := &file_replayaudit_api_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StandingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StandingsRequest) ProtoMessage() {}
+
+func (x *StandingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StandingsRequest.ProtoReflect.Descriptor instead.
+func (*StandingsRequest) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *StandingsRequest) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *StandingsRequest) GetStates() []*pb.Lineage {
+	if x != nil {
+		return x.States
+	}
+	return nil
+}
+
+func (x *StandingsRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+type StandingsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stale         bool                   `protobuf:"varint,1,opt,name=stale,proto3" json:"stale,omitempty"`
+	Standings     []*Standing            `protobuf:"bytes,2,rep,name=standings,proto3" json:"standings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StandingsResponse) Reset() {
+	*x = StandingsResponse{}
+	mi := &file_replayaudit_api_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StandingsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StandingsResponse) ProtoMessage() {}
+
+func (x *StandingsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StandingsResponse.ProtoReflect.Descriptor instead.
+func (*StandingsResponse) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *StandingsResponse) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
+func (x *StandingsResponse) GetStandings() []*Standing {
+	if x != nil {
+		return x.Standings
+	}
+	return nil
+}
+
+// Standing says how much speaks against a state. One sound save of it will do.
+type Standing struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Level  Standing_Level         `protobuf:"varint,1,opt,name=level,proto3,enum=replayaudit.api.Standing_Level" json:"level,omitempty"`
+	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The first attempt with unproved steps that led to it, or 0.
+	UnprovedFrom uint32 `protobuf:"varint,3,opt,name=unproved_from,json=unprovedFrom,proto3" json:"unproved_from,omitempty"`
+	// It would not be sound even then.
+	BeyondProof   bool `protobuf:"varint,4,opt,name=beyond_proof,json=beyondProof,proto3" json:"beyond_proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standing) Reset() {
+	*x = Standing{}
+	mi := &file_replayaudit_api_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standing) ProtoMessage() {}
+
+func (x *Standing) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standing.ProtoReflect.Descriptor instead.
+func (*Standing) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Standing) GetLevel() Standing_Level {
+	if x != nil {
+		return x.Level
+	}
+	return Standing_sound
+}
+
+func (x *Standing) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Standing) GetUnprovedFrom() uint32 {
+	if x != nil {
+		return x.UnprovedFrom
+	}
+	return 0
+}
+
+func (x *Standing) GetBeyondProof() bool {
+	if x != nil {
+		return x.BeyondProof
+	}
+	return false
+}
+
+type SweepRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for all runs.
+	Run string `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	// How long to wait, in milliseconds.
+	WaitMs uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// Set by a node that passes the request on to the leader.
+	Forwarded     bool `protobuf:"varint,3,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SweepRequest) Reset() {
+	*x = SweepRequest{}
+	mi := &file_replayaudit_api_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SweepRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SweepRequest) ProtoMessage() {}
+
+func (x *SweepRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SweepRequest.ProtoReflect.Descriptor instead.
+func (*SweepRequest) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SweepRequest) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *SweepRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *SweepRequest) GetForwarded() bool {
+	if x != nil {
+		return x.Forwarded
+	}
+	return false
+}
+
+type SweepResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Stale bool                   `protobuf:"varint,1,opt,name=stale,proto3" json:"stale,omitempty"`
+	// The run's own folder, and then those of the runs that it began from. The node may not see them, so a
+	// caller that does should Share what is in them.
+	Outboxes      []*Outbox `protobuf:"bytes,2,rep,name=outboxes,proto3" json:"outboxes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SweepResponse) Reset() {
+	*x = SweepResponse{}
+	mi := &file_replayaudit_api_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SweepResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SweepResponse) ProtoMessage() {}
+
+func (x *SweepResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SweepResponse.ProtoReflect.Descriptor instead.
+func (*SweepResponse) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SweepResponse) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
+func (x *SweepResponse) GetOutboxes() []*Outbox {
+	if x != nil {
+		return x.Outboxes
+	}
+	return nil
+}
+
+type Outbox struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The run's full name.
+	Run           string `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Folder        string `protobuf:"bytes,2,opt,name=folder,proto3" json:"folder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outbox) Reset() {
+	*x = Outbox{}
+	mi := &file_replayaudit_api_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outbox) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outbox) ProtoMessage() {}
+
+func (x *Outbox) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outbox.ProtoReflect.Descriptor instead.
+func (*Outbox) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Outbox) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *Outbox) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
+type ShareRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	// Each is an encoded replayaudit.fact.Fact: a start, or a finding that a proof can answer.
+	Facts         [][]byte       `protobuf:"bytes,2,rep,name=facts,proto3" json:"facts,omitempty"`
+	Membership    *pb.Membership `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShareRequest) Reset() {
+	*x = ShareRequest{}
+	mi := &file_replayaudit_api_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShareRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShareRequest) ProtoMessage() {}
+
+func (x *ShareRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShareRequest.ProtoReflect.Descriptor instead.
+func (*ShareRequest) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ShareRequest) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *ShareRequest) GetFacts() [][]byte {
+	if x != nil {
+		return x.Facts
+	}
+	return nil
+}
+
+func (x *ShareRequest) GetMembership() *pb.Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
+type ShareResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many of them the ledger still lacks.
+	Lacking       uint32 `protobuf:"varint,1,opt,name=lacking,proto3" json:"lacking,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShareResponse) Reset() {
+	*x = ShareResponse{}
+	mi := &file_replayaudit_api_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShareResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShareResponse) ProtoMessage() {}
+
+func (x *ShareResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShareResponse.ProtoReflect.Descriptor instead.
+func (*ShareResponse) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ShareResponse) GetLacking() uint32 {
+	if x != nil {
+		return x.Lacking
+	}
+	return 0
+}
+
 type NewestCleanRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
@@ -581,22 +1108,17 @@ type NewestCleanRequest struct {
 	// With `accept_doubtful`: take a withdrawn one if no other comes after step 0. `--accept-doubtful` sets
 	// both. A tainted or disputed checkpoint is never given.
 	AcceptWithdrawn bool `protobuf:"varint,64,opt,name=accept_withdrawn,json=acceptWithdrawn,proto3" json:"accept_withdrawn,omitempty"`
-	// What the job has noted in the run's folder, at most 4,096. They count in this answer only.
-	Noted []*NotedDoubt `protobuf:"bytes,63,rep,name=noted,proto3" json:"noted,omitempty"`
-	// From the same folder: the attempt of the job's newest start, and the first attempt of the training
-	// that it went on with. They choose among a run's trainings until that start has a checkpoint.
-	NotedAttempt  uint32 `protobuf:"varint,65,opt,name=noted_attempt,json=notedAttempt,proto3" json:"noted_attempt,omitempty"`
-	NotedTraining uint32 `protobuf:"varint,66,opt,name=noted_training,json=notedTraining,proto3" json:"noted_training,omitempty"`
-	// What the caller read in the folders of an answer's `origins`, at most 4,096 doubts in all. They count in this
-	// answer only.
-	OriginNotes   []*OriginNotes `protobuf:"bytes,67,rep,name=origin_notes,json=originNotes,proto3" json:"origin_notes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With `accept_doubtful`: take the newest checkpoint even if it is withdrawn, if a look back could give it back.
+	// It saves the steps since the last passed sample. Off, as only a caller that will look back should set it, as
+	// `supervise` does. See journal/looking-back-under-supervise.md.
+	AcceptReplayable bool `protobuf:"varint,80,opt,name=accept_replayable,json=acceptReplayable,proto3" json:"accept_replayable,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NewestCleanRequest) Reset() {
 	*x = NewestCleanRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[6]
+	mi := &file_replayaudit_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +1130,7 @@ func (x *NewestCleanRequest) String() string {
 func (*NewestCleanRequest) ProtoMessage() {}
 
 func (x *NewestCleanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[6]
+	mi := &file_replayaudit_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +1143,7 @@ func (x *NewestCleanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewestCleanRequest.ProtoReflect.Descriptor instead.
 func (*NewestCleanRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{6}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NewestCleanRequest) GetRun() string {
@@ -673,154 +1195,9 @@ func (x *NewestCleanRequest) GetAcceptWithdrawn() bool {
 	return false
 }
 
-func (x *NewestCleanRequest) GetNoted() []*NotedDoubt {
+func (x *NewestCleanRequest) GetAcceptReplayable() bool {
 	if x != nil {
-		return x.Noted
-	}
-	return nil
-}
-
-func (x *NewestCleanRequest) GetNotedAttempt() uint32 {
-	if x != nil {
-		return x.NotedAttempt
-	}
-	return 0
-}
-
-func (x *NewestCleanRequest) GetNotedTraining() uint32 {
-	if x != nil {
-		return x.NotedTraining
-	}
-	return 0
-}
-
-func (x *NewestCleanRequest) GetOriginNotes() []*OriginNotes {
-	if x != nil {
-		return x.OriginNotes
-	}
-	return nil
-}
-
-// OriginNotes are the doubts that are noted in another run's folder.
-type OriginNotes struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Folder string                 `protobuf:"bytes,1,opt,name=folder,proto3" json:"folder,omitempty"`
-	// The `key` in that folder, in hexadecimal. Notes with another key than the origin's are of another run.
-	Key           string        `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	Noted         []*NotedDoubt `protobuf:"bytes,3,rep,name=noted,proto3" json:"noted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *OriginNotes) Reset() {
-	*x = OriginNotes{}
-	mi := &file_replayaudit_api_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *OriginNotes) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*OriginNotes) ProtoMessage() {}
-
-func (x *OriginNotes) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use OriginNotes.ProtoReflect.Descriptor instead.
-func (*OriginNotes) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *OriginNotes) GetFolder() string {
-	if x != nil {
-		return x.Folder
-	}
-	return ""
-}
-
-func (x *OriginNotes) GetKey() string {
-	if x != nil {
-		return x.Key
-	}
-	return ""
-}
-
-func (x *OriginNotes) GetNoted() []*NotedDoubt {
-	if x != nil {
-		return x.Noted
-	}
-	return nil
-}
-
-// NotedDoubt puts the steps that follow `after` in doubt, up to the end of an attempt. Its case may
-// still be waiting in the hosts' spools.
-type NotedDoubt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	After         *pb.Point              `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
-	LastAttempt   uint32                 `protobuf:"varint,2,opt,name=last_attempt,json=lastAttempt,proto3" json:"last_attempt,omitempty"`
-	Withdrawn     bool                   `protobuf:"varint,3,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *NotedDoubt) Reset() {
-	*x = NotedDoubt{}
-	mi := &file_replayaudit_api_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *NotedDoubt) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*NotedDoubt) ProtoMessage() {}
-
-func (x *NotedDoubt) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use NotedDoubt.ProtoReflect.Descriptor instead.
-func (*NotedDoubt) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *NotedDoubt) GetAfter() *pb.Point {
-	if x != nil {
-		return x.After
-	}
-	return nil
-}
-
-func (x *NotedDoubt) GetLastAttempt() uint32 {
-	if x != nil {
-		return x.LastAttempt
-	}
-	return 0
-}
-
-func (x *NotedDoubt) GetWithdrawn() bool {
-	if x != nil {
-		return x.Withdrawn
+		return x.AcceptReplayable
 	}
 	return false
 }
@@ -862,9 +1239,6 @@ type NewestCleanResponse struct {
 	Doubtful *Doubtful `protobuf:"bytes,61,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	// Set by `replayaudit resume` if it checked only the size of some files, as of a large checkpoint.
 	Unhashed bool `protobuf:"varint,70,opt,name=unhashed,proto3" json:"unhashed,omitempty"`
-	// The folders and lineages of other runs' unproved checkpoints that this run descends from, at most 64. The node
-	// may not see those folders, so a caller that finds a doubt there should ask again with `origin_notes`.
-	Origins []*pb.Origin `protobuf:"bytes,71,rep,name=origins,proto3" json:"origins,omitempty"`
 	// Only if `clean` was asked for. A clean checkpoint of step 0 is not given in place of unproved work.
 	Unproved      *Unproved `protobuf:"bytes,72,opt,name=unproved,proto3" json:"unproved,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -873,7 +1247,7 @@ type NewestCleanResponse struct {
 
 func (x *NewestCleanResponse) Reset() {
 	*x = NewestCleanResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[9]
+	mi := &file_replayaudit_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +1259,7 @@ func (x *NewestCleanResponse) String() string {
 func (*NewestCleanResponse) ProtoMessage() {}
 
 func (x *NewestCleanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[9]
+	mi := &file_replayaudit_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +1272,7 @@ func (x *NewestCleanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewestCleanResponse.ProtoReflect.Descriptor instead.
 func (*NewestCleanResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{9}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NewestCleanResponse) GetAttempt() uint32 {
@@ -1034,13 +1408,6 @@ func (x *NewestCleanResponse) GetUnhashed() bool {
 	return false
 }
 
-func (x *NewestCleanResponse) GetOrigins() []*pb.Origin {
-	if x != nil {
-		return x.Origins
-	}
-	return nil
-}
-
 func (x *NewestCleanResponse) GetUnproved() *Unproved {
 	if x != nil {
 		return x.Unproved
@@ -1061,7 +1428,7 @@ type Unproved struct {
 
 func (x *Unproved) Reset() {
 	*x = Unproved{}
-	mi := &file_replayaudit_api_proto_msgTypes[10]
+	mi := &file_replayaudit_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1440,7 @@ func (x *Unproved) String() string {
 func (*Unproved) ProtoMessage() {}
 
 func (x *Unproved) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[10]
+	mi := &file_replayaudit_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1453,7 @@ func (x *Unproved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unproved.ProtoReflect.Descriptor instead.
 func (*Unproved) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{10}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Unproved) GetCheckpoint() *CheckpointStatus {
@@ -1135,7 +1502,7 @@ type CheckpointStatus struct {
 
 func (x *CheckpointStatus) Reset() {
 	*x = CheckpointStatus{}
-	mi := &file_replayaudit_api_proto_msgTypes[11]
+	mi := &file_replayaudit_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1514,7 @@ func (x *CheckpointStatus) String() string {
 func (*CheckpointStatus) ProtoMessage() {}
 
 func (x *CheckpointStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[11]
+	mi := &file_replayaudit_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1527,7 @@ func (x *CheckpointStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointStatus.ProtoReflect.Descriptor instead.
 func (*CheckpointStatus) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{11}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckpointStatus) GetAttempt() uint32 {
@@ -1299,14 +1666,22 @@ type Doubtful struct {
 	// Their host, if those that two verifiers agree against in `newest` are all on one.
 	LoneSuspect string `protobuf:"bytes,22,opt,name=lone_suspect,json=loneSuspect,proto3" json:"lone_suspect,omitempty"`
 	// A halt or an origin puts `newest` in doubt whatever its grade, so no proof of it would help.
-	BeyondProof   bool `protobuf:"varint,23,opt,name=beyond_proof,json=beyondProof,proto3" json:"beyond_proof,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BeyondProof bool `protobuf:"varint,23,opt,name=beyond_proof,json=beyondProof,proto3" json:"beyond_proof,omitempty"`
+	// What there is to look back at; at most 64 chips.
+	ToReplay []*ChipInDoubt `protobuf:"bytes,30,rep,name=to_replay,json=toReplay,proto3" json:"to_replay,omitempty"`
+	// Does so. It ends in a placeholder, like `verify_command`. Empty if there is nothing to replay, or no log.
+	LookBackCommand string `protobuf:"bytes,31,opt,name=look_back_command,json=lookBackCommand,proto3" json:"look_back_command,omitempty"`
+	// The earliest step that led to `newest` in which a look back has confirmed an error, if any.
+	ErredAt *pb.Point `protobuf:"bytes,32,opt,name=erred_at,json=erredAt,proto3" json:"erred_at,omitempty"`
+	// `newest` would be in no doubt if all steps of `to_replay` matched.
+	ReplaysSuffice bool `protobuf:"varint,33,opt,name=replays_suffice,json=replaysSuffice,proto3" json:"replays_suffice,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Doubtful) Reset() {
 	*x = Doubtful{}
-	mi := &file_replayaudit_api_proto_msgTypes[12]
+	mi := &file_replayaudit_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1693,7 @@ func (x *Doubtful) String() string {
 func (*Doubtful) ProtoMessage() {}
 
 func (x *Doubtful) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[12]
+	mi := &file_replayaudit_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1706,7 @@ func (x *Doubtful) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubtful.ProtoReflect.Descriptor instead.
 func (*Doubtful) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{12}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Doubtful) GetCheckpoints() uint32 {
@@ -1404,6 +1779,34 @@ func (x *Doubtful) GetBeyondProof() bool {
 	return false
 }
 
+func (x *Doubtful) GetToReplay() []*ChipInDoubt {
+	if x != nil {
+		return x.ToReplay
+	}
+	return nil
+}
+
+func (x *Doubtful) GetLookBackCommand() string {
+	if x != nil {
+		return x.LookBackCommand
+	}
+	return ""
+}
+
+func (x *Doubtful) GetErredAt() *pb.Point {
+	if x != nil {
+		return x.ErredAt
+	}
+	return nil
+}
+
+func (x *Doubtful) GetReplaysSuffice() bool {
+	if x != nil {
+		return x.ReplaysSuffice
+	}
+	return false
+}
+
 type VerdictsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
@@ -1416,7 +1819,7 @@ type VerdictsRequest struct {
 
 func (x *VerdictsRequest) Reset() {
 	*x = VerdictsRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[13]
+	mi := &file_replayaudit_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1831,7 @@ func (x *VerdictsRequest) String() string {
 func (*VerdictsRequest) ProtoMessage() {}
 
 func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[13]
+	mi := &file_replayaudit_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1844,7 @@ func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsRequest.ProtoReflect.Descriptor instead.
 func (*VerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{13}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *VerdictsRequest) GetRun() string {
@@ -1479,7 +1882,7 @@ type VerdictsResponse struct {
 
 func (x *VerdictsResponse) Reset() {
 	*x = VerdictsResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[14]
+	mi := &file_replayaudit_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1894,7 @@ func (x *VerdictsResponse) String() string {
 func (*VerdictsResponse) ProtoMessage() {}
 
 func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[14]
+	mi := &file_replayaudit_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1907,7 @@ func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsResponse.ProtoReflect.Descriptor instead.
 func (*VerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{14}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VerdictsResponse) GetStale() bool {
@@ -1565,7 +1968,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_replayaudit_api_proto_msgTypes[15]
+	mi := &file_replayaudit_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1980,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[15]
+	mi := &file_replayaudit_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1993,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{15}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Verdict) GetId() string {
@@ -1709,7 +2112,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_replayaudit_api_proto_msgTypes[16]
+	mi := &file_replayaudit_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +2124,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[16]
+	mi := &file_replayaudit_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +2137,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{16}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Witness) GetHost() string {
@@ -1770,7 +2173,7 @@ type CheckpointsRequest struct {
 
 func (x *CheckpointsRequest) Reset() {
 	*x = CheckpointsRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[17]
+	mi := &file_replayaudit_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +2185,7 @@ func (x *CheckpointsRequest) String() string {
 func (*CheckpointsRequest) ProtoMessage() {}
 
 func (x *CheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[17]
+	mi := &file_replayaudit_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +2198,7 @@ func (x *CheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{17}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CheckpointsRequest) GetRun() string {
@@ -1831,7 +2234,7 @@ type CheckpointsResponse struct {
 
 func (x *CheckpointsResponse) Reset() {
 	*x = CheckpointsResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[18]
+	mi := &file_replayaudit_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +2246,7 @@ func (x *CheckpointsResponse) String() string {
 func (*CheckpointsResponse) ProtoMessage() {}
 
 func (x *CheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[18]
+	mi := &file_replayaudit_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +2259,7 @@ func (x *CheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{18}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CheckpointsResponse) GetStale() bool {
@@ -1903,7 +2306,7 @@ type MachineRequest struct {
 
 func (x *MachineRequest) Reset() {
 	*x = MachineRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[19]
+	mi := &file_replayaudit_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +2318,7 @@ func (x *MachineRequest) String() string {
 func (*MachineRequest) ProtoMessage() {}
 
 func (x *MachineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[19]
+	mi := &file_replayaudit_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2331,7 @@ func (x *MachineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineRequest.ProtoReflect.Descriptor instead.
 func (*MachineRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{19}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MachineRequest) GetMachine() string {
@@ -1974,7 +2377,7 @@ type MachineResponse struct {
 
 func (x *MachineResponse) Reset() {
 	*x = MachineResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[20]
+	mi := &file_replayaudit_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +2389,7 @@ func (x *MachineResponse) String() string {
 func (*MachineResponse) ProtoMessage() {}
 
 func (x *MachineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[20]
+	mi := &file_replayaudit_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +2402,7 @@ func (x *MachineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineResponse.ProtoReflect.Descriptor instead.
 func (*MachineResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{20}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MachineResponse) GetStale() bool {
@@ -2061,7 +2464,7 @@ type MachinesRequest struct {
 
 func (x *MachinesRequest) Reset() {
 	*x = MachinesRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[21]
+	mi := &file_replayaudit_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2476,7 @@ func (x *MachinesRequest) String() string {
 func (*MachinesRequest) ProtoMessage() {}
 
 func (x *MachinesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[21]
+	mi := &file_replayaudit_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2489,7 @@ func (x *MachinesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachinesRequest.ProtoReflect.Descriptor instead.
 func (*MachinesRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{21}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MachinesRequest) GetHost() string {
@@ -2108,7 +2511,7 @@ type MachinesResponse struct {
 
 func (x *MachinesResponse) Reset() {
 	*x = MachinesResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[22]
+	mi := &file_replayaudit_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2523,7 @@ func (x *MachinesResponse) String() string {
 func (*MachinesResponse) ProtoMessage() {}
 
 func (x *MachinesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[22]
+	mi := &file_replayaudit_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2536,7 @@ func (x *MachinesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachinesResponse.ProtoReflect.Descriptor instead.
 func (*MachinesResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{22}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MachinesResponse) GetStale() bool {
@@ -2174,7 +2577,7 @@ type MachineHistory struct {
 
 func (x *MachineHistory) Reset() {
 	*x = MachineHistory{}
-	mi := &file_replayaudit_api_proto_msgTypes[23]
+	mi := &file_replayaudit_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2589,7 @@ func (x *MachineHistory) String() string {
 func (*MachineHistory) ProtoMessage() {}
 
 func (x *MachineHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[23]
+	mi := &file_replayaudit_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2602,7 @@ func (x *MachineHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineHistory.ProtoReflect.Descriptor instead.
 func (*MachineHistory) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{23}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MachineHistory) GetHost() string {
@@ -2280,7 +2683,7 @@ type Suspicion struct {
 
 func (x *Suspicion) Reset() {
 	*x = Suspicion{}
-	mi := &file_replayaudit_api_proto_msgTypes[24]
+	mi := &file_replayaudit_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2695,7 @@ func (x *Suspicion) String() string {
 func (*Suspicion) ProtoMessage() {}
 
 func (x *Suspicion) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[24]
+	mi := &file_replayaudit_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2708,7 @@ func (x *Suspicion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspicion.ProtoReflect.Descriptor instead.
 func (*Suspicion) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{24}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Suspicion) GetRun() string {
@@ -2415,7 +2818,7 @@ type VerdictRequest struct {
 
 func (x *VerdictRequest) Reset() {
 	*x = VerdictRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[25]
+	mi := &file_replayaudit_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2427,7 +2830,7 @@ func (x *VerdictRequest) String() string {
 func (*VerdictRequest) ProtoMessage() {}
 
 func (x *VerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[25]
+	mi := &file_replayaudit_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,7 +2843,7 @@ func (x *VerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictRequest.ProtoReflect.Descriptor instead.
 func (*VerdictRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{25}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *VerdictRequest) GetId() string {
@@ -2466,7 +2869,7 @@ type VerdictResponse struct {
 
 func (x *VerdictResponse) Reset() {
 	*x = VerdictResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[26]
+	mi := &file_replayaudit_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2478,7 +2881,7 @@ func (x *VerdictResponse) String() string {
 func (*VerdictResponse) ProtoMessage() {}
 
 func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[26]
+	mi := &file_replayaudit_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2491,7 +2894,7 @@ func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictResponse.ProtoReflect.Descriptor instead.
 func (*VerdictResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{26}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *VerdictResponse) GetStale() bool {
@@ -2537,7 +2940,7 @@ type HelloRequest struct {
 
 func (x *HelloRequest) Reset() {
 	*x = HelloRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[27]
+	mi := &file_replayaudit_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2549,7 +2952,7 @@ func (x *HelloRequest) String() string {
 func (*HelloRequest) ProtoMessage() {}
 
 func (x *HelloRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[27]
+	mi := &file_replayaudit_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2562,7 +2965,7 @@ func (x *HelloRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HelloRequest.ProtoReflect.Descriptor instead.
 func (*HelloRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{27}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{33}
 }
 
 type HelloResponse struct {
@@ -2579,7 +2982,7 @@ type HelloResponse struct {
 
 func (x *HelloResponse) Reset() {
 	*x = HelloResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[28]
+	mi := &file_replayaudit_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2994,7 @@ func (x *HelloResponse) String() string {
 func (*HelloResponse) ProtoMessage() {}
 
 func (x *HelloResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[28]
+	mi := &file_replayaudit_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2604,7 +3007,7 @@ func (x *HelloResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HelloResponse.ProtoReflect.Descriptor instead.
 func (*HelloResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{28}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *HelloResponse) GetNode() string {
@@ -2652,7 +3055,7 @@ type RepairRequest struct {
 
 func (x *RepairRequest) Reset() {
 	*x = RepairRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[29]
+	mi := &file_replayaudit_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2664,7 +3067,7 @@ func (x *RepairRequest) String() string {
 func (*RepairRequest) ProtoMessage() {}
 
 func (x *RepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[29]
+	mi := &file_replayaudit_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2677,7 +3080,7 @@ func (x *RepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairRequest.ProtoReflect.Descriptor instead.
 func (*RepairRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{29}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RepairRequest) GetMachine() string {
@@ -2724,7 +3127,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_replayaudit_api_proto_msgTypes[30]
+	mi := &file_replayaudit_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2736,7 +3139,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[30]
+	mi := &file_replayaudit_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2749,7 +3152,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{30}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Repair) GetMachine() string {
@@ -2810,7 +3213,7 @@ type LiftHaltRequest struct {
 
 func (x *LiftHaltRequest) Reset() {
 	*x = LiftHaltRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[31]
+	mi := &file_replayaudit_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2822,7 +3225,7 @@ func (x *LiftHaltRequest) String() string {
 func (*LiftHaltRequest) ProtoMessage() {}
 
 func (x *LiftHaltRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[31]
+	mi := &file_replayaudit_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2835,7 +3238,7 @@ func (x *LiftHaltRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftHaltRequest.ProtoReflect.Descriptor instead.
 func (*LiftHaltRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{31}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LiftHaltRequest) GetRun() string {
@@ -2883,7 +3286,7 @@ type LiftedHalt struct {
 
 func (x *LiftedHalt) Reset() {
 	*x = LiftedHalt{}
-	mi := &file_replayaudit_api_proto_msgTypes[32]
+	mi := &file_replayaudit_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2895,7 +3298,7 @@ func (x *LiftedHalt) String() string {
 func (*LiftedHalt) ProtoMessage() {}
 
 func (x *LiftedHalt) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[32]
+	mi := &file_replayaudit_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2908,7 +3311,7 @@ func (x *LiftedHalt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftedHalt.ProtoReflect.Descriptor instead.
 func (*LiftedHalt) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{32}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LiftedHalt) GetHalt() string {
@@ -2953,6 +3356,176 @@ func (x *LiftedHalt) GetTrusted() string {
 	return ""
 }
 
+type RecordLookBackRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	// Without it, the call only shows whether the caller may record one.
+	LookBack      *pb.LookBack `protobuf:"bytes,2,opt,name=look_back,json=lookBack,proto3" json:"look_back,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordLookBackRequest) Reset() {
+	*x = RecordLookBackRequest{}
+	mi := &file_replayaudit_api_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordLookBackRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordLookBackRequest) ProtoMessage() {}
+
+func (x *RecordLookBackRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordLookBackRequest.ProtoReflect.Descriptor instead.
+func (*RecordLookBackRequest) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *RecordLookBackRequest) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *RecordLookBackRequest) GetLookBack() *pb.LookBack {
+	if x != nil {
+		return x.LookBack
+	}
+	return nil
+}
+
+type RecordLookBackResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordLookBackResponse) Reset() {
+	*x = RecordLookBackResponse{}
+	mi := &file_replayaudit_api_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordLookBackResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordLookBackResponse) ProtoMessage() {}
+
+func (x *RecordLookBackResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordLookBackResponse.ProtoReflect.Descriptor instead.
+func (*RecordLookBackResponse) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{40}
+}
+
+// ChipInDoubt has the steps that led to a run's newest checkpoint in doubt, and that a look back at one chip could settle.
+type ChipInDoubt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in a Launch.
+	Id   []byte `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Oldest first.
+	Steps []*pb.Stretch `protobuf:"bytes,3,rep,name=steps,proto3" json:"steps,omitempty"`
+	// Its earliest known error in this run, if it has any.
+	FirstError *pb.Point `protobuf:"bytes,4,opt,name=first_error,json=firstError,proto3" json:"first_error,omitempty"`
+	// The last step of each attempt that led to that checkpoint, oldest first.
+	Ancestry      []*pb.Point `protobuf:"bytes,5,rep,name=ancestry,proto3" json:"ancestry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChipInDoubt) Reset() {
+	*x = ChipInDoubt{}
+	mi := &file_replayaudit_api_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChipInDoubt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChipInDoubt) ProtoMessage() {}
+
+func (x *ChipInDoubt) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChipInDoubt.ProtoReflect.Descriptor instead.
+func (*ChipInDoubt) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *ChipInDoubt) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *ChipInDoubt) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ChipInDoubt) GetSteps() []*pb.Stretch {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *ChipInDoubt) GetFirstError() *pb.Point {
+	if x != nil {
+		return x.FirstError
+	}
+	return nil
+}
+
+func (x *ChipInDoubt) GetAncestry() []*pb.Point {
+	if x != nil {
+		return x.Ancestry
+	}
+	return nil
+}
+
 type RevokeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// ROLE-NAME, such as host-h2. All of its credentials are refused, except `keep`.
@@ -2967,7 +3540,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[33]
+	mi := &file_replayaudit_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2979,7 +3552,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[33]
+	mi := &file_replayaudit_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2992,7 +3565,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{33}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RevokeRequest) GetHolder() string {
@@ -3026,7 +3599,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[34]
+	mi := &file_replayaudit_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3038,7 +3611,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[34]
+	mi := &file_replayaudit_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3051,7 +3624,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{34}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RevokeResponse) GetUnconfirmed() []string {
@@ -3076,7 +3649,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_replayaudit_api_proto_msgTypes[35]
+	mi := &file_replayaudit_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3088,7 +3661,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[35]
+	mi := &file_replayaudit_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3101,7 +3674,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{35}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Revocation) GetHolder() string {
@@ -3147,7 +3720,7 @@ type RevocationsRequest struct {
 
 func (x *RevocationsRequest) Reset() {
 	*x = RevocationsRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[36]
+	mi := &file_replayaudit_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3159,7 +3732,7 @@ func (x *RevocationsRequest) String() string {
 func (*RevocationsRequest) ProtoMessage() {}
 
 func (x *RevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[36]
+	mi := &file_replayaudit_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3172,7 +3745,7 @@ func (x *RevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationsRequest.ProtoReflect.Descriptor instead.
 func (*RevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{36}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{45}
 }
 
 type RevocationsResponse struct {
@@ -3185,7 +3758,7 @@ type RevocationsResponse struct {
 
 func (x *RevocationsResponse) Reset() {
 	*x = RevocationsResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[37]
+	mi := &file_replayaudit_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3197,7 +3770,7 @@ func (x *RevocationsResponse) String() string {
 func (*RevocationsResponse) ProtoMessage() {}
 
 func (x *RevocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[37]
+	mi := &file_replayaudit_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3210,7 +3783,7 @@ func (x *RevocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationsResponse.ProtoReflect.Descriptor instead.
 func (*RevocationsResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{37}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RevocationsResponse) GetStale() bool {
@@ -3240,7 +3813,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_replayaudit_api_proto_msgTypes[38]
+	mi := &file_replayaudit_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3252,7 +3825,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[38]
+	mi := &file_replayaudit_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3265,7 +3838,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{38}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Delivery) GetVerdict() string {
@@ -3305,7 +3878,7 @@ type EndRequest struct {
 
 func (x *EndRequest) Reset() {
 	*x = EndRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[39]
+	mi := &file_replayaudit_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3317,7 +3890,7 @@ func (x *EndRequest) String() string {
 func (*EndRequest) ProtoMessage() {}
 
 func (x *EndRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[39]
+	mi := &file_replayaudit_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3330,7 +3903,7 @@ func (x *EndRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRequest.ProtoReflect.Descriptor instead.
 func (*EndRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{39}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *EndRequest) GetRun() string {
@@ -3351,7 +3924,7 @@ type EndResponse struct {
 
 func (x *EndResponse) Reset() {
 	*x = EndResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[40]
+	mi := &file_replayaudit_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3363,7 +3936,7 @@ func (x *EndResponse) String() string {
 func (*EndResponse) ProtoMessage() {}
 
 func (x *EndResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[40]
+	mi := &file_replayaudit_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3376,7 +3949,7 @@ func (x *EndResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndResponse.ProtoReflect.Descriptor instead.
 func (*EndResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{40}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *EndResponse) GetStale() bool {
@@ -3406,7 +3979,7 @@ type HostsRequest struct {
 
 func (x *HostsRequest) Reset() {
 	*x = HostsRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[41]
+	mi := &file_replayaudit_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3418,7 +3991,7 @@ func (x *HostsRequest) String() string {
 func (*HostsRequest) ProtoMessage() {}
 
 func (x *HostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[41]
+	mi := &file_replayaudit_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3431,7 +4004,7 @@ func (x *HostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostsRequest.ProtoReflect.Descriptor instead.
 func (*HostsRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{41}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *HostsRequest) GetRun() string {
@@ -3468,7 +4041,7 @@ type HostsResponse struct {
 
 func (x *HostsResponse) Reset() {
 	*x = HostsResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[42]
+	mi := &file_replayaudit_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3480,7 +4053,7 @@ func (x *HostsResponse) String() string {
 func (*HostsResponse) ProtoMessage() {}
 
 func (x *HostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[42]
+	mi := &file_replayaudit_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3493,7 +4066,7 @@ func (x *HostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostsResponse.ProtoReflect.Descriptor instead.
 func (*HostsResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{42}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *HostsResponse) GetStale() bool {
@@ -3535,7 +4108,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_replayaudit_api_proto_msgTypes[43]
+	mi := &file_replayaudit_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3547,7 +4120,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[43]
+	mi := &file_replayaudit_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3560,7 +4133,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{43}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Host) GetName() string {
@@ -3626,7 +4199,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[44]
+	mi := &file_replayaudit_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3638,7 +4211,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[44]
+	mi := &file_replayaudit_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3651,7 +4224,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{44}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *StatusRequest) GetRun() string {
@@ -3688,7 +4261,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[45]
+	mi := &file_replayaudit_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3700,7 +4273,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[45]
+	mi := &file_replayaudit_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3713,7 +4286,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{45}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *StatusResponse) GetStale() bool {
@@ -3786,7 +4359,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_replayaudit_api_proto_msgTypes[46]
+	mi := &file_replayaudit_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3798,7 +4371,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[46]
+	mi := &file_replayaudit_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3811,7 +4384,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{46}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Member) GetName() string {
@@ -3894,13 +4467,20 @@ type RunStatus struct {
 	Doubtful *Doubtful    `protobuf:"bytes,60,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	// The chips that the newest attempt trains on, though they are named in some run and not repaired.
 	TrainingOnNamed []*pb.Chip `protobuf:"bytes,61,rep,name=training_on_named,json=trainingOnNamed,proto3" json:"training_on_named,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Absent if the job has not said.
+	Log *pb.LogState `protobuf:"bytes,80,opt,name=log,proto3" json:"log,omitempty"`
+	// The newest record of each chip that was looked back at, oldest first; at most 64.
+	LookBacks []*pb.LookBack `protobuf:"bytes,81,rep,name=look_backs,json=lookBacks,proto3" json:"look_backs,omitempty"`
+	// The newest save that has begun, if it has no certificate yet. It is being written and read back,
+	// or its job ended first. Only a node that sees the run's folder knows of it.
+	PendingSave   *pb.Point `protobuf:"bytes,90,opt,name=pending_save,json=pendingSave,proto3" json:"pending_save,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RunStatus) Reset() {
 	*x = RunStatus{}
-	mi := &file_replayaudit_api_proto_msgTypes[47]
+	mi := &file_replayaudit_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3912,7 +4492,7 @@ func (x *RunStatus) String() string {
 func (*RunStatus) ProtoMessage() {}
 
 func (x *RunStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[47]
+	mi := &file_replayaudit_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3925,7 +4505,7 @@ func (x *RunStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunStatus.ProtoReflect.Descriptor instead.
 func (*RunStatus) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{47}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RunStatus) GetRun() string {
@@ -4131,6 +4711,27 @@ func (x *RunStatus) GetTrainingOnNamed() []*pb.Chip {
 	return nil
 }
 
+func (x *RunStatus) GetLog() *pb.LogState {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
+func (x *RunStatus) GetLookBacks() []*pb.LookBack {
+	if x != nil {
+		return x.LookBacks
+	}
+	return nil
+}
+
+func (x *RunStatus) GetPendingSave() *pb.Point {
+	if x != nil {
+		return x.PendingSave
+	}
+	return nil
+}
+
 type Case struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Work     *pb.Work               `protobuf:"bytes,1,opt,name=work,proto3" json:"work,omitempty"`
@@ -4146,7 +4747,7 @@ type Case struct {
 
 func (x *Case) Reset() {
 	*x = Case{}
-	mi := &file_replayaudit_api_proto_msgTypes[48]
+	mi := &file_replayaudit_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4158,7 +4759,7 @@ func (x *Case) String() string {
 func (*Case) ProtoMessage() {}
 
 func (x *Case) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[48]
+	mi := &file_replayaudit_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4171,7 +4772,7 @@ func (x *Case) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Case.ProtoReflect.Descriptor instead.
 func (*Case) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{48}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Case) GetWork() *pb.Work {
@@ -4220,7 +4821,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[49]
+	mi := &file_replayaudit_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4232,7 +4833,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[49]
+	mi := &file_replayaudit_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4245,7 +4846,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{49}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *WatchRequest) GetRun() string {
@@ -4281,7 +4882,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[50]
+	mi := &file_replayaudit_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4293,7 +4894,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[50]
+	mi := &file_replayaudit_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4306,7 +4907,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{50}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *WatchResponse) GetCursor() uint32 {
@@ -4448,7 +5049,45 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\brejected\x10\x02\"5\n" +
 	"\tFileCheck\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
-	"\aproblem\x18\x02 \x01(\tR\aproblem\"\xd7\x03\n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblem\"f\n" +
+	"\x10StandingsRequest\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12,\n" +
+	"\x06states\x18\x02 \x03(\v2\x14.replayaudit.LineageR\x06states\x12\x12\n" +
+	"\x04path\x18\x03 \x01(\tR\x04path\"b\n" +
+	"\x11StandingsResponse\x12\x14\n" +
+	"\x05stale\x18\x01 \x01(\bR\x05stale\x127\n" +
+	"\tstandings\x18\x02 \x03(\v2\x19.replayaudit.api.StandingR\tstandings\"\x8a\x02\n" +
+	"\bStanding\x125\n" +
+	"\x05level\x18\x01 \x01(\x0e2\x1f.replayaudit.api.Standing.LevelR\x05level\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12#\n" +
+	"\runproved_from\x18\x03 \x01(\rR\funprovedFrom\x12!\n" +
+	"\fbeyond_proof\x18\x04 \x01(\bR\vbeyondProof\"g\n" +
+	"\x05Level\x12\t\n" +
+	"\x05sound\x10\x00\x12\f\n" +
+	"\bdoubtful\x10\x01\x12\v\n" +
+	"\aunknown\x10\x02\x12\r\n" +
+	"\twithdrawn\x10\x03\x12\r\n" +
+	"\tabandoned\x10\x04\x12\r\n" +
+	"\tsuspended\x10\x05\x12\v\n" +
+	"\atainted\x10\x06\"W\n" +
+	"\fSweepRequest\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x17\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x12\x1c\n" +
+	"\tforwarded\x18\x03 \x01(\bR\tforwarded\"Z\n" +
+	"\rSweepResponse\x12\x14\n" +
+	"\x05stale\x18\x01 \x01(\bR\x05stale\x123\n" +
+	"\boutboxes\x18\x02 \x03(\v2\x17.replayaudit.api.OutboxR\boutboxes\"2\n" +
+	"\x06Outbox\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
+	"\x06folder\x18\x02 \x01(\tR\x06folder\"o\n" +
+	"\fShareRequest\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
+	"\x05facts\x18\x02 \x03(\fR\x05facts\x127\n" +
+	"\n" +
+	"membership\x18\x03 \x01(\v2\x17.replayaudit.MembershipR\n" +
+	"membership\")\n" +
+	"\rShareResponse\x12\x18\n" +
+	"\alacking\x18\x01 \x01(\rR\alacking\"\xd0\x02\n" +
 	"\x12NewestCleanRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12*\n" +
 	"\x06accept\x18\x02 \x01(\x0e2\x12.replayaudit.GradeR\x06accept\x12\x1d\n" +
@@ -4457,20 +5096,8 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\bunusable\x18\x04 \x03(\v2\x1a.replayaudit.api.FileCheckR\bunusable\x12\x18\n" +
 	"\arecheck\x18! \x01(\bR\arecheck\x12'\n" +
 	"\x0faccept_doubtful\x18> \x01(\bR\x0eacceptDoubtful\x12)\n" +
-	"\x10accept_withdrawn\x18@ \x01(\bR\x0facceptWithdrawn\x121\n" +
-	"\x05noted\x18? \x03(\v2\x1b.replayaudit.api.NotedDoubtR\x05noted\x12#\n" +
-	"\rnoted_attempt\x18A \x01(\rR\fnotedAttempt\x12%\n" +
-	"\x0enoted_training\x18B \x01(\rR\rnotedTraining\x12?\n" +
-	"\forigin_notes\x18C \x03(\v2\x1c.replayaudit.api.OriginNotesR\voriginNotes\"j\n" +
-	"\vOriginNotes\x12\x16\n" +
-	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\x121\n" +
-	"\x05noted\x18\x03 \x03(\v2\x1b.replayaudit.api.NotedDoubtR\x05noted\"w\n" +
-	"\n" +
-	"NotedDoubt\x12(\n" +
-	"\x05after\x18\x01 \x01(\v2\x12.replayaudit.PointR\x05after\x12!\n" +
-	"\flast_attempt\x18\x02 \x01(\rR\vlastAttempt\x12\x1c\n" +
-	"\twithdrawn\x18\x03 \x01(\bR\twithdrawn\"\x94\x06\n" +
+	"\x10accept_withdrawn\x18@ \x01(\bR\x0facceptWithdrawn\x12+\n" +
+	"\x11accept_replayable\x18P \x01(\bR\x10acceptReplayableJ\x04\b?\x10@J\x04\bA\x10D\"\xeb\x05\n" +
 	"\x13NewestCleanResponse\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12(\n" +
@@ -4492,9 +5119,8 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x05doubt\x18< \x01(\tR\x05doubt\x12\x1c\n" +
 	"\twithdrawn\x18> \x01(\bR\twithdrawn\x125\n" +
 	"\bdoubtful\x18= \x01(\v2\x19.replayaudit.api.DoubtfulR\bdoubtful\x12\x1a\n" +
-	"\bunhashed\x18F \x01(\bR\bunhashed\x12-\n" +
-	"\aorigins\x18G \x03(\v2\x13.replayaudit.OriginR\aorigins\x125\n" +
-	"\bunproved\x18H \x01(\v2\x19.replayaudit.api.UnprovedR\bunprovedJ\x04\b\x1e\x10\x1f\"t\n" +
+	"\bunhashed\x18F \x01(\bR\bunhashed\x125\n" +
+	"\bunproved\x18H \x01(\v2\x19.replayaudit.api.UnprovedR\bunprovedJ\x04\b\x1e\x10\x1fJ\x04\bG\x10H\"t\n" +
 	"\bUnproved\x12A\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2!.replayaudit.api.CheckpointStatusR\n" +
@@ -4518,7 +5144,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\bdisputed\x18\r \x01(\bR\bdisputed\x12\x18\n" +
 	"\aremoved\x18\x0e \x01(\bR\aremoved\x12\x14\n" +
 	"\x05doubt\x18< \x01(\tR\x05doubt\x12\x1c\n" +
-	"\twithdrawn\x18= \x01(\bR\twithdrawnJ\x04\b\x1e\x10\x1f\"\x9f\x03\n" +
+	"\twithdrawn\x18= \x01(\bR\twithdrawnJ\x04\b\x1e\x10\x1f\"\xde\x04\n" +
 	"\bDoubtful\x12 \n" +
 	"\vcheckpoints\x18\x01 \x01(\rR\vcheckpoints\x12\x1c\n" +
 	"\twithdrawn\x18\x02 \x01(\rR\twithdrawn\x129\n" +
@@ -4529,7 +5155,11 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x0fverifiers_agree\x18\x14 \x01(\bR\x0everifiersAgree\x12-\n" +
 	"\bsuspects\x18\x15 \x03(\v2\x11.replayaudit.ChipR\bsuspects\x12!\n" +
 	"\flone_suspect\x18\x16 \x01(\tR\vloneSuspect\x12!\n" +
-	"\fbeyond_proof\x18\x17 \x01(\bR\vbeyondProof\"_\n" +
+	"\fbeyond_proof\x18\x17 \x01(\bR\vbeyondProof\x129\n" +
+	"\tto_replay\x18\x1e \x03(\v2\x1c.replayaudit.api.ChipInDoubtR\btoReplay\x12*\n" +
+	"\x11look_back_command\x18\x1f \x01(\tR\x0flookBackCommand\x12-\n" +
+	"\berred_at\x18  \x01(\v2\x12.replayaudit.PointR\aerredAt\x12'\n" +
+	"\x0freplays_suffice\x18! \x01(\bR\x0ereplaysSuffice\"_\n" +
 	"\x0fVerdictsRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
@@ -4663,7 +5293,18 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x04note\x18\x03 \x01(\tR\x04note\x12\x1a\n" +
 	"\boperator\x18\x04 \x01(\tR\boperator\x12.\n" +
 	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x18\n" +
-	"\atrusted\x18\x06 \x01(\tR\atrusted\"O\n" +
+	"\atrusted\x18\x06 \x01(\tR\atrusted\"]\n" +
+	"\x15RecordLookBackRequest\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x122\n" +
+	"\tlook_back\x18\x02 \x01(\v2\x15.replayaudit.LookBackR\blookBack\"\x18\n" +
+	"\x16RecordLookBackResponse\"\xc2\x01\n" +
+	"\vChipInDoubt\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12*\n" +
+	"\x05steps\x18\x03 \x03(\v2\x14.replayaudit.StretchR\x05steps\x123\n" +
+	"\vfirst_error\x18\x04 \x01(\v2\x12.replayaudit.PointR\n" +
+	"firstError\x12.\n" +
+	"\bancestry\x18\x05 \x03(\v2\x12.replayaudit.PointR\bancestry\"O\n" +
 	"\rRevokeRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x12\n" +
 	"\x04keep\x18\x02 \x01(\tR\x04keep\x12\x12\n" +
@@ -4725,7 +5366,8 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x18\n" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12\x18\n" +
-	"\arelease\x18\x04 \x01(\tR\arelease\"\x83\t\n" +
+	"\arelease\x18\x04 \x01(\tR\arelease\"\x99\n" +
+	"\n" +
 	"\tRunStatus\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1b\n" +
 	"\tfull_name\x18( \x01(\tR\bfullName\x12\x16\n" +
@@ -4760,7 +5402,11 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\bdisputes\x18\x1f \x01(\rR\bdisputes\x121\n" +
 	"\bactivity\x18  \x01(\v2\x15.replayaudit.ActivityR\bactivity\x125\n" +
 	"\bdoubtful\x18< \x01(\v2\x19.replayaudit.api.DoubtfulR\bdoubtful\x12=\n" +
-	"\x11training_on_named\x18= \x03(\v2\x11.replayaudit.ChipR\x0ftrainingOnNamedJ\x04\b3\x104\"\xb3\x01\n" +
+	"\x11training_on_named\x18= \x03(\v2\x11.replayaudit.ChipR\x0ftrainingOnNamed\x12'\n" +
+	"\x03log\x18P \x01(\v2\x15.replayaudit.LogStateR\x03log\x124\n" +
+	"\n" +
+	"look_backs\x18Q \x03(\v2\x15.replayaudit.LookBackR\tlookBacks\x125\n" +
+	"\fpending_save\x18Z \x01(\v2\x12.replayaudit.PointR\vpendingSaveJ\x04\b3\x104\"\xb3\x01\n" +
 	"\x04Case\x12%\n" +
 	"\x04work\x18\x01 \x01(\v2\x11.replayaudit.WorkR\x04work\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12-\n" +
@@ -4784,11 +5430,13 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\bdisputed\x18\n" +
 	" \x01(\v2!.replayaudit.api.CheckpointStatusH\x00R\bdisputed\x123\n" +
 	"\bactivity\x18\v \x01(\v2\x15.replayaudit.ActivityH\x00R\bactivityB\a\n" +
-	"\x05event2\x99\n" +
-	"\n" +
+	"\x05event2\xe5\f\n" +
 	"\x05Audit\x12I\n" +
-	"\x06Submit\x12\x1e.replayaudit.api.SubmitRequest\x1a\x1f.replayaudit.api.SubmitResponse\x12]\n" +
-	"\vNewestClean\x12#.replayaudit.api.NewestCleanRequest\x1a$.replayaudit.api.NewestCleanResponse\"\x03\x90\x02\x01\x12T\n" +
+	"\x06Submit\x12\x1e.replayaudit.api.SubmitRequest\x1a\x1f.replayaudit.api.SubmitResponse\x12F\n" +
+	"\x05Sweep\x12\x1d.replayaudit.api.SweepRequest\x1a\x1e.replayaudit.api.SweepResponse\x12F\n" +
+	"\x05Share\x12\x1d.replayaudit.api.ShareRequest\x1a\x1e.replayaudit.api.ShareResponse\x12]\n" +
+	"\vNewestClean\x12#.replayaudit.api.NewestCleanRequest\x1a$.replayaudit.api.NewestCleanResponse\"\x03\x90\x02\x01\x12W\n" +
+	"\tStandings\x12!.replayaudit.api.StandingsRequest\x1a\".replayaudit.api.StandingsResponse\"\x03\x90\x02\x01\x12T\n" +
 	"\bVerdicts\x12 .replayaudit.api.VerdictsRequest\x1a!.replayaudit.api.VerdictsResponse\"\x03\x90\x02\x01\x12]\n" +
 	"\vCheckpoints\x12#.replayaudit.api.CheckpointsRequest\x1a$.replayaudit.api.CheckpointsResponse\"\x03\x90\x02\x01\x12Q\n" +
 	"\aMachine\x12\x1f.replayaudit.api.MachineRequest\x1a .replayaudit.api.MachineResponse\"\x03\x90\x02\x01\x12T\n" +
@@ -4796,7 +5444,8 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\aVerdict\x12\x1f.replayaudit.api.VerdictRequest\x1a .replayaudit.api.VerdictResponse\"\x03\x90\x02\x01\x12K\n" +
 	"\x05Hello\x12\x1d.replayaudit.api.HelloRequest\x1a\x1e.replayaudit.api.HelloResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\x06Repair\x12\x1e.replayaudit.api.RepairRequest\x1a .replayaudit.api.MachineResponse\x12I\n" +
-	"\bLiftHalt\x12 .replayaudit.api.LiftHaltRequest\x1a\x1b.replayaudit.api.LiftedHalt\x12@\n" +
+	"\bLiftHalt\x12 .replayaudit.api.LiftHaltRequest\x1a\x1b.replayaudit.api.LiftedHalt\x12a\n" +
+	"\x0eRecordLookBack\x12&.replayaudit.api.RecordLookBackRequest\x1a'.replayaudit.api.RecordLookBackResponse\x12@\n" +
 	"\x03End\x12\x1b.replayaudit.api.EndRequest\x1a\x1c.replayaudit.api.EndResponse\x12I\n" +
 	"\x06Revoke\x12\x1e.replayaudit.api.RevokeRequest\x1a\x1f.replayaudit.api.RevokeResponse\x12]\n" +
 	"\vRevocations\x12#.replayaudit.api.RevocationsRequest\x1a$.replayaudit.api.RevocationsResponse\"\x03\x90\x02\x01\x12K\n" +
@@ -4816,196 +5465,226 @@ func file_replayaudit_api_proto_rawDescGZIP() []byte {
 	return file_replayaudit_api_proto_rawDescData
 }
 
-var file_replayaudit_api_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_replayaudit_api_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_replayaudit_api_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_replayaudit_api_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_replayaudit_api_proto_goTypes = []any{
-	(Receipt_Outcome)(0),          // 0: replayaudit.api.Receipt.Outcome
-	(MachineHistory_State)(0),     // 1: replayaudit.api.MachineHistory.State
-	(*SubmitRequest)(nil),         // 2: replayaudit.api.SubmitRequest
-	(*Members)(nil),               // 3: replayaudit.api.Members
-	(*Namesake)(nil),              // 4: replayaudit.api.Namesake
-	(*SubmitResponse)(nil),        // 5: replayaudit.api.SubmitResponse
-	(*Receipt)(nil),               // 6: replayaudit.api.Receipt
-	(*FileCheck)(nil),             // 7: replayaudit.api.FileCheck
-	(*NewestCleanRequest)(nil),    // 8: replayaudit.api.NewestCleanRequest
-	(*OriginNotes)(nil),           // 9: replayaudit.api.OriginNotes
-	(*NotedDoubt)(nil),            // 10: replayaudit.api.NotedDoubt
-	(*NewestCleanResponse)(nil),   // 11: replayaudit.api.NewestCleanResponse
-	(*Unproved)(nil),              // 12: replayaudit.api.Unproved
-	(*CheckpointStatus)(nil),      // 13: replayaudit.api.CheckpointStatus
-	(*Doubtful)(nil),              // 14: replayaudit.api.Doubtful
-	(*VerdictsRequest)(nil),       // 15: replayaudit.api.VerdictsRequest
-	(*VerdictsResponse)(nil),      // 16: replayaudit.api.VerdictsResponse
-	(*Verdict)(nil),               // 17: replayaudit.api.Verdict
-	(*Witness)(nil),               // 18: replayaudit.api.Witness
-	(*CheckpointsRequest)(nil),    // 19: replayaudit.api.CheckpointsRequest
-	(*CheckpointsResponse)(nil),   // 20: replayaudit.api.CheckpointsResponse
-	(*MachineRequest)(nil),        // 21: replayaudit.api.MachineRequest
-	(*MachineResponse)(nil),       // 22: replayaudit.api.MachineResponse
-	(*MachinesRequest)(nil),       // 23: replayaudit.api.MachinesRequest
-	(*MachinesResponse)(nil),      // 24: replayaudit.api.MachinesResponse
-	(*MachineHistory)(nil),        // 25: replayaudit.api.MachineHistory
-	(*Suspicion)(nil),             // 26: replayaudit.api.Suspicion
-	(*VerdictRequest)(nil),        // 27: replayaudit.api.VerdictRequest
-	(*VerdictResponse)(nil),       // 28: replayaudit.api.VerdictResponse
-	(*HelloRequest)(nil),          // 29: replayaudit.api.HelloRequest
-	(*HelloResponse)(nil),         // 30: replayaudit.api.HelloResponse
-	(*RepairRequest)(nil),         // 31: replayaudit.api.RepairRequest
-	(*Repair)(nil),                // 32: replayaudit.api.Repair
-	(*LiftHaltRequest)(nil),       // 33: replayaudit.api.LiftHaltRequest
-	(*LiftedHalt)(nil),            // 34: replayaudit.api.LiftedHalt
-	(*RevokeRequest)(nil),         // 35: replayaudit.api.RevokeRequest
-	(*RevokeResponse)(nil),        // 36: replayaudit.api.RevokeResponse
-	(*Revocation)(nil),            // 37: replayaudit.api.Revocation
-	(*RevocationsRequest)(nil),    // 38: replayaudit.api.RevocationsRequest
-	(*RevocationsResponse)(nil),   // 39: replayaudit.api.RevocationsResponse
-	(*Delivery)(nil),              // 40: replayaudit.api.Delivery
-	(*EndRequest)(nil),            // 41: replayaudit.api.EndRequest
-	(*EndResponse)(nil),           // 42: replayaudit.api.EndResponse
-	(*HostsRequest)(nil),          // 43: replayaudit.api.HostsRequest
-	(*HostsResponse)(nil),         // 44: replayaudit.api.HostsResponse
-	(*Host)(nil),                  // 45: replayaudit.api.Host
-	(*StatusRequest)(nil),         // 46: replayaudit.api.StatusRequest
-	(*StatusResponse)(nil),        // 47: replayaudit.api.StatusResponse
-	(*Member)(nil),                // 48: replayaudit.api.Member
-	(*RunStatus)(nil),             // 49: replayaudit.api.RunStatus
-	(*Case)(nil),                  // 50: replayaudit.api.Case
-	(*WatchRequest)(nil),          // 51: replayaudit.api.WatchRequest
-	(*WatchResponse)(nil),         // 52: replayaudit.api.WatchResponse
-	(*pb.Membership)(nil),         // 53: replayaudit.Membership
-	(*pb.Feedback)(nil),           // 54: replayaudit.Feedback
-	(*pb.Checkpoint)(nil),         // 55: replayaudit.Checkpoint
-	(pb.Grade)(0),                 // 56: replayaudit.Grade
-	(*pb.Point)(nil),              // 57: replayaudit.Point
-	(*pb.File)(nil),               // 58: replayaudit.File
-	(*timestamppb.Timestamp)(nil), // 59: google.protobuf.Timestamp
-	(*pb.Screening)(nil),          // 60: replayaudit.Screening
-	(*pb.Origin)(nil),             // 61: replayaudit.Origin
-	(*pb.Chip)(nil),               // 62: replayaudit.Chip
-	(*pb.Work)(nil),               // 63: replayaudit.Work
-	(pb.Claim_Checks)(0),          // 64: replayaudit.Claim.Checks
-	(*pb.Claim)(nil),              // 65: replayaudit.Claim
-	(*pb.Activity)(nil),           // 66: replayaudit.Activity
+	(Receipt_Outcome)(0),           // 0: replayaudit.api.Receipt.Outcome
+	(Standing_Level)(0),            // 1: replayaudit.api.Standing.Level
+	(MachineHistory_State)(0),      // 2: replayaudit.api.MachineHistory.State
+	(*SubmitRequest)(nil),          // 3: replayaudit.api.SubmitRequest
+	(*Members)(nil),                // 4: replayaudit.api.Members
+	(*Namesake)(nil),               // 5: replayaudit.api.Namesake
+	(*SubmitResponse)(nil),         // 6: replayaudit.api.SubmitResponse
+	(*Receipt)(nil),                // 7: replayaudit.api.Receipt
+	(*FileCheck)(nil),              // 8: replayaudit.api.FileCheck
+	(*StandingsRequest)(nil),       // 9: replayaudit.api.StandingsRequest
+	(*StandingsResponse)(nil),      // 10: replayaudit.api.StandingsResponse
+	(*Standing)(nil),               // 11: replayaudit.api.Standing
+	(*SweepRequest)(nil),           // 12: replayaudit.api.SweepRequest
+	(*SweepResponse)(nil),          // 13: replayaudit.api.SweepResponse
+	(*Outbox)(nil),                 // 14: replayaudit.api.Outbox
+	(*ShareRequest)(nil),           // 15: replayaudit.api.ShareRequest
+	(*ShareResponse)(nil),          // 16: replayaudit.api.ShareResponse
+	(*NewestCleanRequest)(nil),     // 17: replayaudit.api.NewestCleanRequest
+	(*NewestCleanResponse)(nil),    // 18: replayaudit.api.NewestCleanResponse
+	(*Unproved)(nil),               // 19: replayaudit.api.Unproved
+	(*CheckpointStatus)(nil),       // 20: replayaudit.api.CheckpointStatus
+	(*Doubtful)(nil),               // 21: replayaudit.api.Doubtful
+	(*VerdictsRequest)(nil),        // 22: replayaudit.api.VerdictsRequest
+	(*VerdictsResponse)(nil),       // 23: replayaudit.api.VerdictsResponse
+	(*Verdict)(nil),                // 24: replayaudit.api.Verdict
+	(*Witness)(nil),                // 25: replayaudit.api.Witness
+	(*CheckpointsRequest)(nil),     // 26: replayaudit.api.CheckpointsRequest
+	(*CheckpointsResponse)(nil),    // 27: replayaudit.api.CheckpointsResponse
+	(*MachineRequest)(nil),         // 28: replayaudit.api.MachineRequest
+	(*MachineResponse)(nil),        // 29: replayaudit.api.MachineResponse
+	(*MachinesRequest)(nil),        // 30: replayaudit.api.MachinesRequest
+	(*MachinesResponse)(nil),       // 31: replayaudit.api.MachinesResponse
+	(*MachineHistory)(nil),         // 32: replayaudit.api.MachineHistory
+	(*Suspicion)(nil),              // 33: replayaudit.api.Suspicion
+	(*VerdictRequest)(nil),         // 34: replayaudit.api.VerdictRequest
+	(*VerdictResponse)(nil),        // 35: replayaudit.api.VerdictResponse
+	(*HelloRequest)(nil),           // 36: replayaudit.api.HelloRequest
+	(*HelloResponse)(nil),          // 37: replayaudit.api.HelloResponse
+	(*RepairRequest)(nil),          // 38: replayaudit.api.RepairRequest
+	(*Repair)(nil),                 // 39: replayaudit.api.Repair
+	(*LiftHaltRequest)(nil),        // 40: replayaudit.api.LiftHaltRequest
+	(*LiftedHalt)(nil),             // 41: replayaudit.api.LiftedHalt
+	(*RecordLookBackRequest)(nil),  // 42: replayaudit.api.RecordLookBackRequest
+	(*RecordLookBackResponse)(nil), // 43: replayaudit.api.RecordLookBackResponse
+	(*ChipInDoubt)(nil),            // 44: replayaudit.api.ChipInDoubt
+	(*RevokeRequest)(nil),          // 45: replayaudit.api.RevokeRequest
+	(*RevokeResponse)(nil),         // 46: replayaudit.api.RevokeResponse
+	(*Revocation)(nil),             // 47: replayaudit.api.Revocation
+	(*RevocationsRequest)(nil),     // 48: replayaudit.api.RevocationsRequest
+	(*RevocationsResponse)(nil),    // 49: replayaudit.api.RevocationsResponse
+	(*Delivery)(nil),               // 50: replayaudit.api.Delivery
+	(*EndRequest)(nil),             // 51: replayaudit.api.EndRequest
+	(*EndResponse)(nil),            // 52: replayaudit.api.EndResponse
+	(*HostsRequest)(nil),           // 53: replayaudit.api.HostsRequest
+	(*HostsResponse)(nil),          // 54: replayaudit.api.HostsResponse
+	(*Host)(nil),                   // 55: replayaudit.api.Host
+	(*StatusRequest)(nil),          // 56: replayaudit.api.StatusRequest
+	(*StatusResponse)(nil),         // 57: replayaudit.api.StatusResponse
+	(*Member)(nil),                 // 58: replayaudit.api.Member
+	(*RunStatus)(nil),              // 59: replayaudit.api.RunStatus
+	(*Case)(nil),                   // 60: replayaudit.api.Case
+	(*WatchRequest)(nil),           // 61: replayaudit.api.WatchRequest
+	(*WatchResponse)(nil),          // 62: replayaudit.api.WatchResponse
+	(*pb.Membership)(nil),          // 63: replayaudit.Membership
+	(*pb.Feedback)(nil),            // 64: replayaudit.Feedback
+	(*pb.Checkpoint)(nil),          // 65: replayaudit.Checkpoint
+	(*pb.Lineage)(nil),             // 66: replayaudit.Lineage
+	(pb.Grade)(0),                  // 67: replayaudit.Grade
+	(*pb.File)(nil),                // 68: replayaudit.File
+	(*timestamppb.Timestamp)(nil),  // 69: google.protobuf.Timestamp
+	(*pb.Screening)(nil),           // 70: replayaudit.Screening
+	(*pb.Point)(nil),               // 71: replayaudit.Point
+	(*pb.Chip)(nil),                // 72: replayaudit.Chip
+	(*pb.Work)(nil),                // 73: replayaudit.Work
+	(pb.Claim_Checks)(0),           // 74: replayaudit.Claim.Checks
+	(*pb.Claim)(nil),               // 75: replayaudit.Claim
+	(*pb.LookBack)(nil),            // 76: replayaudit.LookBack
+	(*pb.Stretch)(nil),             // 77: replayaudit.Stretch
+	(*pb.Activity)(nil),            // 78: replayaudit.Activity
+	(*pb.LogState)(nil),            // 79: replayaudit.LogState
 }
 var file_replayaudit_api_proto_depIdxs = []int32{
-	7,  // 0: replayaudit.api.SubmitRequest.checked:type_name -> replayaudit.api.FileCheck
-	53, // 1: replayaudit.api.SubmitRequest.membership:type_name -> replayaudit.Membership
-	6,  // 2: replayaudit.api.SubmitResponse.receipts:type_name -> replayaudit.api.Receipt
-	54, // 3: replayaudit.api.SubmitResponse.feedback:type_name -> replayaudit.Feedback
-	55, // 4: replayaudit.api.SubmitResponse.check:type_name -> replayaudit.Checkpoint
-	0,  // 5: replayaudit.api.Receipt.outcome:type_name -> replayaudit.api.Receipt.Outcome
-	56, // 6: replayaudit.api.NewestCleanRequest.accept:type_name -> replayaudit.Grade
-	7,  // 7: replayaudit.api.NewestCleanRequest.unusable:type_name -> replayaudit.api.FileCheck
-	10, // 8: replayaudit.api.NewestCleanRequest.noted:type_name -> replayaudit.api.NotedDoubt
-	9,  // 9: replayaudit.api.NewestCleanRequest.origin_notes:type_name -> replayaudit.api.OriginNotes
-	10, // 10: replayaudit.api.OriginNotes.noted:type_name -> replayaudit.api.NotedDoubt
-	57, // 11: replayaudit.api.NotedDoubt.after:type_name -> replayaudit.Point
-	56, // 12: replayaudit.api.NewestCleanResponse.grade:type_name -> replayaudit.Grade
-	13, // 13: replayaudit.api.NewestCleanResponse.lost:type_name -> replayaudit.api.CheckpointStatus
-	58, // 14: replayaudit.api.NewestCleanResponse.files:type_name -> replayaudit.File
-	59, // 15: replayaudit.api.NewestCleanResponse.time:type_name -> google.protobuf.Timestamp
-	60, // 16: replayaudit.api.NewestCleanResponse.screening:type_name -> replayaudit.Screening
-	13, // 17: replayaudit.api.NewestCleanResponse.rival:type_name -> replayaudit.api.CheckpointStatus
-	14, // 18: replayaudit.api.NewestCleanResponse.doubtful:type_name -> replayaudit.api.Doubtful
-	61, // 19: replayaudit.api.NewestCleanResponse.origins:type_name -> replayaudit.Origin
-	12, // 20: replayaudit.api.NewestCleanResponse.unproved:type_name -> replayaudit.api.Unproved
-	13, // 21: replayaudit.api.Unproved.checkpoint:type_name -> replayaudit.api.CheckpointStatus
-	56, // 22: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
-	59, // 23: replayaudit.api.CheckpointStatus.time:type_name -> google.protobuf.Timestamp
-	57, // 24: replayaudit.api.CheckpointStatus.resumed_from:type_name -> replayaudit.Point
-	60, // 25: replayaudit.api.CheckpointStatus.screening:type_name -> replayaudit.Screening
-	13, // 26: replayaudit.api.Doubtful.oldest:type_name -> replayaudit.api.CheckpointStatus
-	13, // 27: replayaudit.api.Doubtful.newest:type_name -> replayaudit.api.CheckpointStatus
-	62, // 28: replayaudit.api.Doubtful.suspects:type_name -> replayaudit.Chip
-	17, // 29: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
-	14, // 30: replayaudit.api.VerdictsResponse.doubtful:type_name -> replayaudit.api.Doubtful
-	18, // 31: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
-	63, // 32: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
-	64, // 33: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
-	59, // 34: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
-	13, // 35: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
-	14, // 36: replayaudit.api.CheckpointsResponse.doubtful:type_name -> replayaudit.api.Doubtful
-	17, // 37: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
-	32, // 38: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
-	26, // 39: replayaudit.api.MachineResponse.suspicions:type_name -> replayaudit.api.Suspicion
-	25, // 40: replayaudit.api.MachinesResponse.machines:type_name -> replayaudit.api.MachineHistory
-	1,  // 41: replayaudit.api.MachineHistory.state:type_name -> replayaudit.api.MachineHistory.State
-	59, // 42: replayaudit.api.MachineHistory.since:type_name -> google.protobuf.Timestamp
-	17, // 43: replayaudit.api.MachineHistory.verdicts:type_name -> replayaudit.api.Verdict
-	32, // 44: replayaudit.api.MachineHistory.repairs:type_name -> replayaudit.api.Repair
-	26, // 45: replayaudit.api.MachineHistory.suspicions:type_name -> replayaudit.api.Suspicion
-	63, // 46: replayaudit.api.Suspicion.work:type_name -> replayaudit.Work
-	59, // 47: replayaudit.api.Suspicion.time:type_name -> google.protobuf.Timestamp
-	32, // 48: replayaudit.api.Suspicion.repair:type_name -> replayaudit.api.Repair
-	17, // 49: replayaudit.api.VerdictResponse.verdict:type_name -> replayaudit.api.Verdict
-	65, // 50: replayaudit.api.VerdictResponse.claims:type_name -> replayaudit.Claim
-	14, // 51: replayaudit.api.VerdictResponse.doubtful:type_name -> replayaudit.api.Doubtful
-	59, // 52: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
-	59, // 53: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
-	59, // 54: replayaudit.api.Revocation.time:type_name -> google.protobuf.Timestamp
-	37, // 55: replayaudit.api.RevocationsResponse.revocations:type_name -> replayaudit.api.Revocation
-	59, // 56: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
-	66, // 57: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
-	45, // 58: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
-	48, // 59: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
-	49, // 60: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
-	13, // 61: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
-	12, // 62: replayaudit.api.RunStatus.unproved:type_name -> replayaudit.api.Unproved
-	13, // 63: replayaudit.api.RunStatus.rival:type_name -> replayaudit.api.CheckpointStatus
-	50, // 64: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
-	50, // 65: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
-	34, // 66: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
-	57, // 67: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
-	13, // 68: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
-	56, // 69: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
-	13, // 70: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
-	66, // 71: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
-	14, // 72: replayaudit.api.RunStatus.doubtful:type_name -> replayaudit.api.Doubtful
-	62, // 73: replayaudit.api.RunStatus.training_on_named:type_name -> replayaudit.Chip
-	63, // 74: replayaudit.api.Case.work:type_name -> replayaudit.Work
-	62, // 75: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
-	17, // 76: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
-	13, // 77: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
-	50, // 78: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
-	13, // 79: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
-	66, // 80: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
-	2,  // 81: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
-	8,  // 82: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
-	15, // 83: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
-	19, // 84: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
-	21, // 85: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
-	23, // 86: replayaudit.api.Audit.Machines:input_type -> replayaudit.api.MachinesRequest
-	27, // 87: replayaudit.api.Audit.Verdict:input_type -> replayaudit.api.VerdictRequest
-	29, // 88: replayaudit.api.Audit.Hello:input_type -> replayaudit.api.HelloRequest
-	31, // 89: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
-	33, // 90: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
-	41, // 91: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
-	35, // 92: replayaudit.api.Audit.Revoke:input_type -> replayaudit.api.RevokeRequest
-	38, // 93: replayaudit.api.Audit.Revocations:input_type -> replayaudit.api.RevocationsRequest
-	43, // 94: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
-	46, // 95: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
-	51, // 96: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
-	5,  // 97: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
-	11, // 98: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
-	16, // 99: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
-	20, // 100: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
-	22, // 101: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
-	24, // 102: replayaudit.api.Audit.Machines:output_type -> replayaudit.api.MachinesResponse
-	28, // 103: replayaudit.api.Audit.Verdict:output_type -> replayaudit.api.VerdictResponse
-	30, // 104: replayaudit.api.Audit.Hello:output_type -> replayaudit.api.HelloResponse
-	22, // 105: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
-	34, // 106: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
-	42, // 107: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
-	36, // 108: replayaudit.api.Audit.Revoke:output_type -> replayaudit.api.RevokeResponse
-	39, // 109: replayaudit.api.Audit.Revocations:output_type -> replayaudit.api.RevocationsResponse
-	44, // 110: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
-	47, // 111: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
-	52, // 112: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
-	97, // [97:113] is the sub-list for method output_type
-	81, // [81:97] is the sub-list for method input_type
-	81, // [81:81] is the sub-list for extension type_name
-	81, // [81:81] is the sub-list for extension extendee
-	0,  // [0:81] is the sub-list for field type_name
+	8,   // 0: replayaudit.api.SubmitRequest.checked:type_name -> replayaudit.api.FileCheck
+	63,  // 1: replayaudit.api.SubmitRequest.membership:type_name -> replayaudit.Membership
+	7,   // 2: replayaudit.api.SubmitResponse.receipts:type_name -> replayaudit.api.Receipt
+	64,  // 3: replayaudit.api.SubmitResponse.feedback:type_name -> replayaudit.Feedback
+	65,  // 4: replayaudit.api.SubmitResponse.check:type_name -> replayaudit.Checkpoint
+	0,   // 5: replayaudit.api.Receipt.outcome:type_name -> replayaudit.api.Receipt.Outcome
+	66,  // 6: replayaudit.api.StandingsRequest.states:type_name -> replayaudit.Lineage
+	11,  // 7: replayaudit.api.StandingsResponse.standings:type_name -> replayaudit.api.Standing
+	1,   // 8: replayaudit.api.Standing.level:type_name -> replayaudit.api.Standing.Level
+	14,  // 9: replayaudit.api.SweepResponse.outboxes:type_name -> replayaudit.api.Outbox
+	63,  // 10: replayaudit.api.ShareRequest.membership:type_name -> replayaudit.Membership
+	67,  // 11: replayaudit.api.NewestCleanRequest.accept:type_name -> replayaudit.Grade
+	8,   // 12: replayaudit.api.NewestCleanRequest.unusable:type_name -> replayaudit.api.FileCheck
+	67,  // 13: replayaudit.api.NewestCleanResponse.grade:type_name -> replayaudit.Grade
+	20,  // 14: replayaudit.api.NewestCleanResponse.lost:type_name -> replayaudit.api.CheckpointStatus
+	68,  // 15: replayaudit.api.NewestCleanResponse.files:type_name -> replayaudit.File
+	69,  // 16: replayaudit.api.NewestCleanResponse.time:type_name -> google.protobuf.Timestamp
+	70,  // 17: replayaudit.api.NewestCleanResponse.screening:type_name -> replayaudit.Screening
+	20,  // 18: replayaudit.api.NewestCleanResponse.rival:type_name -> replayaudit.api.CheckpointStatus
+	21,  // 19: replayaudit.api.NewestCleanResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	19,  // 20: replayaudit.api.NewestCleanResponse.unproved:type_name -> replayaudit.api.Unproved
+	20,  // 21: replayaudit.api.Unproved.checkpoint:type_name -> replayaudit.api.CheckpointStatus
+	67,  // 22: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
+	69,  // 23: replayaudit.api.CheckpointStatus.time:type_name -> google.protobuf.Timestamp
+	71,  // 24: replayaudit.api.CheckpointStatus.resumed_from:type_name -> replayaudit.Point
+	70,  // 25: replayaudit.api.CheckpointStatus.screening:type_name -> replayaudit.Screening
+	20,  // 26: replayaudit.api.Doubtful.oldest:type_name -> replayaudit.api.CheckpointStatus
+	20,  // 27: replayaudit.api.Doubtful.newest:type_name -> replayaudit.api.CheckpointStatus
+	72,  // 28: replayaudit.api.Doubtful.suspects:type_name -> replayaudit.Chip
+	44,  // 29: replayaudit.api.Doubtful.to_replay:type_name -> replayaudit.api.ChipInDoubt
+	71,  // 30: replayaudit.api.Doubtful.erred_at:type_name -> replayaudit.Point
+	24,  // 31: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
+	21,  // 32: replayaudit.api.VerdictsResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	25,  // 33: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
+	73,  // 34: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
+	74,  // 35: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
+	69,  // 36: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
+	20,  // 37: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
+	21,  // 38: replayaudit.api.CheckpointsResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	24,  // 39: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
+	39,  // 40: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
+	33,  // 41: replayaudit.api.MachineResponse.suspicions:type_name -> replayaudit.api.Suspicion
+	32,  // 42: replayaudit.api.MachinesResponse.machines:type_name -> replayaudit.api.MachineHistory
+	2,   // 43: replayaudit.api.MachineHistory.state:type_name -> replayaudit.api.MachineHistory.State
+	69,  // 44: replayaudit.api.MachineHistory.since:type_name -> google.protobuf.Timestamp
+	24,  // 45: replayaudit.api.MachineHistory.verdicts:type_name -> replayaudit.api.Verdict
+	39,  // 46: replayaudit.api.MachineHistory.repairs:type_name -> replayaudit.api.Repair
+	33,  // 47: replayaudit.api.MachineHistory.suspicions:type_name -> replayaudit.api.Suspicion
+	73,  // 48: replayaudit.api.Suspicion.work:type_name -> replayaudit.Work
+	69,  // 49: replayaudit.api.Suspicion.time:type_name -> google.protobuf.Timestamp
+	39,  // 50: replayaudit.api.Suspicion.repair:type_name -> replayaudit.api.Repair
+	24,  // 51: replayaudit.api.VerdictResponse.verdict:type_name -> replayaudit.api.Verdict
+	75,  // 52: replayaudit.api.VerdictResponse.claims:type_name -> replayaudit.Claim
+	21,  // 53: replayaudit.api.VerdictResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	69,  // 54: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
+	69,  // 55: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
+	76,  // 56: replayaudit.api.RecordLookBackRequest.look_back:type_name -> replayaudit.LookBack
+	77,  // 57: replayaudit.api.ChipInDoubt.steps:type_name -> replayaudit.Stretch
+	71,  // 58: replayaudit.api.ChipInDoubt.first_error:type_name -> replayaudit.Point
+	71,  // 59: replayaudit.api.ChipInDoubt.ancestry:type_name -> replayaudit.Point
+	69,  // 60: replayaudit.api.Revocation.time:type_name -> google.protobuf.Timestamp
+	47,  // 61: replayaudit.api.RevocationsResponse.revocations:type_name -> replayaudit.api.Revocation
+	69,  // 62: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
+	78,  // 63: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
+	55,  // 64: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
+	58,  // 65: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
+	59,  // 66: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
+	20,  // 67: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
+	19,  // 68: replayaudit.api.RunStatus.unproved:type_name -> replayaudit.api.Unproved
+	20,  // 69: replayaudit.api.RunStatus.rival:type_name -> replayaudit.api.CheckpointStatus
+	60,  // 70: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
+	60,  // 71: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
+	41,  // 72: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
+	71,  // 73: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
+	20,  // 74: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
+	67,  // 75: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
+	20,  // 76: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
+	78,  // 77: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
+	21,  // 78: replayaudit.api.RunStatus.doubtful:type_name -> replayaudit.api.Doubtful
+	72,  // 79: replayaudit.api.RunStatus.training_on_named:type_name -> replayaudit.Chip
+	79,  // 80: replayaudit.api.RunStatus.log:type_name -> replayaudit.LogState
+	76,  // 81: replayaudit.api.RunStatus.look_backs:type_name -> replayaudit.LookBack
+	71,  // 82: replayaudit.api.RunStatus.pending_save:type_name -> replayaudit.Point
+	73,  // 83: replayaudit.api.Case.work:type_name -> replayaudit.Work
+	72,  // 84: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
+	24,  // 85: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
+	20,  // 86: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
+	60,  // 87: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
+	20,  // 88: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
+	78,  // 89: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
+	3,   // 90: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
+	12,  // 91: replayaudit.api.Audit.Sweep:input_type -> replayaudit.api.SweepRequest
+	15,  // 92: replayaudit.api.Audit.Share:input_type -> replayaudit.api.ShareRequest
+	17,  // 93: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
+	9,   // 94: replayaudit.api.Audit.Standings:input_type -> replayaudit.api.StandingsRequest
+	22,  // 95: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
+	26,  // 96: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
+	28,  // 97: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
+	30,  // 98: replayaudit.api.Audit.Machines:input_type -> replayaudit.api.MachinesRequest
+	34,  // 99: replayaudit.api.Audit.Verdict:input_type -> replayaudit.api.VerdictRequest
+	36,  // 100: replayaudit.api.Audit.Hello:input_type -> replayaudit.api.HelloRequest
+	38,  // 101: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
+	40,  // 102: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
+	42,  // 103: replayaudit.api.Audit.RecordLookBack:input_type -> replayaudit.api.RecordLookBackRequest
+	51,  // 104: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
+	45,  // 105: replayaudit.api.Audit.Revoke:input_type -> replayaudit.api.RevokeRequest
+	48,  // 106: replayaudit.api.Audit.Revocations:input_type -> replayaudit.api.RevocationsRequest
+	53,  // 107: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
+	56,  // 108: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
+	61,  // 109: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
+	6,   // 110: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
+	13,  // 111: replayaudit.api.Audit.Sweep:output_type -> replayaudit.api.SweepResponse
+	16,  // 112: replayaudit.api.Audit.Share:output_type -> replayaudit.api.ShareResponse
+	18,  // 113: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
+	10,  // 114: replayaudit.api.Audit.Standings:output_type -> replayaudit.api.StandingsResponse
+	23,  // 115: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
+	27,  // 116: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
+	29,  // 117: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
+	31,  // 118: replayaudit.api.Audit.Machines:output_type -> replayaudit.api.MachinesResponse
+	35,  // 119: replayaudit.api.Audit.Verdict:output_type -> replayaudit.api.VerdictResponse
+	37,  // 120: replayaudit.api.Audit.Hello:output_type -> replayaudit.api.HelloResponse
+	29,  // 121: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
+	41,  // 122: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
+	43,  // 123: replayaudit.api.Audit.RecordLookBack:output_type -> replayaudit.api.RecordLookBackResponse
+	52,  // 124: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
+	46,  // 125: replayaudit.api.Audit.Revoke:output_type -> replayaudit.api.RevokeResponse
+	49,  // 126: replayaudit.api.Audit.Revocations:output_type -> replayaudit.api.RevocationsResponse
+	54,  // 127: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
+	57,  // 128: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
+	62,  // 129: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
+	110, // [110:130] is the sub-list for method output_type
+	90,  // [90:110] is the sub-list for method input_type
+	90,  // [90:90] is the sub-list for extension type_name
+	90,  // [90:90] is the sub-list for extension extendee
+	0,   // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_api_proto_init() }
@@ -5013,7 +5692,7 @@ func file_replayaudit_api_proto_init() {
 	if File_replayaudit_api_proto != nil {
 		return
 	}
-	file_replayaudit_api_proto_msgTypes[50].OneofWrappers = []any{
+	file_replayaudit_api_proto_msgTypes[59].OneofWrappers = []any{
 		(*WatchResponse_Verdict)(nil),
 		(*WatchResponse_Checkpoint)(nil),
 		(*WatchResponse_Unresolved)(nil),
@@ -5025,8 +5704,8 @@ func file_replayaudit_api_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replayaudit_api_proto_rawDesc), len(file_replayaudit_api_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   51,
+			NumEnums:      3,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

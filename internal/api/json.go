@@ -5,6 +5,7 @@ package api
 
 import (
 	"fmt"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -20,6 +21,9 @@ const (
 
 // MaxUnusable bounds NewestCleanRequest.Unusable.
 const MaxUnusable = 4096
+
+// MaxSweepWait bounds SweepRequest.WaitMs. Storage that takes longer counts as hanging.
+const MaxSweepWait = 3 * time.Second
 
 // JSON encodes m as the service does: fields keep their names, and zero values are shown.
 func JSON(m proto.Message) ([]byte, error) {

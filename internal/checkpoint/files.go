@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"strings"
 
@@ -18,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 const (
@@ -42,18 +42,18 @@ func IsMoved(path string) bool { return strings.Contains(path, "/"+movedAside+"/
 // Retention may delete a checkpoint together with the folder around it, so a folder further up will do if it
 // is the run's.
 func Visible(c *pb.Checkpoint) bool {
-	if !filepath.IsAbs(c.GetPath()) {
+	if !storage.IsAbs(c.GetPath()) {
 		return false
 	}
 	// A checkpoint that was moved aside has a folder of its own, which is deleted with it.
-	parent, _, moved := strings.Cut(filepath.Clean(c.GetPath()), "/"+movedAside+"/")
+	parent, _, moved := strings.Cut(storage.Join(c.GetPath()), "/"+movedAside+"/")
 	if !moved {
-		parent = filepath.Dir(parent)
+		parent = storage.Dir(parent)
 	}
-	if info, err := os.Stat(parent); err == nil && info.IsDir() {
-		return true
+	if info, err := storage.Stat(parent); err == nil && info.IsDir() || errors.Is(err, storage.ErrStore) {
+		return err == nil
 	}
-	for folder := parent; folder != filepath.Dir(folder); folder = filepath.Dir(folder) {
+	for folder := parent; folder != storage.Dir(folder); folder = storage.Dir(folder) {
 		if exists(folder, "run.json") || exists(folder, "replayaudit", "run.json") {
 			return true
 		}
@@ -62,7 +62,7 @@ func Visible(c *pb.Checkpoint) bool {
 }
 
 func exists(names ...string) bool {
-	_, err := os.Lstat(filepath.Join(names...))
+	_, err := storage.Lstat(storage.Join(names...))
 	return err == nil
 }
 
@@ -83,22 +83,28 @@ func explain(c *pb.Checkpoint, name string, err error) error {
 // Verify returns why checkpoint c cannot be used, nil if it can, or an ErrUnseen. It checks every file's size,
 // and every file's digest unless the total exceeds MaxHashedBytes.
 func Verify(c *pb.Checkpoint) error {
-	if _, err := statFiles(c); err != nil {
+	if _, err := statFiles(c, &listedPass{}); err != nil {
 		return err
 	}
 	return hashFiles(c)
 }
 
-// locate returns the path of one of a checkpoint's files. A framework's checkpoint may be a single
+// locate returns what gives the path of each of a checkpoint's files. A framework's checkpoint may be a single
 // file, and then the audit's own files lie in a folder beside it.
-func locate(checkpoint, name string) string {
-	if info, err := os.Lstat(checkpoint); err != nil || !info.Mode().IsRegular() {
-		return filepath.Join(checkpoint, name)
+func locate(checkpoint string) (func(name string) string, error) {
+	info, err := storage.Lstat(checkpoint)
+	if errors.Is(err, storage.ErrStore) {
+		return nil, fmt.Errorf("%w: %w", ErrUnseen, err)
 	}
-	if name == filepath.Base(checkpoint) {
-		return checkpoint
-	}
-	return filepath.Join(checkpoint+".audit", name)
+	return func(name string) string {
+		if err != nil || !info.Mode().IsRegular() {
+			return storage.Join(checkpoint, name)
+		}
+		if name == filepath.Base(checkpoint) {
+			return checkpoint
+		}
+		return storage.Join(checkpoint+".audit", name)
+	}, nil
 }
 
 // stamp changes whenever a file is written or replaced. A writer can put back a file's
@@ -106,17 +112,36 @@ func locate(checkpoint, name string) string {
 type stamp struct {
 	inode     uint64
 	changedNs int64
+	etag      string
+}
+
+// statFile follows no link.
+func statFile(path string) (s stamp, sizeBytes int64, isRegular bool, err error) {
+	if !storage.OnStore(path) {
+		var st unix.Stat_t
+		err = unix.Lstat(path, &st)
+		return stamp{inode: st.Ino, changedNs: st.Ctim.Nano()}, st.Size, st.Mode&unix.S_IFMT == unix.S_IFREG, err
+	}
+	info, err := storage.Stat(path)
+	if err != nil {
+		return s, 0, false, err
+	}
+	return stamp{etag: fmt.Sprint(info.Sys())}, info.Size(), !info.IsDir(), nil
 }
 
 // statFiles checks that every file exists and has its certified size, and returns their stamps.
-func statFiles(c *pb.Checkpoint) ([]stamp, error) {
+func statFiles(c *pb.Checkpoint, last *listedPass) ([]stamp, error) {
 	if !Visible(c) {
 		return nil, errNoFolder
 	}
 	if len(c.GetFiles()) == 0 {
 		return nil, errors.New("it has no files")
 	}
-	if err := markedDamaged(c.Path); err != nil {
+	at, err := locate(c.Path)
+	if err != nil {
+		return nil, err
+	}
+	if err := markedDamaged(at(DamageMarker)); err != nil {
 		return nil, err
 	}
 	stamps := make([]stamp, len(c.Files))
@@ -125,24 +150,22 @@ func statFiles(c *pb.Checkpoint) ([]stamp, error) {
 		if !filepath.IsLocal(f.Name) || f.Name != filepath.Base(f.Name) {
 			return nil, fmt.Errorf("%q is not a plain file name", f.Name)
 		}
-		var st unix.Stat_t
-		err := unix.Lstat(locate(c.Path, f.Name), &st)
+		stamp, size, isRegular, err := statFile(at(f.Name))
 		switch {
 		case err != nil:
 			return nil, explain(c, f.Name, err)
-		case st.Mode&unix.S_IFMT != unix.S_IFREG:
+		case !isRegular:
 			return nil, fmt.Errorf("%s is not a regular file", f.Name)
-		case uint64(st.Size) != f.SizeBytes:
-			return nil, fmt.Errorf("%s has %d bytes, and had %d", f.Name, st.Size, f.SizeBytes)
+		case uint64(size) != f.SizeBytes:
+			return nil, fmt.Errorf("%s has %d bytes, and had %d", f.Name, size, f.SizeBytes)
 		}
-		stamps[i] = stamp{inode: st.Ino, changedNs: st.Ctim.Nano()}
+		stamps[i] = stamp
 	}
-	return stamps, statListed(c)
+	return stamps, last.check(c, at, stamps)
 }
 
 // markedDamaged returns what the job's ranks found wrong with a checkpoint, if anything.
-func markedDamaged(folder string) error {
-	marker := locate(folder, DamageMarker)
+func markedDamaged(marker string) error {
 	if !exists(marker) {
 		return nil // If the folder itself is unreadable, checking its files reports that.
 	}
@@ -156,12 +179,16 @@ func markedDamaged(folder string) error {
 
 // hashFiles goes on past a file that it cannot read, since another may show damage.
 func hashFiles(c *pb.Checkpoint) (unread error) {
+	at, err := locate(c.Path)
+	if err != nil {
+		return err
+	}
 	tooLarge := totalBytes(c) > MaxHashedBytes
 	for _, f := range c.Files {
 		if tooLarge && f.Name != manifest {
 			continue
 		}
-		digest, err := Digest(locate(c.Path, f.Name))
+		digest, err := Digest(at(f.Name))
 		if err != nil {
 			if unread = explain(c, f.Name, err); !errors.Is(unread, ErrUnseen) {
 				return unread
@@ -201,8 +228,8 @@ func Digest(path string) (string, error) {
 }
 
 // open opens a file for reading, without following a symbolic link or blocking on a named pipe.
-func open(path string) (*os.File, error) {
-	return os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+func open(path string) (fs.File, error) {
+	return storage.Open(path, unix.O_NOFOLLOW)
 }
 
 // ID identifies a checkpoint by its path and its contents. The path alone is not enough, because a job that

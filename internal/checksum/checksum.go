@@ -64,7 +64,7 @@ func Handler(next http.Handler, maxBytes int64) http.Handler {
 			return
 		}
 		r.Body = http.MaxBytesReader(w, r.Body, maxBytes)
-		body, err := io.ReadAll(r.Body)
+		body, err := readBody(r)
 		if _, tooLong := errors.AsType[*http.MaxBytesError](err); tooLong {
 			next.ServeHTTP(w, r) // It gets the same error from the body, and refuses in its own protocol.
 			return
@@ -113,13 +113,21 @@ func (t Transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	return response, nil
 }
 
+// readBody makes room for a body's stated length at once, as far as that can be taken on a stranger's word.
+func readBody(r *http.Request) ([]byte, error) {
+	const trustedBytes = 64 << 10
+	body := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), trustedBytes)+bytes.MinRead))
+	_, err := body.ReadFrom(r.Body)
+	return body.Bytes(), err
+}
+
 // bufferBody returns a request's body, and leaves the request ready to be sent.
 func bufferBody(r *http.Request) ([]byte, error) {
 	if r.Body == nil || r.Body == http.NoBody {
 		return nil, nil
 	}
 	defer r.Body.Close()
-	body, err := io.ReadAll(r.Body)
+	body, err := readBody(r)
 	r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 	return body, err
 }

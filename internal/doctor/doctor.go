@@ -21,6 +21,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/credential"
+	"github.com/replayaudit/replayaudit/internal/storage"
 	"github.com/replayaudit/replayaudit/internal/version"
 )
 
@@ -190,18 +191,18 @@ func (c Config) checkSpool() []Finding {
 // checkFolder checks that the run's folder can be written. It leaves a marker file for this host and lists
 // those of other hosts, which is the only way for one machine to tell shared storage from a local disk.
 func (c Config) checkFolder() Finding {
-	traces := filepath.Join(c.Folder, "doctor")
-	err := errors.Join(os.MkdirAll(traces, 0o777), tryWriting(traces))
-	if err == nil {
-		err = os.WriteFile(filepath.Join(traces, filepath.Base(c.Host)), nil, 0o666)
+	traces := storage.Join(c.Folder, "doctor")
+	err := storage.WriteFile(storage.Join(traces, filepath.Base(c.Host)), nil)
+	if err == nil && !storage.OnStore(traces) {
+		err = tryWriting(traces)
 	}
 	if err != nil {
 		return found("storage", Warning, "%s cannot take checkpoints: %v", c.Folder, err)
 	}
-	entries, _ := os.ReadDir(traces)
+	names, _ := storage.List(traces)
 	var others []string
-	for _, each := range entries {
-		if name := each.Name(); name != c.Host && !strings.HasPrefix(name, ".") {
+	for _, name := range names {
+		if name != c.Host && !strings.HasPrefix(name, ".") {
 			others = append(others, name)
 		}
 	}

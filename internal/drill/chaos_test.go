@@ -3,6 +3,7 @@
 package drill_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"regexp"
@@ -87,10 +88,10 @@ func TestChaos(t *testing.T) {
 var nodeRestart = regexp.MustCompile(`^n\d ended by itself and is restarted`)
 
 // damagedOnceChosen reports whether a note is the trainer's refusal of a checkpoint that an event
-// damaged after the service had recommended it for the last time.
+// damaged after the scheduler had sent the last question that was answered with it.
 func damagedOnceChosen(h *history.History, note string) bool {
 	return slices.ContainsFunc(h.Events, func(e history.Record) bool {
-		chosenLater := func(r history.Record) bool { return r.Path == e.Path && r.T > e.T }
+		chosenLater := func(r history.Record) bool { return r.Path == e.Path && cmp.Or(r.Sent, r.T) > e.T }
 		return e.Path != "" && strings.Contains(note, "cannot resume from "+e.Path+":") &&
 			!slices.ContainsFunc(h.Run(e.Run).Resumed, chosenLater)
 	})

@@ -243,6 +243,8 @@ func (e *event) stage(ctx context.Context, s *occurrence, v victims, release fun
 		return e.restartJob(s)
 	case "checkpoint_torn", "checkpoint_rot", "checkpoint_delete":
 		return e.damageCheckpoint(s, release)
+	case "storage_hang":
+		return e.hangStorage(s)
 	}
 	return e.strikeMachines(s, v.machines)
 }

@@ -91,6 +91,22 @@ func (e *event) damageCheckpoint(s *occurrence, release func()) error {
 	return os.RemoveAll(c.Path)
 }
 
+// hangStorage makes the folders of all the event's runs hang, for the nodes and for the jobs.
+func (e *event) hangStorage(s *occurrence) error {
+	for _, j := range e.jobs {
+		if j.synthetic == nil {
+			return errors.New("only a synthetic job can wait for its storage")
+		}
+		s.undos = append(s.undos, j.synthetic.HoldSaves())
+		undo, err := disk.Hang(j.path("checkpoints"))
+		if err != nil {
+			return err
+		}
+		s.undos = append(s.undos, undo)
+	}
+	return nil
+}
+
 // anomalySteps lists the steps that a data_anomaly event gives unusual data. They are fixed before the job
 // starts, because a step must have the same data each time that it runs. So times are converted to steps at
 // the run's pace.

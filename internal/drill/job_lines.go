@@ -11,7 +11,18 @@ import (
 	"github.com/replayaudit/replayaudit/internal/drill/process"
 )
 
-// line is what a trainer prints; see docs/drills.md.
+// line is what a trainer prints: a JSON object with kind, run, attempt, step, chip and time. These are the kinds,
+// with who prints them and their other fields:
+//
+//   - attempt (every chip, as its first step begins): from_attempt, from_step.
+//   - step (rank 0): loss.
+//   - injected (the injector): id, output as it was drawn, during, buffer, op, bits.
+//   - alarm (rank 0, when an inquest begins): reason.
+//   - replay_started, replayed (a witness of disputed work): of.
+//   - checkpoint (every writer, before the service can hear of it): path, rescue.
+//   - stopped (every chip): convicted, reason, and a llama's advice on what to verify.
+//   - settled (rank 0, with --settle): still_open, the chips whose claims could not be replayed.
+//   - finished (rank 0): sha256, and wall_s and cpu_s from the first step to the last.
 type line struct {
 	history.Record
 	Loss      float64  `json:"loss"`
@@ -88,13 +99,16 @@ func (j *job) recordLine(w *worker, l line) moment {
 	switch l.Kind {
 	case "attempt":
 		resumed := !j.begun && j.restarts > 0 || j.OnNamed != "replace_and_resume"
-		j.attempt = l.Attempt
+		if !j.begun {
+			j.stoppedIn = l.Attempt
+		}
 		j.begun, j.step, j.stepAtNaming = true, l.FromStep, min(j.stepAtNaming, l.FromStep)
 		j.logf("attempt", "attempt %d trains from step %d to %d", l.Attempt, l.FromStep+1, j.Steps)
 		if resumed {
 			return moment{on: "resumed"}
 		}
 	case "alarm":
+		j.stoppedIn = max(j.stoppedIn, l.Attempt)
 		j.logf("alarm", "alarm in step %d: %s", l.Step, l.Reason)
 	case "stopped":
 		j.logf("stop", "the job stops before applying step %d", l.Step)

@@ -111,24 +111,24 @@ func (j *job) askVerdicts(ctx context.Context, a *readers.Asker) bool {
 }
 
 // awaitResumePoint polls the resume point, as a real scheduler would, until enough accepts it or the timeout
-// passes, and returns the last answer. Only time in which the service answers counts towards the timeout. It
-// returns nil if ctx ends first.
-func (j *job) awaitResumePoint(ctx context.Context, timeout time.Duration, enough func(*api.NewestCleanResponse) bool) *api.NewestCleanResponse {
+// passes, and returns the last answer and when it was asked for. Only time in which the service answers counts
+// towards the timeout. It returns nil if ctx ends first.
+func (j *job) awaitResumePoint(ctx context.Context, timeout time.Duration, enough func(*api.NewestCleanResponse) bool) (*api.NewestCleanResponse, float64) {
 	const period = 50 * time.Millisecond
 	nodes := j.drill.cluster.nodes
 	askers := each(nodes, func(n *node) *readers.Asker { return j.asker("scheduler", n, time.Second) })
 	for i := 0; ctx.Err() == nil; process.Sleep(ctx, period) {
-		asked := time.Now()
+		asked, sent := time.Now(), j.drill.history.Now()
 		quick, cancel := context.WithTimeout(ctx, time.Second)
 		answer := j.askResume(quick, askers[i])
 		cancel()
 		if answer == nil {
 			i = (i + 1) % len(nodes)
 		} else if timeout -= period + time.Since(asked); timeout < 0 || enough(answer) {
-			return answer
+			return answer, sent
 		}
 	}
-	return nil
+	return nil, 0
 }
 
 // askStatus returns nil unless some node's answer is up to date.

@@ -39,6 +39,8 @@ type restartRequest struct {
 }
 
 const (
+	// recommended, in place of a path, has a PyTorch job choose its own checkpoint.
+	recommended = "recommended"
 	// maxFruitless bounds the restarts in a row that reach no new step and replace no host.
 	maxFruitless = 4
 	// windDown is how long the scheduler waits for the other workers to end by themselves once one has.
@@ -263,10 +265,10 @@ func (j *job) replaceLoneSuspects(ctx context.Context) (swapped bool) {
 	if j.OnNamed != "replace_and_resume" || locked(j, func() bool { return len(j.spares) == 0 }) {
 		return false
 	}
-	stoppedIn := locked(j, func() uint32 { return uint32(j.attempt) })
+	stoppedIn := locked(j, func() uint32 { return uint32(j.stoppedIn) })
 	var cases []*api.Case
 	j.awaitResumePoint(ctx, rescueTimeout, func(*api.NewestCleanResponse) bool {
-		cases = slices.DeleteFunc(j.askStatus(ctx).GetUnresolved(), func(c *api.Case) bool { return c.Work.GetAttempt() != stoppedIn })
+		cases = slices.DeleteFunc(j.askStatus(ctx).GetUnresolved(), func(c *api.Case) bool { return c.Work.GetAttempt() < stoppedIn })
 		return len(cases) > 0
 	})
 	for _, c := range cases {
@@ -310,12 +312,15 @@ func (j *job) nextStart(ctx context.Context) (from history.Record) {
 		from, from.Reason = *o.from, "as ordered"
 	case o.remap && !o.rollback || j.Audit == "off":
 		from, from.Reason = newest, "the newest"
+	case j.OnWorkerLoss == "resume_by_itself" && !o.rollback:
+		j.logf("resume", "the job is left to find its own resume point")
+		return history.Record{Path: recommended}
 	default:
-		answer := j.awaitResumePoint(ctx, rescueTimeout, func(a *api.NewestCleanResponse) bool {
+		answer, sent := j.awaitResumePoint(ctx, rescueTimeout, func(a *api.NewestCleanResponse) bool {
 			return a.Path == newest.Path || len(a.Lost) > 0 && a.Lost[0].Path == newest.Path
 		})
 		if from.Reason = cmp.Or(answer.GetProblem(), "nothing is certified"); answer.GetAvailable() {
-			from = history.Record{Attempt: int(answer.Attempt), Step: int(answer.Step), Path: answer.Path, Reason: answer.Grade.String()}
+			from = history.Record{Sent: sent, Attempt: int(answer.Attempt), Step: int(answer.Step), Path: answer.Path, Reason: answer.Grade.String()}
 			if answer.Doubt != "" {
 				j.logf("", "accepting a doubtful checkpoint, as with --accept-doubtful: %s", answer.Doubt)
 			}
@@ -325,7 +330,7 @@ func (j *job) nextStart(ctx context.Context) (from history.Record) {
 		}
 	}
 	if ctx.Err() == nil {
-		j.drill.history.Add(history.Record{Kind: "resumed", Run: j.ID, Attempt: from.Attempt, Step: from.Step, Path: from.Path, Reason: from.Reason})
+		j.drill.history.Add(history.Record{Kind: "resumed", Sent: from.Sent, Run: j.ID, Attempt: from.Attempt, Step: from.Step, Path: from.Path, Reason: from.Reason})
 		j.logf("resume", "resume point: checkpoint %d (%s)", from.Step, from.Reason)
 	}
 	return from

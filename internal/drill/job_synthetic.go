@@ -1,11 +1,14 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -44,7 +47,7 @@ func (d *drill) startFleet(ctx context.Context) error {
 	d.console.println("The hosts are synthetic. This shows what the service can carry, and nothing about detection.")
 	service, err := client.New(d.cluster.addresses())
 	for _, j := range d.jobs {
-		if err == nil && j.StartStep > 0 {
+		if err = cmp.Or(err, j.synthetic.Stock()); err == nil && j.StartStep > 0 {
 			j.synthetic.preloaded, err = j.synthetic.Preload(ctx, j.slotNumbers(), service)
 		}
 	}
@@ -73,8 +76,10 @@ func (j *job) generate(ctx context.Context, resume string) (result outcome, deta
 	defer j.killWorkers()
 	joined := g.preloaded != nil
 	if g.preloaded = nil; joined {
-		g.Wake()
-	} else if err := g.Load(resume); err != nil {
+		if err := g.Launch(); err != nil {
+			return void, err.Error()
+		}
+	} else if err := j.loadSynthetic(ctx, resume); err != nil {
 		return refused, err.Error()
 	}
 	for ctx.Err() == nil {
@@ -106,6 +111,21 @@ func (j *job) generate(ctx context.Context, resume string) (result outcome, deta
 		}
 	}
 	return running, ""
+}
+
+// loadSynthetic asks the command where to resume, as a PyTorch job does, unless it is given a path.
+func (j *job) loadSynthetic(ctx context.Context, resume string) error {
+	if resume == recommended {
+		var said strings.Builder
+		cmd := exec.CommandContext(ctx, j.drill.Binary, "resume", j.path("checkpoints"), "--accept", j.Accept, "--if-away", j.Accept,
+			"--timeout", "30s", "--service", j.drill.cluster.addresses())
+		cmd.Stderr = &said
+		path, _ := cmd.Output() // It prints a path, or says why not.
+		if resume = strings.TrimSpace(string(path)); resume == "" {
+			return errors.New(strings.TrimSpace(said.String()))
+		}
+	}
+	return j.synthetic.Load(resume)
 }
 
 // strikeSynthetic is strikeMachines for synthetic hosts.

@@ -15,7 +15,7 @@ import (
 )
 
 // trainer is a kind of training job. Its processes print the lines and end with the exit codes that
-// docs/drills.md lists; the rest of the drill knows nothing else about them.
+// docs/reference.md lists; the rest of the drill knows nothing else about them.
 type trainer interface {
 	// prepare writes what the workers read as they start.
 	prepare(j *job) error
@@ -45,7 +45,8 @@ func trainersFor(s *scenario.Scenario, binary string) ([]trainer, error) {
 	var trainers []trainer
 	for _, r := range s.Runs {
 		if r.UsesTorch() {
-			const probe = "import importlib.util as u, sys; sys.exit(not (u.find_spec('torch') and u.find_spec('transformers')))"
+			const probe = "import importlib.util as u, sys; " +
+				"sys.exit(not all(map(u.find_spec, ['torch', 'transformers', 'replayaudit.standin.llama'])))"
 			if exec.Command(python, "-c", probe).Run() != nil {
 				return nil, fmt.Errorf("run %q needs PyTorch; run it from a checkout, after 'make torch'", r.ID)
 			}
@@ -93,6 +94,9 @@ func (s *standin) prepare(j *job) (err error) {
 		DataSeed  *int64         `json:"data_seed,omitempty"`
 		Anomalies map[int]string `json:"anomalies,omitempty"`
 	}{j.Run, j.path("checkpoints"), j.dataSeed, j.anomalies}
+	if j.OnWorkerLoss == "resume_by_itself" { // To the trainer that is a restart like any other.
+		config.OnWorkerLoss = "resume_recommended"
+	}
 	plan := map[string]any{"seed": j.drill.scenario.Rand("injector " + j.ID).Uint32(), "corruptions": j.plan}
 	return errors.Join(writeJSON(j.path("job.json"), config), writeJSON(j.path("faults.json"), plan))
 }

@@ -34,6 +34,8 @@ type Summary struct {
 	// healed node serves.
 	CleanMoves history.Spread `json:"clean_moves"`
 	Rejoins    history.Spread `json:"rejoins"`
+	// Restarts are the times from the crash of a worker or a host until its job's next attempt began.
+	Restarts history.Spread `json:"restarts"`
 
 	WallS float64 `json:"wall_s"`
 	// LateS is the longest that the drill itself waited for a processor.
@@ -97,14 +99,15 @@ func (d *drill) summarize(wall time.Duration, timedOut bool) (*Summary, error) {
 	if d.fleet != nil {
 		s.Synthetic = d.fleet.Load()
 	}
-	var waits, cleanWaits, moves []float64
+	var waits, cleanWaits, moves, restarts []float64
 	for _, j := range d.jobs {
-		s.Runs = append(s.Runs, j.summarize(h.Run(j.ID)))
+		s.Runs, restarts = append(s.Runs, j.summarize(h.Run(j.ID))), append(restarts, h.Restarts(j.ID)...)
 		if waits = append(waits, h.Run(j.ID).Waits()...); j.Exact() {
 			moves, cleanWaits = append(moves, h.CleanMoves(j.ID)...), append(cleanWaits, h.Run(j.ID).CleanWaits(j.StartStep)...)
 		}
 	}
 	s.Waits, s.CleanWaits, s.CleanMoves = history.SpreadOf(waits), history.SpreadOf(cleanWaits), history.SpreadOf(moves)
+	s.Restarts = history.SpreadOf(restarts)
 	for _, e := range h.Events {
 		if e.Skipped != "" {
 			s.Skipped = append(s.Skipped, strings.TrimSpace(e.Event+" "+e.Target)+": "+e.Skipped)
@@ -175,7 +178,10 @@ func (s *Summary) String() string {
 	for _, times := range []struct {
 		what string
 		history.Spread
-	}{{"corrupted step to verdict", s.Waits}, {"checkpoint to clean", s.CleanWaits}, {"heal to a newer clean checkpoint", s.CleanMoves}, {"heal to a node serving", s.Rejoins}} {
+	}{
+		{"corrupted step to verdict", s.Waits}, {"checkpoint to clean", s.CleanWaits}, {"heal to a newer clean checkpoint", s.CleanMoves},
+		{"heal to a node serving", s.Rejoins}, {"crash to the next attempt", s.Restarts},
+	} {
 		if times.Count > 0 {
 			line("%s: median %.2f s, slowest %.2f s, of %d", times.what, times.P50, times.Max, times.Count)
 		}

@@ -57,3 +57,31 @@ func TestAGeneratorThatFallsBehindVoidsTheRun(t *testing.T) {
 		t.Errorf("the drill ended with %v", err)
 	}
 }
+
+func TestASyntheticLlamaWithManyRestartsBehindItGoesOnWithoutTheService(t *testing.T) {
+	t.Parallel()
+	s, err := scenario.Parse(`mode = "synthetic"
+		service = { ledger_nodes = 1 }
+		event = [{ kind = "crash", target = "service:0", at_step = 715 }, { kind = "crash", target = "h2", at_step = 725 }]
+		[[run]]
+		id = "job"
+		workload = "llama"
+		accept = "screened"
+		hosts = 4
+		spare_hosts = 1
+		workers_per_host = 512
+		restarts = 70
+		start_step = 710
+		steps = 730
+		step_s = 0.1
+		checkpoint_every = 10
+		on_worker_loss = "resume_by_itself"`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	summary, h := play(t, s)
+	attempts := h.Run("job").Attempts
+	if last := attempts[len(attempts)-1]; last.Attempt != 72 || last.FromStep != 720 || summary.Restarts.Count != 1 || len(summary.Notes) > 0 {
+		t.Errorf("the last attempt is %+v, with the notes %v; want attempt 72 from step 720", last, summary.Notes)
+	}
+}

@@ -21,6 +21,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/fsnotify/fsnotify"
+
 	"github.com/replayaudit/replayaudit/internal/agent"
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
@@ -31,6 +33,8 @@ import (
 
 const (
 	pollEvery = 50 * time.Millisecond
+	// New spools are looked for every pollEvery for so long after a sign of one, and otherwise this often.
+	calmPoll = 500 * time.Millisecond
 	// settleWithin is how long to wait for the next old record to settle, once the judge has them all. A job that
 	// died may leave some that never do.
 	settleWithin = 5 * time.Second
@@ -121,7 +125,9 @@ func Proxy(folder string) (handler http.Handler, path string) {
 func ship(ctx context.Context, dir string, config agent.Config) {
 	var agents sync.WaitGroup
 	defer agents.Wait()
-	for started := map[string]bool{}; ctx.Err() == nil; pause(ctx) {
+	await, stop := watchSpools(filepath.Join(dir, "spools"))
+	defer stop()
+	for started := map[string]bool{}; ctx.Err() == nil; await(ctx) {
 		outboxes, _ := filepath.Glob(filepath.Join(escaped(dir), "spools", "*", "outbox"))
 		for _, outbox := range outboxes {
 			if spool := filepath.Dir(outbox); !started[spool] {
@@ -140,6 +146,32 @@ func ship(ctx context.Context, dir string, config agent.Config) {
 			}
 		}
 	}
+}
+
+// watchSpools returns a function that waits until the folder may have a new spool. This service shares its cores
+// with training, so it wakes seldom. Another host's spool gives no sign, and is found by polling.
+func watchSpools(folder string) (await func(context.Context), stop func() error) {
+	watcher, err := fsnotify.NewWatcher()
+	if err != nil {
+		return func(ctx context.Context) { pause(ctx) }, func() error { return nil }
+	}
+	watching, signAt := false, time.Now()
+	return func(ctx context.Context) {
+		if !watching {
+			watching, signAt = watcher.Add(folder) == nil, time.Now()
+		}
+		wait := calmPoll
+		if time.Since(signAt) < calmPoll {
+			wait = pollEvery
+		}
+		select {
+		case <-watcher.Events:
+			signAt = time.Now()
+		case <-watcher.Errors:
+		case <-time.After(wait):
+		case <-ctx.Done():
+		}
+	}, watcher.Close
 }
 
 // awaitSpools waits until the service answers, and has the evidence that was waiting for it. Meanwhile it

@@ -6,16 +6,14 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 // LabelFile, in a run's folder, says which run the folder belongs to. It is no secret.
@@ -33,21 +31,21 @@ type Label struct {
 // ReadLabel reads the label in a run's folder.
 func ReadLabel(folder string) (Label, error) {
 	// Any host can choose this path, so do not block on a named pipe or read without a limit.
-	file, err := os.OpenFile(filepath.Join(folder, LabelFile), os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	file, err := storage.Open(storage.Join(folder, LabelFile), 0)
 	if err != nil {
 		return Label{}, err
 	}
 	defer file.Close()
 	var label Label
 	if json.NewDecoder(io.LimitReader(file, 8*maxFolderBytes)).Decode(&label) != nil || CheckRun(label.Run) != nil {
-		return Label{}, fmt.Errorf("%s is damaged; the job writes it again when it starts", file.Name())
+		return Label{}, fmt.Errorf("%s is damaged; the job writes it again when it starts", storage.Join(folder, LabelFile))
 	}
 	return label, nil
 }
 
 // readTraining returns the newest attempt that began to train in a folder, and when; or 0.
 func readTraining(folder string) (attempt uint32, since time.Time) {
-	file, err := os.OpenFile(filepath.Join(folder, TrainingFile), os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	file, err := storage.Open(storage.Join(folder, TrainingFile), 0)
 	if err != nil {
 		return 0, since
 	}
@@ -72,15 +70,15 @@ type FolderState struct {
 
 // Look returns the state of a run's folder, as seen from this machine.
 func Look(folder string) FolderState {
-	if !filepath.IsAbs(folder) {
+	if !storage.IsAbs(folder) {
 		return FolderState{}
 	}
-	if _, err := os.Stat(folder); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := storage.Stat(folder); !errors.Is(err, fs.ErrNotExist) {
 		label, _ := ReadLabel(folder)
 		attempt, since := readTraining(folder)
 		return FolderState{Run: label.Run, Attempt: attempt, Since: since}
 	}
-	_, err := os.Stat(filepath.Dir(folder))
+	_, err := storage.Stat(storage.Dir(folder))
 	return FolderState{Missing: err == nil}
 }
 
@@ -101,7 +99,7 @@ func Choose(namesakes []*api.Namesake, look func(folder string) FolderState) (me
 		seen := look(n.Folder)
 		owner := n
 		if i := slices.IndexFunc(namesakes, func(other *api.Namesake) bool { return other.Run == seen.Run }); i >= 0 {
-			seenIn[filepath.Dir(n.Folder)] = true
+			seenIn[storage.Dir(n.Folder)] = true
 			// A job that is upgraded keeps its folder, and its old checkpoints count until it has new ones.
 			if HasID(n.Run) || namesakes[i].Confirmed {
 				owner = namesakes[i]
@@ -119,7 +117,7 @@ func Choose(namesakes []*api.Namesake, look func(folder string) FolderState) (me
 	// A missing folder may just be on storage that is not mounted here. It counts as deleted only if a
 	// namesake's folder is visible in the same parent.
 	for _, n := range missing {
-		if seenIn[filepath.Dir(n.Folder)] {
+		if seenIn[storage.Dir(n.Folder)] {
 			replaced = append(replaced, n)
 		} else {
 			meant = append(meant, n)

@@ -13,11 +13,11 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"path"
 	"regexp"
 	"strings"
 
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 const (
@@ -54,7 +54,7 @@ func Exact(run string) string {
 }
 
 // Run returns the full name, NAME@ID, that a bare name and a membership give. It must match the library's
-// folder.py.
+// identity.py.
 func Run(name string, m *pb.Membership) string {
 	sum := sha256.Sum256([]byte(name + "\x00" + m.GetFolder() + "\x00" + string(m.GetToken())))
 	return name + "@" + hex.EncodeToString(sum[:idBytes])
@@ -62,7 +62,7 @@ func Run(name string, m *pb.Membership) string {
 
 // CheckMember returns nil if m proves membership of the run with the given full name.
 func CheckMember(run string, m *pb.Membership) error {
-	if folder := m.GetFolder(); !path.IsAbs(folder) || len(folder) > maxFolderBytes || strings.Contains(folder, "\x00") {
+	if folder := m.GetFolder(); !storage.IsAbs(folder) || len(folder) > maxFolderBytes || strings.Contains(folder, "\x00") {
 		return errors.New("it gave no proof of membership")
 	}
 	if Run(Name(run), m) != run {

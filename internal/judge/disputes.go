@@ -173,30 +173,6 @@ func (b *bundle) contested() bool {
 	})
 }
 
-// suspension says why a certified checkpoint is temporarily not offered, or returns "".
-//
-// An alarm that arrives after the certificate may never get an outcome, so the checkpoint is withheld while
-// the case is open. The alarm may also prove harmless, so no Dispute is appended yet. Nor is one for another
-// run's dispute of an origin.
-func (j *Judge) suspension(c *Checkpoint) string {
-	if c.Grade <= pb.Grade_tainted {
-		return ""
-	}
-	return j.suspensionOf(c)
-}
-
-func (j *Judge) suspensionOf(c descendant) string {
-	if dispute := j.originsDispute(c); dispute != "" || len(j.cases.openAlarms) == 0 {
-		return dispute
-	}
-	for _, p := range ancestry(c) {
-		if step, ok := j.cases.openAlarms[p.attempt]; ok && step <= p.step {
-			return fmt.Sprintf("an alarm about %s came after it was certified, and has yet to be heard", point{p.attempt, step})
-		}
-	}
-	return ""
-}
-
 // updateOpenAlarms recomputes openAlarms, and removes from alarmed the cases that have ended.
 func (ix *caseIndex) updateOpenAlarms() {
 	clear(ix.openAlarms)

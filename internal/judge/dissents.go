@@ -91,73 +91,9 @@ func originalOf(c *pb.Certificate) original {
 	return original{pointOf(c), name, c.EarlierSaves}
 }
 
-// recordCopy takes note of a clean checkpoint. A framework's lies inside its proof's folder.
-func (ds *doubts) recordCopy(c *pb.Certificate) {
-	ds.copied.put(originalOf(c), true)
-	ds.copied.put(original{point: pointOf(c)}, true)
-	i, known := slices.BinarySearchFunc(ds.frameworkCopies, pointOf(c), point.compare)
-	if !known && !strings.Contains(path.Base(c.Path), "-verified") && strings.Contains(path.Base(path.Dir(c.Path)), "-verified") {
-		all := slices.Insert(ds.frameworkCopies, i, pointOf(c))
-		ds.frameworkCopies = all[max(0, len(all)-maxCheckpoints):] // To forget one only widens a doubt.
-	}
-}
-
-// orUncompared returns the doubt about a checkpoint's steps, or the one about its contents if that is worse.
-//
-// A framework's proof compares only its target. A checkpoint that it passes may hold a wrong value which later
-// steps replace, so for that one only its own proof counts, and those of the checkpoints that led to it.
-func (ds *doubts) orUncompared(doubt Doubt, c *pb.Certificate, in inDoubt) Doubt {
-	if copied, _ := ds.copied.get(originalOf(c)); len(ds.frameworkCopies) == 0 || copied || doubt.Withdrawn {
-		return doubt
-	}
-	steps, left := ancestry(c), Doubt{}
-	for i, last := range slices.Backward(steps) {
-		after := point{attempt: last.attempt}
-		if i > 0 {
-			after.step = steps[i-1].step
-		}
-		n, found := slices.BinarySearchFunc(ds.frameworkCopies, last, point.compare)
-		if found && last != pointOf(c) { // A copy at its own point is of another save.
-			n++
-		}
-		hasCopy := n > 0 && ds.frameworkCopies[n-1].attempt == last.attempt
-		if hasCopy {
-			after = later(after, ds.frameworkCopies[n-1])
-		}
-		if after.step < last.step {
-			left = worse(in.between(after, last), left)
-		}
-		if hasCopy {
-			break
-		}
-	}
-	if left.Reason == "" || doubt.Reason != "" && !left.Withdrawn {
-		return doubt
-	}
-	proved, _ := ds.proved.get(c.Attempt)
-	left.Reason, left.overtaken = left.Reason+reasonUncompared, proved >= c.Step
-	return left
-}
-
-func (ds *doubts) isRefuted(c *pb.Certificate) bool {
-	refuted, _ := ds.refuted.get(pointOf(c))
-	copied, _ := ds.copied.get(originalOf(c))
-	return refuted && !copied
-}
-
-// refutedOrigin returns the doubt about a state whose job has loaded a refuted checkpoint, and is not proved since.
-func (ds *doubts) refutedOrigin(ancestry []point) Doubt {
-	for i := len(ancestry) - 1; i > 0; i-- {
-		origin := ancestry[i-1]
-		if proved, _ := ds.proved.get(ancestry[i].attempt); proved > origin.step {
-			break
-		}
-		refuted, _ := ds.refuted.get(origin)
-		if copied, _ := ds.copied.get(original{point: origin}); refuted && !copied {
-			return Doubt{Reason: reasonRefutedOrigin, Withdrawn: true, Dissent: true, through: ancestry[len(ancestry)-1]}
-		}
-	}
-	return Doubt{}
+// isFrameworksCopy goes by the path of a clean checkpoint: a framework's lies inside its proof's folder.
+func isFrameworksCopy(c *pb.Certificate) bool {
+	return !strings.Contains(path.Base(c.Path), "-verified") && strings.Contains(path.Base(path.Dir(c.Path)), "-verified")
 }
 
 // confirms reports whether both got the same result, and no host did the same suspect's work in both.
@@ -176,5 +112,10 @@ func (j *Judge) Dissents() []Dissent {
 
 // LedTo reports whether the step where the difference showed is in a checkpoint's history.
 func (d Dissent) LedTo(c Checkpoint) bool {
-	return slices.ContainsFunc(ancestry(c.Certificate), func(last point) bool { return last.attempt == d.At.Attempt && last.step >= d.At.Step })
+	return pointOf(d.At).ledTo(ancestry(c.Certificate))
+}
+
+// ledTo goes by the ancestors that a state lists.
+func (p point) ledTo(ancestry []point) bool {
+	return slices.ContainsFunc(ancestry, func(last point) bool { return last.attempt == p.attempt && last.step >= p.step })
 }

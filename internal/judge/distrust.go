@@ -1,8 +1,10 @@
 package judge
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/replayaudit/replayaudit/internal/pb"
@@ -18,11 +20,36 @@ type Distrust struct {
 	Halt     *haltDoubt `json:"halt,omitempty"`
 }
 
+// haltDoubt is about the newest halt, which covers all earlier ones.
+type haltDoubt struct {
+	// UpTo is the last step from before it. While the halt stands, that is the end of an attempt.
+	UpTo *pb.Point `json:"up_to"`
+	// Trusted has the last step of each attempt that led to the operator's choice.
+	Trusted map[uint32]uint32 `json:"trusted,omitempty"`
+}
+
+func (h *halts) doubt() *haltDoubt {
+	if len(h.all) == 0 {
+		return nil
+	}
+	newest := h.all[len(h.all)-1]
+	d := &haltDoubt{UpTo: &pb.Point{Attempt: newest.lastAttempt, Step: math.MaxUint32}, Trusted: map[uint32]uint32{}}
+	if lifts := newest.lifts; len(lifts) > 0 {
+		if lifts[0].After.GetAttempt() == newest.lastAttempt {
+			d.UpTo = lifts[0].After
+		}
+		for _, last := range lifts[len(lifts)-1].TrustedSteps {
+			d.Trusted[last.Attempt] = last.Step
+		}
+	}
+	return d
+}
+
 func nameOfState(at point, state string) string { return fmt.Sprintf("%s: %s", at, state) }
 
 // Distrust shares nothing with the judge. It is nil if there is none.
 func (j *Judge) Distrust() *Distrust {
-	d := &Distrust{Spoiled: map[uint32]uint32{}, Halt: j.halts.doubt.clone()}
+	d := &Distrust{Spoiled: map[uint32]uint32{}, Halt: j.halts.doubt()}
 	maps.Copy(d.Spoiled, j.cases.spoiled.values)
 	for attempt, step := range j.cases.openAlarms {
 		if _, spoiled := j.cases.spoiledBy(point{attempt, step}); !spoiled {
@@ -44,19 +71,22 @@ func (j *Judge) Distrust() *Distrust {
 func (d *Distrust) Size() int {
 	size := len(d.Spoiled) + len(d.Disputed)
 	if d.Halt != nil {
-		size += 1 + len(d.Halt.Trusted) + len(d.Halt.Heirs)
+		size += 1 + len(d.Halt.Trusted)
 	}
 	return size
 }
 
-// MarkOn returns what it holds against a state.
-func (d *Distrust) MarkOn(l *pb.Lineage) Mark {
-	spoiled := func(last point) bool { first, ok := d.Spoiled[last.attempt]; return ok && first <= last.step }
-	switch {
-	case slices.ContainsFunc(ancestry(l), spoiled) || slices.Contains(d.Disputed, nameOfState(pointOf(l), l.State)):
-		return Mark{Disputed: true}
-	case d.Halt.reaches(l):
-		return haltedMark
+// believe takes in what another service has written down.
+func (j *Judge) believe(d Distrust) {
+	for attempt, step := range d.Spoiled {
+		j.cases.spoil(point{attempt, step})
 	}
-	return Mark{}
+	j.noted.disputed = append(j.noted.disputed, d.Disputed...)
+	if d.Halt != nil {
+		lift := &pb.HaltLifted{After: cmp.Or(d.Halt.UpTo, &pb.Point{Attempt: math.MaxUint32})}
+		for _, attempt := range slices.Sorted(maps.Keys(d.Halt.Trusted)) {
+			lift.TrustedSteps = append(lift.TrustedSteps, &pb.Point{Attempt: attempt, Step: d.Halt.Trusted[attempt]})
+		}
+		j.halts.all = append(j.halts.all, &halt{id("halt", len(j.halts.all)), lift.After.Attempt, []*pb.HaltLifted{lift}})
+	}
 }

@@ -29,8 +29,9 @@
 //   - suspects.go keeps the hosts that are a case's lone suspect.
 //   - cases.go applies those rules and proposes the entries. verdict.go builds verdicts and checks stored ones.
 //   - certify.go grades checkpoints, and disputes.go withdraws them when evidence comes late.
-//   - doubts.go holds a faulty chip's earlier, unproved steps against the checkpoints that they led to.
-//   - dissents.go does the same for steps that a verifier did not confirm.
-//   - launches.go does the same for a chip that any other run names.
+//   - doubts.go and dissents.go record the steps of a faulty chip, and those that a verifier did not confirm.
+//   - launches.go and rosters.go record each start's chips, and origins.go the other runs' checkpoints that it loaded.
+//   - noted.go takes in the facts from the run's folder, and distrust.go writes down a run's own service's for it.
+//   - derive.go and findings.go state all of that as facts. standings.go keeps what package standing concludes from them.
 //   - case_index.go, checkpoint_index.go, halts.go and repairs.go hold what the ledger says so far.
 package judge

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"iter"
-	"maps"
 	"math"
 	"slices"
-	"sort"
 
+	"github.com/replayaudit/replayaudit/internal/fact"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -22,46 +20,13 @@ import (
 //
 // A verifier that got another result for a step withdraws what that step led to; see dissents.go.
 //
-// Unlike a dispute, a doubt ends once a clean checkpoint proves the steps.
+// Unlike a dispute, a doubt ends once a clean checkpoint proves the steps. Replays can end one too; see look_backs.go.
+// This file puts doubts in the ledger. Package standing says which checkpoints they reach.
 
 const (
 	maxSpans        = 1024
 	maxDoubtedChips = 1 << 17
 )
-
-// Doubt is what speaks against a checkpoint that is not proved. The zero value means nothing does.
-type Doubt struct {
-	Reason    string
-	Withdrawn bool
-	// Dissent says that only a verifier's word withdraws it.
-	Dissent bool
-	// through is the last step in doubt that led to the checkpoint.
-	through point
-	// overtaken says that its steps are proved, and only what else it holds is not. That calls for no action.
-	overtaken bool
-}
-
-// Tolerance says which checkpoints in doubt will do. By default none does.
-type Tolerance struct {
-	Doubtful, Withdrawn bool
-	// Noted count as if the ledger had them.
-	Noted []Note
-	// FirstAttempt, unless 0, leaves out the checkpoints of training that began with another attempt.
-	FirstAttempt uint32
-}
-
-func (t Tolerance) allows(d Doubt) bool {
-	return d.Reason == "" || t.Withdrawn || t.Doubtful && !d.Withdrawn
-}
-
-// Note is a doubt that a job has left in the run's folder, about the steps from After to the end of an attempt.
-type Note struct {
-	After       *pb.Point
-	LastAttempt uint32
-	Withdrawn   bool
-	// Reason is given if the note is in another run's folder.
-	Reason string
-}
 
 // span is all steps that follow `after` in time, up to last.
 type span struct {
@@ -110,25 +75,19 @@ type doubts struct {
 	// refuted are the steps whose checkpoint a verifier differs from. copied are the checkpoints that have a clean copy.
 	refuted *boundedMap[point, bool]
 	copied  *boundedMap[original, bool]
-	// frameworkCopies are the points of the clean copies of a framework's checkpoints, in order.
-	frameworkCopies []point
 	// knowingly are the attempts that trained on a chip that was named already.
 	knowingly spans
-	// suspected has the last attempt in which each chip was a lone suspect.
-	suspected map[chipKey]uint32
 	// proved has each attempt's last step that led to a clean checkpoint.
 	proved *boundedMap[uint32, uint32]
 	// held are doubts from records that the ledger does not have yet.
-	held []*pb.Doubt
-	// outdatedFrom is the point from which the checkpoints' Doubt is yet to be worked out. It is set only while batching.
-	outdatedFrom *point
-	batching     bool
+	held      []*pb.Doubt
+	lookBacks lookBacks
 }
 
 func newDoubts() doubts {
 	return doubts{
 		firstAttempt: newBoundedMap[chipKey, uint32](maxDoubtedChips),
-		suspected:    map[chipKey]uint32{},
+		lookBacks:    lookBacks{byChip: map[fact.Chip]*lookedAt{}},
 		closed:       newBoundedMap[point, bool](maxSpans),
 		refuted:      newBoundedMap[point, bool](maxCheckpoints),
 		copied:       newBoundedMap[original, bool](2 * maxCheckpoints),
@@ -177,30 +136,6 @@ func namedSpan(chip string, firstAttempt, lastAttempt uint32) span {
 	return span{after: point{firstAttempt, 0}, last: point{lastAttempt, math.MaxUint32}, reason: chip + " worked on it, and is named"}
 }
 
-func suspectSpan(chip string, firstAttempt, lastAttempt uint32) span {
-	s := namedSpan(chip, firstAttempt, lastAttempt)
-	s.reason = chip + " worked on it, and no other host is a suspect"
-	return s
-}
-
-// suspect takes note of a case's lone suspects, and reports whether that is news. The writer of a wrong
-// checkpoint does not count, since its storage may be at fault.
-func (ds *doubts) suspect(c *pb.Case) (news bool) {
-	if c.GetOutcome() != pb.Case_unresolved || !inTraining(c.Work.Kind) || LoneSuspect(c) == "" {
-		return false
-	}
-	for _, chip := range c.Suspects {
-		key := keyOfChip(chip)
-		if _, known := ds.suspected[key]; !known && len(ds.suspected) >= maxSpans {
-			key = chipKey{name: "a chip"} // It stands for all others, from the run's first step on.
-		}
-		if ds.suspected[key] < c.Work.Attempt {
-			ds.suspected[key], news = c.Work.Attempt, true
-		}
-	}
-	return news
-}
-
 // doubtsIn returns a case file's doubts, a report's failed sample, or its dissent as a doubt without a chip.
 func doubtsIn(ev *pb.Evidence) []*pb.Doubt {
 	if d := ev.GetReport().GetFailedSample(); d != nil {
@@ -221,6 +156,9 @@ func (ds *doubts) isNew(d *pb.Doubt) bool {
 	if d.Open {
 		_, closed := ds.closed.get(pointOf(d.At))
 		return !closed && !ds.missed.cover(missedSpan(d)) && !open.cover(missedSpan(d))
+	}
+	if d.BeyondGradient && d.LastPassedSample != nil && !ds.lookBacks.unowned.cover(missedSpan(d)) {
+		return true
 	}
 	first, known := ds.firstAttempt.get(keyOfChip(d.Chip))
 	return !known || d.FirstAttempt < first || d.LastPassedSample != nil && (len(open) > 0 || !ds.missed.cover(missedSpan(d)))
@@ -248,9 +186,9 @@ func (j *Judge) proposeDoubts(p *proposal) {
 	}
 }
 
-// applyToDoubts takes in any entry, after the rest of the judge has, and updates the checkpoints' Doubt.
-func (j *Judge) applyToDoubts(e *pb.Entry) {
-	ds, from := &j.doubts, point{}
+// apply takes in any entry.
+func (ds *doubts) apply(e *pb.Entry) {
+	ds.lookBacks.apply(e)
 	switch d, c := e.GetDoubt(), e.GetCertificate(); {
 	case d != nil && d.Chip == nil:
 		ds.recordDissent(d, e.Time)
@@ -258,255 +196,24 @@ func (j *Judge) applyToDoubts(e *pb.Entry) {
 		ds.open = append(ds.open, missedSpan(d))
 	case d.GetOpen(): // There is no room to keep it apart, so it stands until it is proved.
 		ds.missed = ds.missed.with(missedSpan(d))
+		ds.lookBacks.noteMissed(d)
 	case d != nil:
 		first, _ := ds.firstAttempt.get(keyOfChip(d.Chip))
 		ds.firstAttempt.put(keyOfChip(d.Chip), min(d.FirstAttempt, cmp.Or(first, math.MaxUint32)))
 		if d.LastPassedSample != nil {
 			ds.missed = ds.missed.with(missedSpan(d))
+			ds.lookBacks.noteMissed(d)
 			ds.closed.put(pointOf(d.At), true)
 			ds.open = slices.DeleteFunc(ds.open, func(s span) bool { return s.sample == pointOf(d.At) })
 		}
 	case c.GetGrade() == pb.Grade_clean:
-		ds.recordCopy(c)
+		ds.copied.put(originalOf(c), true)
+		ds.copied.put(original{point: pointOf(c)}, true)
 		for _, p := range ancestry(c) {
 			step, _ := ds.proved.get(p.attempt)
 			ds.proved.put(p.attempt, max(step, p.step))
 		}
-	case c != nil:
-		if from = pointOf(c); len(c.Named) > 0 {
-			from.step, ds.knowingly = 0, ds.knowingly.with(namedSpan(c.Named[0].Name, c.Attempt, c.Attempt))
-		}
-	case e.GetCase() != nil:
-		mayClearSuspect := e.GetCase().Outcome == pb.Case_convicted && len(ds.suspected) > 0
-		if !ds.suspect(j.cases.byWork[keyOfWork(e.GetCase().Work)]) && !mayClearSuspect {
-			return
-		}
-	case e.Launch != nil:
-		j.launches.apply(e)
-	case e.GetVerdict() == nil:
-		return
+	case len(c.GetNamed()) > 0:
+		ds.knowingly = ds.knowingly.with(namedSpan(c.Named[0].Name, c.Attempt, c.Attempt))
 	}
-	if ds.outdatedFrom == nil || from.compare(*ds.outdatedFrom) < 0 {
-		ds.outdatedFrom = &from
-	}
-	if ix := &j.checkpoints; len(ix.evicted) >= maxEvicted {
-		j.catchUpOnDoubts()
-		ix.evicted = nil
-	} else if !ds.batching {
-		j.catchUpOnDoubts()
-	}
-}
-
-// Batch lets the checkpoints' Doubt be worked out once for many entries. One host can send any number that touch
-// every checkpoint, and a node that had to make a pass for each would never catch up. The result is the same.
-// Until end is called, call nothing but Apply and Verdicts.
-func (j *Judge) Batch() (end func()) {
-	j.doubts.batching = true
-	return func() {
-		j.doubts.batching = false
-		j.catchUpOnDoubts()
-	}
-}
-
-func (j *Judge) catchUpOnDoubts() {
-	if from := j.doubts.outdatedFrom; from != nil {
-		j.doubts.outdatedFrom = nil
-		j.updateDoubts(*from)
-	}
-}
-
-// updateDoubts works out the Doubt of every checkpoint at or after a point.
-func (j *Judge) updateDoubts(from point) {
-	ds, ix := &j.doubts, &j.checkpoints
-	if ix.ofGrade[pb.Grade_sampled]+ix.ofGrade[pb.Grade_screened]+len(ix.evicted) == 0 ||
-		len(j.verdicts)+len(ds.missed)+len(ds.open)+len(ds.dissents)+len(ds.knowingly)+len(ds.suspected) == 0 && !j.launches.everInDoubt {
-		return
-	}
-	in, all := j.stepsInDoubt(), ix.certified()
-	for i, c := range all {
-		if pointOf(c).compare(from) < 0 || c.Grade != pb.Grade_sampled && c.Grade != pb.Grade_screened {
-			continue
-		}
-		steps, inherited := ancestry(c), Doubt{}
-		if len(c.Ancestors) == maxAncestors {
-			// It may not list all that led to it. An earlier checkpoint stands for the rest, and all attempts
-			// between that one and the listed ones count too.
-			parent := parentOf(steps, all[:i])
-			if !parent.Doubt.overtaken {
-				inherited = parent.Doubt
-			}
-			if parent.GetAttempt() < steps[0].attempt {
-				inherited = worse(inherited, in.between(pointOf(parent), steps[0]))
-			}
-		}
-		if c.Doubt = worse(inherited, ds.about(steps, in)); !c.Doubt.Withdrawn {
-			c.Doubt = cmp.Or(ds.refutedOrigin(steps), ds.orUncompared(c.Doubt, c.Certificate, in))
-		}
-		if c.Step == 0 {
-			c.Doubt = cmp.Or(c.Doubt, j.launches.firstWeightsDoubt(c))
-		}
-		if !c.Doubt.Withdrawn && ds.isRefuted(c.Certificate) {
-			c.Doubt = Doubt{Reason: reasonRefuted, Withdrawn: true, Dissent: true, overtaken: true}
-		}
-	}
-}
-
-func (j *Judge) stepsInDoubt() inDoubt {
-	ds, named := &j.doubts, append(j.stepsOfFaultyChips(), j.launches.originsInDoubt()...)
-	return inDoubt{overlapsOf(ds.missed), overlapsOf(ds.open), overlapsOf(ds.dissents), overlapsOf(named)}
-}
-
-// stepsOfFaultyChips returns the steps of the chips that are named, or are lone suspects.
-func (j *Judge) stepsOfFaultyChips() spans {
-	ds := &j.doubts
-	all := slices.Clone(ds.knowingly)
-	for _, v := range j.verdicts {
-		first, _ := ds.firstAttempt.get(chipKey{v.Host, v.Chip, v.Serial}) // Until it is known, every attempt counts.
-		all = all.with(namedSpan(v.Chip, first, v.Attempt))
-	}
-	byName := func(a, b chipKey) int {
-		return cmp.Or(cmp.Compare(a.name, b.name), cmp.Compare(a.host, b.host), cmp.Compare(a.serial, b.serial))
-	}
-	for _, chip := range slices.SortedFunc(maps.Keys(ds.suspected), byName) {
-		first, _ := ds.firstAttempt.get(chip)
-		all = all.with(suspectSpan(chip.name, first, ds.suspected[chip]))
-	}
-	for _, d := range j.Dissents() {
-		if d.Confirmed && onOneHost(d.Suspects) {
-			all = all.with(suspectSpan(d.Suspects[0].Name, 0, d.At.Attempt))
-		}
-	}
-	return slices.Concat(all, j.launches.inDoubt(), j.stepsOnSuspects())
-}
-
-// heeding yields the checkpoints with the doubt that they would have if the ledger had the notes.
-func (j *Judge) heeding(notes []Note, checkpoints iter.Seq[Checkpoint]) iter.Seq[Checkpoint] {
-	if len(notes) == 0 {
-		return checkpoints
-	}
-	in := stepsNoted(notes)
-	return func(yield func(Checkpoint) bool) {
-		for c := range checkpoints {
-			if c.Grade != pb.Grade_clean && !c.Doubt.Withdrawn {
-				noted := j.doubts.orUncompared(j.doubts.about(ancestry(c.Certificate), in), c.Certificate, in)
-				if noted.Withdrawn || c.Doubt.Reason == "" {
-					c.Doubt = noted
-				}
-			}
-			if !yield(c) {
-				return
-			}
-		}
-	}
-}
-
-func stepsNoted(notes []Note) inDoubt {
-	var withdrawn, doubtful spans
-	for _, n := range notes {
-		s := span{after: pointOf(n.After), last: point{n.LastAttempt, math.MaxUint32}}
-		if n.Withdrawn {
-			s.reason = "the job has withdrawn it, since a sample or a proof failed"
-			withdrawn = withdrawn.with(s)
-		} else {
-			s.reason = cmp.Or(n.Reason, "the run's folder shows that a faulty or suspected chip worked on it")
-			doubtful = doubtful.with(s)
-		}
-	}
-	return inDoubt{missed: overlapsOf(withdrawn), open: overlapsOf(nil), dissents: overlapsOf(nil), named: overlapsOf(doubtful)}
-}
-
-// about returns the doubt about a state, given the last step of each attempt that led to it.
-func (ds *doubts) about(ancestry []point, in inDoubt) (doubt Doubt) {
-	resumedAt := uint32(0)
-	for _, last := range ancestry {
-		proved, _ := ds.proved.get(last.attempt)
-		if first := max(resumedAt, proved); first < last.step {
-			doubt = worse(doubt, in.between(point{last.attempt, first}, last))
-		}
-		resumedAt = last.step
-	}
-	return doubt
-}
-
-// inDoubt has all spans, by kind.
-type inDoubt struct{ missed, open, dissents, named *overlaps }
-
-// between returns the doubt about the steps that follow `after` in time, up to last.
-func (in inDoubt) between(after, last point) Doubt {
-	if s, found := in.missed.first(after, last); found {
-		return Doubt{Reason: s.reason, Withdrawn: true, through: last}
-	}
-	if s, found := in.open.first(after, last); found {
-		return Doubt{Reason: s.reason, Withdrawn: true, through: last}
-	}
-	if s, found := in.dissents.first(after, last); found {
-		return Doubt{Reason: s.reason, Withdrawn: true, Dissent: true, through: last}
-	}
-	if s, found := in.named.first(after, last); found {
-		return Doubt{Reason: s.reason, through: last}
-	}
-	return Doubt{}
-}
-
-// worse combines the doubts about earlier and later steps of one state.
-func worse(earlier, later Doubt) Doubt {
-	if earlier.Withdrawn && (!later.Withdrawn || later.Dissent) {
-		earlier.through = cmp.Or(later.through, earlier.through)
-		return earlier
-	}
-	return cmp.Or(later, earlier)
-}
-
-// parentOf returns the newest of the earlier checkpoints in the listed ancestry. Failing that, it returns the
-// newest from before that ancestry, or an empty one.
-func parentOf(ancestry []point, earlier []*Checkpoint) *Checkpoint {
-	upTo := func(p point) int {
-		return sort.Search(len(earlier), func(i int) bool { return pointOf(earlier[i].Certificate).compare(p) > 0 })
-	}
-	n := sort.Search(len(earlier), func(i int) bool { return earlier[i].Attempt >= ancestry[0].attempt })
-	for _, last := range slices.Backward(ancestry) {
-		if n == len(earlier) {
-			break
-		}
-		if i := upTo(last); i > n && earlier[i-1].Attempt == last.attempt {
-			n = i
-		}
-	}
-	if n > 0 {
-		return earlier[n-1]
-	}
-	return &Checkpoint{}
-}
-
-// Doubtful sums up a run's doubtful checkpoints.
-type Doubtful struct {
-	Checkpoints, Withdrawn uint32
-	Oldest, Newest         Checkpoint
-	// ToProve is the oldest checkpoint whose proof would clear Newest.
-	ToProve Checkpoint
-	// BeyondProof says that Newest would be in doubt even if it were clean.
-	BeyondProof bool
-}
-
-// Doubtful covers the checkpoints that would be offered but for a doubt.
-func (j *Judge) Doubtful(noted ...Note) (sum Doubtful) {
-	var beyondDoubt []pb.Grade
-	if !j.mayDoubtClean() {
-		beyondDoubt = append(beyondDoubt, pb.Grade_clean)
-	}
-	for c := range j.Tolerable(Tolerance{Withdrawn: true, Noted: noted}, pb.Grade_sampled, beyondDoubt...) {
-		if c.Doubt.Reason == "" || c.Doubt.overtaken {
-			continue
-		}
-		if sum.Checkpoints++; sum.Checkpoints == 1 {
-			sum.Newest, sum.BeyondProof = c, j.doubtEvenIfClean(c) != ""
-		}
-		if sum.Oldest = c; c.Doubt.Withdrawn {
-			sum.Withdrawn++
-		}
-		if c.Doubt.through == sum.Newest.Doubt.through {
-			sum.ToProve = c
-		}
-	}
-	return sum
 }

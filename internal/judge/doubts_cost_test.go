@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"testing"
 
 	"github.com/replayaudit/replayaudit/internal/pb"
@@ -43,33 +42,23 @@ func hostileEntries(random *rand.Rand, count int) (entries []*pb.Entry) {
 
 // A pass over the checkpoints for each such entry would stall every node, and again at every restart.
 func TestNoMixOfEntriesCostsAPassForEach(t *testing.T) {
-	const mark = "not worked out again"
-	j, passes := newSession(t).judge, 0
-	end := j.Batch()
-	var marked *Checkpoint
+	j := newSession(t).judge
 	for _, e := range hostileEntries(rand.New(rand.NewPCG(1, 2)), maxCheckpoints+1000) {
-		j.Apply(e)
-		if marked != nil && marked.Doubt.Reason != mark {
-			passes++
-		}
-		all := j.checkpoints.all
-		if i := slices.IndexFunc(all, func(c *Checkpoint) bool { return c.Grade == pb.Grade_screened }); i >= 0 {
-			marked, all[i].Doubt.Reason = all[i], mark
+		if j.Apply(e); j.standings.view != nil {
+			t.Fatalf("the standings were worked out for %v", e)
 		}
 	}
-	if end(); passes > 4 || marked.Doubt.Reason == mark {
-		t.Errorf("%d passes, and then the Doubt is %q", passes, marked.Doubt.Reason)
+	if first := j.view(); first.doubtful.Withdrawn == 0 || j.view() != first {
+		t.Error("nothing is withdrawn, or the standings are worked out for each reader")
 	}
 }
 
 // Looking at a checkpoint's ancestry allocates, so allocations count the looks whatever the machine's load.
 func TestATaintLooksOnlyAtTheCheckpointsThatItSpoils(t *testing.T) {
 	j, step := newSession(t).judge, uint32(1<<20)
-	end := j.Batch()
 	for _, e := range hostileEntries(rand.New(rand.NewPCG(1, 2)), 1000) {
 		j.Apply(e)
 	}
-	end()
 	for _, attempt := range []uint32{1, 1001, 999} {
 		if attempt == 999 { // These all spoil the same checkpoints.
 			step = 100
@@ -87,95 +76,43 @@ func TestATaintLooksOnlyAtTheCheckpointsThatItSpoils(t *testing.T) {
 	}
 }
 
-func TestNoDoubtDependsOnWhereBatchesEnd(t *testing.T) {
-	entries := hostileEntries(rand.New(rand.NewPCG(3, 4)), maxCheckpoints+300)
+func TestNoDoubtDependsOnWhenANodeWasAsked(t *testing.T) {
 	// Those that follow the last doubt inherit it from checkpoints that are evicted meanwhile.
-	entries = slices.Insert(slices.DeleteFunc(entries, func(e *pb.Entry) bool {
-		c := e.GetCertificate()
-		return c == nil || c.Grade == pb.Grade_clean
-	}), maxCheckpoints-150, &pb.Entry{Body: &pb.Entry_Doubt{Doubt: &pb.Doubt{At: &pb.Point{Attempt: 900, Step: 1}}}})
-	mixed := hostileEntries(rand.New(rand.NewPCG(5, 6)), 300)
-	for _, entries := range [][]*pb.Entry{entries, mixed} {
-		doubts := func(batch int) (all []Doubt) {
+	withOneDoubt := func(entries []*pb.Entry, place int) []*pb.Entry {
+		return slices.Insert(slices.DeleteFunc(slices.Clone(entries), func(e *pb.Entry) bool {
+			c := e.GetCertificate()
+			return c == nil || c.Grade == pb.Grade_clean
+		}), place, &pb.Entry{Body: &pb.Entry_Doubt{Doubt: &pb.Doubt{At: &pb.Point{Attempt: 900, Step: 1}}}})
+	}
+	long, short := hostileEntries(rand.New(rand.NewPCG(3, 4)), maxCheckpoints+300), hostileEntries(rand.New(rand.NewPCG(5, 6)), 300)
+	// A question about a full index takes seconds. So frequent ones meet eviction in an index with less room.
+	for i, c := range []struct {
+		entries      []*pb.Entry
+		period, room int
+	}{
+		{withOneDoubt(long, maxCheckpoints-150), 1024, maxCheckpoints},
+		{long, 1024, maxCheckpoints},
+		{short, 3, maxCheckpoints},
+		{withOneDoubt(short, 70), 3, 100},
+		{short, 3, 100},
+	} {
+		doubts := func(period int) (all []Doubt) {
 			j := newSession(t).judge
-			for page := range slices.Chunk(entries, batch) {
-				end := j.Batch()
+			for page := range slices.Chunk(c.entries, period) {
 				for _, e := range page {
-					j.Apply(e)
+					if j.Apply(e); len(j.checkpoints.all) > c.room {
+						j.checkpoints.forgetOldest()
+					}
 				}
-				end()
+				j.Doubtful()
 			}
-			for _, c := range j.checkpoints.all {
+			for c := range j.Checkpoints() {
 				all = append(all, c.Doubt)
 			}
 			return all
 		}
-		if want := doubts(3); !slices.Equal(doubts(1024), want) || !slices.Equal(doubts(len(entries)), want) {
-			t.Errorf("of %d entries, batches of different sizes give different doubts", len(entries))
-		}
-	}
-}
-
-func TestTheSearchForAParentFindsWhatAScanFinds(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	somePoints := func(n int) (points []point) {
-		for range n {
-			points = append(points, point{1 + random.Uint32N(12), random.Uint32N(4)})
-		}
-		return points
-	}
-	for range 5000 {
-		var earlier []*Checkpoint
-		for _, p := range slices.SortedFunc(slices.Values(somePoints(random.IntN(8))), point.compare) {
-			earlier = append(earlier, &Checkpoint{Certificate: &pb.Certificate{Attempt: p.attempt, Step: p.step}})
-		}
-		ancestry := somePoints(1 + random.IntN(5))
-		var want *Checkpoint
-		for _, c := range earlier {
-			ledTo := func(last point) bool { return c.Attempt == last.attempt && c.Step <= last.step }
-			if c.Attempt < ancestry[0].attempt || slices.ContainsFunc(ancestry, ledTo) {
-				want = c
-			}
-		}
-		if got := parentOf(ancestry, earlier); got != want && (want != nil || got.Certificate != nil) {
-			t.Fatalf("for %v: got %v, want %v", ancestry, got, want)
-		}
-	}
-}
-
-func TestABatchOfDoubtsIsWorkedOutOnce(t *testing.T) {
-	s := newSession(t)
-	r := reportAt(parsePoint("1/20"))
-	r.Lineage.Grade = pb.Grade_screened
-	s.send(reported(r, "h0", "h1", "h2")...)
-	saved, end := s.judge.checkpoints.all[0], s.judge.Batch()
-	for _, chip := range []string{"h2w0", "h3w0"} {
-		doubt := &pb.Doubt{Chip: chipNamed(chip), At: parsePoint("1/21"), FirstAttempt: 1, LastPassedSample: parsePoint("1/15")}
-		s.judge.Apply(&pb.Entry{Body: &pb.Entry_Doubt{Doubt: doubt}})
-	}
-	if saved.Doubt.Withdrawn {
-		t.Error("the checkpoints were worked out for each doubt")
-	}
-	if end(); !saved.Doubt.Withdrawn {
-		t.Error("the batch's doubts withdrew nothing")
-	}
-}
-
-func TestTheIndexOfSpansFindsWhatAScanFinds(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	somePoint := func() point { return point{random.Uint32N(40), random.Uint32N(3)} }
-	for size := range 200 {
-		all := make(spans, size)
-		for i := range all {
-			all[i] = span{after: somePoint(), last: somePoint(), reason: strconv.Itoa(i)}
-		}
-		index := overlapsOf(all)
-		for range 50 {
-			after, last := somePoint(), somePoint()
-			i := slices.IndexFunc(all, func(s span) bool { return s.after.compare(last) < 0 && after.compare(s.last) < 0 })
-			if got, found := index.first(after, last); found != (i >= 0) || found && got != all[i] {
-				t.Fatalf("from %s to %s, among %d spans: got %v, want number %d", after, last, size, got, i)
-			}
+		if !slices.Equal(doubts(c.period), doubts(len(c.entries))) {
+			t.Errorf("case %d: of %d entries, a question after every %d changes the doubts", i, len(c.entries), c.period)
 		}
 	}
 }

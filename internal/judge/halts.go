@@ -3,8 +3,6 @@ package judge
 import (
 	"errors"
 	"fmt"
-	"maps"
-	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -13,10 +11,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-const (
-	maxLiftedHaltsListed = 100
-	reasonHalted         = "it has steps from before the run was halted, whose checks may have missed an error, and no operator has trusted them"
-)
+const maxLiftedHaltsListed = 100
 
 // halts is what the ledger says about errors that the exact self-check missed. Such an error puts every grade
 // in doubt, so the run gets no certificates until an operator lifts the halt.
@@ -27,58 +22,15 @@ type halts struct {
 	// answeredUpTo has, for each chip, the last step that a lifted halt covers. It keeps old evidence, which
 	// agents may send again, from undoing the operator's decision.
 	answeredUpTo map[chipKey]point
-	// doubt is that of the newest halt, which covers all earlier ones. It is nil if there was none.
-	doubt *haltDoubt
-	// left has the ids of the checkpoints that an operator went back past at earlier halts.
-	left map[string]bool
+	all          []*halt
 }
 
-// haltDoubt is about the steps from before a halt. Each is in doubt, with all that it led to, unless it led to the
-// checkpoint that an operator trusts. What the job goes on from is no sign of that, since a job also restarts by itself.
-type haltDoubt struct {
-	// UpTo is the last of those steps. While the halt stands, that is the end of an attempt.
-	UpTo *pb.Point `json:"up_to"`
-	// Trusted has the last step of each attempt that led to that checkpoint. It is empty until one is given.
-	Trusted map[uint32]uint32 `json:"trusted,omitempty"`
-	// Heirs are the later attempts that are in doubt, for states that no longer list those steps among their ancestors.
-	Heirs map[uint32]bool `json:"heirs,omitempty"`
-}
-
-func (d *haltDoubt) clone() *haltDoubt {
-	if d == nil {
-		return nil
-	}
-	return &haltDoubt{d.UpTo, maps.Clone(d.Trusted), maps.Clone(d.Heirs)}
-}
-
-// reaches reports whether a state is in doubt. The last of those steps that led to it decides, since all the others
-// led to that one.
-func (d *haltDoubt) reaches(c descendant) bool {
-	if d == nil {
-		return false
-	}
-	steps, upTo := ancestry(c), pointOf(d.UpTo)
-	for i, last := range slices.Backward(steps) {
-		if last.attempt == upTo.attempt {
-			last.step = min(last.step, upTo.step)
-		}
-		if last.attempt <= upTo.attempt && (i == 0 || last.step > steps[i-1].step) {
-			return last.step > d.Trusted[last.attempt]
-		}
-	}
-	isTrusted := func(p point) bool { _, ok := d.Trusted[p.attempt]; return ok }
-	isHeir := func(p point) bool { return d.Heirs[p.attempt] }
-	return slices.ContainsFunc(steps[:len(steps)-1], isHeir) && !slices.ContainsFunc(steps, isTrusted)
-}
-
-// passOn takes note of a certificate's attempt.
-func (d *haltDoubt) passOn(c *pb.Certificate) {
-	if d == nil || c.Attempt <= d.UpTo.Attempt {
-		return
-	}
-	if delete(d.Heirs, c.Attempt); d.reaches(c) && len(d.Heirs) < maxSpoiledAttempts {
-		d.Heirs[c.Attempt] = true
-	}
+// halt puts in doubt all steps up to the end of an attempt, but for those that led to the checkpoint that an operator
+// trusts. What the job goes on from is no sign of that, since a job also restarts by itself.
+type halt struct {
+	id          string
+	lastAttempt uint32
+	lifts       []*pb.HaltLifted
 }
 
 // checksMissed reports whether a convicted claim shows an error that the exact self-check passed.
@@ -96,8 +48,8 @@ func (h *halts) answered(c *pb.Claim) bool {
 }
 
 // lift applies a HaltLifted entry. Appends are fenced, so the entry must be about the newest halt.
-func (h *halts) lift(entry *pb.HaltLifted, at *timestamppb.Timestamp, checkpoints []*Checkpoint) {
-	if h.doubt == nil {
+func (h *halts) lift(entry *pb.HaltLifted, at *timestamppb.Timestamp) {
+	if len(h.all) == 0 {
 		return
 	}
 	if h.answeredUpTo == nil {
@@ -105,49 +57,25 @@ func (h *halts) lift(entry *pb.HaltLifted, at *timestamppb.Timestamp, checkpoint
 	}
 	if h.standing != nil {
 		h.answeredUpTo[keyOfChip(h.standing.Claims[0].Chip)] = pointOf(entry.After)
-		if entry.After.GetAttempt() == h.doubt.UpTo.Attempt { // That attempt may go on, on sound chips.
-			h.doubt.UpTo = entry.After
-		}
-	}
-	h.doubt.Trusted = map[uint32]uint32{}
-	for _, last := range entry.TrustedSteps {
-		h.doubt.Trusted[last.Attempt] = last.Step
-	}
-	for _, c := range checkpoints {
-		h.doubt.passOn(c.Certificate)
 	}
 	entry = proto.CloneOf(entry)
 	entry.Time = at
 	h.standing, h.lifted = nil, append(h.lifted, entry)
+	newest := h.all[len(h.all)-1]
+	newest.lifts = append(newest.lifts, entry)
 }
 
 // note applies a Halt entry, given the newest attempt in the ledger.
-func (h *halts) note(e *pb.Entry, attempt uint32, checkpoints []*Checkpoint) {
-	left := map[string]bool{}
-	for _, c := range checkpoints {
-		if h.wentBackPast(c) {
-			left[c.Id] = true
-		}
-	}
-	h.left, h.standing = left, proto.CloneOf(e.GetHalt())
+func (h *halts) note(e *pb.Entry, run string, attempt uint32) {
+	h.standing = proto.CloneOf(e.GetHalt())
 	h.standing.Time = e.Time
 	for _, c := range h.standing.Claims {
 		attempt = max(attempt, c.Work.GetAttempt())
 	}
-	h.doubt = &haltDoubt{UpTo: &pb.Point{Attempt: attempt, Step: math.MaxUint32}, Heirs: map[uint32]bool{}}
+	missed := h.standing.Claims[0]
+	name := id(run, "halt", missed.Chip.Host, missed.Chip.Name, missed.Work.Attempt, missed.Work.Step)
+	h.all = append(h.all, &halt{id: name, lastAttempt: attempt})
 }
-
-// wentBackPast reports whether a checkpoint was there when an operator chose another, to which it did not lead.
-// It is then not even offered as doubtful, and calls for no action.
-func (h *halts) wentBackPast(c *Checkpoint) bool {
-	if !h.doubt.reaches(c) {
-		return false
-	}
-	return h.left[c.Id] || len(h.doubt.Trusted) > 0 && pointOf(c).compare(pointOf(h.lifted[len(h.lifted)-1].After)) <= 0
-}
-
-// AwaitsTrust reports whether a checkpoint is in doubt for a halt of this run.
-func (j *Judge) AwaitsTrust(c Checkpoint) bool { return j.halts.doubt.reaches(c) }
 
 // Halt returns the halt that stops the run's certification, or nil if there is none.
 func (j *Judge) Halt() *pb.Halt { return j.halts.standing }
@@ -158,8 +86,7 @@ func (j *Judge) HaltID() string {
 	if j.halts.standing == nil {
 		return ""
 	}
-	missed := j.halts.standing.Claims[0]
-	return id(j.run, "halt", missed.Chip.Host, missed.Chip.Name, missed.Work.Attempt, missed.Work.Step)
+	return j.halts.all[len(j.halts.all)-1].id
 }
 
 // LiftedHalts lists the newest halts that operators have lifted, oldest first.

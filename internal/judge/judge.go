@@ -21,6 +21,7 @@ const (
 type Judge struct {
 	run            string
 	namedElsewhere func(serial string) bool
+	fleet          Fleet
 
 	// State derived from the ledger, which is the same on every node.
 	applied      uint64
@@ -40,6 +41,8 @@ type Judge struct {
 	dropped      uint32
 
 	corroboration corroboration
+	noted         noted
+	standings     standings
 
 	// State derived from submitted records, which a node that takes over gets again from the agents.
 	inbox     inbox
@@ -59,6 +62,7 @@ func New(run string, namedElsewhere func(serial string) bool) *Judge {
 	return &Judge{
 		run:            run,
 		namedElsewhere: namedElsewhere,
+		fleet:          noFleet{},
 		named:          map[chipKey]*namedChip{},
 		standing:       map[string]*namedChip{},
 		namings:        map[string][]*namedChip{},
@@ -93,7 +97,7 @@ func (j *Judge) Submit(ev *pb.Evidence) error {
 func (j *Judge) take(ev *pb.Evidence) {
 	j.updateProgress(ev)
 	j.doubts.hold(ev)
-	j.launches.hold(ev.Launch)
+	j.launches.take(ev.Launch, ev.GetReport().GetChips())
 	switch {
 	case j.recorded(ev):
 	case ev.GetReport() != nil:
@@ -135,6 +139,9 @@ func (j *Judge) Propose() []*pb.Entry {
 	for _, stage := range stages {
 		p := proposal{}
 		if stage(&p); len(p.entries) > 0 {
+			if log := j.Log(); !proto.Equal(log, j.doubts.lookBacks.log) {
+				p.entries[0].Log = log
+			}
 			return p.entries
 		}
 	}
@@ -145,7 +152,12 @@ func (j *Judge) Propose() []*pb.Entry {
 // whichever node proposed it.
 func (j *Judge) Apply(e *pb.Entry) {
 	j.applied++
-	defer j.applyToDoubts(e)
+	if j.doubts.apply(e); e.Launch != nil {
+		j.launches.apply(e)
+	}
+	if e.GetActivity() == nil {
+		j.standings.forget()
+	}
 	defer j.disputeDescendants(e)
 	j.corroboration.apply(e)
 	j.dropped = max(j.dropped, e.Dropped)
@@ -179,7 +191,6 @@ func (j *Judge) Apply(e *pb.Entry) {
 		j.cases.addBudget(1)
 		j.position = newer(j.position, certifiedProgress(c))
 		j.passOnTaint(c)
-		j.halts.doubt.passOn(c)
 	case *pb.Entry_Taint:
 		j.cases.spoil(pointOf(body.Taint.FirstBad))
 		j.passOnTaint(e.Report.GetLineage())
@@ -192,9 +203,9 @@ func (j *Judge) Apply(e *pb.Entry) {
 	case *pb.Entry_Overwrite:
 		j.checkpoints.overwrite(body.Overwrite)
 	case *pb.Entry_Halt:
-		j.halts.note(e, j.recordedUpTo.attempt, j.checkpoints.all)
+		j.halts.note(e, j.run, j.recordedUpTo.attempt)
 	case *pb.Entry_HaltLifted:
-		j.halts.lift(body.HaltLifted, e.Time, j.checkpoints.all)
+		j.halts.lift(body.HaltLifted, e.Time)
 		j.inbox.reconsider()
 	case *pb.Entry_Facts:
 		j.facts = body.Facts

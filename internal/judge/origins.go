@@ -5,41 +5,46 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/standing"
 )
 
-// A run may begin from another run's checkpoint. While that is disputed there, so is all that it led to here, and
-// while it is in doubt there, so are its steps here. The ledger has only the origin: each node works out the rest.
+// A run may begin from another run's checkpoint. That one's standing there counts here as a finding about its step.
+// The ledger has only the origin: each node works out the rest.
 
-// Mark is what a run holds against one of its states. The zero value means nothing.
+// Mark is such a finding. The zero value means that there is none.
 type Mark struct {
-	Doubted, Disputed bool
-	// EvenIfClean goes with Doubted, and says that no proof of an heir's own steps answers it.
-	EvenIfClean bool
+	// Kind is doubted, or unfollowed if no proof of an heir's own steps answers it, or rejected.
+	Kind standing.Kind
 	// Why ends the reason, if that is not that run's own distrust.
 	Why string
 }
 
-var haltedMark = Mark{Doubted: true, EvenIfClean: true, Why: "which is in doubt since that run was halted"}
-
-type origin struct {
-	*pb.Origin
-	mark Mark
+// MarkOf returns what a checkpoint's standing means for the runs that began from it.
+func MarkOf(s standing.Standing) Mark {
+	switch {
+	case s.Level >= standing.Suspended:
+		return Mark{Kind: standing.Rejected}
+	case s.AwaitsTrust:
+		return Mark{standing.Unfollowed, "which is in doubt since that run was halted"}
+	case s.BeyondProof:
+		return Mark{Kind: standing.Unfollowed}
+	case s.Level > standing.Sound:
+		return Mark{Kind: standing.Doubted}
+	}
+	return Mark{}
 }
 
-func (o origin) reason() string {
-	return fmt.Sprintf("it descends from %s of run %q, %s", pointOf(o.Lineage), identity.Name(o.Run),
-		cmp.Or(o.mark.Why, "which that run no longer trusts"))
-}
-
-// NoteOn returns the note that puts in doubt what an origin led to.
-func NoteOn(o *pb.Origin) Note {
-	return Note{After: &pb.Point{Attempt: o.At.Attempt, Step: o.At.Step - 1}, LastAttempt: o.At.Attempt, Reason: origin{Origin: o}.reason()}
+// Or returns the worse of two marks.
+func (m Mark) Or(other Mark) Mark {
+	order := []standing.Kind{standing.Doubted, standing.Unfollowed, standing.Rejected}
+	if slices.Index(order, other.Kind) > slices.Index(order, m.Kind) {
+		return other
+	}
+	return m
 }
 
 // ValidateOrigin bounds what Essentials keeps.
@@ -78,154 +83,8 @@ func (ls *launches) isNewOrigin(o *pb.Origin) bool {
 		return false
 	}
 	o = Essentials(o)
-	return !slices.ContainsFunc(ls.origins, func(old origin) bool { return proto.Equal(old.Origin, o) })
+	return !slices.ContainsFunc(ls.origins, func(old *pb.Origin) bool { return proto.Equal(old, o) })
 }
 
 // Origins returns the other runs' checkpoints that this one began from. The list only grows.
-func (j *Judge) Origins() (all []*pb.Origin) {
-	for _, o := range j.launches.origins {
-		all = append(all, o.Origin)
-	}
-	return all
-}
-
-// MarksOn returns what this run holds against each of some states.
-func (j *Judge) MarksOn(states []*pb.Lineage) (marks []Mark) {
-	in := sync.OnceValue(j.stepsInDoubt)
-	for _, l := range states {
-		mark := j.markOn(l, in)
-		if !mark.Disputed && j.halts.doubt.reaches(l) {
-			mark = haltedMark
-		} else if !mark.Disputed && j.doubtEvenIfClean(l) != "" {
-			mark = Mark{Doubted: true, EvenIfClean: true}
-		}
-		marks = append(marks, mark)
-	}
-	return marks
-}
-
-// markOn is content with one sound save of the state.
-func (j *Judge) markOn(l *pb.Lineage, in func() inDoubt) (mark Mark) {
-	if j.suspensionOf(l) != "" {
-		return Mark{Disputed: true}
-	}
-	at := pointOf(l)
-	for _, c := range j.checkpoints.all {
-		switch {
-		case pointOf(c.Certificate) != at || c.State != l.State || c.Grade == pb.Grade_clean && l.Grade != pb.Grade_clean:
-		case c.Dispute != "" || c.Grade == pb.Grade_tainted:
-			mark = cmp.Or(mark, Mark{Disputed: true})
-		case c.Doubt.Reason != "":
-			mark = Mark{Doubted: true}
-		case c.Grade > pb.Grade_tainted:
-			return Mark{}
-		}
-	}
-	if mark != (Mark{}) {
-		return mark
-	}
-	// It is not certified, or no longer in memory.
-	if _, spoiled := j.spoiledAncestor(l); spoiled {
-		return Mark{Disputed: true}
-	}
-	if l.Grade != pb.Grade_clean {
-		mark.Doubted = j.doubts.about(ancestry(l), in()).Reason != ""
-	}
-	return mark
-}
-
-// NotesReach reports whether a state would be in doubt if the ledger had the notes.
-func (j *Judge) NotesReach(notes []Note, l *pb.Lineage) bool {
-	saved, in := &pb.Certificate{Attempt: l.Attempt, Step: l.Step, Ancestors: l.Ancestors}, stepsNoted(notes)
-	for _, c := range j.checkpoints.all {
-		if pointOf(c.Certificate) == pointOf(l) && c.State == l.State && c.Grade != pb.Grade_clean {
-			saved = c.Certificate
-		}
-	}
-	return j.doubts.orUncompared(j.doubts.about(ancestry(saved), in), saved, in).Reason != ""
-}
-
-// Inherit takes the present marks on Origins, in their order.
-func (j *Judge) Inherit(marks []Mark) {
-	ls, changed := &j.launches, false
-	for i, mark := range marks {
-		changed, ls.origins[i].mark = changed || ls.origins[i].mark != mark, mark
-	}
-	if changed {
-		ls.everInDoubt = true
-		j.updateDoubts(point{})
-	}
-}
-
-// originsInDoubt returns the last step of each origin that is in doubt.
-func (ls *launches) originsInDoubt() (steps spans) {
-	for _, o := range ls.origins {
-		if at := pointOf(o.At); o.mark.Doubted {
-			steps = append(steps, span{after: point{at.attempt, at.step - 1}, last: at, reason: o.reason()})
-		}
-	}
-	return steps
-}
-
-// firstWeightsDoubt is about a state of step 0, which has no step that a span could reach.
-func (ls *launches) firstWeightsDoubt(c descendant) Doubt {
-	for _, o := range ls.origins {
-		if o.mark.Doubted && o.gaveFirstWeights(c) {
-			return Doubt{Reason: o.reason()}
-		}
-	}
-	return Doubt{}
-}
-
-// gaveFirstWeights goes by the rule that weights which a run takes at step 0 count from step 1.
-func (o origin) gaveFirstWeights(c descendant) bool {
-	return c.GetStep() == 0 && pointOf(o.At) == point{c.GetAttempt(), 1}
-}
-
-// originsDispute says that a state descends from a disputed origin, or returns "".
-func (j *Judge) originsDispute(c descendant) string {
-	return j.markedOrigin(c, func(m Mark) bool { return m.Disputed })
-}
-
-// doubtEvenIfClean says why a state is in doubt whatever its grade, or returns "".
-func (j *Judge) doubtEvenIfClean(c descendant) string {
-	if j.halts.doubt.reaches(c) {
-		return reasonHalted
-	}
-	return j.markedOrigin(c, func(m Mark) bool { return m.EvenIfClean })
-}
-
-// mayDoubtClean reports whether doubtEvenIfClean has anything to go on.
-func (j *Judge) mayDoubtClean() bool {
-	return j.halts.doubt != nil || slices.ContainsFunc(j.launches.origins, func(o origin) bool { return o.mark.EvenIfClean })
-}
-
-// Descends reports whether one of a run's origins may have led to its state l.
-func Descends(l *pb.Lineage, o *pb.Origin) bool { return origin{Origin: o}.ledTo(l, ancestry(l)) }
-
-func (o origin) ledTo(c descendant, steps []point) bool {
-	return mayDescend(steps, c.GetFirstAttempt(), pointOf(o.At)) || o.gaveFirstWeights(c)
-}
-
-// markedOrigin says that a state descends from an origin whose mark counts, or returns "".
-func (j *Judge) markedOrigin(c descendant, counts func(Mark) bool) string {
-	var steps []point
-	for _, o := range j.launches.origins {
-		if !counts(o.mark) {
-			continue
-		}
-		if steps == nil {
-			steps = ancestry(c)
-		}
-		if o.ledTo(c, steps) {
-			return o.reason()
-		}
-	}
-	return ""
-}
-
-// mayDescend reports whether a point led to a state, or lies in the part of its history that it no longer lists.
-func mayDescend(steps []point, firstAttempt uint32, from point) bool {
-	forgotten := len(steps) > maxAncestors && firstAttempt <= from.attempt && from.attempt < steps[0].attempt
-	return forgotten || slices.ContainsFunc(steps, func(last point) bool { return last.attempt == from.attempt && last.step >= from.step })
-}
+func (j *Judge) Origins() []*pb.Origin { return slices.Clip(j.launches.origins) }

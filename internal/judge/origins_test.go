@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/standing"
 )
 
 func (j *Judge) beginFrom(l *pb.Lineage) {
@@ -23,14 +24,16 @@ func TestALookAtOriginsDoesNotCostTheirNumberForEachCheckpoint(t *testing.T) {
 	for i := range uint32(count) {
 		j.beginFrom(&pb.Lineage{Attempt: 1, Step: 1 + i, Grade: pb.Grade_screened})
 		j.Apply(&pb.Entry{Body: &pb.Entry_Certificate{Certificate: &pb.Certificate{Attempt: 2, Step: 1, Grade: pb.Grade_screened, Path: fmt.Sprint("/", i)}}})
-		disputed[i].Disputed = i > 0
+		if i > 0 {
+			disputed[i].Kind = standing.Rejected
+		}
 	}
 	j.Inherit(disputed)
 	asked := []*pb.Lineage{{Attempt: 2, Step: 1}}
 	for i := range uint32(count) {
 		asked = append(asked, &pb.Lineage{Attempt: 3, Step: 1 + i})
 	}
-	if allocations := testing.AllocsPerRun(1, func() { j.MarksOn(asked) }); allocations > 10*count {
+	if allocations := testing.AllocsPerRun(1, func() { j.StandingsOf(asked...) }); allocations > 10*count {
 		t.Errorf("the marks on %d states take %v allocations", len(asked), allocations)
 	}
 }
@@ -60,9 +63,9 @@ func TestALaunchMayHaveSeveralOriginsButNotWithoutBound(t *testing.T) {
 func TestADisputeOfARunsFirstWeightsReachesItsStepZero(t *testing.T) {
 	j := newSession(t).judge
 	j.beginFrom(&pb.Lineage{Attempt: 1, Step: 1, Grade: pb.Grade_clean})
-	j.Inherit([]Mark{{Disputed: true}})
-	marks := j.MarksOn([]*pb.Lineage{{Attempt: 1}, {Attempt: 2}})
-	if !marks[0].Disputed || marks[1].Disputed {
+	j.Inherit([]Mark{{Kind: standing.Rejected}})
+	marks := j.StandingsOf(&pb.Lineage{Attempt: 1}, &pb.Lineage{Attempt: 2})
+	if marks[0].Level != standing.Tainted || marks[1].Level != standing.Sound {
 		t.Errorf("that start and a fresh one have the marks %v", marks)
 	}
 }

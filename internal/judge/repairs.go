@@ -2,12 +2,9 @@ package judge
 
 import (
 	"slices"
-	"time"
 
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
-
-var endOfTime = time.Unix(1<<40, 0)
 
 // namedChip is the newest verdict against a chip. The chip can be named again only after a repair, so a
 // faulty chip that stays in the job adds one verdict to the ledger, however often it errs.
@@ -46,12 +43,17 @@ func (j *Judge) mayName(c *pb.Claim) (follows string, ok bool) {
 // it. A replay may be much later than its step.
 func (j *Judge) repairedSince(c *pb.Claim) bool {
 	opened, ok := j.cases.opened.get(pointOf(c.Work))
-	faultyAt := j.launches.faultyAt
-	if !ok || c.Replay || faultyAt == nil {
+	if !ok || c.Replay {
 		return false
 	}
-	id := IDOf(c.Chip.Host, c.Chip.Serial)
-	return faultyAt(id, opened) != "" && faultyAt(id, endOfTime) == ""
+	since := false
+	for _, a := range j.fleet.Verdicts(c.Chip) {
+		if a.RepairedAt.IsZero() {
+			return false
+		}
+		since = since || !a.RepairedAt.Before(opened)
+	}
+	return since
 }
 
 // lastBeforeRepair returns the last step that counts as before a chip's repair.

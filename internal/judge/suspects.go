@@ -2,7 +2,6 @@ package judge
 
 import (
 	"slices"
-	"time"
 
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
@@ -20,24 +19,11 @@ type Suspicion struct {
 	OnlyVerifiers bool
 }
 
-// RepairedAt returns when an operator answered a suspicion with a repair. It is zero while the suspicion stands.
-type RepairedAt func(Suspicion) time.Time
-
 type suspicions struct {
 	// all are in the order of the ledger. Readers share the slice, so it is appended to or replaced.
-	all        []Suspicion
-	repairedAt RepairedAt
+	all []Suspicion
 	// singledOutAt has the newest step at which three links singled out each chip.
 	singledOutAt map[chipKey]point
-}
-
-// isRepairedBefore reports whether a suspicion had been answered by a time.
-func (ss *suspicions) isRepairedBefore(s Suspicion, t time.Time) bool {
-	if ss.repairedAt == nil {
-		return false
-	}
-	at := ss.repairedAt(s)
-	return !at.IsZero() && at.Before(t)
 }
 
 func onOneHost(suspects []*pb.Chip) bool {
@@ -85,7 +71,7 @@ func (j *Judge) noteSuspicion(c *pb.Case) {
 func (j *Judge) isNewPathSuspect(c *pb.Case) bool {
 	host := LoneSuspect(c)
 	return host != "" && c.Work.Kind == pb.Work_message && !slices.ContainsFunc(j.suspicions.all, func(s Suspicion) bool {
-		return s.Host == host && (pointOf(s.Work).compare(pointOf(c.Work)) >= 0 || !j.suspicions.isRepairedBefore(s, endOfTime))
+		return s.Host == host && (pointOf(s.Work).compare(pointOf(c.Work)) >= 0 || j.fleet.RepairedAt(s).IsZero())
 	})
 }
 
@@ -104,45 +90,4 @@ func (j *Judge) Suspicions() []Suspicion {
 		}
 	}
 	return all
-}
-
-// HeedRepairs tells a new judge where to learn of the repairs of suspects. Call ReconsiderSuspects whenever an
-// answer changes.
-func (j *Judge) HeedRepairs(repairedAt RepairedAt) { j.suspicions.repairedAt = repairedAt }
-
-// ReconsiderSuspects updates the checkpoints' Doubt after a repair.
-func (j *Judge) ReconsiderSuspects() {
-	if len(j.Suspicions()) > 0 {
-		j.updateDoubts(point{})
-	}
-}
-
-// stepsOnSuspects returns the steps that hosts took part in after the attempt in which each was a lone suspect,
-// unless the launch began after its repair.
-func (j *Judge) stepsOnSuspects() (steps spans) {
-	byHost := map[uint64][]Suspicion{}
-	for _, s := range j.Suspicions() {
-		if host := IDOf(s.Host, "").Host; inTraining(s.Work.Kind) {
-			byHost[host] = append(byHost[host], s)
-		}
-	}
-	if len(byHost) == 0 {
-		return nil
-	}
-	for i, l := range j.launches.all {
-		var earliest Suspicion
-		for _, id := range l.chips {
-			for _, s := range byHost[id.Host] {
-				if (earliest.Case == nil || s.Work.Attempt < earliest.Work.Attempt) && !j.suspicions.isRepairedBefore(s, l.began) {
-					earliest = s
-				}
-			}
-		}
-		if last := j.launches.lastAttempt(i); earliest.Case != nil && earliest.Work.Attempt < last {
-			s := namedSpan("", max(l.first, earliest.Work.Attempt+1), last)
-			s.reason = "host " + earliest.Host + " worked on it, and was the only suspect of an earlier error"
-			steps = append(steps, s)
-		}
-	}
-	return steps
 }

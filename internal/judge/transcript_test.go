@@ -2,7 +2,6 @@ package judge
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"strconv"
@@ -12,6 +11,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/replayaudit/replayaudit/internal/fact"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -264,8 +264,8 @@ func chipNamed(text string) *pb.Chip {
 func launchOn(firstAttempt uint32, names []string) *pb.Launch {
 	l := &pb.Launch{FirstAttempt: firstAttempt}
 	for _, name := range names {
-		id := IDOf(chipNamed(name).Host, chipNamed(name).Serial)
-		l.Chips = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(l.Chips, id.Serial), id.Host)
+		chip := fact.ChipOf(chipNamed(name).Host, chipNamed(name).Serial)
+		l.Chips = append(l.Chips, chip[:]...)
 	}
 	return l
 }

@@ -21,6 +21,10 @@ type Checkpoint struct {
 	Dispute string
 	// Doubt is set if it holds unproved steps of a faulty chip, or one that a verifier did not confirm.
 	Doubt Doubt
+	// AwaitsTrust says that it is in doubt for a halt of this run.
+	AwaitsTrust bool
+	// abandoned says that an operator went back past it. It is not even offered as doubtful, and calls for no action.
+	abandoned bool
 	// Folder is its path and files. It is nil for all but the newest checkpoints of each grade; for the
 	// others, read entry number Seq of the run's stream. The certificate's own Files are kept only while it
 	// is pending.
@@ -102,7 +106,9 @@ func (j *Judge) updateProgress(ev *pb.Evidence) {
 		if pointOf(l).compare(point{h.Attempt, h.Step}) > 0 {
 			h.Attempt, h.Step = l.Attempt, l.Step
 		}
-		j.progress = newer(j.progress, progressOf(r))
+		if j.progress = newer(j.progress, progressOf(r)); j.Progress().point() == pointOf(l) {
+			j.doubts.lookBacks.hearOfLog(ev.Log)
+		}
 	}
 	j.hosts.put(h.Name, h)
 }
@@ -125,30 +131,29 @@ func (j *Judge) Cases() []*pb.Case {
 
 // Checkpoints yields the latest checkpoints of every grade, newest first.
 func (j *Judge) Checkpoints() iter.Seq[Checkpoint] {
-	return j.selectCheckpoints(func(*Checkpoint) bool { return true })
+	return j.view().selectCheckpoints(func(*Checkpoint) bool { return true })
 }
 
 // Resumable yields, newest first, the checkpoints of grade accept or better that are not overwritten,
-// disputed or in doubt, leaving out the grades in except. The caller must still check that their files are intact.
-func (j *Judge) Resumable(accept pb.Grade, except ...pb.Grade) iter.Seq[Checkpoint] {
-	return j.Tolerable(Tolerance{}, accept, except...)
+// disputed or in doubt. The caller must still check that their files are intact.
+func (j *Judge) Resumable(accept pb.Grade) iter.Seq[Checkpoint] { return j.Tolerable(NoDoubt, accept) }
+
+// Tolerable is that of the present View.
+func (j *Judge) Tolerable(t Tolerance, accept pb.Grade) iter.Seq[Checkpoint] {
+	return j.view().Tolerable(t, accept)
 }
 
 // Tolerable is like Resumable, but also yields the checkpoints in doubt that t allows.
-func (j *Judge) Tolerable(t Tolerance, accept pb.Grade, except ...pb.Grade) iter.Seq[Checkpoint] {
+func (v *View) Tolerable(t Tolerance, accept pb.Grade) iter.Seq[Checkpoint] {
 	accept = max(accept, pb.Grade_sampled)
-	certified := j.heeding(t.Noted, j.selectCheckpoints(func(c *Checkpoint) bool {
-		first := c.FirstAttempt()
-		isOther := first != 0 && t.FirstAttempt != 0 && first != t.FirstAttempt
-		return c.Grade >= accept && !c.Overwritten && c.Dispute == "" && !slices.Contains(except, c.Grade) && !isOther && !j.halts.wentBackPast(c)
-	}))
-	return func(yield func(Checkpoint) bool) {
-		for c := range certified {
-			if t.allows(c.Doubt) && !yield(c) {
-				return
-			}
-		}
-	}
+	return v.selectCheckpoints(func(c *Checkpoint) bool {
+		return c.Grade >= accept && c.isOffered() && t.allows(c.Doubt) && (t.FirstAttempt == 0 || cmp.Or(c.FirstAttempt(), t.FirstAttempt) == t.FirstAttempt)
+	})
+}
+
+// isOffered reports whether a checkpoint is offered to one who accepts any doubt.
+func (c *Checkpoint) isOffered() bool {
+	return c.Grade >= pb.Grade_sampled && !c.Overwritten && c.Dispute == "" && !c.abandoned
 }
 
 // FirstAttempt returns the attempt with which a checkpoint's training began, or 0 if an earlier release forgot that.
@@ -171,30 +176,15 @@ func (j *Judge) BeganAgain() bool {
 // Disputed yields the latest checkpoints whose certificates are disputed, newest first. total also
 // counts those that are no longer listed.
 func (j *Judge) Disputed() (latest iter.Seq[Checkpoint], total int) {
-	total = j.checkpoints.disputes
-	for _, c := range j.checkpoints.all {
-		if j.suspension(c) != "" && c.Dispute == "" {
-			total++
-		}
-	}
-	return j.selectCheckpoints(func(c *Checkpoint) bool { return c.Dispute != "" && c.Grade > pb.Grade_tainted }), total
+	latest = j.view().selectCheckpoints(func(c *Checkpoint) bool { return c.Dispute != "" && c.Grade > pb.Grade_tainted })
+	return latest, j.view().Disputes
 }
 
-func (j *Judge) selectCheckpoints(wanted func(*Checkpoint) bool) iter.Seq[Checkpoint] {
+func (v *View) selectCheckpoints(wanted func(*Checkpoint) bool) iter.Seq[Checkpoint] {
 	return func(yield func(Checkpoint) bool) {
-		mayDoubtClean := j.mayDoubtClean()
-		for _, stored := range slices.Backward(j.checkpoints.all) {
-			if mayDoubtClean && stored.Grade > pb.Grade_tainted && stored.Doubt.Reason == "" {
-				if reason := j.doubtEvenIfClean(stored); reason != "" {
-					doubted := *stored
-					doubted.Doubt, stored = Doubt{Reason: reason}, &doubted
-				}
-			}
-			if suspension := j.suspension(stored); suspension != "" && stored.Dispute == "" {
-				suspended := *stored
-				suspended.Dispute, stored = suspension, &suspended
-			}
-			if wanted(stored) && !yield(*stored) {
+		all := v.checkpoints
+		for i := len(all) - 1; i >= 0; i-- {
+			if wanted(&all[i]) && !yield(all[i]) {
 				return
 			}
 		}
@@ -218,7 +208,7 @@ func (j *Judge) Dropped() (sum uint32) {
 // ActivityEntry returns the entry for a change of activity. A job that has ended or fallen silent will not
 // report again, so the entry also has what only this judge has heard.
 func (j *Judge) ActivityEntry(a *pb.Activity) *pb.Entry {
-	return &pb.Entry{Body: &pb.Entry_Activity{Activity: a}, Report: j.Progress().report(), Dropped: j.Dropped()}
+	return &pb.Entry{Body: &pb.Entry_Activity{Activity: a}, Report: j.Progress().report(), Dropped: j.Dropped(), Log: j.Log()}
 }
 
 // FirstBad returns the first bad step that led to the newest reported state, or nil. The job itself

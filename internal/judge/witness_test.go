@@ -60,7 +60,7 @@ func TestAWitnessThatTheWorkersHadConvictedCountsInNeitherOrder(t *testing.T) {
 
 func TestKnownBugOrderMattersIfTheWorkersDidNotKnowOfTheNaming(t *testing.T) {
 	if inOrder, reversed := namedInEitherOrder(t, false); inOrder == reversed {
-		t.Error("the bug is gone: delete this test, and its line in the README's known issues")
+		t.Error("the bug is gone: delete this test, and its line in docs/known-issues.md")
 	}
 }
 

@@ -48,10 +48,11 @@ type Ledger struct {
 type Status struct {
 	Name       string `json:"name"`
 	Release    string `json:"release,omitempty"`
-	Format     uint32 `json:"format,omitempty"` // the newest format of a disk that it reads
-	Ready      bool   `json:"ready"`            // admitted, caught up, and in touch with a leader
-	Reason     string `json:"reason,omitempty"` // why not, for a person to read
-	Failure    string `json:"-"`                // why its last try to start failed, until it is ready
+	Format     uint32 `json:"format,omitempty"`  // the newest format of a disk that it reads
+	Entries    uint32 `json:"entries,omitempty"` // its version.Entries
+	Ready      bool   `json:"ready"`             // admitted, caught up, and in touch with a leader
+	Reason     string `json:"reason,omitempty"`  // why not, for a person to read
+	Failure    string `json:"-"`                 // why its last try to start failed, until it is ready
 	Leader     Peer   `json:"leader,omitzero"`
 	Members    []Peer `json:"members"`
 	Cluster    []Peer `json:"cluster,omitempty"` // as on its command line
@@ -100,7 +101,7 @@ func Open(ctx context.Context, cfg Config) (*Ledger, error) {
 	}
 	l := &Ledger{
 		cfg: cfg, net: peerNet{cfg.Credential}, mux: http.NewServeMux(), done: make(chan struct{}), changed: make(chan struct{}),
-		status: Status{Name: cfg.Name, Release: version.Release, Format: version.Ledger, Reason: "starting", Members: cfg.Cluster, Cluster: cfg.Cluster, QuotaBytes: cfg.QuotaBytes},
+		status: Status{Name: cfg.Name, Release: version.Release, Format: version.Ledger, Entries: version.Entries, Reason: "starting", Members: cfg.Cluster, Cluster: cfg.Cluster, QuotaBytes: cfg.QuotaBytes},
 		phase:  busy, callers: map[Peer]time.Time{},
 		backups: make(chan struct{}, maxBackups), justAsked: make(chan struct{}, 1),
 	}

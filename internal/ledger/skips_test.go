@@ -176,7 +176,7 @@ func TestReadersThatComeTogetherShareOneCheckOfTheHeads(t *testing.T) {
 	}
 }
 
-func TestEveryAppendCarriesThatTripwire(t *testing.T) {
+func TestEveryAppendLeavesAMarkIfItIsSkipped(t *testing.T) {
 	t.Parallel()
 	l := openReady(t, Config{Dir: t.TempDir()})
 	head, m := fill(t, l, 30, 1)["s0"], l.runningMember()

@@ -159,7 +159,7 @@ func (x Work_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Work_Kind.Descriptor instead.
 func (Work_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{5, 0}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type Claim_Checks int32
@@ -212,7 +212,7 @@ func (x Claim_Checks) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Claim_Checks.Descriptor instead.
 func (Claim_Checks) EnumDescriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{6, 0}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // Evidence is one record of a spool. Records may arrive late, twice, or out of order.
@@ -237,7 +237,9 @@ type Evidence struct {
 	// See docs/operations.md. 0 means 1. A service that knows only older formats leaves the record with its agent.
 	Format uint32 `protobuf:"varint,42,opt,name=format,proto3" json:"format,omitempty"`
 	// With a report of unproved steps: the chips that did them. Unlike the report, it may differ between hosts.
-	Launch        *Launch `protobuf:"bytes,43,opt,name=launch,proto3" json:"launch,omitempty"`
+	Launch *Launch `protobuf:"bytes,43,opt,name=launch,proto3" json:"launch,omitempty"`
+	// With a PyTorch job's report. It may differ between hosts too.
+	Log           *LogState `protobuf:"bytes,50,opt,name=log,proto3" json:"log,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -355,6 +357,13 @@ func (x *Evidence) GetLaunch() *Launch {
 	return nil
 }
 
+func (x *Evidence) GetLog() *LogState {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
 type isEvidence_Body interface {
 	isEvidence_Body()
 }
@@ -378,6 +387,131 @@ func (*Evidence_CaseFile) isEvidence_Body() {}
 
 func (*Evidence_Report) isEvidence_Body() {}
 
+// LogState says whether a job logs its steps for looking back. It is shown to operators, and guides retention.
+// No standing depends on it.
+type LogState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	On    bool                   `protobuf:"varint,1,opt,name=on,proto3" json:"on,omitempty"`
+	// Why it is off, or has gaps, in at most 512 bytes.
+	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// It has no step before this one.
+	OldestStep    uint32 `protobuf:"varint,3,opt,name=oldest_step,json=oldestStep,proto3" json:"oldest_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogState) Reset() {
+	*x = LogState{}
+	mi := &file_replayaudit_evidence_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogState) ProtoMessage() {}
+
+func (x *LogState) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_evidence_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogState.ProtoReflect.Descriptor instead.
+func (*LogState) Descriptor() ([]byte, []int) {
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LogState) GetOn() bool {
+	if x != nil {
+		return x.On
+	}
+	return false
+}
+
+func (x *LogState) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *LogState) GetOldestStep() uint32 {
+	if x != nil {
+		return x.OldestStep
+	}
+	return 0
+}
+
+// Stretch is the steps of one attempt that follow `after`, up to `through`.
+type Stretch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attempt       uint32                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	After         uint32                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	Through       uint32                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stretch) Reset() {
+	*x = Stretch{}
+	mi := &file_replayaudit_evidence_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stretch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stretch) ProtoMessage() {}
+
+func (x *Stretch) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_evidence_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
+func (*Stretch) Descriptor() ([]byte, []int) {
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Stretch) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Stretch) GetAfter() uint32 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Stretch) GetThrough() uint32 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
 // Launch lists chips of one start of the job, which lasts until the next one's first attempt. A large
 // job's hosts each list a part. The service needs it for a chip that is named later, in any run.
 type Launch struct {
@@ -395,13 +529,15 @@ type Launch struct {
 	Starts []*Launch `protobuf:"bytes,6,rep,name=starts,proto3" json:"starts,omitempty"`
 	// A job may have weights of several checkpoints. These count as `origin` does. There are up to 31.
 	FurtherOrigins []*Origin `protobuf:"bytes,7,rep,name=further_origins,json=furtherOrigins,proto3" json:"further_origins,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// How many chips all parts list together. If it is 0 and there is no origin, that is the report's `chips`.
+	TotalChips    uint32 `protobuf:"varint,8,opt,name=total_chips,json=totalChips,proto3" json:"total_chips,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Launch) Reset() {
 	*x = Launch{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[1]
+	mi := &file_replayaudit_evidence_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +549,7 @@ func (x *Launch) String() string {
 func (*Launch) ProtoMessage() {}
 
 func (x *Launch) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[1]
+	mi := &file_replayaudit_evidence_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +562,7 @@ func (x *Launch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Launch.ProtoReflect.Descriptor instead.
 func (*Launch) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{1}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Launch) GetFirstAttempt() uint32 {
@@ -478,6 +614,13 @@ func (x *Launch) GetFurtherOrigins() []*Origin {
 	return nil
 }
 
+func (x *Launch) GetTotalChips() uint32 {
+	if x != nil {
+		return x.TotalChips
+	}
+	return 0
+}
+
 // Origin is another run's checkpoint that a launch began from. What is found out about it later counts here too.
 type Origin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -498,7 +641,7 @@ type Origin struct {
 
 func (x *Origin) Reset() {
 	*x = Origin{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[2]
+	mi := &file_replayaudit_evidence_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +653,7 @@ func (x *Origin) String() string {
 func (*Origin) ProtoMessage() {}
 
 func (x *Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[2]
+	mi := &file_replayaudit_evidence_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +666,7 @@ func (x *Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Origin.ProtoReflect.Descriptor instead.
 func (*Origin) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{2}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Origin) GetRun() string {
@@ -582,7 +725,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[3]
+	mi := &file_replayaudit_evidence_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +737,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[3]
+	mi := &file_replayaudit_evidence_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +750,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{3}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Membership) GetFolder() string {
@@ -639,7 +782,7 @@ type Chip struct {
 
 func (x *Chip) Reset() {
 	*x = Chip{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[4]
+	mi := &file_replayaudit_evidence_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +794,7 @@ func (x *Chip) String() string {
 func (*Chip) ProtoMessage() {}
 
 func (x *Chip) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[4]
+	mi := &file_replayaudit_evidence_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +807,7 @@ func (x *Chip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chip.ProtoReflect.Descriptor instead.
 func (*Chip) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{4}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Chip) GetHost() string {
@@ -704,7 +847,7 @@ type Work struct {
 
 func (x *Work) Reset() {
 	*x = Work{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[5]
+	mi := &file_replayaudit_evidence_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +859,7 @@ func (x *Work) String() string {
 func (*Work) ProtoMessage() {}
 
 func (x *Work) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[5]
+	mi := &file_replayaudit_evidence_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +872,7 @@ func (x *Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Work.ProtoReflect.Descriptor instead.
 func (*Work) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{5}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Work) GetAttempt() uint32 {
@@ -801,7 +944,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[6]
+	mi := &file_replayaudit_evidence_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +956,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[6]
+	mi := &file_replayaudit_evidence_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +969,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{6}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Claim) GetWork() *Work {
@@ -917,7 +1060,7 @@ type CaseFile struct {
 
 func (x *CaseFile) Reset() {
 	*x = CaseFile{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[7]
+	mi := &file_replayaudit_evidence_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1072,7 @@ func (x *CaseFile) String() string {
 func (*CaseFile) ProtoMessage() {}
 
 func (x *CaseFile) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[7]
+	mi := &file_replayaudit_evidence_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1085,7 @@ func (x *CaseFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaseFile.ProtoReflect.Descriptor instead.
 func (*CaseFile) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{7}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CaseFile) GetWork() *Work {
@@ -1008,15 +1151,18 @@ type Doubt struct {
 	LastPassedSample *Point `protobuf:"bytes,4,opt,name=last_passed_sample,json=lastPassedSample,proto3" json:"last_passed_sample,omitempty"`
 	// The sample of the chip's work has failed, but no replay has shown yet whether the chip or its
 	// auditor erred. `last_passed_sample` is the older of theirs. The case's own doubts replace this one.
-	Open          bool     `protobuf:"varint,70,opt,name=open,proto3" json:"open,omitempty"`
-	Dissent       *Dissent `protobuf:"bytes,20,opt,name=dissent,proto3" json:"dissent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Open bool `protobuf:"varint,70,opt,name=open,proto3" json:"open,omitempty"`
+	// The sample found the error in an update or in a sum over ranks. A look back replays neither, so
+	// only a proof gives back the steps since `last_passed_sample`.
+	BeyondGradient bool     `protobuf:"varint,71,opt,name=beyond_gradient,json=beyondGradient,proto3" json:"beyond_gradient,omitempty"`
+	Dissent        *Dissent `protobuf:"bytes,20,opt,name=dissent,proto3" json:"dissent,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[8]
+	mi := &file_replayaudit_evidence_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1174,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[8]
+	mi := &file_replayaudit_evidence_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1187,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{8}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Doubt) GetChip() *Chip {
@@ -1079,6 +1225,13 @@ func (x *Doubt) GetOpen() bool {
 	return false
 }
 
+func (x *Doubt) GetBeyondGradient() bool {
+	if x != nil {
+		return x.BeyondGradient
+	}
+	return false
+}
+
 func (x *Doubt) GetDissent() *Dissent {
 	if x != nil {
 		return x.Dissent
@@ -1107,7 +1260,7 @@ type Dissent struct {
 
 func (x *Dissent) Reset() {
 	*x = Dissent{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[9]
+	mi := &file_replayaudit_evidence_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1272,7 @@ func (x *Dissent) String() string {
 func (*Dissent) ProtoMessage() {}
 
 func (x *Dissent) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[9]
+	mi := &file_replayaudit_evidence_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1285,7 @@ func (x *Dissent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dissent.ProtoReflect.Descriptor instead.
 func (*Dissent) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{9}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Dissent) GetSince() *Point {
@@ -1189,7 +1342,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[10]
+	mi := &file_replayaudit_evidence_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1354,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[10]
+	mi := &file_replayaudit_evidence_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1367,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{10}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Link) GetAt() *Point {
@@ -1293,7 +1446,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[11]
+	mi := &file_replayaudit_evidence_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1458,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[11]
+	mi := &file_replayaudit_evidence_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1471,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{11}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Report) GetLineage() *Lineage {
@@ -1427,7 +1580,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[12]
+	mi := &file_replayaudit_evidence_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1592,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[12]
+	mi := &file_replayaudit_evidence_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1605,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{12}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Lineage) GetAttempt() uint32 {
@@ -1565,7 +1718,7 @@ type Screening struct {
 
 func (x *Screening) Reset() {
 	*x = Screening{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[13]
+	mi := &file_replayaudit_evidence_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1730,7 @@ func (x *Screening) String() string {
 func (*Screening) ProtoMessage() {}
 
 func (x *Screening) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[13]
+	mi := &file_replayaudit_evidence_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1743,7 @@ func (x *Screening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Screening.ProtoReflect.Descriptor instead.
 func (*Screening) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{13}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Screening) GetCoverage() float64 {
@@ -1633,7 +1786,7 @@ type Point struct {
 
 func (x *Point) Reset() {
 	*x = Point{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[14]
+	mi := &file_replayaudit_evidence_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1798,7 @@ func (x *Point) String() string {
 func (*Point) ProtoMessage() {}
 
 func (x *Point) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[14]
+	mi := &file_replayaudit_evidence_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1811,7 @@ func (x *Point) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Point.ProtoReflect.Descriptor instead.
 func (*Point) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{14}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Point) GetAttempt() uint32 {
@@ -1690,7 +1843,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[15]
+	mi := &file_replayaudit_evidence_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1855,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[15]
+	mi := &file_replayaudit_evidence_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1868,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{15}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Checkpoint) GetPath() string {
@@ -1764,7 +1917,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[16]
+	mi := &file_replayaudit_evidence_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1929,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[16]
+	mi := &file_replayaudit_evidence_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1942,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{16}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *File) GetName() string {
@@ -1853,7 +2006,7 @@ type Feedback struct {
 
 func (x *Feedback) Reset() {
 	*x = Feedback{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[17]
+	mi := &file_replayaudit_evidence_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +2018,7 @@ func (x *Feedback) String() string {
 func (*Feedback) ProtoMessage() {}
 
 func (x *Feedback) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[17]
+	mi := &file_replayaudit_evidence_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +2031,7 @@ func (x *Feedback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feedback.ProtoReflect.Descriptor instead.
 func (*Feedback) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{17}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Feedback) GetPinned() []string {
@@ -1913,7 +2066,7 @@ var File_replayaudit_evidence_proto protoreflect.FileDescriptor
 
 const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x1areplayaudit/evidence.proto\x12\vreplayaudit\"\x9f\x03\n" +
+	"\x1areplayaudit/evidence.proto\x12\vreplayaudit\"\xc8\x03\n" +
 	"\bEvidence\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12)\n" +
 	"\x06sender\x18\x02 \x01(\v2\x11.replayaudit.ChipR\x06sender\x12*\n" +
@@ -1927,8 +2080,18 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"membership\x18( \x01(\v2\x17.replayaudit.MembershipR\n" +
 	"membership\x12\x16\n" +
 	"\x06format\x18* \x01(\rR\x06format\x12+\n" +
-	"\x06launch\x18+ \x01(\v2\x13.replayaudit.LaunchR\x06launchB\x06\n" +
-	"\x04bodyJ\x04\b)\x10*\"\xa3\x02\n" +
+	"\x06launch\x18+ \x01(\v2\x13.replayaudit.LaunchR\x06launch\x12'\n" +
+	"\x03log\x182 \x01(\v2\x15.replayaudit.LogStateR\x03logB\x06\n" +
+	"\x04bodyJ\x04\b)\x10*\"S\n" +
+	"\bLogState\x12\x0e\n" +
+	"\x02on\x18\x01 \x01(\bR\x02on\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1f\n" +
+	"\voldest_step\x18\x03 \x01(\rR\n" +
+	"oldestStep\"S\n" +
+	"\aStretch\x12\x18\n" +
+	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\rR\x05after\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\rR\athrough\"\xc4\x02\n" +
 	"\x06Launch\x12#\n" +
 	"\rfirst_attempt\x18\x01 \x01(\rR\ffirstAttempt\x12\x14\n" +
 	"\x05chips\x18\x02 \x01(\fR\x05chips\x12\x17\n" +
@@ -1936,7 +2099,9 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\x06origin\x18\x04 \x01(\v2\x13.replayaudit.OriginR\x06origin\x12-\n" +
 	"\aearlier\x18\x05 \x01(\v2\x13.replayaudit.LaunchR\aearlier\x12+\n" +
 	"\x06starts\x18\x06 \x03(\v2\x13.replayaudit.LaunchR\x06starts\x12<\n" +
-	"\x0ffurther_origins\x18\a \x03(\v2\x13.replayaudit.OriginR\x0efurtherOrigins\"\xc7\x01\n" +
+	"\x0ffurther_origins\x18\a \x03(\v2\x13.replayaudit.OriginR\x0efurtherOrigins\x12\x1f\n" +
+	"\vtotal_chips\x18\b \x01(\rR\n" +
+	"totalChips\"\xc7\x01\n" +
 	"\x06Origin\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12.\n" +
 	"\alineage\x18\x02 \x01(\v2\x14.replayaudit.LineageR\alineage\x12\"\n" +
@@ -1994,13 +2159,14 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\x04note\x18\x04 \x01(\tR\x04note\x12'\n" +
 	"\x05links\x18\x0f \x03(\v2\x11.replayaudit.LinkR\x05links\x12*\n" +
 	"\x06doubts\x18< \x03(\v2\x12.replayaudit.DoubtR\x06doubts\x12#\n" +
-	"\rblames_script\x18= \x01(\bR\fblamesScript\"\xfd\x01\n" +
+	"\rblames_script\x18= \x01(\bR\fblamesScript\"\xa6\x02\n" +
 	"\x05Doubt\x12%\n" +
 	"\x04chip\x18\x01 \x01(\v2\x11.replayaudit.ChipR\x04chip\x12\"\n" +
 	"\x02at\x18\x02 \x01(\v2\x12.replayaudit.PointR\x02at\x12#\n" +
 	"\rfirst_attempt\x18\x03 \x01(\rR\ffirstAttempt\x12@\n" +
 	"\x12last_passed_sample\x18\x04 \x01(\v2\x12.replayaudit.PointR\x10lastPassedSample\x12\x12\n" +
-	"\x04open\x18F \x01(\bR\x04open\x12.\n" +
+	"\x04open\x18F \x01(\bR\x04open\x12'\n" +
+	"\x0fbeyond_gradient\x18G \x01(\bR\x0ebeyondGradient\x12.\n" +
 	"\adissent\x18\x14 \x01(\v2\x14.replayaudit.DissentR\adissent\"\xd0\x01\n" +
 	"\aDissent\x12(\n" +
 	"\x05since\x18\x01 \x01(\v2\x12.replayaudit.PointR\x05since\x12-\n" +
@@ -2095,83 +2261,86 @@ func file_replayaudit_evidence_proto_rawDescGZIP() []byte {
 }
 
 var file_replayaudit_evidence_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_replayaudit_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_replayaudit_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_replayaudit_evidence_proto_goTypes = []any{
 	(Grade)(0),         // 0: replayaudit.Grade
 	(Work_Kind)(0),     // 1: replayaudit.Work.Kind
 	(Claim_Checks)(0),  // 2: replayaudit.Claim.Checks
 	(*Evidence)(nil),   // 3: replayaudit.Evidence
-	(*Launch)(nil),     // 4: replayaudit.Launch
-	(*Origin)(nil),     // 5: replayaudit.Origin
-	(*Membership)(nil), // 6: replayaudit.Membership
-	(*Chip)(nil),       // 7: replayaudit.Chip
-	(*Work)(nil),       // 8: replayaudit.Work
-	(*Claim)(nil),      // 9: replayaudit.Claim
-	(*CaseFile)(nil),   // 10: replayaudit.CaseFile
-	(*Doubt)(nil),      // 11: replayaudit.Doubt
-	(*Dissent)(nil),    // 12: replayaudit.Dissent
-	(*Link)(nil),       // 13: replayaudit.Link
-	(*Report)(nil),     // 14: replayaudit.Report
-	(*Lineage)(nil),    // 15: replayaudit.Lineage
-	(*Screening)(nil),  // 16: replayaudit.Screening
-	(*Point)(nil),      // 17: replayaudit.Point
-	(*Checkpoint)(nil), // 18: replayaudit.Checkpoint
-	(*File)(nil),       // 19: replayaudit.File
-	(*Feedback)(nil),   // 20: replayaudit.Feedback
+	(*LogState)(nil),   // 4: replayaudit.LogState
+	(*Stretch)(nil),    // 5: replayaudit.Stretch
+	(*Launch)(nil),     // 6: replayaudit.Launch
+	(*Origin)(nil),     // 7: replayaudit.Origin
+	(*Membership)(nil), // 8: replayaudit.Membership
+	(*Chip)(nil),       // 9: replayaudit.Chip
+	(*Work)(nil),       // 10: replayaudit.Work
+	(*Claim)(nil),      // 11: replayaudit.Claim
+	(*CaseFile)(nil),   // 12: replayaudit.CaseFile
+	(*Doubt)(nil),      // 13: replayaudit.Doubt
+	(*Dissent)(nil),    // 14: replayaudit.Dissent
+	(*Link)(nil),       // 15: replayaudit.Link
+	(*Report)(nil),     // 16: replayaudit.Report
+	(*Lineage)(nil),    // 17: replayaudit.Lineage
+	(*Screening)(nil),  // 18: replayaudit.Screening
+	(*Point)(nil),      // 19: replayaudit.Point
+	(*Checkpoint)(nil), // 20: replayaudit.Checkpoint
+	(*File)(nil),       // 21: replayaudit.File
+	(*Feedback)(nil),   // 22: replayaudit.Feedback
 }
 var file_replayaudit_evidence_proto_depIdxs = []int32{
-	7,  // 0: replayaudit.Evidence.sender:type_name -> replayaudit.Chip
-	9,  // 1: replayaudit.Evidence.claim:type_name -> replayaudit.Claim
-	10, // 2: replayaudit.Evidence.case_file:type_name -> replayaudit.CaseFile
-	14, // 3: replayaudit.Evidence.report:type_name -> replayaudit.Report
-	6,  // 4: replayaudit.Evidence.membership:type_name -> replayaudit.Membership
-	4,  // 5: replayaudit.Evidence.launch:type_name -> replayaudit.Launch
-	5,  // 6: replayaudit.Launch.origin:type_name -> replayaudit.Origin
-	4,  // 7: replayaudit.Launch.earlier:type_name -> replayaudit.Launch
-	4,  // 8: replayaudit.Launch.starts:type_name -> replayaudit.Launch
-	5,  // 9: replayaudit.Launch.further_origins:type_name -> replayaudit.Origin
-	15, // 10: replayaudit.Origin.lineage:type_name -> replayaudit.Lineage
-	17, // 11: replayaudit.Origin.at:type_name -> replayaudit.Point
-	5,  // 12: replayaudit.Origin.earlier:type_name -> replayaudit.Origin
-	1,  // 13: replayaudit.Work.kind:type_name -> replayaudit.Work.Kind
-	8,  // 14: replayaudit.Claim.work:type_name -> replayaudit.Work
-	7,  // 15: replayaudit.Claim.chip:type_name -> replayaudit.Chip
-	2,  // 16: replayaudit.Claim.checks:type_name -> replayaudit.Claim.Checks
-	8,  // 17: replayaudit.CaseFile.work:type_name -> replayaudit.Work
-	9,  // 18: replayaudit.CaseFile.claims:type_name -> replayaudit.Claim
-	7,  // 19: replayaudit.CaseFile.suspects:type_name -> replayaudit.Chip
-	13, // 20: replayaudit.CaseFile.links:type_name -> replayaudit.Link
-	11, // 21: replayaudit.CaseFile.doubts:type_name -> replayaudit.Doubt
-	7,  // 22: replayaudit.Doubt.chip:type_name -> replayaudit.Chip
-	17, // 23: replayaudit.Doubt.at:type_name -> replayaudit.Point
-	17, // 24: replayaudit.Doubt.last_passed_sample:type_name -> replayaudit.Point
-	12, // 25: replayaudit.Doubt.dissent:type_name -> replayaudit.Dissent
-	17, // 26: replayaudit.Dissent.since:type_name -> replayaudit.Point
-	7,  // 27: replayaudit.Dissent.suspects:type_name -> replayaudit.Chip
-	7,  // 28: replayaudit.Dissent.verifiers:type_name -> replayaudit.Chip
-	17, // 29: replayaudit.Link.at:type_name -> replayaudit.Point
-	7,  // 30: replayaudit.Link.sender:type_name -> replayaudit.Chip
-	7,  // 31: replayaudit.Link.receiver:type_name -> replayaudit.Chip
-	17, // 32: replayaudit.Link.receiver_chosen:type_name -> replayaudit.Point
-	17, // 33: replayaudit.Link.sender_chosen:type_name -> replayaudit.Point
-	15, // 34: replayaudit.Report.lineage:type_name -> replayaudit.Lineage
-	18, // 35: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
-	7,  // 36: replayaudit.Report.named:type_name -> replayaudit.Chip
-	17, // 37: replayaudit.Report.dissent:type_name -> replayaudit.Point
-	12, // 38: replayaudit.Report.dissent_details:type_name -> replayaudit.Dissent
-	11, // 39: replayaudit.Report.failed_sample:type_name -> replayaudit.Doubt
-	0,  // 40: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
-	17, // 41: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
-	17, // 42: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
-	16, // 43: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
-	17, // 44: replayaudit.Lineage.last_passed_sample:type_name -> replayaudit.Point
-	19, // 45: replayaudit.Checkpoint.files:type_name -> replayaudit.File
-	17, // 46: replayaudit.Feedback.certified:type_name -> replayaudit.Point
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	9,  // 0: replayaudit.Evidence.sender:type_name -> replayaudit.Chip
+	11, // 1: replayaudit.Evidence.claim:type_name -> replayaudit.Claim
+	12, // 2: replayaudit.Evidence.case_file:type_name -> replayaudit.CaseFile
+	16, // 3: replayaudit.Evidence.report:type_name -> replayaudit.Report
+	8,  // 4: replayaudit.Evidence.membership:type_name -> replayaudit.Membership
+	6,  // 5: replayaudit.Evidence.launch:type_name -> replayaudit.Launch
+	4,  // 6: replayaudit.Evidence.log:type_name -> replayaudit.LogState
+	7,  // 7: replayaudit.Launch.origin:type_name -> replayaudit.Origin
+	6,  // 8: replayaudit.Launch.earlier:type_name -> replayaudit.Launch
+	6,  // 9: replayaudit.Launch.starts:type_name -> replayaudit.Launch
+	7,  // 10: replayaudit.Launch.further_origins:type_name -> replayaudit.Origin
+	17, // 11: replayaudit.Origin.lineage:type_name -> replayaudit.Lineage
+	19, // 12: replayaudit.Origin.at:type_name -> replayaudit.Point
+	7,  // 13: replayaudit.Origin.earlier:type_name -> replayaudit.Origin
+	1,  // 14: replayaudit.Work.kind:type_name -> replayaudit.Work.Kind
+	10, // 15: replayaudit.Claim.work:type_name -> replayaudit.Work
+	9,  // 16: replayaudit.Claim.chip:type_name -> replayaudit.Chip
+	2,  // 17: replayaudit.Claim.checks:type_name -> replayaudit.Claim.Checks
+	10, // 18: replayaudit.CaseFile.work:type_name -> replayaudit.Work
+	11, // 19: replayaudit.CaseFile.claims:type_name -> replayaudit.Claim
+	9,  // 20: replayaudit.CaseFile.suspects:type_name -> replayaudit.Chip
+	15, // 21: replayaudit.CaseFile.links:type_name -> replayaudit.Link
+	13, // 22: replayaudit.CaseFile.doubts:type_name -> replayaudit.Doubt
+	9,  // 23: replayaudit.Doubt.chip:type_name -> replayaudit.Chip
+	19, // 24: replayaudit.Doubt.at:type_name -> replayaudit.Point
+	19, // 25: replayaudit.Doubt.last_passed_sample:type_name -> replayaudit.Point
+	14, // 26: replayaudit.Doubt.dissent:type_name -> replayaudit.Dissent
+	19, // 27: replayaudit.Dissent.since:type_name -> replayaudit.Point
+	9,  // 28: replayaudit.Dissent.suspects:type_name -> replayaudit.Chip
+	9,  // 29: replayaudit.Dissent.verifiers:type_name -> replayaudit.Chip
+	19, // 30: replayaudit.Link.at:type_name -> replayaudit.Point
+	9,  // 31: replayaudit.Link.sender:type_name -> replayaudit.Chip
+	9,  // 32: replayaudit.Link.receiver:type_name -> replayaudit.Chip
+	19, // 33: replayaudit.Link.receiver_chosen:type_name -> replayaudit.Point
+	19, // 34: replayaudit.Link.sender_chosen:type_name -> replayaudit.Point
+	17, // 35: replayaudit.Report.lineage:type_name -> replayaudit.Lineage
+	20, // 36: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
+	9,  // 37: replayaudit.Report.named:type_name -> replayaudit.Chip
+	19, // 38: replayaudit.Report.dissent:type_name -> replayaudit.Point
+	14, // 39: replayaudit.Report.dissent_details:type_name -> replayaudit.Dissent
+	13, // 40: replayaudit.Report.failed_sample:type_name -> replayaudit.Doubt
+	0,  // 41: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
+	19, // 42: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
+	19, // 43: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
+	18, // 44: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
+	19, // 45: replayaudit.Lineage.last_passed_sample:type_name -> replayaudit.Point
+	21, // 46: replayaudit.Checkpoint.files:type_name -> replayaudit.File
+	19, // 47: replayaudit.Feedback.certified:type_name -> replayaudit.Point
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_evidence_proto_init() }
@@ -2190,7 +2359,7 @@ func file_replayaudit_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replayaudit_evidence_proto_rawDesc), len(file_replayaudit_evidence_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

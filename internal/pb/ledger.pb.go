@@ -77,7 +77,7 @@ func (x Case_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Case_Outcome.Descriptor instead.
 func (Case_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{4, 0}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type Activity_State int32
@@ -128,7 +128,7 @@ func (x Activity_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Activity_State.Descriptor instead.
 func (Activity_State) EnumDescriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{9, 0}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Entry is one record of a run's stream.
@@ -152,6 +152,7 @@ type Entry struct {
 	//	*Entry_Dispute
 	//	*Entry_Activity
 	//	*Entry_Doubt
+	//	*Entry_LookBack
 	Body isEntry_Body `protobuf_oneof:"body"`
 	// With a Taint or an Activity: the report that it rests on, without its checkpoint. From it every
 	// node knows the job's position and grade between two checkpoints.
@@ -159,7 +160,11 @@ type Entry struct {
 	// With an Activity: how many records the run's hosts were known to have dropped.
 	Dropped uint32 `protobuf:"varint,71,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	// With the Facts, repeated so that an earlier release can read the entry: more chips of a launch.
-	Launch        *Launch `protobuf:"bytes,72,opt,name=launch,proto3" json:"launch,omitempty"`
+	Launch *Launch `protobuf:"bytes,72,opt,name=launch,proto3" json:"launch,omitempty"`
+	// With any entry: what the job last said of its log, if that is news.
+	Log *LogState `protobuf:"bytes,91,opt,name=log,proto3" json:"log,omitempty"`
+	// With a launch whose chips are stored as a difference. It is written only once every node can read it.
+	Difference    *LaunchDifference `protobuf:"bytes,90,opt,name=difference,proto3" json:"difference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +330,15 @@ func (x *Entry) GetDoubt() *Doubt {
 	return nil
 }
 
+func (x *Entry) GetLookBack() *LookBack {
+	if x != nil {
+		if x, ok := x.Body.(*Entry_LookBack); ok {
+			return x.LookBack
+		}
+	}
+	return nil
+}
+
 func (x *Entry) GetReport() *Report {
 	if x != nil {
 		return x.Report
@@ -342,6 +356,20 @@ func (x *Entry) GetDropped() uint32 {
 func (x *Entry) GetLaunch() *Launch {
 	if x != nil {
 		return x.Launch
+	}
+	return nil
+}
+
+func (x *Entry) GetLog() *LogState {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
+func (x *Entry) GetDifference() *LaunchDifference {
+	if x != nil {
+		return x.Difference
 	}
 	return nil
 }
@@ -403,6 +431,10 @@ type Entry_Doubt struct {
 	Doubt *Doubt `protobuf:"bytes,60,opt,name=doubt,proto3,oneof"`
 }
 
+type Entry_LookBack struct {
+	LookBack *LookBack `protobuf:"bytes,92,opt,name=look_back,json=lookBack,proto3,oneof"`
+}
+
 func (*Entry_Verdict) isEntry_Body() {}
 
 func (*Entry_Case) isEntry_Body() {}
@@ -428,6 +460,73 @@ func (*Entry_Dispute) isEntry_Body() {}
 func (*Entry_Activity) isEntry_Body() {}
 
 func (*Entry_Doubt) isEntry_Body() {}
+
+func (*Entry_LookBack) isEntry_Body() {}
+
+// LaunchDifference says how a launch's chips differ from those of the launch before it in the stream. The launch's own
+// `chips` are those that joined.
+type LaunchDifference struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In a launch's first entry: it counts as having all of the other's chips, until an entry says that they left.
+	Inherits bool `protobuf:"varint,1,opt,name=inherits,proto3" json:"inherits,omitempty"`
+	// As in `Launch.chips`.
+	Left []byte `protobuf:"bytes,2,opt,name=left,proto3" json:"left,omitempty"`
+	// All of its hosts have been heard, and the ledger has all chips that left.
+	Complete      bool `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LaunchDifference) Reset() {
+	*x = LaunchDifference{}
+	mi := &file_replayaudit_ledger_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LaunchDifference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LaunchDifference) ProtoMessage() {}
+
+func (x *LaunchDifference) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_ledger_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LaunchDifference.ProtoReflect.Descriptor instead.
+func (*LaunchDifference) Descriptor() ([]byte, []int) {
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LaunchDifference) GetInherits() bool {
+	if x != nil {
+		return x.Inherits
+	}
+	return false
+}
+
+func (x *LaunchDifference) GetLeft() []byte {
+	if x != nil {
+		return x.Left
+	}
+	return nil
+}
+
+func (x *LaunchDifference) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
 
 // Verdict names a chip. A run names it again only after a Repaired entry.
 type Verdict struct {
@@ -459,7 +558,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[1]
+	mi := &file_replayaudit_ledger_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +570,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[1]
+	mi := &file_replayaudit_ledger_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +583,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{1}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Verdict) GetId() string {
@@ -598,7 +697,7 @@ type Repaired struct {
 
 func (x *Repaired) Reset() {
 	*x = Repaired{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[2]
+	mi := &file_replayaudit_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +709,7 @@ func (x *Repaired) String() string {
 func (*Repaired) ProtoMessage() {}
 
 func (x *Repaired) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[2]
+	mi := &file_replayaudit_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +722,7 @@ func (x *Repaired) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repaired.ProtoReflect.Descriptor instead.
 func (*Repaired) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{2}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Repaired) GetVerdict() string {
@@ -651,7 +750,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[3]
+	mi := &file_replayaudit_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +762,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[3]
+	mi := &file_replayaudit_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +775,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{3}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Witness) GetHost() string {
@@ -729,7 +828,7 @@ type Case struct {
 
 func (x *Case) Reset() {
 	*x = Case{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[4]
+	mi := &file_replayaudit_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +840,7 @@ func (x *Case) String() string {
 func (*Case) ProtoMessage() {}
 
 func (x *Case) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[4]
+	mi := &file_replayaudit_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +853,7 @@ func (x *Case) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Case.ProtoReflect.Descriptor instead.
 func (*Case) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{4}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Case) GetWork() *Work {
@@ -852,7 +951,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[5]
+	mi := &file_replayaudit_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +963,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[5]
+	mi := &file_replayaudit_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +976,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{5}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Summary) GetCases() []*Case {
@@ -931,7 +1030,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[6]
+	mi := &file_replayaudit_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1042,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[6]
+	mi := &file_replayaudit_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1055,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{6}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Certificate) GetId() string {
@@ -1140,7 +1239,7 @@ type Taint struct {
 
 func (x *Taint) Reset() {
 	*x = Taint{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[7]
+	mi := &file_replayaudit_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1251,7 @@ func (x *Taint) String() string {
 func (*Taint) ProtoMessage() {}
 
 func (x *Taint) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[7]
+	mi := &file_replayaudit_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1264,7 @@ func (x *Taint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Taint.ProtoReflect.Descriptor instead.
 func (*Taint) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{7}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Taint) GetFirstBad() *Point {
@@ -1199,7 +1298,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[8]
+	mi := &file_replayaudit_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1310,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[8]
+	mi := &file_replayaudit_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1323,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{8}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Dispute) GetAttempt() uint32 {
@@ -1287,7 +1386,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[9]
+	mi := &file_replayaudit_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1398,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[9]
+	mi := &file_replayaudit_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1411,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{9}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Activity) GetState() Activity_State {
@@ -1362,7 +1461,7 @@ type Overwrite struct {
 
 func (x *Overwrite) Reset() {
 	*x = Overwrite{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[10]
+	mi := &file_replayaudit_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1473,7 @@ func (x *Overwrite) String() string {
 func (*Overwrite) ProtoMessage() {}
 
 func (x *Overwrite) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[10]
+	mi := &file_replayaudit_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1486,7 @@ func (x *Overwrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overwrite.ProtoReflect.Descriptor instead.
 func (*Overwrite) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{10}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Overwrite) GetPath() string {
@@ -1425,7 +1524,7 @@ type Halt struct {
 
 func (x *Halt) Reset() {
 	*x = Halt{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[11]
+	mi := &file_replayaudit_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1536,7 @@ func (x *Halt) String() string {
 func (*Halt) ProtoMessage() {}
 
 func (x *Halt) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[11]
+	mi := &file_replayaudit_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1549,7 @@ func (x *Halt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Halt.ProtoReflect.Descriptor instead.
 func (*Halt) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{11}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Halt) GetReason() string {
@@ -1498,7 +1597,7 @@ type HaltLifted struct {
 
 func (x *HaltLifted) Reset() {
 	*x = HaltLifted{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[12]
+	mi := &file_replayaudit_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1609,7 @@ func (x *HaltLifted) String() string {
 func (*HaltLifted) ProtoMessage() {}
 
 func (x *HaltLifted) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[12]
+	mi := &file_replayaudit_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1622,7 @@ func (x *HaltLifted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HaltLifted.ProtoReflect.Descriptor instead.
 func (*HaltLifted) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{12}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HaltLifted) GetHalt() string {
@@ -1582,6 +1681,150 @@ func (x *HaltLifted) GetTrustedSteps() []*Point {
 	return nil
 }
 
+// LookBack says what replays of one chip's logged steps have shown so far. It adds to the earlier ones. It covers the
+// chip's gradients only: its updates and its part in sums rest on the checks that each step had. So it makes nothing
+// clean, and it names nobody.
+type LookBack struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Chip  *Chip                  `protobuf:"bytes,1,opt,name=chip,proto3" json:"chip,omitempty"`
+	// Another host got what the chip claimed. These steps are no longer in doubt on the chip's account.
+	GradientsMatched []*Stretch `protobuf:"bytes,2,rep,name=gradients_matched,json=gradientsMatched,proto3" json:"gradients_matched,omitempty"`
+	// Two other hosts agree against the chip's claim, and match another rank's. What these steps led to is withdrawn.
+	Differed []*Point `protobuf:"bytes,3,rep,name=differed,proto3" json:"differed,omitempty"`
+	// Set if the 20,000 steps before the chip's earliest known error matched. Its steps up to here then cast no
+	// doubt, until more is found against it.
+	ExcusedThrough *Point `protobuf:"bytes,4,opt,name=excused_through,json=excusedThrough,proto3" json:"excused_through,omitempty"`
+	// How many steps have an answer, and how many need one in all.
+	StepsDone uint32 `protobuf:"varint,5,opt,name=steps_done,json=stepsDone,proto3" json:"steps_done,omitempty"`
+	Steps     uint32 `protobuf:"varint,6,opt,name=steps,proto3" json:"steps,omitempty"`
+	// It goes on, and should take this much longer. 0 means that it is too early to say.
+	Running     bool   `protobuf:"varint,7,opt,name=running,proto3" json:"running,omitempty"`
+	SecondsLeft uint32 `protobuf:"varint,8,opt,name=seconds_left,json=secondsLeft,proto3" json:"seconds_left,omitempty"`
+	// Why it ended with steps still in doubt.
+	Problem string `protobuf:"bytes,9,opt,name=problem,proto3" json:"problem,omitempty"`
+	// The replayers' hosts; at most 64.
+	ReplayedOn []string `protobuf:"bytes,10,rep,name=replayed_on,json=replayedOn,proto3" json:"replayed_on,omitempty"`
+	// The service sets these two. The name is that in the caller's credential, and is empty without TLS.
+	Operator      string                 `protobuf:"bytes,11,opt,name=operator,proto3" json:"operator,omitempty"`
+	Time          *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookBack) Reset() {
+	*x = LookBack{}
+	mi := &file_replayaudit_ledger_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookBack) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookBack) ProtoMessage() {}
+
+func (x *LookBack) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_ledger_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookBack.ProtoReflect.Descriptor instead.
+func (*LookBack) Descriptor() ([]byte, []int) {
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *LookBack) GetChip() *Chip {
+	if x != nil {
+		return x.Chip
+	}
+	return nil
+}
+
+func (x *LookBack) GetGradientsMatched() []*Stretch {
+	if x != nil {
+		return x.GradientsMatched
+	}
+	return nil
+}
+
+func (x *LookBack) GetDiffered() []*Point {
+	if x != nil {
+		return x.Differed
+	}
+	return nil
+}
+
+func (x *LookBack) GetExcusedThrough() *Point {
+	if x != nil {
+		return x.ExcusedThrough
+	}
+	return nil
+}
+
+func (x *LookBack) GetStepsDone() uint32 {
+	if x != nil {
+		return x.StepsDone
+	}
+	return 0
+}
+
+func (x *LookBack) GetSteps() uint32 {
+	if x != nil {
+		return x.Steps
+	}
+	return 0
+}
+
+func (x *LookBack) GetRunning() bool {
+	if x != nil {
+		return x.Running
+	}
+	return false
+}
+
+func (x *LookBack) GetSecondsLeft() uint32 {
+	if x != nil {
+		return x.SecondsLeft
+	}
+	return 0
+}
+
+func (x *LookBack) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
+func (x *LookBack) GetReplayedOn() []string {
+	if x != nil {
+		return x.ReplayedOn
+	}
+	return nil
+}
+
+func (x *LookBack) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
+func (x *LookBack) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
 // Facts describes the run. It is written at the first report, and when the job is found not to be
 // deterministic.
 type Facts struct {
@@ -1596,7 +1839,7 @@ type Facts struct {
 
 func (x *Facts) Reset() {
 	*x = Facts{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[13]
+	mi := &file_replayaudit_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1851,7 @@ func (x *Facts) String() string {
 func (*Facts) ProtoMessage() {}
 
 func (x *Facts) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[13]
+	mi := &file_replayaudit_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1864,7 @@ func (x *Facts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facts.ProtoReflect.Descriptor instead.
 func (*Facts) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{13}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Facts) GetHosts() uint32 {
@@ -1649,7 +1892,7 @@ var File_replayaudit_ledger_proto protoreflect.FileDescriptor
 
 const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18replayaudit/ledger.proto\x12\vreplayaudit\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\"\xbb\x06\n" +
+	"\x18replayaudit/ledger.proto\x12\vreplayaudit\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\"\xd9\a\n" +
 	"\x05Entry\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x120\n" +
 	"\averdict\x18\x02 \x01(\v2\x14.replayaudit.VerdictH\x00R\averdict\x12'\n" +
@@ -1665,11 +1908,20 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\x05taint\x18\x14 \x01(\v2\x12.replayaudit.TaintH\x00R\x05taint\x120\n" +
 	"\adispute\x18\x15 \x01(\v2\x14.replayaudit.DisputeH\x00R\adispute\x123\n" +
 	"\bactivity\x18\x16 \x01(\v2\x15.replayaudit.ActivityH\x00R\bactivity\x12*\n" +
-	"\x05doubt\x18< \x01(\v2\x12.replayaudit.DoubtH\x00R\x05doubt\x12+\n" +
+	"\x05doubt\x18< \x01(\v2\x12.replayaudit.DoubtH\x00R\x05doubt\x124\n" +
+	"\tlook_back\x18\\ \x01(\v2\x15.replayaudit.LookBackH\x00R\blookBack\x12+\n" +
 	"\x06report\x18F \x01(\v2\x13.replayaudit.ReportR\x06report\x12\x18\n" +
 	"\adropped\x18G \x01(\rR\adropped\x12+\n" +
-	"\x06launch\x18H \x01(\v2\x13.replayaudit.LaunchR\x06launchB\x06\n" +
-	"\x04body\"\xa3\x03\n" +
+	"\x06launch\x18H \x01(\v2\x13.replayaudit.LaunchR\x06launch\x12'\n" +
+	"\x03log\x18[ \x01(\v2\x15.replayaudit.LogStateR\x03log\x12=\n" +
+	"\n" +
+	"difference\x18Z \x01(\v2\x1d.replayaudit.LaunchDifferenceR\n" +
+	"differenceB\x06\n" +
+	"\x04body\"^\n" +
+	"\x10LaunchDifference\x12\x1a\n" +
+	"\binherits\x18\x01 \x01(\bR\binherits\x12\x12\n" +
+	"\x04left\x18\x02 \x01(\fR\x04left\x12\x1a\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"\xa3\x03\n" +
 	"\aVerdict\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x18\n" +
@@ -1780,7 +2032,23 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x18\n" +
 	"\atrusted\x18\a \x01(\tR\atrusted\x127\n" +
-	"\rtrusted_steps\x18\b \x03(\v2\x12.replayaudit.PointR\ftrustedSteps\"o\n" +
+	"\rtrusted_steps\x18\b \x03(\v2\x12.replayaudit.PointR\ftrustedSteps\"\xda\x03\n" +
+	"\bLookBack\x12%\n" +
+	"\x04chip\x18\x01 \x01(\v2\x11.replayaudit.ChipR\x04chip\x12A\n" +
+	"\x11gradients_matched\x18\x02 \x03(\v2\x14.replayaudit.StretchR\x10gradientsMatched\x12.\n" +
+	"\bdiffered\x18\x03 \x03(\v2\x12.replayaudit.PointR\bdiffered\x12;\n" +
+	"\x0fexcused_through\x18\x04 \x01(\v2\x12.replayaudit.PointR\x0eexcusedThrough\x12\x1d\n" +
+	"\n" +
+	"steps_done\x18\x05 \x01(\rR\tstepsDone\x12\x14\n" +
+	"\x05steps\x18\x06 \x01(\rR\x05steps\x12\x18\n" +
+	"\arunning\x18\a \x01(\bR\arunning\x12!\n" +
+	"\fseconds_left\x18\b \x01(\rR\vsecondsLeft\x12\x18\n" +
+	"\aproblem\x18\t \x01(\tR\aproblem\x12\x1f\n" +
+	"\vreplayed_on\x18\n" +
+	" \x03(\tR\n" +
+	"replayedOn\x12\x1a\n" +
+	"\boperator\x18\v \x01(\tR\boperator\x12.\n" +
+	"\x04time\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"o\n" +
 	"\x05Facts\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x14\n" +
 	"\x05chips\x18\x02 \x01(\rR\x05chips\x12:\n" +
@@ -1799,90 +2067,102 @@ func file_replayaudit_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_replayaudit_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_replayaudit_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_replayaudit_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_replayaudit_ledger_proto_goTypes = []any{
 	(Case_Outcome)(0),             // 0: replayaudit.Case.Outcome
 	(Activity_State)(0),           // 1: replayaudit.Activity.State
 	(*Entry)(nil),                 // 2: replayaudit.Entry
-	(*Verdict)(nil),               // 3: replayaudit.Verdict
-	(*Repaired)(nil),              // 4: replayaudit.Repaired
-	(*Witness)(nil),               // 5: replayaudit.Witness
-	(*Case)(nil),                  // 6: replayaudit.Case
-	(*Summary)(nil),               // 7: replayaudit.Summary
-	(*Certificate)(nil),           // 8: replayaudit.Certificate
-	(*Taint)(nil),                 // 9: replayaudit.Taint
-	(*Dispute)(nil),               // 10: replayaudit.Dispute
-	(*Activity)(nil),              // 11: replayaudit.Activity
-	(*Overwrite)(nil),             // 12: replayaudit.Overwrite
-	(*Halt)(nil),                  // 13: replayaudit.Halt
-	(*HaltLifted)(nil),            // 14: replayaudit.HaltLifted
-	(*Facts)(nil),                 // 15: replayaudit.Facts
-	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
-	(*Doubt)(nil),                 // 17: replayaudit.Doubt
-	(*Report)(nil),                // 18: replayaudit.Report
-	(*Launch)(nil),                // 19: replayaudit.Launch
-	(*Claim)(nil),                 // 20: replayaudit.Claim
-	(*Link)(nil),                  // 21: replayaudit.Link
-	(*Point)(nil),                 // 22: replayaudit.Point
-	(*Work)(nil),                  // 23: replayaudit.Work
-	(*Chip)(nil),                  // 24: replayaudit.Chip
-	(Grade)(0),                    // 25: replayaudit.Grade
-	(*File)(nil),                  // 26: replayaudit.File
-	(*Screening)(nil),             // 27: replayaudit.Screening
+	(*LaunchDifference)(nil),      // 3: replayaudit.LaunchDifference
+	(*Verdict)(nil),               // 4: replayaudit.Verdict
+	(*Repaired)(nil),              // 5: replayaudit.Repaired
+	(*Witness)(nil),               // 6: replayaudit.Witness
+	(*Case)(nil),                  // 7: replayaudit.Case
+	(*Summary)(nil),               // 8: replayaudit.Summary
+	(*Certificate)(nil),           // 9: replayaudit.Certificate
+	(*Taint)(nil),                 // 10: replayaudit.Taint
+	(*Dispute)(nil),               // 11: replayaudit.Dispute
+	(*Activity)(nil),              // 12: replayaudit.Activity
+	(*Overwrite)(nil),             // 13: replayaudit.Overwrite
+	(*Halt)(nil),                  // 14: replayaudit.Halt
+	(*HaltLifted)(nil),            // 15: replayaudit.HaltLifted
+	(*LookBack)(nil),              // 16: replayaudit.LookBack
+	(*Facts)(nil),                 // 17: replayaudit.Facts
+	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
+	(*Doubt)(nil),                 // 19: replayaudit.Doubt
+	(*Report)(nil),                // 20: replayaudit.Report
+	(*Launch)(nil),                // 21: replayaudit.Launch
+	(*LogState)(nil),              // 22: replayaudit.LogState
+	(*Claim)(nil),                 // 23: replayaudit.Claim
+	(*Link)(nil),                  // 24: replayaudit.Link
+	(*Point)(nil),                 // 25: replayaudit.Point
+	(*Work)(nil),                  // 26: replayaudit.Work
+	(*Chip)(nil),                  // 27: replayaudit.Chip
+	(Grade)(0),                    // 28: replayaudit.Grade
+	(*File)(nil),                  // 29: replayaudit.File
+	(*Screening)(nil),             // 30: replayaudit.Screening
+	(*Stretch)(nil),               // 31: replayaudit.Stretch
 }
 var file_replayaudit_ledger_proto_depIdxs = []int32{
-	16, // 0: replayaudit.Entry.time:type_name -> google.protobuf.Timestamp
-	3,  // 1: replayaudit.Entry.verdict:type_name -> replayaudit.Verdict
-	6,  // 2: replayaudit.Entry.case:type_name -> replayaudit.Case
-	7,  // 3: replayaudit.Entry.summary:type_name -> replayaudit.Summary
-	8,  // 4: replayaudit.Entry.certificate:type_name -> replayaudit.Certificate
-	12, // 5: replayaudit.Entry.overwrite:type_name -> replayaudit.Overwrite
-	13, // 6: replayaudit.Entry.halt:type_name -> replayaudit.Halt
-	15, // 7: replayaudit.Entry.facts:type_name -> replayaudit.Facts
-	4,  // 8: replayaudit.Entry.repaired:type_name -> replayaudit.Repaired
-	14, // 9: replayaudit.Entry.halt_lifted:type_name -> replayaudit.HaltLifted
-	9,  // 10: replayaudit.Entry.taint:type_name -> replayaudit.Taint
-	10, // 11: replayaudit.Entry.dispute:type_name -> replayaudit.Dispute
-	11, // 12: replayaudit.Entry.activity:type_name -> replayaudit.Activity
-	17, // 13: replayaudit.Entry.doubt:type_name -> replayaudit.Doubt
-	18, // 14: replayaudit.Entry.report:type_name -> replayaudit.Report
-	19, // 15: replayaudit.Entry.launch:type_name -> replayaudit.Launch
-	5,  // 16: replayaudit.Verdict.witnesses:type_name -> replayaudit.Witness
-	20, // 17: replayaudit.Verdict.claims:type_name -> replayaudit.Claim
-	16, // 18: replayaudit.Verdict.time:type_name -> google.protobuf.Timestamp
-	21, // 19: replayaudit.Verdict.links:type_name -> replayaudit.Link
-	22, // 20: replayaudit.Repaired.after:type_name -> replayaudit.Point
-	23, // 21: replayaudit.Case.work:type_name -> replayaudit.Work
-	0,  // 22: replayaudit.Case.outcome:type_name -> replayaudit.Case.Outcome
-	20, // 23: replayaudit.Case.heard:type_name -> replayaudit.Claim
-	20, // 24: replayaudit.Case.unheard:type_name -> replayaudit.Claim
-	24, // 25: replayaudit.Case.suspects:type_name -> replayaudit.Chip
-	16, // 26: replayaudit.Case.time:type_name -> google.protobuf.Timestamp
-	21, // 27: replayaudit.Case.links:type_name -> replayaudit.Link
-	6,  // 28: replayaudit.Summary.cases:type_name -> replayaudit.Case
-	25, // 29: replayaudit.Certificate.grade:type_name -> replayaudit.Grade
-	26, // 30: replayaudit.Certificate.files:type_name -> replayaudit.File
-	22, // 31: replayaudit.Certificate.ancestors:type_name -> replayaudit.Point
-	25, // 32: replayaudit.Certificate.earned:type_name -> replayaudit.Grade
-	16, // 33: replayaudit.Certificate.time:type_name -> google.protobuf.Timestamp
-	27, // 34: replayaudit.Certificate.screening:type_name -> replayaudit.Screening
-	22, // 35: replayaudit.Certificate.last_passed_sample:type_name -> replayaudit.Point
-	24, // 36: replayaudit.Certificate.named:type_name -> replayaudit.Chip
-	22, // 37: replayaudit.Taint.first_bad:type_name -> replayaudit.Point
-	25, // 38: replayaudit.Dispute.grade:type_name -> replayaudit.Grade
-	1,  // 39: replayaudit.Activity.state:type_name -> replayaudit.Activity.State
-	16, // 40: replayaudit.Activity.since:type_name -> google.protobuf.Timestamp
-	22, // 41: replayaudit.Overwrite.by:type_name -> replayaudit.Point
-	20, // 42: replayaudit.Halt.claims:type_name -> replayaudit.Claim
-	16, // 43: replayaudit.Halt.time:type_name -> google.protobuf.Timestamp
-	22, // 44: replayaudit.HaltLifted.after:type_name -> replayaudit.Point
-	16, // 45: replayaudit.HaltLifted.time:type_name -> google.protobuf.Timestamp
-	22, // 46: replayaudit.HaltLifted.trusted_steps:type_name -> replayaudit.Point
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	18, // 0: replayaudit.Entry.time:type_name -> google.protobuf.Timestamp
+	4,  // 1: replayaudit.Entry.verdict:type_name -> replayaudit.Verdict
+	7,  // 2: replayaudit.Entry.case:type_name -> replayaudit.Case
+	8,  // 3: replayaudit.Entry.summary:type_name -> replayaudit.Summary
+	9,  // 4: replayaudit.Entry.certificate:type_name -> replayaudit.Certificate
+	13, // 5: replayaudit.Entry.overwrite:type_name -> replayaudit.Overwrite
+	14, // 6: replayaudit.Entry.halt:type_name -> replayaudit.Halt
+	17, // 7: replayaudit.Entry.facts:type_name -> replayaudit.Facts
+	5,  // 8: replayaudit.Entry.repaired:type_name -> replayaudit.Repaired
+	15, // 9: replayaudit.Entry.halt_lifted:type_name -> replayaudit.HaltLifted
+	10, // 10: replayaudit.Entry.taint:type_name -> replayaudit.Taint
+	11, // 11: replayaudit.Entry.dispute:type_name -> replayaudit.Dispute
+	12, // 12: replayaudit.Entry.activity:type_name -> replayaudit.Activity
+	19, // 13: replayaudit.Entry.doubt:type_name -> replayaudit.Doubt
+	16, // 14: replayaudit.Entry.look_back:type_name -> replayaudit.LookBack
+	20, // 15: replayaudit.Entry.report:type_name -> replayaudit.Report
+	21, // 16: replayaudit.Entry.launch:type_name -> replayaudit.Launch
+	22, // 17: replayaudit.Entry.log:type_name -> replayaudit.LogState
+	3,  // 18: replayaudit.Entry.difference:type_name -> replayaudit.LaunchDifference
+	6,  // 19: replayaudit.Verdict.witnesses:type_name -> replayaudit.Witness
+	23, // 20: replayaudit.Verdict.claims:type_name -> replayaudit.Claim
+	18, // 21: replayaudit.Verdict.time:type_name -> google.protobuf.Timestamp
+	24, // 22: replayaudit.Verdict.links:type_name -> replayaudit.Link
+	25, // 23: replayaudit.Repaired.after:type_name -> replayaudit.Point
+	26, // 24: replayaudit.Case.work:type_name -> replayaudit.Work
+	0,  // 25: replayaudit.Case.outcome:type_name -> replayaudit.Case.Outcome
+	23, // 26: replayaudit.Case.heard:type_name -> replayaudit.Claim
+	23, // 27: replayaudit.Case.unheard:type_name -> replayaudit.Claim
+	27, // 28: replayaudit.Case.suspects:type_name -> replayaudit.Chip
+	18, // 29: replayaudit.Case.time:type_name -> google.protobuf.Timestamp
+	24, // 30: replayaudit.Case.links:type_name -> replayaudit.Link
+	7,  // 31: replayaudit.Summary.cases:type_name -> replayaudit.Case
+	28, // 32: replayaudit.Certificate.grade:type_name -> replayaudit.Grade
+	29, // 33: replayaudit.Certificate.files:type_name -> replayaudit.File
+	25, // 34: replayaudit.Certificate.ancestors:type_name -> replayaudit.Point
+	28, // 35: replayaudit.Certificate.earned:type_name -> replayaudit.Grade
+	18, // 36: replayaudit.Certificate.time:type_name -> google.protobuf.Timestamp
+	30, // 37: replayaudit.Certificate.screening:type_name -> replayaudit.Screening
+	25, // 38: replayaudit.Certificate.last_passed_sample:type_name -> replayaudit.Point
+	27, // 39: replayaudit.Certificate.named:type_name -> replayaudit.Chip
+	25, // 40: replayaudit.Taint.first_bad:type_name -> replayaudit.Point
+	28, // 41: replayaudit.Dispute.grade:type_name -> replayaudit.Grade
+	1,  // 42: replayaudit.Activity.state:type_name -> replayaudit.Activity.State
+	18, // 43: replayaudit.Activity.since:type_name -> google.protobuf.Timestamp
+	25, // 44: replayaudit.Overwrite.by:type_name -> replayaudit.Point
+	23, // 45: replayaudit.Halt.claims:type_name -> replayaudit.Claim
+	18, // 46: replayaudit.Halt.time:type_name -> google.protobuf.Timestamp
+	25, // 47: replayaudit.HaltLifted.after:type_name -> replayaudit.Point
+	18, // 48: replayaudit.HaltLifted.time:type_name -> google.protobuf.Timestamp
+	25, // 49: replayaudit.HaltLifted.trusted_steps:type_name -> replayaudit.Point
+	27, // 50: replayaudit.LookBack.chip:type_name -> replayaudit.Chip
+	31, // 51: replayaudit.LookBack.gradients_matched:type_name -> replayaudit.Stretch
+	25, // 52: replayaudit.LookBack.differed:type_name -> replayaudit.Point
+	25, // 53: replayaudit.LookBack.excused_through:type_name -> replayaudit.Point
+	18, // 54: replayaudit.LookBack.time:type_name -> google.protobuf.Timestamp
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_ledger_proto_init() }
@@ -1905,6 +2185,7 @@ func file_replayaudit_ledger_proto_init() {
 		(*Entry_Dispute)(nil),
 		(*Entry_Activity)(nil),
 		(*Entry_Doubt)(nil),
+		(*Entry_LookBack)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1912,7 +2193,7 @@ func file_replayaudit_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replayaudit_ledger_proto_rawDesc), len(file_replayaudit_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,7 +2,7 @@
 // attempt-A-step-S-verified, or if that name has been used, the same with -2, -3 and so on.
 //
 // 'replayaudit verify' makes the folder, and leaves an order in it: the clean copies that the proof may begin
-// at. The job then takes the folder, which only one job can. It is in python/replayaudit/torch/replay/proof_folder.py.
+// at. The job then takes the folder, which only one job can. It is in python/replayaudit/torch/history/proof_folder.py.
 package proof
 
 import (
@@ -20,6 +20,7 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 // The files in a proof's folder, besides the checkpoint.
@@ -107,17 +108,17 @@ func (r Run) FirstToProve(target *api.CheckpointStatus) *api.CheckpointStatus {
 	}
 }
 
-func (r Run) path(n name, file string) string { return filepath.Join(r.Folder, n.String(), file) }
+func (r Run) path(n name, file string) string { return storage.Join(r.Folder, n.String(), file) }
 
 func (r Run) has(n name, file string) bool {
-	_, err := os.Stat(r.path(n, file))
+	_, err := storage.Stat(r.path(n, file))
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
 func (r Run) onDisk() (names []name) {
-	entries, _ := os.ReadDir(r.Folder)
+	entries, _ := storage.List(r.Folder)
 	for _, entry := range entries {
-		if n := parse(entry.Name()); n != (name{}) {
+		if n := parse(entry); n != (name{}) {
 			names = append(names, n)
 		}
 	}
@@ -134,7 +135,7 @@ func (r Run) graded() (names []name) {
 // Folder is the folder of a proof that is under way.
 type Folder struct {
 	Path string
-	// Lock keeps it from being pruned, while any process has this file open.
+	// Lock keeps it from being pruned, while any process has this file open. On a store it is nil.
 	Lock *os.File
 	run  Run
 	name name
@@ -151,6 +152,13 @@ func (r Run) Begin(attempt, step uint32) (*Folder, error) {
 			}
 		}
 	}
+	var starts strings.Builder
+	for _, c := range r.Usable() {
+		fmt.Fprintln(&starts, nameOf(c))
+	}
+	if storage.OnStore(r.Folder) {
+		return &Folder{Path: r.path(fresh, ""), run: r, name: fresh}, storage.WriteFile(r.path(fresh, order), []byte(starts.String()))
+	}
 	if err := os.MkdirAll(r.path(fresh, ""), 0o777); err != nil {
 		return nil, err
 	}
@@ -159,10 +167,6 @@ func (r Run) Begin(attempt, step uint32) (*Folder, error) {
 		return nil, err
 	}
 	_ = syscall.Flock(int(lock.Fd()), syscall.LOCK_SH) // Where there are no locks, discard leaves it alone.
-	var starts strings.Builder
-	for _, c := range r.Usable() {
-		fmt.Fprintln(&starts, nameOf(c))
-	}
 	if _, err = lock.WriteString(starts.String()); cmp.Or(err, lock.Truncate(int64(starts.Len()))) != nil {
 		lock.Close()
 		return nil, fmt.Errorf("cannot write %s", lock.Name())
@@ -179,30 +183,32 @@ func (f *Folder) Withdraw() (string, error) { return f.run.withdraw(f.name) }
 
 func (r Run) withdraw(n name) (string, error) {
 	r.noteRefuted(n)
-	text, _ := os.ReadFile(r.path(n, dissent))
+	text, _ := storage.ReadFile(r.path(n, dissent))
 	if !notePattern.Match(text) {
 		return "", nil
 	}
-	note := filepath.Join(r.Folder, notes, string(text))
-	return note, cmp.Or(os.MkdirAll(filepath.Dir(note), 0o777), os.WriteFile(note, nil, 0o666))
+	note := storage.Join(r.Folder, notes, string(text))
+	return note, storage.WriteFile(note, nil)
 }
 
 // noteRefuted passes a proof's list on only once, since a later proof may take a note back.
 func (r Run) noteRefuted(n name) {
-	text, err := os.ReadFile(r.path(n, refuted))
+	text, err := storage.ReadFile(r.path(n, refuted))
 	for _, at := range pointPattern.FindAllString(string(text), -1) {
-		note := filepath.Join(r.Folder, refuted, at)
-		err = cmp.Or(err, os.MkdirAll(filepath.Dir(note), 0o777), os.WriteFile(note, nil, 0o666))
+		note := storage.Join(r.Folder, refuted, at)
+		err = cmp.Or(err, storage.WriteFile(note, nil))
 	}
 	if err == nil {
-		_ = os.Remove(r.path(n, refuted))
+		_ = storage.RemoveAll(r.path(n, refuted))
 	}
 }
 
 // Heard leaves a note only to the services of the runs that began from this one. If that fails, it stays for all.
 func (f *Folder) Heard(note string) {
-	kept := filepath.Join(f.run.Folder, heard, filepath.Base(note))
-	_ = cmp.Or(os.MkdirAll(filepath.Dir(kept), 0o777), os.Rename(note, kept))
+	kept := storage.Join(f.run.Folder, heard, filepath.Base(note))
+	if storage.WriteFile(kept, nil) == nil {
+		_ = storage.RemoveAll(note)
+	}
 }
 
 // GiveBack removes the notes of the dissents that a usable copy has answered.
@@ -217,23 +223,23 @@ func (f *Folder) GiveBack() {
 			f.run.noteRefuted(n)
 		}
 	}
-	_ = os.Remove(filepath.Join(f.run.Folder, refuted, fmt.Sprintf("%d-%d", f.name.attempt, f.name.step)))
+	_ = storage.RemoveAll(storage.Join(f.run.Folder, refuted, fmt.Sprintf("%d-%d", f.name.attempt, f.name.step)))
 	all := map[string]string{}
 	for _, n := range f.run.onDisk() {
-		text, _ := os.ReadFile(f.run.path(n, dissent))
+		text, _ := storage.ReadFile(f.run.path(n, dissent))
 		all[f.run.path(n, dissent)] = string(text)
 	}
 	for _, kind := range []string{notes, heard} {
-		entries, _ := os.ReadDir(filepath.Join(f.run.Folder, kind))
+		entries, _ := storage.List(storage.Join(f.run.Folder, kind))
 		for _, entry := range entries {
-			all[filepath.Join(f.run.Folder, kind, entry.Name())] = entry.Name()
+			all[storage.Join(f.run.Folder, kind, entry)] = entry
 		}
 	}
 	for file, note := range all {
 		var last, attempt, step int
 		if _, err := fmt.Sscanf(note, "%d-%d-%d-at-%d-%d", new(int), new(int), &last, &attempt, &step); err == nil &&
 			(f.name.attempt == attempt || f.name.attempt == last) && f.name.step >= step {
-			_ = os.Remove(file) // If it stays, the clean copy is still offered.
+			_ = storage.RemoveAll(file) // If it stays, the clean copy is still offered.
 		}
 	}
 }
@@ -286,17 +292,17 @@ func (r Run) Prune(keep int) (err error) {
 	return err
 }
 
-// notePruned keeps what internal/notes reads from a copy. If that fails, another run may doubt what was proved.
+// notePruned keeps what internal/outbox reads from a copy. If that fails, another run may doubt what was proved.
 func (r Run) notePruned(n name) {
-	if _, err := os.Stat(r.path(n, reported)); err != nil {
+	if _, err := storage.Stat(r.path(n, reported)); err != nil {
 		return
 	}
 	kind := "framework"
-	if _, err := os.Stat(r.path(n, "manifest.json")); err == nil {
+	if _, err := storage.Stat(r.path(n, "manifest.json")); err == nil {
 		kind = "manifest"
 	}
-	note := filepath.Join(r.Folder, pruned, fmt.Sprintf("%d-%d-%s", n.attempt, n.step, kind))
-	_ = cmp.Or(os.MkdirAll(filepath.Dir(note), 0o777), os.WriteFile(note, nil, 0o666))
+	note := storage.Join(r.Folder, pruned, fmt.Sprintf("%d-%d-%s", n.attempt, n.step, kind))
+	_ = storage.WriteFile(note, nil)
 }
 
 // nextStart returns the copy at which a proof of the run's newest checkpoint begins. After a rollback that may be
@@ -315,18 +321,22 @@ func (r Run) nextStart() name {
 
 // isPinned reports whether another run may have begun from a copy. It needs that for its first proof, or a restart.
 func (r Run) isPinned(n name) bool {
-	_, err := os.Stat(filepath.Join(r.Folder, "begun-from", n.String()))
+	_, err := storage.Stat(storage.Join(r.Folder, "begun-from", n.String()))
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // discard deletes a folder, unless a verifier may still be at work on it.
 func (r Run) discard(n name) error {
-	if lock, err := os.OpenFile(r.path(n, order), os.O_RDWR, 0); err == nil {
+	if storage.OnStore(r.Folder) {
+		if _, err := storage.Stat(r.path(n, reported)); err != nil {
+			return nil
+		}
+	} else if lock, err := os.OpenFile(r.path(n, order), os.O_RDWR, 0); err == nil {
 		defer lock.Close()
 		err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
 		if errors.Is(err, syscall.EWOULDBLOCK) || err != nil && !r.has(n, reported) {
 			return nil
 		}
 	}
-	return errors.Join(os.RemoveAll(r.path(n, reported)), os.RemoveAll(r.path(n, "")))
+	return errors.Join(storage.RemoveAll(r.path(n, reported)), storage.RemoveAll(r.path(n, "")))
 }

@@ -9,8 +9,9 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/fixture"
-	folders "github.com/replayaudit/replayaudit/internal/notes"
+	"github.com/replayaudit/replayaudit/internal/outbox"
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/standing"
 )
 
 // begin starts a proof, and has its job write these files.
@@ -156,8 +157,7 @@ func TestWhatTheProofOfAKilledCommandRefutedCountsUntilItIsProved(t *testing.T) 
 	killed := begin(t, r, 6, taken, reported)
 	fixture.Must(t, os.WriteFile(filepath.Join(killed.Path, refuted), []byte("1-2\n1-4\n"), 0o666))
 	doubted := func(step uint32) bool {
-		_, found, _ := folders.Read(r.Folder, "6b").Against(&pb.Lineage{Attempt: 1, Step: step})
-		return found
+		return outbox.Read(r.Folder, "6b").StandingsOf(nil, &pb.Lineage{Attempt: 1, Step: step})[0].Level != standing.Sound
 	}
 	if !doubted(2) || !doubted(4) {
 		t.Error("another run's service does not hear of it")
@@ -192,7 +192,7 @@ func TestAPrunedCopyProvesToOtherRunsWhatItDidBefore(t *testing.T) {
 		fixture.Must(t, r.Prune(1))
 		expectFolders(t, r, name{2, 9, 1})
 		for _, step := range []uint32{2, 4, 6} {
-			unproved, _, _ := folders.Read(r.Folder, "01").Against(&pb.Lineage{Attempt: 1, Step: step})
+			unproved := !outbox.Read(r.Folder, "01").StandingsOf(nil, &pb.Lineage{Attempt: 1, Step: step})[0].Proved
 			if unproved == slices.Contains(c.proved, step) {
 				t.Errorf("%v: step %d is unproved: %v", c, step, unproved)
 			}
@@ -200,7 +200,7 @@ func TestAPrunedCopyProvesToOtherRunsWhatItDidBefore(t *testing.T) {
 	}
 }
 
-func TestSoDoesOneThatIsDeletedByHand(t *testing.T) {
+func TestACopyThatIsDeletedByHandProvesToOtherRunsWhatItDidBefore(t *testing.T) {
 	r := &Run{Folder: t.TempDir()}
 	fixture.Must(t, os.WriteFile(filepath.Join(r.Folder, "key"), []byte{1}, 0o666))
 	f, err := r.Begin(1, 4)
@@ -212,7 +212,7 @@ func TestSoDoesOneThatIsDeletedByHand(t *testing.T) {
 	f.End()
 	fixture.Must(t, os.RemoveAll(f.Path))
 	for step, wanted := range map[uint32]bool{2: false, 4: false, 6: true} {
-		if unproved, _, _ := folders.Read(r.Folder, "01").Against(&pb.Lineage{Attempt: 1, Step: step}); unproved != wanted {
+		if unproved := !outbox.Read(r.Folder, "01").StandingsOf(nil, &pb.Lineage{Attempt: 1, Step: step})[0].Proved; unproved != wanted {
 			t.Errorf("step %d is unproved: %v", step, unproved)
 		}
 	}

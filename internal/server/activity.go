@@ -22,7 +22,8 @@ import (
 // the run's stream, so that the state survives a failover.
 
 const (
-	// DefaultSilentAfter leaves room for the agents of a large job, which hold a report back for up to 16 s.
+	// DefaultSilentAfter leaves room for the agents of a large job, which hold each report back for a random time of up
+	// to 50 s. Eight hosts send a heartbeat every 2 s, and the chance that none of them is through by then is 1e-9.
 	DefaultSilentAfter = 20 * time.Second
 	activityPeriod     = 250 * time.Millisecond
 	// stalledAfter is the gap between two checks that shows that this node was itself stalled. It could not
@@ -210,8 +211,7 @@ func (s *server) watchActivity(ctx context.Context) {
 	}
 }
 
-// watchFolders looks in the folders of ended runs, to find any that were resumed but whose evidence is not
-// arriving.
+// watchFolders finds ended runs whose folders show that they were resumed, but whose evidence is not arriving.
 func (s *server) watchFolders(ctx context.Context) {
 	for {
 		select {
@@ -224,13 +224,7 @@ func (s *server) watchFolders(ctx context.Context) {
 			continue
 		}
 		for _, r := range s.recordedRuns() {
-			r.entries.RLock()
-			ended := r.activity.GetState() == pb.Activity_ended
-			r.entries.RUnlock()
-			if !ended {
-				continue
-			}
-			seen := s.look(r.describe().Folder, time.Now().Add(lookTimeout))
+			seen := r.sweep.folder.Load().FolderState
 			_ = s.recordActivity(l.ctx, r, func() *pb.Activity { return UnheardAttempt(r.name, r.activity, seen, s.SilentAfter) })
 		}
 	}

@@ -12,9 +12,10 @@
 //   - Evidence comes in through leader.go and forward.go, is decoded by decode.go, and is judged in submit.go.
 //     members.go records which hosts take part in a run.
 //   - origins.go follows the checkpoints of other runs that a run began from, and own_notes.go lets other services do so.
+//   - sweep.go looks at storage in the background, so that no answer does. noted.go records the facts in runs' folders.
 //   - files.go checks checkpoints' files, and feedback.go tells agents which ones to keep.
 //   - activity.go notices a run that has gone silent, and hook_sender.go delivers verdicts to hooks.
 //   - query.go, status.go, hosts.go, machine_history.go, watch.go and metrics.go answer queries, in the
-//     messages that show.go builds.
+//     messages that show.go and offers.go build.
 //   - machines.go, halts.go and revocations.go carry out operators' commands. verify.go checks a backup.
 package server

@@ -21,17 +21,10 @@ const racy = "even in a sample, errors in the backward pass outside products: it
 
 var plainWord = regexp.MustCompile(`^[\w@./-]+$`)
 
-// Which checkpoints in doubt a search may yield.
-var (
-	noDoubt      = judge.Tolerance{}
-	notWithdrawn = judge.Tolerance{Doubtful: true}
-	anyDoubt     = judge.Tolerance{Withdrawn: true}
-)
-
 // doubtful sums up the run's doubtful checkpoints, or returns nil if it has none.
-func (r *run) doubtful(noted ...judge.Note) *api.Doubtful {
+func (r *run) doubtful() *api.Doubtful {
 	r.entries.RLock()
-	sum, dissents := r.judge.Doubtful(noted...), r.judge.Dissents()
+	sum, dissents := r.judge.Doubtful(), r.judge.Dissents()
 	r.entries.RUnlock()
 	if sum.Checkpoints == 0 {
 		return nil
@@ -41,6 +34,7 @@ func (r *run) doubtful(noted ...judge.Note) *api.Doubtful {
 		Oldest: showWithDoubt(sum.Oldest, withdrawal(sum.Oldest)), Newest: showWithDoubt(sum.Newest, withdrawal(sum.Newest)),
 		VerifyCommand: r.verifyCommand(sum.ToProve.Path, sum.Newest.Screening),
 	}
+	r.addLookBack(shown, sum)
 	for _, d := range slices.Backward(dissents) {
 		for _, chip := range d.Suspects {
 			listed := func(other *pb.Chip) bool { return other.Name == chip.Name }
@@ -63,20 +57,6 @@ func (r *run) verifyCommand(path string, checks *pb.Screening) string {
 	// The folder also leads to a run that has its own service.
 	run := cmp.Or(r.describe().Folder, identity.Exact(r.name))
 	return fmt.Sprintf("replayaudit verify %s --checkpoint %s -- YOUR TORCHRUN COMMAND", shellWord(run), shellWord(path))
-}
-
-// inDoubt is doubtful, in the judge's terms.
-func (r *run) inDoubt(noted ...judge.Note) judge.Doubtful {
-	r.entries.RLock()
-	defer r.entries.RUnlock()
-	return r.judge.Doubtful(noted...)
-}
-
-func asNotes(noted []*api.NotedDoubt) (notes []judge.Note) {
-	for _, n := range noted {
-		notes = append(notes, judge.Note{After: n.After, LastAttempt: n.LastAttempt, Withdrawn: n.Withdrawn})
-	}
-	return notes
 }
 
 func showWithDoubt(c judge.Checkpoint, problem error) *api.CheckpointStatus {

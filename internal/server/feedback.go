@@ -1,5 +1,3 @@
-// A pin is a checkpoint that the job's retention must not delete, because it is the resume point of its
-// grade, or would be if the next sample failed. The leader checks the files, works out the pins, and sends them to agents as feedback.
 package server
 
 import (
@@ -15,9 +13,9 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
+// The leader checks the files, has package choice work out the pins, and sends them to agents as feedback.
+
 const (
-	// pinsWait is how long a reply waits for new pins before it carries the old ones. Old pins are safe,
-	// because retention also keeps everything newer than `certified`.
 	pinsFreshFor = 200 * time.Millisecond
 	// A reply waits this long for new pins, and then carries the old ones. Old pins are safe:
 	// retention also keeps everything newer than `certified`.
@@ -115,7 +113,7 @@ func (s *server) refreshPins(ctx context.Context, r *run, checked []*api.FileChe
 			s.Log.Warn("cannot record what was found in checkpoints' files", "run", r.name, "error", err)
 		}
 	}
-	feedback := r.pin(ctx)
+	feedback := r.choice().Pins(func(c judge.Checkpoint) error { return f.check(ctx, c) }, r.toReturnTo)
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -126,9 +124,9 @@ func (s *server) refreshPins(ctx context.Context, r *run, checked []*api.FileChe
 
 // watched returns the checkpoints that are, or could soon be, a resume point, also for one who accepts a doubt.
 func (r *run) watched() []judge.Checkpoint {
-	watched := r.watchedOf(noDoubt)
-	if r.inDoubt().Checkpoints > 0 {
-		for _, c := range slices.Concat(r.watchedOf(notWithdrawn), r.watchedOf(anyDoubt)) {
+	watched := r.watchedOf(judge.NoDoubt)
+	if r.choice().Doubtful().Checkpoints > 0 {
+		for _, c := range slices.Concat(r.watchedOf(judge.NotWithdrawn), r.watchedOf(judge.AnyDoubt)) {
 			if !slices.ContainsFunc(watched, func(other judge.Checkpoint) bool { return other.Id == c.Id }) {
 				watched = append(watched, c)
 			}
@@ -139,7 +137,10 @@ func (r *run) watched() []judge.Checkpoint {
 
 func (r *run) watchedOf(t judge.Tolerance) (watched []judge.Checkpoint) {
 	usable, lost, enough := map[pb.Grade]int{}, map[pb.Grade][]judge.Checkpoint{}, map[pb.Grade]bool{}
-	for c := range r.resumable(t, pb.Grade_sampled, enough) {
+	for c := range r.choice().Tolerable(t, pb.Grade_sampled) {
+		if enough[c.Grade] {
+			continue
+		}
 		if r.files.reported(c) == nil {
 			usable[c.Grade]++
 			watched = append(watched, c)
@@ -158,81 +159,4 @@ func (r *run) watchedOf(t judge.Tolerance) (watched []judge.Checkpoint) {
 		}
 	}
 	return watched
-}
-
-// pin picks the newest usable checkpoint of each grade. One that is still being checked is pinned too, in
-// addition to the one before it.
-func (r *run) pin(ctx context.Context) *pb.Feedback {
-	feedback, unfinished, enough := &pb.Feedback{}, map[pb.Grade]int{}, map[pb.Grade]bool{}
-	var newest judge.Checkpoint
-	for c := range r.resumable(notWithdrawn, pb.Grade_sampled, enough) {
-		switch err := r.files.check(ctx, c); {
-		case err == nil:
-			if enough[c.Grade] = true; newest.Certificate == nil {
-				newest, feedback.Certified = c, &pb.Point{Attempt: c.Attempt, Step: c.Step}
-			}
-		case errors.Is(err, checkpoint.ErrUnfinished):
-			if unfinished[c.Grade]++; unfinished[c.Grade] == maxUnfinished {
-				enough[c.Grade] = true
-			}
-		default:
-			continue
-		}
-		feedback.Pinned = append(feedback.Pinned, r.places(ctx, notWithdrawn, c)...)
-	}
-	if newest.Certificate == nil {
-		return feedback
-	}
-	var others []string
-	if newest.Grade != pb.Grade_clean { // No failure of the next sample could withdraw this one.
-		others = r.firstUsable(ctx, notWithdrawn, func(c judge.Checkpoint) bool {
-			return c.Step == 0 || c.Grade == pb.Grade_clean || !isAfter(c, newest.LastPassedSample)
-		})
-	}
-	held := r.inDoubt()
-	if held.Checkpoints > 0 { // The one that is recommended, the one that could be accepted, and the one to prove.
-		all := func(judge.Checkpoint) bool { return true }
-		toProve := func(c judge.Checkpoint) bool { return !isAfter(c, held.ToProve) && !isAfter(held.ToProve, c) }
-		others = slices.Concat(others, r.firstUsable(ctx, noDoubt, all), r.firstUsable(ctx, anyDoubt, all),
-			r.firstUsable(ctx, anyDoubt, toProve))
-	}
-	for _, path := range others {
-		if !slices.Contains(feedback.Pinned, path) {
-			feedback.Pinned = append(feedback.Pinned, path)
-		}
-	}
-	r.entries.RLock()
-	defer r.entries.RUnlock()
-	if r.judge.AwaitsTrust(newest) { // Retention then deletes nothing, since the operator may choose any.
-		feedback.Certified = nil
-		return feedback
-	}
-	// Retention keeps all that is newer than `certified`. A job that goes on after a withdrawal is offered
-	// nothing new, and would fill its disk.
-	if c := held.Newest; c.Doubt.Withdrawn && !isAfter(newest, c) {
-		feedback.Certified = &pb.Point{Attempt: c.Attempt, Step: c.Step}
-	}
-	return feedback
-}
-
-// places returns what to pin for c: its own path, and that which would be recommended in its place.
-func (r *run) places(ctx context.Context, t judge.Tolerance, c judge.Checkpoint) []string {
-	return slices.Compact([]string{c.Path, r.inPlace(ctx, t, c).Path})
-}
-
-// firstUsable returns the path of the newest usable checkpoint that is wanted, and those of any newer such
-// checkpoints that are still being checked.
-func (r *run) firstUsable(ctx context.Context, t judge.Tolerance, wanted func(judge.Checkpoint) bool) (paths []string) {
-	for c := range r.resumable(t, pb.Grade_sampled, nil) {
-		if !wanted(c) {
-			continue
-		}
-		err := r.files.check(ctx, c)
-		if err == nil || errors.Is(err, checkpoint.ErrUnfinished) {
-			if paths = append(paths, r.places(ctx, t, c)...); err == nil || len(paths) >= maxUnfinished {
-				break
-			}
-		}
-	}
-	return paths
 }

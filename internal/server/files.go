@@ -3,57 +3,52 @@ package server
 import (
 	"context"
 	"errors"
-	"iter"
 	"maps"
-	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/checkpoint"
+	"github.com/replayaudit/replayaudit/internal/choice"
 	"github.com/replayaudit/replayaudit/internal/judge"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
 const (
-	// checkTimeout is how long to wait for one checkpoint's files to be checked. A search for a usable
-	// checkpoint stops after maxUnfinished timeouts; otherwise it would have the node read every checkpoint
-	// at once.
-	checkTimeout  = 300 * time.Millisecond
-	maxUnfinished = 3
-	// Nearly always one of the newest few checkpoints is usable, so those are fetched first.
-	fewCheckpoints = 8
-	// A monitor holds a checkpoint's whole list of files. It is evicted once keptMonitors newer ones exist,
-	// unless it was used within inUseFor.
-	keptMonitors = 64
-	inUseFor     = 10 * time.Second
+	// A sweep looks at the files of this many lost checkpoints, and on request at those of as many usable ones of each
+	// sort. Of the others it only sees whether they are there: each once, and then this many in turn.
+	sweptAtOnce = 16
+	// readBackGoodFor is how long a certificate stands in for this node's first hashing of its files.
+	readBackGoodFor = 10 * time.Minute
 )
 
 // files knows whether a run's checkpoints are usable. It checks the files if this node can see them, and
 // otherwise relies on the findings in the ledger.
 type files struct {
 	disabled bool // Config.NoFileChecks
+	// since is when this node learned of the run.
+	since time.Time
 	// folderOf returns a checkpoint's path and files.
 	folderOf func(judge.Checkpoint) (*pb.Checkpoint, error)
 
 	checks   stream[*api.FileCheck]
 	problems map[string]string // guarded by checks; by checkpoint.ID, for those last found unusable
 
-	mu       sync.Mutex
-	monitors map[string]*monitored // by the certificate's id
-	active   []*monitored          // the same, oldest first
-	pins     pins
+	mu        sync.Mutex
+	sightings map[string]sighting // by the certificate's id
+	pins      pins
+	turn      int // belongs to the sweep in progress
 }
 
-type monitored struct {
-	*checkpoint.Monitor
-	certificate string
-	lookedAt    time.Time // guarded by files.mu
+// sighting is what this node last saw of a checkpoint. A monitor holds a whole list of files, so most have none.
+type sighting struct {
+	monitor *checkpoint.Monitor
+	err     error
 }
 
 func (f *files) init(s *server, r *run) {
-	f.disabled, f.problems, f.monitors = s.NoFileChecks, map[string]string{}, map[string]*monitored{}
+	f.disabled, f.problems, f.sightings = s.NoFileChecks, map[string]string{}, map[string]sighting{}
+	f.since = time.Now()
 	f.folderOf = func(c judge.Checkpoint) (*pb.Checkpoint, error) { return r.folderOf(s.alive, c) }
 	f.checks.ledger, f.checks.name = s.ledger, filesPrefix+r.name
 	f.checks.apply = func(check *api.FileCheck) {
@@ -84,35 +79,116 @@ func (r *run) folderOf(ctx context.Context, c judge.Checkpoint) (*pb.Checkpoint,
 func (f *files) monitorOf(c judge.Checkpoint) *checkpoint.Monitor {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	m := f.monitors[c.Id]
-	if m == nil {
-		// Consider two monitors for eviction for each one created, so that the list can shrink again.
-		for i := 0; i < 2 && len(f.active) >= keptMonitors; i++ {
-			old := f.active[0]
-			if f.active[0], f.active = nil, f.active[1:]; time.Since(old.lookedAt) < inUseFor {
-				f.active = append(f.active, old)
-			} else {
-				delete(f.monitors, old.certificate)
-			}
-		}
-		m = &monitored{certificate: c.Id, Monitor: checkpoint.NewMonitor(c.Folder)}
-		if c.Folder == nil {
-			m.Monitor = checkpoint.NewLazyMonitor(c.Path, func() (*pb.Checkpoint, error) { return f.folderOf(c) })
-		}
-		f.monitors[c.Id], f.active = m, append(f.active, m)
+	seen, known := f.sightings[c.Id]
+	if !known {
+		seen.err = checkpoint.ErrUnfinished
 	}
-	m.lookedAt = time.Now()
-	return m.Monitor
+	if seen.monitor == nil && c.Folder != nil {
+		seen.monitor = checkpoint.NewMonitor(c.Folder)
+	} else if seen.monitor == nil {
+		seen.monitor = checkpoint.NewLazyMonitor(c.Path, func() (*pb.Checkpoint, error) { return f.folderOf(c) })
+	}
+	f.sightings[c.Id] = seen
+	return seen.monitor
 }
 
-// checkLocally checks a checkpoint's files on this machine. Its result is that of checkpoint.Monitor.Check.
+// expire is for a caller that may have just changed some files.
+func (f *files) expire() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, seen := range f.sightings {
+		if seen.monitor != nil {
+			seen.monitor.Expire()
+		}
+	}
+}
+
+// seen returns what this node last found of a checkpoint, as checkpoint.Monitor.Last does. It touches no file.
+func (f *files) seen(c judge.Checkpoint) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	seen, known := f.sightings[c.Id]
+	switch {
+	case f.disabled:
+		return checkpoint.ErrUnseen
+	case !known:
+		return checkpoint.ErrUnfinished
+	case seen.monitor != nil && f.mayHaveChanged(c, seen.monitor):
+		return checkpoint.ErrHashing
+	case seen.monitor == nil || seen.err != nil && errors.Is(seen.monitor.Last(), checkpoint.ErrUnfinished):
+		return seen.err
+	}
+	return seen.monitor.Last()
+}
+
+// mayHaveChanged reports whether the files are being hashed, and nothing speaks for them meanwhile. A certificate
+// does if this node has just seen it come, since a host read them back for that.
+func (f *files) mayHaveChanged(c judge.Checkpoint, m *checkpoint.Monitor) bool {
+	hashing, again := m.IsSlowToHash()
+	certified := c.Time.AsTime()
+	return hashing && (again || certified.Before(f.since) || time.Since(certified) > readBackGoodFor)
+}
+
+// checkLocally is like seen, but first looks at the files, unless that is slow. No answer may call it.
 func (f *files) checkLocally(ctx context.Context, c judge.Checkpoint) error {
 	if f.disabled {
 		return checkpoint.ErrUnseen
 	}
-	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
-	defer cancel()
-	return f.monitorOf(c).Check(ctx)
+	if m := f.monitorOf(c); !m.IsSlow() {
+		ctx, cancel := context.WithTimeout(ctx, checkpoint.SlowAfter)
+		defer cancel()
+		_ = m.Check(ctx)
+	}
+	return f.seen(c)
+}
+
+// sweepFiles looks at the files of the newest few usable checkpoints of each sort that an answer could choose from.
+func (r *run) sweepFiles(ctx context.Context, few int) {
+	type sort struct {
+		grade               pb.Grade
+		training            uint32
+		doubtful, withdrawn bool
+	}
+	f, usable, lost, slow, listed := &r.files, map[sort]int{}, 0, 0, map[string]bool{}
+	var others []judge.Checkpoint
+	for c := range r.choice().Tolerable(judge.AnyDoubt, pb.Grade_sampled) {
+		its, before := sort{c.Grade, c.FirstAttempt(), c.Doubt.Reason != "", c.Doubt.Withdrawn}, f.seen(c)
+		if listed[c.Id] = true; usable[its] >= few || lost >= sweptAtOnce && before != nil && !errors.Is(before, checkpoint.ErrUnfinished) {
+			others = append(others, c)
+			continue
+		}
+		f.monitorOf(c).NoticeWrites()
+		switch err := f.checkLocally(ctx, c); {
+		case err == nil:
+			usable[its]++
+		case !errors.Is(err, checkpoint.ErrUnfinished):
+			lost++
+		default:
+			if slow++; slow == choice.MaxUnfinished {
+				return
+			}
+		}
+	}
+	f.turn++
+	for i, c := range others {
+		before := f.seen(c)
+		isDamaged := before != nil && !errors.Is(before, checkpoint.ErrGone) && !errors.Is(before, checkpoint.ErrUnseen)
+		switch {
+		case errors.Is(before, checkpoint.ErrUnfinished):
+			before = checkpoint.Find(c.Path)
+		case i/sweptAtOnce != f.turn%((len(others)-1)/sweptAtOnce+1):
+		case isDamaged:
+			before = f.checkLocally(ctx, c)
+		default:
+			before = checkpoint.Find(c.Path)
+		}
+		f.mu.Lock()
+		f.sightings[c.Id] = sighting{err: before}
+		f.mu.Unlock()
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	maps.DeleteFunc(f.sightings, func(id string, _ sighting) bool { return !listed[id] })
 }
 
 // reported returns the last finding in the ledger. Without one the checkpoint counts as usable, since a host
@@ -126,62 +202,23 @@ func (f *files) reported(c judge.Checkpoint) error {
 	return nil
 }
 
-// check returns nil if c is usable, checkpoint.ErrUnfinished, or what is wrong with it.
-func (f *files) check(ctx context.Context, c judge.Checkpoint) error {
-	if err := f.checkLocally(ctx, c); !errors.Is(err, checkpoint.ErrUnseen) {
+// problemOf returns what was last found wrong with c, here or else elsewhere. It touches no file.
+func (f *files) problemOf(c judge.Checkpoint) error {
+	if err := f.seen(c); !saysNothing(err) {
 		return err
 	}
 	return f.reported(c)
 }
 
-// inPlace returns c or, if that was moved aside, a usable checkpoint of the same state that still lies where
-// its framework wrote it, and where the framework's own tools look.
-func (r *run) inPlace(ctx context.Context, t judge.Tolerance, c judge.Checkpoint) judge.Checkpoint {
-	if !checkpoint.IsMoved(c.Path) {
-		return c
-	}
-	for twin := range r.resumable(t, c.Grade, nil) {
-		if isAfter(c, twin) {
-			break
-		}
-		// One of the same name is the place that c has left.
-		stays := !checkpoint.IsMoved(twin.Path) && filepath.Base(twin.Path) != filepath.Base(c.Path)
-		if stays && !isAfter(twin, c) && twin.State == c.State && twin.Grade == c.Grade && r.files.check(ctx, twin) == nil {
-			return twin
-		}
-	}
-	return c
+// saysNothing reports whether what this node has seen of a checkpoint leaves it to the ledger.
+func saysNothing(seen error) bool {
+	return errors.Is(seen, checkpoint.ErrUnseen) || errors.Is(seen, checkpoint.ErrUnfinished) && !errors.Is(seen, checkpoint.ErrHashing)
 }
 
-// resumable yields the resumable checkpoints of grade accept or better, newest first. The caller may add
-// grades to enough as it goes, and those are then skipped. The judge is not locked while the caller runs, so
-// the caller may check files.
-func (r *run) resumable(t judge.Tolerance, accept pb.Grade, enough map[pb.Grade]bool) iter.Seq[judge.Checkpoint] {
-	fetch := func(limit int) (list []judge.Checkpoint) {
-		r.entries.RLock()
-		defer r.entries.RUnlock()
-		for c := range r.judge.Tolerable(t, accept, slices.Collect(maps.Keys(enough))...) {
-			if list = append(list, c); len(list) == limit {
-				break
-			}
-		}
-		return list
+// check returns nil if c is usable, checkpoint.ErrUnfinished, or what is wrong with it. No answer may call it.
+func (f *files) check(ctx context.Context, c judge.Checkpoint) error {
+	if err := f.checkLocally(ctx, c); !errors.Is(err, checkpoint.ErrUnseen) {
+		return err
 	}
-	return func(yield func(judge.Checkpoint) bool) {
-		given := map[string]bool{}
-		for limit := fewCheckpoints; ; limit *= 4 {
-			list := fetch(limit)
-			for _, c := range list {
-				if given[c.Id] || enough[c.Grade] {
-					continue
-				}
-				if given[c.Id] = true; !yield(c) {
-					return
-				}
-			}
-			if len(list) < limit {
-				return
-			}
-		}
-	}
+	return f.reported(c)
 }

@@ -82,6 +82,8 @@ func (s *server) catchUp(ctx context.Context) error {
 			group.Go(func() error { return s.recordedRun(name).files.checks.readUpTo(ctx, grown.Head) })
 		} else if name, ok := strings.CutPrefix(grown.Name, membersPrefix); ok {
 			group.Go(func() error { return s.recordedRun(name).members.readUpTo(ctx, grown.Head) })
+		} else if name, ok := strings.CutPrefix(grown.Name, notedPrefix); ok {
+			group.Go(func() error { return s.recordedRun(name).noted.readUpTo(ctx, grown.Head) })
 		} else if grown.Name == revocationsStream {
 			group.Go(func() error {
 				err := s.revocations.readUpTo(ctx, grown.Head)
@@ -97,7 +99,6 @@ func (s *server) catchUp(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	s.passOnNamings()
 	if !old.caughtUp {
 		s.Credential.ConfirmRevocations()
 		if err := s.noteDistrust(); err != nil { // An earlier release may have run it last.
@@ -119,6 +120,7 @@ func (s *server) checkNoneLost(ctx context.Context, all []ledger.Stream) error {
 	s.mu.RLock()
 	for name, r := range s.runs {
 		readers[runPrefix+name], readers[filesPrefix+name], readers[membersPrefix+name] = r.entries.readUpTo, r.files.checks.readUpTo, r.members.readUpTo
+		readers[notedPrefix+name] = r.noted.readUpTo
 	}
 	s.mu.RUnlock()
 	for _, listed := range all {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -14,6 +16,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/credential"
 	"github.com/replayaudit/replayaudit/internal/ledger"
+	"github.com/replayaudit/replayaudit/internal/version"
 )
 
 // forwardTimeout is how long a submission waits for a leader, so that it is judged as soon as an election
@@ -25,6 +28,8 @@ type leader struct {
 	ledger.Peer
 	here  bool // this node is the leader
 	since time.Time
+	// allUpgraded says that every node can read all that this one may write. Only the leader itself knows.
+	allUpgraded atomic.Bool
 	// client is nil if the leader is this node, or if there is none.
 	client apiconnect.AuditClient
 	// ctx is cancelled when this node learns of another leader.
@@ -56,6 +61,27 @@ func (s *server) setLeader(peer ledger.Peer) {
 	}
 	if old := s.leader.Swap(l); old != nil {
 		old.cancel()
+	}
+	if l.here {
+		go s.awaitUpgrade(l)
+	}
+}
+
+// awaitUpgrade asks the other nodes until each has said that it is of this release or a later one.
+func (s *server) awaitUpgrade(l *leader) {
+	upgraded := map[string]bool{l.Name: true}
+	for pause := retryPause; l.ctx.Err() == nil; pause = min(2*pause, forwardTimeout) {
+		others := slices.DeleteFunc(slices.Clone(s.ledger.Status().Members), func(p ledger.Peer) bool { return upgraded[p.Name] })
+		if len(others) == 0 {
+			l.allUpgraded.Store(true)
+			return
+		}
+		ctx, cancel := context.WithTimeout(l.ctx, pause)
+		for _, m := range s.ledger.Ask(ctx, others) {
+			upgraded[m.Name] = m.Status.Entries >= version.Entries
+		}
+		<-ctx.Done()
+		cancel()
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/credential"
 	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/judge"
+	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
 const (
@@ -32,15 +33,13 @@ const (
 // held.
 type machines struct {
 	mu       sync.RWMutex
+	all      []*api.Verdict
 	byName   map[string][]*api.Verdict // by host, by chip and by serial
 	repaired map[string]*api.Repair    // by the id of a verdict or a suspicion
 	hosts    map[string]bool           // those that have shown a credential in any run
-	bySerial map[uint64][]*api.Verdict // as in judge.ChipID
-	changed  []judge.ChipID            // named or repaired since the runs' judges were last told
+	changes  uint64                    // counts the verdicts and repairs
 	// suspicions has the lone suspects of each run that has any. Readers keep the slices.
 	suspicions map[*run][]judge.Suspicion
-	// hasNewRepair says that they have yet to be told of a repair, which may answer a suspicion.
-	hasNewRepair bool
 
 	// The rest covers the verdicts that have not been repaired. Readers keep these slices, so they are
 	// appended to or replaced, and never modified.
@@ -54,10 +53,9 @@ func (m *machines) add(v *api.Verdict) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.byName == nil {
-		m.byName, m.bySerial, m.named = map[string][]*api.Verdict{}, map[uint64][]*api.Verdict{}, map[string][]string{}
+		m.byName, m.named = map[string][]*api.Verdict{}, map[string][]string{}
 	}
-	id := judge.IDOf(v.Host, v.Serial)
-	m.bySerial[id.Serial], m.changed = append(m.bySerial[id.Serial], v), append(m.changed, id)
+	m.all, m.changes = append(m.all, v), m.changes+1
 	for name := range map[string]bool{v.Host: true, v.Chip: true, v.Serial: true} {
 		m.byName[name] = append(m.byName[name], v)
 	}
@@ -100,46 +98,56 @@ func (m *machines) repair(r *api.Repair) {
 	for _, id := range slices.Concat(r.Verdicts, r.Suspicions) {
 		m.repaired[id] = r
 	}
-	m.hasNewRepair = true
+	m.changes++
 	before := m.standing
 	m.standing, m.serials, m.version, m.named = nil, nil, "", map[string][]string{}
 	for _, v := range before {
-		if m.addStanding(v); m.repaired[v.Id] != nil {
-			m.changed = append(m.changed, judge.IDOf(v.Host, v.Serial))
-		}
+		m.addStanding(v)
 	}
 }
 
-// faultyAt is a judge.FaultyAt. With TLS the host must match too, since a stranger can give its own chips any serial.
-func (s *server) faultyAt(id judge.ChipID, at time.Time) (name string) {
-	m := &s.machines
+// fleet is the judges' view of the machines.
+type fleet struct {
+	*machines
+	// trustsSerials is false with TLS, since a stranger can give its own chips any serial. The host must then match too.
+	trustsSerials bool
+}
+
+func (m fleet) Version() uint64 {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	for _, v := range m.bySerial[id.Serial] {
-		isSame := s.Credential == nil && v.Serial != "" || judge.IDOf(v.Host, v.Serial) == id
-		if r := m.repaired[v.Id]; isSame && (r == nil || !r.Time.AsTime().Before(at)) {
-			name = min(cmp.Or(name, v.Chip), v.Chip)
-		}
-	}
-	return name
+	return m.changes
 }
 
-// passOnNamings tells every run's judge which chips have been named or repaired, in any run.
-func (s *server) passOnNamings() {
-	s.machines.mu.Lock()
-	changed, hasNewRepair := s.machines.changed, s.machines.hasNewRepair
-	s.machines.changed, s.machines.hasNewRepair = nil, false
-	s.machines.mu.Unlock()
-	if len(changed) == 0 && !hasNewRepair {
-		return
+func (m fleet) Verdicts(against *pb.Chip) (found []judge.Accusation) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	all := m.all
+	if against != nil {
+		all = m.byName[against.Serial]
 	}
-	for _, r := range s.recordedRuns() {
-		r.entries.Lock()
-		if r.judge.Reconsider(changed); hasNewRepair {
-			r.judge.ReconsiderSuspects()
+	for _, v := range all {
+		anyHost := m.trustsSerials && v.Serial != ""
+		if against != nil && (v.Serial != against.Serial || v.Host != against.Host && !anyHost) {
+			continue
 		}
-		r.entries.Unlock()
+		a := judge.Accusation{ID: v.Id, Chips: []*pb.Chip{{Host: v.Host, Name: v.Chip, Serial: v.Serial}}, RepairedAt: timeOf(m.repaired[v.Id])}
+		if anyHost {
+			a.Reach = judge.AnyHost
+		}
+		found = append(found, a)
 	}
+	return found
+}
+
+func (m fleet) RepairedAt(s judge.Suspicion) time.Time { return timeOf(m.repairOfSuspicion(s)) }
+
+// timeOf returns zero for no repair.
+func timeOf(r *api.Repair) time.Time {
+	if r == nil {
+		return time.Time{}
+	}
+	return r.Time.AsTime()
 }
 
 func (m *machines) hostsNamedWith(serial string) []string {

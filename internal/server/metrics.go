@@ -67,6 +67,8 @@ func (s metrics) Collect(out chan<- prometheus.Metric) {
 		run.flag("run_silent", "Too few hosts are heard from to certify anything, and the job has not said that it ended.", r.Activity.GetState() == pb.Activity_silent)
 		run.flag("run_tainted", "The job has applied a step that was wrong or unresolved.", r.FirstBad != nil)
 		run.flag("run_halted", "The run is certified no more, or is not deterministic.", r.Halted != "" || r.NotDeterministic)
+		run.flag("run_all_in_doubt", "The run has checkpoints in doubt, and no usable one after step 0 that is in none.",
+			r.Doubtful != nil && r.Resume.GetStep() == 0 && r.Unproved.GetCheckpoint().GetStep() == 0)
 		if c := r.Resume; c != nil {
 			resume := gauges{out, prometheus.Labels{"run": r.Run, "grade": c.Grade.String()}}
 			resume.set("resume_step", "The step of the recommended checkpoint, which is the newest clean one.", float64(c.Step))

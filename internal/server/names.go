@@ -6,17 +6,11 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/identity"
-	"github.com/replayaudit/replayaudit/internal/notes"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
-
-// lookTimeout bounds a look at a run's folder. Storage may hang, so a folder that takes longer counts as one
-// that this node cannot see.
-const lookTimeout = 300 * time.Millisecond
 
 // checkAsked validates the name of a run in a query: NAME, NAME@ID, or NAME@ for a run that has no ID.
 func checkAsked(run string) error {
@@ -30,10 +24,7 @@ func checkAsked(run string) error {
 // an error if the name is ambiguous.
 func (s *server) resolve(asked string) (*run, error) {
 	if identity.HasID(asked) {
-		if r := s.findRun(strings.TrimSuffix(asked, "@")); r != nil && r.entries.end().Seq > 0 {
-			return r, nil
-		}
-		return nil, nil
+		return s.knownRun(strings.TrimSuffix(asked, "@")), nil
 	}
 	runs := s.runsNamed(asked)
 	switch len(runs) {
@@ -84,62 +75,15 @@ func (s *server) runsNamed(name string) []*run {
 // choose applies identity.Choose to runs that share a name.
 func (s *server) choose(runs []*run) (meant, replaced []*api.Namesake) {
 	var namesakes []*api.Namesake
+	newest := map[string]*folderSighting{} // Several may have had one folder.
 	for _, r := range runs {
-		namesakes = append(namesakes, r.describe())
+		n, seen := r.describe(), r.sweep.folder.Load()
+		if namesakes = append(namesakes, n); newest[n.Folder] == nil || seen.at.After(newest[n.Folder].at) {
+			newest[n.Folder] = seen
+		}
 	}
 	slices.SortFunc(namesakes, func(a, b *api.Namesake) int { return cmp.Compare(a.Run, b.Run) })
-	deadline := time.Now().Add(lookTimeout)
-	return identity.Choose(namesakes, func(folder string) identity.FolderState { return s.look(folder, deadline) })
-}
-
-// look reads a run's folder. It gives up at the deadline, since the storage may hang.
-func (s *server) look(folder string, deadline time.Time) identity.FolderState {
-	if s.NoFileChecks || time.Now().After(deadline) {
-		return identity.FolderState{}
-	}
-	select {
-	case seen := <-s.looks.DoChan(folder, func() (any, error) { return identity.Look(folder), nil }):
-		return seen.Val.(identity.FolderState)
-	case <-time.After(time.Until(deadline)):
-		return identity.FolderState{}
-	}
-}
-
-// newestLaunch returns the attempt of a run's newest start and the first one of its training, if that can matter. The
-// run's folder has them from the start's first moment. Without it, the newest report says.
-func (s *server) newestLaunch(r *run) (attempt, trainingBegan uint32) {
-	if !r.beganAgain() {
-		return 0, 0
-	}
-	if attempt, trainingBegan = s.notedLaunch(r); attempt > 0 {
-		return attempt, trainingBegan
-	}
-	r.entries.RLock()
-	defer r.entries.RUnlock()
-	reported := r.judge.Progress()
-	return reported.Attempt, reported.TrainingBegan()
-}
-
-// notedLaunch returns zeros if this node cannot see the run's folder.
-func (s *server) notedLaunch(r *run) (attempt, trainingBegan uint32) {
-	if s.NoFileChecks {
-		return 0, 0
-	}
-	folder := r.describe().Folder
-	read := func() (any, error) {
-		var noted [2]uint32
-		if label, _ := identity.ReadLabel(folder); label.Run == r.name {
-			noted[0], noted[1] = notes.NewestLaunch(folder)
-		}
-		return noted, nil
-	}
-	select {
-	case seen := <-s.launchLooks.DoChan(r.name, read):
-		noted := seen.Val.([2]uint32)
-		return noted[0], noted[1]
-	case <-time.After(lookTimeout):
-		return 0, 0
-	}
+	return identity.Choose(namesakes, func(folder string) identity.FolderState { return newest[folder].FolderState })
 }
 
 // describe returns what tells a run from others of the same name.

@@ -1,87 +1,85 @@
 package server
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/judge"
-	"github.com/replayaudit/replayaudit/internal/notes"
+	"github.com/replayaudit/replayaudit/internal/outbox"
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/standing"
 )
 
-// A run that began from another's checkpoint inherits what is found out about that. If this service knows the other
-// run, its judge says so, and its folder adds what the ledger has not heard. Otherwise the folder must say all, and a
-// checkpoint that cannot be followed is in doubt, even a clean one: it may have been disputed, or its run halted.
+// A run that began from another's checkpoint inherits that one's standing. If this service knows the other run, its
+// ledger has the facts. Otherwise its folder must have them all, and a checkpoint that cannot be followed is in doubt,
+// even a clean one: it may have been disputed, or its run halted.
 
 const (
-	// notesTimeout bounds the reading of other runs' folders for each run, since the storage may hang.
-	notesTimeout = 3 * time.Second
-	// maxFollowed bounds the origins of origins that are followed through folders, for each of a run's own.
+	// maxFollowed bounds the folders that are read for one run, and the runs that are listed as its ancestors.
 	maxFollowed = 256
-	// maxOriginsListed bounds the origins whose folders a caller is asked to read.
-	maxOriginsListed = 64
+	// originsFreshFor is how long a reading of another service's run's folder is good for a resume point.
+	originsFreshFor = 2 * maxRest
 )
+
+// place is a run's folder, and the key that it must have.
+type place struct{ folder, key string }
+
+// originsSighting is what a sweep read in the folders of a run's origins. One that cannot be read is nil.
+type originsSighting struct {
+	folders map[place]*outbox.Folder
+	at      time.Time
+}
 
 // inheritance is one call of inherit.
 type inheritance struct {
 	*server
-	round    uint64
-	seen     map[*run]bool
-	readings map[*run]*reading
+	round uint64
+	seen  map[*run]bool
 	// successors lists, by a run's full name, those which say that its folder has become theirs.
 	successors func() map[string][]*run
 }
 
-// reading is a look at the folders of one run's origins. Runs are read side by side, each within its own bounds,
-// so that one's storage puts no other in doubt.
-type reading struct {
+// heir follows the origins of one run.
+type heir struct {
 	inheritance
-	origins  []*pb.Origin
-	deadline time.Time
-	folders  map[string]*notes.Folder
-	size     int
-	// Once done, it has for each origin the mark that the folders give, and the states that led to it in other runs.
-	done    sync.WaitGroup
-	marks   []judge.Mark
-	related [][]*pb.Origin
+	run  *run
+	read func(place) (_ *outbox.Folder, isCurrent bool)
+	// marks are those on the origins of each folder so far.
+	marks map[*outbox.Folder][]judge.Mark
+	// awaits says that a mark rests on a folder that has not been read of late.
+	awaits bool
 }
 
-// inherit tells runs' judges what other runs now hold against the checkpoints that they began from.
+func (s *server) newInheritance() inheritance {
+	return inheritance{s, s.inheritRounds.Add(1), map[*run]bool{}, sync.OnceValue(s.findSuccessors)}
+}
+
+// inherit tells runs' judges what other runs now hold against the checkpoints that they began from. It touches no file.
 func (s *server) inherit(runs ...*run) {
-	in := inheritance{s, s.inheritRounds.Add(1), map[*run]bool{}, map[*run]*reading{}, sync.OnceValue(s.findSuccessors)}
-	for _, r := range runs {
-		in.beginReading(r)
-	}
-	for _, r := range runs {
+	in := s.newInheritance()
+	for _, r := range s.withAncestors(runs) {
+		r.sweep.wake()
 		in.passOnTo(r)
 	}
 }
 
-// beginReading also begins for the runs that this one descends from.
-func (in inheritance) beginReading(r *run) *reading {
-	if begun := in.readings[r]; begun != nil {
-		return begun
-	}
-	rd := &reading{inheritance: in, origins: r.origins(), deadline: time.Now().Add(notesTimeout), folders: map[string]*notes.Folder{}}
-	if in.readings[r] = rd; len(rd.origins) == 0 {
-		return rd
-	}
-	rd.done.Go(func() {
-		for _, o := range rd.origins {
-			mark, related := rd.noted(o)
-			rd.marks, rd.related = append(rd.marks, mark), append(rd.related, related)
+// readOrigins reads the folders that inherit will need.
+func (s *server) readOrigins(r *run) {
+	seen, size := &originsSighting{map[place]*outbox.Folder{}, time.Now()}, 0
+	h := &heir{inheritance: s.newInheritance(), run: r, marks: map[*outbox.Folder][]judge.Mark{}}
+	h.read = func(p place) (*outbox.Folder, bool) {
+		if _, asked := seen.folders[p]; !asked && size < outbox.MaxSize && len(seen.folders) < maxFollowed {
+			if seen.folders[p] = outbox.Read(p.folder, p.key); seen.folders[p] != nil {
+				size += seen.folders[p].Size
+			}
+		} else if !asked {
+			seen.folders[p] = nil
 		}
-		rd.folders = nil
-	})
-	for _, o := range rd.origins {
-		if other := in.findRun(o.Run); other != nil {
-			in.beginReading(other)
-		}
+		return seen.folders[p], true
 	}
-	return rd
+	h.marksOn(r.origins())
+	r.sweep.origins.Store(seen)
 }
 
 func (r *run) origins() []*pb.Origin {
@@ -90,135 +88,151 @@ func (r *run) origins() []*pb.Origin {
 	return r.judge.Origins()
 }
 
+// withAncestors adds to some runs those of this service that they began from.
+func (s *server) withAncestors(runs []*run) []*run {
+	limit, all := len(runs)+maxFollowed, slices.Clone(runs)
+	for i := 0; i < len(all); i++ {
+		for _, origin := range all[i].origins() {
+			for o := origin; o != nil && len(all) < limit; o = o.Earlier {
+				if other := s.knownRun(o.Run); other != nil && !slices.Contains(all, other) {
+					all = append(all, other)
+				}
+			}
+		}
+	}
+	return all
+}
+
+// knownRun returns nil unless the ledger has a run of that full name.
+func (s *server) knownRun(name string) *run {
+	if r := s.findRun(name); r != nil && r.entries.end().Seq > 0 {
+		return r
+	}
+	return nil
+}
+
 // passOnTo begins with the oldest runs, and never holds the locks of two.
 func (in inheritance) passOnTo(r *run) {
-	rd := in.beginReading(r)
-	origins := rd.origins
+	origins := r.origins()
 	if in.seen[r] || len(origins) == 0 {
 		return
 	}
 	in.seen[r] = true
-	rd.done.Wait()
-	states, found := map[string][]*pb.Lineage{}, map[string][]judge.Mark{}
-	for _, o := range origins {
-		states[o.Run] = append(states[o.Run], o.Lineage)
-	}
-	marks := make([]judge.Mark, len(origins))
-	for i, o := range origins {
-		if _, asked := found[o.Run]; !asked {
-			found[o.Run] = make([]judge.Mark, len(states[o.Run]))
-			if o.Run != r.name {
-				found[o.Run] = in.judged(o.Run, states[o.Run]...)
-			}
+	seen, unseen := r.sweep.origins.Load(), in.NoFileChecks || r.sweep.ofOrigins.hangsIn() <= 0
+	h := &heir{inheritance: in, run: r, marks: map[*outbox.Folder][]judge.Mark{}}
+	h.read = func(p place) (*outbox.Folder, bool) {
+		if folder, asked := seen.folders[p]; !unseen {
+			return folder, asked && time.Since(seen.at) < originsFreshFor
 		}
-		marks[i], found[o.Run] = cmp.Or(found[o.Run][0], rd.marks[i]), found[o.Run][1:]
-		for _, related := range rd.related[i] {
-			if marks[i] == (judge.Mark{}) {
-				marks[i] = in.judged(related.Run, related.Lineage)[0]
-			}
-		}
+		return nil, true
 	}
-	r.entries.Lock()
-	defer r.entries.Unlock()
+	marks := h.marksOn(origins)
+	r.inheriting.Lock()
+	defer r.inheriting.Unlock()
 	if in.round > r.inheritRound { // An older look must not replace a newer one.
 		r.inheritRound = in.round
+		r.awaitsOrigins.Store(h.awaits)
 		r.judge.Inherit(marks)
 	}
 }
 
-// judged returns what this service's ledger holds against some states of a run.
-func (in inheritance) judged(name string, states ...*pb.Lineage) []judge.Mark {
-	other := in.findRun(name)
+func (h *heir) marksOn(origins []*pb.Origin) (marks []judge.Mark) {
+	states := map[*run][]*pb.Lineage{}
+	for _, o := range origins {
+		if other := h.knownRun(o.Run); other != nil && other != h.run {
+			states[other] = append(states[other], o.Lineage)
+		}
+	}
+	for other, all := range states {
+		h.inLedger(other, all...) // Together, so that its standings are worked out only once.
+	}
+	for _, o := range origins {
+		marks = append(marks, h.markOn(o))
+	}
+	return marks
+}
+
+func (h *heir) inLedger(r *run, states ...*pb.Lineage) []standing.Standing {
+	h.passOnTo(r)
+	r.entries.RLock()
+	defer r.entries.RUnlock()
+	return r.judge.StandingsOf(states...)
+}
+
+func (h *heir) inFolder(folder *outbox.Folder, l *pb.Lineage) standing.Standing {
+	if _, followed := h.marks[folder]; !followed {
+		h.marks[folder] = nil // Runs may form a circle.
+		h.marks[folder] = h.marksOn(folder.Origins)
+	}
+	return folder.StandingsOf(h.marks[folder], l)[0]
+}
+
+func (h *heir) markOn(o *pb.Origin) (mark judge.Mark) {
+	if o.Earlier.GetLineage() != nil {
+		mark = h.markOn(o.Earlier)
+	}
+	other, clean := h.knownRun(o.Run), o.Lineage.Grade == pb.Grade_clean
+	var here standing.Standing
+	if other != nil && other != h.run {
+		here = h.inLedger(other, o.Lineage)[0]
+		mark = mark.Or(judge.MarkOf(here))
+	}
+	if o.Folder == "" {
+		return mark
+	}
+	folder, isCurrent := h.read(place{o.Folder, o.Key})
 	if other == nil {
-		return make([]judge.Mark, len(states))
+		if h.awaits = h.awaits || !isCurrent; folder == nil {
+			return mark.Or(notFollowed("whose run's folder is no longer seen at " + o.Folder))
+		}
+		there := h.inFolder(folder, o.Lineage)
+		if folder.OwnService || there.Level > standing.Sound || there.Proved && !clean {
+			return mark.Or(judge.MarkOf(there))
+		} else if clean {
+			return mark.Or(notFollowed("whose run this service cannot follow: another service may know more than its folder, " + o.Folder))
+		}
+		return mark.Or(notFollowed("which is not proved, and whose run this service cannot follow; verify it in " + o.Folder))
 	}
-	in.passOnTo(other)
-	other.entries.RLock()
-	defer other.entries.RUnlock()
-	return other.judge.MarksOn(states)
-}
-
-// noted returns what other runs' folders hold against an origin, and the states that their judges must be asked about.
-func (rd *reading) noted(origin *pb.Origin) (mark judge.Mark, related []*pb.Origin) {
-	queue := []*pb.Origin{origin}
-	for i := 0; i < len(queue); i++ {
-		o, other := queue[i], rd.findRun(queue[i].Run)
-		known := other != nil && other.entries.end().Seq > 0
-		if o.Earlier.GetLineage() != nil && len(queue) <= maxFollowed {
-			queue = append(queue, o.Earlier)
-		}
-		if o.Folder == "" {
-			continue
-		}
-		folder, clean := rd.read(o), o.Lineage.Grade == pb.Grade_clean
-		if known && !clean {
-			related = append(related, rd.underLaterNames(o, other, folder)...)
-		}
-		if folder == nil && known {
-			continue
-		} else if folder == nil {
-			return notFollowed("whose run's folder is no longer seen at " + o.Folder), nil
-		}
-		mark, earlier := folder.Distrusts(o.Lineage)
-		if mark != (judge.Mark{}) {
-			return mark, nil
-		}
-		var unproved, doubted bool
-		if !clean {
-			var more []*pb.Origin
-			unproved, doubted, more = folder.Against(o.Lineage)
-			earlier = append(earlier, more...)
-		}
-		// A run's own service may be only a copy, made with the folder, of one that goes on elsewhere.
-		if known && rd.OwnFolder == "" {
-			doubted, earlier = doubted && other.notesReach(folder.Doubts, o.Lineage), nil
-		}
-		for _, e := range earlier {
-			if !slices.Contains(queue, e) && len(queue) <= maxFollowed {
-				queue = append(queue, e)
-			}
-		}
-		if doubted {
-			return judge.Mark{Doubted: true}, nil
-		}
-		if hidden := !known && !folder.OwnService; clean && hidden || len(queue) > maxFollowed {
-			return notFollowed("whose run this service cannot follow: another service may know more than its folder, " + o.Folder), nil
-		} else if unproved && hidden {
-			return notFollowed("which is not proved, and whose run this service cannot follow; verify it in " + o.Folder), nil
+	hasMoved := !clean && !here.Proved && (folder == nil || folder.Run != o.Run)
+	if hasMoved {
+		for _, next := range h.laterNames(o, other, folder) {
+			mark = mark.Or(judge.MarkOf(h.inLedger(next, o.Lineage)[0]))
 		}
 	}
-	return judge.Mark{}, append(related, queue[1:]...)
-}
-
-func notFollowed(why string) judge.Mark {
-	return judge.Mark{Doubted: true, EvenIfClean: true, Why: why}
-}
-
-// underLaterNames returns an unproved origin as a state of the runs that its folder has become by a move or a
-// rename, since a verifier reports to those. Any host can claim to be one, so a folder must bear that out: the
-// origin's own, unless that is gone.
-func (rd *reading) underLaterNames(o *pb.Origin, former *run, folder *notes.Folder) (states []*pb.Origin) {
-	allSteps := []notes.Doubt{{After: &pb.Point{}, LastAttempt: o.Lineage.Attempt}}
-	if rd.NoFileChecks || folder != nil && folder.Run == o.Run || !former.notesReach(allSteps, o.Lineage) {
-		return nil
+	switch {
+	case folder == nil:
+	case h.OwnFolder != "": // A run's own service may be only a copy, made with the folder, of one that goes on elsewhere.
+		mark = mark.Or(judge.MarkOf(h.inFolder(folder, o.Lineage)))
+	default: // The ledger gets the folder's doubts, but not what a service of the run's own once found.
+		if there := folder.StandingsOf(nil, o.Lineage)[0]; hasMoved || there.BeyondProof {
+			mark = mark.Or(judge.MarkOf(there))
+		}
 	}
+	return mark
+}
+
+func notFollowed(why string) judge.Mark { return judge.Mark{Kind: standing.Unfollowed, Why: why} }
+
+// laterNames returns the runs that an origin's folder has become by a move or a rename, since a verifier reports to
+// those. Any host can claim to be one, so a folder must bear that out: the origin's own, unless that is gone.
+func (h *heir) laterNames(o *pb.Origin, former *run, folder *outbox.Folder) (found []*run) {
 	runs := []*run{former}
 	for i := 0; i < len(runs); i++ {
-		for _, next := range rd.successors()[runs[i].name] {
+		for _, next := range h.successors()[runs[i].name] {
 			if len(runs) > maxFollowed || slices.Contains(runs, next) {
 				continue
 			}
 			runs = append(runs, next)
 			seen := folder
 			if seen == nil {
-				seen = rd.read(&pb.Origin{Folder: next.describe().Folder, Key: o.Key})
+				seen, _ = h.read(place{next.describe().Folder, o.Key})
 			}
 			if seen != nil && seen.Run == next.name {
-				states = append(states, &pb.Origin{Run: next.name, Lineage: o.Lineage})
+				found = append(found, next)
 			}
 		}
 	}
-	return states
+	return found
 }
 
 func (s *server) findSuccessors() map[string][]*run {
@@ -231,70 +245,4 @@ func (s *server) findSuccessors() map[string][]*run {
 		}
 	}
 	return found
-}
-
-// notesReach lets the run's judge decide, as it knows of proofs whose copies are gone.
-func (r *run) notesReach(doubts []notes.Doubt, l *pb.Lineage) bool {
-	var noted []judge.Note
-	for _, d := range doubts {
-		noted = append(noted, judge.Note{After: d.After, LastAttempt: d.LastAttempt})
-	}
-	return r.isReached(noted, l)
-}
-
-func (r *run) isReached(noted []judge.Note, l *pb.Lineage) bool {
-	r.entries.RLock()
-	defer r.entries.RUnlock()
-	return r.judge.NotesReach(noted, l)
-}
-
-// heedOrigins lets a caller read the folders that this node may not see. It lists the unproved checkpoints of this
-// service's runs that led to r, the newest first, and turns what the caller found there into notes about r's steps.
-func (s *server) heedOrigins(r *run, found []*api.OriginNotes) (listed []*pb.Origin, inherited []judge.Note) {
-	against, followed := map[*run][]judge.Note{}, 0
-	var follow func(*run) []judge.Note
-	follow = func(heir *run) (noted []judge.Note) {
-		if known, seen := against[heir]; seen {
-			return known
-		}
-		against[heir] = nil // Runs may form a circle.
-		for _, origin := range slices.Backward(heir.origins()) {
-			for o := origin; o != nil && followed < maxOriginsListed; o = o.Earlier {
-				other := s.findRun(o.Run)
-				if other == nil || o.Lineage.Grade == pb.Grade_clean {
-					continue
-				}
-				if followed++; o.Folder != "" {
-					listed = append(listed, &pb.Origin{Folder: o.Folder, Lineage: o.Lineage})
-				}
-				theirs := slices.Clone(follow(other))
-				for _, each := range found {
-					if o.Folder != "" && each.Folder == o.Folder && each.Key == o.Key {
-						theirs = append(theirs, asNotes(each.Noted)...)
-					}
-				}
-				if len(theirs) > 0 && other.isReached(theirs, o.Lineage) {
-					noted = append(noted, judge.NoteOn(origin))
-				}
-			}
-		}
-		against[heir] = noted
-		return noted
-	}
-	inherited = follow(r)
-	return listed, inherited
-}
-
-// read returns the notes in an origin's folder, or nil if they cannot be had within the bounds.
-func (rd *reading) read(o *pb.Origin) *notes.Folder {
-	id := o.Folder + "\x00" + o.Key
-	if _, asked := rd.folders[id]; !asked && !rd.NoFileChecks && time.Now().Before(rd.deadline) && rd.size < notes.MaxSize {
-		select {
-		case seen := <-rd.noteLooks.DoChan(id, func() (any, error) { return notes.Read(o.Folder, o.Key), nil }):
-			rd.folders[id] = seen.Val.(*notes.Folder)
-			rd.size += rd.folders[id].Size()
-		case <-time.After(time.Until(rd.deadline)):
-		}
-	}
-	return rd.folders[id]
 }

@@ -2,7 +2,7 @@ package server
 
 import (
 	"github.com/replayaudit/replayaudit/internal/judge"
-	"github.com/replayaudit/replayaudit/internal/notes"
+	"github.com/replayaudit/replayaudit/internal/outbox"
 )
 
 // noteDistrust keeps a run's own service's disputes and halts in its folder, since no other service can ask it. Call
@@ -22,7 +22,7 @@ func (s *server) noteDistrust() error {
 		}
 		r.entries.RUnlock()
 	}
-	if err := notes.WriteDistrust(s.OwnFolder, all); err != nil {
+	if err := outbox.WriteDistrust(s.OwnFolder, all); err != nil {
 		return unavailable("the runs that began from this one cannot be told what it no longer trusts: %w", err)
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/checkpoint"
+	"github.com/replayaudit/replayaudit/internal/choice"
 	"github.com/replayaudit/replayaudit/internal/judge"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
@@ -20,7 +21,6 @@ import (
 const (
 	maxPageSize        = 1000
 	checkpointPageSize = 100
-	maxLostListed      = 16
 )
 
 var errPageToken = invalid(errors.New("page_token must be a next_page_token that this call returned"))
@@ -31,12 +31,8 @@ func (s *server) NewestClean(ctx context.Context, request *api.NewestCleanReques
 	if accept < pb.Grade_sampled || accept > pb.Grade_clean {
 		return nil, invalid(fmt.Errorf("accept must be clean, screened or sampled, not %s", accept))
 	}
-	ofOrigins := 0
-	for _, each := range request.OriginNotes {
-		ofOrigins += max(len(each.Noted), 1)
-	}
-	if max(len(request.Unusable), len(request.Noted), ofOrigins) > api.MaxUnusable {
-		return nil, invalid(fmt.Errorf("list at most %d checkpoints as unusable, and as many noted doubts", api.MaxUnusable))
+	if len(request.Unusable) > api.MaxUnusable {
+		return nil, invalid(fmt.Errorf("list at most %d checkpoints as unusable", api.MaxUnusable))
 	}
 	r, stale, err := s.runForReading(ctx, request.Run)
 	if connect.CodeOf(err) == connect.CodeFailedPrecondition { // The caller would choose among the namesakes.
@@ -44,20 +40,15 @@ func (s *server) NewestClean(ctx context.Context, request *api.NewestCleanReques
 	} else if err != nil {
 		return nil, err
 	}
-	if request.NotedAttempt == 0 {
-		request.NotedAttempt, request.NotedTraining = s.newestLaunch(r)
-	}
-	origins, noted := s.heedOrigins(r, request.OriginNotes)
-	noted = append(noted, asNotes(request.Noted)...)
-	t := judge.Tolerance{Doubtful: request.AcceptDoubtful, Noted: noted, FirstAttempt: r.presentTraining(ctx, request)}
-	response := r.newest(ctx, t, accept, request)
-	if response.Origins = origins; accept == pb.Grade_clean {
-		response.Unproved = r.showUnproved(r.unprovedAfter(ctx, response, t, request.Unusable...))
-	}
+	stale = stale || s.awaitsALook(r)
+	among := r.choice()
+	offer, unproved := among.Resume(request)
+	response := r.showResume(ctx, offer, request.WithFiles)
+	response.Rival, response.Unproved = showRival(among, offer), r.showUnproved(unproved)
 	if err := s.checkBacked(request.Run); err != nil { // Only now, or a certificate could slip in between.
 		return nil, err
 	}
-	response.Stale, response.Doubtful = response.Stale || stale || s.mayMissEvidence(), r.doubtful(noted...)
+	response.Stale, response.Doubtful = response.Stale || stale || s.mayMissEvidence() || r.awaitsOrigins.Load(), r.doubtful()
 	// A supervisor of release 0.3 asks thus, and takes an empty path for a run that has no checkpoint yet.
 	if c := response.Doubtful.GetNewest(); c != nil && response.Path == "" && !request.WithFiles && accept == pb.Grade_sampled {
 		response.Attempt, response.Step, response.Grade, response.Path = c.Attempt, c.Step, c.Grade, c.Path
@@ -69,154 +60,6 @@ func (s *server) NewestClean(ctx context.Context, request *api.NewestCleanReques
 // mayMissEvidence reports whether a conviction may be waiting for room in the ledger. An answer that offers a
 // checkpoint or clears a chip is then stale.
 func (s *server) mayMissEvidence() bool { return s.ledger.Status().MayRefuse() }
-
-// newest decides where a run resumes, for every kind of job and every command.
-//
-// A checkpoint in doubt is given only if the request accepts that, and a withdrawn one only as the last resort.
-// Step 0 is not given in their place, nor as clean in place of unproved work, because discarding a run's work is
-// for a person to decide.
-func (r *run) newest(ctx context.Context, t judge.Tolerance, accept pb.Grade, request *api.NewestCleanRequest) *api.NewestCleanResponse {
-	response := r.newestOf(ctx, t, accept, request)
-	if accept == pb.Grade_clean && response.Available && response.Step == 0 && r.hasUnproved(t, response) {
-		// It is still described, as its certificate stands. An empty path would say that the run has none.
-		response.Available, response.Problem = false, "no checkpoint after step 0 is clean and usable"
-		return response
-	}
-	if response.Available && response.Step > 0 || t.Doubtful && !request.AcceptWithdrawn {
-		return response
-	}
-	held := r.inDoubt(t.Noted...)
-	if held.Checkpoints == 0 || response.Available && !isAfter(held.Newest, response) {
-		return response
-	}
-	if t.Withdrawn = t.Doubtful; t.Withdrawn {
-		last := r.newestOf(ctx, t, accept, request)
-		last.Stale = last.Stale || response.Stale
-		return last
-	}
-	if response.Available {
-		return &api.NewestCleanResponse{
-			Stale: response.Stale, Lost: response.Lost,
-			Problem: fmt.Sprintf("no checkpoint after step 0 has grade %s or better and is usable, and neither doubtful nor withdrawn", accept),
-		}
-	}
-	return response
-}
-
-// presentTraining returns the first attempt of the training whose files are the newest, if the run was ever started
-// again from step 0. Earlier training is no substitute for it, whatever its grade: it may be of another experiment.
-// But a start that is newer than those files may have gone back to it.
-func (r *run) presentTraining(ctx context.Context, request *api.NewestCleanRequest) (first uint32) {
-	if !r.beganAgain() {
-		return 0
-	}
-	found := false
-	for c := range r.resumable(anyDoubt, pb.Grade_sampled, nil) {
-		noted := c.FirstAttempt() == request.GetNotedTraining()
-		if found && !noted {
-			continue
-		}
-		if err := r.files.check(ctx, c); err == nil || errors.Is(err, checkpoint.ErrUnfinished) {
-			if first, found = c.FirstAttempt(), true; noted || c.Attempt >= request.GetNotedAttempt() {
-				break
-			}
-		}
-	}
-	return first
-}
-
-func (r *run) beganAgain() bool {
-	r.entries.RLock()
-	defer r.entries.RUnlock()
-	return r.judge.BeganAgain()
-}
-
-// newestOf finds the newest usable checkpoint of grade accept or better, skipping those that the caller found
-// unusable. If there is none, it describes the newest certified one and says why that cannot be used.
-func (r *run) newestOf(ctx context.Context, t judge.Tolerance, accept pb.Grade, request *api.NewestCleanRequest) *api.NewestCleanResponse {
-	unusable := map[string]error{}
-	for _, check := range request.GetUnusable() {
-		unusable[check.Id] = errors.New(check.Problem)
-	}
-	response, unfinished := &api.NewestCleanResponse{}, 0
-	for c := range r.resumable(t, accept, nil) {
-		if twin := r.inPlace(ctx, t, c); unusable[twin.FolderID] == nil {
-			c = twin
-		}
-		err, heldAgainst := unusable[c.FolderID], ""
-		if err == nil {
-			if err = r.files.check(ctx, c); err != nil && request.GetRecheck() && !errors.Is(err, checkpoint.ErrUnfinished) {
-				err, heldAgainst = nil, err.Error()
-			}
-		}
-		var folder *pb.Checkpoint
-		if request.GetWithFiles() && (err == nil || response.Path == "") {
-			var unread error
-			if folder, unread = r.folderOf(ctx, c); unread != nil {
-				err = cmp.Or(err, checkpoint.ErrUnfinished)
-			}
-		}
-		if err == nil || response.Path == "" {
-			response.Attempt, response.Step, response.Grade, response.Path = c.Attempt, c.Step, c.Grade, c.Path
-			response.Doubt, response.Withdrawn = c.Doubt.Reason, c.Doubt.Withdrawn
-			response.State, response.MissChance, response.Screening, response.Time = c.State, c.MissChance, c.Screening, c.Time
-			response.Files = folder.GetFiles()
-		}
-		if response.Available = err == nil; response.Available {
-			response.Rival, response.Problem = r.rivalOf(c), heldAgainst
-			response.Vanished = request.GetWithFiles() && errors.Is(r.files.checkLocally(ctx, c), checkpoint.ErrVanished)
-			return response
-		}
-		if len(response.Lost) < maxLostListed {
-			response.Lost = append(response.Lost, showCheckpoint(c.Certificate, err))
-		}
-		// This one is still being checked and may prove usable in a moment, so any older answer is marked
-		// stale.
-		if errors.Is(err, checkpoint.ErrUnfinished) {
-			if response.Stale, unfinished = true, unfinished+1; unfinished == maxUnfinished {
-				break
-			}
-		}
-	}
-	if response.Path != "" {
-		response.Problem = fmt.Sprintf("no checkpoint of grade %s or better is usable; in the newest, %s", accept, response.Lost[0].Problem)
-		return response
-	}
-	response.Problem = fmt.Sprintf("no checkpoint has grade %s or better", accept)
-	r.entries.RLock()
-	if _, disputes := r.judge.Disputed(); disputes > 0 {
-		response.Problem += " and is not disputed"
-	}
-	if held := r.judge.Doubtful(t.Noted...); !t.Doubtful && held.Checkpoints > 0 {
-		response.Problem += " and is neither doubtful nor withdrawn"
-	} else if !t.Withdrawn && held.Withdrawn > 0 {
-		response.Problem += " and is not withdrawn"
-	}
-	r.entries.RUnlock()
-	for c := range r.resumable(t, pb.Grade_sampled, nil) {
-		response.Problem += fmt.Sprintf("; the newest certified one, at step %d, is only %s", c.Step, c.Grade)
-		break
-	}
-	return response
-}
-
-// rivalOf detects two jobs training under one run. It returns a recent checkpoint of an older attempt that is
-// further along than c and was certified after it, or nil. One that was moved aside does not count, since the
-// job that moves it has it certified again.
-func (r *run) rivalOf(c judge.Checkpoint) *api.CheckpointStatus {
-	r.entries.RLock()
-	defer r.entries.RUnlock()
-	looked := 0
-	for other := range r.judge.Tolerable(notWithdrawn, c.Grade) {
-		if other.Attempt < c.Attempt && other.Step > c.Step && other.Seq > c.Seq && !checkpoint.IsMoved(other.Path) {
-			return showCheckpoint(other.Certificate, nil)
-		}
-		if looked++; looked == checkpointPageSize {
-			break
-		}
-	}
-	return nil
-}
 
 // Verdicts implements the API. A page's token is the number of verdicts before it.
 func (s *server) Verdicts(ctx context.Context, request *api.VerdictsRequest) (*api.VerdictsResponse, error) {
@@ -251,16 +94,14 @@ func (s *server) Checkpoints(ctx context.Context, request *api.CheckpointsReques
 	}
 	page, next := r.pageOfCheckpoints(request.PageToken, pageSize(request.PageSize, checkpointPageSize))
 	response := &api.CheckpointsResponse{Stale: stale, NextPageToken: next, Doubtful: r.doubtful()}
-	ctx, cancel := context.WithTimeout(ctx, maxUnfinished*checkTimeout)
-	defer cancel()
 	watched := sync.OnceValue(r.watched)
-	newest := map[pb.Grade]*api.NewestCleanResponse{}
+	newest := map[pb.Grade]*choice.Offer{}
 	for _, c := range page {
-		status := showWithDoubt(c, r.whyNotResume(ctx, c, watched))
+		status := showWithDoubt(c, r.whyNotResume(c, watched))
 		status.Available, status.Disputed = status.Problem == "", c.Dispute != ""
 		if status.Problem == checkpoint.ErrGone.Error() { // An agent's finding comes as text.
 			if newest[c.Grade] == nil {
-				newest[c.Grade] = r.newestOf(ctx, notWithdrawn, c.Grade, nil)
+				newest[c.Grade] = new(r.choice().Newest(judge.NotWithdrawn, c.Grade, nil))
 			}
 			if n := newest[c.Grade]; n.Available && isAfter(n, c) {
 				status.Removed, status.Problem = true, "deleted, as retention does; a newer checkpoint is usable"
@@ -288,7 +129,7 @@ func (r *run) pageOfCheckpoints(first string, size int) (page []judge.Checkpoint
 }
 
 // whyNotResume returns why a job cannot resume from c, or nil if it can.
-func (r *run) whyNotResume(ctx context.Context, c judge.Checkpoint, watched func() []judge.Checkpoint) error {
+func (r *run) whyNotResume(c judge.Checkpoint, watched func() []judge.Checkpoint) error {
 	switch {
 	case c.Grade < pb.Grade_sampled:
 		return errors.New(cmp.Or(c.Reason, "it is not certified"))
@@ -299,12 +140,16 @@ func (r *run) whyNotResume(ctx context.Context, c judge.Checkpoint, watched func
 	case c.Doubt.Withdrawn:
 		return withdrawal(c)
 	}
-	if err := r.files.checkLocally(ctx, c); !errors.Is(err, checkpoint.ErrUnseen) {
-		return err
+	seen := r.files.seen(c)
+	if !saysNothing(seen) {
+		return seen
 	}
 	same := func(other judge.Checkpoint) bool { return other.Id == c.Id }
 	if err := r.files.reported(c); err != nil || slices.ContainsFunc(watched(), same) {
 		return err
+	}
+	if errors.Is(seen, checkpoint.ErrUnfinished) {
+		return seen
 	}
 	return errors.New("not checked: it is old, and this node cannot see the run's folder")
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/judge"
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/pb/factpb"
 )
 
 const (
@@ -43,11 +45,16 @@ type run struct {
 	// passedOn is how many repairs and verdicts there were when the judge was last told of repairs.
 	passedOn [2]int // guarded by entries
 	// inheritRound is the call of inherit that the judge has its marks from.
-	inheritRound uint64 // guarded by entries
+	inheritRound uint64 // guarded by inheriting
+	inheriting   sync.Mutex
+	// awaitsOrigins says that those rest on another service's run, whose folder has not been read of late.
+	awaitsOrigins atomic.Bool
 
 	committing  chan struct{} // holds one token, so that one append at a time is in flight
 	queuedBytes atomic.Int64
 	files       files
+	noted       stream[*factpb.Fact]
+	sweep       sweep
 	heartbeats  heartbeats
 	members     members
 }
@@ -58,17 +65,10 @@ func (s *server) newRun(name string) *run {
 		setAside: map[string]uint32{}, committing: make(chan struct{}, 1),
 	}
 	r.judge = judge.New(name, func(serial string) bool { return r.members.bars(s.machines.hostsNamedElsewhere(serial, name)) })
-	r.judge.Heed(s.faultyAt)
-	r.judge.HeedRepairs(s.machines.repairedAt)
+	r.judge.Heed(fleet{&s.machines, s.Credential == nil})
 	r.members.init(s, name)
 	r.entries.ledger, r.entries.name = s.ledger, runPrefix+name
-	r.entries.batch = func() func() {
-		end := r.judge.Batch()
-		return func() {
-			end()
-			s.machines.setSuspicions(r, r.judge.Suspicions())
-		}
-	}
+	r.entries.applied = func() { s.machines.setSuspicions(r, r.judge.Suspicions()) }
 	r.entries.apply = func(entry *pb.Entry) {
 		r.judge.Apply(entry)
 		r.activity = cmp.Or(entry.GetActivity(), r.activity)
@@ -79,6 +79,8 @@ func (s *server) newRun(name string) *run {
 		}
 	}
 	r.files.init(s, r)
+	r.sweep.init(s, r)
+	r.noted.ledger, r.noted.name, r.noted.apply = s.ledger, notedPrefix+name, r.note
 	s.runs[name] = r
 	s.namesakes[identity.Name(name)] = append(s.namesakes[identity.Name(name)], r)
 	return r

@@ -14,7 +14,6 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/singleflight"
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
@@ -59,9 +58,6 @@ type server struct {
 	hookSenders []*hookSender
 	repairs     stream[*api.Repair]
 	revocations revocations
-	looks       singleflight.Group // shares concurrent looks at a run's folder
-	noteLooks   singleflight.Group // likewise at its notes
-	launchLooks singleflight.Group // and at its newest start
 	forwards    forwardLimiter
 	decoder     decoder
 
@@ -92,6 +88,7 @@ func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config 
 	l.Handle(apiconnect.AuditStatusProcedure, connect.NewUnaryHandlerSimple(apiconnect.AuditStatusProcedure, s.statusHere, options))
 	l.Handle(apiconnect.AuditHostsProcedure, connect.NewUnaryHandlerSimple(apiconnect.AuditHostsProcedure, s.hostsHere, options))
 	l.Handle(apiconnect.AuditMachineProcedure, connect.NewUnaryHandlerSimple(apiconnect.AuditMachineProcedure, s.machineHere, options))
+	l.Handle(apiconnect.AuditSweepProcedure, connect.NewUnaryHandlerSimple(apiconnect.AuditSweepProcedure, s.Sweep, options))
 	l.Handle("GET /readyz", http.HandlerFunc(s.readyz))
 
 	mux := http.NewServeMux()
@@ -128,6 +125,7 @@ func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config 
 	group.Go(func() error { s.trackLeader(ctx); return nil })
 	group.Go(func() error { s.watchActivity(ctx); return nil })
 	group.Go(func() error { s.watchFolders(ctx); return nil })
+	group.Go(func() error { s.sweepAll(ctx); return nil })
 	for _, h := range s.Hooks {
 		c := s.newHookSender(h)
 		s.hookSenders = append(s.hookSenders, c)

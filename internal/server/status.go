@@ -20,6 +20,7 @@ const (
 	leaderStatusTimeout = 700 * time.Millisecond
 	askNodesTimeout     = time.Second
 	maxCasesListed      = 100
+	maxDisputedListed   = 16
 )
 
 // Status implements the API.
@@ -98,7 +99,7 @@ func (s *server) statusHere(ctx context.Context, request *api.StatusRequest) (*a
 		status := r.status(&s.machines)
 		status.FullName, status.Folder = identity.Exact(r.name), r.describe().Folder
 		status.Run = cmp.Or(labels[r.name], status.FullName)
-		s.addResume(ctx, r, status)
+		r.addResume(status)
 		status.Doubtful = r.doubtful()
 		response.Runs = append(response.Runs, status)
 	}
@@ -127,7 +128,7 @@ func (r *run) status(fleet *machines) *api.RunStatus {
 	status := &api.RunStatus{
 		Run: r.name, Attempt: reached.Attempt, Step: reached.Step, Hosts: p.Hosts, Chips: p.Chips, FirstBad: r.judge.FirstBad(),
 		Named: uint32(r.judge.Named()), Halted: r.judge.Halt().GetReason(), Grade: p.Grade, ReplayShare: p.ReplayShare,
-		Activity: cmp.Or(r.activity, &pb.Activity{}), Unrepaired: fleet.unrepaired(r.verdicts),
+		Activity: cmp.Or(r.activity, &pb.Activity{}), Unrepaired: fleet.unrepaired(r.verdicts), Log: r.judge.Log(), LookBacks: r.judge.LookBacks(),
 	}
 	if status.FirstBad != nil {
 		status.Grade = pb.Grade_tainted
@@ -141,10 +142,11 @@ func (r *run) status(fleet *machines) *api.RunStatus {
 	status.Disputes = uint32(disputes)
 	for c := range disputed {
 		shown := showCheckpoint(c.Certificate, errors.New(c.Dispute))
-		if shown.Disputed, status.Disputed = true, append(status.Disputed, shown); len(status.Disputed) == maxLostListed {
+		if shown.Disputed, status.Disputed = true, append(status.Disputed, shown); len(status.Disputed) == maxDisputedListed {
 			break
 		}
 	}
+	status.PendingSave = r.pendingSave()
 	status.HaltId = r.judge.HaltID()
 	for _, lifted := range r.judge.LiftedHalts() {
 		status.LiftedHalts = append(status.LiftedHalts, showLiftedHalt(lifted))
@@ -168,21 +170,16 @@ func (r *run) status(fleet *machines) *api.RunStatus {
 }
 
 // addResume adds to status the recommended checkpoint, and the unproved one beside it.
-func (s *server) addResume(ctx context.Context, r *run, status *api.RunStatus) {
-	request := &api.NewestCleanRequest{}
-	request.NotedAttempt, request.NotedTraining = s.newestLaunch(r)
-	t := judge.Tolerance{FirstAttempt: r.presentTraining(ctx, request)}
-	clean := r.newest(ctx, t, pb.Grade_clean, request)
-	unproved := r.unprovedAfter(ctx, clean, t)
-	status.Resume, status.Unproved = showOffer(clean), r.showUnproved(unproved)
-	status.Lost, status.Rival = slices.Concat(unproved.Lost, clean.Lost), clean.Rival
-	status.Lost = status.Lost[:min(len(status.Lost), maxLostListed)]
-	switch {
-	case clean.Available:
-	case unproved.Available:
-		status.Rival = unproved.Rival
-	default: // The run may yet go on from a doubtful one, so its loss matters too.
-		c := r.newestOf(ctx, notWithdrawn, pb.Grade_sampled, nil)
-		status.Lost, status.Rival = c.Lost, c.Rival
+func (r *run) addResume(status *api.RunStatus) {
+	among := r.choice()
+	offer, unproved := among.Resume(nil)
+	status.Resume, status.Unproved, status.Lost = showOffer(offer), r.showUnproved(unproved), showLost(slices.Concat(unproved.Lost, offer.Lost))
+	if !offer.Available {
+		offer = unproved
 	}
+	if !offer.Available { // The run may yet go on from a doubtful one, so its loss matters too.
+		offer = among.Newest(judge.NotWithdrawn, pb.Grade_sampled, nil)
+		status.Lost = showLost(offer.Lost)
+	}
+	status.Rival = showRival(among, offer)
 }

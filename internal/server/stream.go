@@ -13,11 +13,13 @@ import (
 	"github.com/replayaudit/replayaudit/internal/version"
 )
 
-// Each run has three streams: the judge's entries, its members, and what was found on looking at its checkpoints.
+// Each run has four streams: the judge's entries, its members, what was found on looking at its checkpoints, and the
+// facts from its folder.
 const (
 	runPrefix     = "run/"
 	membersPrefix = "members/"
 	filesPrefix   = "files/"
+	notedPrefix   = "noted/"
 )
 
 // All runs share a stream of repairs, one of revoked credentials, and one for each hook that lists the
@@ -34,8 +36,8 @@ type stream[M proto.Message] struct {
 	ledger *ledger.Ledger
 	name   string
 	apply  func(M)
-	// batch, if set, is called before entries are applied, and its result afterwards, all under the lock.
-	batch func() (end func())
+	// applied, if set, is called after some entries, still under the lock.
+	applied func()
 
 	// RWMutex guards head and the state that apply changes. It is never held across I/O.
 	sync.RWMutex
@@ -66,8 +68,8 @@ func (s *stream[M]) decode(entry ledger.Entry) (M, error) {
 func (s *stream[M]) take(entries []ledger.Entry) error {
 	s.Lock()
 	defer s.Unlock()
-	if s.batch != nil {
-		defer s.batch()()
+	if s.applied != nil {
+		defer s.applied()
 	}
 	for _, entry := range entries {
 		if entry.Seq <= s.head.Seq {

@@ -173,6 +173,7 @@ func (s *server) commit(ctx context.Context, l *leader, r *run) error {
 	}
 	for range maxAppends {
 		r.entries.Lock()
+		r.judge.StoreDifferences(l.allUpgraded.Load())
 		entries, after := r.judge.Propose(), r.entries.head
 		r.entries.Unlock()
 		if len(entries) == 0 {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/identity"
@@ -112,12 +111,4 @@ func (m *machines) repairOfSuspicion(s judge.Suspicion) *api.Repair {
 		}
 	}
 	return nil
-}
-
-// repairedAt is a judge.RepairedAt.
-func (m *machines) repairedAt(s judge.Suspicion) time.Time {
-	if r := m.repairOfSuspicion(s); r != nil {
-		return r.Time.AsTime()
-	}
-	return time.Time{}
 }

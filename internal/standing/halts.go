@@ -3,69 +3,51 @@ package standing
 import (
 	"math"
 	"slices"
-
-	"github.com/replayaudit/replayaudit/internal/fact"
-	"github.com/replayaudit/replayaudit/internal/pb/factpb"
 )
 
 // A halt says that the exact checks missed an error, so no grade from before it can be relied on. Each such step is
 // in doubt unless it led to the checkpoint that an operator trusts. What the job goes on from is no sign of that,
 // since a job also restarts by itself.
 
-func (a *answers) addChoice(t *factpb.Trust) {
-	if len(a.choices) == 0 || t.Number > a.choices[0].Number {
-		a.choices = []*factpb.Trust{t}
-	} else if t.Number == a.choices[0].Number {
-		a.choices = append(a.choices, t)
-	}
+var halted = &Finding{
+	Kind:   Halted,
+	Detail: "it has steps from before the run was halted, whose checks may have missed an error, and no operator has trusted them",
 }
 
 // haltedSteps returns the steps of a segment that are from before a halt, and not trusted.
-func (e *evaluation) haltedSteps(s *node) (spans []span) {
-	for _, halt := range s.run.halts {
-		if s.segment.Attempt > halt.LastAttempt {
-			continue
+func (e *evaluation) haltedSteps(s *Segment) (spans []span) {
+	earliest := s.Attempt
+	if s.UnlistedFrom != nil && s.From == nil {
+		earliest = s.UnlistedFrom.Attempt
+	}
+	for _, halt := range e.halts {
+		if earliest <= halt.LastAttempt {
+			spans = append(spans, span{e.untrusted(halt.Lift, s), mark{finding: halted}})
 		}
-		steps := allSteps(mark{level: Doubtful, finding: halt, at: s})
-		if choices := halt.answers.choices; len(choices) > 0 {
-			steps.after, steps.through = math.MaxUint32, 0
-			for _, t := range choices { // Where they differ, only what all trust is trusted.
-				steps.after, steps.through = min(steps.after, e.trustedBy(t)[s]), max(steps.through, lastBeforeLift(t, s))
-			}
-		}
-		spans = append(spans, steps)
 	}
 	return spans
 }
 
-// trustedBy returns the last step of each segment that led to the chosen checkpoint.
-func (e *evaluation) trustedBy(t *factpb.Trust) map[*node]uint32 {
-	steps := e.trusted[t]
-	if steps == nil {
-		steps = map[*node]uint32{}
-		if len(t.Checkpoint) > 0 {
-			if c := e.nodes[fact.ID(t.Checkpoint)]; c != nil && c.checkpoint != nil {
-				c.run.addSteps(steps, c.savedIn, c.step())
-			}
-		}
-		e.trusted[t] = steps
+// untrusted returns a segment's steps from before a lift, if there is one, that did not lead to the chosen checkpoint.
+func (e *evaluation) untrusted(l *Lift, s *Segment) interval {
+	if l == nil {
+		return allSteps
 	}
-	return steps
-}
-
-func lastBeforeLift(t *factpb.Trust, s *node) uint32 {
-	if t.LiftedAt != nil && fact.ID(t.LiftedAt.Segment) == s.id {
-		return t.LiftedAt.Step
+	if e.trusted[l] == nil {
+		e.trusted[l] = lastSteps{}
+		e.trusted[l].add(l.Trusted, true)
 	}
-	return math.MaxUint32
+	if l.At.Segment == s {
+		return interval{e.trusted[l][s], l.At.Step}
+	}
+	return interval{e.trusted[l][s], math.MaxUint32}
 }
 
 // wentBackPast reports whether a checkpoint was there when an operator chose another, to which it did not lead.
-func (e *evaluation) wentBackPast(c *node) bool {
-	s := c.savedIn
-	chose := func(t *factpb.Trust) bool { return len(t.Checkpoint) > 0 && c.step() <= lastBeforeLift(t, s) }
-	return s.segment != nil && slices.ContainsFunc(s.run.halts, func(halt *finding) bool {
-		isLeft := func(t *factpb.Trust) bool { return chose(t) && c.step() > e.trustedBy(t)[s] }
-		return s.segment.Attempt <= halt.LastAttempt && slices.ContainsFunc(halt.answers.choices, isLeft)
+func (e *evaluation) wentBackPast(at State) bool {
+	return slices.ContainsFunc(e.halts, func(halt Halt) bool {
+		steps := e.untrusted(halt.Lift, at.Segment)
+		return halt.Lift != nil && halt.Lift.Trusted.Segment != nil && steps.after < at.Step && at.Step <= steps.through &&
+			(at.Attempt <= halt.LastAttempt || Point{at.Attempt, at.Step}.compare(halt.Lift.ChosenAfter) <= 0)
 	})
 }

@@ -3,27 +3,20 @@ package standing
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
-
-	"google.golang.org/protobuf/proto"
-
-	"github.com/replayaudit/replayaudit/internal/fact"
-	"github.com/replayaudit/replayaudit/internal/pb"
-	"github.com/replayaudit/replayaudit/internal/pb/factpb"
 )
 
-var histories = flag.Uint64("histories", 150, "how many histories each property is tried on")
+var histories = flag.Uint64("histories", 400, "how many histories each property is tried on")
 
-// story is a random history of two runs, in the words of the transcripts. A seed decides all of it.
+// story is a random history, in the words of the transcripts. A seed decides all of it.
 type story struct {
 	*rand.Rand
 	*script
-	lines           []string
-	segments, saves []string
+	lines, saves []string
 }
 
 func (s *story) tell(format string, args ...any) {
@@ -32,58 +25,49 @@ func (s *story) tell(format string, args ...any) {
 }
 
 func (s *story) one(of ...string) string { return of[s.IntN(len(of))] }
-func (s *story) chip() string            { return fmt.Sprintf("h%dw%d", s.IntN(4), s.IntN(2)) }
-func (s *story) someCase() string        { return fmt.Sprint("case", s.IntN(6)) }
+func (s *story) chip() string            { return fmt.Sprint("h", s.IntN(3)) }
 func (s *story) someState() string       { return s.one(s.saves...) }
 
 func (s *story) someSteps() string {
-	at := s.number(strings.Split(s.someState(), "/")[1]) + 1
-	return fmt.Sprintf("%s/%d%s", s.one(s.segments...), max(1, int(at)-s.IntN(20)), s.one("", "-", fmt.Sprint("-", at+5)))
+	at, attempt := int(s.point(s.someState()).Step+1), 1+s.IntN(len(s.segments))
+	later := fmt.Sprintf("-a%d/%d", attempt+s.IntN(4), at+5)
+	return fmt.Sprintf("a%d/%d%s", attempt, max(1, at-s.IntN(40)), s.one("", "-", fmt.Sprint("-", at+5), later, later))
 }
 
 func (s *story) train(name string) {
 	start, from := 0, ""
 	if len(s.saves) > 0 && s.IntN(8) > 0 {
 		state := s.someState()
-		start, from = int(s.state(state).Step), s.one("from="+state, "from="+state, "from="+state+","+s.someState(), "continues="+state)
+		start, from = int(s.state(state).Step), "from="+state
 	}
-	s.tell("segment %s on=%s,%s %s", name, s.chip(), s.chip(), from)
+	s.tell("segment %s %s", name, from)
 	for step := start + 10*s.IntN(2); step <= start+30; step += 10 {
 		for _, suffix := range []string{"", "b"}[:1+s.IntN(5)/4] {
 			s.saves = append(s.saves, fmt.Sprintf("%s/%d%s", name, step, suffix))
-			s.tell("save %s %s %s", s.saves[len(s.saves)-1], s.one("screened", "screened", "screened", "sampled", "clean"), s.one("", "", "", "", "uncertified"))
+			s.tell("save %s %s", s.saves[len(s.saves)-1], s.one("", "", "", "", "clean"))
 		}
 	}
-	s.segments = append(s.segments, name)
 }
 
 func (s *story) find() {
-	switch kind := s.one("alarm", "spoiled", "missed", "dissent", "rejected", "refuted", "unfollowed", "verdict", "verdict", "suspicion", "halt"); kind {
-	case "rejected", "refuted", "unfollowed":
-		s.tell("%s %s of=%s", kind, s.someCase(), s.someState())
-	case "verdict", "suspicion":
-		s.tell("%s %s chips=%s reach=%s run=%s", kind, s.someCase(), s.chip(), s.one("host_and_serial", "serial", "host"), s.one("a", "b"))
+	switch kind := s.one(append(slices.Sorted(maps.Keys(kinds)), "verdict", "verdict", "halt")...); kind {
+	case "rejected", "refuted":
+		s.tell("%s of=%s", kind, s.someState())
 	case "halt":
-		s.tell("halt %s last=%d run=%s", s.someCase(), 1+s.IntN(len(s.segments)), s.one("a", "b"))
+		s.tell("halt last=%d", 1+s.IntN(len(s.segments)))
 	default:
-		s.tell("%s %s steps=%s chips=%s", kind, s.someCase(), s.someSteps(), s.one("", s.chip()))
+		s.tell("%s steps=%s chips=%s", kind, s.someSteps(), s.one("", s.chip(), s.chip(), s.chip()+","+s.chip()))
 	}
 }
 
 func (s *story) answerSomething() {
-	switch s.IntN(6) {
-	case 0:
+	switch n := s.IntN(6); {
+	case n == 0:
 		s.tell("verify %s %s", s.someState(), s.one("", "framework"))
-	case 1:
-		s.tell("outcome %s", s.someCase())
-	case 2:
-		s.tell("repair %s at=%d", s.someCase(), 1+s.IntN(len(s.segments)))
-	case 3:
-		s.tell("trust %s number=%d of=%s lifted=%s", s.someCase(), 1+s.IntN(2), s.someState(), s.one("", s.someState()))
-	case 4:
-		s.tell("clear %s steps=%s,%s", s.chip(), s.someSteps(), s.someSteps())
+	case n == 1 && len(s.Halts) > 0:
+		s.tell("lift trust=%s at=%s", s.someState(), s.one("", s.someState()))
 	default:
-		s.tell("clear %s steps=%s excuse=%s through=%s", s.chip(), s.someSteps(), s.someCase(), s.someState())
+		s.tell("clear %s steps=%s,%s", s.chip(), s.someSteps(), s.one(s.someSteps(), "a0/0-"+s.someState()))
 	}
 }
 
@@ -92,7 +76,7 @@ func forEachStory(t *testing.T, check func(*story)) {
 	for seed := range *histories {
 		s := &story{Rand: rand.New(rand.NewPCG(seed, 0)), script: newScript(t)}
 		for attempt := range 2 + s.IntN(6) {
-			s.train(fmt.Sprint(s.one("a", "a", "b"), attempt+1))
+			s.train(fmt.Sprint("a", attempt+1))
 		}
 		for range s.IntN(6) {
 			s.find()
@@ -106,36 +90,10 @@ func forEachStory(t *testing.T, check func(*story)) {
 	}
 }
 
-func standingsOf(facts []*fact.Fact) []Standing {
-	ix := NewIndex(facts...)
-	return append(ix.All(runID("a")), ix.All(runID("b"))...)
-}
-
-func queries() (all []Query) {
-	for _, run := range []string{"a", "b"} {
-		for level := Sound; level <= Withdrawn; level++ {
-			all = append(all, Query{Run: runID(run), Tolerate: level}, Query{Run: runID(run), Tolerate: level, Offline: true})
-		}
-	}
-	return all
-}
-
-func choices(ix *Index, q Query) []Choice {
-	return []Choice{ix.Resume(q, pb.Grade_clean), ix.Resume(q, pb.Grade_screened), ix.Resume(q, pb.Grade_sampled), ix.Restart(q)}
-}
-
-func everyAnswer(facts []*fact.Fact) []any {
-	ix, all := NewIndex(facts...), []any{standingsOf(facts)}
-	for _, q := range queries() {
-		all = append(all, choices(ix, q), ix.Keep(q))
-	}
-	return all
-}
-
 func TestStoriesReachEveryLevel(t *testing.T) {
 	seen := map[Level]bool{}
 	forEachStory(t, func(s *story) {
-		for _, c := range standingsOf(s.facts) {
+		for _, c := range Of(s.Facts) {
 			seen[c.Level] = true
 		}
 	})
@@ -144,55 +102,53 @@ func TestStoriesReachEveryLevel(t *testing.T) {
 	}
 }
 
-func TestOrderAndDuplicatesChangeNoAnswer(t *testing.T) {
-	forEachStory(t, func(s *story) {
-		mixed := slices.Concat(s.facts, s.facts[s.IntN(len(s.facts)):])
-		s.Shuffle(len(mixed), func(a, b int) { mixed[a], mixed[b] = mixed[b], mixed[a] })
-		if !reflect.DeepEqual(everyAnswer(s.facts), everyAnswer(mixed)) {
-			t.Error("the answers differ")
-		}
-	})
+func mixed[T any](r *rand.Rand, all []T) []T {
+	all = slices.Concat(all, all[r.IntN(len(all)+1):])
+	r.Shuffle(len(all), func(a, b int) { all[a], all[b] = all[b], all[a] })
+	return all
 }
 
-func TestStandingIsTheSameAloneAsAmongAll(t *testing.T) {
+func TestOrderAndDuplicatesChangeNoAnswer(t *testing.T) {
 	forEachStory(t, func(s *story) {
-		ix := NewIndex(s.facts...)
-		for _, c := range standingsOf(s.facts) {
-			if alone := ix.Of(c.Checkpoint); !reflect.DeepEqual(alone, c) {
-				t.Errorf("%s is %v alone, and %v among all", s.names[c.Checkpoint], alone, c)
+		before := Of(s.Facts)
+		for chip, periods := range s.Cleared {
+			s.Cleared[chip] = mixed(rand.New(rand.NewPCG(1, 1)), periods)
+		}
+		for _, c := range s.Checkpoints {
+			c.Findings = mixed(s.Rand, c.Findings)
+		}
+		f := Facts{mixed(s.Rand, s.Checkpoints), mixed(s.Rand, s.Findings), s.Cleared, mixed(s.Rand, s.Halts)}
+		for i, after := range Of(f) {
+			if i := slices.Index(s.Checkpoints, f.Checkpoints[i]); after != before[i] {
+				t.Errorf("%s went from %v to %v", s.names[i], before[i], after)
 			}
 		}
 	})
 }
 
-func TestMovingAFolderChangesNoAnswer(t *testing.T) {
+func TestStandingDependsOnNoOtherUnprovedCheckpoint(t *testing.T) {
 	forEachStory(t, func(s *story) {
-		before := everyAnswer(s.facts)
-		for _, name := range append(s.saves, "") {
-			label := &factpb.Label{Checkpoint: s.ref(name), Name: s.one("llama", "other"), Path: s.one("/runs/a", "/moved/a-verified"), SeenUnixMs: s.Uint64()}
-			s.add(s.one("a", "b"), &factpb.Fact{Body: &factpb.Fact_Label{Label: label}})
-		}
-		if !reflect.DeepEqual(before, everyAnswer(s.facts)) {
-			t.Error("the answers differ")
+		few := s.Facts
+		proved := slices.DeleteFunc(slices.Clone(s.Checkpoints), func(c *Checkpoint) bool { return !c.Proved })
+		for i, c := range Of(s.Facts) {
+			few.Checkpoints = slices.Concat(s.Checkpoints[i:i+1], proved)
+			if alone := Of(few)[0]; alone != c {
+				t.Errorf("%s is %v alone, and %v among all", s.names[i], alone, c)
+			}
 		}
 	})
 }
 
 func TestFindingsInOtherWordsChangeNoLevel(t *testing.T) {
 	forEachStory(t, func(s *story) {
-		var reworded []*fact.Fact
-		for _, f := range s.facts {
-			content := proto.CloneOf(f.Content())
-			if found := content.GetFinding(); found != nil {
-				found.Detail = fmt.Sprint(s.Int())
-				for _, chip := range found.Accused {
-					chip.Name = s.chip()
-				}
+		before := Of(s.Facts)
+		for _, f := range s.Findings {
+			f.Detail = s.one("", fmt.Sprint(s.Int()))
+			for i := range f.Accused {
+				f.Accused[i].Name = s.chip()
 			}
-			f, _ = fact.New(content)
-			reworded = append(reworded, f)
 		}
-		if !slices.EqualFunc(standingsOf(s.facts), standingsOf(reworded), func(a, b Standing) bool { return a.Level == b.Level }) {
+		if !slices.EqualFunc(before, Of(s.Facts), func(a, b Standing) bool { return a.Level == b.Level }) {
 			t.Error("the levels differ")
 		}
 	})
@@ -201,11 +157,11 @@ func TestFindingsInOtherWordsChangeNoLevel(t *testing.T) {
 func TestOneMoreFindingNeverImprovesAStanding(t *testing.T) {
 	forEachStory(t, func(s *story) {
 		for range 5 {
-			before := standingsOf(s.facts)
+			before := Of(s.Facts)
 			s.find()
-			for i, c := range standingsOf(s.facts) {
-				if c.Level < before[i].Level || c.Grade != before[i].Grade {
-					t.Errorf("%s went from %v to %v", s.names[c.Checkpoint], before[i], c)
+			for i, c := range Of(s.Facts) {
+				if c.Level < before[i].Level || before[i].BeyondProof && !c.BeyondProof {
+					t.Errorf("%s went from %v to %v", s.names[i], before[i], c)
 				}
 			}
 		}
@@ -215,110 +171,77 @@ func TestOneMoreFindingNeverImprovesAStanding(t *testing.T) {
 // The lack of a finding, or of an operator's newer choice, cannot show. That is why a reader must have the whole ledger.
 func TestMissingFactNeverGivesAPass(t *testing.T) {
 	forEachStory(t, func(s *story) {
-		whole := NewIndex(s.facts...)
+		whole := Of(s.Facts)
 		for range 10 {
-			some := slices.DeleteFunc(slices.Clone(s.facts), func(f *fact.Fact) bool {
-				return f.Content().GetFinding() == nil && f.Content().GetTrust() == nil && s.IntN(15) == 0
-			})
-			for _, c := range standingsOf(some) {
-				if known := whole.Of(c.Checkpoint); c.Level == Sound && known.Level != Sound || c.Grade > known.Grade {
-					t.Errorf("%s is %v, but in truth %v", s.names[c.Checkpoint], c, known)
+			for _, c := range s.Checkpoints {
+				c.Proved = c.Proved && s.IntN(8) > 0
+			}
+			chip := chipNamed(s.chip()).ID
+			s.Cleared[chip] = slices.DeleteFunc(s.Cleared[chip], func(Period) bool { return s.IntN(3) == 0 })
+			if i := s.IntN(10); i < len(s.Halts) {
+				s.Halts[i].Lift = nil
+			}
+			for i, c := range Of(s.Facts) {
+				if c.Level == Sound && whole[i].Level != Sound {
+					t.Errorf("%s is sound, but in truth %v", s.names[i], whole[i])
 				}
 			}
 		}
 	})
 }
 
-func TestNoDescendantOfAMissingFactGetsAPass(t *testing.T) {
+func TestForgettingWhatLedToAnAttemptNeverGivesAPass(t *testing.T) {
 	forEachStory(t, func(s *story) {
-		gone := fact.ID(s.ref(s.one(s.one(s.segments...), s.someState())))
-		cutOff := map[fact.ID]bool{gone: true}
-		for _, f := range s.facts { // Parents come first.
-			segment, saved := f.Content().GetSegment(), f.Content().GetCheckpoint()
-			for _, id := range append([][]byte{segment.GetContinues().GetSegment(), saved.GetState().GetSegment()}, segment.GetParents()...) {
-				cutOff[f.ID()] = cutOff[f.ID()] || id != nil && cutOff[fact.ID(id)]
-			}
-		}
-		ix := NewIndex(slices.DeleteFunc(s.facts, func(f *fact.Fact) bool { return f.ID() == gone })...)
-		for _, name := range s.saves {
-			if c := ix.Of(fact.ID(s.ref(name))); cutOff[c.Checkpoint] && c.Level < Unknown {
-				t.Errorf("without %s, %s is %v", s.names[gone], name, c)
+		s.Findings = slices.DeleteFunc(s.Findings, func(f *Finding) bool { return f.Kind == Spoiled || f.Kind == Alarm })
+		s.Halts = nil
+		whole, cutOff := Of(s.Facts), s.state(s.someState()).Segment
+		*cutOff = Segment{Attempt: cutOff.Attempt, UnlistedFrom: &Point{Attempt: 1}}
+		for i, c := range Of(s.Facts) {
+			if c.Level == Sound && whole[i].Level != Sound {
+				t.Errorf("without the ancestors of attempt %d, %s is sound, but in truth %v", cutOff.Attempt, s.names[i], whole[i])
 			}
 		}
 	})
 }
 
-func TestAdvisedProofMakesACheckpointSound(t *testing.T) {
+func TestAProofMakesACheckpointSoundUnlessItIsBeyondProof(t *testing.T) {
 	forEachStory(t, func(s *story) {
-		for _, c := range standingsOf(s.facts) {
-			if c.ToProve == nil {
-				continue
+		for i, before := range Of(s.Facts) {
+			c := s.Checkpoints[i]
+			was := c.Proved
+			c.Proved = true
+			if after := Of(s.Facts)[i]; before.BeyondProof == (after.Level == Sound) {
+				t.Errorf("%s is %v, and %v once it is proved", s.names[i], before, after)
 			}
-			proof, _ := fact.New(&factpb.Fact{Run: runID("a"), Body: &factpb.Fact_Proof{Proof: &factpb.Proof{Checkpoint: c.ToProve[:]}}})
-			if after := NewIndex(append(slices.Clone(s.facts), proof)...).Of(c.Checkpoint); after.Level != Sound {
-				t.Errorf("after a proof of %s, %s is %v", s.names[*c.ToProve], s.names[c.Checkpoint], after)
-			}
+			c.Proved = was
 		}
 	})
 }
 
-func TestChoiceIsToleratedUsableAndKept(t *testing.T) {
+// The function skips findings and segments where it can. This looks at every finding for every step.
+func TestLevelsAreThoseOfAPlainWalkThroughEveryStep(t *testing.T) {
 	forEachStory(t, func(s *story) {
-		ix := NewIndex(s.facts...)
-		for _, q := range queries() {
-			q.Lost = map[fact.ID]bool{fact.ID(s.ref(s.someState())): true, fact.ID(s.ref(s.someState())): true}
-			kept := ix.Keep(q)
-			for i, choice := range choices(ix, q) {
-				for _, c := range []*Standing{choice.Chosen, choice.Unproved} {
-					if c != nil && (c.Level > q.Tolerate || q.Lost[c.Checkpoint] || kept[c.Checkpoint] == "" || c.Grade == pb.Grade_pending && !q.Offline) {
-						t.Errorf("choice %d for %+v is %s: %v", i, q, s.names[c.Checkpoint], c)
+		s.Findings, s.Halts = slices.DeleteFunc(s.Findings, func(f *Finding) bool { return !f.Kind.isProvable() }), nil
+		for _, c := range s.Checkpoints {
+			c.Proved, c.Findings = false, nil
+		}
+		for i, got := range Of(s.Facts) {
+			want := Sound
+			for at := s.Checkpoints[i].State; at.Segment != nil; at = at.start() {
+				for step := (Point{at.Attempt, at.Step}); step.Step > at.StartStep; step.Step-- {
+					has := func(p Period) bool { return p.First.compare(step) <= 0 && step.compare(p.Last) <= 0 }
+					uncleared := func(chip Chip) bool { return !slices.ContainsFunc(s.Cleared[chip.ID], has) }
+					for _, f := range s.Findings {
+						if has(f.During) && (f.Kind == Dissent || len(f.Accused) == 0 || slices.ContainsFunc(f.Accused, uncleared)) {
+							want = max(want, f.Kind.level())
+						}
 					}
 				}
 			}
-			if c := ix.Resume(q, pb.Grade_clean).Chosen; c != nil && q.Tolerate == Sound && !c.Recommended() {
-				t.Errorf("%s is recommended: %v", s.names[c.Checkpoint], c)
+			steps, hasOthers := ToClear(s.Facts, s.Checkpoints[i], len(s.segments))
+			if got.Level != want || (want == Sound) != (len(steps) == 0 && !hasOthers) {
+				t.Errorf("%s is %s, with %v to clear, and should be %s", s.names[i], got.Level, steps, want)
 			}
 		}
 	})
-}
-
-// The index never builds a segment's list of chips. This does, and looks at every step.
-func TestChipsInDoubtAreThoseOfPlainLists(t *testing.T) {
-	for seed := range *histories {
-		s := &story{Rand: rand.New(rand.NewPCG(seed, 1)), script: newScript(t)}
-		chip := func() string { return fmt.Sprintf("h%dw0", s.IntN(300)) }
-		named, wanted := map[string]bool{}, map[string]bool{}
-		for i := range 100 { // More than fit in one word.
-			name := chip()
-			named[name] = true
-			s.tell("verdict v%d chips=%s", i, name)
-		}
-		on := []string{"h0w0", "h1w0", "h2w0"}
-		for attempt := 1; attempt <= 20; attempt++ {
-			if spare := chip(); !slices.Contains(on, spare) {
-				on[s.IntN(len(on))] = spare
-			}
-			s.tell("segment a%d on=%s", attempt, strings.Join(on, ","))
-			s.tell("save a%d/4 screened", attempt)
-			for _, name := range on {
-				var cleared [5]bool
-				for range s.IntN(5) {
-					first := 1 + s.IntN(4)
-					last := min(4, first+s.IntN(4))
-					s.tell("clear %s steps=a%d/%d-%d", name, attempt, first, last)
-					for step := first; step <= last; step++ {
-						cleared[step] = true
-					}
-				}
-				if named[name] && slices.Contains(cleared[1:], false) {
-					wanted[fmt.Sprintf("a%d/4", attempt)] = true
-				}
-			}
-		}
-		for _, c := range standingsOf(s.facts) {
-			if name := s.names[c.Checkpoint]; wanted[name] != (c.Level == Doubtful) {
-				t.Fatalf("seed %d: %s is %v:\n%s", seed, name, c, strings.Join(s.lines, "\n"))
-			}
-		}
-	}
 }

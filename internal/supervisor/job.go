@@ -27,7 +27,13 @@ func (c Config) launch(s start) (*job, error) {
 	if s.accept != client.Best {
 		j.cmd.Env = append(j.cmd.Env, "REPLAYAUDIT_ACCEPT="+s.accept.String())
 	}
-	if c.AcceptDoubtful {
+	if s.fromScratch { // It differs from the offer, so it is an order. It lapses once a later attempt has saved.
+		j.cmd.Env = append(j.cmd.Env, "REPLAYAUDIT_RESUME="+client.FromScratch, fmt.Sprint("REPLAYAUDIT_DISCARDED=", c.inquiry.discardedThrough))
+	}
+	if s.doubt != nil {
+		j.cmd.Env = append(j.cmd.Env, client.LooksBack+"=1")
+	}
+	if c.AcceptDoubtful || s.doubt != nil {
 		j.cmd.Env = append(j.cmd.Env, client.AcceptDoubtful+"=1")
 	} else {
 		j.cmd.Env = append(j.cmd.Env, client.AcceptDoubtful+"=0")

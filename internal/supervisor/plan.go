@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -17,7 +15,9 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/identity"
+	"github.com/replayaudit/replayaudit/internal/outbox"
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 const (
@@ -65,7 +65,7 @@ func (c Config) findRun(ctx context.Context) (string, error) {
 		}
 		// A folder from before runs had identities has no label.
 		old, err := status(&api.StatusRequest{Run: identity.Exact(c.Run)})
-		if _, missing := os.Stat(c.Folder); err != nil || missing != nil || len(old.Runs) == 0 || old.Runs[0].Folder != c.Folder {
+		if _, missing := storage.Stat(c.Folder); err != nil || missing != nil || len(old.Runs) == 0 || old.Runs[0].Folder != c.Folder {
 			return "", err
 		}
 		return old.Runs[0].FullName, nil
@@ -124,7 +124,7 @@ func (c Config) reasonToStop(ctx context.Context, s start, before *api.RunStatus
 		return fmt.Sprintf("it descends from step %d of attempt %d, which is tainted", bad.Step, bad.Attempt)
 	}
 	// One verifier's word does not stop a job, or a faulty verifier could keep a sound run from ever ending.
-	if c := now.GetDoubtful().GetNewest(); c.GetWithdrawn() && !now.Doubtful.Dissent && !s.withdrawn && ofThisJob(c.Attempt) {
+	if c := now.GetDoubtful().GetNewest(); c.GetWithdrawn() && !now.Doubtful.Dissent && !s.withdrawn && ofThisJob(c.Attempt) && reasonToGoBack(s, now) == "" {
 		return "its newest checkpoint is " + c.Problem
 	}
 	if d := now.GetDoubtful(); d.GetVerifiersAgree() && ofThisJob(d.Newest.Attempt) && c.offersClean(ctx, now.FullName) {
@@ -162,6 +162,9 @@ func (c Config) plan(ctx context.Context) (s start, err error) {
 	good, err := c.goodHosts(ctx)
 	if err == nil {
 		s.hosts, s.spares = good[:c.Need], good[c.Need:]
+		if chosen, err := c.planInDoubt(ctx, &s); chosen || err != nil {
+			return s, err
+		}
 		var offer *api.NewestCleanResponse
 		if offer, err = c.resumePoint(ctx); err == nil && undoesDissent(offer) {
 			strict := c
@@ -270,9 +273,7 @@ func (c Config) resumePoint(ctx context.Context) (*api.NewestCleanResponse, erro
 	folder, problem := cmp.Or(c.Folder, status.GetFolder()), "the service does not know the run"
 	if status != nil {
 		run := identity.Exact(status.FullName)
-		newest := client.HeedingFolder(folder, c.AcceptDoubtful, func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
-			return ask(ctx, c, apiconnect.AuditClient.NewestClean, request)
-		})
+		newest := c.newest(ctx, status, c.AcceptDoubtful)
 		answer, _, err := client.Resume(run, c.Accept, newest)
 		// Steps since the last proof are what an unbroken job would hold, so a restart does not give them up. But with
 		// AcceptDoubtful that grade could give a doubtful checkpoint, for which there is no need.
@@ -295,8 +296,8 @@ func (c Config) resumePoint(ctx context.Context) (*api.NewestCleanResponse, erro
 		}
 		problem = answer.Problem
 		if certified := cmp.Or(lowest.Path, lowest.GetDoubtful().GetNewest().GetPath()); certified != "" {
-			if !lowest.Available && identity.Look(filepath.Dir(certified)).Missing && !client.HasCheckpoints(folder) {
-				c.Log.Warn("the run's folder has been deleted; beginning a new run", "folder", filepath.Dir(certified))
+			if !lowest.Available && identity.Look(storage.Dir(certified)).Missing && !client.HasCheckpoints(folder) {
+				c.Log.Warn("the run's folder has been deleted; beginning a new run", "folder", storage.Dir(certified))
 				return nil, nil
 			}
 			if d := answer.Doubtful; d != nil && !c.AcceptDoubtful {
@@ -304,6 +305,10 @@ func (c Config) resumePoint(ctx context.Context) (*api.NewestCleanResponse, erro
 			}
 			if prove := answer.Unproved.GetVerifyCommand(); prove != "" {
 				return nil, fmt.Errorf("there is nowhere to resume from: %s. A PyTorch job can prove its steps on other machines: %s", problem, prove)
+			}
+			if outbox.HasUnreadSave(folder) { // The job asks again once it has read that, and never begins at step 0 instead.
+				c.Log.Warn("the last save has no certificate; the job will read it back first")
+				return nil, nil
 			}
 			return nil, fmt.Errorf("there is nowhere to resume from: %s; see 'replayaudit checkpoints %s', and --accept", problem, c.Run)
 		}

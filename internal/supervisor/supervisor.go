@@ -2,7 +2,8 @@
 // or its training turns out to be tainted, and starts it again on healthy hosts from its newest
 // checkpoint that is not in doubt. It keeps no state on disk: who is named and where to resume come from the ledger.
 //
-// supervisor.go is the loop, plan.go asks the service what to do, and job.go controls the job's processes.
+// supervisor.go is the loop, plan.go asks the service what to do, doubts.go goes on in doubt while others look
+// back, idle.go keeps spares busy, and job.go controls the job's processes.
 package supervisor
 
 import (
@@ -10,15 +11,15 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/replayaudit/replayaudit/internal/api"
-	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/identity"
+	"github.com/replayaudit/replayaudit/internal/lookback"
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/storage"
 )
 
 const (
@@ -56,27 +57,49 @@ type Config struct {
 	// Verify, if set, proves checkpoints on the spare hosts beside each start of the job. Once ended is closed, it
 	// must prove the last one and return.
 	Verify func(ctx context.Context, spares []string, ended <-chan struct{}) error
+	// LookBack, if set, has replayers on some hosts settle a run's doubt, as lookback.Run does.
+	LookBack func(ctx context.Context, run *api.RunStatus, hosts []string) error
+	// Replayers, if set, says how to start replayers on some hosts. Idle spares then replay a random chip's steps for
+	// each SamplePeriod but a job's first, unless that is 0.
+	Replayers    func(run *api.RunStatus, hosts []string) lookback.Config
+	SamplePeriod time.Duration
 
-	Log *slog.Logger
+	Log      *slog.Logger
+	inquiry  *inquiry
+	sampling *sampling
 }
 
 // start is the hosts and the checkpoint for one start of the job.
 type start struct {
 	hosts, spares []string
-	resume        string   // Empty if the service offers none.
-	step          uint32   // That of resume, since a job may save every checkpoint under one name.
-	accept        pb.Grade // The lowest grade that the job may resume from, or client.Best.
-	withdrawn     bool     // resume is withdrawn, and was accepted all the same.
+	resume        string         // Empty if the service offers none.
+	step          uint32         // That of resume, since a job may save every checkpoint under one name.
+	accept        pb.Grade       // The lowest grade that the job may resume from, or client.Best.
+	withdrawn     bool           // resume is withdrawn, and was accepted all the same.
+	doubt         *api.Doubtful  // Set if resume is in a doubt that a look back is to end.
+	fromScratch   bool           // The job must not take any of its checkpoints.
+	alone         *api.RunStatus // Set if the service is away: how far the run's folder says that it has come.
+}
+
+// hostsToReplayOn returns the hosts for replayers, while the job is not running.
+func (s start) hostsToReplayOn() []string {
+	const hostsToOutvoteOne = 3
+	if len(s.hosts) < hostsToOutvoteOne {
+		return slices.Concat(s.hosts, s.spares)
+	}
+	return s.hosts // The command is known to work on so many.
 }
 
 // Run supervises the job until it succeeds, with no taint, doubt or named host, and then returns nil.
 // It returns an error when a person is needed: too few hosts are left, too many were removed, there is
 // nowhere to resume from, or the job keeps failing.
 func Run(ctx context.Context, c Config) error {
+	c.inquiry = &inquiry{givenUp: map[string]error{}}
+	c.sampling, c.Hosts = &sampling{}, slices.Clone(c.Hosts)
 	var last start
 	var removedAt []time.Time
 	for fruitless := 0; ; {
-		next, err := c.plan(ctx)
+		next, err := c.planEvenAlone(ctx, last)
 		if err != nil {
 			return err
 		}
@@ -109,9 +132,11 @@ func Run(ctx context.Context, c Config) error {
 
 // attempt runs the job once, and leaves none of its processes behind.
 func (c Config) attempt(ctx context.Context, s start) (finished bool, err error) {
-	before, err := c.status(ctx)
-	if err != nil {
-		return false, err
+	before := s.alone
+	if before == nil {
+		if before, err = c.status(ctx); err != nil {
+			return false, err
+		}
 	}
 	j, err := c.launch(s)
 	if err != nil {
@@ -119,7 +144,8 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 	}
 	watching, stopWatching := context.WithCancel(ctx)
 	mustStop, ended, verified := make(chan string, 1), make(chan struct{}), make(chan struct{})
-	defer func() { stopWatching(); <-verified }()
+	interrupt, lookedBack := c.watchDoubt(watching, s)
+	defer func() { stopWatching(); <-verified; <-lookedBack }()
 	var unproved error
 	go func() {
 		defer close(verified)
@@ -137,21 +163,36 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 			}
 		}
 	}()
+	idle, stopSampling := context.WithCancel(watching)
+	differed, sampled := make(chan string, 1), make(chan struct{})
+	go func() {
+		defer close(sampled)
+		if reason := c.sampleOnSpares(idle, s, lookedBack); reason != "" {
+			differed <- reason
+		}
+	}()
 	var reason string
 	select {
 	case <-j.ended:
 	case <-ctx.Done():
 	case reason = <-mustStop:
 		c.Log.Warn("stopping the job", "reason", reason)
+		stopSampling()
 		j.await(c.Grace) // It may be writing a rescue checkpoint.
+	case reason = <-interrupt:
+		c.Log.Warn("stopping the job", "reason", reason)
+	case reason = <-differed:
+		c.Log.Warn("stopping the job", "reason", reason)
 	}
+	stopSampling()
 	failure := j.stop(c.Grace)
 	c.Log.Info("the job has ended", "error", failure)
-	sleep(ctx, c.Settle)
-	if failure == nil {
-		c.awaitLastGrade(ctx, before)
+	c.settle(ctx, s, before, failure != nil)
+	if <-sampled; c.followLead(ctx, s) || failure != nil {
+		return false, nil
 	}
-	if c.Verify != nil && failure == nil {
+	c.awaitLastGrade(ctx, before)
+	if c.Verify != nil {
 		if close(ended); reason != "" {
 			return false, nil
 		}
@@ -169,7 +210,7 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 
 	// A job that went on after a taint also exits with 0, so check the ledger before calling it a success.
 	host, err := c.namedAmong(ctx, s.hosts)
-	if err != nil || host != "" || failure != nil {
+	if err != nil || host != "" {
 		return false, err
 	}
 	status, err := c.status(ctx)
@@ -192,8 +233,38 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 		return false, fmt.Errorf("the job ended, but %w, so it may be tainted; see 'replayaudit status %s'", missing, cmp.Or(c.Folder, c.Run))
 	}
 	<-verified
-	err = cmp.Or(err, unproved, c.spoiltSave(ctx, before, status), c.doubtAbout(ctx, before, status))
+	if <-lookedBack; s.doubt != nil && err == nil {
+		if reason, err = c.settleDoubt(ctx, s); reason != "" {
+			c.Log.Warn("the job must go back", "reason", reason)
+			return false, nil
+		}
+	}
+	err = cmp.Or(err, unproved, c.sampling.unsettled, c.spoiltSave(ctx, before, status), c.doubtAbout(ctx, before, status))
 	return err == nil, err
+}
+
+// settle gives the evidence of a job that has ended time to arrive. One that has stopped for a faulty host need not
+// wait longer than until the ledger has that host, the job's last word, and a grade for its last checkpoint.
+func (c Config) settle(ctx context.Context, s start, before *api.RunStatus, failed bool) {
+	const period = 20 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, c.Settle)
+	defer cancel()
+	for failed && ctx.Err() == nil {
+		now, _ := c.status(ctx)
+		isOwn := func(attempt uint32) bool {
+			return now.FullName != before.GetFullName() || attempt > before.GetAttempt()
+		}
+		if now != nil && isOwn(now.Attempt) && now.Activity.GetState() == pb.Activity_ended && len(now.Open) == 0 && cmp.Or(c.unheard(now), c.ungraded(ctx, before, now)) == nil {
+			isOwnSuspect := func(u *api.Case) bool { // A rescue redoes the case's step in a later attempt.
+				return isOwn(u.Work.Attempt) && slices.Contains(s.hosts, u.LoneSuspect)
+			}
+			if named, _ := c.namedAmong(ctx, s.hosts); named != "" || slices.ContainsFunc(now.Unresolved, isOwnSuspect) {
+				return
+			}
+		}
+		sleep(ctx, period)
+	}
+	<-ctx.Done()
 }
 
 // spoiltSave returns an error if the job's last checkpoint is tainted or disputed, and has no usable twin. A save can
@@ -227,9 +298,7 @@ func (c Config) doubtAbout(ctx context.Context, before, now *api.RunStatus) erro
 	if now == nil {
 		return nil
 	}
-	answer, err := client.HeedingFolder(cmp.Or(c.Folder, now.Folder), false, func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
-		return ask(ctx, c, apiconnect.AuditClient.NewestClean, request)
-	})(&api.NewestCleanRequest{Run: identity.Exact(now.FullName), Accept: pb.Grade_sampled})
+	answer, err := c.newest(ctx, now, false)(&api.NewestCleanRequest{Run: identity.Exact(now.FullName), Accept: pb.Grade_sampled})
 	if err != nil {
 		return err
 	}
@@ -241,7 +310,7 @@ func (c Config) doubtAbout(ctx context.Context, before, now *api.RunStatus) erro
 		c.Log.Warn("accepting a result in doubt", "path", d.Newest.Path, "doubt", d.Newest.Doubt)
 		return nil
 	}
-	return fmt.Errorf("the job ended, but its checkpoint of step %d is in doubt: %s.\n    %s", d.Newest.Step, d.Newest.Doubt, client.WaysOn(d))
+	return endedInDoubt(d)
 }
 
 // hasHeard reports whether the service knows what a job did, given the run's status before it and now. If it has
@@ -251,7 +320,7 @@ func (c Config) hasHeard(before, now *api.RunStatus) bool {
 		return now != nil
 	}
 	folder := cmp.Or(c.Folder, now.Folder)
-	_, err := os.Stat(folder)
+	_, err := storage.Stat(folder)
 	return err == nil && identity.Look(folder).Attempt <= now.Attempt
 }
 

@@ -22,6 +22,10 @@ const (
 	Evidence = 1
 )
 
+// Entries counts the additions to a run's stream that an older node would misread. The leader writes one only once every
+// node has said that it knows it. 1: a launch's chips as a difference.
+const Entries = 1
+
 // ErrNewer means that something was written by a later release. It is not damaged, and must be left alone.
 var ErrNewer = errors.New("upgrade replayaudit")
 

@@ -14,7 +14,8 @@ To read the code, start with what both kinds of job share:
 2. group/: how ranks find each other, exchange messages and take the tally.
 3. replay/: how disputed work is replayed and ruled on.
 4. record/: what is written to disk, as evidence and as checkpoints.
-5. manager.py: what happens around a step, such as stopping or saving a checkpoint.
+5. manager.py: what happens around a step, such as stopping or saving a checkpoint. reporting.py
+   tells the service.
 
 Then read torch/ or exact/. standin/ is the test workload and its fault injector, and nothing else
 imports it. doctor.py, embedded.py and launch.py help a job to start.

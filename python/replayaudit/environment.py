@@ -10,9 +10,10 @@ VARIABLES = (
     *("ACCEPT", "ACCEPT_DOUBTFUL", "ANY_VERSION", "CHECK_DATA", "COMPILE_FOREIGN", "CREDENTIAL"),
     *("FOLDER", "HOST", "HOSTS", "ISA", "ON_ERROR", "REPLAY_SHARE", "REPORT_ONLY", "RERUNS"),
     *("RESUME", "RUN", "SCREEN", "SERVICE", "SPOOL", "VERIFY"),
+    *("DETERMINISTIC", "REPLAY_LOG", "REPLAY_LOG_DISK", "REPLAY_LOG_FOLDER"),
 )
 #: Those in which any text would pass for a path.
-_PATHS = "CREDENTIAL", "FOLDER", "RESUME", "SPOOL", "VERIFY"
+_PATHS = "CREDENTIAL", "FOLDER", "REPLAY_LOG_DISK", "REPLAY_LOG_FOLDER", "RESUME", "SPOOL", "VERIFY"
 #: What a file of variables leaves in a value, and no shell has taken out: quotes, a `~`, a byte
 #: order mark, spaces or a line's end.
 _STRAY = re.compile(r"""^[~'"\s\ufeff]|\s\Z""")

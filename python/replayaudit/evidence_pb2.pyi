@@ -21,7 +21,7 @@ screened: Grade
 clean: Grade
 
 class Evidence(_message.Message):
-    __slots__ = ("run", "sender", "claim", "case_file", "report", "dropped", "relayed_for", "membership", "format", "launch")
+    __slots__ = ("run", "sender", "claim", "case_file", "report", "dropped", "relayed_for", "membership", "format", "launch", "log")
     RUN_FIELD_NUMBER: _ClassVar[int]
     SENDER_FIELD_NUMBER: _ClassVar[int]
     CLAIM_FIELD_NUMBER: _ClassVar[int]
@@ -32,6 +32,7 @@ class Evidence(_message.Message):
     MEMBERSHIP_FIELD_NUMBER: _ClassVar[int]
     FORMAT_FIELD_NUMBER: _ClassVar[int]
     LAUNCH_FIELD_NUMBER: _ClassVar[int]
+    LOG_FIELD_NUMBER: _ClassVar[int]
     run: str
     sender: Chip
     claim: Claim
@@ -42,10 +43,31 @@ class Evidence(_message.Message):
     membership: Membership
     format: int
     launch: Launch
-    def __init__(self, run: _Optional[str] = ..., sender: _Optional[_Union[Chip, _Mapping]] = ..., claim: _Optional[_Union[Claim, _Mapping]] = ..., case_file: _Optional[_Union[CaseFile, _Mapping]] = ..., report: _Optional[_Union[Report, _Mapping]] = ..., dropped: _Optional[int] = ..., relayed_for: _Optional[_Iterable[str]] = ..., membership: _Optional[_Union[Membership, _Mapping]] = ..., format: _Optional[int] = ..., launch: _Optional[_Union[Launch, _Mapping]] = ...) -> None: ...
+    log: LogState
+    def __init__(self, run: _Optional[str] = ..., sender: _Optional[_Union[Chip, _Mapping]] = ..., claim: _Optional[_Union[Claim, _Mapping]] = ..., case_file: _Optional[_Union[CaseFile, _Mapping]] = ..., report: _Optional[_Union[Report, _Mapping]] = ..., dropped: _Optional[int] = ..., relayed_for: _Optional[_Iterable[str]] = ..., membership: _Optional[_Union[Membership, _Mapping]] = ..., format: _Optional[int] = ..., launch: _Optional[_Union[Launch, _Mapping]] = ..., log: _Optional[_Union[LogState, _Mapping]] = ...) -> None: ...
+
+class LogState(_message.Message):
+    __slots__ = ("on", "reason", "oldest_step")
+    ON_FIELD_NUMBER: _ClassVar[int]
+    REASON_FIELD_NUMBER: _ClassVar[int]
+    OLDEST_STEP_FIELD_NUMBER: _ClassVar[int]
+    on: bool
+    reason: str
+    oldest_step: int
+    def __init__(self, on: _Optional[bool] = ..., reason: _Optional[str] = ..., oldest_step: _Optional[int] = ...) -> None: ...
+
+class Stretch(_message.Message):
+    __slots__ = ("attempt", "after", "through")
+    ATTEMPT_FIELD_NUMBER: _ClassVar[int]
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    THROUGH_FIELD_NUMBER: _ClassVar[int]
+    attempt: int
+    after: int
+    through: int
+    def __init__(self, attempt: _Optional[int] = ..., after: _Optional[int] = ..., through: _Optional[int] = ...) -> None: ...
 
 class Launch(_message.Message):
-    __slots__ = ("first_attempt", "chips", "began_s", "origin", "earlier", "starts", "further_origins")
+    __slots__ = ("first_attempt", "chips", "began_s", "origin", "earlier", "starts", "further_origins", "total_chips")
     FIRST_ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     CHIPS_FIELD_NUMBER: _ClassVar[int]
     BEGAN_S_FIELD_NUMBER: _ClassVar[int]
@@ -53,6 +75,7 @@ class Launch(_message.Message):
     EARLIER_FIELD_NUMBER: _ClassVar[int]
     STARTS_FIELD_NUMBER: _ClassVar[int]
     FURTHER_ORIGINS_FIELD_NUMBER: _ClassVar[int]
+    TOTAL_CHIPS_FIELD_NUMBER: _ClassVar[int]
     first_attempt: int
     chips: bytes
     began_s: float
@@ -60,7 +83,8 @@ class Launch(_message.Message):
     earlier: Launch
     starts: _containers.RepeatedCompositeFieldContainer[Launch]
     further_origins: _containers.RepeatedCompositeFieldContainer[Origin]
-    def __init__(self, first_attempt: _Optional[int] = ..., chips: _Optional[bytes] = ..., began_s: _Optional[float] = ..., origin: _Optional[_Union[Origin, _Mapping]] = ..., earlier: _Optional[_Union[Launch, _Mapping]] = ..., starts: _Optional[_Iterable[_Union[Launch, _Mapping]]] = ..., further_origins: _Optional[_Iterable[_Union[Origin, _Mapping]]] = ...) -> None: ...
+    total_chips: int
+    def __init__(self, first_attempt: _Optional[int] = ..., chips: _Optional[bytes] = ..., began_s: _Optional[float] = ..., origin: _Optional[_Union[Origin, _Mapping]] = ..., earlier: _Optional[_Union[Launch, _Mapping]] = ..., starts: _Optional[_Iterable[_Union[Launch, _Mapping]]] = ..., further_origins: _Optional[_Iterable[_Union[Origin, _Mapping]]] = ..., total_chips: _Optional[int] = ...) -> None: ...
 
 class Origin(_message.Message):
     __slots__ = ("run", "lineage", "at", "folder", "key", "earlier")
@@ -183,20 +207,22 @@ class CaseFile(_message.Message):
     def __init__(self, work: _Optional[_Union[Work, _Mapping]] = ..., claims: _Optional[_Iterable[_Union[Claim, _Mapping]]] = ..., suspects: _Optional[_Iterable[_Union[Chip, _Mapping]]] = ..., note: _Optional[str] = ..., links: _Optional[_Iterable[_Union[Link, _Mapping]]] = ..., doubts: _Optional[_Iterable[_Union[Doubt, _Mapping]]] = ..., blames_script: _Optional[bool] = ...) -> None: ...
 
 class Doubt(_message.Message):
-    __slots__ = ("chip", "at", "first_attempt", "last_passed_sample", "open", "dissent")
+    __slots__ = ("chip", "at", "first_attempt", "last_passed_sample", "open", "beyond_gradient", "dissent")
     CHIP_FIELD_NUMBER: _ClassVar[int]
     AT_FIELD_NUMBER: _ClassVar[int]
     FIRST_ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     LAST_PASSED_SAMPLE_FIELD_NUMBER: _ClassVar[int]
     OPEN_FIELD_NUMBER: _ClassVar[int]
+    BEYOND_GRADIENT_FIELD_NUMBER: _ClassVar[int]
     DISSENT_FIELD_NUMBER: _ClassVar[int]
     chip: Chip
     at: Point
     first_attempt: int
     last_passed_sample: Point
     open: bool
+    beyond_gradient: bool
     dissent: Dissent
-    def __init__(self, chip: _Optional[_Union[Chip, _Mapping]] = ..., at: _Optional[_Union[Point, _Mapping]] = ..., first_attempt: _Optional[int] = ..., last_passed_sample: _Optional[_Union[Point, _Mapping]] = ..., open: _Optional[bool] = ..., dissent: _Optional[_Union[Dissent, _Mapping]] = ...) -> None: ...
+    def __init__(self, chip: _Optional[_Union[Chip, _Mapping]] = ..., at: _Optional[_Union[Point, _Mapping]] = ..., first_attempt: _Optional[int] = ..., last_passed_sample: _Optional[_Union[Point, _Mapping]] = ..., open: _Optional[bool] = ..., beyond_gradient: _Optional[bool] = ..., dissent: _Optional[_Union[Dissent, _Mapping]] = ...) -> None: ...
 
 class Dissent(_message.Message):
     __slots__ = ("since", "suspects", "verifiers", "result", "of_checkpoint")

@@ -4,18 +4,21 @@ It takes the step's tally, decides after an inquest whether the job stops, and d
 checkpoints, delete old ones and report to the service.
 """
 
+import contextlib
 from collections.abc import Callable, Sequence
 
+from replayaudit import reporting
 from replayaudit.digest import draw
-from replayaudit.evidence_pb2 import Chip, Claim, Grade, Point
+from replayaudit.evidence_pb2 import Chip, Claim, Grade, Lineage, Point
 from replayaudit.group import admission
+from replayaudit.group.background import Background
 from replayaudit.group.world import World
 from replayaudit.job import PeerLostError
-from replayaudit.record import reporting
 from replayaudit.replay.doubts import UNPROVED
 from replayaudit.replay.inquest import Finding
 from replayaudit.replay.sampling import MAX_WINDOW_STEPS
 from replayaudit.settings import Settings
+from replayaudit.store import FAILURES
 
 #: The most convicted chips that a lineage lists.
 MAX_CONVICTED = 1024
@@ -42,11 +45,12 @@ class StoppedError(RuntimeError):
         convicted: The names of the chips that replays showed to be wrong. It is empty if the error
             could not be traced. The service decides independently whether to name them.
         suspects: The names of the chips that may be behind an error that could not be traced.
+        is_committed: Whether the error was in an update that was then put right, and so counts.
     """
 
     def __init__(self, finding: Finding) -> None:
         self.convicted = sorted(chip.name for chip in finding.convicted.values())
-        self.suspects = sorted(finding.suspects)
+        self.suspects, self.is_committed = sorted(finding.suspects), finding.is_committed
         found = f"replays went against {', '.join(self.convicted)}" if self.convicted else ""
         reason = found or finding.unresolved or finding.damaged_link
         super().__init__(reason or "the step could not be repaired")
@@ -72,6 +76,10 @@ class Manager:
         self._world, self._settings, self._write = world, settings, write
         #: A glob for checkpoints that are never deleted, besides those that the service pins.
         self.keep_pattern = ""
+        #: If checkpoints are finished in the background, each step's tally asks how that stands.
+        self.background: Background | None = None
+        #: Whether the last tally found any rank still at that work.
+        self.still_saving = False
         self._open_claims: dict[int, list[Claim]] = {}  # by step
         for claim in open_claims:
             self._open_claims.setdefault(claim.work.step, []).append(claim)
@@ -87,10 +95,12 @@ class Manager:
         # each other's healthy chips. So check that all of them agree on both.
         tally, premises = self._world.tally, draw(self._world.lineage.SerializeToString(), data)
         named = bool(self._world.newly_named)
+        if self.background is not None:
+            fields["saving"] = self.background.busy
         sums = tally.take(chips=1, premises=premises, named=named, **fields)
         if not tally.unanimous(sums["premises"], premises):
             raise PeerLostError("the workers disagree about the run's history or this step's data")
-        self._chips_counted = sums["chips"]
+        self._chips_counted, self.still_saving = sums["chips"], bool(sums.get("saving"))
         if sums["named"]:
             self._share_news_of_named()
         return sums
@@ -150,20 +160,28 @@ class Manager:
 
         Returns whether it could.
         """
-        world, settings = self._world, self._settings
         if saved := self._write(rescue, accused):
-            self._saved_step = world.lineage.step
+            self.note_saved(self._world.lineage.step)
+        self.prune(self._world.lineage, saved)
+        return saved
+
+    def note_saved(self, step: int) -> None:
+        self._saved_step = step
+
+    def prune(self, lineage: Lineage, saved: bool) -> None:
+        """Deletes old checkpoints after a save of `lineage`. The thread that saved calls it."""
+        world, settings = self._world, self._settings
         # Also after a failure, which may be due to a full disk. But failed checkpoints must not
         # push out the last good one, so that has to be known here, or pinned.
         if world.rank == 0 and settings.checkpoint_keep:
             feedback = world.spool.feedback() if settings.honour_pin else None
-            if self._saved_step < 0 and not (feedback and feedback.pinned):
-                return saved
-            if feedback and self.keep_pattern:
-                feedback.pinned.extend(map(str, world.folder.path.glob(self.keep_pattern)))
+            if not saved and self._saved_step < 0 and not (feedback and feedback.pinned):
+                return
             good_step = None if saved else self._saved_step
-            world.folder.prune(settings.checkpoint_keep, feedback, world.lineage, good_step)
-        return saved
+            with contextlib.suppress(*FAILURES):  # The next save tries again.
+                if feedback and self.keep_pattern:
+                    feedback.pinned.extend(map(str, world.folder.path.glob(self.keep_pattern)))
+                world.folder.prune(settings.checkpoint_keep, feedback, lineage, good_step)
 
     def end_window(self) -> None:
         """Call it once in every step, after its tally.

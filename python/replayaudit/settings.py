@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Literal
 
 from replayaudit.environment import check_variables
-from replayaudit.paths import refuse_urls
+from replayaudit.paths import as_path, refuse_unserved, refuse_urls
 
 #: Variables that `supervise` sets: the checkpoint that it chose at the launch, which may be none,
 #: and the service that it asked.
@@ -47,7 +47,8 @@ class Settings:
         rescue: On an alarm, also checkpoint the last finished step, so that no good work is lost.
         deadline_s: How many seconds to wait for another rank before giving it up for lost. It must
             be well over the time of a step. A PyTorch job's audit adds it to the longest timeout of
-            the process groups that the job has at its start.
+            the process groups that the job has at its start. A rank that is paused or cut off is
+            given up after that timeout alone.
 
     Raises:
         ValueError: If a value is out of range, a URL stands in place of a path, or a variable is
@@ -79,9 +80,10 @@ class Settings:
 
     def __post_init__(self) -> None:
         check_variables()
-        refuse_urls(folder=self.folder, spool=self.spool)
+        refuse_unserved(folder=self.folder)
+        refuse_urls(spool=self.spool)
         for name in "folder", "spool":  # Either may be given as a string.
-            object.__setattr__(self, name, Path(getattr(self, name)))
+            object.__setattr__(self, name, as_path(getattr(self, name)))
         if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}", self.run):
             raise ValueError(f"run {self.run!r}: use up to 128 letters, digits, '.', '_' and '-'")
         if not 0 <= self.replay_share <= 1:

@@ -90,7 +90,7 @@ def test_the_package_exports_the_pytorch_audit():
         replayaudit.Audits  # noqa: B018
 
 
-def test_without_pytorch_only_that_name_fails_and_says_what_to_install():
+def test_without_pytorch_only_importing_audit_fails_and_says_what_to_install():
     script = "import sys; sys.modules['torch'] = None; from replayaudit import *; print('ok')\n"
     script += "from replayaudit import Audit"
     done = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True)

@@ -48,8 +48,8 @@ def test_the_journal_lists_every_entry():
 
 
 def test_each_known_issue_names_its_test():
-    section = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
-    tests = re.findall(r"\[`(\w+)`\]\((\S+)\)$", section, re.M)
+    section = (ROOT / "docs/known-issues.md").read_text()
+    tests = re.findall(r"\[`(\w+)`\]\(\.\./(\S+)\)$", section, re.M)
     assert len(tests) == section.count("\n- ")
     assert [name for name, file in tests if f" {name}(" not in (ROOT / file).read_text()] == []
 

@@ -19,6 +19,7 @@ model = torch.nn.parallel.DistributedDataParallel(Model().to(device))
 optimizer = torch.optim.AdamW(model.parameters())
 batch_for = lambda step: batches(step, device)[0]
 """
+TUTORIAL = "docs/tutorial.md"
 REHEARSE = "torchrun --standalone --nproc-per-node 3 -m replayaudit.standin.rehearse"
 
 
@@ -28,6 +29,10 @@ def blocks(page, language):
 
 def commands(page, about):
     return [line for block in blocks(page, "sh") if about in block for line in block.splitlines()]
+
+
+def weights(output):
+    return (output / "model.safetensors").read_bytes()
 
 
 @pytest.fixture
@@ -56,20 +61,6 @@ def test_the_readme_audits_a_trainer_script(shell):
     assert "UNPROVED, so not recommended: step 12 of attempt 1: screened" in status.stdout
 
 
-def test_the_readme_gets_a_chip_named_and_shows_what_is_printed(shell, tmp_path):
-    lines = commands("README.md", "out/rehearsal")
-    training, verdicts, proof, resume = map(shell, lines)
-    assert training.returncode == 0, training.stderr
-    assert verdicts.returncode == 1
-    assert verdicts.stdout.splitlines()[0] == blocks("README.md", "text")[0].splitlines()[0]
-    assert proof.returncode == 0, proof.stderr
-    shown = blocks("README.md", "text")[0].splitlines()[-1]
-    assert resume.stdout == shown.replace("...", str(tmp_path)) + "\n"
-
-    again = shell(lines[0])
-    assert again.returncode != 0 and "holds a run already" in again.stderr
-
-
 def test_the_readmes_own_loop_is_audited_and_a_rehearsal_reaches_no_real_service(
     shell, tmp_path, service
 ):
@@ -82,15 +73,40 @@ def test_the_readmes_own_loop_is_audited_and_a_rehearsal_reaches_no_real_service
     assert "my-run" not in service.command("status").stdout
 
 
-def test_the_tutorial_restarts_and_repairs_to_the_same_weights(shell, tmp_path):
-    for command in commands("docs/tutorial.md", "out/"):
+def test_the_tutorial_names_the_chip_and_recovers_the_fault_free_weights(shell, tmp_path):
+    lines, printed = commands(TUTORIAL, "out/tutorial"), ""
+    shown = "".join(blocks(TUTORIAL, "text")).replace("...", str(tmp_path)).splitlines()
+    for command in lines:
         done = shell(command)
         assert done.returncode == ("verdicts" in command or "status" in command), done.stderr
+        printed += done.stdout + done.stderr
+        if "replayaudit verdicts" in command:
+            assert done.stdout.splitlines()[0] in shown
+        if "replayaudit look-back" in command:
+            assert next(line for line in shown if line.startswith("Looked")) in done.stderr
+        if "replayaudit resume" in command:
+            assert done.stdout == shown[-1] + "\n"
+    assert [line for line in shown if line not in printed] == []
+    assert "step 12 of attempt 2: screened" in done.stdout and "DOUBTFUL" not in done.stdout
+
+    fault_free = shell(commands("README.md", "out/first")[0])
+    assert fault_free.returncode == 0, fault_free.stderr
+    assert weights(tmp_path / "out/tutorial") == weights(tmp_path / "out/first")
+
+    again = shell(lines[0])
+    assert again.returncode != 0 and "holds a run already" in again.stderr
+
+
+def test_a_repair_and_a_restart_in_doubt_keep_the_mark_and_reach_the_same_weights(shell, tmp_path):
+    rehearsal, *_, restart, status = commands(TUTORIAL, "out/tutorial")
+    resume = "replayaudit resume out/tutorial/replayaudit --accept-doubtful"
+    in_doubt = [rehearsal, resume, f"REPLAYAUDIT_ACCEPT_DOUBTFUL=1 {restart}", status]
+    for command in in_doubt + commands(TUTORIAL, "out/repaired"):
+        done = shell(command)
+        assert done.returncode == ("status" in command), done.stderr
         if "status" in command:
             assert re.search(r"DOUBTFUL: .* to step 12 of attempt \d\), not recomm", done.stdout)
-    restarted, repaired = (tmp_path / "out" / name for name in ("tutorial", "repaired"))
-    weights = "model.safetensors"
-    assert (restarted / weights).read_bytes() == (repaired / weights).read_bytes()
+    assert weights(tmp_path / "out/tutorial") == weights(tmp_path / "out/repaired")
 
 
 @pytest.mark.parametrize(

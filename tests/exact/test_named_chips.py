@@ -152,7 +152,7 @@ def test_a_failed_sample_withdraws_though_its_inquest_is_cut_short(sampled, resc
     assert sampled.ask("resume")["step"] == 4
 
 
-def test_even_before_the_service_has_heard_of_it(sampled):
+def test_a_failed_sample_withdraws_before_the_service_has_heard_of_it(sampled):
     assert sampled.train(lasting(8), steps=8)[0] == {FINISHED}
     sampled.catch_up()
     resume = sampled.ask("resume")["path"]

@@ -36,10 +36,12 @@ def unaudited(tmp_path_factory):
     return outcome(root, Job(root, None, SCRIPT).train(root, audited=False))
 
 
+@pytest.mark.parametrize("log", ["on", "off"])
 def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(
-    tmp_path, service, unaudited
+    tmp_path, service, unaudited, log
 ):
     job, output = Job(tmp_path, service, SCRIPT), tmp_path / "out"
+    job.env["REPLAYAUDIT_REPLAY_LOG"] = log
     for ending in job.train(output, faults=[fault(5)]):
         assert ending.error == "StoppedError: replays went against h1/cpu1"
     assert job.named == [("h1/cpu1", 5)]
@@ -50,7 +52,8 @@ def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(
     )
     assert (weights, rows) == (unaudited[0], unaudited[1][4:])
     assert job.grades["epoch=3-step=12.ckpt"] == "screened"
-    assert not list(output.glob("**/epoch=1-step=6.ckpt*"))
+    # A look back may return to it.
+    assert bool(list(output.glob("**/epoch=1-step=6.ckpt*"))) == (log == "on")
     last = logged(output, version=1)[-2]
     assert float(last["audit_certified_step"]) >= 3 and 0.5 < float(last["audit_coverage"]) <= 1
 
@@ -247,7 +250,7 @@ def test_the_second_checkpoint_of_a_step_is_compared_with_the_second_save(tmp_pa
     assert ({each.error for each in endings}, job.grades[target.name]) == ({""}, "clean")
 
 
-def test_its_proof_does_not_clear_the_first_though_they_have_one_name(tmp_path, service):
+def test_proving_a_steps_second_save_does_not_clear_a_first_of_the_same_name(tmp_path, service):
     saves = """max_epochs=2, callbacks=[
         lightning.pytorch.callbacks.ModelCheckpoint(sys.argv[1] + "/a", "x", every_n_train_steps=3),
         lightning.pytorch.callbacks.ModelCheckpoint(sys.argv[1] + "/b", "x"),
@@ -315,7 +318,9 @@ WITHIN_AN_EPOCH = {
 
 
 @pytest.mark.parametrize("case", WITHIN_AN_EPOCH)
-def test_nor_does_it_in_other_such_jobs(tmp_path, service, case):
+def test_a_proof_from_any_kind_of_mid_epoch_save_is_refused_and_withdraws_nothing(
+    tmp_path, service, case
+):
     when, step, edits = WITHIN_AN_EPOCH[case]
     saves = f"""max_epochs=2, callbacks=lightning.pytorch.callbacks.ModelCheckpoint(
         sys.argv[1], "{{step}}", save_top_k=-1, {when}
@@ -347,7 +352,7 @@ def test_a_proof_within_an_epoch_withdraws_nothing_if_a_later_step_draws(tmp_pat
     assert error.startswith("SetupError") and "was saved within an epoch" in error
 
 
-def test_but_a_fault_in_the_first_step_after_such_a_copy_still_withdraws(tmp_path, service):
+def test_a_fault_in_the_first_step_after_a_mid_epoch_copy_withdraws(tmp_path, service):
     saves = """max_epochs=2, callbacks=lightning.pytorch.callbacks.ModelCheckpoint(
         sys.argv[1], "{step}", save_top_k=-1, every_n_train_steps=3
     ),"""
@@ -405,7 +410,7 @@ def test_a_proof_compares_the_scores_of_the_best_checkpoints(tmp_path, service):
     assert "its ModelCheckpoint scores" in verify("beststep=9", ERRS="9")
 
 
-def test_even_that_of_the_step_that_it_begins_at(tmp_path, service):
+def test_a_proof_does_not_pass_a_wrong_score_of_the_step_that_it_begins_at(tmp_path, service):
     verify = scored_run(tmp_path, service, ERRS="3")
     assert verify("anystep=3") == ""
     assert "a score from before the proof's start" in verify("beststep=6")
@@ -413,20 +418,20 @@ def test_even_that_of_the_step_that_it_begins_at(tmp_path, service):
     assert "its ModelCheckpoint scores" in verify("beststep=6")
 
 
-def test_and_misses_no_best_score_that_the_run_got_too_bad_to_keep(tmp_path, service):
+def test_a_proof_misses_no_best_score_that_the_run_got_too_bad_to_keep(tmp_path, service):
     verify = scored_run(tmp_path, service, KEEPS="1", ERRS="6", BY="5")
     assert "its ModelCheckpoint scores" in verify("anystep=9")
 
 
-def test_but_a_score_that_only_one_rank_would_keep_need_not_be_there(tmp_path, service):
+def test_a_proof_needs_no_score_that_only_one_rank_would_keep(tmp_path, service):
     assert scored_run(tmp_path, service, KEEPS="1", OWN="1")("anystep=9") == ""
 
 
-def test_though_one_that_all_ranks_would_keep_should_be(tmp_path, service):
+def test_a_proof_fails_without_a_score_that_all_ranks_would_keep(tmp_path, service):
     assert scored_run(tmp_path, service, KEEPS="1", OWN="0.001", ERRS="6", BY="5")("anystep=9")
 
 
-def test_and_is_in_a_healthy_run(tmp_path, service):
+def test_a_healthy_run_whose_ranks_scores_differ_slightly_is_proved(tmp_path, service):
     verify = scored_run(tmp_path, service, KEEPS="1", OWN="0.001")
     assert verify("anystep=6") == verify("anystep=9") == ""
 
@@ -639,7 +644,7 @@ torch.save = spoil
 
 
 @pytest.mark.parametrize("spoiled", ["tensor", "array", "number", "bytes", "nothing"])
-def test_so_does_what_a_hook_adds(tmp_path, service, spoiled):
+def test_a_value_that_a_hook_saves_taints_if_it_is_written_wrongly(tmp_path, service, spoiled):
     hook = """    def on_save_checkpoint(self, saved):
         saved |= {"tensor": torch.ones(2), "array": numpy.ones((3, 2))[::2].T, "bytes": b"1"}
         saved |= {"number": numpy.float32(1), "swapped": numpy.ones(2, ">f4"), "nothing": 0}
@@ -762,14 +767,14 @@ def test_objects_as_keys_of_hyperparameters_taint_nothing(tmp_path, service):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the key has another text in a copy")
-def test_and_such_a_run_can_be_proved(tmp_path, service):
+def test_a_run_with_objects_as_keys_of_hyperparameters_can_be_proved(tmp_path, service):
     job = with_an_object_as_a_key(tmp_path, service)
     job.train(output := tmp_path / "out")
     order = {"REPLAYAUDIT_VERIFY": str(next(output.rglob("*.ckpt"))), "REPLAYAUDIT_HOST": "v{rank}"}
     assert "which nothing proves" not in job.train(output, **order)[0].error
 
 
-def test_a_proof_takes_such_arrays_for_what_they_are(tmp_path, service):
+def test_a_checkpoint_with_odd_arrays_and_objects_is_proved(tmp_path, service):
     job = Job(tmp_path, service, edited(SCRIPT, tmp_path, ODD_VALUES), ranks=2)
     job.env |= {"SPOILED": "", "KEPT": "swapped long longs hyper_parameters set object"}
     job.env["KEPT"] += " sparse quantized"
@@ -829,7 +834,7 @@ def test_a_proof_goes_on_from_a_save_as_the_validation_ends(tmp_path, service):
     assert offered.endswith("step-6-verified/step=6.ckpt")
 
 
-def test_or_from_one_just_before_the_validation(tmp_path, service):
+def test_a_proof_goes_on_from_a_save_just_before_the_validation(tmp_path, service):
     assert after_a_first_proof(tmp_path, service, "every_n_train_steps=3", 3, VALIDATES)() == ""
 
 
@@ -870,14 +875,16 @@ PLATEAU = VALIDATES | {
 }
 
 
-def test_with_this_epochs_training_score_though_a_validation_saves(tmp_path, service):
+def test_a_proof_steps_a_plateau_scheduler_by_training_score_after_a_validations_save(
+    tmp_path, service
+):
     logs = 'self.log("v", loss, on_step=False, on_epoch=True, sync_dist=True)\n        return loss'
     edits = PLATEAU | {"return loss": logs}
     verify = after_a_first_proof(tmp_path, service, "save_on_train_epoch_end=False", 3, edits)
     assert verify() == ""
 
 
-def test_no_proof_begins_before_that_score_is_known(tmp_path, service):
+def test_no_proof_begins_before_a_plateau_schedulers_score_is_known(tmp_path, service):
     edits = PLATEAU | {"        pass": '        self.log("v", 1.0)'}
     verify = after_a_first_proof(tmp_path, service, "every_n_train_steps=3", 3, edits)
     assert "before ReduceLROnPlateau's score" in verify()
@@ -914,7 +921,7 @@ def as_an_older_version(output):
         ("late", "early", False),
     ],
 )
-def test_a_proof_from_the_other_save_of_that_step_withdraws_nothing(
+def test_a_proof_from_the_other_save_of_a_restarts_step_withdraws_nothing(
     tmp_path, service, resumed, proved, left_a_note
 ):
     saves = """max_epochs=int(sys.argv[2]), limit_train_batches=3, callbacks=[
@@ -993,7 +1000,7 @@ def test_a_hook_may_leave_frozen_buffers_out(tmp_path, service):
     prove_last(job, tmp_path / "out", 2)
 
 
-def test_but_none_that_has_changed(tmp_path, service):
+def test_a_hook_that_leaves_a_changed_weight_out_taints_the_checkpoint(tmp_path, service):
     job = Job(tmp_path, service, edited(SCRIPT, tmp_path, LEAVES_OUT), ranks=1)
     job.train(tmp_path / "out", 1, CHANGED="1")
     assert job.grades == {"epoch=0-step=1.ckpt": "tainted"}
@@ -1019,7 +1026,7 @@ CHANGES = {
 
 
 @pytest.mark.parametrize("how", CHANGES)
-def test_or_if_the_module_itself_leaves_it_out(tmp_path, service, how):
+def test_a_module_that_leaves_a_changed_weight_out_taints_the_checkpoint(tmp_path, service, how):
     job = hiding(tmp_path, service, **CHANGES[how])
     assert job.train(tmp_path / "out", 1, CHANGED="1")[0].error == ""
     assert job.grades == {"epoch=0-step=1.ckpt": "tainted"}

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 import torch
 
-from replayaudit.torch.checkpoint import formats
+from replayaudit.torch.state import formats
 from tests.support.framework_jobs import Job, fault
 from tests.support.once import computed_once
 from tests.support.proofs import prove_refuse_and_resume
@@ -65,6 +65,34 @@ def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(
     assert job.outcome() == plain.outcome()
 
 
+def test_a_job_with_expert_parallelism_names_its_chip_and_keeps_its_bits(tmp_path, service):
+    experts = {
+        "num_moe_experts": 4,
+        "expert_model_parallel_size": 2,
+        "moe_token_dispatcher_type": "alltoall",
+        "add_bias_linear": False,
+    }
+    plain, job = (Megatron(tmp_path / n, service, 4, TransformerConfig=experts) for n in "ab")
+    assert plain.errors(audited=False) == {""}
+    assert job.errors(faults=[fault(6, bits=[14])]) == STOPPED
+    assert job.named == [("h1/cpu1", 6)]
+    assert job.grades == {"iter_2": "screened", "iter_4": "screened"}
+
+    assert job.errors(REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL) == {""}
+    assert (job.grades["iter_8"], job.outcome()) == ("screened", plain.outcome())
+
+
+def test_a_job_that_is_left_nondeterministic_names_its_chip_and_restarts(tmp_path, service):
+    job = Megatron(tmp_path, service)
+    job.prepare = partial(torch.use_deterministic_algorithms, False)
+    job.env["REPLAYAUDIT_DETERMINISTIC"] = "0"
+    assert job.errors(faults=[fault(6, bits=[14])]) == STOPPED
+    assert job.named == [("h1/cpu1", 6)]
+    assert "No proof can pass" in service.command("resume", job.run).stderr
+    assert job.errors(REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL) == {""}
+    assert job.grades["iter_8"] == "screened"
+
+
 @computed_once
 def unaudited(tmp_path_factory):
     job = Megatron(tmp_path_factory.mktemp("unaudited"), None)
@@ -72,10 +100,18 @@ def unaudited(tmp_path_factory):
     return job.outcome()
 
 
-def test_an_asynchronous_save_is_written_at_once_and_certified(tmp_path, service):
+def test_an_asynchronous_save_is_certified_once_the_script_has_finalized_it(tmp_path, service):
     job = Megatron(tmp_path, service, ranks=1)
     assert job.errors(SAVES_LATER="1") == {""}
     assert job.grades == {f"iter_{step}": "screened" for step in (2, 4, 6, 8)}
+
+
+def test_a_script_that_keeps_only_its_last_asynchronous_save_can_go_on_from_it(tmp_path, service):
+    job = Megatron(tmp_path, service, ranks=1)
+    job.errors(SAVES_LATER="1", PRUNES_AND_DIES="1")
+    (job.output / "log.jsonl").unlink()
+    assert job.errors() == {""}
+    assert (job.output / "log.jsonl").read_text().startswith('{"iteration": 5,')
 
 
 def test_a_run_that_counts_from_0_after_loading_a_base_can_resume(tmp_path, service):

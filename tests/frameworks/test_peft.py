@@ -127,7 +127,7 @@ def test_an_adapter_and_its_base_each_bring_their_taint(tmp_path, service, scrip
 
 
 @pytest.mark.parametrize(("beside", "grade"), [("trainer_state", "tainted"), ("other", "screened")])
-def test_also_an_adapter_with_a_name_of_its_own(tmp_path, service, script, beside, grade):
+def test_a_named_adapter_brings_its_checkpoints_taint(tmp_path, service, script, beside, grade):
     """Only in a checkpoint does a manifest that cannot be read count as a damaged one."""
     (tmp_path / "adapter").mkdir()
     for name in "manifest", beside:

@@ -76,17 +76,23 @@ def job(tmp_path, service):
     return Titan(tmp_path, service)
 
 
-@pytest.mark.parametrize("saving", ["disabled", "async"])
-def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(job, unaudited, saving):
+@pytest.mark.parametrize("saving", ["disabled", "async", "async_with_pinned_mem"])
+@pytest.mark.parametrize("no_log", [{}, {"REPLAYAUDIT_REPLAY_LOG": "0"}], ids=["log", "no-log"])
+def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(
+    job, unaudited, saving, no_log
+):
     recipe = {"checkpointer.async_mode": saving}
-    assert job.errors(recipe, faults=[fault(5)]) == {"StoppedError: replays went against h1/cpu1"}
+    assert job.errors(recipe, faults=[fault(5)], **no_log) == {
+        "StoppedError: replays went against h1/cpu1"
+    }
     assert job.named == [("h1/cpu1", 5)]
     assert job.grades == {"step-3": "screened", "step-4": "screened"}
 
-    assert job.errors(recipe, REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL) == {""}
+    assert job.errors(recipe, REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL, **no_log) == {""}
     assert job.outcome() == unaudited
     assert job.grades["step-6"] == "screened"
-    assert not (job.output / "checkpoint/step-3").exists()
+    # A look back may return to it.
+    assert (job.output / "checkpoint/step-3").exists() == (not no_log)
     figures = {name: values[-1] for name, values in job.logged("audit_").items()}
     assert figures["audit_certified_step"] >= 4
     assert 0.5 < figures["audit_coverage"] <= 1
@@ -122,8 +128,9 @@ def test_a_split_job_names_its_chip_keeps_its_bits_and_is_proved(tmp_path_factor
 
 
 def test_what_cannot_be_audited_is_refused_before_the_first_step(job):
-    [error] = job.errors({"checkpointer.async_mode": "async_with_pinned_mem"})
-    assert error.startswith("SetupError") and "async_mode" in error
+    lazy = "training.preprocess_microbatch_groups_lazily", "training.disable_cuda_graphs"
+    [error] = job.errors(dict.fromkeys(lazy, True))
+    assert error.startswith("SetupError") and "lazily" in error
     assert not job.logged(*COMPARED)
 
 
@@ -153,7 +160,8 @@ def have_poor_storage():
 
     def slowly(path, *args, **kwargs):
         in_background = threading.current_thread() is not threading.main_thread()
-        while in_background and "step-" in path and not Path(path, "manifest.json").exists():
+        is_checkpoint = Path(path).match("checkpoint/step-*")
+        while in_background and is_checkpoint and not Path(path, "manifest.json").exists():
             time.sleep(0.05)
         delete(path, *args, **kwargs)
 

@@ -36,6 +36,31 @@ def test_no_import_goes_in_a_circle_or_from_the_product_to_the_stand_in():
     assert [m for m in product if any("standin" in each for each in needs(m))] == []
 
 
+# Each package or module imports only from those before it.
+LAYERS = {
+    "replayaudit": """evidence_pb2 replayer_pb2 job digest environment store paths settings
+        record embedded doctor group replay reporting manager exact torch launch standin""",
+    "replayaudit.torch": """internals imports group variables kernels state preflight capture screen
+        settings replay history checkpoint verify lookback stopping step step_audit audit framework
+        adapters estimate""",
+}
+
+
+def test_each_package_imports_only_from_those_beneath_it():
+    for top, layers in LAYERS.items():
+        rank = {part: n for n, part in enumerate(layers.split())}
+        inside = (module for module in FILES if module.startswith(f"{top}."))
+        part = {module: module.removeprefix(f"{top}.").split(".")[0] for module in inside}
+        assert {*part.values()} == rank.keys()
+        upward = [
+            (module, needed)
+            for module in part
+            for needed in needs(module) & part.keys()
+            if rank[part[needed]] > rank[part[module]]
+        ]
+        assert upward == []
+
+
 def test_the_audit_keeps_pytorchs_private_names_in_one_module():
     """An adapter uses its framework's private names, and the estimate imitates a device."""
     attributes = [n for nodes in NODES.values() for n in nodes if isinstance(n, ast.Attribute)]
@@ -43,7 +68,8 @@ def test_the_audit_keeps_pytorchs_private_names_in_one_module():
     # These are Python's.
     ours |= {"_asdict", "_current_frames", "_DummyThread", "_exit", "_getframe", "_replace"}
     for module, nodes in NODES.items():
-        if {"internals", "adapters", "estimate", "standin", "evidence_pb2"} & {*module.split(".")}:
+        exempt = {"internals", "adapters", "estimate", "standin"} & {*module.split(".")}
+        if exempt or module.endswith("_pb2"):
             continue
         names = {part for name in imported_by(module) for part in name.split(".")}
         names |= {

@@ -96,7 +96,7 @@ def test_a_misspelt_variable_is_refused(monkeypatch, name, meant):
 
 def test_variables_that_the_product_kubernetes_or_a_script_sets_are_left_alone(monkeypatch):
     others = "SERVICE_HOST PORT OFFERED OFFERED_BY MAY_MOUNT WEBHOOK VERDICT CHIP SERIAL STEP"
-    for name in *others.split(), "DEVICE", "SECRET", "VERSION", "ENV", "INJECT":
+    for name in *others.split(), "DEVICE", "SECRET", "VERSION", "ENV", "INJECT", "DISCARDED":
         monkeypatch.setenv(f"REPLAYAUDIT_{name}", "1")
     assert settings().run == "r"
 
@@ -104,7 +104,8 @@ def test_variables_that_the_product_kubernetes_or_a_script_sets_are_left_alone(m
 def test_every_variable_that_the_library_reads_is_known_to_the_check():
     sources = (Path(__file__).parents[2] / "python").rglob("*.py")
     read = {n for each in sources for n in re.findall(r'"REPLAYAUDIT_(\w+)"', each.read_text())}
-    assert read - set(VARIABLES) == {"OFFERED", "OFFERED_BY", "MAY_MOUNT"}  # set by the product
+    set_by_the_product = {"OFFERED", "OFFERED_BY", "MAY_MOUNT", "LOOK_BACK", "VERIFY_COMMAND"}
+    assert read - set(VARIABLES) == set_by_the_product | {"DISCARDED"}
 
 
 @pytest.mark.parametrize("value", ["/runs/a\r", "/runs/a ", '"/runs/a"', "~/runs/a"])

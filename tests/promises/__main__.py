@@ -5,6 +5,7 @@ It exits with 0 if the promises held, 1 if one is broken, and 2 if the run was v
 """
 
 import argparse
+import contextlib
 import ctypes
 import multiprocessing
 import os
@@ -22,7 +23,7 @@ from pathlib import Path
 
 import psutil
 
-from tests.promises import checker
+from tests.promises import checker, readers, store
 from tests.promises.cluster import Cluster, background, until
 from tests.promises.jobs import SERIALS, kill
 from tests.promises.stories import ONCE, STORIES
@@ -53,11 +54,17 @@ def tell(shared, story, draws):
         print(f"{job.name} took {time.time() - began:.0f} s", flush=True)
 
 
-def play(home, stories, seed, minutes):
-    """Tells every story once, and then draws more until the time is up."""
+def set_up_and_play(home, stories, seed, minutes):
     if ctypes.CDLL(None).unshare(CLONE_NEWNS):  # so that the small disks go when the check does
         sys.exit("This needs a mount namespace: use `make check-promises`, or be root.")
     subprocess.run(["mount", "--make-rprivate", "/"], check=True)
+    serving = store.serving(home / "store") if "on_a_store" in stories else contextlib.nullcontext()
+    with readers.pool(), serving:
+        play(home, stories, seed, minutes)
+
+
+def play(home, stories, seed, minutes):
+    """Tells every story once, and then draws more until the time is up."""
     cluster = Cluster(home, home / "record.jsonl", 3 if seed % 2 else 5)
     threading.excepthook = lambda _: cluster.record("void", why=traceback.format_exc())
     deadline, repeated = time.time() + 60 * minutes - 90, [s for s in stories if s not in ONCE]
@@ -95,7 +102,7 @@ def main():
     # A child does the work. This process adopts every orphan, and so can end all that was started.
     ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    work = partial(play, home, stories, seed, args.minutes)
+    work = partial(set_up_and_play, home, stories, seed, args.minutes)
     (child := multiprocessing.get_context("fork").Process(target=work)).start()
     try:
         child.join()

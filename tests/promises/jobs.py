@@ -16,7 +16,7 @@ from pathlib import Path
 
 import psutil
 
-from tests.promises import torch_job
+from tests.promises import readers
 from tests.promises.cluster import BIN, HOST, PORTS, QUERIES, background, until
 
 HERE, SERIALS = Path(__file__).absolute().parent, count(1)
@@ -186,10 +186,21 @@ class Job:
             kill(psutil.Process(self.supervised_pid).children()[-1:] if self.launches else ())
             self.record("process fault", fault="kill worker")
 
+    def kill_replayers(self):
+        """Returns whether any had begun."""
+        found = []
+        for each in self.descendants("job.json"):
+            with contextlib.suppress(psutil.Error):
+                found += each.children() if each.environ().get("REPLAYAUDIT_LOOK_BACK") else []
+        if found:
+            kill(found)
+            self.record("process fault", fault="kill replayers")
+        return bool(found)
+
     def supervise(self, spares, *flags):
         """Starts `supervise`. The job's command first says which hosts it was given."""
         line = '{"kind": "launched", "hosts": "%s", "pid": %d}'
-        say = f"""[ "$REPLAYAUDIT_VERIFY" ] || printf '{line}\\n' """
+        say = f"""[ "$REPLAYAUDIT_VERIFY$REPLAYAUDIT_LOOK_BACK" ] || printf '{line}\\n' """
         command = "sh", "-c", say + '"$REPLAYAUDIT_HOSTS" $$; exec "$@"', "-", *self.script()
         hosts = "--hosts", ",".join(self.hosts + spares), "--need", self.size
         options = "--folder", self.folder, *hosts, *flags
@@ -209,18 +220,25 @@ class Job:
 
     def files(self, checkpoint):
         path, state = checkpoint["path"], None
-        with contextlib.suppress(OSError, torch_job.dcp.CheckpointException), LOCKS["files"]:
+        with contextlib.suppress(OSError):
             state = self.digest(Path(path))
         facts = {"step": checkpoint.get("step", 0), "attempt": checkpoint.get("attempt")}
         return {"path": path, "grade": checkpoint["grade"], "state": state, **facts}
 
     def inspect(self, checkpoints):
-        """Reads each certified checkpoint as it is first seen, before retention deletes it."""
+        """Reads each certified checkpoint as it is first seen, before retention deletes it.
+
+        The client does not wait for that, or its node would go unasked meanwhile.
+        """
+
+        def read(checkpoint):
+            self.record("files", **self.files(checkpoint))
+
         for each in checkpoints:
             key = each.get("attempt"), each.get("path")
             if each.get("grade") in ("clean", "screened") and key not in self.inspected:
                 self.inspected.add(key)
-                self.record("files", **self.files(each))
+                self.cluster.reads.append(background(read, each))
 
     def drain(self):
         """Starts the agents that are missing, and waits until the spools are empty."""
@@ -315,7 +333,12 @@ class TorchJob(Job):
         return [self.spawn(*self.script())]
 
     def workers(self):
-        return self.processes[0].children()
+        """psutil's `children` reads all of /proc, by when the job may be many steps further."""
+        pid, listed = self.processes[0].pid, ""
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            listed = Path(f"/proc/{pid}/task/{pid}/children").read_text()
+        found = [psutil.Process(int(each)) for each in listed.split()]
+        return found or self.processes[0].children()  # Not every kernel has that file.
 
     def reference(self):
         (self.home / "job.json").write_text(json.dumps(self.spec))
@@ -325,7 +348,7 @@ class TorchJob(Job):
         lines = [json.loads(line) for line in lines if line.startswith('{"kind": "reference"')]
         return {line["step"]: line["state"] for line in lines}
 
-    digest = staticmethod(torch_job.digest_of_files)
+    digest = staticmethod(readers.digest)
 
     def verify(self, hosts=(), command=()):
         """Returns the exit code of `verify`, on new hosts unless they are given."""
@@ -336,6 +359,14 @@ class TorchJob(Job):
             if code not in (3, 5):
                 break
         self.drain()
+        return code
+
+    def replay(self, name, *args, hosts=()):
+        """Returns the exit code of a command that starts replayers, once a node has answered it."""
+        for _ in range(10):
+            command = BIN, name, self.folder, *args, "--", *self.script()
+            if (code := self.wait([self.spawn(*command, hosts=hosts)])) not in (3, 5):
+                break
         return code
 
 

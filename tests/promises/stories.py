@@ -4,6 +4,7 @@ A number given to `train`, `settle` or `expect` is that of the promise in tests/
 """
 
 import ctypes
+import json
 import shlex
 import shutil
 import signal
@@ -13,10 +14,12 @@ import time
 from functools import partial
 from pathlib import Path
 
+from replayaudit.torch.history.own_disks import folder_of
 from tests.promises.cluster import BIN, HOST, Cluster, OwnService, filled, send, small_disk, until
 from tests.promises.jobs import (
     FINISHED,
     PEER_LOST,
+    REFERENCES,
     REFUSED,
     STOPPED,
     ExactJob,
@@ -25,6 +28,7 @@ from tests.promises.jobs import (
     TwoHostJob,
     kill,
 )
+from tests.promises.store import StoreJob
 
 EXACT = {"micro_batches": 1, "features": ["momentum"]}
 SHORT = EXACT | {"steps": 400, "checkpoint_every": 40, "max_steps_per_s": 50, "rescue": True}
@@ -32,11 +36,19 @@ LONG = EXACT | {"steps": 21000, "checkpoint_every": 1000, "max_steps_per_s": 100
 TORCH = {"steps": 24, "fsdp": False, "views": False, "perturbs": False}
 MISHAPS = "kill worker", "kill worker", "pause worker", "kill agent", "pause agent"
 SO_ATTACH_FILTER = 26
+#: One batch of torch_job.py is 30 times the others, so its step is always sampled.
+OUTLIER_STEP = 10
 
 
 def mishaps(job, draws, number=2):
     last = job.spec["steps"] * 3 // 4
     return [(draws.randrange(5, last), draws.choice(MISHAPS)) for _ in range(number)]
+
+
+def unsampled_step(draws):
+    """No sample is drawn in a job's first 25 steps."""
+    step = draws.randrange(9, 16)
+    return step + (step == OUTLIER_STEP)
 
 
 def exact_healthy(make, draws):
@@ -353,6 +365,69 @@ def supervised_before_the_evidence(make, draws):
         job.settle(26, ends="screened")
 
 
+def supervise_while_replayers_die(job):
+    supervisor = job.supervise(job.new_hosts(3))
+    until(lambda: job.kill_replayers() or supervisor.poll() is not None, 600, pause_s=0.2)
+    job.disturb("kill agent")
+    job.expect(118, "supervise's exit code", job.wait([supervisor]), 0)
+
+
+def supervised_outlier(make, draws):
+    """A sample sees a one-off error. Its host is only a suspect, and no step is redone."""
+    job = make(TorchJob, TORCH | {"steps": 40}, replay_log=True)
+    host, job.patience_s = draws.choice(job.hosts), 300
+    job.fault = {"host": host, "op": "aten::gelu_backward", "steps": [OUTLIER_STEP]}
+    supervise_while_replayers_die(job)
+    job.settle(118, ends="screened")
+    job.expect(103, "verdicts", job.command("verdicts", job.folder)[0], 0)
+    job.expect(82, "check of the lone suspect", job.command("check", host)[0], 1)
+    job.expect(103, "the job ends on that host", host in job.launches[-1]["hosts"], False)
+    began = [each["first_step"] for each in job.launches[1:] if "first_step" in each]
+    job.expect(118, "the first step after the sample", min(began, default=0), OUTLIER_STEP)
+
+
+def supervised_look_back(make, draws, erred_before):
+    """A chip is named, and spares replay its steps. They are killed once, and so is an agent."""
+    job, unseen = make(TorchJob, TORCH | {"steps": 40}, replay_log=True), unsampled_step(draws)
+    host, steps = draws.choice(job.hosts), [unseen, 19] if erred_before else [19]
+    job.fault = {"host": host, "op": "aten::addmm", "steps": steps}
+    job.fault["other ops"], job.patience_s = {unseen: "aten::gelu_backward"}, 300
+    if erred_before:
+        job.record("screen is blind")
+    supervise_while_replayers_die(job)
+    job.record("verify has seen it")
+    job.settle(118, named=[host], ends="screened")
+    if not erred_before:
+        began = [each["first_step"] for each in job.launches[1:] if "first_step" in each]
+        job.expect(118, "the first step after the naming", min(began, default=0), 19)
+
+
+def restart_without_the_service(make, draws):
+    """A job crashes while all nodes are down, and goes on. Then a chip errs, and it must not."""
+    job = make(TorchJob, TORCH | {"steps": 40}, Cluster)
+    job.fault = {"host": (host := draws.choice(job.hosts)), "op": "aten::addmm", "steps": [38]}
+    job.processes = job.launch()
+    until(lambda: job.step >= 6, 150)
+    send(signal.SIGKILL, job.cluster.nodes)
+    until(lambda: job.step >= 14, 150)
+    for mishap in "kill agent", "kill worker":
+        job.disturb(mishap)
+    job.wait(job.processes)
+    saved = list(job.folder.glob("attempt-*/manifest.json"))
+    job.expect(123, "the exit code of a restart", job.wait(job.launch()), STOPPED)
+    job.expect(124, "it has deleted nothing", all(map(Path.exists, saved)), True)
+    job.hosts, job.fault = job.new_hosts(3), {}
+    job.expect(123, "that of one after a conviction", job.wait(job.launch()), REFUSED)
+    for node in job.cluster.nodes:
+        job.cluster.start(node)
+    job.expect(15, "all serve after a power cut", job.cluster.await_ready(), True)
+    with job.cluster.random_faults(draws, at_once=True):
+        job.expect(125, "what `resume` offers", job.settle(26, named=[host]), None)
+        job.accepts_doubtful = True
+        job.train(35, FINISHED)
+        job.settle(35, ends="screened")
+
+
 def members_change(make, draws):
     """While a job trains, one node grows to four, and shrinks to three. Disks are lost between."""
     spec = SHORT | {"max_steps_per_s": 5}
@@ -449,6 +524,143 @@ def own_service_repairs(make, draws):
     job.settle(45, ends="clean")
 
 
+def on_a_store(make, draws):
+    """The store fails for a while, a worker is killed, and a chip errs. Other hosts go on."""
+    job = make(StoreJob, TORCH | {"steps": 40, "fsdp": draws.random() < 0.5})
+    job.fault = {"host": (host := draws.choice(job.hosts)), "op": "aten::addmm", "steps": [35]}
+    (hold := job.home / "hold-after-30").touch()  # A late kill would cut the rescue short.
+    [process] = job.processes = job.launch()
+
+    def reach(step):
+        until(lambda: job.step >= step or process.poll() is not None, 300)
+
+    reach(first := draws.randrange(6, 12))
+    with job.failing_store(draws.choice([0.1, 1])):
+        reach(first + 8)
+    reach(draws.randrange(22, 30))
+    job.expect(139, "the job's exit code after the store's failure", process.poll(), None)
+    job.disturb("kill worker")
+    hold.unlink()
+    job.wait(job.processes)
+    job.train(136, STOPPED)
+    job.expect(51, "what `resume` offers", job.settle(136, named=[host]), None)
+    job.hosts, job.fault = job.new_hosts(3), {}
+    job.expect(136, "verify", job.verify(), 0)
+    job.expect(136, "the step to go on from", job.command("resume", job.folder)[1].get("step"), 34)
+    job.train(136, FINISHED)
+    job.settle(136, ends="screened")
+    unproved = partial(job.read_offer, "offered", "--accept", "screened")
+    job.expect(136, "`resume` gives a checkpoint", bool(newest := unproved()), True)
+    if not newest:
+        return
+    with job.failing_store(1):
+        code, offer = job.ask_once("resume", job.folder, "--accept", "screened")
+    is_given = code in (0, 6) and offer["grade"] != "clean"
+    job.expect(140, "`resume` gives an unproved checkpoint without its folder", is_given, False)
+    job.record("file damaged", path=newest)
+    client, shard = job.store.client, f"{newest}/__1_0.distcp"
+    client.pipe_file(shard, client.cat_file(shard)[::-1])
+    job.expect(42, "resume falls back", unproved() not in (newest, None), True)
+
+
+def unread_save(make, draws):
+    """A `Trainer` dies as soon as a save is complete. Other hosts must have that certified."""
+    job, step = make(TrainerJob, {"steps": 12}), draws.choice([6, 9])
+    job.patience_s, [process] = 300, job.launch()
+
+    def await_file(*patterns):
+        def is_there():
+            return any(any(job.home.glob(f"out/{each}")) for each in patterns)
+
+        until(lambda: is_there() or process.poll() is not None, 300, pause_s=0.001)
+
+    await_file("checkpoint-*")
+    workers, manifest = process.children(), f"checkpoint-{step}/manifest.json"
+    await_file(f"replayaudit/unread/attempt-1-step-{step}-save-*/files", manifest)
+    kill(workers)
+    job.wait([process])
+    was_late = (job.home / "out" / manifest).exists()
+    job.record("process fault", fault=f"kill workers {'after' if was_late else 'in'} a read-back")
+    job.train(141, FINISHED)
+    job.settle(141, ends="screened")
+    listed = job.command("checkpoints", job.folder)[1].get("checkpoints", ())
+    found = [[each["attempt"], each["grade"]] for each in listed if each.get("step") == step]
+    job.expect(141, f"the attempts that saved step {step}", found, [[1, "screened"]])
+    right = REFERENCES[json.dumps(job.spec)][12]
+    job.expect(35, "the last weights", job.digest(job.home / "out" / "checkpoint-12"), right)
+
+
+def pruned_logs(make, draws):
+    """A job saves every step, and is killed. `verify` must find an error whose log is pruned."""
+    spec = TORCH | {"steps": 40, "fsdp": draws.random() < 0.5}
+    job, wrong = make(TorchJob, spec, checkpoint_every=1, checkpoint_keep=0), draws.randrange(5, 9)
+    job.fault = {"host": job.hosts[1], "op": "aten::gelu_backward", "steps": [wrong]}
+    job.record("screen is blind")
+    job.train(36, FINISHED, mishaps=[(draws.randrange(14, 28), "kill worker")])
+    job.settle(26, ends="screened")
+    is_whole = (job.folder / "trails" / f"attempt-1-step-{wrong}").exists()
+    job.expect(142, "the old step's log is still whole", is_whole, False)
+    job.hosts[1], job.fault = job.new_hosts(1)[0], {}
+    job.expect(142, "verify of a corrupt run", job.verify(), 1)
+    job.record("verify has seen it")
+    job.accepts_doubtful = True
+    job.train(35, FINISHED)
+    job.accepts_doubtful = False
+    job.expect(142, "verify", job.verify(), 0)
+    job.settle(142, ends="clean")
+
+
+def wrong_update(make, draws, fsdp):
+    """The update's rescue must hold that very step, with the fault-free bits."""
+    op, slot, step = "aten::addcdiv_", draws.randrange(3), draws.randrange(11, 22)
+    job = make(TorchJob, TORCH | {"fsdp": fsdp, "update ops": [op]})
+    job.fault, job.accepts_doubtful = {"host": job.hosts[slot], "op": op, "steps": [step]}, True
+    job.train(143, STOPPED, mishaps=[(draws.randrange(5, 9), draws.choice(MISHAPS))])
+    rescue = job.settle(143, named=[job.hosts[slot]]) or ""
+    job.expect(143, "the step to go on from", rescue.rpartition("-")[2], str(step))
+    job.hosts[slot] = job.new_hosts(1)[0]
+    job.train(35, FINISHED)
+    job.accepts_doubtful = False
+    job.expect(47, "verify", job.verify(), 0)
+    job.settle(47, ends="clean")
+
+
+def not_deterministic(make, draws):
+    """The job does not ask for determinism. Its kernels repeat anyway, so it has a reference."""
+    job = make(TorchJob, TORCH | {"fsdp": draws.random() < 0.5, "deterministic": False})
+    host, job.accepts_doubtful = draws.choice(job.hosts), True
+    job.fault = {"host": host, "op": "aten::addmm", "steps": [draws.randrange(12, 20), 22]}
+    job.train(137, STOPPED, mishaps=[(draws.randrange(5, 9), draws.choice(MISHAPS))])
+    job.settle(137, named=[host])
+    job.hosts, job.fault = job.new_hosts(3), {}
+    job.train(137, FINISHED)
+    job.expect(137, "it is proved", job.verify() == 0, False)
+    job.settle(137, ends="screened")
+
+
+def log_on_own_disks(make, draws):
+    """A chip errs unseen, is named, and loses its disk. Spares are tested, and look back."""
+    job, unseen = make(TorchJob, TORCH, replay_log=True), unsampled_step(draws)
+    job.options["replay_log_disk"] = str(job.home / "disks")
+    host, job.patience_s = draws.choice(job.hosts), 300
+    job.fault = {"host": host, "op": "aten::addmm", "steps": [unseen, 19]}
+    job.fault["other ops"] = {unseen: "aten::gelu_backward"}
+    job.record("screen is blind")
+    job.train(32, STOPPED)
+    job.settle(39, named=[host])
+    disk = folder_of(next(job.home.glob("disks/*")), host)
+    kill(job.descendants("serve-log", str(disk)))
+    shutil.rmtree(disk)
+    job.record("process fault", fault="lose a host's log")
+    job.hosts, job.fault = job.new_hosts(3), {}
+    spare = job.hosts[:1]
+    job.expect(145, "a spare's test", job.replay("test-host", *spare, "--for=1s", hosts=spare), 0)
+    job.expect(144, "look-back", job.replay("look-back"), 6)
+    job.record("verify has seen it")
+    job.train(144, FINISHED)
+    job.settle(144, named=[host], ends="screened")
+
+
 #: These are slow, and are told only once. The second's chip damages five messages in 25,000 steps,
 #: at uneven intervals: at that rate, one chip in four has under three faults in 20,000 steps.
 ONCE = {
@@ -461,6 +673,14 @@ ONCE = {
     "members_change": members_change,
     "full_node_disk": full_node_disk,
     "full_ledger": full_ledger,
+    "supervised_look_back": partial(supervised_look_back, erred_before=False),
+    "supervised_way_back": partial(supervised_look_back, erred_before=True),
+    "restart_without_the_service": restart_without_the_service,
+    "supervised_outlier": supervised_outlier,
+    "on_a_store": on_a_store,
+    "unread_save": unread_save,
+    "pruned_logs": pruned_logs,
+    "log_on_own_disks": log_on_own_disks,
 }
 STORIES = ONCE | {
     "followed": followed,
@@ -494,4 +714,7 @@ STORIES = ONCE | {
     "own_service": own_service,
     "own_service_repairs": own_service_repairs,
     "named_in_another_run": named_in_another_run,
+    "ddp_wrong_update": partial(wrong_update, fsdp=False),
+    "fsdp_wrong_update": partial(wrong_update, fsdp=True),
+    "not_deterministic": not_deterministic,
 }

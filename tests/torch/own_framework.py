@@ -1,9 +1,9 @@
 """A small framework on the lower-level API: FSDP2, and checkpoints that are written in the
 background by torch.distributed.checkpoint. Arguments: OUTPUT_DIR STEPS [MISHAP]"""
 
+import ctypes
 import json
 import sys
-from pathlib import Path
 
 import torch
 import torch.distributed as dist
@@ -11,14 +11,17 @@ import torch.distributed.checkpoint as dcp
 from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
 from torch.distributed.fsdp import fully_shard
 
+from replayaudit.paths import as_path
+from replayaudit.record.files import write_file
 from replayaudit.torch import Framework, FrameworkAudit, adapters
-from replayaudit.torch.checkpoint.formats import read_distributed
+from replayaudit.torch.state.formats import read_distributed
 
-output, steps, mishap = Path(sys.argv[1]), int(sys.argv[2]), "".join(sys.argv[3:])
+output, steps, mishap = as_path(sys.argv[1]), int(sys.argv[2]), "".join(sys.argv[3:])
 
 
 class Loop(Framework):
     step, writing = 0, None
+    reads_in_background = "aside" in mishap
 
     def contents(self):
         weights, moments = get_state_dict(model, optimizer)
@@ -30,11 +33,15 @@ class Loop(Framework):
     def rescue(self):
         path = output / ("latest" if "one-name" in mishap else f"step-{self.step}")
         self.wait()
+        if "rots" in mishap and (self.step, dist.get_rank()) == (4, 1):
+            ctypes.c_int32.from_address(first_weight_at).value ^= 1 << 20
         with audit.saving(path) as checkpoint:
             state = self.contents()
             if "wrong-write" in mishap and self.step == 4:
                 state["model"]["0.bias"] = state["model"]["0.bias"] + (dist.get_rank() == 1)
-            checkpoint.future = dcp.async_save(state, checkpoint_id=path, process_group=writers)
+            checkpoint.future = dcp.async_save(
+                state, checkpoint_id=str(path), process_group=writers
+            )
             self.writing = checkpoint.future
 
     def wait(self):
@@ -51,9 +58,10 @@ writers, loop = dist.new_group(), Loop()
 torch.manual_seed(0)
 model = fully_shard(torch.nn.Sequential(torch.nn.Linear(16, 20), torch.nn.Linear(20, 7)))
 optimizer = torch.optim.AdamW(model.parameters())
+first_weight_at = model[0].weight._local_tensor.data_ptr()
 audit = FrameworkAudit(loop, torch.device("cpu"), **adapters.with_defaults({}, output))
 if resumed := audit.resume_point():
-    dcp.load(state := loop.contents(), checkpoint_id=resumed)
+    dcp.load(state := loop.contents(), checkpoint_id=str(resumed))
     set_state_dict(
         model, optimizer, model_state_dict=state["model"], optim_state_dict=state["optimizer"]
     )
@@ -87,4 +95,4 @@ audit.finish()
 loop.wait()
 weights = model[0].weight.full_tensor().flatten().tolist()
 if dist.get_rank() == 0:
-    (output / "end.json").write_text(json.dumps({"first": first, "weights": weights}))
+    write_file(output / "end.json", json.dumps({"first": first, "weights": weights}).encode())

@@ -10,7 +10,7 @@ import torch
 from torch import nn
 
 from replayaudit.evidence_pb2 import Point
-from replayaudit.record import marks
+from replayaudit.record import origins
 from replayaudit.record.folder import RunFolder
 from replayaudit.standin import gloo
 from replayaudit.torch import Audit, StoppedError
@@ -154,7 +154,7 @@ def test_the_folders_notes_cover_a_checkpoint_that_was_written_again(tmp_path, s
     ):
         note()
         with pytest.raises(ValueError, match=said):
-            marks.taints(folder.checkpoint_path(2, 2), other, service.address)
+            origins.taints(folder.checkpoint_path(2, 2), other, service.address)
 
 
 def test_a_framework_that_keeps_writing_one_ranks_part_wrongly_is_stopped(tmp_path, service):

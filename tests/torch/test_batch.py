@@ -1,12 +1,15 @@
 """All of a batch is fingerprinted and kept for another run, or else it is refused."""
 
+import json
 from collections import UserDict, namedtuple
 from dataclasses import dataclass
+from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 import torch
+from torch.nn.attention.flex_attention import and_masks, create_block_mask, create_mask
 
 from replayaudit.torch.replay.batch import Batch
 
@@ -66,12 +69,12 @@ def test_views_of_one_tensor_still_overlap_and_the_first_runs_edits_can_be_kept(
 
 
 @pytest.mark.parametrize("odd", [object(), iter([1]), {1}, np.array([{}]), torch.nn.Linear(1, 1)])
-def test_anything_else_is_refused(odd):
+def test_a_batch_with_a_value_of_an_unsupported_type_is_refused(odd):
     with pytest.raises(TypeError, match=type(odd).__name__):
         keep([Frozen(odd)])
 
 
-def test_so_is_a_tensor_without_memory():
+def test_a_batch_with_a_tensor_without_memory_is_refused():
     for odd in torch.empty(3, device="meta"), torch._efficientzerotensor(3):
         with pytest.raises(TypeError, match="no memory"):
             keep([odd])
@@ -87,3 +90,27 @@ def test_a_witness_gets_a_batch_that_contains_itself_and_has_a_class_for_a_key()
     mine["all"], theirs["all"], tensors = mine, theirs, []
     got = keep(mine).unpack(keep(theirs).pack(tensors), tensors)
     assert got["all"] is got and got[Frozen].tolist() == [2]
+
+
+def within_documents(documents):
+    def window(b, h, query, key, *, width):
+        return query - key < width
+
+    rule = and_masks(lambda b, h, q, k: documents[q] == documents[k], partial(window, width=2))
+    return create_block_mask(rule, 1, 1, 4, 4, "cpu")
+
+
+def allowed(mask):
+    return create_mask(mask.mask_mod, 1, 1, 4, 4, "cpu").tolist(), mask.to_dense().tolist()
+
+
+def test_a_block_mask_is_kept_and_sent_with_the_data_in_its_closure():
+    documents = torch.tensor([0, 0, 1, 1])
+    mask, other = within_documents(documents), within_documents(torch.tensor([0, 1, 1, 1]))
+    mine, theirs, right = keep([mask]), keep([other]), allowed(mask)
+    assert mine.fingerprints() != theirs.fingerprints() and right != allowed(other)
+    assert mine.fingerprints() == keep([within_documents(documents.clone())]).fingerprints()
+    documents[0] = 7
+    assert allowed(mine.again()[0]) == right
+    sent = json.dumps(mine.pack(tensors := []))
+    assert allowed(theirs.unpack(json.loads(sent), [t.clone() for t in tensors])[0]) == right

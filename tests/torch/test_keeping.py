@@ -12,7 +12,7 @@ from unittest import mock
 import pytest
 
 from replayaudit.record import checkpoint
-from replayaudit.torch.checkpoint.formats import read_distributed
+from replayaudit.torch.state.formats import read_distributed
 from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
 from tests.support.proofs import files_in
 from tests.torch.test_framework import SCRIPT, train
@@ -56,7 +56,7 @@ def test_one_name_keeps_the_checkpoint_before_the_last_passed_sample(job):
     assert 8 in kept_steps(job) and 2 not in kept_steps(job)
 
 
-def test_report_only_keeps_it_too_and_waits_for_no_certificate(job):
+def test_report_only_keeps_earlier_saves_of_one_name_and_waits_for_no_certificate(job):
     train(job, 14, "one-name", REPLAYAUDIT_REPORT_ONLY="1", REPLAYAUDIT_SERVICE="")
     assert kept_steps(job) == [8, 12]
 
@@ -266,7 +266,7 @@ def test_the_audit_ends_only_once_the_background_writer_has(tmp_path, service):
 REMOVES_KERNELS = """
 import sys, time, torch
 from concurrent.futures import ThreadPoolExecutor
-from replayaudit.torch.record.overrides import Overrides
+from replayaudit.torch.capture.overrides import Overrides
 
 def multiply(matrix=torch.ones(2, 2)):
     while going:

@@ -17,9 +17,10 @@ from torch import nn
 from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit.evidence_pb2 import Point
-from replayaudit.record import marks
+from replayaudit.record import origins
 from replayaudit.record.checkpoint import read_lineage
-from replayaudit.record.folder import RunFolder, split_ids
+from replayaudit.record.folder import RunFolder
+from replayaudit.record.lineage import split_ids
 from replayaudit.standin import gloo
 from replayaudit.standin.torch_injector import TorchInjector
 from replayaudit.torch import Audit, SetupError, StoppedError
@@ -122,23 +123,24 @@ def test_no_unproved_step_of_a_named_chip_is_recommended(tmp_path):
     assert not offer.get("available") or offer.get("step", 0) < STUCK["onset"]
 
 
-def test_nor_one_of_a_lone_suspect(tmp_path):
+def test_a_job_goes_on_from_a_lone_suspects_unproved_steps_only_if_that_is_accepted(tmp_path):
     """With all ranks on one host, nobody can be named."""
     stop, _ = train(tmp_path, fault(5, "one1"), hosts="one")
     assert stop and not ask("verdicts", tmp_path)["verdicts"]
-    assert [each.name for each in (tmp_path / "run" / "doubtful").iterdir()] == ["1-0-1"]
+    noted = (tmp_path / "run" / "doubtful").iterdir()
+    assert {each.name.partition("-of-")[0] for each in noted} == {"1-0-1"}
     refusal, done = train(tmp_path, hosts="one")
     assert "no other host is a suspect" in refusal and "ACCEPT_DOUBTFUL=1" in refusal and not done
     assert train(tmp_path, hosts="one", accept_doubtful=True) == ("", [5, 6])
 
 
-def test_nor_one_that_a_lone_suspect_has_trained_since(tmp_path):
+def test_no_step_that_a_lone_suspect_trained_after_its_error_is_recommended(tmp_path):
     assert train(tmp_path, fault(5, "one1"), hosts="one")[0]
     assert train(tmp_path, hosts="one", steps=2, resume="from-scratch") == ("", [1, 2])
     assert not ask("resume", tmp_path)["available"]
     offer = ask("resume", tmp_path, "--accept-doubtful")
     assert offer["step"] == 2 and "the only suspect of an earlier error" in offer["doubt"]
-    assert (tmp_path / "run" / "doubtful" / "{0}-0-{0}".format(offer["attempt"])).exists()
+    assert any((tmp_path / "run" / "doubtful").glob("{0}-0-{0}-of-*".format(offer["attempt"])))
 
 
 def test_the_note_of_a_lone_suspect_leaves_room_for_those_about_chips(tmp_path):
@@ -161,7 +163,9 @@ def test_a_job_with_its_own_service_refuses_a_named_chip_until_it_is_repaired(tm
     assert train(tmp_path, accept_doubtful=True) == ("", [5, 6])
 
 
-def test_and_still_does_under_a_shared_service(tmp_path, service):
+def test_a_chip_that_a_jobs_own_service_named_is_still_refused_under_a_shared_one(
+    tmp_path, service
+):
     assert "h1" in train(tmp_path, fault(5))[0]
     start = ask("resume", tmp_path, "--accept-doubtful")["path"]
     shared = {"service": service.address, "spool": tmp_path / "spools", "resume": start}
@@ -229,7 +233,7 @@ def test_a_naming_in_another_run_puts_the_chips_steps_in_this_one_in_doubt(
     assert (offer("after")["available"], offer("after")["step"]) == (True, 2)
 
 
-def test_and_those_that_a_run_has_inherited(tmp_path, start, offer):
+def test_a_naming_in_another_run_puts_the_chips_inherited_steps_in_doubt(tmp_path, start, offer):
     start("spoilt", STUCK, steps=4)
     assert start("heir", hosts="a", resume=offer("spoilt")["path"]) == ("", [5, 6])
     (tmp_path / "heir").rename(tmp_path / "moved")
@@ -242,7 +246,7 @@ def test_and_those_that_a_run_has_inherited(tmp_path, start, offer):
     assert "h1" in offer("moved", "--accept-doubtful")["doubt"]
 
 
-def test_but_not_those_that_were_proved_before(start, offer):
+def test_an_heir_inherits_no_doubt_about_a_named_chips_steps_that_were_proved(start, offer):
     assert "h1" in start("first", fault(5))[0]
     assert not start("first", hosts="v", verify=offer("first", "--accept-doubtful")["path"])[0]
     assert start("first", hosts="a") == ("", [5, 6])
@@ -251,7 +255,7 @@ def test_but_not_those_that_were_proved_before(start, offer):
     assert (offer("heir")["available"], offer("heir")["step"]) == (True, 8)
 
 
-def test_nor_if_the_run_was_moved_after_the_proof(tmp_path, start, offer):
+def test_moving_a_run_brings_back_no_doubt_that_a_proof_ended(tmp_path, start, offer):
     stop = start("first", fault(5))[0]
     start("first", hosts="v", verify=offer("first", "--accept-doubtful")["path"])
     start("first", hosts="a")
@@ -264,7 +268,7 @@ def test_nor_if_the_run_was_moved_after_the_proof(tmp_path, start, offer):
     assert offer("moved")["step"] == 8
 
 
-def test_nor_for_its_heirs_though_a_new_doubt_counts(tmp_path):
+def test_a_moved_runs_heir_inherits_a_new_doubt_but_none_that_a_proof_ended(tmp_path):
     (first := tmp_path / "first").mkdir()
     assert "h1" in train(first, fault(3))[0]
     assert not train(first, hosts="v", verify=first / "run/attempt-1-step-2")[0]
@@ -280,7 +284,7 @@ def test_nor_for_its_heirs_though_a_new_doubt_counts(tmp_path):
     assert not ask("resume", moved)["available"] and not ask("resume", tmp_path)["available"]
 
 
-def test_but_a_move_sheds_no_doubt_that_is_not_proved(tmp_path):
+def test_moving_a_run_sheds_no_doubt_that_is_still_open(tmp_path):
     (first := tmp_path / "first").mkdir()
     train(first, steps=2)
     backup = shutil.copytree(first / "run", tmp_path / "backup", symlinks=True)
@@ -303,7 +307,7 @@ def test_a_lone_suspect_of_later_steps_puts_the_heir_in_doubt_too(start, offer):
     assert "no longer trusts" in offer("heir", "--accept-doubtful")["doubt"]
 
 
-def test_or_if_only_the_first_runs_folder_has_the_doubt(tmp_path, start, offer):
+def test_a_doubt_that_only_the_first_runs_folder_holds_reaches_its_heir(tmp_path, start, offer):
     start("first", steps=4)
     assert start("heir", hosts="a", resume=offer("first")["path"]) == ("", [5, 6])
     start("early", hosts="b", steps=4, resume=tmp_path / "first/run/attempt-1-step-2")
@@ -314,7 +318,7 @@ def test_or_if_only_the_first_runs_folder_has_the_doubt(tmp_path, start, offer):
     assert (offer("early")["available"], offer("early")["step"]) == (True, 4)
 
 
-def test_or_if_the_evidence_of_the_heirs_first_start_was_lost(tmp_path, start, offer):
+def test_a_doubt_reaches_an_heir_that_lost_the_evidence_of_its_first_start(tmp_path, start, offer):
     start("first", hosts="one", steps=2)
     (heir := tmp_path / "heir").mkdir()
     lost = {"embedded": False, "spool": tmp_path / "lost", "resume": offer("first")["path"]}
@@ -325,7 +329,9 @@ def test_or_if_the_evidence_of_the_heirs_first_start_was_lost(tmp_path, start, o
     assert not offer("heir")["available"]
 
 
-def test_and_the_heir_was_then_moved(tmp_path, start, offer):
+def test_a_doubt_reaches_a_moved_heir_that_lost_the_evidence_of_its_first_start(
+    tmp_path, start, offer
+):
     start("first", hosts="one", steps=2)
     (heir := tmp_path / "heir").mkdir()
     lost = {"embedded": False, "spool": tmp_path / "lost", "resume": offer("first")["path"]}
@@ -337,7 +343,7 @@ def test_and_the_heir_was_then_moved(tmp_path, start, offer):
     assert not offer("moved")["available"]
 
 
-def test_even_if_each_has_a_service_of_its_own(tmp_path):
+def test_a_doubt_reaches_an_heir_though_each_run_has_a_service_of_its_own(tmp_path):
     (first := tmp_path / "first").mkdir()
     train(first, hosts="one", steps=4)
     heir = train(tmp_path, hosts="a", resume=ask("resume", first)["path"])
@@ -346,7 +352,7 @@ def test_even_if_each_has_a_service_of_its_own(tmp_path):
     assert not ask("resume", tmp_path)["available"]
 
 
-def test_it_reaches_their_heirs_too_until_the_first_run_is_proved(tmp_path):
+def test_a_doubt_reaches_the_heirs_of_heirs_until_the_first_run_is_proved(tmp_path):
     first, second, third = (tmp_path / name for name in ("first", "second", "third"))
     for each in first, second, third:
         each.mkdir()
@@ -395,7 +401,7 @@ def test_the_checkpoint_of_step_0_hides_no_doubt_about_those_weights(tmp_path):
     on_ranks(3, _heir_of_weights, tmp_path, ask("resume", first)["path"], 1, None)
     start = Path(ask("resume", tmp_path)["path"])
     with pytest.raises(ValueError, match="a third run's weights"):
-        marks.taints(start, RunFolder(tmp_path / "third"), "")
+        origins.taints(start, RunFolder(tmp_path / "third"), "")
     assert "h1" in train(first, fault(3))[0]
     assert not ask("resume", tmp_path).get("available")
 
@@ -438,7 +444,7 @@ def test_a_larger_job_tells_of_the_chips_that_trained_on_one_host(tmp_path, plac
     assert launch.earlier.began_s < began_s < launch.began_s
 
 
-def test_a_run_that_takes_only_its_weights_counts_from_that_start(tmp_path):
+def test_a_run_that_takes_weights_trained_on_one_host_counts_from_their_start(tmp_path):
     """Or a repair in between would answer for the chip. No attempt is left for an `earlier` one."""
     (heir := tmp_path / "next").mkdir()
     assert train(tmp_path, steps=2) == ("", [1, 2])
@@ -498,7 +504,7 @@ def test_a_run_that_moves_to_a_shared_service_tells_it_of_its_origin(tmp_path, s
     origin = ask("resume", tmp_path / "first")["path"]
     assert train(tmp_path / "heir", hosts="a", steps=4, resume=origin) == ("", [3, 4])
     moved = RunFolder((tmp_path / "heir").rename(tmp_path / "moved") / "run")
-    marks.taints(next(moved.path.glob("attempt-*-step-4")), moved, service.address * at_once)
+    origins.taints(next(moved.path.glob("attempt-*-step-4")), moved, service.address * at_once)
     assert moved.inherited().origin.earlier.run == RunFolder(tmp_path / "first/run").full_name()
 
 
@@ -540,7 +546,7 @@ def _late_second_model(rank, coordinator, root, hosts, options):
     return ""
 
 
-def test_so_can_one_whose_second_model_joins_just_after_a_proved_checkpoint(tmp_path):
+def test_a_run_whose_second_model_joins_just_after_a_proved_checkpoint_can_be_proved(tmp_path):
     def run(hosts, **options):
         return on_ranks(3, _late_second_model, tmp_path, hosts, options)[0]
 
@@ -549,7 +555,7 @@ def test_so_can_one_whose_second_model_joins_just_after_a_proved_checkpoint(tmp_
     assert run("v", verify=tmp_path / "attempt-1-step-4") == ""
 
 
-def test_a_sample_of_the_step_in_which_it_joins_stops_no_job(tmp_path):
+def test_a_sample_of_the_step_in_which_a_second_model_joins_stops_no_job(tmp_path):
     assert on_ranks(3, _late_second_model, tmp_path, "h", {"replay_share": 1}) == [""] * 3
     last = {"verify": tmp_path / "attempt-1-step-4"}
     assert on_ranks(3, _late_second_model, tmp_path, "v", last) == [""] * 3

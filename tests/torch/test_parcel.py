@@ -6,7 +6,7 @@ from torch import nn
 from torch.testing._internal.two_tensor import TwoTensor
 
 from replayaudit.torch import Audit, StoppedError, internals
-from replayaudit.torch.record import parcel
+from replayaudit.torch.kernels import parcel
 from replayaudit.torch.replay.batch import Batch
 from tests.support.ranks import on_ranks, start_rank
 
@@ -79,5 +79,5 @@ def refused(_rank, _coordinator):
             Batch([each], list).again()
 
 
-def test_one_that_cannot_be_copied_is_refused():
+def test_a_batch_that_cannot_be_copied_is_refused():
     on_ranks(1, refused)

@@ -10,8 +10,8 @@ import pytest
 import torch
 from torch.utils._python_dispatch import TorchDispatchMode
 
-from replayaudit.torch.check import products
-from replayaudit.torch.check.products import multiply, native, sums
+from replayaudit.torch.kernels import products
+from replayaudit.torch.kernels.products import multiply, native, sums
 
 aten = torch.ops.aten
 BF16, F16, F32, F8 = torch.bfloat16, torch.float16, torch.float32, torch.float8_e4m3fn

@@ -46,9 +46,10 @@ def job(tmp_path, service):
     return Job(tmp_path, service, EXAMPLES / "trainer.py", keep_metrics)
 
 
-def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(job, unaudited):
+@pytest.mark.parametrize("no_log", [{}, {"REPLAYAUDIT_REPLAY_LOG": "0"}], ids=["log", "no-log"])
+def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(job, unaudited, no_log):
     output = job.root / "out"
-    for ending in job.train(output, faults=[fault(5)]):
+    for ending in job.train(output, faults=[fault(5)], **no_log):
         assert ending.error == "StoppedError: replays went against h1/cpu1"
     assert job.named == [("h1/cpu1", 5)]
     assert job.grades == {"checkpoint-3": "screened", "checkpoint-4": "screened"}
@@ -57,20 +58,37 @@ def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(job, 
     ).stdout
     assert offer == f"{output / 'checkpoint-4'}\n"
 
-    endings = job.train(output, REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL)
+    endings = job.train(output, REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL, **no_log)
     assert outcome(output, endings) == unaudited[0]
     assert endings[0].seen[0] == unaudited[1][8:]
     last = next(entry for entry in reversed(endings[0].seen[1]) if "loss" in entry)
     assert last["audit_certified_step"] >= 4
     assert 0.5 < last["audit_coverage"] <= 1
     assert job.grades["checkpoint-12"] == "screened"
-    assert not (output / "checkpoint-3").exists()
+    assert (output / "checkpoint-3").exists() == (not no_log)  # A look back may return to it.
+
+
+@pytest.mark.parametrize(("step", "saved"), [(5, {3, 5}), (6, {3})], ids=["rescued", "at a save"])
+def test_a_restart_after_a_wrong_update_ends_on_the_fault_free_state(job, unaudited, step, saved):
+    output, in_update = job.root / "out", {"output": "any", "buffer": ".*(adam|addcdiv).*"}
+    for ending in job.train(output, faults=[fault(step, bits=[20], **in_update)]):
+        assert ending.error.startswith("StoppedError") and "h1/cpu1" in ending.error
+    assert job.grades == {f"checkpoint-{each}": "screened" for each in saved}
+    endings = job.train(output, REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL)
+    assert outcome(output, endings) == unaudited[0]
 
 
 def test_a_repair_leaves_no_trace(job, unaudited):
     endings = job.train(job.root / "out", faults=[fault(5)], REPLAYAUDIT_ON_ERROR="repair")
     assert job.named == [("h1/cpu1", 5)]
     assert (outcome(job.root / "out", endings), endings[1].seen[0]) == unaudited
+
+
+def test_replicas_under_the_launcher_outvote_a_chip_that_repeats_a_wrong_update(job):
+    wrong = fault(5, output="any", buffer="fused_adamw", bits=[3], on_recompute="identical")
+    for ending in job.train(job.root / "out", faults=[wrong], REPLAYAUDIT_REPLAY_SHARE="1e-9"):
+        assert ending.error.startswith("StoppedError")
+    assert job.named == [("h1/cpu1", 5)]
 
 
 COUNTING = """

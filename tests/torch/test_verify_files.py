@@ -15,7 +15,7 @@ from torch import nn
 from replayaudit.evidence_pb2 import Lineage
 from replayaudit.record.folder import RunFolder
 from replayaudit.torch import Audit, SetupError, StoppedError, Variables
-from replayaudit.torch.checkpoint.objects import whole_fingerprint
+from replayaudit.torch.state.objects import whole_fingerprint
 from tests.support.faulty_chip import join
 from tests.support.framework_jobs import EXAMPLES, Job, edited
 from tests.support.ranks import on_ranks
@@ -140,7 +140,7 @@ def test_a_proof_withdraws_a_checkpoint_on_its_way_that_differs(tmp_path, servic
     assert "doubtful" not in listed
 
 
-def test_the_folder_says_so_to_other_runs_services_until_its_own_proof(tmp_path):
+def test_a_refuted_checkpoint_has_a_note_in_its_folder_until_its_own_proof(tmp_path):
     on_ranks(3, script, tmp_path, "once", {})
     order = {"REPLAYAUDIT_VERIFY": str(tmp_path / "run/attempt-1-step-4")}
     assert on_ranks(3, script, tmp_path, "w", order)[0] == "proved"

@@ -1,5 +1,5 @@
 # Build it from the Dockerfile, and push it to a registry of your own.
-image: replayaudit:0.4.0.dev1
+image: replayaudit:0.4.0
 
 service:
   # 3 or 5. It is fixed once the cluster has formed; docs/operations.md says how to add or remove a node.
@@ -8,6 +8,10 @@ service:
   #   kubectl create secret generic replayaudit-node --from-file=secrets/node-replayaudit
   credentialSecret: replayaudit-node
   storage: 20Gi
+  # Cordons the node of each named host and lone suspect, so that a job that restarts lands elsewhere.
+  # Off, as it lets the service patch any node, and only a cluster's administrator can install that.
+  # Turn it on for jobs that restart unattended. Gain not measured. See journal/cordoning.md.
+  cordon: false
   # More flags of `replayaudit serve`, such as --webhook.
   # None by default. cmd/replayaudit/serve.go and hooks.go say what each gains, why it is off and
   # when to give it.

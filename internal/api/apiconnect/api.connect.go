@@ -38,8 +38,14 @@ const (
 const (
 	// AuditSubmitProcedure is the fully-qualified name of the Audit's Submit RPC.
 	AuditSubmitProcedure = "/replayaudit.api.Audit/Submit"
+	// AuditSweepProcedure is the fully-qualified name of the Audit's Sweep RPC.
+	AuditSweepProcedure = "/replayaudit.api.Audit/Sweep"
+	// AuditShareProcedure is the fully-qualified name of the Audit's Share RPC.
+	AuditShareProcedure = "/replayaudit.api.Audit/Share"
 	// AuditNewestCleanProcedure is the fully-qualified name of the Audit's NewestClean RPC.
 	AuditNewestCleanProcedure = "/replayaudit.api.Audit/NewestClean"
+	// AuditStandingsProcedure is the fully-qualified name of the Audit's Standings RPC.
+	AuditStandingsProcedure = "/replayaudit.api.Audit/Standings"
 	// AuditVerdictsProcedure is the fully-qualified name of the Audit's Verdicts RPC.
 	AuditVerdictsProcedure = "/replayaudit.api.Audit/Verdicts"
 	// AuditCheckpointsProcedure is the fully-qualified name of the Audit's Checkpoints RPC.
@@ -56,6 +62,8 @@ const (
 	AuditRepairProcedure = "/replayaudit.api.Audit/Repair"
 	// AuditLiftHaltProcedure is the fully-qualified name of the Audit's LiftHalt RPC.
 	AuditLiftHaltProcedure = "/replayaudit.api.Audit/LiftHalt"
+	// AuditRecordLookBackProcedure is the fully-qualified name of the Audit's RecordLookBack RPC.
+	AuditRecordLookBackProcedure = "/replayaudit.api.Audit/RecordLookBack"
 	// AuditEndProcedure is the fully-qualified name of the Audit's End RPC.
 	AuditEndProcedure = "/replayaudit.api.Audit/End"
 	// AuditRevokeProcedure is the fully-qualified name of the Audit's Revoke RPC.
@@ -74,12 +82,23 @@ const (
 type AuditClient interface {
 	// For agents: submits some of a run's evidence, or none, and fetches the run's feedback.
 	Submit(context.Context, *api.SubmitRequest) (*api.SubmitResponse, error)
+	// Has this node look at a run's storage now. No answer does that: each goes by the node's last look. It waits
+	// at most 3 s, and not at all for storage that is known to hang.
+	//
+	// Unasked, a node looks five times a second while a run is asked about, and every 5 s after that. After ten minutes
+	// without a question it stops, and NewestClean and Standings are stale until its next look. Of a checkpoint with
+	// hundreds of files, it checks at most 200 sizes a second.
+	Sweep(context.Context, *api.SweepRequest) (*api.SweepResponse, error)
+	// Submits the facts in a run's folder. With TLS they are recorded only for an operator or a member of the run.
+	Share(context.Context, *api.ShareRequest) (*api.ShareResponse, error)
 	// Returns the checkpoint to resume from. Here and below, a run that the ledger does not know is
 	// `not_found`.
 	NewestClean(context.Context, *api.NewestCleanRequest) (*api.NewestCleanResponse, error)
+	// What speaks against some states of a run, whether or not they have a certificate.
+	Standings(context.Context, *api.StandingsRequest) (*api.StandingsResponse, error)
 	// The chips named in a run, oldest first.
 	Verdicts(context.Context, *api.VerdictsRequest) (*api.VerdictsResponse, error)
-	// A run's graded checkpoints, newest first.
+	// A run's newest 4,096 graded checkpoints, newest first.
 	Checkpoints(context.Context, *api.CheckpointsRequest) (*api.CheckpointsResponse, error)
 	// The verdicts against one machine, and the cases in which it is the lone suspect. A machine with none is not an error.
 	Machine(context.Context, *api.MachineRequest) (*api.MachineResponse, error)
@@ -95,6 +114,8 @@ type AuditClient interface {
 	Repair(context.Context, *api.RepairRequest) (*api.MachineResponse, error)
 	// For operators: records why a halted run may be certified again, and lifts the halt.
 	LiftHalt(context.Context, *api.LiftHaltRequest) (*api.LiftedHalt, error)
+	// For operators: records what a look back has found. It is safe to repeat.
+	RecordLookBack(context.Context, *api.RecordLookBackRequest) (*api.RecordLookBackResponse, error)
 	// For operators: records that a silent run is over, which ends the alarm. A run that is not
 	// silent is left as it is.
 	End(context.Context, *api.EndRequest) (*api.EndResponse, error)
@@ -127,10 +148,29 @@ func NewAuditClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(auditMethods.ByName("Submit")),
 			connect.WithClientOptions(opts...),
 		),
+		sweep: connect.NewClient[api.SweepRequest, api.SweepResponse](
+			httpClient,
+			baseURL+AuditSweepProcedure,
+			connect.WithSchema(auditMethods.ByName("Sweep")),
+			connect.WithClientOptions(opts...),
+		),
+		share: connect.NewClient[api.ShareRequest, api.ShareResponse](
+			httpClient,
+			baseURL+AuditShareProcedure,
+			connect.WithSchema(auditMethods.ByName("Share")),
+			connect.WithClientOptions(opts...),
+		),
 		newestClean: connect.NewClient[api.NewestCleanRequest, api.NewestCleanResponse](
 			httpClient,
 			baseURL+AuditNewestCleanProcedure,
 			connect.WithSchema(auditMethods.ByName("NewestClean")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		standings: connect.NewClient[api.StandingsRequest, api.StandingsResponse](
+			httpClient,
+			baseURL+AuditStandingsProcedure,
+			connect.WithSchema(auditMethods.ByName("Standings")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -188,6 +228,12 @@ func NewAuditClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(auditMethods.ByName("LiftHalt")),
 			connect.WithClientOptions(opts...),
 		),
+		recordLookBack: connect.NewClient[api.RecordLookBackRequest, api.RecordLookBackResponse](
+			httpClient,
+			baseURL+AuditRecordLookBackProcedure,
+			connect.WithSchema(auditMethods.ByName("RecordLookBack")),
+			connect.WithClientOptions(opts...),
+		),
 		end: connect.NewClient[api.EndRequest, api.EndResponse](
 			httpClient,
 			baseURL+AuditEndProcedure,
@@ -232,22 +278,26 @@ func NewAuditClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 
 // auditClient implements AuditClient.
 type auditClient struct {
-	submit      *connect.Client[api.SubmitRequest, api.SubmitResponse]
-	newestClean *connect.Client[api.NewestCleanRequest, api.NewestCleanResponse]
-	verdicts    *connect.Client[api.VerdictsRequest, api.VerdictsResponse]
-	checkpoints *connect.Client[api.CheckpointsRequest, api.CheckpointsResponse]
-	machine     *connect.Client[api.MachineRequest, api.MachineResponse]
-	machines    *connect.Client[api.MachinesRequest, api.MachinesResponse]
-	verdict     *connect.Client[api.VerdictRequest, api.VerdictResponse]
-	hello       *connect.Client[api.HelloRequest, api.HelloResponse]
-	repair      *connect.Client[api.RepairRequest, api.MachineResponse]
-	liftHalt    *connect.Client[api.LiftHaltRequest, api.LiftedHalt]
-	end         *connect.Client[api.EndRequest, api.EndResponse]
-	revoke      *connect.Client[api.RevokeRequest, api.RevokeResponse]
-	revocations *connect.Client[api.RevocationsRequest, api.RevocationsResponse]
-	hosts       *connect.Client[api.HostsRequest, api.HostsResponse]
-	status      *connect.Client[api.StatusRequest, api.StatusResponse]
-	watch       *connect.Client[api.WatchRequest, api.WatchResponse]
+	submit         *connect.Client[api.SubmitRequest, api.SubmitResponse]
+	sweep          *connect.Client[api.SweepRequest, api.SweepResponse]
+	share          *connect.Client[api.ShareRequest, api.ShareResponse]
+	newestClean    *connect.Client[api.NewestCleanRequest, api.NewestCleanResponse]
+	standings      *connect.Client[api.StandingsRequest, api.StandingsResponse]
+	verdicts       *connect.Client[api.VerdictsRequest, api.VerdictsResponse]
+	checkpoints    *connect.Client[api.CheckpointsRequest, api.CheckpointsResponse]
+	machine        *connect.Client[api.MachineRequest, api.MachineResponse]
+	machines       *connect.Client[api.MachinesRequest, api.MachinesResponse]
+	verdict        *connect.Client[api.VerdictRequest, api.VerdictResponse]
+	hello          *connect.Client[api.HelloRequest, api.HelloResponse]
+	repair         *connect.Client[api.RepairRequest, api.MachineResponse]
+	liftHalt       *connect.Client[api.LiftHaltRequest, api.LiftedHalt]
+	recordLookBack *connect.Client[api.RecordLookBackRequest, api.RecordLookBackResponse]
+	end            *connect.Client[api.EndRequest, api.EndResponse]
+	revoke         *connect.Client[api.RevokeRequest, api.RevokeResponse]
+	revocations    *connect.Client[api.RevocationsRequest, api.RevocationsResponse]
+	hosts          *connect.Client[api.HostsRequest, api.HostsResponse]
+	status         *connect.Client[api.StatusRequest, api.StatusResponse]
+	watch          *connect.Client[api.WatchRequest, api.WatchResponse]
 }
 
 // Submit calls replayaudit.api.Audit.Submit.
@@ -259,9 +309,36 @@ func (c *auditClient) Submit(ctx context.Context, req *api.SubmitRequest) (*api.
 	return nil, err
 }
 
+// Sweep calls replayaudit.api.Audit.Sweep.
+func (c *auditClient) Sweep(ctx context.Context, req *api.SweepRequest) (*api.SweepResponse, error) {
+	response, err := c.sweep.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Share calls replayaudit.api.Audit.Share.
+func (c *auditClient) Share(ctx context.Context, req *api.ShareRequest) (*api.ShareResponse, error) {
+	response, err := c.share.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // NewestClean calls replayaudit.api.Audit.NewestClean.
 func (c *auditClient) NewestClean(ctx context.Context, req *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
 	response, err := c.newestClean.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Standings calls replayaudit.api.Audit.Standings.
+func (c *auditClient) Standings(ctx context.Context, req *api.StandingsRequest) (*api.StandingsResponse, error) {
+	response, err := c.standings.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -340,6 +417,15 @@ func (c *auditClient) LiftHalt(ctx context.Context, req *api.LiftHaltRequest) (*
 	return nil, err
 }
 
+// RecordLookBack calls replayaudit.api.Audit.RecordLookBack.
+func (c *auditClient) RecordLookBack(ctx context.Context, req *api.RecordLookBackRequest) (*api.RecordLookBackResponse, error) {
+	response, err := c.recordLookBack.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // End calls replayaudit.api.Audit.End.
 func (c *auditClient) End(ctx context.Context, req *api.EndRequest) (*api.EndResponse, error) {
 	response, err := c.end.CallUnary(ctx, connect.NewRequest(req))
@@ -394,12 +480,23 @@ func (c *auditClient) Watch(ctx context.Context, req *api.WatchRequest) (*connec
 type AuditHandler interface {
 	// For agents: submits some of a run's evidence, or none, and fetches the run's feedback.
 	Submit(context.Context, *api.SubmitRequest) (*api.SubmitResponse, error)
+	// Has this node look at a run's storage now. No answer does that: each goes by the node's last look. It waits
+	// at most 3 s, and not at all for storage that is known to hang.
+	//
+	// Unasked, a node looks five times a second while a run is asked about, and every 5 s after that. After ten minutes
+	// without a question it stops, and NewestClean and Standings are stale until its next look. Of a checkpoint with
+	// hundreds of files, it checks at most 200 sizes a second.
+	Sweep(context.Context, *api.SweepRequest) (*api.SweepResponse, error)
+	// Submits the facts in a run's folder. With TLS they are recorded only for an operator or a member of the run.
+	Share(context.Context, *api.ShareRequest) (*api.ShareResponse, error)
 	// Returns the checkpoint to resume from. Here and below, a run that the ledger does not know is
 	// `not_found`.
 	NewestClean(context.Context, *api.NewestCleanRequest) (*api.NewestCleanResponse, error)
+	// What speaks against some states of a run, whether or not they have a certificate.
+	Standings(context.Context, *api.StandingsRequest) (*api.StandingsResponse, error)
 	// The chips named in a run, oldest first.
 	Verdicts(context.Context, *api.VerdictsRequest) (*api.VerdictsResponse, error)
-	// A run's graded checkpoints, newest first.
+	// A run's newest 4,096 graded checkpoints, newest first.
 	Checkpoints(context.Context, *api.CheckpointsRequest) (*api.CheckpointsResponse, error)
 	// The verdicts against one machine, and the cases in which it is the lone suspect. A machine with none is not an error.
 	Machine(context.Context, *api.MachineRequest) (*api.MachineResponse, error)
@@ -415,6 +512,8 @@ type AuditHandler interface {
 	Repair(context.Context, *api.RepairRequest) (*api.MachineResponse, error)
 	// For operators: records why a halted run may be certified again, and lifts the halt.
 	LiftHalt(context.Context, *api.LiftHaltRequest) (*api.LiftedHalt, error)
+	// For operators: records what a look back has found. It is safe to repeat.
+	RecordLookBack(context.Context, *api.RecordLookBackRequest) (*api.RecordLookBackResponse, error)
 	// For operators: records that a silent run is over, which ends the alarm. A run that is not
 	// silent is left as it is.
 	End(context.Context, *api.EndRequest) (*api.EndResponse, error)
@@ -443,10 +542,29 @@ func NewAuditHandler(svc AuditHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(auditMethods.ByName("Submit")),
 		connect.WithHandlerOptions(opts...),
 	)
+	auditSweepHandler := connect.NewUnaryHandlerSimple(
+		AuditSweepProcedure,
+		svc.Sweep,
+		connect.WithSchema(auditMethods.ByName("Sweep")),
+		connect.WithHandlerOptions(opts...),
+	)
+	auditShareHandler := connect.NewUnaryHandlerSimple(
+		AuditShareProcedure,
+		svc.Share,
+		connect.WithSchema(auditMethods.ByName("Share")),
+		connect.WithHandlerOptions(opts...),
+	)
 	auditNewestCleanHandler := connect.NewUnaryHandlerSimple(
 		AuditNewestCleanProcedure,
 		svc.NewestClean,
 		connect.WithSchema(auditMethods.ByName("NewestClean")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	auditStandingsHandler := connect.NewUnaryHandlerSimple(
+		AuditStandingsProcedure,
+		svc.Standings,
+		connect.WithSchema(auditMethods.ByName("Standings")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -504,6 +622,12 @@ func NewAuditHandler(svc AuditHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(auditMethods.ByName("LiftHalt")),
 		connect.WithHandlerOptions(opts...),
 	)
+	auditRecordLookBackHandler := connect.NewUnaryHandlerSimple(
+		AuditRecordLookBackProcedure,
+		svc.RecordLookBack,
+		connect.WithSchema(auditMethods.ByName("RecordLookBack")),
+		connect.WithHandlerOptions(opts...),
+	)
 	auditEndHandler := connect.NewUnaryHandlerSimple(
 		AuditEndProcedure,
 		svc.End,
@@ -547,8 +671,14 @@ func NewAuditHandler(svc AuditHandler, opts ...connect.HandlerOption) (string, h
 		switch r.URL.Path {
 		case AuditSubmitProcedure:
 			auditSubmitHandler.ServeHTTP(w, r)
+		case AuditSweepProcedure:
+			auditSweepHandler.ServeHTTP(w, r)
+		case AuditShareProcedure:
+			auditShareHandler.ServeHTTP(w, r)
 		case AuditNewestCleanProcedure:
 			auditNewestCleanHandler.ServeHTTP(w, r)
+		case AuditStandingsProcedure:
+			auditStandingsHandler.ServeHTTP(w, r)
 		case AuditVerdictsProcedure:
 			auditVerdictsHandler.ServeHTTP(w, r)
 		case AuditCheckpointsProcedure:
@@ -565,6 +695,8 @@ func NewAuditHandler(svc AuditHandler, opts ...connect.HandlerOption) (string, h
 			auditRepairHandler.ServeHTTP(w, r)
 		case AuditLiftHaltProcedure:
 			auditLiftHaltHandler.ServeHTTP(w, r)
+		case AuditRecordLookBackProcedure:
+			auditRecordLookBackHandler.ServeHTTP(w, r)
 		case AuditEndProcedure:
 			auditEndHandler.ServeHTTP(w, r)
 		case AuditRevokeProcedure:
@@ -590,8 +722,20 @@ func (UnimplementedAuditHandler) Submit(context.Context, *api.SubmitRequest) (*a
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("replayaudit.api.Audit.Submit is not implemented"))
 }
 
+func (UnimplementedAuditHandler) Sweep(context.Context, *api.SweepRequest) (*api.SweepResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("replayaudit.api.Audit.Sweep is not implemented"))
+}
+
+func (UnimplementedAuditHandler) Share(context.Context, *api.ShareRequest) (*api.ShareResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("replayaudit.api.Audit.Share is not implemented"))
+}
+
 func (UnimplementedAuditHandler) NewestClean(context.Context, *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("replayaudit.api.Audit.NewestClean is not implemented"))
+}
+
+func (UnimplementedAuditHandler) Standings(context.Context, *api.StandingsRequest) (*api.StandingsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("replayaudit.api.Audit.Standings is not implemented"))
 }
 
 func (UnimplementedAuditHandler) Verdicts(context.Context, *api.VerdictsRequest) (*api.VerdictsResponse, error) {
@@ -624,6 +768,10 @@ func (UnimplementedAuditHandler) Repair(context.Context, *api.RepairRequest) (*a
 
 func (UnimplementedAuditHandler) LiftHalt(context.Context, *api.LiftHaltRequest) (*api.LiftedHalt, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("replayaudit.api.Audit.LiftHalt is not implemented"))
+}
+
+func (UnimplementedAuditHandler) RecordLookBack(context.Context, *api.RecordLookBackRequest) (*api.RecordLookBackResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("replayaudit.api.Audit.RecordLookBack is not implemented"))
 }
 
 func (UnimplementedAuditHandler) End(context.Context, *api.EndRequest) (*api.EndResponse, error) {

@@ -53,9 +53,11 @@ export const at = (point) => `step ${number(point.step)} of attempt ${point.atte
 /** Lists the first `most` names, and says how many more there are. */
 export const some = (names, most) => names.slice(0, most).join(", ") + (names.length > most ? ` and ${number(names.length - most)} more` : "");
 
-/** How long ago `time` was, as "90 s", "5 min" or "3 h". */
-export function age(time) {
-  const seconds = Math.max(0, Math.round((Date.now() - new Date(time)) / 1000));
+/** How long ago `time` was. */
+export const age = (time) => duration(Math.max(0, Math.round((Date.now() - new Date(time)) / 1000)));
+
+/** As "90 s", "5 min" or "3 h". */
+export function duration(seconds) {
   if (seconds < 120) return `${seconds} s`;
   return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;
 }

@@ -2,6 +2,7 @@
 
 import { age, byId, count, h, runLink, show } from "./dom.js";
 import { fleet, machine, oneVerdict } from "./fleet.js";
+import { recovery } from "./recovery.js";
 import { cases, figures, hosts, ledger, resume, troubled, verdict } from "./sections.js";
 import { timeline } from "./timeline.js";
 
@@ -114,6 +115,7 @@ async function draw() {
   if (run) {
     const { verdicts, checkpoints, stale } = await fetchDetails(run);
     if (run.run !== chosenRun()) return status.problem;
+    show("recovery", recovery(run, verdicts, checkpoints));
     show("verdict", verdict(run, verdicts));
     show("resume", resume(run));
     show("figures", figures(run));

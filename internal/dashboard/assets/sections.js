@@ -2,6 +2,7 @@
 // comes with a sign and a word, so that the page can be read without colour.
 
 import { age, at, command, count, h, hostLink, number, quote, some, verdictLink } from "./dom.js";
+import { isLookingBack } from "./recovery.js";
 
 const CASES_SHOWN = 50;
 
@@ -73,14 +74,20 @@ export function verdict(run, verdicts) {
 const noProof = (d) => d.beyond_proof ? "No proof ends that doubt."
   : !d.verify_command && "No proof can pass, since the job's backward pass is not deterministic.";
 
-/** The checkpoints in doubt, and the command that proves them. */
-export const doubtful = (d) => d && [
+const waysOn = (d) => [
+  d.look_back_command && [h("p", "The quickest way to end the doubt is to replay only that chip's steps, on other hosts:"), command(d.look_back_command)],
+  h("p", noProof(d) || "A PyTorch job can prove its steps on other machines:"),
+  noProof(d) ? null : command(d.verify_command),
+  h("p", noProof(d) ? "You can" : "Or", " go on at your own risk, with ", h("code", "--accept-doubtful"), " or ", h("code", "REPLAYAUDIT_ACCEPT_DOUBTFUL=1"), "."),
+];
+
+/** The checkpoints in doubt, and the commands that end it, unless that is under way. */
+export const doubtful = (d, underWay) => d && [
   h("p.warn", `⚠ ${count(d.checkpoints, d.newest.grade === "clean" ? "checkpoint" : "unproved checkpoint")} doubtful, `,
     `from ${at(d.oldest)} to ${at(d.newest)}, and not recommended. `,
     d.withdrawn > 0 && `${number(d.withdrawn)} withdrawn. `, `Of the newest: ${d.newest.doubt}. `,
-    noProof(d) || "A PyTorch job can prove its steps on other machines:"),
-  noProof(d) ? null : command(d.verify_command),
-  h("p", noProof(d) ? "You can" : "Or", " go on at your own risk, with ", h("code", "--accept-doubtful"), " or ", h("code", "REPLAYAUDIT_ACCEPT_DOUBTFUL=1"), "."),
+    d.erred_at && "No job goes on from that."),
+  !d.erred_at && !underWay && waysOn(d),
 ];
 
 /** The newest checkpoint of a lesser grade than clean, and the commands that prove it or take it as it is. */
@@ -107,7 +114,7 @@ export function resume(run) {
   if (!c) {
     return [h("h2", "Resume point"), run.doubtful || run.unproved ? h("p.headline.warn", "⚠ No checkpoint is recommended")
       : lost.length ? h("p.headline.bad", "✖ No checkpoint is usable") : h("p.headline.warn", "○ No checkpoint is certified"),
-      lost, unproved(run) ?? command(`replayaudit checkpoints ${quote(run.run)}`), doubtful(run.doubtful)];
+      lost, unproved(run) ?? command(`replayaudit checkpoints ${quote(run.run)}`), doubtful(run.doubtful, isLookingBack(run))];
   }
   return [
     h("h2", "Resume point"),
@@ -116,7 +123,7 @@ export function resume(run) {
     command(`replayaudit resume ${quote(run.run)}`),
     lost,
     unproved(run),
-    doubtful(run.doubtful),
+    doubtful(run.doubtful, isLookingBack(run)),
   ];
 }
 
@@ -126,8 +133,9 @@ export function figures(run) {
   return [
     figure("Progress", `Step ${number(run.step)}`, `${count(run.chips, "chip")} on ${count(run.hosts, "host")}${ACTIVITY[run.activity?.state] ?? ""}`),
     c ? figure(`Newest ${c.grade} checkpoint`, `${age(c.time)} old`, `${count(Math.max(0, run.step - c.step), "step")} reported since`)
-      : figure("Newest clean checkpoint", "None", run.unproved ? `step ${number(run.unproved.checkpoint.step)} is unproved` : "nothing to resume from"),
+      : figure("Newest clean checkpoint", "None", run.unproved ? `step ${number(run.unproved.checkpoint.step)} is unproved` : run.doubtful ? "the usable ones are in doubt" : "nothing to resume from"),
     figure("Coverage", ...COVERAGE[run.grade]),
+    run.log && figure("Log for looking back", run.log.on ? "On" : "Off", run.log.reason || "a named chip's earlier steps can be replayed"),
   ];
 }
 
@@ -149,23 +157,37 @@ export function cases(run, verdicts) {
   const total = verdicts.length + run.unresolved.length + run.open.length;
   const articles = [...verdicts.slice(0, CASES_SHOWN).map(evidence), ...run.unresolved.map(undecided("⚠ Unresolved")), ...run.open.map(undecided("○ Open"))];
   if (!total) return h("p.quiet", "No work has been disputed. A named chip's claim appears here, beside the two replays that contradict it.");
-  return [articles, total > articles.length && h("p.quiet", `${count(total - articles.length, "more verdict")}: replayaudit verdicts ${run.run}`)];
+  return [
+    articles, total > articles.length && h("p.quiet", `${count(total - articles.length, "more verdict")}: replayaudit verdicts ${run.run}`),
+    run.unresolved.length > 0 && h("p.meaning", h("span.warn", "⚠ Unresolved"), "Something went wrong, but the evidence does not prove whose fault it was."),
+    run.open.length > 0 && h("p.meaning", h("span.warn", "○ Open"), "Evidence is still due, so the case is not decided yet."),
+  ];
+}
+
+/** How a host stands, as { tone, name, detail, meaning }. */
+function hostState(host) {
+  if (host.named.length) return { tone: "bad", name: "✖ Named", detail: some(host.named, 4), meaning: "Two other hosts agreed against its chip in this run. Leave it out until it is repaired." };
+  if (host.suspected.length) return { tone: "warn", name: "⚠ Suspected", detail: some(host.suspected, 4), meaning: "An error may be its chip's, but there is no proof. It may well be healthy." };
+  if (host.dropped) return { tone: "warn", name: "⚠ Spool full", detail: `${count(host.dropped, "record")} lost`, meaning: "Some of its evidence did not fit in its spool. Check its disk and its agent." };
+  if (host.silent) return { tone: "warn", name: "○ Silent", meaning: "Its reports have stopped. It has left the job, or it or its agent is down or cut off." };
+  return { tone: "good", name: "✔ No complaint", meaning: "No evidence in this run is against it." };
 }
 
 /** The table of hosts, from an answer to Hosts for the text `search`. */
 export function hosts(answer, search) {
   const state = (host) => {
-    if (host.named.length) return h("b.bad", `✖ Named: ${some(host.named, 4)}`);
-    if (host.suspected.length) return h("span.warn", `⚠ Suspected: ${some(host.suspected, 4)}`);
-    if (host.dropped) return h("span.warn", `⚠ Spool was full for ${count(host.dropped, "record")}`);
-    return host.silent ? h("span.warn", "○ Silent") : h("span.good", "✔ No complaint");
+    const { tone, name, detail } = hostState(host);
+    return h(tone === "bad" ? "b.bad" : `span.${tone}`, name, detail && `: ${detail}`);
   };
+  const shown = new Map(answer.hosts.map(hostState).map((each) => [each.name, each]));
   return [
     h("div.scroll", h("table",
       h("thead", h("tr", ["Host", "State", "Last report"].map((name) => h("th", name)))),
       h("tbody", answer.hosts.map((host) => h("tr", h("td", hostLink(host.name)), h("td", state(host)), h("td.quiet", host.attempt ? at(host) : "none heard")))))),
     h("p.quiet", `${number(answer.hosts.length)} of ${count(answer.matched, "host")}${search && ` matching "${search}"`}, troubled ones first.`,
-      answer.stale && " The judging node did not answer, so some may be missing."),
+      answer.stale && " The judging node did not answer, so some may be missing.",
+      answer.hosts.some((host) => !host.attempt) && " After the service restarts, a host without trouble may be missing until it reports again."),
+    [...shown.values()].map(({ tone, name, meaning }) => h("p.meaning", h(`span.${tone}`, name), meaning)),
   ];
 }
 

@@ -8,6 +8,17 @@ const LABEL_WIDTH = 130, DAY_MS = 86_400_000;
 
 const MARKS = { clean: ["●", "good"], screened: ["◆", "link"], sampled: ["▲", "link"], pending: ["○", "quiet"], tainted: ["✖", "bad"], disputed: ["⊘", "bad"], doubtful: ["◇", "warn"], withdrawn: ["⊖", "bad"] };
 
+const MEANINGS = {
+  clean: "Every step that led to it is proved bit for bit. Only this is recommended.",
+  screened: "Every step passed checks that a few errors can slip past. A job may go on from it, unproved.",
+  sampled: "Only a sample of the work was checked. A job may go on from it, unproved.",
+  pending: "Evidence is still due, so it has no grade yet.",
+  tainted: "A step that led to it was wrong, or cannot be vouched for. It is never offered.",
+  disputed: "Evidence against it came after its certificate. It is never offered.",
+  doubtful: "A faulty or suspected chip worked on it, and may have erred unseen. A look back or a proof ends that.",
+  withdrawn: "A sample, a verifier or a look back got another result for a step that may have led to it.",
+};
+
 /** About ten round step numbers between `from` and `to`, for the axis. */
 function ticks(from, to) {
   const rough = Math.max(1, (to - from) / 10), power = 10 ** Math.floor(Math.log10(rough));
@@ -37,7 +48,8 @@ export function timeline(run, checkpoints, verdicts) {
     ];
   });
   const gone = (c) => (!c.available && !c.disputed && !c.withdrawn && !["pending", "tainted"].includes(c.grade) ? " gone" : "");
-  const mark = (c) => MARKS[c.disputed ? "disputed" : c.withdrawn ? "withdrawn" : c.doubt ? "doubtful" : c.grade];
+  const state = (c) => (c.disputed ? "disputed" : c.withdrawn ? "withdrawn" : c.doubt ? "doubtful" : c.grade), mark = (c) => MARKS[state(c)];
+  const states = new Set(checkpoints.filter(shown).map(state));
   const marks = checkpoints.filter(shown).map((c) => text(x(c.step), y(c.attempt) + 5.5, `mark ${mark(c)[1]}${gone(c)}`, mark(c)[0],
     `${c.grade}${c.rescue ? " rescue" : ""} checkpoint at ${at(c)}, ${date(c.time)}${(c.problem || c.doubt) && `: ${c.problem || c.doubt}`}`));
   // Checkpoints come newest first. Each shows when it was graded, as far as there is room.
@@ -54,7 +66,7 @@ export function timeline(run, checkpoints, verdicts) {
     return svg("a", { href: `#verdict=${v.id}` },
       text(x(v.step), y(v.attempt) - 9, "bad", "▼", `${v.chip} was wrong at ${at(v)}, ${date(v.time)}`), free && label(v, -22, "bad", v.chip));
   });
-  const bad = run.first_bad, resume = run.resume;
+  const bad = run.first_bad ?? run.doubtful?.erred_at, resume = run.resume;
 
   return [
     svg("svg", { viewBox: `0 0 ${WIDTH} ${bottom + 18}`, role: "img", "aria-label": `Checkpoints and restarts up to ${at(run)}` },
@@ -65,7 +77,8 @@ export function timeline(run, checkpoints, verdicts) {
         svg("circle", { class: "ring", cx: x(resume.step), cy: y(resume.attempt), r: 10 }),
         svg("text", { x: x(resume.step) - 6, y: y(resume.attempt) + 39, class: "link", "text-anchor": "end" }, "resume here"),
       ]),
-    h("p.legend", Object.entries(MARKS).map(([grade, [sign, tone]]) => h(`span.${tone}`, `${sign} ${grade}`)), h("span.bad", "▼ chip named"), h("span.quiet", "┆ restart"),
+    Object.entries(MARKS).filter(([name]) => states.has(name)).map(([name, [sign, tone]]) => h("p.meaning", h(`span.${tone}`, `${sign} ${name}`), MEANINGS[name])),
+    h("p.legend", h("span.bad", "▼ chip named"), h("span.quiet", "┆ restart"),
       h("span.quiet", "small: deleted or not usable")),
   ];
 }

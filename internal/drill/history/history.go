@@ -18,7 +18,24 @@ import (
 	"time"
 )
 
-// Record is one line of a history. docs/drills.md says which kinds have which fields.
+// Record is one line of history.jsonl. Each has a kind, and t, the seconds since the cluster was up. Those about
+// training have a run, an attempt and a step, and come from the trainer and the injector, never from the service.
+// These are the kinds, with their other fields:
+//
+//   - attempt: from_attempt (null at first) and from_step. One begins whenever a step is run again.
+//   - injected: chip, output, during, id.
+//   - replayed, for disputed work only: chip, and of, which is null for work that every replica does.
+//   - checkpoint: path, rescue.
+//   - finished: sha256, and rank 0's wall_s and cpu_s since it last started.
+//   - alarm, stopped: reason.
+//   - left_out: the host that an unresolved case suspected alone, as target.
+//   - path_suspected: the chip that three links singled out, according to the final status.
+//   - disputed, for the newest 16 such certificates: path, grade, reason. Each is checked as if it had been offered.
+//   - resumed: the path that the scheduler chose, and its reason.
+//   - event, healed: event, target as written, struck (whom it meant) and on; or skipped, with the reason.
+//   - serving: node, and wall_s from the heal until it gave an up-to-date answer.
+//   - answer: sent, client, node, query, and body or error; final after the drain.
+//   - reads: query, count, errors, stale, p50_ms, p99_ms, max_ms, slow.
 type Record struct {
 	T    float64 `json:"t"`
 	Kind string  `json:"kind"`

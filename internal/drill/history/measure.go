@@ -3,6 +3,7 @@ package history
 import (
 	"math"
 	"slices"
+	"strings"
 )
 
 // Spread summarizes some durations, in seconds.
@@ -94,6 +95,21 @@ func (h *History) CleanMoves(id string) []float64 {
 			times = append(times, moves[i].T-e.T)
 		} else if stuck {
 			times = append(times, r.Answers[len(r.Answers)-1].T-e.T)
+		}
+	}
+	return times
+}
+
+// Restarts lists, for each crash of a machine of run id, how long it took until the next attempt began.
+func (h *History) Restarts(id string) (times []float64) {
+	attempts := h.Run(id).Attempts
+	isOfRun := func(name string) bool { // A drill with one run leaves out its name.
+		return strings.HasPrefix(name, id+"/") || strings.HasPrefix(name, "h") && !strings.Contains(name, "/")
+	}
+	for _, e := range h.Events {
+		struck := e.Kind == "event" && e.Event == "crash" && slices.ContainsFunc(e.Struck, isOfRun)
+		if i := slices.IndexFunc(attempts, func(a Record) bool { return a.T > e.T }); struck && i >= 0 {
+			times = append(times, attempts[i].T-e.T)
 		}
 	}
 	return times

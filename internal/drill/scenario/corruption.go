@@ -9,29 +9,43 @@ import (
 )
 
 // Corruption is a [[corruption]] table, which describes faulty hardware. Its JSON form is an entry of the
-// injector's plan.
+// injector's plan, {"seed": N, "corruptions": [...]}. Where values are listed, the first is the default.
 type Corruption struct {
-	ID          string       `toml:"id" json:"id"`
-	Run         string       `toml:"run" json:"-"`
-	Worker      List[string] `toml:"worker" json:"-"`
-	Chips       []string     `toml:"-" json:"chips"`
-	Output      string       `toml:"output" json:"output"`
-	Buffer      string       `toml:"buffer" json:"buffer,omitempty"`
-	When        string       `toml:"when" json:"when"`
-	Peers       int          `toml:"peers" json:"peers,omitempty"`
-	Op          string       `toml:"op" json:"op"`
-	Bits        List[int64]  `toml:"bits" json:"bits,omitempty"`
-	Elements    int          `toml:"elements" json:"elements"`
-	Pick        string       `toml:"pick" json:"pick"`
-	Steps       List[int64]  `toml:"steps" json:"steps,omitempty"`
-	Onset       int64        `toml:"onset" json:"onset,omitempty"`
-	Every       int64        `toml:"every" json:"every,omitempty"`
-	Rate        *float64     `toml:"rate" json:"rate,omitempty"`
-	Until       int64        `toml:"until" json:"until,omitempty"`
-	Count       int64        `toml:"count" json:"-"`
-	During      List[string] `toml:"during" json:"during"`
-	ReplayRate  *float64     `toml:"replay_rate" json:"replay_rate,omitempty"`
-	OnRecompute string       `toml:"on_recompute" json:"on_recompute"`
+	ID  string `toml:"id" json:"id"`
+	Run string `toml:"run" json:"-"`
+	// Required: chips (h3w1), hosts (h3, h4..h9), host:all, which includes the spares, or distinct, which takes a new
+	// chip each time, on a new host while there is one.
+	Worker List[string] `toml:"worker" json:"-"`
+	Chips  []string     `toml:"-" json:"chips"`
+	// What goes wrong: any, input, activation, nonlinearity, weight_grad, bias_grad, grad_after_evidence,
+	// reduction_sum, reduced_grad, optimizer_state, weights, evidence, tally, checkpoint, checker (the audit's own
+	// keys), or a message as it is sent (to so many peers) or received.
+	Output string `toml:"output" json:"output"`
+	// Narrows output to one name in the stand-in's buffers.py, or in a llama to operators that match a pattern.
+	Buffer string `toml:"buffer" json:"buffer,omitempty"`
+	// written, or at_rest: at a drawn moment between the buffer's last write and its last read.
+	When  string `toml:"when" json:"when"`
+	Peers int    `toml:"peers" json:"peers,omitempty"`
+	// flip, stuck_at_1, zero, swap, stale or cancel.
+	Op string `toml:"op" json:"op"`
+	// Numbered as in float32, and all by default. One is drawn for each element.
+	Bits     List[int64] `toml:"bits" json:"bits,omitempty"`
+	Elements int         `toml:"elements" json:"elements"`
+	// Which elements: random, smallest, contiguous, stride32 or fixed.
+	Pick string `toml:"pick" json:"pick"`
+	// It fires in these steps. Or it fires at onset, and then every so many steps, or with the chance in rate. Or it
+	// fires count times, evenly from onset to until.
+	Steps List[int64] `toml:"steps" json:"steps,omitempty"`
+	Onset int64       `toml:"onset" json:"onset,omitempty"`
+	Every int64       `toml:"every" json:"every,omitempty"`
+	Rate  *float64    `toml:"rate" json:"rate,omitempty"`
+	Until int64       `toml:"until" json:"until,omitempty"`
+	Count int64       `toml:"count" json:"-"`
+	// train, or replay, which is work done to check others. With a replay_rate the default is both.
+	During     List[string] `toml:"during" json:"during"`
+	ReplayRate *float64     `toml:"replay_rate" json:"replay_rate,omitempty"`
+	// What the chip gets when it does the work again: correct, identical or different.
+	OnRecompute string `toml:"on_recompute" json:"on_recompute"`
 
 	// Of is the id in the scenario. ID differs from it where "distinct" splits one corruption up.
 	Of string `toml:"-" json:"-"`

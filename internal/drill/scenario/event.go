@@ -5,21 +5,47 @@ import (
 	"slices"
 )
 
-// Event is a fault or a change that the drill stages from outside the product.
+// Event is an [[event]] table: a fault or a change that the drill stages from outside the product. One that cannot
+// be staged is recorded as skipped. No network event touches the exchange of gradients. These are the kinds, with
+// their own keys:
+//
+//   - crash, stall: SIGKILL; SIGSTOP and then SIGCONT.
+//   - power_loss: a crash in which peers hear nothing, and a host's unsynced spool files are torn. A node's unsynced
+//     writes survive.
+//   - clock_skew (offset_s): the process's vDSO is patched.
+//   - disk_loss, disk_rot, disk_old (copy_at_s): a crash, after which the disk is empty, has flipped bits, or is an
+//     older copy.
+//   - disk_full, disk_slow (latency_ms): every write fails; the process is stopped after each write.
+//   - partition (sides, one_way): proxies hold all bytes between the sides. A side is a list of targets, or "others".
+//   - net_noise (loss, duplicate, reorder, latency_ms): an agent's requests are lost, repeated and overtaken. Between
+//     nodes these show as delay.
+//   - drop_evidence, redeliver (from_step, to_step): those records are taken out of the agent's requests, or sent again.
+//   - rollback (checkpoint, data_seed), remap_ranks: the job restarts from that checkpoint, or with each host one slot on.
+//   - data_anomaly (anomaly): that step gets overflow, loss_spike, zero_grad or denormal data.
+//   - checkpoint_torn, checkpoint_rot, checkpoint_delete (checkpoint): a file is cut in half, a bit flips, or the
+//     folder is deleted.
+//   - storage_hang: every access to a synthetic run's folder blocks. It mounts, so without root put `unshare -rm`
+//     before the drill.
 type Event struct {
-	Kind   string `toml:"kind"`
-	Run    string `toml:"run"`
+	Kind string `toml:"kind"`
+	Run  string `toml:"run"`
+	// A host, a chip or a range; worker:any, host:any or host:all; ledger: or service: with a number, leader,
+	// follower, any or all; link:all; culprit or auditor. Random events never take a majority of the nodes down.
 	Target Target `toml:"target"`
 
+	// Its time is at_step, at_s, or every_s with until_step or until_s.
 	AtStep    *int     `toml:"at_step"`
 	At        *Seconds `toml:"at_s"`
 	Every     Seconds  `toml:"every_s"`
 	UntilStep int      `toml:"until_step"`
 	Until     Seconds  `toml:"until_s"`
-	On        string   `toml:"on"`
-	Of        string   `toml:"of"`
-	Delay     Seconds  `toml:"delay_s"`
-	For       *Seconds `toml:"for_s"` // Nil: for good.
+	// Or it is a moment of the corruption named in `of`: injected, replay_started, first_replay_done,
+	// verdict_proposed, verdict_acked or resumed.
+	On string `toml:"on"`
+	Of string `toml:"of"`
+	// delay_s postpones it, and for_s heals it.
+	Delay Seconds  `toml:"delay_s"`
+	For   *Seconds `toml:"for_s"` // Nil: for good.
 
 	Offset    Seconds `toml:"offset_s"`
 	CopyAt    Seconds `toml:"copy_at_s"`
@@ -27,12 +53,13 @@ type Event struct {
 	Sides     []Side  `toml:"sides"`
 	// Cuts one direction only. Off, as a plain partition cuts both; turn it on to drill a node that is heard but
 	// cannot hear. Gain not measured; no journal entry.
-	OneWay     bool       `toml:"one_way"`
-	Loss       float64    `toml:"loss"`
-	Duplicate  float64    `toml:"duplicate"`
-	Reorder    float64    `toml:"reorder"`
-	FromStep   int        `toml:"from_step"`
-	ToStep     int        `toml:"to_step"`
+	OneWay    bool    `toml:"one_way"`
+	Loss      float64 `toml:"loss"`
+	Duplicate float64 `toml:"duplicate"`
+	Reorder   float64 `toml:"reorder"`
+	FromStep  int     `toml:"from_step"`
+	ToStep    int     `toml:"to_step"`
+	// A step, newest, oldest, or by default newest_clean.
 	Checkpoint Checkpoint `toml:"checkpoint"`
 	DataSeed   *int64     `toml:"data_seed"`
 	Anomaly    string     `toml:"anomaly"`
@@ -59,7 +86,7 @@ func (c *Checkpoint) UnmarshalTOML(value any) error {
 var (
 	machineKinds = []string{"crash", "stall", "power_loss", "clock_skew", "disk_loss", "disk_old", "disk_full", "disk_slow", "disk_rot"}
 	networkKinds = []string{"partition", "net_noise", "drop_evidence", "redeliver"}
-	jobKinds     = []string{"rollback", "remap_ranks", "data_anomaly", "checkpoint_torn", "checkpoint_rot", "checkpoint_delete"}
+	jobKinds     = []string{"rollback", "remap_ranks", "data_anomaly", "checkpoint_torn", "checkpoint_rot", "checkpoint_delete", "storage_hang"}
 )
 
 // Targets lists the target and the members of every side.
@@ -97,6 +124,8 @@ func (s *Scenario) checkEvent(p *problems, e *Event) {
 		setDefault(&e.Target, Target{Text: "link:all", Class: Link})
 	case "data_anomaly":
 		p.oneOf("anomaly", e.Anomaly, "overflow", "loss_spike", "zero_grad", "denormal")
+	case "storage_hang":
+		p.require(e.For != nil && e.Every == 0, "storage_hang needs for_s, and happens once")
 	case "disk_slow":
 		setDefault(&e.LatencyMs, 100)
 	}

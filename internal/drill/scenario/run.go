@@ -8,48 +8,74 @@ import (
 	"strings"
 )
 
-// Run is one training job. Its JSON form is the trainer's JOB.json, without the drill's own keys.
+// Run is a [[run]] table: one training job. It needs hosts and steps. Where values are listed, the first is the default.
+//
+// Its JSON form is the trainer's JOB.json, which also takes folder, data_seed, anomalies (from step to kind) and
+// fleet (the prefix of serials).
 type Run struct {
-	ID             string `toml:"id" json:"id"`
-	Count          int    `toml:"count" json:"-"`
-	Hosts          int    `toml:"hosts" json:"hosts"`
-	WorkersPerHost int    `toml:"workers_per_host" json:"workers_per_host"`
+	ID string `toml:"id" json:"id"`
+	// 2 makes the copies ID-0 and ID-1. In other tables, run may name one copy, or all by their id.
+	Count          int `toml:"count" json:"-"`
+	Hosts          int `toml:"hosts" json:"hosts"`
+	WorkersPerHost int `toml:"workers_per_host" json:"workers_per_host"`
 	// Spares let a run go on without a named host. None by default, as not every drill names one; give some to those
 	// that do. Gain not measured; no journal entry.
 	SpareHosts int `toml:"spare_hosts" json:"-"`
+	// One process for each host, and not for each chip.
 	// Saves processes. Off, as a chip then cannot fail alone. Turn it on to fit many chips on one machine. Gain not
 	// measured; no journal entry.
-	Pack         bool     `toml:"pack" json:"-"`
-	Steps        int      `toml:"steps" json:"steps"`
-	MicroBatches int      `toml:"micro_batches" json:"micro_batches,omitempty"`
-	ModelSeed    *int64   `toml:"model_seed" json:"model_seed,omitempty"`
+	Pack bool `toml:"pack" json:"-"`
+	// The last step's number. Steps count from 1, and checkpoint N holds the state after step N.
+	Steps        int    `toml:"steps" json:"steps"`
+	MicroBatches int    `toml:"micro_batches" json:"micro_batches,omitempty"`
+	ModelSeed    *int64 `toml:"model_seed" json:"model_seed,omitempty"`
+	// 100 by default.
 	MaxStepsPerS *float64 `toml:"max_steps_per_s" json:"max_steps_per_s,omitempty"`
 	Width        int      `toml:"width" json:"width,omitempty"`
 	Layers       int      `toml:"layers" json:"layers,omitempty"`
 	Rows         int      `toml:"rows" json:"rows,omitempty"`
+	// Any of momentum, dropout, grad_clip and uneven_batches; none by default.
 	// This and the trainer's other switches below are explained in python/replayaudit/standin/config.py.
-	Features        List[string] `toml:"features" json:"features,omitempty"`
-	Workload        string       `toml:"workload" json:"workload"`
-	Dtype           string       `toml:"dtype" json:"dtype"`
-	Parallel        string       `toml:"parallel" json:"parallel"`
-	Model           string       `toml:"model" json:"model"`
-	Arithmetic      string       `toml:"arithmetic" json:"arithmetic"`
-	Compile         bool         `toml:"compile" json:"compile"`
-	Recompute       bool         `toml:"recompute" json:"recompute"`
-	Level           string       `toml:"level" json:"level,omitempty"`
-	Exchange        string       `toml:"exchange" json:"exchange"`
-	Audit           string       `toml:"audit" json:"audit"`
-	ReplayShare     *float64     `toml:"replay_share" json:"replay_share,omitempty"`
-	Accept          string       `toml:"accept" json:"-"`
-	CheckpointEvery *int         `toml:"checkpoint_every" json:"checkpoint_every,omitempty"`
-	CheckpointKeep  *int         `toml:"checkpoint_keep" json:"checkpoint_keep,omitempty"`
-	Rescue          *bool        `toml:"rescue" json:"rescue,omitempty"`
-	Retention       string       `toml:"retention" json:"retention"`
-	OnNamed         string       `toml:"on_named" json:"on_named"`
-	OnWorkerLoss    string       `toml:"on_worker_loss" json:"on_worker_loss"`
-	Step            Seconds      `toml:"step_s" json:"-"`
-	StartStep       int          `toml:"start_step" json:"-"`
-	ReplayCostSteps float64      `toml:"replay_cost_steps" json:"-"`
+	Features List[string] `toml:"features" json:"features,omitempty"`
+	// standin or llama. A llama needs `make torch`, and accept = "screened".
+	Workload string `toml:"workload" json:"workload"`
+	Dtype    string `toml:"dtype" json:"dtype"`
+	// For a llama: ddp, fsdp, hsdp, tp, pp, fsdp+tp or ep.
+	Parallel string `toml:"parallel" json:"parallel"`
+	// For a llama: dense or moe.
+	Model string `toml:"model" json:"model"`
+	// For a llama: float or float8.
+	Arithmetic string `toml:"arithmetic" json:"arithmetic"`
+	// For a llama: torch.compile, activation checkpointing, and the screen's level.
+	Compile   bool   `toml:"compile" json:"compile"`
+	Recompute bool   `toml:"recompute" json:"recompute"`
+	Level     string `toml:"level" json:"level,omitempty"`
+	// sockets, or torch, which needs `make torch`.
+	Exchange string `toml:"exchange" json:"exchange"`
+	// full; replay, which has no self-check; or off, which runs no audit code and no agents.
+	Audit string `toml:"audit" json:"audit"`
+	// 0.05 by default with replay. At 1, the stand-in's checkpoints can be clean without the self-check.
+	ReplayShare *float64 `toml:"replay_share" json:"replay_share,omitempty"`
+	// The lowest grade to resume from: clean, screened or sampled. The drill accepts a doubtful checkpoint, but no
+	// withdrawn one.
+	Accept          string `toml:"accept" json:"-"`
+	CheckpointEvery *int   `toml:"checkpoint_every" json:"checkpoint_every,omitempty"`
+	CheckpointKeep  *int   `toml:"checkpoint_keep" json:"checkpoint_keep,omitempty"`
+	Rescue          *bool  `toml:"rescue" json:"rescue,omitempty"`
+	// honour_pin, or newest, which blindly deletes the oldest checkpoint.
+	Retention string `toml:"retention" json:"retention"`
+	// replace_and_resume, which also replaces a lone suspect that stopped the job; continue, tainted; or repair. If a
+	// repairing job stops twice with no progress, its named hosts are replaced.
+	OnNamed string `toml:"on_named" json:"on_named"`
+	// rejoin; resume_recommended, which restarts the whole job; or resume_by_itself, with which a llama chooses its
+	// own checkpoint.
+	OnWorkerLoss string `toml:"on_worker_loss" json:"on_worker_loss"`
+	// For synthetic hosts: a step's time, how many steps and restarts are in the ledger beforehand, and how many
+	// steps' time a replay takes.
+	Step            Seconds `toml:"step_s" json:"-"`
+	StartStep       int     `toml:"start_step" json:"-"`
+	Restarts        int     `toml:"restarts" json:"-"`
+	ReplayCostSteps float64 `toml:"replay_cost_steps" json:"-"`
 
 	table string // The id as the file has it, which all copies share.
 }
@@ -161,6 +187,8 @@ func (r *Run) check(p *problems) {
 	p.within("max_steps_per_s", r.Pace(), 0, unbounded)
 	p.within("step_s", float64(r.Step), 0, unbounded)
 	p.within("start_step", float64(r.StartStep), 0, unbounded)
+	p.require(r.Restarts == 0 || r.Restarts > 0 && r.CheckpointEvery != nil && r.Restarts < r.StartStep/max(*r.CheckpointEvery, 1),
+		"restarts needs checkpoint_every, and more checkpoints than restarts before start_step")
 	if r.ReplayShare != nil {
 		p.within("replay_share", *r.ReplayShare, 0, 1)
 	}
@@ -183,5 +211,6 @@ func (r *Run) check(p *problems) {
 	p.oneOf("accept", r.Accept, "clean", "screened", "sampled")
 	p.oneOf("retention", r.Retention, "honour_pin", "newest")
 	p.oneOf("on_named", r.OnNamed, "continue", "repair", "replace_and_resume")
-	p.oneOf("on_worker_loss", r.OnWorkerLoss, "rejoin", "resume_recommended")
+	p.oneOf("on_worker_loss", r.OnWorkerLoss, "rejoin", "resume_recommended", "resume_by_itself")
+	p.require(r.OnWorkerLoss != "resume_by_itself" || r.Workload == "llama", "only a llama can resume by itself")
 }

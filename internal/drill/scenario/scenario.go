@@ -1,4 +1,5 @@
-// Package scenario reads and validates a drill's scenario file. docs/drills.md describes every key.
+// Package scenario reads and validates a drill's scenario file. The comments on its types describe every key,
+// and docs/reference.md is generated from them.
 //
 // scenario.go has the top level, and run.go, corruption.go and event.go each have one kind of table.
 // target.go parses the names of machines.
@@ -21,12 +22,16 @@ import (
 type Scenario struct {
 	Name    string `toml:"name"`
 	Purpose string `toml:"purpose"`
+	// "real" or "synthetic".
 	// "synthetic" loads the service with far more hosts than one machine could train on. Off, as they do no
 	// arithmetic, and so try none of a worker's checks. Choose it for drills of scale; journal/raising-the-load.md
 	// has their figures.
-	Mode        string       `toml:"mode"`
-	Seed        int64        `toml:"seed"`
-	TimeLimit   Seconds      `toml:"time_limit_s"`
+	Mode string `toml:"mode"`
+	// Fixes all that the drill draws. Timing is real, so two runs still differ.
+	Seed int64 `toml:"seed"`
+	// After this, 600 by default, training is ended, timed faults are healed, and the final answers are read.
+	TimeLimit Seconds `toml:"time_limit_s"`
+	// The quiet time before the final answers; 3 by default.
 	Drain       Seconds      `toml:"drain_s"`
 	Service     Service      `toml:"service"`
 	Runs        []Run        `toml:"run"`
@@ -35,7 +40,7 @@ type Scenario struct {
 	Reads       []Reads      `toml:"reads"`
 }
 
-// Service is the size of the cluster.
+// Service is the size of the cluster, 3 by default. Every node is of both kinds, so the larger number counts.
 type Service struct {
 	ServiceNodes int `toml:"service_nodes"`
 	LedgerNodes  int `toml:"ledger_nodes"`
@@ -44,17 +49,24 @@ type Service struct {
 // Nodes is the number of processes to start. Each is both a service node and a ledger node.
 func (s Service) Nodes() int { return max(s.ServiceNodes, s.LedgerNodes) }
 
-// Reads is a load of queries.
+// Reads is a [[reads]] table: a load of queries, beside those with which the drill checks every node's answers.
+// A read is sent when it is due, unless its client has 16 in flight, and is timed from then either way. One that
+// fails, gets only stale answers or takes over 3 s enters the percentiles as 3 s.
 type Reads struct {
-	Query       string  `toml:"query"`
-	Run         string  `toml:"run"`
-	Clients     int     `toml:"clients"`
-	PerSecond   float64 `toml:"per_s"`
-	Over        string  `toml:"over"`
-	Zipf        float64 `toml:"zipf"`
-	SlowClients int     `toml:"slow_clients"`
-	At          Seconds `toml:"at_s"`
-	For         Seconds `toml:"for_s"`
+	// newest_clean, verdicts, machine, history or watch.
+	Query string `toml:"query"`
+	Run   string `toml:"run"`
+	// By default there is one client, and each asks once a second. per_s is the rate of all together.
+	Clients   int     `toml:"clients"`
+	PerSecond float64 `toml:"per_s"`
+	// What the keys are: runs (the default), machines or pages of checkpoints. zipf skews the draw.
+	Over string  `toml:"over"`
+	Zipf float64 `toml:"zipf"`
+	// More clients, which keep asking and never read.
+	SlowClients int `toml:"slow_clients"`
+	// By default the load lasts as long as training.
+	At  Seconds `toml:"at_s"`
+	For Seconds `toml:"for_s"`
 }
 
 // Seconds is a time as scenario files write it.
@@ -71,7 +83,7 @@ func Load(path string) (*Scenario, error) {
 	}
 	s, err := Parse(string(text))
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w\ndocs/drills.md lists the keys and their values", path, err)
+		return nil, fmt.Errorf("%s: %w\ndocs/reference.md lists the keys and their values", path, err)
 	}
 	setDefault(&s.Name, strings.TrimSuffix(filepath.Base(path), ".toml"))
 	return s, nil

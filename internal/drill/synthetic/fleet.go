@@ -189,7 +189,11 @@ func (f *Fleet) send(run string, hosts []int, o command) {
 	}
 	o.Run, o.At = run, time.Now()
 	for i, hosts := range byShard {
-		o.Hosts = hosts
+		if o.Hosts, o.Slots = hosts, nil; o.slotOf != nil {
+			for _, host := range hosts {
+				o.Slots = append(o.Slots, o.slotOf[host])
+			}
+		}
 		f.shards[i].send(o)
 	}
 }
@@ -199,7 +203,7 @@ func (f *Fleet) spool(j *Job, hosts []int, chip int, e *pb.Evidence) {
 	f.sent = append(f.sent[max(0, len(f.sent)+1-maxRemembered):], sent{e, j, hosts, chip})
 	f.mu.Unlock()
 	progress := e.GetReport() != nil && e.GetReport().Checkpoint == nil && !e.GetReport().Ended
-	f.send(j.ID, hosts, command{Do: spool, Chip: chip, Record: encode(e), ReportOfHosts: e.GetReport().GetHosts(), Progress: progress})
+	f.send(j.ID, hosts, command{Do: spool, Chip: chip, Record: encode(e), ReportOfHosts: e.GetReport().GetHosts(), Progress: progress, Listers: listers(e)})
 }
 
 // Redeliver has hosts spool earlier records again, in random order: those that which selects, from the hosts

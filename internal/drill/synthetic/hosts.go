@@ -34,6 +34,7 @@ type verb int
 const (
 	create verb = iota
 	begin
+	launch
 	spool
 	down
 	up
@@ -58,6 +59,12 @@ type command struct {
 	Record        []byte // An Evidence without its sender.
 	ReportOfHosts uint32
 	Progress      bool // A newer report without a checkpoint replaces this one.
+	Listers       int  // The hosts in so many of the first slots add their part of the launch.
+
+	PartsFile string // It has those of launchParts, one after another.
+	PartSizes []int
+	Slots     []int // Those of Hosts. The Fleet fills them in from slotOf.
+	slotOf    map[int]int
 
 	Wipe   bool
 	RuleID int64
@@ -83,6 +90,7 @@ type hosts struct {
 	network *network.Network
 	all     map[hostKey]*host
 	heals   map[int64]func()
+	parts   [][]byte // of the newest launch
 
 	mu     sync.Mutex
 	status status
@@ -92,6 +100,8 @@ type host struct {
 	*agent.Memory
 	hangUp   func()
 	progress string
+	slot     int
+	part     []byte
 	started  bool // As with the library, no agent runs before the first record.
 	downs    int
 	stop     func()
@@ -111,14 +121,20 @@ func Serve(ctx context.Context, commands io.Reader, statuses io.Writer) error {
 		switch o.Do {
 		case begin:
 			go p.report(ctx, statuses)
+		case launch:
+			if err := p.mapParts(&o); err != nil {
+				return err
+			}
 		case startFault:
 			p.heals[o.RuleID] = p.network.Add(o.Rule.Fault())
 		case endFault:
 			p.heals[o.RuleID]()
 			delete(p.heals, o.RuleID)
 		}
-		for _, number := range o.Hosts {
-			if key := (hostKey{o.Run, number}); o.Do != create {
+		for i, number := range o.Hosts {
+			if key := (hostKey{o.Run, number}); o.Do == launch {
+				p.all[key].slot, p.all[key].part = o.Slots[i], p.parts[o.Slots[i]%len(p.parts)]
+			} else if o.Do != create {
 				p.apply(ctx, &o, key)
 			} else if err := p.create(&o, key); err != nil {
 				return err
@@ -134,7 +150,11 @@ func (p *hosts) apply(ctx context.Context, o *command, key hostKey) {
 	h := p.all[key]
 	switch o.Do {
 	case spool:
-		name := h.Add(o.ReportOfHosts, o.Progress, encode(&pb.Evidence{Sender: chip{key.number, o.Chip}.of(o.Run)}), o.Record)
+		record := [][]byte{encode(&pb.Evidence{Sender: chip{key.number, o.Chip}.of(o.Run)}), o.Record}
+		if h.slot < o.Listers {
+			record = append(record, h.part)
+		}
+		name := h.Add(o.ReportOfHosts, o.Progress, record...)
 		if h.started = true; o.Progress {
 			h.Withdraw(h.progress)
 			h.progress = name

@@ -5,8 +5,9 @@
 // Every fault is noticed by construction. So a synthetic drill shows what load the service can carry, and
 // says nothing about detection.
 //
-// job.go takes the steps, with checkpoints.go for what it saves, faults.go for the injections, and inquest.go
-// and links.go for the evidence that follows. fleet.go controls the processes, and hosts.go is one of them.
+// job.go takes the steps, with checkpoints.go and rank_files.go for what it saves, launches.go for its lists of chips,
+// faults.go for the injections, and inquest.go and links.go for the evidence that follows. preload.go gives it a past.
+// fleet.go controls the processes, and hosts.go is one of them.
 package synthetic
 
 import (
@@ -18,14 +19,17 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/replayaudit/replayaudit/internal/checkpoint"
 	"github.com/replayaudit/replayaudit/internal/drill/history"
 	"github.com/replayaudit/replayaudit/internal/drill/process"
 	"github.com/replayaudit/replayaudit/internal/drill/scenario"
+	"github.com/replayaudit/replayaudit/internal/fact"
 	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
@@ -64,6 +68,10 @@ type Job struct {
 	savedStep, rescuedStep int
 	convictionStep         int
 	onDisk                 []saved // Oldest first.
+	storage                sync.RWMutex
+	stock                  []string // See rank_files.go.
+	stocked                int
+	chipIDs                map[int][]fact.Chip // By host number.
 
 	accusedLinks map[linkEnd][]*pb.Link // Those of its last two faults, newest first.
 	linksOf      map[linkEnd]int        // How many it has had in all.
@@ -74,7 +82,7 @@ type Job struct {
 func NewJob(s *scenario.Scenario, run scenario.Run, folder string, fleet *Fleet) *Job {
 	j := &Job{
 		Run: run, folder: folder, fleet: fleet, rng: s.Rand("witnesses " + run.ID),
-		accusedLinks: map[linkEnd][]*pb.Link{}, linksOf: map[linkEnd]int{},
+		accusedLinks: map[linkEnd][]*pb.Link{}, linksOf: map[linkEnd]int{}, chipIDs: map[int][]fact.Chip{},
 		faults: newFaults(s.Plan(run), s.Rand("injector "+run.ID).Uint64()),
 	}
 	j.membership = &pb.Membership{Folder: folder, Token: []byte(cryptorand.Text())}
@@ -119,7 +127,7 @@ func (j *Job) startLineage() *pb.Lineage {
 func (j *Job) Load(path string) (err error) {
 	j.lineage, j.savedStep = j.startLineage(), -1
 	if path != "" {
-		if j.lineage, err = load(path); err != nil {
+		if j.lineage, err = checkpoint.ReadLineage(path); err != nil {
 			return fmt.Errorf("cannot resume from %s: %w", path, err)
 		}
 		j.savedStep = j.step()
@@ -130,9 +138,11 @@ func (j *Job) Load(path string) (err error) {
 // Join begins an attempt. slots has the number of the host in each position of the job.
 func (j *Job) Join(slots []int) error {
 	j.assignSlots(slots)
-	j.Wake()
 	j.rescuedStep = -windowSteps
 	j.beginAttempt()
+	if err := j.Launch(); err != nil {
+		return err
+	}
 	_, err := j.checkpointIfDue()
 	return err
 }
@@ -150,15 +160,20 @@ func (j *Job) Wake() {
 	j.began, j.beatAt = cmp.Or(j.began, j.due), j.due.Add(heartbeatPeriod)
 }
 
-func (j *Job) beginAttempt() {
-	l, line := j.lineage, history.Record{Kind: "attempt", FromStep: j.step()}
+func (j *Job) beginAttempt() { j.emit(j.nextAttempt()) }
+
+// nextAttempt returns the line that a trainer would print for it.
+func (j *Job) nextAttempt() history.Record {
+	j.attempts++
+	l, line := j.lineage, history.Record{Kind: "attempt", Attempt: int(j.attempts), FromStep: j.step()}
 	if l.Attempt > 0 {
 		line.FromAttempt = new(int(l.Attempt))
 		l.Ancestors = append(l.Ancestors[max(0, len(l.Ancestors)+1-maxAncestors):], &pb.Point{Attempt: l.Attempt, Step: l.Step})
 	}
-	j.attempts++
-	l.Attempt = j.attempts
-	j.emit(line)
+	if l.Attempt = j.attempts; len(l.Ancestors) == maxAncestors {
+		l.FirstAttempt = cmp.Or(l.FirstAttempt, l.Ancestors[0].Attempt)
+	}
+	return line
 }
 
 func (j *Job) emit(line history.Record, convicted ...string) {

@@ -9,6 +9,7 @@ import logging
 import os
 from pathlib import Path
 
+from replayaudit import reporting
 from replayaudit.doctor import check_set_up
 from replayaudit.evidence_pb2 import Chip, Claim, Grade, Lineage
 from replayaudit.exact import reopening
@@ -20,7 +21,7 @@ from replayaudit.group.world import Observer
 from replayaudit.job import Group, Job, PeerLostError
 from replayaudit.manager import StoppedError, admit
 from replayaudit.paths import refuse_urls
-from replayaudit.record import checkpoint, marks, reporting
+from replayaudit.record import checkpoint, origins
 from replayaudit.record.folder import RunFolder, where_saved, written_on_one_host
 from replayaudit.record.spool import Spool
 from replayaudit.replay.inquest import Finding
@@ -56,7 +57,7 @@ class Audit:
             but only in a folder without checkpoints, or if `REPLAYAUDIT_RESUME` is "from-scratch".
             That word may also stand in place of the path.
         observer: Is called with the kind and the fields of each event, such as an alarm, a replay
-            or a checkpoint. docs/drills.md lists them.
+            or a checkpoint. docs/reference.md lists them.
 
     Raises:
         ValueError: If `resume` is damaged, unaudited or of another model, or if this host could not
@@ -72,7 +73,7 @@ class Audit:
         observer: Observer = lambda _kind, _fields: None,
     ) -> None:
         self._job, self._chip, self._settings, self._observer = job, chip, settings, observer
-        refuse_urls(resume=resume)
+        refuse_urls(folder=settings.folder, resume=resume)
         folder = RunFolder(settings.folder)
         self._key, self._secret = folder.key(), folder.secret()
         check_set_up(settings, chip)
@@ -92,7 +93,7 @@ class Audit:
                 raise
             if problem := folder.take_in(resume):
                 raise ValueError(problem)
-            if marks.taints(resume, folder, admission.shared_service(settings, self._spool)):
+            if origins.taints(resume, folder, admission.shared_service(settings, self._spool)):
                 self._start.grade = Grade.tainted
             self._from_one_host = written_on_one_host(resume)
         else:

@@ -10,12 +10,13 @@ from dataclasses import replace
 
 import numpy as np
 
+from replayaudit import reporting
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Doubt, Work
 from replayaudit.exact.replaying import ExactWitnessPool, hop_outcome
 from replayaudit.exact.world import ExactWorld
 from replayaudit.job import PRIME, Array, Gradient, Hop, Outcome, TracedGroup
-from replayaudit.record import checkpoint, reporting
+from replayaudit.record import checkpoint
 from replayaudit.replay.doubts import open_doubt, widest
 from replayaudit.replay.inquest import (
     MAX_DISSENTERS,

@@ -5,25 +5,29 @@ used again after a restart or a repair, so work is identified by its attempt and
 """
 
 import copy
-import hashlib
 import json
 import logging
 import math
+import socket
 import time
 import zlib
+from collections.abc import Sequence
 from dataclasses import replace
 from pathlib import Path
 
 from replayaudit.digest import digest
+from replayaudit.doctor import check_names, check_set_up
 from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Launch, Lineage, Point
+from replayaudit.group.patterns import from_rank_before
 from replayaudit.group.roster import Roster, greeting
 from replayaudit.group.side_channel import SideChannel
 from replayaudit.group.tally import Tally
 from replayaudit.group.world import Observer, World
 from replayaudit.job import PeerLostError, Ranks
 from replayaudit.record import formats
-from replayaudit.record.folder import RunFolder, add_origins, origins_in, split_ids
-from replayaudit.record.marks import points_of
+from replayaudit.record.folder import RunFolder
+from replayaudit.record.lineage import add_origins, origins_in, split_ids
+from replayaudit.record.origins import points_of
 from replayaudit.record.spool import Spool
 from replayaudit.settings import Settings
 
@@ -44,6 +48,26 @@ HeldState = tuple[int, int, int, str]
 
 def describe_state(origin: int, lineage: Lineage) -> HeldState:
     return origin, lineage.attempt, lineage.step, digest(lineage.digest, lineage.state).hex()[:16]
+
+
+def check_each_host_once(side_channel: SideChannel, settings: Settings, chip: Chip) -> bool:
+    """`check_set_up`, by the first of the ranks that share a spool. Returns whether this is one.
+
+    All ranks call it, and all raise the first ValueError.
+    """
+    mine = digest(socket.gethostname(), chip.host, str(settings.spool), settings.service)
+    is_first, problem = from_rank_before(side_channel, "host", mine) != mine, ""
+    try:
+        check_names(chip)
+        if is_first:
+            check_set_up(settings, chip)
+    except ValueError as error:
+        problem = str(error)
+    if first := side_channel.all_reduce(
+        problem.encode(), lambda all_: next(filter(None, all_), b"")
+    ):
+        raise ValueError(problem or first.decode())
+    return is_first
 
 
 def form_world(
@@ -113,15 +137,19 @@ def _compare_terms(roster: Roster) -> tuple[dict[HeldState, list[int]], set[str]
         plan, holds, serials = json.loads(terms)
         plans.add(plan)
         if len(plans) > 1:
-            raise ValueError(
-                f"{roster.chips[ranks[0]].name} and {roster.chips[0].name} differ in their audit "
-                "settings, data, run folder or release; start all workers alike, with a folder "
-                "that every host sees"
-            )
+            raise unlike(roster.chips[ranks[0]].name, roster.chips[0].name)
         named.update(serials)
         if holds:
             holders.setdefault(tuple(holds), []).extend(ranks)
     return holders, named
+
+
+def unlike(one: str, other: str) -> ValueError:
+    """The error for two chips, given by name, that were not started alike."""
+    return ValueError(
+        f"{one} and {other} differ in their audit settings, data, run folder or release; start all "
+        "workers alike, with a folder that every host sees"
+    )
 
 
 def try_to_begin_attempt(world: World) -> bool:
@@ -153,8 +181,9 @@ def begin_attempt(world: World, reserved: int = 0) -> None:
         if not world.first_attempt:
             world.folder.note_launch(int(number), world.roster.rank_of, b"".join(_chip_ids(world)))
             world.folder.note_newest_launch(int(number), lineage)
-        if world.folder.suspects().intersection(hosts):
-            world.folder.note_doubtful(int(number), int(number))
+        if suspects := world.folder.suspects().intersection(hosts):
+            for chip in (each for each in world.roster.chips if each.host in suspects):
+                world.folder.note_doubtful(int(number), int(number), chip)
     attempt = int(world.side_channel.all_reduce(number))
     world.first_attempt = world.first_attempt or attempt
     if world.rank in world.roster.reporters:
@@ -192,6 +221,7 @@ def _launch_of(world: World, attempt: int) -> Launch:
     """This host's part of the list of the job's chips. Up to `CHIPS_PER_PART`, that is all."""
     ids, began_s = _chip_ids(world), time.time()
     launch = Launch(first_attempt=world.first_attempt, chips=_part(world, ids), began_s=began_s)
+    launch.total_chips = len(ids)
     earlier = world.folder.start_on_one_host(world.lineage)
     if (world.lineage.step or world.took_weights) and (
         origins := origins_in(world.folder.inherited())
@@ -237,20 +267,19 @@ def _with_first_weights(world: World, launch: Launch, attempt: int) -> Launch:
     return new if origins else launch
 
 
-def _part(world: World, ids: list[bytes]) -> bytes:
+def _part(world: World, ids: Sequence[bytes]) -> bytes:
     parts = min(math.ceil(len(ids) / CHIPS_PER_PART) or 1, world.roster.host_count)
     return b"".join(ids[world.roster.reporters[world.rank] % parts :: parts][:MAX_CHIPS_PER_PART])
 
 
-def _chip_ids(world: World) -> list[bytes]:
+def _chip_ids(world: World) -> Sequence[bytes]:
     """The job's chips, and then those that did the unproved steps which it has from another run.
 
     That run may have another service, so they count as this launch's own.
     """
-    names = ((chip.serial, chip.host) for chip in world.roster.chips)
-    own = [b"".join(hashlib.sha256(name.encode()).digest()[:8] for name in each) for each in names]
+    own = world.roster.ids
     inherited = world.folder.inherited().chips if world.lineage.step or world.took_weights else b""
-    return own + sorted(split_ids(inherited).difference(own))
+    return [*own, *sorted(split_ids(inherited).difference(own))] if inherited else own
 
 
 def _hosts_last_attempt(world: World) -> int:

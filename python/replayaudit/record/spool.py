@@ -35,9 +35,11 @@ from replayaudit.evidence_pb2 import (
     Feedback,
     Grade,
     Launch,
+    LogState,
     Membership,
     Report,
 )
+from replayaudit.paths import on_store
 from replayaudit.record import formats
 from replayaudit.record.files import fill_reserve, write_file, write_from_reserve
 from replayaudit.record.folder import RunFolder
@@ -98,6 +100,8 @@ class Spool:
         self.was_cut_off = False
         #: Set for a verifier, whose claims and case files must not reach the service.
         self.reports_only = False
+        #: What reports say of a PyTorch job's replay log.
+        self.log_state: LogState | None = None
         for name in ("outbox", "claims"):  # private, since records hold the proof of membership
             with contextlib.suppress(OSError):  # every write reports it
                 (folder / name).mkdir(0o770, parents=True, exist_ok=True)
@@ -118,8 +122,9 @@ class Spool:
 
     def overflow_to(self, folder: Path) -> None:
         """Sets the second spool, and tells the agent of it now, while the disk still has room."""
-        self._overflow = folder
-        self._signal_overflow(folder)
+        if not on_store(folder):  # An agent reads only file systems.
+            self._overflow = folder
+            self._signal_overflow(folder)
 
     def note(self, line: str) -> None:
         """Appends a line to this chip's log of recent steps.
@@ -161,7 +166,9 @@ class Spool:
         if not progress and report.lineage.grade != Grade.tainted:
             self._repeat_case_files()
         limit = MAX_RECORDS - RESERVED_FOR_CASES
-        evidence = Evidence(report=report, relayed_for=relayed_for, launch=launch)
+        evidence = Evidence(
+            report=report, relayed_for=relayed_for, launch=launch, log=self.log_state
+        )
         with self._lock:
             path = self._write(evidence, limit, keep=not progress or report.ended)
             if path and progress:

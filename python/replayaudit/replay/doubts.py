@@ -16,13 +16,17 @@ UNPROVED = (Grade.sampled, Grade.screened)
 MAX_DOUBTS = 512
 
 
-def doubts_about(world: World, work: Work, chips: Sequence[Chip], by_sample: bool) -> list[Doubt]:
+def doubts_about(
+    world: World, work: Work, chips: Sequence[Chip], by_sample: bool, beyond_gradient: bool = False
+) -> list[Doubt]:
     """The doubts that a case about `work` casts on `chips`. All ranks call it, with the same."""
     if not (chips and (by_sample or _has_unproved_steps(world))):
         return []
     mine = _look_up(world, work, chips, by_sample) if world.rank == 0 else []
     for doubt in mine if by_sample else ():
-        world.folder.note_withdrawn(doubt.last_passed_sample, work.attempt)
+        doubt.beyond_gradient = beyond_gradient
+        to_replay = None if beyond_gradient else doubt.chip
+        world.folder.note_withdrawn(doubt.last_passed_sample, work.attempt, chip=to_replay)
     if mine and by_sample:
         world.folder.forget_open_sample(work)
     shared = world.side_channel.all_reduce(CaseFile(doubts=mine).SerializeToString())
@@ -42,8 +46,8 @@ def doubt_faulty(world: World, case: CaseFile, convicted: Sequence[Chip]) -> Non
         world.folder.note_suspect(case.suspects[0].host)
     # Earlier training may have unproved steps even if this has none. A verifier trains nothing.
     if faulty and world.rank == 0 and (world.folder.keeps_claims or _has_unproved_steps(world)):
-        doubts = _look_up(world, case.work, faulty, by_sample=False)
-        world.folder.note_doubtful(min(doubt.first_attempt for doubt in doubts), case.work.attempt)
+        for doubt in _look_up(world, case.work, faulty, by_sample=False):
+            world.folder.note_doubtful(doubt.first_attempt, case.work.attempt, doubt.chip)
 
 
 def open_doubt(world: World, work: Work, audited: Chip) -> Doubt:
@@ -70,7 +74,8 @@ def _look_up(world: World, work: Work, chips: Sequence[Chip], by_sample: bool) -
     launches = world.folder.launches(work.attempt, world.lineage.last_passed_sample)
     for chip in {chip.serial: chip for chip in chips}.values():
         its = [launch for launch in launches if launch.may_have_had(chip.serial)]
-        first = its[0].first_attempt if its else work.attempt
+        renumbered = [launch for launch in launches if launch.had_processors_of(chip.serial)]
+        first = min((each.first_attempt for each in its + renumbered), default=work.attempt)
         doubt = Doubt(
             chip=chip, at=Point(attempt=work.attempt, step=work.step), first_attempt=first
         )

@@ -19,24 +19,26 @@ from torch.optim.optimizer import register_optimizer_step_pre_hook
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Grade
 from replayaudit.manager import StoppedError
-from replayaudit.paths import url_among
+from replayaudit.paths import as_path, unserved_among
 from replayaudit.replay.inquest import Finding
 from replayaudit.torch import preflight
-from replayaudit.torch.check.fingerprint import local
-from replayaudit.torch.checkpoint import layouts, restart, saving
-from replayaudit.torch.checkpoint.objects import whole_fingerprint
-from replayaudit.torch.checkpoint.state import (
+from replayaudit.torch.checkpoint import restart, saving
+from replayaudit.torch.history.proof_folder import ProofFolder
+from replayaudit.torch.internals import StepWatcher
+from replayaudit.torch.kernels.fingerprint import local
+from replayaudit.torch.preflight import SetupError
+from replayaudit.torch.state import layouts
+from replayaudit.torch.state.objects import whole_fingerprint
+from replayaudit.torch.state.training import (
     ddp_wrappers,
     fingerprints_of,
     first_difference,
     leaves_of,
     resolved,
 )
-from replayaudit.torch.internals import StepWatcher
-from replayaudit.torch.preflight import SetupError
-from replayaudit.torch.replay.proof_folder import ProofFolder
-from replayaudit.torch.replay.verify import Proof
 from replayaudit.torch.step_audit import Models, StepAudit, as_list
+from replayaudit.torch.verify import stretches
+from replayaudit.torch.verify.proof import Proof
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -60,6 +62,18 @@ class Audit(StepAudit):
             loss = forward_backward(batch_for(step))
             optimizer.step()
             optimizer.zero_grad()
+
+    A checkpoint holds the weights, buffers, master weights and optimizer state, under their names
+    in the bare model, and each rank's random state, learning rates and `extra`. The optimizer may
+    be any object that holds a `torch.optim.Optimizer`. Its numbers and tensors are saved, and so is
+    the `state_dict` of an object in it, such as a loss scaler. Deeper state belongs in `extra`.
+
+    Saves run in the background, from a copy in host memory that stays allocated. Training waits for
+    the whole save at step 0, for a rescue, and if the copies would take over half of a host's free
+    memory.
+
+    The random state is restored when `steps` begins. So a draw that an unbroken job makes after the
+    checkpoint, as for the next epoch's iterator, belongs inside the loop.
 
     Args:
         model: The model, or a list of this rank's modules, such as its pipeline stages.
@@ -87,7 +101,7 @@ class Audit(StepAudit):
     ) -> None:
         # Even with `report_only`, or the job would begin at step 0 and write no checkpoint.
         resume = options.get("resume", os.environ.get("REPLAYAUDIT_RESUME"))
-        if problem := url_among(folder=folder, resume=resume):
+        if problem := unserved_among(folder=folder, resume=resume):
             raise SetupError(problem)
         devices = (local(weight).device for each in as_list(model) for weight in each.parameters())
         super().__init__(next(devices, torch.device("cpu")), folder=folder, **options)
@@ -111,7 +125,9 @@ class Audit(StepAudit):
                     self._loaded_rng_state = self._state.rng_state()
                 self._start(start.name if start else "")
                 self._first_step = self.lineage.step
-        if self.failure and any(Path(folder).glob("attempt-*-step-[1-9]*")):
+                if self._proof and self._proof.start:  # On other ranks, only a tally has the state.
+                    preflight.refuse(self._world, self._proof.gap(self.lineage.state))
+        if self.failure and any(as_path(folder).glob("attempt-*-step-[1-9]*")):
             raise self.failure  # Even with `report_only`, or the job would start again from step 0.
 
     def steps(self, count: int) -> Iterator[int]:
@@ -165,6 +181,22 @@ class Audit(StepAudit):
         optimizer. To investigate or repair an error, the audit may run `function` again with the
         same arguments. So pass the batch as an argument, and do not draw it inside.
 
+        The arguments are kept, and sent to other ranks. Make them of tensors, arrays, `BlockMask`s
+        and plain values, in lists, tuples, dicts, dataclasses or `SimpleNamespace`s. The audited
+        model, optimizer and `extra` may be passed too.
+
+        After a rerun, the audit restores what the function changed. That has limits:
+
+        - A step that advances an iterator, changes a NumPy array or another network's weights, or
+          catches an `OutOfMemoryError` is not run again. The next step is sampled in its place.
+        - A step that writes inside a library's object, or from a backward hook, is sampled, but it
+          is never repaired.
+        - The job gets no more reruns once the function writes files, or reaches unknown native
+          code, a queue, a socket, an object that another thread changes, or too many objects to
+          walk. Logs and compilers' caches do not count, but a rerun writes their lines again.
+        - A function that leaves changed a weight that no replica has, as `max_norm` does on one
+          GPU, is refused. Change that weight just before the optimizer's step.
+
         Args:
             function: Computes the gradients, and sums them over the ranks.
 
@@ -190,6 +222,15 @@ class Audit(StepAudit):
 
         return audited
 
+    def finish(self) -> None:
+        """As `StepAudit.finish`. It first waits for a checkpoint that is still being written."""
+        if self._may_go_on("finish", "between steps", "begun") and self._watching:
+            with self._auditing():
+                self._stepper.committed.small = self._state.small_state()
+                self._stepper.tally_state()
+                self._stepper.writer.catch_up(wait=True)
+        super().finish()
+
     def _note_optimizer(self, optimizer: Optimizer) -> None:
         if self._watching and self._stage == "update" and not self._depth:
             self._stepped_in_update.append(optimizer)
@@ -210,7 +251,7 @@ class Audit(StepAudit):
             with self._auditing():
                 values = (value for _, value in leaves_of("", list(each.state.values())))
                 if own := [t for t in values if isinstance(t, torch.Tensor) and t.dim()]:
-                    held = fingerprints_of([self._stepper.small_state, self._state.tensors()])
+                    held = fingerprints_of([self._stepper.committed.small, self._state.tensors()])
                     telling = [t for t in own if not _is_one_value(t)]
                     if set(resolved(held)).isdisjoint(resolved(fingerprints_of(telling or own))):
                         self._unsaved.append(each)
@@ -245,11 +286,13 @@ class Audit(StepAudit):
         """Loads the checkpoint to resume from, or to begin a proof from, and returns its path."""
         world, settings = self._world, self._settings
         if not settings.verify:
-            path = saving.resume(world, self._state, self._resume_point)
+            check_data = settings.check_data and not settings.report_only
+            path = saving.resume(world, self._state, self._resume_point, check_data)
             if path and restart.taints(world, settings, path):
                 world.lineage.grade = Grade.tainted
             return path
-        self._proof_folder = ProofFolder(world, Path(settings.verify).resolve())
+        self._proof_folder = ProofFolder(world, as_path(settings.verify).resolve())
+        stretches.refuse_several(world, self._proof_folder, self._proof_folder.target)
         self._proof = proof = Proof(world, self._proof_folder, self._setup)
         unknown = "an older version wrote it, or `extra` has something that cannot be fingerprinted"
         preflight.refuse(world, unknown, when=not proof.step_logs[-1].small_state)
@@ -258,7 +301,6 @@ class Audit(StepAudit):
             world.lineage, problem = saving.load(world, self._state, start)
             advice = ". If it is damaged, remove it, and the proof will begin earlier"
             preflight.refuse(world, problem and problem + advice)
-            preflight.refuse(world, proof.gap(world.lineage.state))
         else:  # Nothing has proved checkpoint 0, so keep the state that the script has built.
             world.lineage, self._first_small_state = saving.read_start(
                 world, self._state.device, start
@@ -293,10 +335,10 @@ class Audit(StepAudit):
         with self._auditing():
             self._watch()
             if self._stepper.manager.checkpoint_is_due(step):
-                self._stepper.small_state = self._state.small_state()
+                self._stepper.committed.small = self._state.small_state()
                 self._stepper.tally_state()
-                self._vote_on_shared_values(self._stepper.small_state)
-                self._stepper.manager.save()
+                self._vote_on_shared_values(self._stepper.committed.small)
+                self._stepper.writer.begin()
 
     def _conclude(self) -> None:
         if self._proof:
@@ -309,7 +351,7 @@ class Audit(StepAudit):
         """
         world, small_state = self._world, self._state.small_state()
         result = whole_fingerprint(small_state)
-        alike = result == proof.step_logs[-1].small_state
+        alike = not proof.step_logs[-1].may_differ_in_small_state(world, result)
         alike &= world.lineage.state == proof.lineage.state
         differs = "" if alike else "its random state, learning rates or `extra`"
         proof.compare_ends(world, differs, result)
@@ -318,11 +360,13 @@ class Audit(StepAudit):
         world.lineage.ClearField("screening")
         path = proof.folder.path
         proof.folder.note_writing()
-        fingerprints = self._stepper.state_fingerprints
-        if not saving.save(world, self._state, fingerprints, small_state, path, False).matches:
+        fingerprints = self._stepper.committed.fingerprints
+        share = saving.snapshot(world, self._state, fingerprints, small_state)
+        if not saving.save(world, share, path, rescue=False).matches:
             reason = f"{path} was written wrongly; verify again, on other machines"
             raise StoppedError(Finding(unresolved=reason))
         proof.folder.note_proved(proof.lineage)
+        stretches.tell_proved(world, proof.first_step, proof.lineage.step)
 
 
 def _is_one_value(tensor: torch.Tensor) -> bool:

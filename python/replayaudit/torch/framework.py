@@ -9,28 +9,33 @@ import copy
 import logging
 import os
 from collections.abc import Iterator, Mapping, Sequence
+from concurrent.futures import Future
 from pathlib import Path
 from typing import Any, ClassVar
 
 import torch
+from torch.distributed.checkpoint.api import CheckpointException
 
 from replayaudit.evidence_pb2 import Grade, Lineage
 from replayaudit.group import rendezvous
+from replayaudit.group.world import World
 from replayaudit.job import PeerLostError
 from replayaudit.manager import StoppedError
-from replayaudit.paths import url_among
+from replayaudit.paths import as_path, unserved_among, url_among
 from replayaudit.record import checkpoint
 from replayaudit.record.files import same_place, write_file
-from replayaudit.record.folder import led_to
-from replayaudit.torch.check.fingerprint import local
-from replayaudit.torch.checkpoint import failures, foreign, relaunch, restart
+from replayaudit.record.lineage import led_to
+from replayaudit.store import FAILURES
+from replayaudit.torch.checkpoint import failures, foreign, relaunch, restart, unread
 from replayaudit.torch.checkpoint.foreign import Framework, Pending
 from replayaudit.torch.checkpoint.keeping import Keeper
+from replayaudit.torch.history import private_files, step_log
 from replayaudit.torch.internals import unwatched
+from replayaudit.torch.kernels.fingerprint import Fingerprint, local
 from replayaudit.torch.preflight import SetupError, refuse
-from replayaudit.torch.replay import private_files, step_log
-from replayaudit.torch.replay.framework_proof import CopyToProve, folder_for
+from replayaudit.torch.state.training import leaves_of, resolved
 from replayaudit.torch.step_audit import Models, StepAudit
+from replayaudit.torch.verify.framework_proof import CopyToProve, folder_for
 
 _SECOND_FIT = (
     "this process has trained before, and its next model would be replaced by a checkpoint of that "
@@ -40,6 +45,8 @@ _SECOND_FIT = (
 #: In a run's folder: an empty file for each restart that `note_inexact_start` was told of. Its
 #: name has the suffix if nothing was lacking.
 _INEXACT_STARTS, _EXACT = "inexact-starts", ".exact"
+#: A save waits if this many earlier ones are still to be read back.
+MAX_UNREAD = 4
 
 log = logging.getLogger("replayaudit")
 
@@ -70,7 +77,7 @@ class FrameworkAudit(StepAudit):
     def __init__(
         self, framework: Framework, device: torch.device, *, folder: Path | str, **options: Any
     ) -> None:
-        self._framework, self._rescuing = framework, False
+        self._framework, self._device, self._rescuing = framework, device, False
         self._taken_before = FrameworkAudit._taken
         self._has_chosen = False
         self._told_to_resume = "resume" in options or "REPLAYAUDIT_RESUME" in os.environ
@@ -79,17 +86,25 @@ class FrameworkAudit(StepAudit):
         self._resumed: Path | None = None
         #: Whether this is a verifier that has found its target to be right. `finish` certifies it.
         self.has_matched = False
-        self._pending: list[Pending] = []
+        #: The checkpoints that have yet to be handed to the background, and those that have been.
+        self._unwritten: list[Pending] = []
+        self._unread: list[Pending] = []
         self._written: tuple[Path, int] | None = None
         #: The step of the last save, and how many saves that step has had.
         self._saves = 0, 0
         #: The attempt and step of the last checkpoint that was read back intact.
         self._intact: tuple[int, int] | None = None
+        #: Whether this job's last checkpoint was still in its place when the next save began.
+        self._stayed = False
+        #: Whether the last save was written beside training. The next one's stall is then so short
+        #: that a pass over the state, or writing the step log, would show in it.
+        self._saves_aside = False
         if type(framework).rescue is Framework.rescue:
             options["rescue"] = False
         super().__init__(device, folder=folder, **options)
         if self._joined:
             self._keeper = Keeper(self._world, self._settings)
+            self._refuse_url(self._settings.folder, "folder")
         if self.verifying:
             unable = "" if private_files.is_on() else "start a verifier with `replayaudit verify`"
             self.refuse(unable if framework.verifiable else "this framework cannot be verified")
@@ -103,7 +118,12 @@ class FrameworkAudit(StepAudit):
 
     @property
     def newest_good(self) -> Path | None:
-        """The newest checkpoint that this job loaded or read back intact, and is not tainted."""
+        """The newest checkpoint that this job loaded or read back intact, and is not tainted.
+
+        It waits for any that is being read back.
+        """
+        if self._unread:
+            self._stepper.writer.background.join()
         return self._keeper.newest if self._joined else None
 
     def refuse(self, reason: str) -> None:
@@ -130,17 +150,19 @@ class FrameworkAudit(StepAudit):
                 so, or if `asked` is None, the service's recommendation replaces it.
 
         Returns:
-            The checkpoint's path, or None to start from step 0.
+            The checkpoint's path, or None to start from step 0. On a store, `str` gives its URL.
 
         Raises:
             SetupError: If the run has begun before, but has no checkpoint that can be trusted.
         """
         self._has_chosen = True
         self._refuse_url(asked)
-        self._resumed = asked = Path(asked).resolve() if asked else None
+        self._resumed = asked = as_path(asked).resolve() if asked else None
         if not self._may_go_on("resume_point", "not started"):
             return asked
         with self._auditing():
+            if not self.verifying:
+                self._finish_last_read_back()
             world, path = self._world, self._choose(asked, newest)
             while (
                 path
@@ -201,7 +223,7 @@ class FrameworkAudit(StepAudit):
             if path and foreign.has_manifest(world, path):
                 world.lineage = self._lineage_of(path, step)
                 name = world.folder.checkpoint_path(world.lineage.attempt, step).name
-                self._keeper.note_good(path)
+                self._keeper.note_good(world, path)
             elif path or step:
                 self._adopt(path, step)
             if tainted:
@@ -211,7 +233,7 @@ class FrameworkAudit(StepAudit):
                 relaunch.note_start(world.folder.path)
             # A script may resume from a checkpoint, and take only its weights.
             self._start(name, [*weights_from, path] if path and not name else weights_from)
-            self._stepper.rescue = self._rescue
+            self._stepper.writer.rescue = self._rescue
             if self._framework.reruns_lack_hooks:
                 self._stepper.never_train_on_reruns()
             if path and not name and world.lineage.grade != Grade.tainted and not self._proof:
@@ -286,20 +308,21 @@ class FrameworkAudit(StepAudit):
         """Wraps the framework's writing of a checkpoint, so that it can be certified.
 
         Enter it on every rank, between steps. On leaving it, other hosts read the files back, and
-        the checkpoint is reported to the service. If `path` holds a good checkpoint, that is first
-        moved into a folder `replayaudit-previous` beside it, since the new one may be bad.
+        the checkpoint is reported to the service. Training goes on meanwhile if the framework
+        `reads_in_background`. If `path` holds a good checkpoint, that is first moved into a folder
+        `replayaudit-previous` beside it, since the new one may be bad.
 
         Args:
             path: Where the framework will write: a folder or a single file.
 
         Yields:
             A handle. If the files are written in the background, set its `future` to anything with
-            `done()` and `result()`. They are then read back at the end of the first step by which
-            all ranks are done.
+            `done()` and `result()`. They are then read back in the background too, once all ranks
+            are done.
 
         Raises:
             StoppedError: On every rank, if the last update was wrong. Nothing is written then.
-            SetupError: If `path` is a URL.
+            SetupError: If `path` is a URL other than s3://.
             SystemExit: Under `replayaudit verify`, once the checkpoint is proved.
         """
         self._refuse_url(path)
@@ -309,9 +332,9 @@ class FrameworkAudit(StepAudit):
             sound = self._stage in ("between steps", "begun") and not self.failure
             if sound and self._at_target and not self.has_matched:
                 with self._auditing():
-                    self._stepper.small_state = self._state.small_state()
+                    self._stepper.committed.small = self._state.small_state()
                     self._stepper.tally_state()
-                    with self._stepper.held.reading():
+                    with self._stepper.committed.held.reading():
                         self._expect(pending, self._framework.contents())
                         device = self._state.device
                         self.has_matched = self._copy.compare(pending, self._framework, device)
@@ -334,11 +357,25 @@ class FrameworkAudit(StepAudit):
                 log.warning("replayaudit: %s is written within a step, so it gets no grade", path)
             yield pending
             return
-        self._pending.append(pending)
-        with self._stepper.held.reading():
+        self._unwritten.append(pending)
+        with self._stepper.committed.held.reading():
             yield pending
         with self._auditing():
             self._certify(wait=self._rescuing)
+            if self._unwritten:
+                unread.note_expected(self._world, pending)
+
+    def note_complete(self, pending: Pending) -> None:
+        """Lets a restart go on from an asynchronous save, even if the job is killed at once.
+
+        Call it before a script can learn that the save has ended, if that script may delete older
+        checkpoints without asking `protects`. It uses no collective, and only rank 0's call counts.
+
+        Args:
+            pending: What `saving` yielded. All ranks must have finished writing its files.
+        """
+        if any(each is pending for each in self._unwritten) and self._world.rank == 0:
+            unread.note_complete(self._world, pending)
 
     def make_room(self, path: Path | str) -> None:
         """Moves a good checkpoint aside, before something that gets no grade is written over it.
@@ -352,9 +389,11 @@ class FrameworkAudit(StepAudit):
             OSError: If the checkpoint cannot be moved, or too few hosts make this call. With
                 `report_only` the framework may write all the same.
         """
-        if self.verifying or url_among(path=path):  # No audited checkpoint lies at a URL.
+        if self.verifying or unserved_among(path=path):  # No audited checkpoint lies there.
             return
         path = _place_to_write(path)
+        if any(each.path == path for each in self._unread):
+            self._stepper.writer.background.join()
         try:
             if self._joined:
                 self._keeper.make_room(path, together=False)
@@ -379,12 +418,13 @@ class FrameworkAudit(StepAudit):
             one that `replayaudit verify` is proving, for the one that the run began from, and for
             those of other lineages and runs.
         """
-        path = Path(path).resolve()
+        path = as_path(path).resolve()
         if not self._joined:
             return False
         # In mid-step, the checkpoint that replaces it will get no certificate.
         ungraded = self._watching and self._stage in ("gradient", "update") and not self._rescuing
-        if self._settings.honour_pin and (ungraded or path in (p.path for p in self._pending)):
+        is_pending = any(each.path == path for each in self._unwritten + self._unread)
+        if is_pending or (ungraded and self._settings.honour_pin):
             return True
         return self._keeper.protects(path)
 
@@ -402,7 +442,7 @@ class FrameworkAudit(StepAudit):
         if not self._may_go_on("why_not_to_load", "between steps", "begun"):
             return ""
         with self._auditing():
-            world, path = self._world, Path(path).resolve()
+            world, path = self._world, as_path(path).resolve()
             self._certify(wait=True)
             if not foreign.has_manifest(world, path):
                 # What was written before the audit began is taken as given.
@@ -420,10 +460,10 @@ class FrameworkAudit(StepAudit):
     def end_step(self) -> None:
         """As `StepAudit.end_step`.
 
-        It also certifies checkpoints that were being written in the background.
+        It also begins to read back the checkpoints that the framework has finished meanwhile.
         """
         super().end_step()
-        if self._pending and not self.failure:
+        if self._unwritten and not self.failure:
             with self._auditing():
                 self._certify(wait=False)
 
@@ -434,10 +474,10 @@ class FrameworkAudit(StepAudit):
             SystemExit: Under `replayaudit verify`, once the checkpoint is proved.
         """
         if self.has_matched and not self.failure:
-            with self._auditing(), self._stepper.held.reading():
+            with self._auditing(), self._stepper.committed.held.reading():
                 self._copy.certify(self._framework, self._state.device)
         # Ending the audit takes its kernels out of the dispatcher, which a writer may be using.
-        if self._pending and not self.failure:
+        if (self._unwritten or self._unread) and not self.failure:
             with self._auditing():
                 self._certify(wait=True)
         super().finish()
@@ -446,7 +486,7 @@ class FrameworkAudit(StepAudit):
 
     def _unwatch(self) -> None:
         # As in `finish`. After any other failure, the writer's peers may be gone.
-        for pending in self._pending if isinstance(self.failure, StoppedError) else ():
+        for pending in self._unwritten if isinstance(self.failure, StoppedError) else ():
             with contextlib.suppress(Exception):  # `_certify` reports it.
                 pending.future and pending.future.result()
         super()._unwatch()
@@ -462,16 +502,25 @@ class FrameworkAudit(StepAudit):
             )
         super()._shut_down()
 
-    def _refuse_url(self, path: Path | str | None) -> None:
+    def _refuse_url(self, path: Path | str | None, name: str = "checkpoint") -> None:
         """It uses no collective, since one rank alone may save as it handles an error."""
-        if not (self.failure or self._finished) and (problem := url_among(checkpoint=path)):
+        problem = (unserved_among if self._framework.uses_stores else url_among)(**{name: path})
+        if problem and not (self.failure or self._finished):
             with self._auditing():
                 raise SetupError(problem)
+
+    def _finish_last_read_back(self) -> None:
+        """Has a complete save certified, if the last start was killed before it could."""
+        world, settings, read = self._world, self._settings, self._framework.read
+        for pending in unread.finish(world, read, self._device, settings.embedded):
+            self._note_reported(world, pending)
+            if world.rank == 0 and not (restart.is_ordered(settings) or settings.report_only):
+                restart.await_grade(world, settings, pending.lineage)
 
     def _choose(self, asked: Path | None, newest: bool) -> Path | None:
         settings = self._settings
         if self.verifying:
-            target = Path(settings.verify).resolve()
+            target = as_path(settings.verify).resolve()
             self._proof_folder = folder_for(self._world, target)
             self._copy = CopyToProve(self._world, target, self._proof_folder, self._framework)
             return self._copy.start
@@ -574,38 +623,66 @@ class FrameworkAudit(StepAudit):
         world, stepper = self._world, self._stepper
         self._watch()
         # The framework may be about to replace files that are still to be read back.
-        self._certify(wait=any(each.path == pending.path for each in self._pending))
+        earlier = self._unwritten + self._unread
+        self._certify(wait=self._rescuing or any(each.path == pending.path for each in earlier))
         if not self._rescuing:
-            stepper.small_state = self._state.small_state()
-            stepper.tally_state()
-        with self._stepper.held.reading():
+            stepper.committed.small = self._state.small_state()
+            stepper.tally_state(rechecks=not self._saves_aside)
+        # A script may delete an earlier step's checkpoint, if its save has returned.
+        returned = (each.lineage.step for each in self._unread if not each.future)
+        if len(self._unread) >= MAX_UNREAD or any(step != world.lineage.step for step in returned):
+            stepper.writer.background.settle()
+        if self._framework.script_owns_files and self._written:
+            self._stayed = False
+            with contextlib.suppress(*FAILURES, ValueError):
+                self._stayed = world.rank > 0 or foreign.is_sound(self._written[0])
+        voted = self._still_as_voted()
+        with self._stepper.committed.held.reading():
             contents = self._framework.contents()
         if not self._rescuing:
-            self._vote_on_shared_values(stepper.small_state, contents)
+            self._vote_on_shared_values(stepper.committed.small, contents)
             if self._written == (pending.path, world.lineage.step):
                 # The same checkpoint is written twice. In one attempt, the service would take the
                 # new files for damage to the old.
                 rendezvous.begin_attempt(world)
-            self._note_failed(world.lineage, pending.path)  # until it is complete
+            self._note_failed(world, pending.path)  # until it is complete
             if not stepper.manager.save():
                 pending.problem = "the state is not as it was verified"
+            if self._saves_aside:
+                pending.write_log = stepper.writer.take_log()
+            else:
+                stepper.writer.take_log()(world)
         self._written = pending.path, world.lineage.step
         pending.lineage = copy.deepcopy(world.lineage)
-        with self._stepper.held.reading():
-            self._expect(pending, contents)
+        with self._stepper.committed.held.reading():
+            self._expect(pending, contents, voted)
 
-    def _note_failed(self, lineage: Lineage, path: Path) -> None:
+    def _still_as_voted(self) -> dict[foreign.Place, Fingerprint]:
+        """The fingerprints of the state's tensors that no software has written since the tally."""
+        committed, tensors = self._stepper.committed, self._state.tensors().values()
+        now = resolved(committed.held.peek(list(map(local, tensors))))
+        compared = zip(tensors, now, committed.fingerprints, strict=True)
+        return {foreign.place_of(tensor): each for tensor, each, was in compared if each == was}
+
+    def _note_failed(self, world: World, path: Path) -> None:
         """A step's save has not failed if it lies intact under another name."""
-        if self._intact != (lineage.attempt, lineage.step):
-            restart.note_failed(self._world, lineage, path)
+        if self._intact != (world.lineage.attempt, world.lineage.step):
+            restart.note_failed(world, world.lineage, path)
 
-    def _expect(self, pending: Pending, contents: Mapping[str, Any]) -> None:
+    def _expect(
+        self,
+        pending: Pending,
+        contents: Mapping[str, Any],
+        known: Mapping[foreign.Place, Fingerprint] = {},
+    ) -> None:
         step = self.lineage.step
         pending.nth = self._saves[1] + 1 if self._saves[0] == step else 1
         self._saves = step, pending.nth
-        pending.expected = foreign.expect(contents, self._world.rank)
-        voted = self._stepper.state_fingerprints, self._stepper.small_state["buffers"]
-        unsaved = foreign.unsaved(self._state, *voted, pending.expected, self._framework)
+        pending.expected = foreign.expect(contents, self._world.rank, known)
+        listed = (each for _, each in leaves_of("", contents) if isinstance(each, torch.Tensor))
+        as_voted = known.keys() & map(foreign.place_of, listed)
+        voted = self._stepper.committed.fingerprints, self._stepper.committed.small["buffers"]
+        unsaved = foreign.unsaved(self._state, *voted, pending.expected, self._framework, as_voted)
         pending.problem = pending.problem or unsaved
 
     def _rescue(self, small_state: Mapping[str, Any]) -> None:
@@ -626,40 +703,78 @@ class FrameworkAudit(StepAudit):
             state.set_rng_state(rng_state)
 
     def _certify(self, wait: bool) -> None:
-        """Reads back and reports the pending checkpoints that are complete. All ranks call it."""
-        world = self._world
-        while self._pending:
-            pending, future = self._pending[0], self._pending[0].future
-            if world.side_channel.all_reduce(
-                b"y" * bool(future and not wait and not future.done()), max
-            ):
-                return
-            with self._stepper.held.reading():
-                try:
-                    future and future.result()
-                except Exception as error:
-                    pending.problem = f"writing it failed: {error!r}"
-                world.side_channel.barrier()
-                good = foreign.certify(world, pending, self._framework.read, self._state.device)
-            del self._pending[0]
-            if good:
-                world.side_channel.barrier()  # Until all hosts have reported it, it is unfinished.
-                restart.note_failed(world, pending.lineage, None)
-                self._intact = pending.lineage.attempt, pending.lineage.step
-                self._stepper.failures.note_good(pending.lineage.step)
-            else:
-                self._stepper.failures.note(
-                    pending.lineage, self._suspects(pending), pending.path.name
-                )
-            self._note_failed(pending.lineage, pending.path)
-            if good and pending.lineage.grade != Grade.tainted:
-                self._keeper.note_good(pending.path)
-                if world.rank == 0:
-                    self._keeper.prune(beside=pending.path)
+        """Hands the checkpoints that are written to the background, in order. All ranks call it.
 
-    def _suspects(self, pending: Pending) -> list[int]:
+        If told to `wait`, it returns once all checkpoints are reported.
+        """
+        while self._unwritten and self._hand_over(self._unwritten[0], wait):
+            pass
+        if wait and self._unread:
+            self._stepper.writer.background.settle()
+
+    def _hand_over(self, pending: Pending, wait: bool) -> bool:
+        """Returns False if it must wait for the framework first."""
+        world, future, background = self._world, pending.future, self._stepper.writer.background
+        read: foreign.Reader = self._framework.read
+        may_move = self._framework.script_owns_files and not (future or self._stayed)
+        ranks = world.tally.take(
+            writing=bool(future and not wait and not future.done()),
+            has_future=bool(future),
+            # Only of a real future is it known that another thread may wait for it.
+            lacks_real_future=not isinstance(future, Future),
+            reads_here=may_move or not self._framework.reads_in_background,
+        )
+        waits_here = bool(ranks["reads_here"] or ranks["lacks_real_future"])
+        self._saves_aside = not waits_here
+        if waits_here:
+            if ranks["writing"]:
+                return False
+            with self._stepper.committed.held.reading():
+                _await_files(world, pending)
+                if ranks["reads_here"]:
+                    read = foreign.opened_now(world, pending.path, read)
+
+        def work(frozen: World) -> list[int] | None:
+            frozen.lineage = pending.lineage
+            if not waits_here:
+                _await_files(frozen, pending)
+            return self._read_back(frozen, pending, read)
+
+        self._unread.append(self._unwritten.pop(0))
+        background.start(work, self._act_on_read_back)
+        if ranks["reads_here"] and not ranks["has_future"]:
+            background.settle()
+        return True
+
+    def _read_back(self, world: World, pending: Pending, read: foreign.Reader) -> list[int] | None:
+        """Runs in the background. Returns None if the checkpoint is right, or else the suspects."""
+        if not foreign.certify(world, pending, read, self._state.device):
+            is_intact = self._intact == (pending.lineage.attempt, pending.lineage.step)
+            restart.note_failed(world, pending.lineage, None if is_intact else pending.path)
+            unread.forget(world, pending, with_earlier=False)
+            return self._suspects(world, pending)
+        self._note_reported(world, pending)
+        if pending.lineage.grade != Grade.tainted:
+            self._keeper.note_good(world, pending.path)
+        return None
+
+    def _note_reported(self, world: World, pending: Pending) -> None:
+        world.side_channel.barrier()  # Until all hosts have reported it, it is unfinished.
+        self._intact = pending.lineage.attempt, pending.lineage.step
+        restart.note_failed(world, pending.lineage, None)
+        unread.forget(world, pending, with_earlier=True)
+
+    def _act_on_read_back(self, suspects: list[int] | None) -> None:
+        pending, failed = self._unread.pop(0), self._stepper.writer.failures
+        if suspects is not None:
+            failed.note(pending.lineage, suspects, pending.path.name)
+            return
+        failed.note_good(pending.lineage.step)
+        if pending.lineage.grade != Grade.tainted and self._world.rank == 0:
+            self._keeper.prune(beside=pending.path)
+
+    def _suspects(self, world: World, pending: Pending) -> list[int]:
         """The ranks that may have written wrong values into a checkpoint. All ranks call it."""
-        world = self._world
         # A state that the script had changed, or that was not written, says nothing of a chip.
         if failures.gather(world, [world.rank] if pending.problem else []):
             return []
@@ -669,7 +784,19 @@ class FrameworkAudit(StepAudit):
         return holders
 
 
+def _await_files(world: World, pending: Pending) -> None:
+    """Waits until every rank has written its part, and lists the files. All ranks call it."""
+    unread.note_expected(world, pending)
+    try:
+        pending.future and pending.future.result()
+    except (Exception, CheckpointException) as error:
+        pending.problem = f"writing it failed: {error!r}"
+    if not world.side_channel.all_reduce(b"y" * bool(pending.problem), max) and world.rank == 0:
+        unread.note_complete(world, pending)
+    world.side_channel.barrier()
+
+
 def _place_to_write(path: Path | str) -> Path:
     """Resolves a path. But a link to a single file is replaced by a save, and not followed."""
-    path = Path(path)
+    path = as_path(path)
     return path.resolve() if path.is_dir() else path.parent.resolve() / path.name

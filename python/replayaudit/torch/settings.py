@@ -13,11 +13,11 @@ import torch.distributed as dist
 from replayaudit import embedded
 from replayaudit.environment import VARIABLES, switch
 from replayaudit.evidence_pb2 import Chip
-from replayaudit.job import Ranks
-from replayaudit.paths import refuse_urls
+from replayaudit.paths import as_path, on_store, refuse_unserved, refuse_urls
 from replayaudit.settings import ACCEPT_DOUBTFUL, OFFERED_BY, Settings
-from replayaudit.torch.check.levels import DEFAULT_LEVEL, Level
-from replayaudit.torch.record.compiled import COMPILE_FOREIGN
+from replayaudit.torch.capture.compiled import COMPILE_FOREIGN
+from replayaudit.torch.group import Meeting
+from replayaudit.torch.screen.levels import DEFAULT_LEVEL, Level
 
 DEFAULT_SPOOLS = Path(f"/var/tmp/replayaudit-{os.getuid()}")
 
@@ -27,10 +27,10 @@ class TorchSettings(Settings):
     """The options of a PyTorch job's audit. Pass them to `Audit` as keyword arguments.
 
     It also has all fields of `Settings`. `run`, `service`, `resume`, `accept`, `accept_doubtful`,
-    `on_error`, `screen`, `replay_share`, `reruns`, `report_only` and `check_data` default to the
-    environment variables `REPLAYAUDIT_RUN`, `REPLAYAUDIT_SERVICE` and so on. `spool` defaults to
-    `REPLAYAUDIT_SPOOL` if an agent has run there, and else to a folder for this host in it or under
-    /var/tmp. `listen_host` defaults to this host's address.
+    `on_error`, `screen`, `replay_share`, `reruns`, `report_only`, `check_data`, and the three of
+    the replay log default to the environment variables `REPLAYAUDIT_RUN` and so on. `spool`
+    defaults to `REPLAYAUDIT_SPOOL` if an agent has run there, and else to a folder for this host in
+    it or under /var/tmp. `listen_host` defaults to this host's address.
 
     Attributes:
         screen: Which alarms are on: "light", "standard", "full", or a `Level`. With None, only
@@ -53,6 +53,13 @@ class TorchSettings(Settings):
             that is given neither a `service` nor a `spool`.
         check_data: Refuse a restart whose first batch is not the one that followed its checkpoint
             before, which usually means that the data loader was not restored.
+        replay_log: Whether to log each step's weights and batches, so that `replayaudit look-back`
+            can replay one chip's past. None logs them if that costs under 1% of a step, or under
+            20 ms. See docs/looking-back.md.
+        replay_log_folder: Where to keep that log, in place of the run's folder. Every host must
+            see it. It holds the model and the data, so protect it as you do checkpoints.
+        replay_log_disk: A folder on each host's own disk, to keep that log in instead. The next
+            host gets a copy, and each host runs a server for replayers. See docs/replay-log.md.
         max_sample_bytes: The host memory that a rank may use for the inputs of single calls that
             another host replays in a sample.
         max_spare_bytes: A rank whose state and gradients fit in this keeps a spare copy of them. A
@@ -86,6 +93,12 @@ class TorchSettings(Settings):
     # See journal/frameworks.md.
     embedded: bool = False
     check_data: bool = True
+    replay_log: bool | None = None
+    replay_log_folder: str | Path = ""
+    # Spares the shared storage the log, about 1 TB a host in a large run. Off, as only you know
+    # where a host's own disk is. Give it if the log would not fit, or not keep up. See
+    # journal/the-log-on-own-disks.md.
+    replay_log_disk: str | Path = ""
     max_sample_bytes: int = 512 << 20
     max_spare_bytes: int = 384 << 20
     # Makes a checkpoint `clean`. Off, as the job then redoes old steps and trains none. Use it
@@ -95,7 +108,21 @@ class TorchSettings(Settings):
 
     def __post_init__(self) -> None:
         super().__post_init__()
-        refuse_urls(resume=self.resume, verify=self.verify)
+        refuse_unserved(resume=self.resume, verify=self.verify)
+        refuse_urls(replay_log_folder=self.replay_log_folder)
+        if on_store(self.folder):
+            placed = self.replay_log_folder or self.replay_log_disk
+            if self.replay_log or (self.replay_log is None and placed):
+                raise ValueError(
+                    f"a run in {self.folder} can have no replay log, since looking back needs the "
+                    "run's folder on a file system. Turn the log off, or give such a folder"
+                )
+            object.__setattr__(self, "replay_log", False)
+        refuse_urls(replay_log_disk=self.replay_log_disk)
+        if self.replay_log_disk and self.replay_log_folder:
+            raise ValueError("give replay_log_folder or replay_log_disk, but not both")
+        if not isinstance(self.replay_log, bool | None):
+            raise ValueError(f"replay_log {self.replay_log!r}: give True, False or None")
         if self.accept not in ("best", "clean", "screened", "sampled"):
             raise ValueError(f"accept {self.accept!r}: give best, clean, screened or sampled")
         if self.accept_doubtful not in (True, False):
@@ -107,16 +134,14 @@ class TorchSettings(Settings):
 
     @classmethod
     def of(
-        cls, group: Ranks, chip: Chip, folder: Path | str, options: dict[str, Any]
+        cls, meeting: Meeting, chip: Chip, folder: Path | str, options: dict[str, Any]
     ) -> "TorchSettings":
-        """Makes the settings from `options`, with defaults from the environment.
-
-        All ranks call it.
-        """
+        """Makes the settings from `options`, with defaults from the environment."""
         if os.environ.get("REPLAYAUDIT_SPOOL") == "":
             raise ValueError("REPLAYAUDIT_SPOOL is empty: give a folder, or unset it")
         spools = os.environ.get("REPLAYAUDIT_SPOOL", DEFAULT_SPOOLS)
-        refuse_urls(folder=folder, REPLAYAUDIT_SPOOL=spools)
+        refuse_unserved(folder=folder)
+        refuse_urls(REPLAYAUDIT_SPOOL=spools)
         standing = "REPLAYAUDIT_SPOOL" in os.environ and (Path(spools) / "agent.lock").exists()
         defaults: dict[str, Any] = {
             "spool": Path(spools) if standing else Path(spools) / chip.host,
@@ -125,9 +150,12 @@ class TorchSettings(Settings):
             "accept_doubtful": switch(ACCEPT_DOUBTFUL),
             "check_data": switch("REPLAYAUDIT_CHECK_DATA", True),
         }
-        for name in "run", "resume", "accept", "on_error", "screen":
+        log_places = "replay_log_folder", "replay_log_disk"
+        for name in "run", "resume", "accept", "on_error", "screen", *log_places:
             if (variable := f"REPLAYAUDIT_{name.upper()}") in os.environ:
                 defaults[name] = os.environ[variable]
+        if os.environ.get("REPLAYAUDIT_REPLAY_LOG"):
+            defaults["replay_log"] = switch("REPLAYAUDIT_REPLAY_LOG")
         if share := os.environ.get("REPLAYAUDIT_REPLAY_SHARE"):
             try:
                 defaults["replay_share"] = float(share)
@@ -142,16 +170,23 @@ class TorchSettings(Settings):
         # A user who sets a spool or a service has their own deployment, so start no service.
         chosen = options.keys() & {"service", "spool"} or "REPLAYAUDIT_SPOOL" in os.environ
         if not (defaults["service"] or chosen):
-            defaults["embedded"] = len(set(group.gather(socket.gethostname().encode()))) == 1
+            defaults["embedded"] = meeting.one_machine
             if defaults["embedded"] and os.environ.get(OFFERED_BY):  # The supervisor must know.
                 defaults |= {"embedded": False, "service": os.environ[OFFERED_BY]}
         if (defaults | options).get("embedded"):
+            if on_store(folder):
+                raise ValueError(
+                    f"a run in {folder} cannot have a service of its own, whose ledger needs a "
+                    "disk. Start one with `replayaudit serve`, and set REPLAYAUDIT_SERVICE"
+                )
             defaults["spool"] = embedded.spools_of(Path(folder).absolute()) / chip.host
         elif "spool" not in options and "REPLAYAUDIT_SPOOL" not in os.environ:
             _make_private(DEFAULT_SPOOLS)
         if "listen_host" not in options:
-            defaults["listen_host"] = _own_address(group)
-        return cls(folder=Path(folder).absolute(), **defaults | options)
+            if not meeting.address:
+                raise ValueError("this host has no route to MASTER_ADDR: give listen_host")
+            defaults["listen_host"] = meeting.address
+        return cls(folder=as_path(folder).absolute(), **defaults | options)
 
 
 def is_report_only(options: dict[str, Any]) -> bool:
@@ -177,31 +212,16 @@ def _make_private(folder: Path) -> None:
         folder.chmod(0o700)
 
 
-def this_chip(device: torch.device) -> Chip:
+def this_chip(device: torch.device, rank: int | None = None) -> Chip:
     """Identifies this rank's chip.
 
     REPLAYAUDIT_HOST overrides the host's name. With `{rank}` in it, one machine can pose as
     several.
     """
     host = os.environ.get("REPLAYAUDIT_HOST", socket.gethostname())
-    host = host.replace("{rank}", str(dist.get_rank()))
+    host = host.replace("{rank}", str(rank := dist.get_rank() if rank is None else rank))
     if device.type == "cuda":
         uuid = torch.cuda.get_device_properties(device).uuid
         return Chip(host=host, name=f"{host}/gpu{device.index}", serial=f"GPU-{uuid}")
-    name = f"{host}/cpu{os.environ.get('LOCAL_RANK', dist.get_rank())}"
+    name = f"{host}/cpu{os.environ.get('LOCAL_RANK', rank)}"
     return Chip(host=host, name=name, serial=name)
-
-
-def _own_address(group: Ranks) -> str:
-    """This machine's address on the route to rank 0, or from rank 0's machine to any other."""
-    address = _address_towards(os.environ.get("MASTER_ADDR", "127.0.0.1"))
-    remote = [each for each in group.gather(address.encode()) if not each.startswith(b"127.")]
-    return (
-        _address_towards(remote[0].decode()) if remote and address.startswith("127.") else address
-    )
-
-
-def _address_towards(host: str) -> str:
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
-        probe.connect((host, 1))  # no packet is sent
-        return str(probe.getsockname()[0])

@@ -15,7 +15,7 @@ from replayaudit.manager import StoppedError
 from replayaudit.record.files import write_file
 from replayaudit.record.screening import RACY
 from replayaudit.settings import ACCEPT_DOUBTFUL
-from replayaudit.torch.replay import private_files
+from replayaudit.torch.history import private_files
 from replayaudit.torch.settings import TorchSettings
 
 #: The most chips or hosts that a line lists.
@@ -26,17 +26,18 @@ def explain(stop: StoppedError, world: World, settings: TorchSettings) -> str:
     """Gives the step, the chip, its alarm, and what to do. All ranks call it."""
     accused = stop.convicted or stop.suspects
     step, alarm = world.last_alarm
-    relevant = step >= world.step and (world.chip.name in accused or not accused)
+    at = world.step - stop.is_committed
+    relevant = step >= at and (world.chip.name in accused or not accused)
     alarm = world.side_channel.all_reduce(alarm.encode() if relevant else b"", max).decode()
     run = shlex.quote(str(settings.folder))
     if settings.service:
         run += f" --service {settings.service}"
 
     what = "proof" if settings.verify else "job"
-    lines, first = [f"replayaudit stopped the {what} at step {world.step}."], "deal with that"
+    lines, first = [f"replayaudit stopped the {what} at step {at}."], "deal with that"
     if stop.convicted:
         lines.append(f"  Faulty chip: {_listed(stop.convicted)}")
-        hosts = {chip.host for chip in world.roster.chips if chip.name in stop.convicted}
+        hosts = {chip.host for chip in world.roster.chips_called(stop.convicted)}
         first = f"replace host {_listed(sorted(hosts))}"
     elif stop.suspects:
         lines.append(f"  Nobody is named. Suspects: {_listed(stop.suspects)}")
@@ -51,7 +52,9 @@ def explain(stop: StoppedError, world: World, settings: TorchSettings) -> str:
         again = "launch the job again with the same command and REPLAYAUDIT_RESUME=recommended"
         lines.append(f"  To go on, {first}, and {again}.")
         if stop.convicted or stop.suspects:
-            prove = "first run the `verify` command that `resume` prints, or "
+            log = world.spool.log_state
+            verb = "look-back" if log and log.on else "verify"
+            prove = f"first run the `{verb}` command that `resume` prints, or "
             lines.append(
                 "  A faulty chip may have erred before. If no checkpoint is recommended, "
                 f"{prove * (RACY not in world.lineage.screening.unseen)}set {ACCEPT_DOUBTFUL}=1."

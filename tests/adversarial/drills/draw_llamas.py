@@ -1,4 +1,4 @@
-"""Draws hostile Llama drills, and says which findings the limits in docs/pytorch.md allow."""
+"""Draws hostile Llama drills, and says which findings the limits in docs/faults.md allow."""
 
 import random
 
@@ -91,6 +91,8 @@ def scenario(seed):
     events = [event(r, faults[0]) for _ in range(r.choice([0, 0, 1, 2]))]
     if seed >= REAL_MODELS_FROM:
         make_real(r, job, faults)
+    if "audit" not in job and any(untraced(each) and each["bits"] == [0] for each in faults):
+        job["level"] = "full"  # Between samples, only that sees the lowest bit of a float32 sum.
     nodes, drain_s = 1, 4
     if seed >= FAILING_NODES_FROM:
         nodes, drain_s = 3, 8
@@ -215,7 +217,7 @@ def always_refused(drawn, said, record):
 
 
 def excuses(drawn, outcome):
-    """The limits in docs/pytorch.md. A chip is excused only if each of its injections is."""
+    """The limits in docs/faults.md. A chip is excused only if each of its injections is."""
     (job,), record, said = drawn["run"], Run(outcome.history, "r"), outcome.output
     for _, verdict in record.verdicts().values():
         own = (fault for fault in record.injected if fault["chip"] == verdict["chip"])

@@ -3,7 +3,7 @@
 Call `install` at the top of the script, or start the script with `-m replayaudit.launch`. See
 docs/frameworks.md.
 
-Each module here is the adapter for one framework: trainer.py (Hugging Face), lightning.py,
+Each framework has its adapter here: trainer.py and accelerate.py (Hugging Face), lightning.py,
 titan.py, deepspeed.py and megatron.py. It is imported only once the job imports that framework. It
 then wraps the framework's methods so that they drive a `FrameworkAudit`. To write another, start
 from titan.py, which is the simplest.
@@ -25,16 +25,25 @@ import torch
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from replayaudit.environment import switch
+from replayaudit.paths import as_path
 from replayaudit.torch.imports import after_import
+from replayaudit.torch.internals import StepWatcher
+from replayaudit.torch.lookback.posing import pose
 from replayaudit.torch.preflight import SetupError
-from replayaudit.torch.replay.isolation import isolate
 from replayaudit.torch.settings import is_report_only
 from replayaudit.torch.step_audit import StepAudit
+from replayaudit.torch.verify.isolation import isolate
 
 __all__ = ["install"]
 
 log = logging.getLogger("replayaudit")
 
+#: Packages with kernels that ignore PyTorch's switch for determinism, and the variable for each.
+_DETERMINISM = {
+    "flash_attn": ("FLASH_ATTENTION_DETERMINISTIC", "1"),  # Transformers passes it on.
+    "flash_attn_3": ("FLASH_ATTENTION_DETERMINISTIC", "1"),
+    "transformer_engine": ("NVTE_ALLOW_NONDETERMINISTIC_ALGO", "0"),
+}
 #: The options of each call of `install`.
 _given: list[dict[str, Any]] = []
 
@@ -50,6 +59,7 @@ class Adapter(NamedTuple):
 #: By the framework's module whose import installs the adapter.
 ADAPTERS = {
     "transformers.trainer": Adapter("trainer", "transformers", "5.27"),
+    "accelerate.accelerator": Adapter("accelerate", "accelerate", "1.16"),
     "lightning.pytorch.trainer.trainer": Adapter("lightning", "lightning", "2.6"),
     "deepspeed.runtime.engine": Adapter("deepspeed", "deepspeed", "0.20"),
     "torchtitan.trainer": Adapter("titan", "torchtitan", "0.4"),
@@ -61,7 +71,7 @@ def install(**options: Any) -> None:
     """Audits whichever supported framework this process trains with.
 
     Call it on every rank, before training begins. The framework may be imported before or after. It
-    also turns on PyTorch's deterministic algorithms, which replays need.
+    also turns on PyTorch's deterministic algorithms, unless REPLAYAUDIT_DETERMINISTIC is 0.
 
     Args:
         **options: Arguments for `FrameworkAudit`. By default `folder` is `replayaudit` in the
@@ -100,7 +110,7 @@ def install(**options: Any) -> None:
             complain(f"{found} lacks something that the audit needs ({error}). {advice}")
 
     def refuse_unaudited(*_: Any) -> None:
-        if not StepAudit.active:
+        if not (StepAudit.active or pose()):  # A replayer may step one, to make its state.
             supported = ", ".join(sorted({each.distribution for each in ADAPTERS.values()}))
             complain(
                 f"an optimizer stepped outside the training loops that replayaudit knows "
@@ -108,16 +118,16 @@ def install(**options: Any) -> None:
             )
             hook.remove()
 
-    hook = register_optimizer_step_pre_hook(refuse_unaudited)
+    hook = register_optimizer_step_pre_hook(StepWatcher(refuse_unaudited))
     for name, adapter in ADAPTERS.items():
         after_import(name, functools.partial(adapt, adapter))
 
 
 def with_defaults(options: dict[str, Any], output: Path | str) -> dict[str, Any]:
     """Adds the options of `install`, and a `run` and `folder` based on the `output` folder."""
-    name = re.sub(r"[^A-Za-z0-9._-]", "-", Path(output).absolute().name).lstrip("._-")
+    name = re.sub(r"[^A-Za-z0-9._-]", "-", as_path(output).absolute().name).lstrip("._-")
     run = os.environ.get("REPLAYAUDIT_RUN") or name[:128] or "run"
-    folder = os.environ.get("REPLAYAUDIT_FOLDER") or Path(output) / "replayaudit"
+    folder = os.environ.get("REPLAYAUDIT_FOLDER") or as_path(output) / "replayaudit"
     return {"run": run, "folder": folder} | dict(ChainMap(*reversed(_given))) | options
 
 
@@ -130,12 +140,16 @@ def chosen_folder(options: dict[str, Any]) -> Any:
 def _make_repeatable() -> None:
     os.environ.setdefault("CUBLAS_WORKSPACE_CONFIG", ":4096:8")
     os.environ.setdefault("NCCL_NVLS_ENABLE", "0")  # Switches that add need not repeat a sum.
-    torch.use_deterministic_algorithms(True)
-    torch.backends.cudnn.benchmark = False
     torch.backends.cuda.matmul.allow_bf16_reduced_precision_reduction = False
+    done = "CUBLAS_WORKSPACE_CONFIG and NCCL_NVLS_ENABLE are set, and bfloat16 reductions are off"
+    # At 0, the job keeps its fastest kernels. It is not the default, as the job can then be neither
+    # proved, looked back on nor repaired. Use it if determinism costs more than you will pay. Gain
+    # not measured. See journal/jobs-that-are-not-deterministic.md.
+    if switch("REPLAYAUDIT_DETERMINISTIC", True):
+        torch.use_deterministic_algorithms(True)
+        torch.backends.cudnn.benchmark = False
+        for package in filter(importlib.util.find_spec, _DETERMINISM):
+            os.environ.setdefault(*_DETERMINISM[package])
+        done = f"deterministic algorithms are on, cuDNN's benchmark is off, {done}"
     if os.environ.get("RANK", "0") == "0":
-        log.warning(
-            "replayaudit: replays need repeatable kernels, so deterministic algorithms are on, "
-            "CUBLAS_WORKSPACE_CONFIG and NCCL_NVLS_ENABLE are set, and cuDNN's benchmark and "
-            "bfloat16 reductions are off"
-        )
+        log.warning("replayaudit: replays need repeatable kernels, so %s", done)

@@ -2,6 +2,9 @@
 
 The loop belongs to the script, and the engine sees only `forward`, `backward` and `step`. So a step
 cannot be run again or repaired, and the script must resume by itself, with `load_checkpoint`.
+
+The engine must count the micro-batches of gradient accumulation itself. Training waits for the
+read-back of a job's first save, and of later ones while the script moves its checkpoints away.
 """
 
 import atexit
@@ -10,24 +13,24 @@ import functools
 import importlib
 import inspect
 from collections.abc import Callable, Mapping
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
 import torch
 from torch import nn
 
-from replayaudit.paths import url_among
+from replayaudit.paths import as_path, url_among
 from replayaudit.record.files import write_file
 from replayaudit.torch import adapters
-from replayaudit.torch.checkpoint.foreign import Framework
-from replayaudit.torch.checkpoint.formats import read_torch
-from replayaudit.torch.checkpoint.state import fingerprint_of
+from replayaudit.torch.checkpoint.foreign import Framework, Pending
 from replayaudit.torch.checkpoint.weights import sources_of
 from replayaudit.torch.framework import FrameworkAudit
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import SetupError
+from replayaudit.torch.state.formats import read_torch
+from replayaudit.torch.state.training import fingerprint_of
 
-_WRAPPED = ("forward", "step", "load_checkpoint", "save_checkpoint")
 #: The engine does not know where the script will save, so a run is known by the folder that it
 #: loads. This file in the audit's folder says that a job saved in another. The next job that loads
 #: from there may then be a restart, or another experiment.
@@ -54,7 +57,7 @@ def install(**options: Any) -> None:
         make(engine, *args, **kwargs)
         if engine.basic_optimizer:  # or it only infers, as a reference model does
             adapter = AuditedEngine(engine, options)
-            for name in _WRAPPED:
+            for name in adapter.wrapped:
                 wrapper = functools.partial(getattr(adapter, name), getattr(engine, name))
                 setattr(engine, name, wrapper)
 
@@ -81,13 +84,15 @@ class _Masters(torch.optim.Optimizer):
 
 
 class AuditedEngine(Framework):
-    """Wraps the engine's methods in `_WRAPPED`.
+    """Wraps the engine's methods in `wrapped`.
 
     Each wrapper gets the original as its first argument.
     """
 
     audit: FrameworkAudit
-    verifiable = True
+    wrapped: tuple[str, ...] = "forward", "step", "load_checkpoint", "save_checkpoint"
+    verifiable = reads_in_background = script_owns_files = True
+    uses_stores = False
     compared_files = "*mp_rank_*_model_states.pt", "*mp_rank_*_optim_states.pt"
 
     def __init__(self, engine: Any, options: dict[str, Any]) -> None:
@@ -100,10 +105,10 @@ class AuditedEngine(Framework):
     def contents(self) -> Mapping[str, Any]:
         engine, scheduler = self._engine, self._engine.lr_scheduler
         whole = not engine.zero_optimization_partition_weights()
-        weights = engine.module.named_parameters() if whole else ()
+        weights, frozen = engine.module.named_parameters() if whole else (), self._without_masters()
         return {
             "global_steps": engine.global_steps,
-            "module": dict(weights),
+            "module": {name: each for name, each in weights if name not in frozen},
             "lr_scheduler": scheduler and scheduler.state_dict(),
             "optimizer_state_dict": engine.optimizer.state_dict(),
         }
@@ -149,7 +154,7 @@ class AuditedEngine(Framework):
 
     def forward(self, forward: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
         if torch.is_grad_enabled():
-            self._start()
+            self.start()
             if not self._in_step:
                 self.audit.begin_step()
                 self._in_step = True
@@ -159,7 +164,7 @@ class AuditedEngine(Framework):
     def step(self, step: Callable[..., None], *args: Any, **kwargs: Any) -> None:
         if not self._engine.is_gradient_accumulation_boundary():
             return step(*args, **kwargs)
-        self._start()
+        self.start()
         self.audit.end_gradient()
         step(*args, **kwargs)
         self._in_step = False
@@ -185,13 +190,13 @@ class AuditedEngine(Framework):
         asked = newest if tag is None else str(tag)
         path = self.audit.resume_point(asked and Path(load_dir) / asked, asked == newest)
         loaded = load(str(path.parent), path.name, *args, **kwargs) if path else (None, None)
-        self._start()
+        self.start()
         return loaded
 
     def save_checkpoint(
         self, save: Callable[..., Any], save_dir: Any, tag: Any = None, *args: Any, **kwargs: Any
     ) -> Any:
-        self._start()
+        self.start()
         name = f"global_step{self._engine.global_steps}" if tag is None else str(tag)
         self._client_state = dict(args[0] if args else kwargs.get("client_state", {}))
         elsewhere = self._home and Path(save_dir).resolve() != self._home
@@ -199,22 +204,29 @@ class AuditedEngine(Framework):
             with contextlib.suppress(OSError) if self.audit.failure else contextlib.nullcontext():
                 write_file(self._folder / _SAVED_ELSEWHERE, b"")
         with self.audit.saving(Path(save_dir) / name) as pending:
-            if pending.expected and self._engine.save_non_zero_checkpoint:
-                call = inspect.signature(save).bind(save_dir, tag, *args, **kwargs).arguments
-                more = self._also_written(with_frozen := not call.get("exclude_frozen_parameters"))
-                if not with_frozen and (lost := self._frozen().items() - self._at_start.items()):
-                    pending.problem = f"{min(lost)[0]} has changed, and the script does not save it"
-                pending.expect_too(more, self._engine.global_rank, _classes())
+            call = inspect.signature(save).bind(save_dir, tag, *args, **kwargs).arguments
+            self.expect_the_rest(pending, with_frozen=not call.get("exclude_frozen_parameters"))
             return self.audit.verifying or save(save_dir, tag, *args, **kwargs)
 
+    def expect_the_rest(self, pending: Pending, with_frozen: bool) -> None:
+        """Adds what depends on the arguments of a save."""
+        if pending.expected and self._engine.save_non_zero_checkpoint:
+            if not with_frozen and (lost := self._frozen().items() - self._at_start.items()):
+                pending.problem = f"{min(lost)[0]} has changed, and the script does not save it"
+            more = self._also_written(with_frozen)
+            pending.expect_too(more, self._engine.global_rank, _classes())
+
+    def _without_masters(self) -> dict[str, Any]:
+        """The weights that are not trained, and so may be left out of a checkpoint."""
+        zero, sharded = self._engine.optimizer, self._engine.zero_optimization_partition_weights()
+        trained = set(map(id, chain(*zero.fp16_groups if sharded else zero.bit16_groups)))
+        return {n: p for n, p in self._engine.module.named_parameters() if id(p) not in trained}
+
     def _frozen(self) -> dict[str, int]:
-        """Fingerprints ZeRO 3's shards that have no master weights, and so may be left out."""
-        if not self._engine.zero_optimization_partition_weights():  # `contents` has every weight.
-            return {}
-        trained = {id(each) for group in self._engine.optimizer.fp16_groups for each in group}
-        weights = self._engine.module.named_parameters()
+        """Fingerprints this rank's part of each of those."""
+        parts = {n: getattr(p, "ds_tensor", p) for n, p in self._without_masters().items()}
         with unwatched():
-            return {n: fingerprint_of(p.ds_tensor) for n, p in weights if id(p) not in trained}
+            return {name: fingerprint_of(each) for name, each in parts.items()}
 
     def _also_written(self, with_frozen: bool) -> dict[str, Any]:
         """What a rank puts in the model's file besides `contents`. Its buffers may be its own."""
@@ -222,6 +234,8 @@ class AuditedEngine(Framework):
         buffers = dict(module.named_buffers(remove_duplicate=False))
         more: dict[str, Any] = {n: getattr(engine, n) for n in ("global_samples", "skipped_steps")}
         more["module"] = {n: each for n, each in module.state_dict().items() if n in buffers}
+        if with_frozen and not engine.zero_optimization_partition_weights():
+            more["module"] |= self._without_masters()
         if with_frozen and engine.zero_optimization_partition_gradients():
             fragments = engine._get_zero_frozen_param_attributes(engine._get_param_fragment_func)
             more["frozen_param_fragments"] = fragments
@@ -229,12 +243,12 @@ class AuditedEngine(Framework):
 
     def _make_audit(self, checkpoints: Any) -> None:
         options = adapters.with_defaults(self._options, checkpoints)
-        self._folder = Path(options["folder"]).absolute()
+        self._folder = as_path(options["folder"]).absolute()
         self.audit = FrameworkAudit(self, self._engine.device, **options)
         atexit.register(self.audit.close)
-        self.audit.refuse(self._unsupported())
+        self.audit.refuse(self.unsupported())
 
-    def _start(self) -> None:
+    def start(self) -> None:
         if not self._started:
             self._started, engine = True, self._engine
             if not hasattr(self, "audit"):
@@ -256,7 +270,7 @@ class AuditedEngine(Framework):
             )
         return folder
 
-    def _unsupported(self) -> str:
+    def unsupported(self) -> str:
         engine = self._engine
         offloads = engine.zero_offload_optimizer() or engine.zero_offload_param()
         parallel = engine.pipeline_parallelism or engine.has_moe_layers or engine.mpu

@@ -1,4 +1,18 @@
-"""Audits Lightning's `Trainer.fit`."""
+"""Audits Lightning's `Trainer.fit`.
+
+- Lightning saves no random state, so the audit adds each rank's. A restart at the end of an epoch
+  then computes the same bits as an unbroken job.
+- A checkpoint may leave out frozen weights and buffers only while they are as the script made them.
+  Leaving out a weight that has changed, such as a teacher's average, taints it.
+- A restart makes up the step of `ReduceLROnPlateau` that follows a save. If its score was not known
+  yet, as with `every_n_train_steps`, the restart is refused unless you give that checkpoint's path.
+- A proof must reproduce every score that a `ModelCheckpoint` has ranked. If one is from before the
+  proof's start, `verify` refuses, and says where to begin.
+- A job that saves under a new `version_N` counts as a restart if it has a `ckpt_path`,
+  `REPLAYAUDIT_FOLDER` or `REPLAYAUDIT_RESUME=recommended`, or if `supervise`, torchrun or Slurm
+  restarted it. Give a new experiment its own `default_root_dir`.
+- A script's own call of `save_checkpoint` waits for the read-back. After `fit`, it gets no grade.
+"""
 
 import contextlib
 import copy
@@ -6,7 +20,6 @@ import functools
 import importlib
 import inspect
 import re
-import shutil
 import weakref
 from collections import OrderedDict
 from collections.abc import Callable, Collection, Iterator, Mapping
@@ -17,18 +30,19 @@ from unittest import mock
 
 import torch
 
-from replayaudit.paths import url_among
+from replayaudit.paths import as_path, unserved_among
+from replayaudit.record.files import remove_tree
 from replayaudit.torch import adapters
 from replayaudit.torch.adapters import lightning_plateaus, lightning_random, lightning_scores
 from replayaudit.torch.checkpoint import foreign
 from replayaudit.torch.checkpoint.foreign import Framework
-from replayaudit.torch.checkpoint.formats import read_torch
 from replayaudit.torch.checkpoint.loaders import note_source
-from replayaudit.torch.checkpoint.state import fingerprint_of
 from replayaudit.torch.framework import FrameworkAudit
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.settings import is_report_only
+from replayaudit.torch.state.formats import read_torch
+from replayaudit.torch.state.training import fingerprint_of
 
 #: A metric's count of updates, and the value that is logged for the step.
 _BESIDE_TOTALS = "_update_count", "_forward_cache"
@@ -53,8 +67,8 @@ def install(**options: Any) -> None:
         vars(trainer).pop(_LAST_AUDIT, None)
         call = inspect.signature(fit).bind(trainer, *args, **kwargs).arguments
         folder = adapters.with_defaults(options, trainer.default_root_dir)["folder"]
-        problem = _saves_at_a_url(trainer) or url_among(ckpt_path=call.get("ckpt_path"))
-        problem = problem or url_among(folder=folder)
+        problem = _saves_at_a_url(trainer) or unserved_among(ckpt_path=call.get("ckpt_path"))
+        problem = problem or unserved_among(folder=folder)
         if strategy.launcher and not strategy.cluster_environment.creates_processes_externally:
             problem = "start Lightning's processes with torchrun or Slurm"
         if problem:
@@ -206,7 +220,9 @@ class AuditedFit(Framework):
         savers = [
             each for each in self._trainer.checkpoint_callbacks if getattr(each, "dirpath", "")
         ]
-        found = (p for each in savers for p in Path(each.dirpath).glob(f"*{each.FILE_EXTENSION}"))
+        found = (
+            p for each in savers for p in as_path(each.dirpath).glob(f"*{each.FILE_EXTENSION}")
+        )
         return max(found, key=lambda path: path.lstat().st_mtime, default=None)
 
     def saves_in(self) -> list[Path]:
@@ -217,11 +233,11 @@ class AuditedFit(Framework):
         trainer, versions = self._trainer, r"version_\d+"
         loggers = importlib.import_module("lightning.pytorch.loggers")
         online = not isinstance(trainer.logger, loggers.CSVLogger | loggers.TensorBoardLogger)
-        if trainer.logger and online and Path(trainer.default_root_dir).resolve() != Path.cwd():
+        if trainer.logger and online and as_path(trainer.default_root_dir).resolve() != Path.cwd():
             versions += f"|{re.escape(str(trainer.logger.version))}"
         folders = (getattr(each, "dirpath", "") for each in trainer.checkpoint_callbacks)
         parts = [re.split(f"/(?:{versions})(?=/|$)", str(each)) for each in folders if each]
-        return [Path(place) for each in parts for place in (each[0], "".join(each))]
+        return [as_path(place) for each in parts for place in (each[0], "".join(each))]
 
     def looks_new(self) -> bool:
         """Lightning's loggers take a new version, and so a new folder, at every start."""
@@ -293,6 +309,10 @@ class AuditedFit(Framework):
         self._stack.callback(self.audit.close)
         self.audit.refuse(self._unsupported())
         for saver in trainer.checkpoint_callbacks:
+            # A script that saves by itself may go on to move the file, so that one is read at once.
+            if save := getattr(saver, "_save_checkpoint", None):
+                wrapped = functools.partial(self._save_for_callback, save)
+                self._stack.enter_context(mock.patch.object(saver, "_save_checkpoint", wrapped))
             if link := getattr(saver, "_link_checkpoint", None):
                 wrapped = functools.partial(self._link, link)
                 self._stack.enter_context(mock.patch.object(saver, "_link_checkpoint", wrapped))
@@ -474,9 +494,13 @@ class AuditedFit(Framework):
                 with mock.patch.object(self, "_pending", pending):
                     save(path, weights_only, **kw)
 
+    def _save_for_callback(self, save: Callable[..., None], *args: Any, **kwargs: Any) -> None:
+        with mock.patch.object(self, "reads_in_background", True):
+            save(*args, **kwargs)
+
     def _link(self, link: Callable[..., None], trainer: Any, target: str, path: str) -> None:
         """With `save_last="link"`, Lightning deletes whatever has the link's name."""
-        if Path(target).absolute() != Path(path).absolute():
+        if as_path(target).absolute() != as_path(path).absolute():
             trainer.strategy.barrier()
             self._spared = [each for each in self._spared if each != str(path)]
             self.audit.make_room(path)
@@ -507,11 +531,11 @@ class AuditedFit(Framework):
     def _remove(self, remove: Callable[[str], None], path: str) -> None:
         """Deletes an old checkpoint only once the audit no longer needs it."""
         unwanted, self._spared = [*self._spared, path], []
-        for each in unwanted if self._trainer.is_global_zero else ():
+        for each in unwanted if self._trainer.is_global_zero and not self.audit.verifying else ():
             if self.audit.protects(each):
                 self._spared.append(each)
-            elif Path(each).is_file():
-                shutil.rmtree(foreign.sidecar_folder(Path(each)), ignore_errors=True)
+            elif as_path(each).is_file():
+                remove_tree(foreign.sidecar_folder(as_path(each)))
                 remove(each)
 
     def _log(
@@ -526,7 +550,7 @@ def _saves_at_a_url(trainer: Any) -> str:
     """Says so if it does. Without a `dirpath`, Lightning saves beside its first logger's files."""
     default = (trainer.logger and trainer.logger.save_dir) or trainer.default_root_dir
     savers = (each for each in trainer.checkpoint_callbacks if hasattr(each, "dirpath"))
-    problems = (url_among(dirpath=each.dirpath or default) for each in savers)
+    problems = (unserved_among(dirpath=each.dirpath or default) for each in savers)
     return next(filter(None, problems), "")
 
 

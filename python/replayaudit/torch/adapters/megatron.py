@@ -3,6 +3,16 @@
 Megatron-Core has no loop of its own, so the adapter follows the calls that every such loop makes:
 the forward-backward function, the optimizer's `step`, and `dist_checkpointing.save` and `load`.
 One call of the forward-backward function is the audit's micro-batch.
+
+- A script that loads nothing is refused once its run has a checkpoint.
+- The audit counts steps on from the checkpoint that the run began with. If the script counts from 0
+  there, as for fine-tuning, the audit's steps are ahead of its iterations.
+- An asynchronous save is read back once the script has finalized it, which must be before
+  `destroy_process_group`.
+- With `overlap_param_gather`, the audit finishes the gathers before a save. A restart is refused if
+  that option has changed.
+- There is no replay log with that option, or if gradients change after their sum, as they do for
+  sequence parallelism, a loss for each token, or embeddings that stages share.
 """
 
 import atexit
@@ -22,9 +32,11 @@ from torch import nn
 
 from replayaudit.record import checkpoint
 from replayaudit.torch import adapters
-from replayaudit.torch.checkpoint import formats, keeping
+from replayaudit.torch.checkpoint import keeping
 from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.framework import FrameworkAudit
+from replayaudit.torch.state import formats
+from replayaudit.torch.state.gathered import finish_gathers
 
 #: The optimizer's tensors that are constant, or are overwritten in each update.
 _SCRATCH = "._scale", "._scale_one", ".found_inf", "._dummy_overflow_buf"
@@ -62,11 +74,30 @@ def _wrap(wrapper: Callable[..., Any], function: Callable[..., Any]) -> Callable
     return wrapped
 
 
+class _Finalized:
+    """The future of an asynchronous save, which is whole once the script has had it finalized."""
+
+    def __init__(self) -> None:
+        self._done = False
+
+    def note(self) -> None:
+        self._done = True
+
+    def done(self) -> bool:
+        return self._done
+
+    def result(self) -> None:
+        """It cannot wait, since only the thread that asks could finalize the save."""
+        if not self._done:
+            raise RuntimeError("the script has not finalized this asynchronous save")
+
+
 class AuditedLoop(Framework):
     """Has a wrapper for each function in `install`. They do nothing until the optimizer is made."""
 
     audit: FrameworkAudit
-    verifiable = True
+    verifiable = reads_in_background = script_owns_files = True
+    uses_stores = False
     compared_files = ".metadata", "*.distcp", "common.pt", "metadata.json"
 
     def __init__(self, options: dict[str, Any]) -> None:
@@ -114,9 +145,11 @@ class AuditedLoop(Framework):
     def derived(self, name: str) -> bool:
         """Gated layers are saved in halves, and Adam's step counts as one number.
 
-        The optimizer's `shard_float16_groups` are views of the model's weights.
+        The optimizer's `shard_float16_groups` are views of the model's weights. So is all that the
+        state has of weights whose gathers overlap.
         """
         otherwise = ".linear_fc1." in name or ".shard_float16_groups." in name
+        otherwise |= name.startswith("model.") and self._models[0].use_forward_hook
         return otherwise or name.endswith((".step", *_SCRATCH))
 
     def get_megatron_optimizer(self, make: Callable[..., Any], **call: Any) -> Any:
@@ -178,6 +211,8 @@ class AuditedLoop(Framework):
         if not self._optimizer:  # such as pretrained weights
             self._weights_from.append(call["checkpoint_dir"])
             return load(**call)
+        if not isinstance(self.audit, FrameworkAudit):  # A replayer gets its weights from the log.
+            return _as_if_loaded(call["sharded_state_dict"])
         again = self._started or self._loaded_step is not None
         self.audit.refuse("load a checkpoint only once, before the first step" * again)
         path = self.audit.resume_point(call["checkpoint_dir"])
@@ -201,16 +236,18 @@ class AuditedLoop(Framework):
     def save(self, save: Callable[..., Any], **call: Any) -> Any:
         if not self._optimizer:
             return save(**call)
-        # The files are read back at once, so they are written at once too.
-        later = call.pop("async_sharded_save", False)
         self._start()
-        self._to_save = call["sharded_state_dict"]
-        with self.audit.saving(call["checkpoint_dir"]):
+        finish_gathers(self._models)  # Or the replicas would save different, outdated weights.
+        self._to_save, request = call["sharded_state_dict"], None
+        with self.audit.saving(call["checkpoint_dir"]) as pending:
             self._to_save = {}
-            if not self.audit.verifying:
-                save(**call)
-        requests = _core("dist_checkpointing.strategies.async_utils")
-        return requests.AsyncRequest(None, (), []) if later else None
+            if not self.audit.verifying and (request := save(**call)):
+                pending.future = _Finalized()
+                request.finalize_fns.append(pending.future.note)
+                request.finalize_fns.append(functools.partial(self.audit.note_complete, pending))
+        if request is None and call.get("async_sharded_save"):
+            return _core("dist_checkpointing.strategies.async_utils").AsyncRequest(None, (), [])
+        return request
 
     def destroy_process_group(self, destroy: Callable[..., None], **call: Any) -> None:
         """Finishes the audit. This call is the only sign that training has ended normally."""
@@ -256,14 +293,27 @@ class AuditedLoop(Framework):
     def _unsupported(self) -> str:
         model, settings = self._models[0], self._optimizer.config
         config, sums = model.config, model.ddp_config
-        others = config.context_parallel_size, config.expert_model_parallel_size
-        if max(others) > 1 or sums.use_megatron_fsdp:
-            return "Megatron can be audited only with its DDP, and tensor and pipeline parallelism"
-        if sums.overlap_param_gather or settings.optimizer_cpu_offload:
-            return "overlap_param_gather and optimizer_cpu_offload cannot be audited; turn them off"
+        if sums.use_megatron_fsdp or settings.optimizer_cpu_offload:
+            return "Megatron's FSDP and optimizer_cpu_offload cannot be audited; turn them off"
+        if config.expert_model_parallel_size > 1 and config.moe_token_dispatcher_type != "alltoall":
+            return 'to audit expert parallelism, set moe_token_dispatcher_type="alltoall"'
+        if settings.overlap_param_gather_with_optimizer_step:
+            return "overlap_param_gather_with_optimizer_step cannot be audited; turn it off"
         if config.cuda_graph_impl != "none" or config.fp8 or config.fp4:
             return "CUDA graphs, fp8 and fp4 hide their operators; turn them off"
         return ""
+
+
+def _as_if_loaded(wanted: Any) -> Any:
+    """What loading would give, if the checkpoint had the values that the script has now."""
+    mapping = _core("dist_checkpointing.mapping")
+
+    def value_of(each: Any) -> Any:
+        if isinstance(each, mapping.LocalNonpersistentObject):
+            return each.unwrap()
+        return each.data if isinstance(each, mapping.ShardedBase) else each
+
+    return _core("dist_checkpointing.dict_utils").dict_list_map_outplace(value_of, wanted)
 
 
 def _chunk(key: str, offsets: Any) -> str:

@@ -1,4 +1,8 @@
-"""Audits TorchTitan's `Trainer`, with data, tensor, pipeline and expert parallelism."""
+"""Audits TorchTitan's `Trainer`, with data, tensor, context, pipeline and expert parallelism.
+
+Every `async_mode` works. TorchTitan counts a step's tokens and builds its attention metadata before
+the checks begin, so those count as part of the batch.
+"""
 
 import contextlib
 import copy
@@ -14,11 +18,13 @@ from torchtitan.tools import filesystem
 from torchtitan.trainer import Trainer
 from torchtitan.training_engine import TrainingEngine
 
-from replayaudit.paths import url_among
+from replayaudit.paths import as_path, unserved_among
 from replayaudit.torch import adapters
+from replayaudit.torch.capture.collectives import note_shared_batch
 from replayaudit.torch.checkpoint.foreign import Framework
-from replayaudit.torch.checkpoint.formats import read_distributed
 from replayaudit.torch.framework import FrameworkAudit
+from replayaudit.torch.kernels.operator import is_deterministic
+from replayaudit.torch.state.formats import read_distributed
 
 #: The parts of a checkpoint that advance as a step draws its batches, before its update.
 _POSITION = "dataloader", "train_state"
@@ -53,7 +59,7 @@ class AuditedTitan(Framework):
     as their first argument.
     """
 
-    verifiable = True
+    verifiable = reads_in_background = True
     compared_files = ".metadata", "*.distcp"
 
     def __init__(self, trainer: Any, options: dict[str, Any]) -> None:
@@ -67,6 +73,9 @@ class AuditedTitan(Framework):
         self._position: dict[str, Any] = {}
         self._weights_from: list[str] = []
         self._finished = False
+        # A mesh over all ranks uses the default group, which does not say what it is for.
+        if (split := self._engine.parallelism_context).cp_enabled:
+            note_shared_batch(split.get_mesh("cp").get_group())
 
     @contextlib.contextmanager
     def wrapping(self) -> Iterator[None]:
@@ -102,7 +111,7 @@ class AuditedTitan(Framework):
         return read_distributed(path)
 
     def saves_in(self) -> list[Path]:
-        return [Path(self._checkpointer.folder)] if self._checkpointer else []
+        return [as_path(self._checkpointer.folder)] if self._checkpointer else []
 
     def rescue(self) -> None:
         checkpointer = self._checkpointer
@@ -115,8 +124,6 @@ class AuditedTitan(Framework):
         engine, config, checkpointer = self._engine, self._config, self._checkpointer
         if type(engine) is not TrainingEngine:
             return f"TorchTitan's {type(engine).__name__} cannot be audited; use TrainingEngine"
-        if engine.parallelism_context.cp_enabled:
-            return "context parallelism is not supported; set parallelism.context_parallel_degree=1"
         if engine._forward_backward_cuda_graph_enabled or config.optim.enable_cuda_graph:
             return "a CUDA graph hides its operators; set training.disable_cuda_graphs = True"
         if config.training.preprocess_microbatch_groups_lazily:
@@ -127,23 +134,20 @@ class AuditedTitan(Framework):
         kinds = {kind.__name__ for each in modules for kind in type(each).__mro__}
         if hidden := kinds & _OWN_TRANSPORT:
             return f"{min(hidden)} hides its messages; remove the transform that adds it"
-        if "FlexInnerAttention" in kinds:
-            return "FlexAttention's masks cannot be fingerprinted; use attn_backend='varlen'"
-        if checkpointer and (
-            type(checkpointer) is not CheckpointManager
-            or checkpointer.async_mode == "async_with_pinned_mem"
-        ):
+        if "FlexInnerAttention" in kinds and is_deterministic() and not config.debug.deterministic:
             return (
-                "only the default CheckpointManager's checkpoints can be certified, "
-                "with async_mode 'disabled' or 'async'"
+                "its FlexAttention picks kernels by timing, so no proof could pass. Set "
+                "debug.deterministic, or else REPLAYAUDIT_DETERMINISTIC=0"
             )
+        if checkpointer and type(checkpointer) is not CheckpointManager:
+            return "only the default CheckpointManager's checkpoints can be certified"
         if not checkpointer:
             return ""
         whole = not checkpointer.initial_load_model_only and checkpointer.initial_load_path
-        return url_among(folder=checkpointer.folder, initial_load_path=whole)
+        return unserved_among(folder=checkpointer.folder, initial_load_path=whole)
 
     def _path(self, step: int) -> Path:
-        return Path(self._checkpointer._create_checkpoint_id(step))
+        return as_path(self._checkpointer._create_checkpoint_id(step))
 
     def load_checkpoint(self, load: Callable[[], bool]) -> bool:
         engine, checkpointer = self._engine, self._checkpointer
@@ -165,7 +169,7 @@ class AuditedTitan(Framework):
         asked = newest if asked == -1 else asked
         initial = checkpointer.initial_load_path
         whole = (
-            Path(initial).resolve()
+            as_path(initial).resolve()
             if initial and not checkpointer.initial_load_model_only
             else None
         )

@@ -1,4 +1,17 @@
-"""Audits Hugging Face's `Trainer`, and so the trainers built on it, such as TRL's."""
+"""Audits Hugging Face's `Trainer`, and so the trainers built on it, such as TRL's.
+
+- With a PEFT adapter, `Trainer` saves little of the base model. If a weight that it leaves out
+  changes, the checkpoints are tainted, so list that module in `modules_to_save`.
+- With `fsdp=True`, a buffer that differs between ranks taints a sharded checkpoint.
+- A collator that draws random numbers gives a restart another batch. Such a job needs
+  `REPLAYAUDIT_CHECK_DATA=0`, and can be proved only up to its first restart.
+- With `load_best_model_at_end`, `train` raises `SetupError` if the best checkpoint is damaged,
+  failed its read-back, or did not lead to the job's state.
+- Training waits for a checkpoint's read-back if a callback has `on_save`, and under PEFT with
+  FSDP2.
+- While a step is run again, callbacks are muted. After a repair, the logged loss is the right one.
+- Under DeepSpeed, steps have that adapter's limits, but checkpoints and restarts are `Trainer`'s.
+"""
 
 import contextlib
 import copy
@@ -21,18 +34,19 @@ import transformers.trainer
 from torch.distributed.checkpoint.state_dict import get_optimizer_state_dict
 from torch.distributed.fsdp import FSDPModule
 from transformers import modeling_utils, trainer_utils
-from transformers.trainer_callback import ExportableState
+from transformers.trainer_callback import ExportableState, TrainerCallback
 
 from replayaudit.paths import url_among
 from replayaudit.torch import adapters
-from replayaudit.torch.check.fingerprint import local
-from replayaudit.torch.checkpoint.foreign import Framework
-from replayaudit.torch.checkpoint.formats import read_distributed, read_torch
-from replayaudit.torch.checkpoint.state import fingerprint_of, first_difference
+from replayaudit.torch.checkpoint.foreign import Framework, Pending
 from replayaudit.torch.framework import FrameworkAudit
 from replayaudit.torch.internals import WRAPPED, unwatched
+from replayaudit.torch.kernels.fingerprint import local
+from replayaudit.torch.lookback.replayer import Replayer
 from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.replay.script import is_the_scripts
+from replayaudit.torch.state.formats import read_distributed, read_torch
+from replayaudit.torch.state.training import fingerprint_of, first_difference
 
 #: The trainer's methods that `AuditedTrainer` wraps, in methods of the same names.
 _WRAPPED = (
@@ -57,7 +71,10 @@ def install(**options: Any) -> None:
 
     @functools.wraps(train)
     def audited(trainer: Any, resume_from_checkpoint: Any = None, *args: Any, **kwargs: Any) -> Any:
-        adapter = AuditedTrainer(trainer, options)
+        kind = AuditedTrainer
+        if trainer.is_deepspeed_enabled:
+            kind = importlib.import_module(f"{__name__}_deepspeed").AuditedZeroTrainer
+        adapter = kind(trainer, options)
         with adapter.wrapping():
             return train(trainer, adapter.resume_point(resume_from_checkpoint), *args, **kwargs)
 
@@ -72,7 +89,8 @@ class AuditedTrainer(Framework):
     """
 
     verifiable = rank_0_writes = True
-    compared_files = (
+    uses_stores = False
+    compared_files: tuple[str, ...] = (
         *("model.safetensors", "model-*-of-*.safetensors", "adapter_model.safetensors"),
         "*/adapter_model.safetensors",
         *("model.safetensors.index.json", "trainer_state.json", "rng_state*.pth"),
@@ -130,8 +148,12 @@ class AuditedTrainer(Framework):
         trainer = self._trainer
         rng = {"python": random.getstate(), "numpy": np.random.get_state()}
         mine = {"rng": rng | {"cpu": torch.get_rng_state()}, "step": trainer.state.global_step}
+        return mine | self._training_state()
+
+    def _training_state(self) -> dict[str, Any]:
         if not self._lists_the_model():
-            return mine
+            return {}
+        trainer = self._trainer
         scaler = trainer.accelerator.scaler
         if trainer.is_fsdp_enabled:
             optimizer = trainer.optimizer.optimizer  # inside Accelerate's wrapper
@@ -139,7 +161,7 @@ class AuditedTrainer(Framework):
         else:
             weights, moments = self._as_saved(self._weights()), trainer.optimizer.state_dict()
         self.needed = {f"model.{name}" for name in self._changed_beside(weights)}
-        return mine | {
+        return {
             "model": weights,
             "optimizer": moments,
             "scheduler": trainer.lr_scheduler.state_dict(),
@@ -264,8 +286,8 @@ class AuditedTrainer(Framework):
 
     def _unsupported(self) -> str:
         trainer, args = self._trainer, self._args
-        if trainer.is_deepspeed_enabled or args.n_gpu > 1:
-            return "Trainer can be audited only with one device in each process, and DDP or FSDP2"
+        if args.n_gpu > 1:
+            return "Trainer can be audited only with one device in each process"
         mesh = trainer.accelerator.parallelism_config
         split = mesh and mesh.non_data_parallel_size > 1
         if split or trainer.is_distributed_loading_by_transformers:
@@ -333,6 +355,8 @@ class AuditedTrainer(Framework):
             accelerator.gradient_state._set_sync_gradients(last)
             syncing = contextlib.nullcontext() if last or each_batch else accelerator.no_sync(model)
             with syncing, self._without_side_effects():
+                if isinstance(audit, Replayer):  # An epoch's last step may be short.
+                    trainer.current_gradient_accumulation_steps = audit.micro_batches
                 return step(model, *args, **kwargs)
 
         loss = audit.micro_batch(micro_batch, *args, **kwargs)
@@ -377,9 +401,23 @@ class AuditedTrainer(Framework):
         path = Path(self._trainer._get_output_dir(trial), name).resolve()
         if self._in_step and path == self.audit.newest_good:
             return  # On SIGTERM, Trainer saves the last finished step. That is there already.
-        with self.audit.saving(path):
+        self.reads_in_background = not self._needs_read_back_at_once()
+        with self.audit.saving(path) as pending:
+            self._expect_the_rest(pending)
             if not self.audit.verifying:
                 save(model, trial)
+
+    def _expect_the_rest(self, pending: Pending) -> None:
+        """For a subclass whose files hold more than `contents`."""
+
+    def _needs_read_back_at_once(self) -> bool:
+        """A callback may upload or change a checkpoint. PEFT's part of `read` uses the model."""
+        trainer, idle = self._trainer, TrainerCallback.on_save
+        hooks = (
+            getattr(each.on_save, "__func__", None) for each in trainer.callback_handler.callbacks
+        )
+        uses_model = trainer.is_fsdp_enabled and hasattr(self._model(), "peft_config")
+        return uses_model or any(each is not idle for each in hooks)
 
     def log(self, log: Callable[..., None], logs: Any, *args: Any, **kwargs: Any) -> None:
         if "loss" in logs and not self.audit.replaying:

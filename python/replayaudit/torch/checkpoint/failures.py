@@ -29,11 +29,14 @@ class Failures:
     def note_good(self, step: int) -> None:
         self._steps, self._suspects, self._good_step = set(), set(), step
 
-    def note(self, lineage: Lineage, suspects: list[int], file: str) -> None:
-        """Counts a failed checkpoint, and tells the service which ranks may have spoilt it."""
+    def note(self, lineage: Lineage, suspects: list[int], file: str, counts: bool = True) -> None:
+        """Counts a failed checkpoint, and tells the service which ranks may have spoilt it.
+
+        One that was written to make up for another failure is not one that `counts`.
+        """
         world, chips = self._world, [self._world.roster.chips[rank] for rank in suspects]
         if lineage.step != self._good_step:  # A framework may save one step under two names.
-            self._steps.add(lineage.step)
+            self._steps.update([lineage.step] * counts)
             self._suspects.update(chip.name for chip in chips)
         if chips:
             work = world.work(Work.shard, digest(lineage.state, file), suspects[0])

@@ -12,6 +12,7 @@ import json
 import logging
 import os
 from collections.abc import Callable, Collection, Mapping, Sequence
+from concurrent.futures import Future
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any, NamedTuple, cast
@@ -21,13 +22,17 @@ import torch
 import xxhash
 from torch import Tensor
 
+from replayaudit import reporting
 from replayaudit.evidence_pb2 import Checkpoint, File, Grade, Lineage
 from replayaudit.group.world import World
-from replayaudit.record import checkpoint, reporting
-from replayaudit.record.files import sync_folder, write_file
-from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, local
-from replayaudit.torch.checkpoint import copies
-from replayaudit.torch.checkpoint.objects import (
+from replayaudit.record import checkpoint
+from replayaudit.record.files import read_size_for, sizes_in, sync_folder, write_file
+from replayaudit.store import FAILURES, StoreReadError
+from replayaudit.torch.checkpoint import copies, staging
+from replayaudit.torch.internals import unwatched
+from replayaudit.torch.kernels.fingerprint import Fingerprint, fingerprint, local
+from replayaudit.torch.preflight import refuse
+from replayaudit.torch.state.objects import (
     fingerprints_once_loaded,
     is_opaque,
     is_plain,
@@ -36,12 +41,12 @@ from replayaudit.torch.checkpoint.objects import (
     portable,
     stored_fingerprint,
 )
-from replayaudit.torch.checkpoint.state import TRIES, State, fingerprint_of, leaves_of, resolved
-from replayaudit.torch.internals import unwatched
-from replayaudit.torch.preflight import refuse
+from replayaudit.torch.state.training import TRIES, State, fingerprint_of, leaves_of, resolved
 
 #: Gives what a checkpoint's files hold for a rank. See `Framework.read`.
 Reader = Callable[[Path, int], Mapping[str, Any]]
+#: See `place_of`.
+Place = tuple[object, ...]
 
 #: In place of the digest of a file that is not there.
 _MISSING = "missing"
@@ -58,9 +63,19 @@ class Framework(abc.ABC):
     #: Whether `replayaudit verify` can prove them. The adapter must then load whichever folder
     #: `resume_point` gives, and write no checkpoint while `FrameworkAudit.verifying`.
     verifiable = False
+    #: Whether it can save at, and load from, an s3:// URL. If not, the audit's folder cannot be
+    #: there either, since that holds the clean copies.
+    uses_stores = True
     #: Whether rank 0 writes the weights for all. If not, each rank that holds a value is suspected
     #: when a checkpoint has it wrong.
     rank_0_writes = False
+    #: Whether `read` may run on another thread while the job trains, and nothing changes or moves
+    #: a checkpoint's files soon after its save. If not, `read` runs between steps, and training
+    #: waits until a checkpoint that has no `future` is reported.
+    reads_in_background = False
+    #: Whether the script makes the saves itself, and so may move a checkpoint as soon as it is
+    #: written. Training then waits for each read-back, unless the last one was left in its place.
+    script_owns_files = False
     #: Whether a verifier runs on from its last save to `begin_step` or `finish`, for `leave_notes`.
     proves_to_step_end = False
     #: Whether the checkpoint that it has loaded may not lead to the run's next batch.
@@ -94,7 +109,7 @@ class Framework(abc.ABC):
     def read(self, path: Path, rank: int) -> Mapping[str, Any]:
         """Reads a rank's `contents` back from a checkpoint. It must not wait for other ranks.
 
-        `replayaudit.torch.checkpoint.formats` reads the usual formats without trusting a pickle.
+        `replayaudit.torch.state.formats` reads the usual formats without trusting a pickle.
 
         Args:
             path: The checkpoint.
@@ -165,7 +180,7 @@ class Framework(abc.ABC):
         Frozen weights may, unless they are `needed`. Any other taints the checkpoint.
 
         Args:
-            name: The tensor's name, such as "model.head.weight". See docs/pytorch.md.
+            name: The tensor's name, such as "model.head.weight".
 
         Returns:
             True if it is saved in another form or by another rank, or is rebuilt at a restart.
@@ -200,6 +215,12 @@ class Pending:
     future: Any = None
     #: Whether this rank has read its part back, and found other values.
     has_other_values: bool = False
+    #: On rank 0: its files' sizes as the save left them. The script may add its own meanwhile.
+    files: dict[str, int] | None = None
+    #: Whether `expected` is in the run's folder. See unread.py.
+    is_noted: bool = False
+    #: Writes the log of the steps that led to it. All ranks call it.
+    write_log: Callable[[World], None] | None = None
 
     def expect_too(self, values: Mapping[str, Any], rank: int, classes: Sequence[Any] = ()) -> None:
         """Adds to `contents` what only this rank writes, or what is known only during the save.
@@ -266,17 +287,21 @@ def earlier_grade(world: World, path: Path | None) -> Grade:
     return cast(Grade, int(world.side_channel.all_reduce(b"%d" % grade, min)))
 
 
-def expect(contents: Mapping[str, Any], rank: int) -> list[Expected]:
+def expect(
+    contents: Mapping[str, Any], rank: int, known: Mapping[Place, Fingerprint] = {}
+) -> list[Expected]:
     """Fingerprints each value in `Framework.contents()`, to be compared with the files later.
 
-    Of an object that is not a tensor or a plain value, only the presence is checked.
+    A tensor whose fingerprint is `known` is not read again. Of an object that is not a tensor or a
+    plain value, only the presence is checked.
     """
     leaves = dict(leaves_of("", contents))
     tensors = {key: leaf for key, leaf in leaves.items() if isinstance(leaf, Tensor)}
     expected = [
         Expected(k, fingerprint_of(portable(v))) for k, v in leaves.items() if k not in tensors
     ]
-    fingerprints = resolved([fingerprint(each) for each in tensors.values()])
+    places = zip(tensors.values(), map(place_of, tensors.values()), strict=True)
+    fingerprints = resolved([known[at] if at in known else fingerprint(t) for t, at in places])
     for (key, chunk), each in zip(
         copies.chunks_of(tensors, rank).items(), fingerprints, strict=True
     ):
@@ -286,19 +311,32 @@ def expect(contents: Mapping[str, Any], rank: int) -> list[Expected]:
     return expected
 
 
+def place_of(tensor: Tensor) -> Place:
+    """Is equal for two live tensors only if they are the same values in memory."""
+    part = local(tensor)
+    if part.layout != torch.strided:
+        return (id(part),)
+    return part.untyped_storage(), part.storage_offset(), part.shape, part.stride(), part.dtype
+
+
 def unsaved(
     state: State,
     state_fingerprints: list[Fingerprint],
     buffers: Mapping[str, Tensor],
     expected: list[Expected],
     framework: Framework,
+    as_voted: Collection[Place],
 ) -> str:
-    """Says why `expected` does not cover the verified state, or gives ""."""
+    """Says why `expected` does not cover the verified state, or gives "".
+
+    The files will be compared with the vote itself for the tensors in `as_voted`.
+    """
     listed, tensors = {each.fingerprint for each in expected}, state.tensors()
     frozen = {f"model.{n}" for n, p in state.parameters.items() if id(p) not in state.trained}
     for (name, tensor), voted in zip(tensors.items(), state_fingerprints, strict=True):
         # `expected` can be trusted only if the state has not changed since it was verified.
-        if all(resolved([fingerprint(tensor)]) != [voted] for _ in range(TRIES)):
+        takes = (resolved([fingerprint(tensor)])[0] for _ in range(TRIES))
+        if place_of(tensor) not in as_voted and voted not in takes:
             return f"{name} changed after it was verified"
         excused = (name in frozen or framework.derived(name)) and name not in framework.needed
         if not (voted in listed or excused) and local(tensor).numel():
@@ -321,19 +359,29 @@ def certify(world: World, pending: Pending, read: Reader, device: torch.device) 
     world.side_channel.post(key, json.dumps(shared).encode())
     other = world.roster.audited_by(world.rank, 0)
     theirs = [Expected(*each) for each in json.loads(world.side_channel.fetch(other, key))]
-    problem = pending.problem or mismatch(path, world.rank, pending.expected, read, device)
-    pending.has_other_values = _OTHER_VALUE in problem
-    problem = problem or mismatch(path, other, theirs, read, device)
+    names = pending.files or {}
+    try:
+        if world.rank == 0:
+            names = names or files_in(path)
+        problem = pending.problem or mismatch(path, world.rank, pending.expected, read, device)
+        pending.has_other_values = _OTHER_VALUE in problem
+        problem = problem or mismatch(path, other, theirs, read, device)
+    except StoreReadError as error:
+        problem = str(error)
     problem = world.side_channel.all_reduce(problem.encode(), max).decode()
-    files = hash_all(world, path)
+    files = hash_all(world, path, names)
     problem = problem or next((f"two hosts differ on {f.name}" for f in files if not f.matches), "")
+    return seal(world, pending, files, problem, world.group.size)
 
-    listing = {file.name: [file.size_bytes, file.digest] for file in files}
-    facts = {"files": listing, "ranks": world.group.size, "problem": problem, "run": run_of(world)}
+
+def seal(world: World, pending: Pending, files: list[File], problem: str, ranks: int) -> bool:
+    """Writes the manifest and reports. Returns whether the save is right. All ranks call it."""
+    path, listing = pending.path, {file.name: [file.size_bytes, file.digest] for file in files}
+    facts = {"files": listing, "ranks": ranks, "problem": problem, "run": run_of(world)}
     facts |= {"folder": str(world.folder.path), "nth": pending.nth}
     text = checkpoint.manifest_text(world.lineage, **facts)
     if world.rank == 0:
-        with contextlib.suppress(OSError):  # A failure shows when it is read back.
+        with contextlib.suppress(*FAILURES):  # A failure shows when it is read back.
             sidecar_folder(path).mkdir(exist_ok=True)
             write_file(sidecar_folder(path) / checkpoint.MANIFEST, text)
             sync_folder(path.parent)
@@ -350,15 +398,30 @@ def certify(world: World, pending: Pending, read: Reader, device: torch.device) 
     return manifest.matches
 
 
+def opened_now(world: World, path: Path, read: Reader) -> Reader:
+    """Makes the calls of `read` that `certify` will need, for one that no other thread may run."""
+    found: dict[int, Future[Mapping[str, Any]]] = {}
+    for rank in {world.rank, world.roster.audited_by(world.rank, 0)}:
+        found[rank] = Future()
+        try:
+            with unwatched():
+                found[rank].set_result(read(path, rank))
+        except Exception as error:  # `mismatch` reports it.
+            found[rank].set_exception(error)
+    return lambda _path, rank: found[rank].result()
+
+
 def watched(files: list[File]) -> list[File]:
     """The service rechecks the files of a small checkpoint. Larger ones wait for a restart."""
     small = sum(file.size_bytes for file in files) <= checkpoint.MAX_HASHED_BYTES
     return [file for file in files if small and "/" not in file.name][: checkpoint.MAX_SHARDS]
 
 
-def hash_all(world: World, path: Path) -> list[File]:
+def hash_all(world: World, path: Path, names: Collection[str] | None = None) -> list[File]:
     """Has two hosts hash each of a checkpoint's own files. All ranks call it."""
-    listed = json.dumps(_names(path)).encode() if world.rank == 0 else b""
+    listed = b""
+    if world.rank == 0:
+        listed = json.dumps(list(files_in(path) if names is None else names)).encode()
     return _hash_twice(world, path, json.loads(world.side_channel.all_reduce(listed)))
 
 
@@ -376,6 +439,8 @@ def mismatch(
                 takes = (_fingerprint_as(each, found, device) for _ in range(TRIES))
                 if each.fingerprint not in takes:
                     return f"its {each.key} {_OTHER_VALUE} {rank}"
+    except StoreReadError:  # That says nothing of the files.
+        raise
     except Exception as error:  # A damaged file can make a framework's reader raise anything.
         return f"rank {rank}'s part cannot be read back: {error!r}"
     return ""
@@ -480,14 +545,15 @@ def _fingerprint_as(expected: Expected, found: Any, device: torch.device) -> int
         found = found[tuple(slice(start, start + size) for start, size in places)]
     if (str(found.dtype), list(found.shape)) != (expected.dtype, expected.sizes):
         return None
-    return int(resolved([fingerprint(found.to("cpu" if expected.on_cpu else device))])[0])
+    return staging.fingerprint_on(torch.device("cpu") if expected.on_cpu else device, found.cpu())
 
 
-def _names(path: Path) -> list[str]:
+def files_in(path: Path) -> dict[str, int]:
+    """The names and sizes of a checkpoint's own files."""
     if path.is_file():
-        return [path.name]
-    names = (str(each.relative_to(path)) for each in path.rglob("*") if each.is_file())
-    return sorted(set(names) - {checkpoint.MANIFEST, checkpoint.DAMAGED})
+        return {path.name: path.stat().st_size}
+    found = sizes_in(path)
+    return {n: found[n] for n in sorted(found.keys() - {checkpoint.MANIFEST, checkpoint.DAMAGED})}
 
 
 def _hash_twice(world: World, path: Path, names: list[str]) -> list[File]:
@@ -495,10 +561,7 @@ def _hash_twice(world: World, path: Path, names: list[str]) -> list[File]:
     size, mine = world.group.size, []
     for first in world.rank, world.roster.audited_by(world.rank, 0):
         for name in names[first::size]:
-            whole = name == path.name and path.is_file()
-            mine.append(
-                _hash(path if whole else sidecar_folder(path) / name, name, world.chip.host)
-            )
+            mine.append(_hash(path, name, world.chip.host))
     seen: dict[str, list[File]] = {name: [] for name in names}
     everyones = world.side_channel.all_reduce(Checkpoint(files=mine).SerializeToString())
     for file in Checkpoint.FromString(everyones).files:
@@ -513,16 +576,17 @@ def _hash_twice(world: World, path: Path, names: list[str]) -> list[File]:
 def _hash(path: Path, name: str, host: str) -> File:
     found = File(name=name, reader_host=host)
     try:
-        with open(path, "rb") as file:
+        path = path if name == path.name and path.is_file() else sidecar_folder(path) / name
+        with path.open("rb") as file:
             # Frameworks seldom sync their files. It may fail on a read-only mount.
             with contextlib.suppress(OSError):
                 os.fsync(file.fileno())
             digest = xxhash.xxh3_128()
-            while data := file.read(1 << 20):
+            while data := file.read(read_size_for(path)):
                 digest.update(data)
             found.digest, found.size_bytes, found.matches = digest.hexdigest(), file.tell(), True
     except FileNotFoundError:
         found.digest = _MISSING
-    except OSError as error:
+    except FAILURES as error:
         log.warning("cannot read %s: %s", path, error)
     return found

@@ -9,7 +9,7 @@ certificates fits the files. Unaudited training from before the run is moved too
 import contextlib
 import copy
 import errno
-import shutil
+import threading
 import time
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
@@ -17,11 +17,21 @@ from pathlib import Path
 
 import xxhash
 
+from replayaudit import reporting
 from replayaudit.evidence_pb2 import Checkpoint, File, Grade, Lineage, Point, Report
 from replayaudit.group import rendezvous
 from replayaudit.group.world import World
-from replayaudit.record import checkpoint, reporting
-from replayaudit.record.files import same_place, sync_folder, write_file
+from replayaudit.paths import as_path, on_store
+from replayaudit.record import checkpoint
+from replayaudit.record.files import (
+    copy_file,
+    remove_tree,
+    same_place,
+    sizes_in,
+    sync_folder,
+    write_file,
+)
+from replayaudit.store import FAILURES, StoreReadError
 from replayaudit.torch.checkpoint import foreign
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.settings import TorchSettings
@@ -51,6 +61,7 @@ class Keeper:
         self._waits = settings.has_service and not settings.report_only
         #: The newest good checkpoint, and the one to go back to if the next sample fails.
         self._good: list[_Good] = []
+        self._changing_good = threading.Lock()
         #: When this job moved each copy aside.
         self._moved_at: dict[Path, tuple[int, int]] = {}
 
@@ -58,12 +69,19 @@ class Keeper:
     def newest(self) -> Path | None:
         return self._good[-1].path if self._good else None
 
-    def note_good(self, path: Path) -> None:
-        """All ranks call it, for a checkpoint that was read back intact or was loaded."""
-        if (aside := self._agreed(path)).HasField("lineage"):
-            passed = _point(self._world.lineage.last_passed_sample)
-            safe = [each for each in self._good if _point(each.aside.lineage) <= passed]
-            self._good = [*safe[-1:], _Good(path, aside)]
+    def note_good(self, world: World, path: Path) -> None:
+        """All ranks call it, for a checkpoint that was read back intact or was loaded.
+
+        The thread that read it back may call it, with its own `world`.
+        """
+        mine = b""
+        with contextlib.suppress(StoreReadError):  # The one before then stays the newest.
+            mine = self._describe(path).SerializeToString() if world.rank == 0 else b""
+        if (aside := Report.FromString(world.side_channel.all_reduce(mine))).HasField("lineage"):
+            passed = _point(world.lineage.last_passed_sample)
+            with self._changing_good:
+                safe = [each for each in self._good if _point(each.aside.lineage) <= passed]
+                self._good = [*safe[-1:], _Good(path, aside)]
 
     def origin(self) -> tuple[int, Path] | None:
         """The step and present place of the checkpoint that the run began from, if any."""
@@ -97,10 +115,16 @@ class Keeper:
             report = Report.FromString(world.side_channel.all_reduce(known))
         lineage.attempt, report.checkpoint.path = report.lineage.attempt, str(path)
         self._report(report, together=True)
-        self.note_good(path)
+        self.note_good(world, path)
 
     def protects(self, path: Path) -> bool:
         """Whether a checkpoint may still be needed. Any rank may ask alone."""
+        try:
+            return self._is_needed(path)
+        except StoreReadError:
+            return True
+
+    def _is_needed(self, path: Path) -> bool:
         world, notes = self._world, foreign.sidecar_folder(path)
         if self._is_origin(path):
             return True
@@ -131,13 +155,18 @@ class Keeper:
         world, problem = self._world, ""
         remembered = [each for each in self._good if each.path == path]
         if together:
-            aside = self._agreed(path)
+            aside = self._agreed(world, path)
         else:
             aside = remembered[-1].aside if remembered else self._describe(path)
         if not aside.checkpoint.path:
-            self._good = [each for each in self._good if each.path != path]
+            with self._changing_good:
+                self._good = [each for each in self._good if each.path != path]
             return
-        kept = Path(aside.checkpoint.path)
+        kept = as_path(aside.checkpoint.path)
+        # Only a manifest can show that a folder's copy is whole, and only one rank may make it.
+        can_copy = together and kept.parent.name.startswith("step-")
+        if on_store(path) and not can_copy and path.is_dir():
+            raise OSError(f"{path} may still be needed, and a store cannot rename it. Move it")
         if not together:
             if aside.checkpoint.files and not (self._report_apart(aside) or self._report_only):
                 raise TimeoutError(f"only some ranks are saving, so {path} is left as it is")
@@ -163,8 +192,11 @@ class Keeper:
         The last one to be moved stays, in case the checkpoint that replaced it is lost.
         """
         last = next(reversed(self._moved_at), None)
-        for folder in (beside.parent / PREVIOUS).glob("step-*-*/"):
-            with contextlib.suppress(OSError):
+        folders = []
+        with contextlib.suppress(StoreReadError):
+            folders = list((beside.parent / PREVIOUS).glob("step-*-*/"))
+        for folder in folders:
+            with contextlib.suppress(*FAILURES):
                 # A single file sorts before the folder of its notes.
                 kept = min(folder.iterdir(), default=None)
                 if kept and kept.suffix != ".audit" and (kept == last or self.protects(kept)):
@@ -172,11 +204,11 @@ class Keeper:
                 if kept:
                     foreign.forget(kept)  # first, so that half a copy never looks whole
                     self._moved_at.pop(kept, None)
-                shutil.rmtree(folder)
+                remove_tree(folder)
 
     def _report_apart(self, aside: Report) -> bool:
         """Reports a new place without collectives. Returns whether enough hosts have done so."""
-        name = Path(aside.checkpoint.path).parent.name
+        name = as_path(aside.checkpoint.path).parent.name
         # A report that no other host backs would stay in the spool.
         if not self._meet(f"{name}-begun"):
             return False
@@ -196,10 +228,10 @@ class Keeper:
             time.sleep(0.05)
         return True
 
-    def _agreed(self, path: Path) -> Report:
+    def _agreed(self, world: World, path: Path) -> Report:
         """`_describe`, as rank 0 sees the files. All ranks call it."""
-        mine = self._describe(path).SerializeToString() if self._world.rank == 0 else b""
-        return Report.FromString(self._world.side_channel.all_reduce(mine))
+        mine = self._describe(path).SerializeToString() if world.rank == 0 else b""
+        return Report.FromString(world.side_channel.all_reduce(mine))
 
     def _describe(self, path: Path) -> Report:
         """Says where the checkpoint at `path` would be kept. It is empty if it is not worth that.
@@ -207,6 +239,8 @@ class Keeper:
         There is a lineage only if the checkpoint is this run's, and files only if the service could
         certify it.
         """
+        if on_store(path) and not path.exists():  # Training waits for each request.
+            return Report()
         world, notes = self._world, foreign.sidecar_folder(path)
         if self._is_origin(path):
             aside = world.folder.origin_report()
@@ -292,6 +326,8 @@ def _change_in(origin: Path, files: list[File], earlier: Iterable[File]) -> str:
 
 def _move(path: Path, kept: Path) -> None:
     """One rename takes the checkpoint, with its manifest, from one place to the other."""
+    if on_store(path):
+        return move_on_store(path, kept)
     if kept.exists() or not path.exists():  # Another rank came first.
         return
     kept.parent.mkdir(parents=True, exist_ok=True)
@@ -309,6 +345,18 @@ def _move(path: Path, kept: Path) -> None:
         path.mkdir(exist_ok=True)  # The script may have made it, and count on it.
     for folder in kept.parents[0], kept.parents[1], path.parent:
         sync_folder(folder)
+
+
+def move_on_store(path: Path, kept: Path) -> None:
+    """Copies and then deletes. A manifest comes last and goes first, so no half has one."""
+    notes = foreign.sidecar_folder(path)
+    moves = [(path, kept)] if notes != path else []
+    moves += [(notes / name, kept.with_name(notes.name) / name) for name in sizes_in(notes)]
+    moves.sort(key=lambda move: move[0] == notes / checkpoint.MANIFEST)
+    for source, target in moves:
+        copy_file(source, target)
+    for source, _ in reversed(moves):
+        source.unlink()
 
 
 def _point(at: Lineage | Point) -> tuple[int, int]:

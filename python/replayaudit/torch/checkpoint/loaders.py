@@ -15,6 +15,7 @@ from typing import Any
 import torch
 from torch import nn
 
+from replayaudit.paths import as_path
 from replayaudit.torch.imports import after_import
 
 #: The attribute that notes the checkpoint that a module was loaded from, or "".
@@ -45,7 +46,7 @@ def _may_be_loaded(model: nn.Module) -> bool:
 
 
 def note_source(model: nn.Module, path: Path | str) -> None:
-    _note(model, str(Path(path).absolute()))
+    _note(model, str(as_path(path).absolute()))
 
 
 def _note(model: nn.Module, source: str) -> None:
@@ -57,7 +58,7 @@ def _note(model: nn.Module, source: str) -> None:
 
 def _add_source(model: nn.Module, path: Path | str) -> None:
     """The base's own modules get the note too, so that it outlasts a merge."""
-    added = str(Path(path).absolute())
+    added = str(as_path(path).absolute())
     for each in model.modules():
         if not isinstance(each, torch.jit.ScriptModule):
             vars(each)[ADDED_FROM] = tuple(sorted({*vars(each).get(ADDED_FROM, ()), added}))

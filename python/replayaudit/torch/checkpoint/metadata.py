@@ -2,7 +2,7 @@
 
 It is one pickle that lists every chunk of every rank: millions of them in a large job. PyTorch has
 one rank collect and pickle them all, which takes minutes. But a pickle is a program for a stack
-machine, so here each rank writes the instructions that add its own chunks, into its own slot of the
+machine, so here each rank makes the instructions that add its own chunks, for its own slot of the
 file. Rank 0's slot begins with those that make the empty tables.
 
 The audit never unpickles this file. It only checks that the bytes are as they were written.
@@ -25,7 +25,11 @@ from torch.distributed.checkpoint.metadata import (
     TensorStorageMetadata,
 )
 
+from replayaudit.group.patterns import BLOCK_RANKS, from_block
+from replayaudit.group.side_channel import SideChannel
+from replayaudit.paths import on_store
 from replayaudit.record.checkpoint import DamageError
+from replayaudit.record.files import writing
 from replayaudit.torch.checkpoint.shards import Record, file_name
 from replayaudit.torch.internals import StorageInfo
 
@@ -91,23 +95,45 @@ def entries(rank: int, shared: dict[str, tuple[str, list[int]]], records: list[R
     return b"".join(code)
 
 
-def write(folder: Path, slots: Slots, rank: int, mine: bytes) -> None:
-    """Writes this rank's slot. All ranks call it at once."""
-    with open(os.open(folder / NAME, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
-        if rank == 0:  # an older file may be there
+def create(folder: Path, slots: Slots) -> None:
+    """Gives the file its size, in place of any older one's, before any other rank opens it."""
+    if not on_store(folder):
+        with writing(folder / NAME) as file:
             file.truncate(slots.start(slots.ranks))
-        file.seek(slots.start(rank))
-        file.write(slots.fill(rank, mine))
-        file.flush()
-        os.fsync(file.fileno())
+
+
+def write(folder: Path, slots: Slots, channel: SideChannel, mine: bytes) -> None:
+    """Writes every rank's slot. All ranks call it, and then wait for each other.
+
+    A file system lets the writers of one file in by turns, so one rank writes for each block.
+    """
+    rank = channel.rank
+    block = b"".join(from_block(channel, slots.fill(rank, mine)))
+    if on_store(folder):
+        _upload(folder, channel, block)
+    elif block:
+        with open(os.open(folder / NAME, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
+            file.seek(slots.start(rank))
+            file.write(block)
+            file.flush()
+            os.fsync(file.fileno())
+
+
+def _upload(folder: Path, channel: SideChannel, block: bytes) -> None:
+    """An object has one writer, so rank 0 passes on every block."""
+    channel.post(key := f"slots/{channel.rounds}", block)
+    if channel.rank == 0:
+        with writing(folder / NAME) as file:
+            for first in range(0, channel.size, BLOCK_RANKS):
+                file.write(channel.fetch(first, key) if first else block)
 
 
 def check(folder: Path, slots: Slots, rank: int, length: int, digest: str) -> bytes:
     """Reads one slot. Returns its entries, or raises DamageError."""
-    with open(folder / NAME, "rb") as file:
+    with (folder / NAME).open("rb") as file:
         file.seek(slots.start(rank))
         slot = file.read(slots.start(rank + 1) - slots.start(rank))
-        whole = os.fstat(file.fileno()).st_size == slots.start(slots.ranks)
+        whole = file.seek(0, os.SEEK_END) == slots.start(slots.ranks)
     found = slot[:length]
     if not (
         whole and xxhash.xxh3_128_hexdigest(found) == digest and slot == slots.fill(rank, found)

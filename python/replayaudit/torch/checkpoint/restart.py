@@ -2,7 +2,7 @@
 
 Every PyTorch job goes through `choose`, which keeps two rules. A job begins at step 0 only in a
 folder without checkpoints, or by a person's order. And it takes from the service only an answer
-that is up to date, and that the run's own folder does not contradict.
+that is up to date. Without one it can go on only from its own newest checkpoint, unproved.
 """
 
 import contextlib
@@ -12,31 +12,37 @@ import os
 import re
 import subprocess
 import tempfile
+import time
+from itertools import chain
 from pathlib import Path
 
 from replayaudit.evidence_pb2 import Grade, Lineage
 from replayaudit.group import admission
 from replayaudit.group.world import World
-from replayaudit.record import checkpoint, marks
+from replayaudit.paths import as_path, on_store
+from replayaudit.record import ask, checkpoint, origins
 from replayaudit.record.files import write_file
 from replayaudit.record.folder import where_saved
 from replayaudit.record.screening import RACY
 from replayaudit.record.spool import find_command
 from replayaudit.settings import ACCEPT_DOUBTFUL, FROM_SCRATCH, OFFERED, OFFERED_BY
-from replayaudit.torch.check.fingerprint import combine
-from replayaudit.torch.check.levels import level_of
-from replayaudit.torch.checkpoint import foreign
-from replayaudit.torch.checkpoint.state import resolved
+from replayaudit.store import FAILURES
+from replayaudit.torch.checkpoint import foreign, keeping
+from replayaudit.torch.history import batch_notes, packs
+from replayaudit.torch.history.step_log import StepLog
+from replayaudit.torch.kernels.fingerprint import combine
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.replay.rerun import Gradient
-from replayaudit.torch.replay.step_log import StepLog
+from replayaudit.torch.screen.levels import level_of
 from replayaudit.torch.settings import TorchSettings
+from replayaudit.torch.state.training import resolved
 
 HOW = f"Set REPLAYAUDIT_RESUME to a checkpoint's path, or to {FROM_SCRATCH} to start again"
 _GRADES = "clean", "screened", "sampled"
 _UNKNOWN_RUN = 4  # an exit code of the command
-#: The command bounds its own waits, to less than this. But the storage may hang under it.
-_COMMAND_LIMIT_S = 15 * 60
+_ALONE = 6  # another: it gave a path without the service
+#: How long a restart waits for the grade of a save that it has reported itself.
+_GRADE_WAIT_S = 120
 
 log = logging.getLogger("replayaudit")
 
@@ -44,7 +50,7 @@ log = logging.getLogger("replayaudit")
 def is_ordered(settings: TorchSettings) -> bool:
     """Whether a person has said where to begin. What `supervise` passes on is only an offer."""
     given, offered = _given(settings), os.environ.get(OFFERED)
-    if offered is not None and (settings.resume is None or Path(given) == Path(offered)):
+    if offered is not None and (settings.resume is None or as_path(given) == as_path(offered)):
         return False
     return given not in ("", "recommended")
 
@@ -65,7 +71,7 @@ def choose(
     """
     if is_ordered(settings):
         given = _given(settings)
-        return None if given == FROM_SCRATCH else where_saved(Path(given))
+        return None if given == FROM_SCRATCH else where_saved(as_path(given))
     if settings.report_only:
         return asked
     path = problem = ""
@@ -73,26 +79,32 @@ def choose(
         path, problem = _look_up(world, settings, asked, newest, origin)
     refuse(world, problem)
     path = world.side_channel.all_reduce(path.encode()).decode()
-    return Path(path) if path else None
+    return as_path(path) if path else None
 
 
 def note_failed(world: World, lineage: Lineage, path: Path | None) -> None:
     """Notes that a framework's save at `path` is incomplete or wrong. None takes that back.
 
-    Its step log is written first, and would otherwise stand for a good checkpoint.
+    Its step log is written first, and would otherwise stand for a good checkpoint. A step may be
+    saved under several names before the first is read back, so its note lists them all.
     """
     note = _failure_note(world, (lineage.attempt, lineage.step))
-    with contextlib.suppress(OSError):
+    with contextlib.suppress(*FAILURES):
         if world.rank == 0 and path:
             note.parent.mkdir(exist_ok=True)
-            write_file(note, os.fsencode(path))
+            earlier = _paths_in(note) if note.exists() else []
+            write_file(note, b"\0".join(os.fsencode(str(each)) for each in {*earlier, path}))
         elif world.rank == 0:
             note.unlink()
 
 
 def _has_failed(world: World, path: Path) -> bool:
     notes = world.folder.path.glob("failed-saves/attempt-*")
-    return any(each.read_bytes() == os.fsencode(path.resolve()) for each in notes)
+    return any(path.resolve() in _paths_in(each) for each in notes)
+
+
+def _paths_in(note: Path) -> list[Path]:
+    return list(map(as_path, os.fsdecode(note.read_bytes()).split("\0")))
 
 
 def _failure_note(world: World, point: tuple[int, int]) -> Path:
@@ -113,7 +125,7 @@ def settle_saves(world: World, settings: TorchSettings) -> str:
     for point in () if has_checkpoints(world) else _points(world):
         with contextlib.suppress(OSError, ValueError):
             note = _failure_note(world, point)
-            if not foreign.is_sound(Path(os.fsdecode(note.read_bytes()))):
+            if not any(map(foreign.is_sound, _paths_in(note))):
                 continue
             listed = _run(world, settings, "checkpoints", "--json")
             if listed is None or listed.returncode == _UNKNOWN_RUN:
@@ -124,6 +136,20 @@ def settle_saves(world: World, settings: TorchSettings) -> str:
             if point in ((each.get("attempt"), each.get("step")) for each in known):
                 note.unlink()
     return ""
+
+
+def await_grade(world: World, settings: TorchSettings, saved: Lineage) -> None:
+    """Gives a service that answers the time to grade a checkpoint. It is for rank 0."""
+    deadline_s = time.monotonic() + min(_GRADE_WAIT_S, settings.deadline_s / 2)
+    while time.monotonic() < deadline_s:
+        listed = _run(world, settings, "checkpoints", "--json", timeout="3s")
+        if listed is None or listed.returncode not in (0, 1, _UNKNOWN_RUN):
+            return
+        for each in json.loads(listed.stdout or "{}").get("checkpoints", ()):
+            is_it = (each.get("attempt"), each.get("step")) == (saved.attempt, saved.step)
+            if is_it and each.get("grade", "pending") != "pending":
+                return
+        time.sleep(0.2)
 
 
 def other_experiment(world: World, homes: list[Path], path: Path | None, guessed: bool) -> str:
@@ -167,11 +193,15 @@ def make_way(world: World, path: Path) -> bool:
         worthless = own is not None and _failure_note(world, (own.attempt, own.step)).exists()
     else:
         worthless = own is not None or _has_failed(world, path)
-    if worthless:
+    if worthless and on_store(path):
+        aside = path.parent / f"replayaudit-unfinished-{os.urandom(4).hex()}"
+        keeping.move_on_store(path, aside / path.name)
+    elif worthless:
         aside = Path(tempfile.mkdtemp(prefix="replayaudit-unfinished-", dir=path.parent))
         path.rename(aside / path.name)
         if notes.exists():
             notes.rename(aside / notes.name)
+    if worthless:
         log.warning("replayaudit: %s is unfinished or tainted; it is now in %s", path, aside)
     return worthless
 
@@ -187,7 +217,7 @@ def taints(world: World, settings: TorchSettings, path: Path) -> bool:
         notes = foreign.sidecar_folder(path)
         accepts = settings.report_only or settings.accept_doubtful
         try:
-            tainted = marks.taints(notes, world.folder, service, accepts)
+            tainted = origins.taints(notes, world.folder, service, accepts)
         except ValueError as error:
             problem = str(error)
     refuse(world, problem)
@@ -204,13 +234,13 @@ def newest(world: World) -> Path | None:
     if path:
         log.warning("replayaudit: going on, unproved, from %s", path)
     path = world.side_channel.all_reduce(path.encode()).decode()
-    return Path(path) if path else None
+    return as_path(path) if path else None
 
 
 def _given(settings: TorchSettings) -> str:
     if settings.resume is None:
         return FROM_SCRATCH
-    return "" if Path(settings.resume) == Path() else str(settings.resume)
+    return "" if as_path(settings.resume) == Path() else str(settings.resume)
 
 
 def _look_up(
@@ -260,35 +290,26 @@ def _objection(world: World, settings: TorchSettings, path: Path, lineage: Linea
 
     A checkpoint's own manifest cannot say what was found out after it was written.
     """
-    point = lineage.attempt, lineage.step
     if lineage.grade == Grade.tainted:
         return f"{path} is tainted. {HOW}"
     ways_on = "Prove it on other machines with `replayaudit verify`, or"
     ways_on = "You can" if RACY in lineage.screening.unseen else ways_on
     ways_on += f" set {ACCEPT_DOUBTFUL}=1 to go on from it at your own risk"
-    heeds_doubts = lineage.grade != Grade.clean and not settings.accept_doubtful
-    if heeds_doubts and any(map(world.folder.is_withdrawn, marks.points_of(lineage))):
-        return f"{path} is withdrawn, since a sample or a proof failed. {ways_on}"
-    asked, listed = _run(world, settings, "checkpoints", "--json", "--limit", "100000"), []
-    if asked is not None and asked.returncode != _UNKNOWN_RUN:
-        if asked.returncode not in (0, 1) or not asked.stdout:
-            return f"cannot tell whether {path} is still sound: {asked.stderr.strip()} {HOW}"
-        listed = json.loads(asked.stdout).get("checkpoints", [])
-    doubt, mark = marks.noted_doubt(world.folder, lineage, listed), "doubtful"
-    for each in (each for each in listed if (each.get("attempt"), each.get("step")) == point):
-        bad = each.get("disputed") or each.get("grade") == "tainted"
-        if bad and (lineage.grade != Grade.clean or each.get("grade") == "clean"):
-            return f"{path} cannot be trusted: {each.get('problem')}. {HOW}"
-        if each.get("doubt"):
-            doubt, mark = each["doubt"], "withdrawn" if each.get("withdrawn") else "doubtful"
-    return f"{path} is {mark}: {doubt}. {ways_on}" if heeds_doubts and doubt else ""
+    try:
+        found = ask.standing(world.folder.path, path, _shared_service(world, settings))
+    except OSError as error:
+        return f"cannot tell whether {path} is still sound: {error} {HOW}"
+    if not found.can_be_accepted:
+        return f"{path} cannot be trusted: {found.reason}. {HOW}"
+    is_fine = found.is_sound or settings.accept_doubtful
+    return "" if is_fine else f"{path} is {found.level}: {found.reason}. {ways_on}"
 
 
 def _last_untainted(world: World) -> StepLog | None:
     """Rank 0's step log for the newest checkpoint after step 0 that is not known to be tainted."""
     folder = world.folder
-    for point in reversed(_points(world)):
-        if _failure_note(world, point).exists():
+    for point in chain(reversed(_points(world)), packs.points_from_newest(folder.path)):
+        if not point[1] or _failure_note(world, point).exists():
             continue
         try:
             step_log = StepLog.read(folder.path, folder.checkpoint_path(*point).name, 0)
@@ -315,12 +336,14 @@ def _acceptable(settings: TorchSettings, last: StepLog) -> tuple[str, ...]:
 def _ask(world: World, settings: TorchSettings, grades: tuple[str, ...]) -> tuple[str, str]:
     """Returns the path on offer and "", or "" and why there is none. Logs if it is unproved."""
     said, doubtful = "", f"--accept-doubtful={bool(settings.accept_doubtful)}"
+    if_away = [f"--if-away={grades[-1]}"] if grades[-1] != "clean" else []
     for grade in grades:
-        asked = _run(world, settings, "resume", "--accept", grade, doubtful)
+        asked = _run(world, settings, "resume", "--accept", grade, doubtful, *if_away)
         if asked is None:
             return "", f"the run in {settings.folder} has checkpoints, but no service is set. {HOW}"
         said = asked.stderr.strip()
-        if asked.returncode == 0:  # A stale answer has a path too, and another code.
+        if asked.returncode in (0, _ALONE):  # A stale answer has a path too, and another code.
+            world.folder.went_on_alone = asked.returncode == _ALONE
             log.warning("replayaudit: %s", said)
             return asked.stdout.strip(), ""
         if asked.returncode != 1:  # 1 means that the service has no such checkpoint.
@@ -328,18 +351,23 @@ def _ask(world: World, settings: TorchSettings, grades: tuple[str, ...]) -> tupl
     return "", f"{said} {HOW}"
 
 
+def _shared_service(world: World, settings: TorchSettings) -> str:
+    if settings.service or not settings.embedded:
+        return settings.service or world.spool.agents_service() or os.environ.get(OFFERED_BY, "")
+    return ""
+
+
 def _run(
-    world: World, settings: TorchSettings, *arguments: str
+    world: World, settings: TorchSettings, *arguments: str, timeout: str = "30s"
 ) -> subprocess.CompletedProcess[str] | None:
     """Runs a command that asks the service about this run. None if the job knows of no service."""
-    command = [find_command(), *arguments, str(settings.folder), "--timeout", "30s"]
-    if settings.service or not settings.embedded:
-        service = settings.service or world.spool.agents_service() or os.environ.get(OFFERED_BY)
-        if not service:
-            return None
+    command = [find_command(), *arguments, str(settings.folder), "--timeout", timeout]
+    if service := _shared_service(world, settings):
         command += "--service", service
+    elif not settings.embedded:
+        return None
     try:
-        return subprocess.run(command, capture_output=True, text=True, timeout=_COMMAND_LIMIT_S)
+        return subprocess.run(command, capture_output=True, text=True, timeout=ask.COMMAND_LIMIT_S)
     except (OSError, subprocess.TimeoutExpired) as error:
         return subprocess.CompletedProcess(command, 127, "", f"cannot ask the service: {error}.")
 
@@ -360,10 +388,13 @@ class DataPosition:
         world, settings = self._world, self._settings
         if not (gradient.step == self._first_step > 1 and settings.check_data) or settings.verify:
             return
-        batch, expected = combine(resolved(gradient.fingerprints)), self._read(self._resumed)
+        batch = combine(resolved(gradient.fingerprints))
+        expected = batch_notes.read(world, self._resumed)
         differs = expected not in (None, batch)
         began_again = (
-            expected is None and batch == self._read("start") and len(gradient.fingerprints) > 1
+            expected is None
+            and batch == batch_notes.read(world, "start")
+            and len(gradient.fingerprints) > 1
         )
         mine = json.dumps([[world.chip.host] if differs else [], differs, began_again]).encode()
         hosts, ranks, again = json.loads(world.side_channel.all_reduce(mine, _add))
@@ -384,27 +415,17 @@ class DataPosition:
                 gradient.step,
             )
 
-    def record(self, gradient: Gradient, last_checkpoint: str) -> None:
-        """Notes the step's batch if it is the first of the run, or the first after a checkpoint."""
+    def record(self, gradient: Gradient, last_checkpoint: str, together: bool) -> None:
+        """Notes the step's batch if it is the first of the run, or the first after a checkpoint.
+
+        Unless all ranks call it `together`, each writes a file of its own.
+        """
         names = ["start"] if gradient.step == 1 else []
         if last_checkpoint.endswith(f"-step-{gradient.step - 1}"):
             names.append(last_checkpoint)
         for name in names if not self._settings.verify else ():
-            with contextlib.suppress(OSError):
-                self._path(name).parent.mkdir(parents=True, exist_ok=True)
-                ranks, batch = self._world.group.size, combine(resolved(gradient.fingerprints))
-                write_file(self._path(name), b"%d %d" % (ranks, batch), sync=False)
-
-    def _read(self, name: str) -> int | None:
-        """A recorded batch's fingerprint. None if there is none for this number of ranks."""
-        try:
-            ranks, batch = map(int, self._path(name).read_bytes().split())
-        except (OSError, ValueError):
-            return None
-        return batch if ranks == self._world.group.size else None
-
-    def _path(self, name: str) -> Path:
-        return self._world.folder.path / "batches" / name / str(self._world.rank)
+            batch = combine(resolved(gradient.fingerprints))
+            batch_notes.write(self._world, name, batch, together)
 
 
 def _add(items: list[bytes]) -> bytes:

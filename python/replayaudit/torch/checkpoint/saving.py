@@ -10,7 +10,7 @@ import io
 import json
 import logging
 import pickle
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from functools import partial
 from pathlib import Path
 from statistics import mode
@@ -20,18 +20,21 @@ import torch
 import xxhash
 from torch import Tensor
 
+from replayaudit import reporting
 from replayaudit.digest import draw
-from replayaudit.evidence_pb2 import Checkpoint, File, Lineage
+from replayaudit.evidence_pb2 import Checkpoint, File, Grade, Lineage
 from replayaudit.group.world import World
-from replayaudit.record import checkpoint, reporting
-from replayaudit.record.files import sync_folder, write_file
-from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, local
-from replayaudit.torch.checkpoint import copies, failures, formats, metadata, shards
+from replayaudit.record import checkpoint
+from replayaudit.record.files import make_folder, sync_folder, write_file
+from replayaudit.store import FAILURES, StoreReadError
+from replayaudit.torch.checkpoint import copies, failures, metadata, resharding, shards, staging
 from replayaudit.torch.checkpoint.metadata import Slots
 from replayaudit.torch.checkpoint.shards import Record
-from replayaudit.torch.checkpoint.state import TRIES, SmallState, State, resolved
 from replayaudit.torch.internals import unwatched
+from replayaudit.torch.kernels.fingerprint import Fingerprint, fingerprint, local
 from replayaudit.torch.preflight import refuse
+from replayaudit.torch.state import formats
+from replayaudit.torch.state.training import TRIES, SmallState, State, resolved
 
 #: A report names at most this many files that do not match.
 MAX_WRONG_FILES = 8
@@ -55,31 +58,56 @@ class Written(NamedTuple):
     damaged: list[int] = []  # noqa: RUF012
 
 
-def save(
+class Snapshot(NamedTuple):
+    """This rank's share of a checkpoint."""
+
+    plan: copies.Plan
+    #: What it writes. They are copied from the live state as they are asked for, unless `staged`.
+    tensors: Iterable[tuple[Record, Tensor]]
+    #: Whether its `small_state` survived pickling.
+    faithful: bool
+    device: torch.device
+    #: Whether all ranks have copied their shares, so that training may go on.
+    staged: bool
+
+
+def snapshot(
     world: World,
     state: State,
     state_fingerprints: list[Fingerprint],
     small_state: SmallState,
-    path: Path,
-    rescue: bool,
     suspects: Collection[int] = (),
-) -> Written:
-    """Writes a checkpoint, reads it back, and reports it to the service. All ranks call it.
+    memory: staging.Staging | None = None,
+) -> Snapshot:
+    """Shares out the writing, and copies the shares into `memory` if they fit. All ranks call it.
 
     `state_fingerprints` are those of `state.tensors()` that the ranks voted on, and `small_state`
-    is `state.small_state()` as of then. If the files do not hold that state, or cannot be
-    written, the checkpoint is tainted. The ranks in `suspects` write only what no other holds.
+    is `state.small_state()` as of then. The ranks in `suspects` write only what no other holds.
     """
-    plan, tensors, faithful = _plan(world, state, state_fingerprints, small_state, suspects)
+    plan, live, faithful = _plan(world, state, state_fingerprints, small_state, suspects)
+    named = {record.key: tensor for record, tensor in live}
+    if memory and not world.tally.take(short=not memory.has_room(named))["short"]:
+        copied = memory.copy(named)
+        return Snapshot(plan, [(r, copied[r.key]) for r, _ in live], faithful, state.device, True)
+    one_by_one = ((record, staging.copy_out(tensor)) for record, tensor in live)
+    return Snapshot(plan, one_by_one, faithful, state.device, False)
+
+
+def save(world: World, share: Snapshot, path: Path, rescue: bool) -> Written:
+    """Writes a checkpoint, reads it back, and reports it to the service. All ranks call it.
+
+    If the files do not hold the state that was voted on, or cannot be written, it is tainted.
+    """
+    plan, tensors, faithful, device, _ = share
     manifest, errors = _write(world, path, plan, tensors, faithful)
-    files = _read_back(world, state.device, path, plan, manifest)
+    files = _read_back(world, device, path, plan, manifest)
     world.notify("checkpoint", step=world.lineage.step, path=str(path), rescue=rescue)
     if world.rank == 0 and (wrong := [file.name for file in files if not file.matches]):
         log.warning("%s will be tainted: %s does not hold the job's state", path, wrong[0])
     reporting.report_checkpoint(world, Checkpoint(path=str(path), files=files, rescue=rescue))
     if all(file.matches for file in files):
         return Written(True)
-    fault = "unwritable" if errors else _own_fault(path, world.rank, state.device, faithful)
+    fault = "unwritable" if errors else _own_fault(path, world.rank, device, faithful)
     unwritable, miscopied, damaged = (
         failures.gather(world, [world.rank] if fault == each else [])
         for each in ("unwritable", "miscopied", "damaged")
@@ -94,15 +122,20 @@ def _own_fault(path: Path, rank: int, device: torch.device, faithful: bool) -> s
     what made them wrong.
     """
     fault = "damaged"
-    with contextlib.suppress(*_UNREADABLE), open(path / shards.file_name(rank), "rb") as file:
-        shards.check(path / shards.file_name(rank))
-        fault = "miscopied"
-        if faithful and _holds_verified_state(file, shards.read_index(file).records, device):
-            fault = ""
+    try:
+        with (path / shards.file_name(rank)).open("rb") as file:
+            shards.check(path / shards.file_name(rank))
+            fault = "miscopied"
+            if faithful and _holds_verified_state(file, shards.read_index(file).records, device):
+                fault = ""
+    except _UNREADABLE as error:
+        return "unwritable" if isinstance(error, StoreReadError) else fault
     return fault
 
 
-def resume(world: World, state: State, choose: Callable[[], Path | None]) -> Path | None:
+def resume(
+    world: World, state: State, choose: Callable[[], Path | None], check_data: bool
+) -> Path | None:
     """Loads the checkpoint that `choose` gives, and returns its path. All ranks call it.
 
     If it is damaged it is marked, so that `replayaudit resume` passes it over, and `choose` is
@@ -116,8 +149,11 @@ def resume(world: World, state: State, choose: Callable[[], Path | None]) -> Pat
         if world.rank == 0:
             log.warning("%s. Falling back to %s", damage, older)
         path = older
+    if path and not checkpoint.read_lineage(path).step:
+        # A proof begins with what the script builds, and that may depend on the number of ranks.
+        path = path if checkpoint.read_manifest(path)["ranks"] == world.group.size else None
     if path:
-        world.lineage, problem = _load(world, state, path)
+        world.lineage, problem = _load(world, state, path, check_data)
         refuse(world, problem or (world.folder.take_in(path) if world.rank == 0 else ""))
     return path
 
@@ -128,7 +164,7 @@ def load(world: World, state: State, path: Path) -> tuple[Lineage, str]:
     The caller must then compare the state's fingerprint with the lineage's.
     """
     damage = _find_damage(world, path)
-    return (world.lineage, damage) if damage else _load(world, state, path)
+    return (world.lineage, damage) if damage else _load(world, state, path, check_data=False)
 
 
 def read_start(world: World, device: torch.device, path: Path) -> tuple[Lineage, dict[str, Any]]:
@@ -152,7 +188,7 @@ def _read_small_state(path: Path, rank: int) -> bytes:
 
     The tensors need no such check, as the first tally compares the whole state with the lineage.
     """
-    with open(path / shards.file_name(rank), "rb") as file:
+    with (path / shards.file_name(rank)).open("rb") as file:
         record = shards.read_index(file).records[0]
         blob = shards.read(file, record)
     if _steady_fingerprint(blob) != record.fingerprint:
@@ -249,7 +285,7 @@ def _write(
     world: World,
     path: Path,
     plan: copies.Plan,
-    tensors: list[tuple[Record, Tensor]],
+    tensors: Iterable[tuple[Record, Tensor]],
     faithful: bool,
 ) -> tuple[bytes, list[OSError]]:
     """Writes this rank's files. Returns the manifest, and the errors met. All ranks call it.
@@ -259,7 +295,7 @@ def _write(
     rank, entries, digest, size_bytes = world.rank, b"", "", 0
     errors: list[OSError] = []
     with _warn_if_unwritable(path, errors):
-        path.mkdir(parents=True, exist_ok=True)
+        make_folder(path)
         describe = partial(metadata.entries, rank, plan.shared)
         entries, digest, size_bytes = shards.write(path / shards.file_name(rank), tensors, describe)
 
@@ -275,8 +311,12 @@ def _write(
     manifest = checkpoint.manifest_text(
         world.lineage, ranks=slots.ranks, slots=slots[1:], **whose, **facts
     )
+    if rank == 0:
+        with _warn_if_unwritable(path, errors):
+            metadata.create(path, slots)
+    world.side_channel.barrier()
     with _warn_if_unwritable(path, errors):
-        metadata.write(path, slots, rank, entries)
+        metadata.write(path, slots, world.side_channel, entries)
         if rank == 0:
             (path / checkpoint.DAMAGED).unlink(missing_ok=True)
             write_file(path / checkpoint.MANIFEST, manifest)
@@ -304,7 +344,7 @@ def _read_back(
     """
     facts, writer = json.loads(manifest), world.roster.audited_by(world.rank, 0)
     shard, wrong = File(name=shards.file_name(writer)), []
-    with contextlib.suppress(*_UNREADABLE), open(path / shard.name, "rb") as file:
+    with contextlib.suppress(*_UNREADABLE), (path / shard.name).open("rb") as file:
         shard.digest, shard.size_bytes = shards.check(path / shard.name)
         index = shards.read_index(file)
         shard.matches = _holds_verified_state(file, index.records, device)
@@ -331,20 +371,18 @@ def _read_back(
 
 
 def _holds_verified_state(file: Any, records: list[Record], device: torch.device) -> bool:
-    def take(record: Record) -> Fingerprint:
+    def take(record: Record) -> int:
         with unwatched():
-            return fingerprint(shards.read(file, record).to("cpu" if record.on_cpu else device))
+            values = shards.read(file, record)
+        return staging.fingerprint_on(values.device if record.on_cpu else device, values)
 
-    for _ in range(TRIES):
-        found = resolved([take(record) for record in records])
-        records = [r for r, each in zip(records, found, strict=True) if each != r.fingerprint]
-    return not records
+    return all(any(take(each) == each.fingerprint for _ in range(TRIES)) for each in records)
 
 
 def _hashed(path: Path) -> File:
     try:
         data = path.read_bytes()
-    except OSError:
+    except FAILURES:
         return File(name=path.name)
     digest = xxhash.xxh3_128_hexdigest(data)
     return File(name=path.name, size_bytes=len(data), digest=digest, matches=True)
@@ -365,7 +403,7 @@ def _slots(manifest: dict[str, Any]) -> Slots:
 
 
 def _find_damage(world: World, path: Path) -> str:
-    """Hashes a checkpoint before it is loaded, one file on each rank. All ranks call it.
+    """Hashes a checkpoint before it is loaded, sharing the files out. All ranks call it.
 
     Damage that a second host sees too is marked in the folder, and described on every rank. Damage
     that only one host sees, or an I/O error, raises SetupError instead, since the checkpoint itself
@@ -374,8 +412,6 @@ def _find_damage(world: World, path: Path) -> str:
     manifest, problem = {}, ""
     try:
         manifest = checkpoint.read_manifest(path)
-        if manifest.get("ranks") != world.group.size:
-            raise checkpoint.unusable(path, f"it is of a job of {manifest.get('ranks')} ranks")
         if "slots" not in manifest:
             raise checkpoint.unusable(path, "an older replayaudit wrote it")
     except ValueError as error:
@@ -392,13 +428,14 @@ def _find_damage(world: World, path: Path) -> str:
     return str(checkpoint.unusable(path, second))
 
 
-def _check_files(world: World, path: Path, manifest: dict[str, Any], writer: int) -> str:
-    """Checks what `writer` wrote, and returns any damage that any rank found. All ranks call it."""
-    digest = damage = trouble = ""
+def _check_files(world: World, path: Path, manifest: dict[str, Any], share: int) -> str:
+    """Checks one rank's `share` of the files. Returns what any rank found. All ranks call it."""
+    digests, damage, trouble = 0, "", ""
     try:
-        digest = shards.check(path / shards.file_name(writer))[0]
-        with open(path / shards.file_name(writer), "rb") as file:
-            metadata.check(path, _slots(manifest), writer, *shards.read_index(file).entries)
+        for writer in range(share, manifest["ranks"], world.group.size):
+            digests += draw(writer, shards.check(path / shards.file_name(writer))[0])
+            with (path / shards.file_name(writer)).open("rb") as file:
+                metadata.check(path, _slots(manifest), writer, *shards.read_index(file).entries)
     except FileNotFoundError as error:
         damage = f"{world.chip.name} found that {Path(error.filename).name} is missing"
     except checkpoint.DamageError as error:
@@ -406,20 +443,33 @@ def _check_files(world: World, path: Path, manifest: dict[str, Any], writer: int
     except _UNREADABLE as error:
         trouble = f"cannot read {path}: {error}"
     refuse(world, trouble)
-    total = world.tally.take(digests=draw(writer, digest))["digests"]
+    total = world.tally.take(digests=digests)["digests"]
     damage = world.side_channel.all_reduce(damage.encode(), max).decode()
     return damage or ("" if total == manifest["digests"] else "a file is of another state")
 
 
-def _load(world: World, state: State, path: Path) -> tuple[Lineage, str]:
+def _load(world: World, state: State, path: Path, check_data: bool) -> tuple[Lineage, str]:
+    own_generators, advice = resharding.own_generators(world, state), ""
+
+    def read(rank: int) -> tuple[Any, Any, Any]:
+        small_state, sources, layout = _unpack(_read_small_state(path, rank), state.device)
+        return small_state, json.loads(sources), layout
+
     try:
-        small_state, sources, layout = _unpack(_read_small_state(path, world.rank), state.device)
-        state.set_layout(layout)
-        _load_tensors(path, world.rank, state.tensors(), json.loads(sources))
-        state.set_small_state(small_state)
-        return checkpoint.read_lineage(path), ""
+        lineage, ranks = checkpoint.read_lineage(path), checkpoint.read_manifest(path)["ranks"]
+        if ranks == world.group.size:
+            small_state, sources, layout = read(world.rank)
+            state.set_layout(layout)
+            _load_tensors(path, world.rank, state.tensors(), sources)
+            state.set_small_state(small_state)
+        else:
+            advice = f"it is of a job of {ranks} ranks, and "
+            resharding.load(world.rank, state, path, ranks, read, own_generators, check_data)
+            # The first tally takes a new fingerprint, which no other chip has reproduced.
+            lineage.state, lineage.grade = "", min(lineage.grade, Grade.screened)
+        return lineage, ""
     except _UNREADABLE as error:
-        return world.lineage, str(checkpoint.unusable(path, error))
+        return world.lineage, str(checkpoint.unusable(path, f"{advice}{error}"))
 
 
 def _load_tensors(path: Path, rank: int, tensors: dict[str, Tensor], sources: Any) -> None:
@@ -433,7 +483,7 @@ def _load_tensors(path: Path, rank: int, tensors: dict[str, Tensor], sources: An
         if (part := local(tensors[name])).numel():
             wanted.setdefault(writer, {})[name if shared else f"rank.{rank}.{name}"] = part
     for writer, parts in wanted.items():
-        with open(path / shards.file_name(writer), "rb") as file:
+        with (path / shards.file_name(writer)).open("rb") as file:
             records = {record.key: record for record in shards.read_index(file).records}
             for key, part in parts.items():
                 values = shards.read(file, records[key])

@@ -14,8 +14,10 @@ from torch import nn
 
 from replayaudit.evidence_pb2 import Grade, Launch
 from replayaudit.group.world import World
+from replayaudit.paths import as_path
 from replayaudit.record import checkpoint
-from replayaudit.record.folder import MAX_ORIGINS, add_origins, origins_in, split_ids
+from replayaudit.record.lineage import MAX_ORIGINS, add_origins, origins_in, split_ids
+from replayaudit.store import StorePath
 from replayaudit.torch.checkpoint import foreign, keeping, loaders, restart
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.settings import TorchSettings
@@ -37,7 +39,7 @@ def sources_of(modules: Iterable[nn.Module]) -> list[Path | str]:
     for notes in map(vars, modules):
         said.append(notes.get(loaders.LOADED_FROM, notes.get("name_or_path")))
         said += notes.get(loaders.ADDED_FROM, ())
-    return [each for each in said if each and isinstance(each, Path | str)]
+    return [str(each) for each in said if each and isinstance(each, Path | StorePath | str)]
 
 
 def inherit(world: World, settings: TorchSettings, sources: Iterable[Path | str]) -> None:
@@ -47,13 +49,13 @@ def inherit(world: World, settings: TorchSettings, sources: Iterable[Path | str]
     verifier would prove steps that follow unproved ones.
     """
     refuse(world, _LOADED_TOO_EARLY if loaders.UNKNOWN in (sources := set(sources)) else "")
-    meant = (_checkpoint_of(Path(each)) for each in sources)
+    meant = (_checkpoint_of(as_path(each)) for each in sources)
     mine = [str(each.resolve()) for each in meant if _is_audited(each)]
     paths = json.loads(world.side_channel.all_reduce(json.dumps(mine).encode(), _union))
     too_many = f"the job has weights of over {MAX_ORIGINS} audited checkpoints, too many to follow"
     refuse(world, too_many, when=len(paths) > MAX_ORIGINS)
     inherited = Launch()
-    for path in map(Path, paths):
+    for path in map(as_path, paths):
         grade = foreign.earlier_grade(world, path)
         if settings.verify:
             reason = f"the run began with the weights of {path}, which are not proved. Verify that"

@@ -5,13 +5,12 @@ To read the code:
 1. runner.py: runs a step's gradient, on this rank's batch or on another replica's. pairing.py says
    whose. rerun.py, batch.py, script.py, walk.py and reach.py make sure that a replay leaves no
    trace, and outside.py finds the jobs in which it would. lockstep.py lets a `report_only` job
-   survive an error in a replay, and watchdog.py ends one that stalls.
+   survive an error in a replay, and watchdog.py ends one that stalls. bare_modules.py and
+   restoring.py serve script.py.
 2. gradients.py: samples a gradient, and acts on what is found. inquest.py is the inquest.
 3. disputes.py and witness.py: the inquest into a single call, which any chip can replay.
 4. updates.py and replicas.py: the same for an update, and the vote of ranks with the same state.
    threads.py notes whether another thread could have caused an update's error.
-5. step_log.py and verify.py: a record of every step, and proving it later on other machines.
-   framework_proof.py adds what a framework's job needs for that. proof_folder.py is where a proof
-   is written, and isolation.py and private_files.py keep it from writing elsewhere.
+5. known_answers.py: compares the chips on fixed inputs, as a job starts.
 6. bundle.py: saving a faulty call as a reproducer for the chip's vendor.
 """

@@ -7,6 +7,7 @@ module to try the call on a chip. See docs/runbook.md.
 
 import argparse
 import contextlib
+import io
 import json
 import logging
 from collections.abc import Callable
@@ -19,13 +20,15 @@ import torch
 from torch import Tensor
 
 from replayaudit.environment import switch
+from replayaudit.paths import as_path
 from replayaudit.record import formats
-from replayaudit.torch import preflight
-from replayaudit.torch.check.fingerprint import bytes_of, packed
-from replayaudit.torch.record.call import Call, generator_for
-from replayaudit.torch.record.compiled import COMPILE_FOREIGN, ForeignCodeError
-from replayaudit.torch.record.evidence import Evidence
-from replayaudit.torch.record.operator import stays_within_its_tensors
+from replayaudit.record.files import write_file
+from replayaudit.torch import internals, preflight
+from replayaudit.torch.capture.call import Call, generator_for
+from replayaudit.torch.capture.compiled import COMPILE_FOREIGN, ForeignCodeError
+from replayaudit.torch.capture.evidence import Evidence
+from replayaudit.torch.kernels.fingerprint import bytes_of, packed
+from replayaudit.torch.kernels.operator import stays_within_its_tensors
 
 FACTS, CALL = "call.json", "call.bin"
 PASSED, FAILED, CANNOT_TELL = 0, 1, 2
@@ -45,17 +48,18 @@ def save_call(path: Path, evidence: Evidence, right: str) -> None:
     }
     try:
         path.parent.mkdir(exist_ok=True)
-        with ZipFile(path, "w") as file:
+        with ZipFile(zipped := io.BytesIO(), "w") as file:
             file.writestr(FACTS, json.dumps(facts))
             file.writestr(CALL, evidence.call.pack())
             file.writestr("outputs", packed(evidence.values))
+        write_file(path, zipped.getbuffer(), sync=False)
     except OSError as error:
         log.warning("this chip's verdict will have no reproducer: %s", error)
 
 
 def add_call(bundle: Path, saved: Path, with_data: bool) -> int:
     """Adds a saved call to a bundle. This machine must get the witnesses' result for it."""
-    with ZipFile(saved) as file:
+    with ZipFile(io.BytesIO(saved.read_bytes())) as file:
         (facts, call), wrong = _read_call(file), file.read("outputs")
     result, outputs = call.copy().replay()
     if _in_hex(result) != facts["witnesses_result"]:
@@ -103,13 +107,38 @@ def reproduce(
     return FAILED if failed else PASSED
 
 
+def repeat_saved_call(saved: Path, times: int) -> tuple[str, str]:
+    """Returns the witnesses' result for it, and this chip's: a wrong one, if any run gave one."""
+    own = _switches()
+    try:
+        with ZipFile(io.BytesIO(saved.read_bytes())) as file:
+            facts, call = _read_call(file)
+        right, results = facts["witnesses_result"], (call.copy().replay()[0] for _ in range(times))
+        return right, next((each for each in map(_in_hex, results) if each != right), right)
+    finally:  # The call may be another run's, and this run's steps follow.
+        _set_switches(own)
+
+
 def _switches() -> dict[str, Any]:
     """The global settings that a reproducer needs to get the same bits."""
+    precision = "highest"
+    with contextlib.suppress(RuntimeError):  # The script has set a backend's own instead.
+        precision = torch.get_float32_matmul_precision()
     return {
         "threads": torch.get_num_threads(),
         "deterministic": torch.are_deterministic_algorithms_enabled(),
-        "precision": torch.get_float32_matmul_precision(),
+        "precision": precision,
+        "backends": {name: internals.precision(name, "matmul") for name in ("cuda", "mkldnn")},
     }
+
+
+def _set_switches(wanted: dict[str, Any]) -> None:
+    torch.set_num_threads(wanted["threads"])
+    if wanted["deterministic"] != torch.are_deterministic_algorithms_enabled():  # Keep warn_only.
+        torch.use_deterministic_algorithms(wanted["deterministic"])
+    torch.set_float32_matmul_precision(wanted["precision"])
+    for name, precision in wanted.get("backends", {}).items():  # Older calls lack them.
+        getattr(torch.backends, name).matmul.fp32_precision = precision
 
 
 def _read_call(file: ZipFile) -> tuple[dict[str, Any], Call]:
@@ -119,9 +148,7 @@ def _read_call(file: ZipFile) -> tuple[dict[str, Any], Call]:
         raise ValueError(
             f"{file.filename} has format {facts['format']}: use the version that made it"
         )
-    torch.set_num_threads(facts["switches"]["threads"])
-    torch.use_deterministic_algorithms(facts["switches"]["deterministic"])
-    torch.set_float32_matmul_precision(facts["switches"]["precision"])
+    _set_switches(facts["switches"])
     call = Call.unpack(file.read(CALL))
     if not (stays_within_its_tensors(call.operator.func) or switch(COMPILE_FOREIGN)):
         raise ForeignCodeError(
@@ -173,7 +200,7 @@ def _first_wrong(right: list[Tensor], got: bytes) -> dict[str, Any] | None:
 def main() -> int:
     parser = argparse.ArgumentParser(description="for `replayaudit export` and `reproduce`")
     parser.add_argument("bundle", type=Path)
-    parser.add_argument("--add", type=Path)
+    parser.add_argument("--add", type=as_path)
     # `replayaudit export` passes this on. cmd/replayaudit/export.go says why it is off.
     parser.add_argument("--with-data", action="store_true")
     parser.add_argument("--times", type=int, default=1)

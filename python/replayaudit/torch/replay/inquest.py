@@ -20,13 +20,13 @@ from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Chip, Claim, Work
 from replayaudit.replay.inquest import already_convicted
 from replayaudit.torch import internals
-from replayaudit.torch.check.recomputation import Recomputation
-from replayaudit.torch.record.call import Call
-from replayaudit.torch.record.claim import Difference, Entry, StepClaim
-from replayaudit.torch.record.evidence import Trace
+from replayaudit.torch.capture.call import Call
+from replayaudit.torch.capture.claim import Difference, Entry, StepClaim
+from replayaudit.torch.capture.evidence import Trace
 from replayaudit.torch.replay.disputes import NOT_OWN, READS_PAST, CallInquest
 from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.runner import Run, Runner, exchange_failed
+from replayaudit.torch.screen.recomputation import Recomputation
 
 #: The differences for which the chip that made a claim may have to answer.
 ANSWERABLE = Difference.VALUE, Difference.PATH
@@ -118,6 +118,8 @@ class StepInquest:
         unexplained = first.alarmed and not (known or first.recorder.evidence_is_complete)
         if exchange_failed(first.sums):  # No chip answers for what it made of a damaged message.
             calls.blame_exchange(first.recorder.exchange)
+            calls.beyond_gradient = True
+            calls.by_sample |= first.recorder.exchange.only_a_sample_sees_it(calls.anyone)
             if self._gradient.repeatable and not (first.sums["exchange"] or first.sums["alarms"]):
                 again = self._own_run()  # A sum was only slightly off, and may be right this time.
                 self.merely_odd = not (again.sums["alarms"] or exchange_failed(again.sums))

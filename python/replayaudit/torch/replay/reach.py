@@ -30,10 +30,9 @@ from torch import Tensor, nn
 
 from replayaudit.digest import draw
 from replayaudit.torch import internals
-from replayaudit.torch.checkpoint.state import State
-from replayaudit.torch.record.parcel import has_memory
-from replayaudit.torch.replay import outside, script
-from replayaudit.torch.replay.script import NUMBERS
+from replayaudit.torch.kernels.parcel import has_memory
+from replayaudit.torch.replay import outside, restoring
+from replayaudit.torch.replay.restoring import NUMBERS
 from replayaudit.torch.replay.walk import (
     ABSENT,
     ARRAYS,
@@ -50,6 +49,7 @@ from replayaudit.torch.replay.walk import (
     space_of,
     walk_from,
 )
+from replayaudit.torch.state.training import State
 
 #: The most bytes that are read, of tensors and again of arrays.
 MAX_BYTES = 64 << 20
@@ -166,9 +166,9 @@ class Reach:
         keep, writable = self._kept.append, way is Way.DIRECT
         if isinstance(value, Tensor):
             self._keep_tensor(internals.local(value), writable)
-        elif isinstance(value, script.GENERATORS):
-            was, now = script.state_of(value), partial(script.state_of, value)
-            keep((lambda: _plain(now()) != _plain(was), partial(script.set_state, value, was)))
+        elif isinstance(value, restoring.GENERATORS):
+            was, now = restoring.state_of(value), partial(restoring.state_of, value)
+            keep((lambda: _plain(now()) != _plain(was), partial(restoring.set_state, value, was)))
         elif writable and isinstance(value, CONTAINERS) and not _is_too_long(value):
             items = items_of(value)
             keep((lambda: not _are_same(items_of(value), items), partial(_refill, value, items)))
@@ -193,8 +193,8 @@ class Reach:
             if outside.place_in(value) is None:
                 self._give_up("reaches a pipe, or a file that is being looped over", way)
             return partial(outside.place_in, value)
-        if isinstance(value, script.GENERATORS):
-            return lambda: _plain(script.state_of(value))
+        if isinstance(value, restoring.GENERATORS):
+            return lambda: _plain(restoring.state_of(value))
         if isinstance(value, queue.Queue):
             return lambda: list(map(id, itertools.islice(value.queue, 1)))
         if not isinstance(value, CONTAINERS):
@@ -223,9 +223,9 @@ class Reach:
 
         def has_changed() -> bool:
             moved = not tensor.is_set_to(alias) and tensor.numel() + alias.numel() > 0
-            return has_memory(alias) and (moved or not script.same_bits(alias, values))
+            return has_memory(alias) and (moved or not restoring.same_bits(alias, values))
 
-        self._kept.append((has_changed, partial(script.put_back, tensor, alias, values)))
+        self._kept.append((has_changed, partial(restoring.put_back, tensor, alias, values)))
 
     def _fits(self, room: str, size_bytes: int) -> bool:
         if fits := size_bytes <= self._room_bytes[room]:

@@ -13,15 +13,16 @@ from torch.amp.grad_scaler import GradScaler
 
 from replayaudit.digest import draw
 from replayaudit.torch import internals
-from replayaudit.torch.check.fingerprint import Fingerprint, combine, local, packed, resolve
-from replayaudit.torch.check.held import Held
-from replayaudit.torch.checkpoint.state import State, ddp_wrappers, fingerprints_of, leaves_of
-from replayaudit.torch.record import parcel
+from replayaudit.torch.kernels import parcel
+from replayaudit.torch.kernels.fingerprint import Fingerprint, combine, local, packed, resolve
 from replayaudit.torch.replay.batch import Batch
 from replayaudit.torch.replay.leaves import Leaves
 from replayaudit.torch.replay.lockstep import ReplayError
 from replayaudit.torch.replay.reach import Imports, Reach
-from replayaudit.torch.replay.script import Attributes, Change, Snapshot
+from replayaudit.torch.replay.restoring import Change
+from replayaudit.torch.replay.script import Attributes, Snapshot
+from replayaudit.torch.screen.held import Held
+from replayaudit.torch.state.training import State, fingerprints_of, leaves_of
 
 USES_OUTSIDE = (
     "uses an open file, or reaches an object that changes and that another thread may use"
@@ -71,6 +72,8 @@ class Gradient:
         #: The files that reruns have made.
         self._new_files: set[str] = set()
         self._state, self._held, self.step, self.sampled = state, held, step, sampled
+        #: Is told of each micro-batch as it is added, and whether it is only a drawn batch.
+        self.on_add: Callable[[Batch, MicroBatch, bool], None] | None = None
         self._batches: list[Batch] = []
         self._script: Script = []
         script = self._script
@@ -86,7 +89,7 @@ class Gradient:
         #: False if the job gave no function to run again, or if on any rank the first run changed
         #: state that `rewind` does not put back.
         self.repeatable = True
-        self.leaves = Leaves(state.parameters.values(), state.modules)
+        self.leaves = Leaves(state.parameters.values(), internals.fsdp_groups_of(state.modules))
         #: As each stretch of the function's own work began and ended, in the first run.
         self._starts, self._ends = list[Marks](), list[Marks]()
         #: True while they are run again. It stays so if that fails halfway, and for good.
@@ -171,6 +174,8 @@ class Gradient:
         if self._hidden:
             self._hidden.outside.look()
         self._script.append(MicroBatch(function, batch.again, rng_state, changes))
+        if self.on_add:
+            self.on_add(batch, self._script[-1], function is _not_drawn)
 
     def add_drawn(self, batch: Any) -> None:
         """Call it as the first run of a micro-batch draws data."""
@@ -219,7 +224,7 @@ class Gradient:
 
         DDP rounds a gradient in its bucket differently from any other. See checkpoint/buckets.py.
         """
-        wrappers = (ddp for ddp in ddp_wrappers(self._state.models) if ddp.gradient_as_bucket_view)
+        wrappers = (ddp for ddp in self._state.ddps if ddp.gradient_as_bucket_view)
         viewed = {id(weight) for ddp in wrappers for weight in ddp.parameters()}
         for place, weight in enumerate(self._state.parameters.values() if viewed else ()):
             before = self._gradients[place]
@@ -397,7 +402,7 @@ class Gradient:
 
     def _way_back(self) -> Callable[[], None]:
         state, results = self._state, self.results
-        in_buckets = any(each.gradient_as_bucket_view for each in ddp_wrappers(state.models))
+        in_buckets = any(each.gradient_as_bucket_view for each in state.ddps)
         gradients = [
             # Only a gradient whose memory the next run will use again needs a copy.
             (
@@ -452,7 +457,7 @@ class Gradient:
         return marks
 
     def _weight_versions(self) -> list[int]:
-        return [internals.version_of(each) for each in self._state.parameters.values()]
+        return list(map(internals.version_of, self._state.parameters.values()))
 
 
 def _not_drawn(_: Any) -> None:

@@ -7,7 +7,7 @@ from replayaudit.evidence_pb2 import Chip
 from replayaudit.group.world import World
 from replayaudit.manager import Manager
 from replayaudit.replay.inquest import Finding
-from replayaudit.torch.check.fingerprint import Rehashing
+from replayaudit.torch.kernels.fingerprint import Rehashing
 from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.replay.disputes import CallInquest
 

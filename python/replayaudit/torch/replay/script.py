@@ -18,8 +18,8 @@ import os
 import random
 import sys
 import sysconfig
-from collections import Counter, OrderedDict, defaultdict, deque
-from collections.abc import Callable, Iterable, Iterator, MutableMapping
+from collections import Counter, OrderedDict
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from pathlib import Path
 from types import (
@@ -28,10 +28,9 @@ from types import (
     MemberDescriptorType,
     MethodType,
     ModuleType,
-    NoneType,
     SimpleNamespace,
 )
-from typing import Any, NamedTuple, Self
+from typing import Any, Self
 
 import numpy as np
 import torch
@@ -41,99 +40,56 @@ from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit.digest import draw
 from replayaudit.torch import internals
-from replayaudit.torch.check.fingerprint import Fingerprint, local
-from replayaudit.torch.checkpoint.state import State
+from replayaudit.torch.kernels.fingerprint import Fingerprint, local
+from replayaudit.torch.replay.bare_modules import BareModules
+from replayaudit.torch.replay.restoring import (
+    CONTAINERS,
+    DATA,
+    GENERATORS,
+    NUMBERS,
+    Change,
+    Slot,
+    is_variable,
+    own_keys,
+    put_back,
+    rebind,
+    refill,
+    refill_all,
+    same_items,
+    set_state,
+    state_of,
+)
+from replayaudit.torch.state.training import State
 
 #: Larger tensors and containers, such as a data set, are not kept. Buffers always are.
 MAX_BYTES, MAX_ITEMS, MAX_OBJECTS = 1 << 20, 4096, 100
 #: The most that is kept of what lies inside containers, the smallest of which come first.
 MAX_INNER_OBJECTS, MAX_INNER_BYTES = 256, 16 << 20
-NUMBERS = NoneType, bool, int, float, str
-#: What a variable is bound to again. Functions and other objects may be a library's own business.
-_DATA = (*NUMBERS, Tensor, np.generic, tuple, list, dict)
-_CONTAINERS = list, dict, set, deque, defaultdict, OrderedDict, Counter
-GENERATORS = torch.Generator, np.random.RandomState, np.random.Generator, random.Random
-OF_EVERY_MODULE = frozenset(vars(nn.Module())) - {"training"}
-
-
-class Change(NamedTuple):
-    """A variable's new value, or without a `key` a container's new items."""
-
-    space: Any
-    key: str | None
-    value: Any
-    in_place: bool = False
-
-    @property
-    def may_be_computed(self) -> bool:
-        """Whether it may follow from a micro-batch's result, unlike a counter or a flag."""
-        items = self.value.values() if isinstance(self.value, dict) else self.value
-        values = items if type(self.value) in (tuple, *_CONTAINERS) else [self.value]
-        return any(isinstance(each, float | Tensor | np.floating) for each in values)
-
-    def redo(self) -> None:
-        if self.key is None:
-            _refill(self.space, self.value)
-        elif self.in_place:
-            with internals.unwatched():
-                put_back(self.space[self.key], self.space[self.key], self.value)
-        else:
-            self.space[self.key] = self.value
-
-
-class _Slot(MutableMapping[str, Any]):
-    """An attribute that is in no `dict` that could be written, as a mapping of one item."""
-
-    def __init__(self, owner: Any, name: str) -> None:
-        self._owner, self._name = owner, name
-
-    def __getitem__(self, name: str) -> Any:
-        return getattr(self._owner, name, None)
-
-    def __setitem__(self, name: str, value: Any) -> None:
-        if self[name] is not value:  # Its owner may be frozen.
-            setattr(self._owner, name, value)
-
-    def __delitem__(self, name: str) -> None:
-        delattr(self._owner, name)
-
-    def __iter__(self) -> Iterator[str]:
-        return iter([self._name])
-
-    def __len__(self) -> int:
-        return 1
+_TRAVELLING = {Tensor, *NUMBERS}
 
 
 class Snapshot:
     """Those variables as they are now. `restore` may be called any number of times."""
 
+    _watched: dict[int, Tensor]
+
     def __init__(self, state: State, function: Any, earlier: Self | None = None) -> None:
         """It covers all that an `earlier` one does, so that it can undo that one's `restore`."""
-        self._undo: list[Callable[[], object]] = []
-        self._containers: list[Any] = []
-        #: A copy of each tensor by its `id`.
-        self._tensors: dict[int, Tensor] = {}
+        self._begin_empty(set(map(id, state.modules)), earlier)
         # The environment is not put back, but only watched for changes during each run.
         environment = dict(os.environ)
-        self._spaces: list[tuple[Any, dict[str, Any]]] = [(os.environ, environment)]
+        self._spaces.append((os.environ, environment))
         self._undo.append(partial(environment.update, os.environ))
-        #: All that it has come upon, by `id`, and how many of those are the script's own objects.
-        self._seen: dict[int, Any] = {}
-        self._objects, self._model = 0, set(map(id, state.modules))
-        self._required = earlier._seen if earlier else {}
-        #: Containers whose items are still to be kept, and the tensors that were found in some.
-        self._unopened, self._inner_tensors = list[Any](), list[Tensor]()
-        self._generators, self._iterators = list[Any](), list[Iterator[Any]]()
-        #: What it cannot put back, and so only watches: tensors by `id`, and NumPy's arrays.
-        self._watched, self._arrays = dict[int, Tensor](), list[np.ndarray]()
-        #: The tensors that it has come upon and that may get a gradient.
-        self.leaves: list[Tensor] = []
-        self._names: set[str] = {"forward", "__call__", *(earlier._names if earlier else ())}
         self._keep_named_by(function)
         for weight in state.parameters.values():
             if not weight.requires_grad and type(weight) is nn.Parameter:  # such as a codebook
                 self._keep_tensor(weight, any_size=False)
-        for module in state.modules:
+        bare = BareModules.of(state, self._tables_if_bare)
+        self._spaces += bare.spaces
+        self._containers += bare.tables
+        self._seen.update(zip(map(id, bare.tables), bare.tables, strict=True))
+        self._undo.append(bare.restore)
+        for module in bare.others:
             self._keep_module(module)
         self._open_containers()
         for value in self._required.values():  # The run may have put others in their place.
@@ -175,22 +131,21 @@ class Snapshot:
 
     def mark(self) -> Callable[[], list[Change]]:
         """Returns a function that lists what the job has changed from now on."""
-        spaces = [(s, {key: s.get(key) for key in values}) for s, values in self._spaces[1:]]
-        spaces += [({"tensor": each}, {"tensor": each}) for each in self._inner_tensors]
+        spaces = [space for space, values in self._spaces[1:] for _ in values]
+        keys = [key for _, values in self._spaces[1:] for key in values]
+        spaces += ({"tensor": each} for each in self._inner_tensors)
+        keys += ["tensor"] * len(self._inner_tensors)
+        values = [space.get(key) for space, key in zip(spaces, keys, strict=True)]
         containers = [(each, each.copy()) for each in self._containers]
-        tensors = [
-            (space, key, value, internals.version_of(value))
-            for space, was in spaces
-            for key, value in was.items()
-            if id(value) in self._tensors
-        ]
+        are_kept = map(self._tensors.__contains__, map(id, values))
+        kept = itertools.compress(zip(spaces, keys, values, strict=True), are_kept)
+        tensors = [(space, key, value, internals.version_of(value)) for space, key, value in kept]
 
         def since() -> list[Change]:
             rebound = [
                 Change(space, key, space[key])
-                for space, was in spaces
-                for key in was
-                if space.get(key, was[key]) is not was[key] and isinstance(space[key], _DATA)
+                for space, key, was in zip(spaces, keys, values, strict=True)
+                if space.get(key, was) is not was and isinstance(space[key], DATA)
             ]
             with internals.unwatched():
                 written = [
@@ -198,7 +153,7 @@ class Snapshot:
                     for space, key, tensor, version in tensors
                     if space.get(key) is tensor and internals.version_of(tensor) != version
                 ]
-            refilled = (each for each, was in containers if not _same_items(each, was))
+            refilled = (each for each, was in containers if not same_items(each, was))
             return rebound + written + [Change(each, None, each.copy()) for each in refilled]
 
         return since
@@ -212,6 +167,45 @@ class Snapshot:
             if isinstance(value, NUMBERS) and repr(space.get(key)) != repr(value)
         )
         return draw(*sorted(changed))
+
+    def _begin_empty(self, model: set[int], earlier: "Snapshot | None") -> None:
+        self._undo: list[Callable[[], object]] = []
+        self._containers: list[Any] = []
+        #: A copy of each tensor by its `id`.
+        self._tensors: dict[int, Tensor] = {}
+        self._spaces: list[tuple[Any, dict[str, Any]]] = []
+        #: All that it has come upon, by `id`, and how many of those are the script's own objects.
+        self._seen: dict[int, Any] = {}
+        self._objects, self._model = 0, model
+        self._required = earlier._seen if earlier else {}
+        #: Containers whose items are still to be kept, and the tensors that were found in some.
+        self._unopened, self._inner_tensors = list[Any](), list[Tensor]()
+        self._generators, self._iterators = list[Any](), list[Iterator[Any]]()
+        #: What it cannot put back, and so only watches: tensors by `id`, and NumPy's arrays.
+        self._watched = {}
+        self._arrays: list[np.ndarray] = []
+        #: The tensors that it has come upon and that may get a gradient.
+        self.leaves: list[Tensor] = []
+        self._names: set[str] = {"forward", "__call__", *(earlier._names if earlier else ())}
+
+    def _tables_if_bare(self, module: nn.Module) -> list[dict[Any, Any]] | None:
+        """It is bare if an empty snapshot stays so, given its attributes, their items and hooks."""
+        kind: type = type(module)
+        if _own_classes(kind) or isinstance(module, DistributedDataParallel):
+            return None
+        tables, values = [], internals.hooks_of(module)
+        for each in map(vars(module).__getitem__, own_keys(*vars(module))):
+            if type(each) in (dict, OrderedDict) and len(each) <= MAX_OBJECTS:
+                tables.append(each)
+                values += each.values()
+            else:
+                values += each if type(each) is tuple else [each]
+        if any(isinstance(each, (Tensor, *CONTAINERS)) for each in values):
+            return None
+        (trial := object.__new__(Snapshot))._begin_empty(self._model, None)
+        for each in (each for each in values if not isinstance(each, NUMBERS)):
+            trial._keep_contents(each, any_size=False)
+        return None if trial._seen or trial._undo else tables
 
     def _keep_named_by(self, function: Any) -> None:
         while isinstance(function, partial):
@@ -231,7 +225,7 @@ class Snapshot:
             self._keep_counts_of(owner, names)
         for cell in function.__closure__ or ():
             with contextlib.suppress(ValueError):  # It is empty.
-                if isinstance(value := cell.cell_contents, _DATA):
+                if isinstance(value := cell.cell_contents, DATA):
                     self._undo.append(partial(setattr, cell, "cell_contents", value))
                 self._keep_contents(value, any_size=False)
 
@@ -248,10 +242,10 @@ class Snapshot:
 
     def _keep(self, space: Any, names: Any, any_size: bool = False) -> None:
         """Without `names` it keeps all of a module's, and also undoes new ones."""
-        keys = space.keys() - OF_EVERY_MODULE if names is None else space.keys() & names
-        values = {key: space[key] for key in sorted(keys, key=str)}
+        keys = own_keys(*space) if names is None else sorted(space.keys() & names, key=str)
+        values = {key: space[key] for key in keys}
         self._spaces.append((space, values))
-        self._undo.append(partial(_rebind, space, values, names is None))
+        self._undo.append(partial(rebind, space, values, names is None))
         for value in values.values():
             if not isinstance(value, NUMBERS):
                 self._keep_contents(value, any_size)
@@ -265,7 +259,7 @@ class Snapshot:
             self._keep(buffers, None, any_size=True)
         # A flag that is put back may stand for hooks that were added with it.
         tables = internals.hook_tables(module)
-        self._undo.append(partial(_refill_all, tables, [dict(t) for t in tables]))
+        self._undo.append(partial(refill_all, tables, list(map(dict, tables))))
         for hook in internals.hooks_of(module):
             self._keep_contents(hook, any_size=False)
 
@@ -300,8 +294,8 @@ class Snapshot:
             self._iterators.append(value)
         elif kind is list and len(value) > MAX_ITEMS:
             undo(partial(value.__delitem__, slice(len(value), None)))
-        elif kind in _CONTAINERS and len(value) <= MAX_ITEMS:
-            undo(partial(_refill, value, items := value.copy()))
+        elif kind in CONTAINERS and len(value) <= MAX_ITEMS:
+            undo(partial(refill, value, items := value.copy()))
             self._containers.append(value)
             self._unopened.append(items.values() if isinstance(items, dict) else items)
         elif isinstance(value, tuple) and len(value) <= MAX_ITEMS:
@@ -357,7 +351,8 @@ class Snapshot:
     def _keep_object(self, value: Any) -> None:
         if hasattr(value, "__dict__"):
             self._keep(vars(value), None)
-        for member in self._members_of(type(value), self._names):
+        kind: type = type(value)
+        for member in self._members_of(kind, self._names) if _own_classes(kind) else ():
             if isinstance(member, MemberDescriptorType):  # a slot
                 with contextlib.suppress(AttributeError):  # It is empty.
                     self._keep_slot(value, member.__name__, member.__get__(value))
@@ -373,15 +368,15 @@ class Snapshot:
                     self._keep_slot(owner, name, vars(owner)[name])
 
     def _keep_slot(self, owner: Any, name: str, value: Any) -> None:
-        if isinstance(value, _DATA):
-            self._keep(_Slot(owner, name), {name})
+        if isinstance(value, DATA):
+            self._keep(Slot(owner, name), {name})
         else:
             self._keep_contents(value, any_size=False)
 
     @staticmethod
     def _members_of(kind: type, names: set[str]) -> list[Any]:
         """Those with these names that the script has defined."""
-        own = (vars(each) for each in kind.__mro__ if is_the_scripts(each.__module__))
+        own = map(vars, _own_classes(kind))
         return [space[name] for space in own for name in sorted(space.keys() & names)]
 
     def _is_new(self, value: object) -> bool:
@@ -413,7 +408,8 @@ class Attributes:
             (place, key, value)
             for place, (space, first) in enumerate(zip(self._spaces, self._first, strict=True))
             for key, value in space.items()
-            if is_variable(value) or (type(value) in NUMBERS and first.get(key, ()) != value)
+            if type(value) in _TRAVELLING
+            and (is_variable(value) if type(value) is Tensor else first.get(key, ()) != value)
         ]
 
     def among(self, changes: list[Change]) -> list[tuple[int, str, Any]]:
@@ -447,88 +443,20 @@ class Attributes:
                 self._spaces[place][key] = value
 
 
-def is_variable(value: Any) -> bool:
-    """Whether it is a plain tensor, and not a weight or a part of autograd's graph."""
-    plain = type(value) is Tensor and internals.is_plain(value)
-    return plain and not (value.requires_grad or value.is_inference())
-
-
-def put_back(tensor: Tensor, alias: Tensor, values: Tensor) -> None:
-    """Restores a tensor in place, and in its old memory. It writes only if it must."""
-    if not tensor.is_set_to(alias):
-        tensor.data = alias
-    if not same_bits(alias, values):
-        once = tuple(slice(None if step else 1) for step in alias.stride())  # It may be expanded.
-        alias.data[once].copy_(values[once])
-
-
-def same_bits(*both: Tensor) -> bool:
-    flat = (each.flatten().clone(memory_format=torch.contiguous_format) for each in both)
-    return not both[0].numel() or torch.equal(*(each.view(torch.uint8) for each in flat))
-
-
-def state_of(generator: Any) -> tuple[str, Any]:
-    if isinstance(generator, torch.Generator):
-        state: Any = generator.get_state()
-    elif isinstance(generator, random.Random):
-        state = generator.getstate()
-    elif isinstance(generator, np.random.RandomState):
-        state = _with_lists(generator.get_state(legacy=False))
-    else:
-        state = _with_lists(generator.bit_generator.state)
-    return type(generator).__name__, state
-
-
-def set_state(generator: Any, kept: tuple[str, Any]) -> None:
-    state = kept[1]
-    if isinstance(generator, random.Random):
-        generator.setstate((state[0], tuple(state[1]), state[2]))
-    elif isinstance(generator, np.random.Generator):
-        generator.bit_generator.state = state
-    else:
-        generator.set_state(state)
-
-
-def _with_lists(value: Any) -> Any:
-    """In place of NumPy's arrays."""
-    if isinstance(value, dict):
-        return {key: _with_lists(each) for key, each in value.items()}
-    return value.tolist() if isinstance(value, np.ndarray) else value
-
-
 def _is_iterator(kind: type) -> bool:
     """Whether it is one that can say how much it has left."""
     return hasattr(kind, "__length_hint__")
-
-
-def _rebind(space: dict[str, Any], values: dict[str, Any], drop_others: bool) -> None:
-    for key in space.keys() - OF_EVERY_MODULE - values.keys() if drop_others else ():
-        if isinstance(space[key], _DATA):  # a cache that the run has made
-            del space[key]
-    space.update({key: value for key, value in values.items() if isinstance(value, _DATA)})
-
-
-def _refill(container: Any, items: Any) -> None:
-    """It writes only if it must, since the job may be in the middle of a loop over it."""
-    if not _same_items(container, items):
-        container.clear()
-        (container.extend if isinstance(container, list | deque) else container.update)(items)
-
-
-def _refill_all(containers: list[Any], items: list[Any]) -> None:
-    for pair in zip(containers, items, strict=True):
-        _refill(*pair)
-
-
-def _same_items(*both: Any) -> bool:
-    one, other = ([*each, *each.values()] if isinstance(each, dict) else each for each in both)
-    return len(one) == len(other) and all(map(operator.is_, one, other))
 
 
 def _is_plain_object(value: Any) -> bool:
     """Not a library's, whose attributes its own threads may be using."""
     own = type(value) is SimpleNamespace or is_the_scripts(type(value).__module__)
     return own and not isinstance(value, type)
+
+
+@functools.lru_cache(1024)
+def _own_classes(kind: type) -> list[type]:
+    return [each for each in kind.__mro__ if is_the_scripts(each.__module__)]
 
 
 @functools.cache

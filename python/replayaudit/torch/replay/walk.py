@@ -46,11 +46,12 @@ from torch import Tensor, nn
 from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit.torch import internals
-from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.internals import dispatcher
 from replayaudit.torch.replay import outside, script
 from replayaudit.torch.replay.outside import FILE_WRITES, FRAMEWORKS, LOGS
-from replayaudit.torch.replay.script import MAX_ITEMS, NUMBERS
+from replayaudit.torch.replay.restoring import GENERATORS, NUMBERS, OF_EVERY_MODULE
+from replayaudit.torch.replay.script import MAX_ITEMS
+from replayaudit.torch.state.training import State
 
 #: The most objects that are looked into, the nearest first.
 MAX_OBJECTS = 20_000
@@ -224,7 +225,7 @@ class Walk:
             queue.extend([value.__self__, getattr(value, "__func__", None)])
         else:
             self._seen[id(value)] = value
-            if issubclass(kind, (Tensor, *ARRAYS, *script.GENERATORS)):
+            if issubclass(kind, (Tensor, *ARRAYS, *GENERATORS)):
                 if not (kind is random.SystemRandom or (kind is mmap.mmap and value.closed)):
                     self._add(value, way)
                 if writable and issubclass(kind, Tensor):
@@ -297,7 +298,7 @@ class Walk:
         self._queue.extend([*module.children(), *internals.all_hooks_of(module)])
         if not (isinstance(module, DistributedDataParallel) or _is_in(module, FRAMEWORKS)):
             self._add_space(type(module))
-            for name in vars(module).keys() - script.OF_EVERY_MODULE:
+            for name in vars(module).keys() - OF_EVERY_MODULE:
                 self._take(module, name)
             self._queue.extend(module.parameters(recurse=False))
             self._queue.append(internals.buffers_of(module))

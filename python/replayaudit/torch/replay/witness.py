@@ -1,6 +1,7 @@
 """Sends a call and its inputs to other hosts over the side channel, and replays theirs."""
 
 import contextlib
+import io
 import json
 import logging
 from collections.abc import Sequence
@@ -13,10 +14,11 @@ from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Claim, Work
 from replayaudit.group.world import World
 from replayaudit.job import Outcome
+from replayaudit.record.files import write_file
 from replayaudit.replay.witnesses import WitnessPool
-from replayaudit.torch.record.call import Call
-from replayaudit.torch.record.compiled import ForeignCodeError
-from replayaudit.torch.record.evidence import Evidence
+from replayaudit.torch.capture.call import Call
+from replayaudit.torch.capture.compiled import ForeignCodeError
+from replayaudit.torch.capture.evidence import Evidence
 from replayaudit.torch.replay.runner import Runner
 
 #: A witness's outcome if it cannot run a call, or did not get the inputs that the work names.
@@ -131,16 +133,18 @@ class Witness:
         if sum(map(len, parts.values())) <= MAX_KEPT_BYTES:
             folder.keep_open(claim)
             try:
-                with ZipFile(folder.evidence_path(claim), "w") as file:
+                with ZipFile(zipped := io.BytesIO(), "w") as file:
                     for name, part in parts.items():
                         file.writestr(name, part)
+                write_file(folder.evidence_path(claim), zipped.getbuffer(), sync=False)
             except OSError as error:
                 log.warning("this case may be lost in a crash: %s", error)
 
     def kept(self, claim: Claim) -> dict[str, bytes]:
         """What `keep` saved, or nothing if that is damaged."""
         try:
-            with ZipFile(self.world.folder.evidence_path(claim)) as file:  # It has checksums.
+            zipped = io.BytesIO(self.world.folder.evidence_path(claim).read_bytes())
+            with ZipFile(zipped) as file:  # It has checksums.
                 return {name: file.read(name) for name in file.namelist()}
         except (OSError, EOFError, BadZipFile):
             return {}

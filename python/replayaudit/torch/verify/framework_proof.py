@@ -1,0 +1,128 @@
+"""What `replayaudit verify` does differently for a job whose framework writes the checkpoints.
+
+The verifier writes none. It copies the checkpoint into the audit's folder, where the run does not
+prune it. If the copy holds what the verifier would have saved, it is certified `clean`.
+"""
+
+import copy
+from dataclasses import replace
+from fnmatch import fnmatch
+from pathlib import Path
+
+import torch
+
+from replayaudit.digest import draw
+from replayaudit.evidence_pb2 import Grade, Lineage
+from replayaudit.group.world import World
+from replayaudit.manager import StoppedError
+from replayaudit.record import checkpoint
+from replayaudit.record.files import copy_file, copy_tree, sizes_in
+from replayaudit.replay.inquest import Finding
+from replayaudit.torch.checkpoint import foreign
+from replayaudit.torch.history import private_files
+from replayaudit.torch.history.proof_folder import OWN_FILES, ProofFolder
+from replayaudit.torch.preflight import refuse
+from replayaudit.torch.verify import stretches
+from replayaudit.torch.verify.proof import Proof
+
+
+def folder_for(world: World, target: Path) -> ProofFolder:
+    """Takes a folder for the proof of a framework's checkpoint. All ranks call it."""
+    lineage, problem = Lineage(), ""
+    try:
+        with private_files.real_files():
+            lineage = checkpoint.read_lineage(foreign.sidecar_folder(target))
+    except ValueError as error:
+        problem = str(error)
+    refuse(world, problem)
+    return ProofFolder(world, world.folder.checkpoint_path(lineage.attempt, lineage.step))
+
+
+class CopyToProve:
+    """A copy of the `target`, taken as the verifier starts. All ranks make the same calls."""
+
+    def __init__(
+        self, world: World, target: Path, folder: ProofFolder, framework: foreign.Framework
+    ) -> None:
+        stretches.refuse_several(world, folder, target)
+        self._world, self._proof, problem = world, Proof(world, folder, {}), ""
+        self._path = path = folder.path / target.name
+        try:
+            if world.rank == 0:
+                with private_files.real_files():
+                    notes = foreign.sidecar_folder(target)
+                    copy_tree(notes, path.with_name(notes.name))
+                    if notes != target:  # It is a single file.
+                        copy_file(target, path)
+        except OSError as error:
+            problem = f"cannot copy {target}: {error}"
+        refuse(world, problem)
+        refuse(world, foreign.find_damage(world, path))
+        refuse(world, _keep_only_compared(path, framework) if world.rank == 0 else "")
+        self._nth = checkpoint.read_manifest(foreign.sidecar_folder(path)).get("nth", 1)
+        #: The checkpoint that the framework must load, or None to start at step 0.
+        self.start = None
+        if proved := self._proof.start:
+            private_files.share(proved, writable=False)
+            # A single file sorts before the folder of its notes.
+            self.start = min(each for each in proved.iterdir() if each.name not in OWN_FILES)
+
+    def begin(self, loaded: Path | None, step: int, setup: dict[str, str]) -> Proof:
+        """Returns the proof, once the job is known to begin at a proved checkpoint or at step 0."""
+        self._proof = proof = Proof(self._world, self._proof.folder, setup)
+        elsewhere = (loaded, step) != (self.start, proof.first_step) or bool(step and not loaded)
+        reason = "a proof must begin at step 0 or at a proved checkpoint, and this job does not"
+        refuse(self._world, reason, when=elsewhere)
+        return proof
+
+    def compare(
+        self, now: foreign.Pending, framework: foreign.Framework, device: torch.device
+    ) -> bool:
+        """Says whether the copy holds what the verifier would save `now`.
+
+        Returns False if it differs, but is of a later save of this step. Otherwise a difference
+        raises StoppedError.
+        """
+        world, lineage = self._world, copy.deepcopy(self._proof.lineage)
+        lineage.grade, read = Grade.clean, framework.read
+        lineage.ClearField("screening")
+        pending = replace(now, path=self._path, lineage=lineage, rescue=False, nth=self._nth)
+        problem = now.problem if world.lineage.state == lineage.state else "its state differs"
+        problem = problem or foreign.mismatch(self._path, world.rank, now.expected, read, device)
+        result, early = draw(repr(now.expected)), now.nth < self._nth
+        if early and world.side_channel.all_reduce(b"y" * bool(problem)):
+            return False
+        self._proof.compare_ends(world, problem, result)
+        differs, unknown = foreign.unproved_part(world, pending, framework, device)
+        if early and world.side_channel.all_reduce(b"y" * bool(differs or unknown)):
+            return False
+        self._proof.compare_ends(world, differs, result)
+        if unknown:
+            reason = f"all steps match, but the copy also holds {unknown}, which nothing proves"
+            raise StoppedError(Finding(unresolved=reason))
+        self._matched = pending
+        return True
+
+    def certify(self, framework: foreign.Framework, device: torch.device) -> None:
+        """Certifies the copy `clean`, once `compare` has said yes."""
+        if self._world.rank == 0:
+            framework.leave_notes(self._path)
+        self._proof.folder.note_writing()
+        if not foreign.certify(self._world, self._matched, framework.read, device):
+            raise StoppedError(Finding(unresolved="all steps match, but hosts differ on the files"))
+        self._proof.folder.note_proved(self._matched.lineage)
+        stretches.tell_proved(self._world, self._proof.first_step, self._proof.lineage.step)
+
+
+def _keep_only_compared(path: Path, framework: foreign.Framework) -> str:
+    """Deletes the files that a proof does not compare. Objects to any that a restart may need."""
+    for name in sorted(sizes_in(path).keys() - {checkpoint.MANIFEST, checkpoint.DAMAGED}):
+        if any(fnmatch(name, each) for each in framework.compared_files):
+            continue
+        if not any(fnmatch(name, each) for each in framework.descriptive_files):
+            return (
+                f"no proof covers the checkpoint's file {name}, and a restart may need it. Keep "
+                "such state where the framework saves it, or outside the checkpoint"
+            )
+        (path / name).unlink()
+    return ""

@@ -1,0 +1,322 @@
+"""Implements `replayaudit verify`, which proves a checkpoint by running its steps again elsewhere.
+
+The job's own script is started on other machines, from the last proved checkpoint. Each step must
+match the original run's step log bit for bit. If all do, the checkpoint becomes `clean`.
+"""
+
+from collections.abc import Container
+from dataclasses import replace
+from pathlib import Path
+from typing import NoReturn
+
+from replayaudit import reporting
+from replayaudit.digest import draw
+from replayaudit.evidence_pb2 import Dissent, Grade, Point
+from replayaudit.group.world import World
+from replayaudit.manager import StoppedError
+from replayaudit.paths import as_path
+from replayaudit.record.screening import RACY
+from replayaudit.replay.inquest import Finding
+from replayaudit.torch import preflight
+from replayaudit.torch.capture.claim import Entry as Kind
+from replayaudit.torch.history.proof_folder import ProofFolder, finished_copies, original_of
+from replayaudit.torch.history.step_log import (
+    FRAMEWORK,
+    NO_PROOF,
+    Entry,
+    StepLog,
+    unproved,
+    was_logged,
+)
+from replayaudit.torch.replay.gradients import GradientAudit
+from replayaudit.torch.replay.rerun import Gradient
+from replayaudit.torch.replay.runner import Run
+from replayaudit.torch.screen import plans
+from replayaudit.torch.screen.recomputation import Recomputation
+from replayaudit.torch.state.objects import whole_fingerprint
+from replayaudit.torch.state.training import SmallState
+
+#: The most that a dissent lists. internal/judge has the same limit.
+MAX_SUSPECTS = 64
+
+
+class Proof:
+    """The logged steps from the last proved checkpoint, or from step 0, to the target."""
+
+    def __init__(self, world: World, folder: ProofFolder, setup: dict[str, str]) -> None:
+        self.folder, self.target, problem, self.step_logs = folder, folder.target, "", []
+        origins, logs = dict[str, Path](), dict[str, StepLog]()
+        try:
+            origins = _clean_origin(world, self.target.name, folder.starts)
+            starts = folder.starts | origins
+            logs.update(unproved(world.folder.path, self.target.name, world.rank, starts))
+            self.step_logs = list(reversed(logs.values()))
+            problem = self._objection(world, setup)
+            if origins and self.step_logs and self.step_logs[0].previous in origins:
+                older = "an older version began this run from another's copy, and it has no proof"
+                problem = problem or older * (self.step_logs[0].found_buckets is None)
+        except (OSError, ValueError) as error:
+            problem = str(error)
+        preflight.refuse(world, problem)
+        self.step_logs = _in_one_form(world, logs)
+        first = self.step_logs[0]
+        copy = origins.get(first.previous) or folder.starts.get(first.previous)
+        #: Whether it begins in another run's copy, and the run took its first step from there with
+        #: no record of DDP's buckets. The record that it made later would round otherwise.
+        self.had_no_buckets = first.previous in origins and not first.found_buckets
+        #: The clean copy that it begins at, or None for step 0.
+        self.start = world.folder.path / copy if copy else None
+        self.lineage = self.step_logs[-1].lineage
+        self._steps = [
+            (step_log, entry) for step_log in self.step_logs for entry in step_log.entries
+        ]
+        self.first_step = self.lineage.step - len(self._steps)
+        #: Whether the run itself was restarted where this proof begins.
+        self.begins_at_a_restart = any(
+            not step_log.previous.startswith(f"attempt-{entry.attempt}-")
+            for step_log, entry in self._steps[:1]
+        )
+        #: The checkpoints on the way that hold something which this verifier did not have there.
+        self.refuted: list[Point] = []
+        #: Whether `start` may lack the position in the data, or the random state that follows it.
+        self.lost_position = False
+        #: What else `start` lacks that an unbroken job had, or "".
+        self.lacks = ""
+
+    def dissent(
+        self,
+        world: World,
+        reason: str,
+        since: int,
+        step: int,
+        suspect: bool,
+        result: int = 0,
+        of_checkpoint: bool = False,
+    ) -> NoReturn:
+        """Has all that steps `since` to `step` led to withdrawn, and raises StoppedError.
+
+        All ranks call it. `suspect` says that the chip that had this rank in `step` is one, and
+        `result` is what this rank got instead. `of_checkpoint` says that the target itself differs.
+        """
+        mine = Dissent(suspects=[self.at(step)[0].chip], verifiers=[world.chip])
+        listed = world.side_channel.all_reduce(mine.SerializeToString() * suspect, _first_suspects)
+        details = Dissent.FromString(listed)
+        details.result = f"{world.tally.take(result=draw(world.rank, result))['result']:016x}"
+        first, last = (Point(attempt=self.at(each)[1].attempt, step=each) for each in (since, step))
+        if of_checkpoint:  # A restart may have saved it before any step of its own.
+            details.of_checkpoint, last.attempt = True, self.lineage.attempt
+            self.folder.note_refuted(last)
+        details.since.CopyFrom(first)
+        self.folder.note_dissent(first, last, self.lineage.attempt)
+        reporting.report_dissent(replace(world, lineage=self.lineage), last, details)
+        advice = "are withdrawn until a proof gives them back. Verify again, on yet other hosts"
+        reason = f"{reason}. Checkpoints from step {since} {advice}"
+        raise StoppedError(Finding(unresolved=reason, suspects={c.name for c in details.suspects}))
+
+    def compare_starts(self, world: World, differs: str, suspect: bool, result: int = 0) -> None:
+        """Dissents if any rank says what the run had at step 0 that it has not got."""
+        if differs := world.side_channel.all_reduce(differs.encode(), max).decode():
+            reason = (
+                f"the state at step 0 differs from the original run's, in {differs}: the script "
+                "is not seeded, or it or its files have changed, or a chip erred at start-up, then "
+                "or now"
+            )
+            self.dissent(world, reason, 1, 1, suspect, result)
+
+    def compare_ends(self, world: World, differs: str, result: int) -> None:
+        """Dissents if any rank says what the target holds that it has not got.
+
+        Any of the proof's steps may be behind that. Otherwise they are about to be proved, which
+        must not give back the checkpoints that were refuted on the way.
+        """
+        if what := world.side_channel.all_reduce(differs.encode(), max).decode():
+            reason = f"all steps match, but not the checkpoint: {what}"
+            self.refuse_if_inexact(world, reason)
+            steps = self.first_step + 1, self.lineage.step
+            self.dissent(world, reason, *steps, bool(differs), result, of_checkpoint=True)
+        for each in self.refuted:
+            self.folder.note_refuted(each)
+            details = Dissent(of_checkpoint=True)
+            reporting.report_dissent(replace(world, lineage=self.lineage), each, details)
+
+    def refuse_if_inexact(self, world: World, found: str, has_position: bool = False) -> None:
+        """Ends a proof that has `found` a difference which its start may explain.
+
+        That is no dissent, and withdraws nothing. `has_position` says that the verifier is known to
+        have had the run's data and random state. All ranks call it.
+        """
+        lacks = self.lacks
+        if self.lost_position and not has_position:
+            lacks = lacks or f"{self.start} was saved within an epoch"
+        reason = (
+            f"{found}. But {lacks}, so this proof cannot tell whether a chip erred. Remove that "
+            "copy, so that the proof begins earlier"
+        )
+        preflight.refuse(world, reason if lacks else "")
+
+    def at(self, step: int) -> tuple[StepLog, Entry]:
+        """The original run's record of a step."""
+        return self._steps[step - self.lineage.step - 1]
+
+    def gap(self, loaded: str) -> str:
+        """Says so if the logs do not join up from the `loaded` state, or gives "".
+
+        That happens if the job once resumed from a checkpoint of the same name in another folder.
+        """
+        ends = [loaded, *(step_log.lineage.state for step_log in self.step_logs)]
+        for step_log, state in zip(self.step_logs, ends, strict=False):
+            if step_log.began != state:
+                if not step_log.previous:
+                    return "the state at step 0 differs from the original run's; seed the script"
+                return f"the job went on from another {step_log.previous} than this folder's"
+        return ""
+
+    def _objection(self, world: World, setup: dict[str, str]) -> str:
+        """Why this rank cannot take part in the proof, or ""."""
+        if not self.step_logs:
+            return f"{self.target} is the start, or has a clean copy already"
+        if self.step_logs[-1].lineage.grade == Grade.tainted:
+            return f"{self.target} is tainted; verify an earlier checkpoint"
+        if RACY in self.step_logs[-1].lineage.screening.unseen:
+            return NO_PROOF
+        if world.rank == 0 and len(self.step_logs[-1].serials) != world.group.size:
+            return "start as many ranks as the original job had"
+        if world.roster.host_count == 1:
+            return "the service takes no proof from a single host; use several"
+        for step_log in self.step_logs:
+            if world.chip.host == step_log.chip.host or world.chip.serial == step_log.chip.serial:
+                return f"its host computed rank {world.rank} before; give that rank to another host"
+            if differs := preflight.difference(setup, step_log.setup, "the original run"):
+                return differs
+        return "it has been named; leave it out" if world.chip.serial in world.named else ""
+
+
+def _in_one_form(world: World, logs: dict[str, StepLog]) -> list[StepLog]:
+    """Oldest first. A live run may have pruned a log when only some ranks had read it whole."""
+    problem = ""
+    try:
+        for name in world.side_channel.union(n for n, each in logs.items() if each.is_summary):
+            if not logs[name].is_summary:
+                logs[name] = StepLog.read(world.folder.path, name, world.rank, summary=True)
+    except ValueError as error:
+        problem = str(error)
+    preflight.refuse(world, problem)
+    return list(reversed(logs.values()))
+
+
+def _clean_origin(world: World, target: str, own: Container[str]) -> dict[str, Path]:
+    """Another run's clean copy, by its original's name, if a loop's `target` descends from that."""
+    if target in own or target != original_of(target):
+        return {}
+    step_log = StepLog.read(world.folder.path, target, world.rank)
+    if FRAMEWORK in step_log.setup:
+        return {}
+    for origin in world.folder.origins_of(step_log.lineage):
+        saved = origin.lineage
+        name = f"attempt-{saved.attempt}-step-{saved.step}"
+        is_own = name in own or was_logged(world.folder.path, name)
+        is_resumed = origin.at.step == saved.step  # It did not take only the weights.
+        if is_resumed and not is_own and origin.folder and saved.grade == Grade.clean:
+            copy = finished_copies(as_path(origin.folder)).get(name)
+            return {name: as_path(origin.folder) / copy} if copy else {}
+    return {}
+
+
+class Verifier:
+    """Compares each step with the step log. All ranks make the same calls.
+
+    The verifier's own alarms do not stop it. Another state, or another value in a claim, is a
+    dissent, whatever may explain it: that withdraws what follows the step, until a proof gives it
+    back. It never does more, however many verifiers agree, since none can show that it had the
+    run's inputs.
+
+    The last step is also sampled, since two chips with the same defect would agree.
+    """
+
+    def __init__(self, proof: Proof, world: World, samples: GradientAudit) -> None:
+        self._proof, self._world, self._samples = proof, world, samples
+        world.spool.reports_only, world.folder.keeps_claims = True, False
+        self._recomputation, self._sample_failed = Recomputation().pack(), False
+        #: How this rank's gradient differs from the log, from the most telling sign to the least.
+        self._signs: dict[str, bool] = {}
+        #: The first step of the first checkpoint on the way whose small state was not reproduced.
+        self._suspect_since = 0
+        self._other_batch = False
+        self._named = world.named.union(proof.lineage.convicted)
+
+    def recomputation(self) -> Recomputation:
+        """What the original run had learned by this step, so that the same kernels run."""
+        logged = self._proof.at(self._world.step)[1].recomputation
+        self._recomputation = logged or self._recomputation
+        return Recomputation.unpack(self._recomputation)
+
+    def is_in_first_form(self) -> bool:
+        """Whether the original run made the first form of claim in this step."""
+        return preflight.CLAIM_FORM not in self._proof.at(self._world.step)[0].setup
+
+    def compare_checkpoint(self, small_state: SmallState) -> None:
+        """Is called between steps. A wrong value in `extra` may change only later steps."""
+        for each in self._proof.step_logs:
+            if (step := each.lineage.step) == self._world.lineage.step:
+                differs = each.may_differ_in_small_state(
+                    self._world, whole_fingerprint(small_state)
+                )
+                if self._world.tally.take(differs=differs)["differs"]:
+                    self._proof.refuted.append(Point(attempt=each.lineage.attempt, step=step))
+                    if each.entries and not self._suspect_since:
+                        self._suspect_since = step - len(each.entries) + 1
+
+    def check(self, gradient: Gradient, run: Run) -> None:
+        (step_log, entry), own = self._proof.at(gradient.step), run.about_me.portable()
+        self._other_batch, kind = entry.compare(self._world, gradient.digest(), own)
+        differs = kind is not None
+        self._signs = {
+            "batch": differs and self._other_batch,
+            "claim": differs and kind != Kind.RECEIVED,
+        }
+        # What a named chip got wrong has been repaired, if the state is the same.
+        computed = differs and kind not in (Kind.SENT, Kind.RECEIVED)
+        self._other_value = computed and step_log.chip.serial not in self._named
+        self._claim = own.digest()
+        if gradient.step == self._proof.lineage.step:
+            self._sample_failed = not self._samples.passes_sample(gradient, run)
+
+    def commit(self, reached: int, alarms: list[str], found: dict[str, str]) -> None:
+        """Raises StoppedError unless every rank has reached the logged state.
+
+        `alarms` are the keys of REASONS that this verifier's update has raised, and `found` are the
+        plans of its sums.
+        """
+        world, proof, step = self._world, self._proof, self._world.step
+        step_log, entry = proof.at(step)
+        signs = self._signs | {"state": entry.may_differ_in_state(world, reached)}
+        other_plan = plans.difference(found, step_log.plans, "the original run")
+        sums = world.tally.take(
+            **signs, value=self._other_value, data=self._other_batch, plan=bool(other_plan)
+        )
+        if sums["plan"]:
+            preflight.refuse(world, other_plan)
+        if sums["state"] or sums["value"]:
+            preflight.refuse(world, plans.slight_difference(found, step_log.plans))
+            reason = f"step {step} differs from the original run"
+            # A later step may also depend on what a restart loses of its epoch, such as a mean.
+            has_position = step == proof.first_step + 1 and not sums["data"]
+            proof.refuse_if_inexact(world, reason, has_position)
+            why = "a chip erred, or the job's data, random state or code is not what it was"
+            if step > proof.first_step + 1 and entry.attempt != proof.at(step - 1)[1].attempt:
+                why += ". The job restarted here; first verify the checkpoint that it resumed from"
+            suspect = next(mine for name, mine in signs.items() if sums[name])
+            since, result = self._suspect_since or step, draw(reached, self._claim)
+            proof.dissent(world, f"{reason}: {why}", since, step, suspect, result)
+        if self._sample_failed or "disputes" in alarms:
+            what = "all steps match, but these chips fail a sample, and may share a defect with"
+            proof.dissent(world, f"{what} the original's", proof.first_step + 1, step, False)
+
+
+def _first_suspects(messages: list[bytes]) -> bytes:
+    each = Dissent.FromString(b"".join(messages))
+    pairs = sorted(zip(each.suspects, each.verifiers, strict=True), key=lambda pair: pair[0].name)
+    del pairs[MAX_SUSPECTS:]
+    return Dissent(
+        suspects=[pair[0] for pair in pairs], verifiers=[pair[1] for pair in pairs]
+    ).SerializeToString()
