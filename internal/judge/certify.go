@@ -69,7 +69,7 @@ func addsFacts(r *pb.Report, known *pb.Facts) bool {
 
 // reportSettled reports whether a report would tell the ledger nothing new.
 func (j *Judge) reportSettled(r *pb.Report) bool {
-	return !addsFacts(r, j.facts) && j.newTaint(r) == nil && j.objectedTo(r) == nil &&
+	return !addsFacts(r, j.facts) && j.newTaint(r) == nil && j.objectedTo(r) == nil && !j.extendsHistory(r) &&
 		(r.Checkpoint == nil || j.checkpoints.knows(keyOfReport(r)))
 }
 
@@ -186,14 +186,18 @@ func (j *Judge) proposeCertificates(p *proposal) {
 	for _, c := range j.checkpoints.pending {
 		candidates = append(candidates, c.Certificate)
 	}
-	open, awaited := j.firstOpenSteps(), map[uint32]uint32{}
+	spoiled, open, awaited := j.firstSpoiled(certain), j.history.firstAmong(j.firstOpenSteps(), possible), map[uint32]uint32{}
+	await := trace(j.history, func(none struct{}, s stretch) struct{} {
+		if s.certainty != unreported {
+			awaited[s.last.attempt] = max(awaited[s.last.attempt], s.last.step)
+		}
+		return none
+	})
 	var due []*pb.Entry
 	for i, c := range append(candidates, held.drafts...) {
-		grade, reason := j.grade(c, open)
+		grade, reason := j.grade(c, spoiled, open)
 		if grade == pb.Grade_pending {
-			for _, ancestor := range ancestry(c) {
-				awaited[ancestor.attempt] = max(awaited[ancestor.attempt], ancestor.step)
-			}
+			await.of(c)
 		}
 		if isDraft := i >= len(candidates); (isDraft || grade != pb.Grade_pending) && len(due) < maxProposalEntries {
 			c = proto.CloneOf(c)
@@ -223,7 +227,7 @@ func (j *Judge) proposeOverwrites(p *proposal) {
 }
 
 // grade checks a draft or a pending certificate against the cases in its ancestry.
-func (j *Judge) grade(c *pb.Certificate, firstOpenSteps map[uint32]uint32) (grade pb.Grade, reason string) {
+func (j *Judge) grade(c *pb.Certificate, firstSpoiled, firstOpen *tracer[point]) (grade pb.Grade, reason string) {
 	if c.Grade == pb.Grade_tainted {
 		return c.Grade, c.Reason
 	}
@@ -233,43 +237,24 @@ func (j *Judge) grade(c *pb.Certificate, firstOpenSteps map[uint32]uint32) (grad
 	if halt := j.halts.standing; halt != nil {
 		return pb.Grade_tainted, "the run is certified no more: " + halt.Reason
 	}
-	if bad, ok := j.spoiledAncestor(c); ok {
+	if bad := firstSpoiled.of(c); bad != (point{}) {
 		return pb.Grade_tainted, fmt.Sprintf("it descends from %s, which was convicted or unresolved", bad)
 	}
-	for _, p := range ancestry(c) {
-		if p.attempt <= j.cases.forgottenAttempt && j.cases.forgottenAttempt > 0 {
-			return pb.Grade_tainted, fmt.Sprintf("it descends from attempt %d, whose cases are too old to look up", p.attempt)
-		}
-		if step, ok := firstOpenSteps[p.attempt]; ok && step <= p.step {
-			return pb.Grade_pending, fmt.Sprintf("a case about %s is still open", point{p.attempt, step})
-		}
+	if oldest := listed(c)[0].attempt; oldest <= j.cases.forgottenAttempt && j.cases.forgottenAttempt > 0 {
+		return pb.Grade_tainted, fmt.Sprintf("it descends from attempt %d, whose cases are too old to look up", oldest)
+	}
+	if open := firstOpen.of(c); open != (point{}) {
+		return pb.Grade_pending, fmt.Sprintf("a case about %s is still open", open)
 	}
 	return c.Earned, ""
 }
 
-// descendant is a certificate or a lineage.
-type descendant interface {
-	GetAttempt() uint32
-	GetStep() uint32
-	GetAncestors() []*pb.Point
-	GetFirstAttempt() uint32
-}
-
-// ancestry returns the last step of each attempt that led to a state.
-func ancestry(c descendant) []point {
-	points := make([]point, 0, len(c.GetAncestors())+1)
-	for _, p := range c.GetAncestors() {
-		points = append(points, pointOf(p))
-	}
-	return append(points, pointOf(c))
-}
-
-// spoiledAncestor returns a spoiled step that led to the given state, if there is one.
+// spoiledAncestor returns the first spoiled step that led to the given state, if there is one.
 func (j *Judge) spoiledAncestor(c descendant) (point, bool) {
-	for _, p := range ancestry(c) {
-		if bad, ok := j.cases.spoiledBy(p); ok {
-			return bad, true
-		}
-	}
-	return point{}, false
+	bad := j.firstSpoiled(certain).of(c)
+	return bad, bad != point{}
+}
+
+func (j *Judge) firstSpoiled(atLeast certainty) *tracer[point] {
+	return j.history.firstAmong(j.cases.spoiled.values, atLeast)
 }

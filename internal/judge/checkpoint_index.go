@@ -14,7 +14,6 @@ const (
 	keptOfEachGrade = 64
 	// foldersOfEachGrade is how many of each grade's newest checkpoints keep their file lists in memory.
 	foldersOfEachGrade = 16
-	maxEvicted         = 256
 )
 
 // checkpointIndex is the in-memory index of the certificates in the ledger. Its size is bounded.
@@ -27,9 +26,6 @@ type checkpointIndex struct {
 	// forgotten is the newest point that has been evicted. Reports up to it are ignored, so that no
 	// checkpoint is certified twice.
 	forgotten point
-	// evicted have left all, and still pass on their Doubt. They are dropped maxEvicted at a time, after a pass, so
-	// that no Doubt depends on when a batch ended.
-	evicted []*Checkpoint
 	// disputes counts the certificates that were ever disputed. disputesDue are those whose Dispute entry is
 	// not yet in the ledger.
 	disputes    int
@@ -40,7 +36,7 @@ type checkpointIndex struct {
 func (ix *checkpointIndex) put(cert *pb.Certificate, seq uint64) {
 	key, folder := keyOfCertificate(cert), &pb.Checkpoint{Path: cert.Path, Files: cert.Files}
 	c := &Checkpoint{Certificate: cert, Seq: seq, FolderID: checkpoint.ID(folder), Folder: folder}
-	c.ancestors = ancestry(cert)[:len(cert.Ancestors)]
+	c.ancestors = listed(cert)[:len(cert.Ancestors)]
 	slices.SortFunc(c.ancestors, point.compare)
 	ix.ofGrade[cert.Grade]++
 	defer ix.dropOldFileLists(cert.Grade)
@@ -97,19 +93,10 @@ func (ix *checkpointIndex) forgetOldest() {
 	c := ix.all[i]
 	ix.unlist(c)
 	delete(ix.byKey, keyOfCertificate(c.Certificate))
-	ix.all, ix.evicted = slices.Delete(ix.all, i, i+1), append(ix.evicted, c)
+	ix.all = slices.Delete(ix.all, i, i+1)
 	if p := pointOf(c); p.compare(ix.forgotten) > 0 {
 		ix.forgotten = p
 	}
-}
-
-// certified returns the checkpoints that are sampled or better, with the evicted ones, oldest first.
-func (ix *checkpointIndex) certified() []*Checkpoint {
-	all := slices.Concat(ix.evicted, ix.all)
-	if len(ix.evicted) > 0 {
-		slices.SortStableFunc(all, func(a, b *Checkpoint) int { return pointOf(a.Certificate).compare(pointOf(b.Certificate)) })
-	}
-	return slices.DeleteFunc(all, func(c *Checkpoint) bool { return c.Grade < pb.Grade_sampled })
 }
 
 // knows reports whether a checkpoint has a certificate, or is so old that it may have had one.

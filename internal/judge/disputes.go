@@ -48,8 +48,8 @@ func (j *Judge) newTaint(r *pb.Report) *pb.Point {
 	return nil
 }
 
-// passOnTaint spoils a state's own step if it descends from a spoiled one. A lineage lists only its last 64
-// ancestors, so this is how a taint reaches the descendants that no longer list the bad attempt.
+// passOnTaint spoils a state's own step if it descends from a spoiled one. So the taint outlasts the
+// bounds on the history and on the spoiled attempts.
 func (j *Judge) passOnTaint(c descendant) {
 	if _, spoiled := j.spoiledAncestor(c); spoiled {
 		j.cases.spoil(pointOf(c))
@@ -67,15 +67,21 @@ func (j *Judge) objectedTo(r *pb.Report) *Checkpoint {
 	return nil
 }
 
-// holdObjection keeps a report of a taint or a damaged file that the ledger does not have yet.
+// extendsHistory reports whether a report must be recorded for the sake of its ancestors. One with a checkpoint leaves
+// that to its certificate.
+func (j *Judge) extendsHistory(r *pb.Report) bool {
+	return r.Checkpoint == nil && j.history.needs(r.Lineage)
+}
+
+// holdObjection keeps a report of a taint, a damaged file or ancestors that the ledger does not have yet.
 func (j *Judge) holdObjection(ev *pb.Evidence) {
 	r := ev.GetReport()
-	if (j.newTaint(r) != nil || j.objectedTo(r) != nil) && len(j.reports.objections) < maxDrafts {
+	if (j.newTaint(r) != nil || j.objectedTo(r) != nil || j.extendsHistory(r)) && len(j.reports.objections) < maxDrafts {
 		j.reports.objections = append(j.reports.objections, ev)
 	}
 }
 
-// proposeObjections proposes a Taint or Dispute entry for the first objection that is still new. It takes one
+// proposeObjections proposes an entry for the first objection that is still new. It takes one
 // at a time, because many hosts send the same report and one entry answers them all.
 func (j *Judge) proposeObjections(p *proposal) {
 	for held := &j.reports; len(held.objections) > 0; held.objections = held.objections[1:] {
@@ -86,6 +92,10 @@ func (j *Judge) proposeObjections(p *proposal) {
 		}
 		if c := j.objectedTo(r); c != nil {
 			p.add(disputeOf(c, fmt.Sprintf("%s reported that %s", host, whyNotCertifiable(r))))
+			return
+		}
+		if j.extendsHistory(r) {
+			p.add(&pb.Entry{Body: &pb.Entry_Facts{Facts: j.facts}, Report: progressOf(r).report()})
 			return
 		}
 	}
@@ -105,25 +115,31 @@ func disputeOf(c *Checkpoint, reason string) *pb.Entry {
 }
 
 // disputeDescendants withdraws the certified checkpoints that descend from the steps that entry e has just
-// spoiled. It runs after every entry, so it covers every way in which a step can be spoiled, and it takes
-// effect at once, before the Dispute entries are appended.
+// spoiled, or that it shows to descend from a spoiled step. It runs after every entry, so it covers every way in which
+// a step can be spoiled, and it takes effect at once, before the Dispute entries are appended.
 func (j *Judge) disputeDescendants(e *pb.Entry) {
-	if len(j.cases.justSpoiled) == 0 {
+	news := j.cases.justSpoiled
+	if from := j.history.changedFrom; from != nil && len(j.cases.spoiled.values) > 0 {
+		news = append(slices.Clip(news), *from)
+	}
+	if len(news) == 0 {
 		return
 	}
 	cause := "was convicted or left unresolved"
 	if t := e.GetTaint(); t != nil {
 		cause = "was reported as tainted by " + t.Host
 	}
-	oldest := slices.MinFunc(j.cases.justSpoiled, point.compare)
+	oldest, firstSpoiled := slices.MinFunc(news, point.compare), j.firstSpoiled(certain)
 	first, _ := slices.BinarySearchFunc(j.checkpoints.all, oldest, func(c *Checkpoint, p point) int { return pointOf(c).compare(p) })
 	for _, c := range j.checkpoints.all[first:] {
-		if !j.mayBeJustSpoiled(c) {
+		if !j.mayBeJustSpoiled(c, firstSpoiled) {
 			continue
 		}
-		bad, spoiled := j.spoiledAncestor(c.Certificate)
-		j.passOnTaint(c.Certificate)
-		if spoiled && c.Grade > pb.Grade_tainted && c.Dispute == "" {
+		bad := firstSpoiled.of(c.Certificate)
+		if bad == (point{}) {
+			continue
+		}
+		if j.cases.spoil(pointOf(c.Certificate)); c.Grade > pb.Grade_tainted && c.Dispute == "" {
 			j.checkpoints.dispute(c, fmt.Sprintf("it descends from %s, which %s after it was certified", bad, cause))
 			j.checkpoints.disputesDue = append(j.checkpoints.disputesDue, c)
 		}
@@ -134,9 +150,12 @@ func (j *Judge) disputeDescendants(e *pb.Entry) {
 
 // mayBeJustSpoiled quickly rules out the checkpoints for which the steps just spoiled change nothing. One host can
 // spoil any number of steps, and each must not cost a look at every ancestor of every checkpoint.
-func (j *Judge) mayBeJustSpoiled(c *Checkpoint) bool {
+func (j *Judge) mayBeJustSpoiled(c *Checkpoint, firstSpoiled *tracer[point]) bool {
 	if _, spoiled := j.cases.spoiledBy(pointOf(c.Certificate)); spoiled {
 		return c.Grade > pb.Grade_tainted && c.Dispute == ""
+	}
+	if bad, _ := firstSpoiled.unlisted(c.Certificate); bad != (point{}) {
+		return true
 	}
 	return len(j.cases.justSpoiled) > maxAncestors || slices.ContainsFunc(j.cases.justSpoiled, func(bad point) bool {
 		i, _ := slices.BinarySearchFunc(c.ancestors, bad, point.compare)
@@ -173,28 +192,38 @@ func (b *bundle) contested() bool {
 	})
 }
 
-// suspension says why a certified checkpoint is temporarily not offered, or returns "".
+// suspensions returns a function that says why a certified checkpoint is temporarily not offered, or returns "".
 //
 // An alarm that arrives after the certificate may never get an outcome, so the checkpoint is withheld while
 // the case is open. The alarm may also prove harmless, so no Dispute is appended yet. Nor is one for another
-// run's dispute of an origin.
-func (j *Judge) suspension(c *Checkpoint) string {
-	if c.Grade <= pb.Grade_tainted {
-		return ""
+// run's dispute of an origin, or for a spoiled step before a gap that late reports may yet fill.
+func (j *Judge) suspensions() func(*Checkpoint) string {
+	disputed := func(o origin) bool { return o.mark.Disputed }
+	hasGrounds := len(j.cases.openAlarms) > 0 || j.history.mayHaveGaps() || slices.ContainsFunc(j.launches.origins, disputed)
+	why := j.suspensionsOfStates()
+	return func(c *Checkpoint) string {
+		if !hasGrounds || c.Grade <= pb.Grade_tainted || c.Dispute != "" {
+			return ""
+		}
+		return why(c.Certificate)
 	}
-	return j.suspensionOf(c)
 }
 
-func (j *Judge) suspensionOf(c descendant) string {
-	if dispute := j.originsDispute(c); dispute != "" || len(j.cases.openAlarms) == 0 {
-		return dispute
-	}
-	for _, p := range ancestry(c) {
-		if step, ok := j.cases.openAlarms[p.attempt]; ok && step <= p.step {
-			return fmt.Sprintf("an alarm about %s came after it was certified, and has yet to be heard", point{p.attempt, step})
+func (j *Judge) suspensionsOfStates() func(descendant) string {
+	origins := j.markedOrigins(func(m Mark) bool { return m.Disputed })
+	alarms, spoiled := j.history.firstAmong(j.cases.openAlarms, unreported), j.firstSpoiled(possible)
+	return func(c descendant) string {
+		if dispute := origins(c); dispute != "" {
+			return dispute
 		}
+		if at := alarms.of(c); at != (point{}) {
+			return fmt.Sprintf("an alarm about %s came after it was certified, and has yet to be heard", at)
+		}
+		if bad, _ := spoiled.unlisted(c); bad != (point{}) {
+			return fmt.Sprintf("it may descend from %s, which was wrong or unresolved; the reports of the attempts in between have not arrived", bad)
+		}
+		return ""
 	}
-	return ""
 }
 
 // updateOpenAlarms recomputes openAlarms, and removes from alarmed the cases that have ended.

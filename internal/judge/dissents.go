@@ -106,31 +106,11 @@ func (ds *doubts) recordCopy(c *pb.Certificate) {
 //
 // A framework's proof compares only its target. A checkpoint that it passes may hold a wrong value which later
 // steps replace, so for that one only its own proof counts, and those of the checkpoints that led to it.
-func (ds *doubts) orUncompared(doubt Doubt, c *pb.Certificate, in inDoubt) Doubt {
+func (ds *doubts) orUncompared(doubt Doubt, c *pb.Certificate, uncompared func(descendant) Doubt) Doubt {
 	if copied, _ := ds.copied.get(originalOf(c)); len(ds.frameworkCopies) == 0 || copied || doubt.Withdrawn {
 		return doubt
 	}
-	steps, left := ancestry(c), Doubt{}
-	for i, last := range slices.Backward(steps) {
-		after := point{attempt: last.attempt}
-		if i > 0 {
-			after.step = steps[i-1].step
-		}
-		n, found := slices.BinarySearchFunc(ds.frameworkCopies, last, point.compare)
-		if found && last != pointOf(c) { // A copy at its own point is of another save.
-			n++
-		}
-		hasCopy := n > 0 && ds.frameworkCopies[n-1].attempt == last.attempt
-		if hasCopy {
-			after = later(after, ds.frameworkCopies[n-1])
-		}
-		if after.step < last.step {
-			left = worse(in.between(after, last), left)
-		}
-		if hasCopy {
-			break
-		}
-	}
+	left := uncompared(c)
 	if left.Reason == "" || doubt.Reason != "" && !left.Withdrawn {
 		return doubt
 	}
@@ -139,25 +119,57 @@ func (ds *doubts) orUncompared(doubt Doubt, c *pb.Certificate, in inDoubt) Doubt
 	return left
 }
 
+// traceUncompared finds the doubt about the steps that led to a state since the last framework's copy that did.
+func (j *Judge) traceUncompared(in inDoubt) func(descendant) Doubt {
+	// A copy at a state's own point is of another save, so it counts only for the attempts that went on from there.
+	type doubts struct{ own, heirs Doubt }
+	copies := j.doubts.frameworkCopies
+	steps := trace(j.history, func(earlier doubts, s stretch) doubts {
+		since := func(copies []point) Doubt {
+			doubt, after := earlier.heirs, s.after
+			if n := len(copies); n > 0 && copies[n-1].attempt == s.last.attempt {
+				if after = later(after, copies[n-1]); s.certainty == certain {
+					doubt = Doubt{}
+				}
+			}
+			if after.compare(s.last) < 0 {
+				doubt = worse(doubt, in.between(after, s.last))
+			}
+			return doubt
+		}
+		n, found := slices.BinarySearchFunc(copies, s.last, point.compare)
+		own := since(copies[:n])
+		if found {
+			return doubts{own, since(copies[:n+1])}
+		}
+		return doubts{own, own}
+	})
+	return func(c descendant) Doubt { return steps.of(c).own }
+}
+
 func (ds *doubts) isRefuted(c *pb.Certificate) bool {
 	refuted, _ := ds.refuted.get(pointOf(c))
 	copied, _ := ds.copied.get(originalOf(c))
 	return refuted && !copied
 }
 
-// refutedOrigin returns the doubt about a state whose job has loaded a refuted checkpoint, and is not proved since.
-func (ds *doubts) refutedOrigin(ancestry []point) Doubt {
-	for i := len(ancestry) - 1; i > 0; i-- {
-		origin := ancestry[i-1]
-		if proved, _ := ds.proved.get(ancestry[i].attempt); proved > origin.step {
-			break
+// traceRefutedOrigins finds the doubt about a state whose job has loaded a refuted checkpoint, and is not proved since.
+func (j *Judge) traceRefutedOrigins() func(descendant) Doubt {
+	type loaded struct{ own, heirs bool }
+	ds := &j.doubts
+	origins := trace(j.history, func(earlier loaded, s stretch) loaded {
+		proved, _ := ds.proved.get(s.last.attempt)
+		refuted, _ := ds.refuted.get(s.last)
+		copied, _ := ds.copied.get(original{point: s.last})
+		own := earlier.heirs && (proved <= s.after.step || s.certainty != certain)
+		return loaded{own, own || refuted && !copied}
+	})
+	return func(c descendant) Doubt {
+		if len(ds.refuted.values) == 0 || !origins.of(c).own {
+			return Doubt{}
 		}
-		refuted, _ := ds.refuted.get(origin)
-		if copied, _ := ds.copied.get(original{point: origin}); refuted && !copied {
-			return Doubt{Reason: reasonRefutedOrigin, Withdrawn: true, Dissent: true, through: ancestry[len(ancestry)-1]}
-		}
+		return Doubt{Reason: reasonRefutedOrigin, Withdrawn: true, Dissent: true, through: pointOf(c)}
 	}
-	return Doubt{}
 }
 
 // confirms reports whether both got the same result, and no host did the same suspect's work in both.
@@ -174,7 +186,7 @@ func (j *Judge) Dissents() []Dissent {
 	})
 }
 
-// LedTo reports whether the step where the difference showed is in a checkpoint's history.
-func (d Dissent) LedTo(c Checkpoint) bool {
-	return slices.ContainsFunc(ancestry(c.Certificate), func(last point) bool { return last.attempt == d.At.Attempt && last.step >= d.At.Step })
+// LedTo reports whether the step where a dissent's difference showed is in a checkpoint's history.
+func (j *Judge) LedTo(d Dissent, c Checkpoint) bool {
+	return j.history.firstAmong(map[uint32]uint32{d.At.Attempt: d.At.Step}, certain).of(c.Certificate) != point{}
 }

@@ -8,6 +8,9 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
+// maxPackedAttempts bounds a Distrust's History. It has the newest, to which any taint has been passed on.
+const maxPackedAttempts = 1 << 14
+
 // Distrust is what a run's ledger holds against its states whatever their grade, in a form that needs no ledger. A
 // run's own service keeps it in the run's folder, as JSON, for the services of the runs that begin from this one.
 type Distrust struct {
@@ -16,6 +19,8 @@ type Distrust struct {
 	// Disputed are the checkpoints that are disputed for their own sake, as for a damaged file.
 	Disputed []string   `json:"disputed,omitempty"`
 	Halt     *haltDoubt `json:"halt,omitempty"`
+	// History is the tree of attempts, if there are more than a lineage lists.
+	History [][]uint32 `json:"history,omitempty"`
 }
 
 func nameOfState(at point, state string) string { return fmt.Sprintf("%s: %s", at, state) }
@@ -37,25 +42,31 @@ func (j *Judge) Distrust() *Distrust {
 	if d.Size() == 0 {
 		return nil
 	}
+	if len(j.history.order) > maxAncestors {
+		d.History = j.history.pack()
+	}
 	return d
 }
 
 // Size counts its facts.
 func (d *Distrust) Size() int {
-	size := len(d.Spoiled) + len(d.Disputed)
+	size := len(d.Spoiled) + len(d.Disputed) + len(d.History)
 	if d.Halt != nil {
-		size += 1 + len(d.Halt.Trusted) + len(d.Halt.Heirs)
+		size += 1 + len(d.Halt.Trusted)
 	}
 	return size
 }
 
 // MarkOn returns what it holds against a state.
 func (d *Distrust) MarkOn(l *pb.Lineage) Mark {
-	spoiled := func(last point) bool { first, ok := d.Spoiled[last.attempt]; return ok && first <= last.step }
+	past := &history{}
+	if isCutShort(l) {
+		past = unpackHistory(d.History)
+	}
 	switch {
-	case slices.ContainsFunc(ancestry(l), spoiled) || slices.Contains(d.Disputed, nameOfState(pointOf(l), l.State)):
+	case past.firstAmong(d.Spoiled, possible).of(l) != point{} || slices.Contains(d.Disputed, nameOfState(pointOf(l), l.State)):
 		return Mark{Disputed: true}
-	case d.Halt.reaches(l):
+	case d.Halt.reach(past)(l):
 		return haltedMark
 	}
 	return Mark{}

@@ -29,6 +29,7 @@
 //   - suspects.go keeps the hosts that are a case's lone suspect.
 //   - cases.go applies those rules and proposes the entries. verdict.go builds verdicts and checks stored ones.
 //   - certify.go grades checkpoints, and disputes.go withdraws them when evidence comes late.
+//   - history.go traces all that led to a state, beyond the attempts that it lists.
 //   - doubts.go holds a faulty chip's earlier, unproved steps against the checkpoints that they led to.
 //   - dissents.go does the same for steps that a verifier did not confirm.
 //   - launches.go does the same for a chip that any other run names.

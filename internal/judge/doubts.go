@@ -8,7 +8,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"sort"
 
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
@@ -268,7 +267,7 @@ func (j *Judge) applyToDoubts(e *pb.Entry) {
 		}
 	case c.GetGrade() == pb.Grade_clean:
 		ds.recordCopy(c)
-		for _, p := range ancestry(c) {
+		for _, p := range j.history.lastSteps(c) {
 			step, _ := ds.proved.get(p.attempt)
 			ds.proved.put(p.attempt, max(step, p.step))
 		}
@@ -283,16 +282,18 @@ func (j *Judge) applyToDoubts(e *pb.Entry) {
 		}
 	case e.Launch != nil:
 		j.launches.apply(e)
+	case j.history.changedFrom != nil:
+		from = *j.history.changedFrom
 	case e.GetVerdict() == nil:
 		return
+	}
+	if changed := j.history.changedFrom; changed != nil && changed.compare(from) < 0 {
+		from = *changed
 	}
 	if ds.outdatedFrom == nil || from.compare(*ds.outdatedFrom) < 0 {
 		ds.outdatedFrom = &from
 	}
-	if ix := &j.checkpoints; len(ix.evicted) >= maxEvicted {
-		j.catchUpOnDoubts()
-		ix.evicted = nil
-	} else if !ds.batching {
+	if !ds.batching {
 		j.catchUpOnDoubts()
 	}
 }
@@ -318,29 +319,18 @@ func (j *Judge) catchUpOnDoubts() {
 // updateDoubts works out the Doubt of every checkpoint at or after a point.
 func (j *Judge) updateDoubts(from point) {
 	ds, ix := &j.doubts, &j.checkpoints
-	if ix.ofGrade[pb.Grade_sampled]+ix.ofGrade[pb.Grade_screened]+len(ix.evicted) == 0 ||
+	if ix.ofGrade[pb.Grade_sampled]+ix.ofGrade[pb.Grade_screened] == 0 ||
 		len(j.verdicts)+len(ds.missed)+len(ds.open)+len(ds.dissents)+len(ds.knowingly)+len(ds.suspected) == 0 && !j.launches.everInDoubt {
 		return
 	}
-	in, all := j.stepsInDoubt(), ix.certified()
-	for i, c := range all {
+	in := j.stepsInDoubt()
+	steps, refutedOrigin, uncompared := j.traceDoubts(in), j.traceRefutedOrigins(), j.traceUncompared(in)
+	for _, c := range ix.all {
 		if pointOf(c).compare(from) < 0 || c.Grade != pb.Grade_sampled && c.Grade != pb.Grade_screened {
 			continue
 		}
-		steps, inherited := ancestry(c), Doubt{}
-		if len(c.Ancestors) == maxAncestors {
-			// It may not list all that led to it. An earlier checkpoint stands for the rest, and all attempts
-			// between that one and the listed ones count too.
-			parent := parentOf(steps, all[:i])
-			if !parent.Doubt.overtaken {
-				inherited = parent.Doubt
-			}
-			if parent.GetAttempt() < steps[0].attempt {
-				inherited = worse(inherited, in.between(pointOf(parent), steps[0]))
-			}
-		}
-		if c.Doubt = worse(inherited, ds.about(steps, in)); !c.Doubt.Withdrawn {
-			c.Doubt = cmp.Or(ds.refutedOrigin(steps), ds.orUncompared(c.Doubt, c.Certificate, in))
+		if c.Doubt = steps.of(c.Certificate); !c.Doubt.Withdrawn {
+			c.Doubt = cmp.Or(refutedOrigin(c.Certificate), ds.orUncompared(c.Doubt, c.Certificate, uncompared))
 		}
 		if c.Step == 0 {
 			c.Doubt = cmp.Or(c.Doubt, j.launches.firstWeightsDoubt(c))
@@ -386,9 +376,10 @@ func (j *Judge) heeding(notes []Note, checkpoints iter.Seq[Checkpoint]) iter.Seq
 	}
 	in := stepsNoted(notes)
 	return func(yield func(Checkpoint) bool) {
+		steps, uncompared := j.traceDoubts(in), j.traceUncompared(in)
 		for c := range checkpoints {
 			if c.Grade != pb.Grade_clean && !c.Doubt.Withdrawn {
-				noted := j.doubts.orUncompared(j.doubts.about(ancestry(c.Certificate), in), c.Certificate, in)
+				noted := j.doubts.orUncompared(steps.of(c.Certificate), c.Certificate, uncompared)
 				if noted.Withdrawn || c.Doubt.Reason == "" {
 					c.Doubt = noted
 				}
@@ -415,17 +406,18 @@ func stepsNoted(notes []Note) inDoubt {
 	return inDoubt{missed: overlapsOf(withdrawn), open: overlapsOf(nil), dissents: overlapsOf(nil), named: overlapsOf(doubtful)}
 }
 
-// about returns the doubt about a state, given the last step of each attempt that led to it.
-func (ds *doubts) about(ancestry []point, in inDoubt) (doubt Doubt) {
-	resumedAt := uint32(0)
-	for _, last := range ancestry {
-		proved, _ := ds.proved.get(last.attempt)
-		if first := max(resumedAt, proved); first < last.step {
-			doubt = worse(doubt, in.between(point{last.attempt, first}, last))
+// traceDoubts finds the doubt about the unproved steps that led to a state.
+func (j *Judge) traceDoubts(in inDoubt) *tracer[Doubt] {
+	return trace(j.history, func(doubt Doubt, s stretch) Doubt {
+		proved, isProved := j.doubts.proved.get(s.after.attempt)
+		if isProved && s.certainty == certain { // So is all that led to that attempt, even across a gap.
+			doubt = Doubt{}
 		}
-		resumedAt = last.step
-	}
-	return doubt
+		if s.after.step = max(s.after.step, proved); s.after.compare(s.last) < 0 {
+			doubt = worse(doubt, in.between(s.after, s.last))
+		}
+		return doubt
+	})
 }
 
 // inDoubt has all spans, by kind.
@@ -457,27 +449,6 @@ func worse(earlier, later Doubt) Doubt {
 	return cmp.Or(later, earlier)
 }
 
-// parentOf returns the newest of the earlier checkpoints in the listed ancestry. Failing that, it returns the
-// newest from before that ancestry, or an empty one.
-func parentOf(ancestry []point, earlier []*Checkpoint) *Checkpoint {
-	upTo := func(p point) int {
-		return sort.Search(len(earlier), func(i int) bool { return pointOf(earlier[i].Certificate).compare(p) > 0 })
-	}
-	n := sort.Search(len(earlier), func(i int) bool { return earlier[i].Attempt >= ancestry[0].attempt })
-	for _, last := range slices.Backward(ancestry) {
-		if n == len(earlier) {
-			break
-		}
-		if i := upTo(last); i > n && earlier[i-1].Attempt == last.attempt {
-			n = i
-		}
-	}
-	if n > 0 {
-		return earlier[n-1]
-	}
-	return &Checkpoint{}
-}
-
 // Doubtful sums up a run's doubtful checkpoints.
 type Doubtful struct {
 	Checkpoints, Withdrawn uint32
@@ -499,7 +470,7 @@ func (j *Judge) Doubtful(noted ...Note) (sum Doubtful) {
 			continue
 		}
 		if sum.Checkpoints++; sum.Checkpoints == 1 {
-			sum.Newest, sum.BeyondProof = c, j.doubtEvenIfClean(c) != ""
+			sum.Newest, sum.BeyondProof = c, j.doubtsEvenIfClean()(c) != ""
 		}
 		if sum.Oldest = c; c.Doubt.Withdrawn {
 			sum.Withdrawn++

@@ -116,33 +116,6 @@ func TestNoDoubtDependsOnWhereBatchesEnd(t *testing.T) {
 	}
 }
 
-func TestTheSearchForAParentFindsWhatAScanFinds(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	somePoints := func(n int) (points []point) {
-		for range n {
-			points = append(points, point{1 + random.Uint32N(12), random.Uint32N(4)})
-		}
-		return points
-	}
-	for range 5000 {
-		var earlier []*Checkpoint
-		for _, p := range slices.SortedFunc(slices.Values(somePoints(random.IntN(8))), point.compare) {
-			earlier = append(earlier, &Checkpoint{Certificate: &pb.Certificate{Attempt: p.attempt, Step: p.step}})
-		}
-		ancestry := somePoints(1 + random.IntN(5))
-		var want *Checkpoint
-		for _, c := range earlier {
-			ledTo := func(last point) bool { return c.Attempt == last.attempt && c.Step <= last.step }
-			if c.Attempt < ancestry[0].attempt || slices.ContainsFunc(ancestry, ledTo) {
-				want = c
-			}
-		}
-		if got := parentOf(ancestry, earlier); got != want && (want != nil || got.Certificate != nil) {
-			t.Fatalf("for %v: got %v, want %v", ancestry, got, want)
-		}
-	}
-}
-
 func TestABatchOfDoubtsIsWorkedOutOnce(t *testing.T) {
 	s := newSession(t)
 	r := reportAt(parsePoint("1/20"))

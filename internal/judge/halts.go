@@ -40,45 +40,30 @@ type haltDoubt struct {
 	UpTo *pb.Point `json:"up_to"`
 	// Trusted has the last step of each attempt that led to that checkpoint. It is empty until one is given.
 	Trusted map[uint32]uint32 `json:"trusted,omitempty"`
-	// Heirs are the later attempts that are in doubt, for states that no longer list those steps among their ancestors.
-	Heirs map[uint32]bool `json:"heirs,omitempty"`
 }
 
 func (d *haltDoubt) clone() *haltDoubt {
 	if d == nil {
 		return nil
 	}
-	return &haltDoubt{d.UpTo, maps.Clone(d.Trusted), maps.Clone(d.Heirs)}
+	return &haltDoubt{d.UpTo, maps.Clone(d.Trusted)}
 }
 
-// reaches reports whether a state is in doubt. The last of those steps that led to it decides, since all the others
-// led to that one.
-func (d *haltDoubt) reaches(c descendant) bool {
+// reach returns a function that reports whether a state is in doubt. The last of those steps that led to it decides,
+// since all the others led to that one.
+func (d *haltDoubt) reach(h *history) func(descendant) bool {
 	if d == nil {
-		return false
+		return func(descendant) bool { return false }
 	}
-	steps, upTo := ancestry(c), pointOf(d.UpTo)
-	for i, last := range slices.Backward(steps) {
-		if last.attempt == upTo.attempt {
-			last.step = min(last.step, upTo.step)
+	upTo := pointOf(d.UpTo)
+	return trace(h, func(inDoubt bool, s stretch) bool {
+		if s.last.compare(upTo) > 0 {
+			s.last = upTo
 		}
-		if last.attempt <= upTo.attempt && (i == 0 || last.step > steps[i-1].step) {
-			return last.step > d.Trusted[last.attempt]
-		}
-	}
-	isTrusted := func(p point) bool { _, ok := d.Trusted[p.attempt]; return ok }
-	isHeir := func(p point) bool { return d.Heirs[p.attempt] }
-	return slices.ContainsFunc(steps[:len(steps)-1], isHeir) && !slices.ContainsFunc(steps, isTrusted)
-}
-
-// passOn takes note of a certificate's attempt.
-func (d *haltDoubt) passOn(c *pb.Certificate) {
-	if d == nil || c.Attempt <= d.UpTo.Attempt {
-		return
-	}
-	if delete(d.Heirs, c.Attempt); d.reaches(c) && len(d.Heirs) < maxSpoiledAttempts {
-		d.Heirs[c.Attempt] = true
-	}
+		trusted, isTrusted := d.Trusted[s.after.attempt]
+		s.after.step = max(s.after.step, trusted)
+		return s.after.compare(s.last) < 0 || inDoubt && !(isTrusted && s.certainty == certain)
+	}).of
 }
 
 // checksMissed reports whether a convicted claim shows an error that the exact self-check passed.
@@ -96,7 +81,7 @@ func (h *halts) answered(c *pb.Claim) bool {
 }
 
 // lift applies a HaltLifted entry. Appends are fenced, so the entry must be about the newest halt.
-func (h *halts) lift(entry *pb.HaltLifted, at *timestamppb.Timestamp, checkpoints []*Checkpoint) {
+func (h *halts) lift(entry *pb.HaltLifted, at *timestamppb.Timestamp, past *history) {
 	if h.doubt == nil {
 		return
 	}
@@ -110,22 +95,22 @@ func (h *halts) lift(entry *pb.HaltLifted, at *timestamppb.Timestamp, checkpoint
 		}
 	}
 	h.doubt.Trusted = map[uint32]uint32{}
-	for _, last := range entry.TrustedSteps {
-		h.doubt.Trusted[last.Attempt] = last.Step
-	}
-	for _, c := range checkpoints {
-		h.doubt.passOn(c.Certificate)
+	if n := len(entry.TrustedSteps) - 1; n >= 0 {
+		at := entry.TrustedSteps[n]
+		for _, last := range past.lastSteps(&pb.Lineage{Attempt: at.Attempt, Step: at.Step, Ancestors: entry.TrustedSteps[:n]}) {
+			h.doubt.Trusted[last.attempt] = last.step
+		}
 	}
 	entry = proto.CloneOf(entry)
 	entry.Time = at
 	h.standing, h.lifted = nil, append(h.lifted, entry)
 }
 
-// note applies a Halt entry, given the newest attempt in the ledger.
-func (h *halts) note(e *pb.Entry, attempt uint32, checkpoints []*Checkpoint) {
-	left := map[string]bool{}
-	for _, c := range checkpoints {
-		if h.wentBackPast(c) {
+func (j *Judge) applyHalt(e *pb.Entry) {
+	h, attempt := &j.halts, j.recordedUpTo.attempt
+	left, wentBackPast := map[string]bool{}, j.wentBackPast()
+	for _, c := range j.checkpoints.all {
+		if wentBackPast(c) {
 			left[c.Id] = true
 		}
 	}
@@ -134,20 +119,22 @@ func (h *halts) note(e *pb.Entry, attempt uint32, checkpoints []*Checkpoint) {
 	for _, c := range h.standing.Claims {
 		attempt = max(attempt, c.Work.GetAttempt())
 	}
-	h.doubt = &haltDoubt{UpTo: &pb.Point{Attempt: attempt, Step: math.MaxUint32}, Heirs: map[uint32]bool{}}
+	h.doubt = &haltDoubt{UpTo: &pb.Point{Attempt: attempt, Step: math.MaxUint32}}
 }
 
-// wentBackPast reports whether a checkpoint was there when an operator chose another, to which it did not lead.
-// It is then not even offered as doubtful, and calls for no action.
-func (h *halts) wentBackPast(c *Checkpoint) bool {
-	if !h.doubt.reaches(c) {
-		return false
+// wentBackPast returns a function that reports whether a checkpoint was there when an operator chose another, to which
+// it did not lead. It is then not even offered as doubtful, and calls for no action.
+func (j *Judge) wentBackPast() func(*Checkpoint) bool {
+	h := &j.halts
+	inDoubt := h.doubt.reach(j.history)
+	return func(c *Checkpoint) bool {
+		return inDoubt(c.Certificate) &&
+			(h.left[c.Id] || len(h.doubt.Trusted) > 0 && pointOf(c).compare(pointOf(h.lifted[len(h.lifted)-1].After)) <= 0)
 	}
-	return h.left[c.Id] || len(h.doubt.Trusted) > 0 && pointOf(c).compare(pointOf(h.lifted[len(h.lifted)-1].After)) <= 0
 }
 
 // AwaitsTrust reports whether a checkpoint is in doubt for a halt of this run.
-func (j *Judge) AwaitsTrust(c Checkpoint) bool { return j.halts.doubt.reaches(c) }
+func (j *Judge) AwaitsTrust(c Checkpoint) bool { return j.halts.doubt.reach(j.history)(c) }
 
 // Halt returns the halt that stops the run's certification, or nil if there is none.
 func (j *Judge) Halt() *pb.Halt { return j.halts.standing }

@@ -31,6 +31,7 @@ type Judge struct {
 	recordedUpTo point                   // the newest step in any entry
 	cases        caseIndex
 	checkpoints  checkpointIndex
+	history      *history
 	doubts       doubts
 	suspicions   suspicions
 	launches     launches
@@ -63,6 +64,7 @@ func New(run string, namedElsewhere func(serial string) bool) *Judge {
 		standing:       map[string]*namedChip{},
 		namings:        map[string][]*namedChip{},
 		cases:          newCaseIndex(),
+		history:        newHistory(),
 		doubts:         newDoubts(),
 		suspicions:     suspicions{singledOutAt: map[chipKey]point{}},
 		corroboration:  corroboration{notDeterministic: newBoundedMap[uint32, string](maxAncestors)},
@@ -145,12 +147,14 @@ func (j *Judge) Propose() []*pb.Entry {
 // whichever node proposed it.
 func (j *Judge) Apply(e *pb.Entry) {
 	j.applied++
+	j.history.changedFrom = nil
 	defer j.applyToDoubts(e)
 	defer j.disputeDescendants(e)
 	j.corroboration.apply(e)
 	j.dropped = max(j.dropped, e.Dropped)
 	if e.Report != nil {
 		j.position = newer(j.position, progressOf(e.Report))
+		j.history.learn(e.Report.Lineage, e.Report.Lineage.GetGrade())
 	}
 	switch body := e.Body.(type) {
 	case *pb.Entry_Verdict:
@@ -175,11 +179,11 @@ func (j *Judge) Apply(e *pb.Entry) {
 		c := proto.CloneOf(body.Certificate)
 		c.Time = e.Time
 		j.recordedUpTo = later(j.recordedUpTo, pointOf(c))
+		j.history.learn(c, c.Earned)
 		j.checkpoints.put(c, j.applied)
 		j.cases.addBudget(1)
 		j.position = newer(j.position, certifiedProgress(c))
 		j.passOnTaint(c)
-		j.halts.doubt.passOn(c)
 	case *pb.Entry_Taint:
 		j.cases.spoil(pointOf(body.Taint.FirstBad))
 		j.passOnTaint(e.Report.GetLineage())
@@ -192,9 +196,9 @@ func (j *Judge) Apply(e *pb.Entry) {
 	case *pb.Entry_Overwrite:
 		j.checkpoints.overwrite(body.Overwrite)
 	case *pb.Entry_Halt:
-		j.halts.note(e, j.recordedUpTo.attempt, j.checkpoints.all)
+		j.applyHalt(e)
 	case *pb.Entry_HaltLifted:
-		j.halts.lift(body.HaltLifted, e.Time, j.checkpoints.all)
+		j.halts.lift(body.HaltLifted, e.Time, j.history)
 		j.inbox.reconsider()
 	case *pb.Entry_Facts:
 		j.facts = body.Facts

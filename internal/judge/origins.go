@@ -91,12 +91,17 @@ func (j *Judge) Origins() (all []*pb.Origin) {
 
 // MarksOn returns what this run holds against each of some states.
 func (j *Judge) MarksOn(states []*pb.Lineage) (marks []Mark) {
-	in := sync.OnceValue(j.stepsInDoubt)
+	doubts := sync.OnceValue(func() *tracer[Doubt] { return j.traceDoubts(j.stepsInDoubt()) })
+	halted, doubtEvenIfClean := j.halts.doubt.reach(j.history), j.doubtsEvenIfClean()
+	whySuspended, spoiled := j.suspensionsOfStates(), j.firstSpoiled(certain)
 	for _, l := range states {
-		mark := j.markOn(l, in)
-		if !mark.Disputed && j.halts.doubt.reaches(l) {
+		mark := Mark{Disputed: true}
+		if whySuspended(l) == "" {
+			mark = j.markOn(l, spoiled, doubts)
+		}
+		if !mark.Disputed && halted(l) {
 			mark = haltedMark
-		} else if !mark.Disputed && j.doubtEvenIfClean(l) != "" {
+		} else if !mark.Disputed && doubtEvenIfClean(l) != "" {
 			mark = Mark{Doubted: true, EvenIfClean: true}
 		}
 		marks = append(marks, mark)
@@ -105,10 +110,7 @@ func (j *Judge) MarksOn(states []*pb.Lineage) (marks []Mark) {
 }
 
 // markOn is content with one sound save of the state.
-func (j *Judge) markOn(l *pb.Lineage, in func() inDoubt) (mark Mark) {
-	if j.suspensionOf(l) != "" {
-		return Mark{Disputed: true}
-	}
+func (j *Judge) markOn(l *pb.Lineage, spoiled *tracer[point], doubts func() *tracer[Doubt]) (mark Mark) {
 	at := pointOf(l)
 	for _, c := range j.checkpoints.all {
 		switch {
@@ -125,24 +127,24 @@ func (j *Judge) markOn(l *pb.Lineage, in func() inDoubt) (mark Mark) {
 		return mark
 	}
 	// It is not certified, or no longer in memory.
-	if _, spoiled := j.spoiledAncestor(l); spoiled {
+	if spoiled.of(l) != (point{}) {
 		return Mark{Disputed: true}
 	}
 	if l.Grade != pb.Grade_clean {
-		mark.Doubted = j.doubts.about(ancestry(l), in()).Reason != ""
+		mark.Doubted = doubts().of(l).Reason != ""
 	}
 	return mark
 }
 
 // NotesReach reports whether a state would be in doubt if the ledger had the notes.
 func (j *Judge) NotesReach(notes []Note, l *pb.Lineage) bool {
-	saved, in := &pb.Certificate{Attempt: l.Attempt, Step: l.Step, Ancestors: l.Ancestors}, stepsNoted(notes)
+	saved, in := &pb.Certificate{Attempt: l.Attempt, Step: l.Step, Ancestors: l.Ancestors, FirstAttempt: l.FirstAttempt}, stepsNoted(notes)
 	for _, c := range j.checkpoints.all {
 		if pointOf(c.Certificate) == pointOf(l) && c.State == l.State && c.Grade != pb.Grade_clean {
 			saved = c.Certificate
 		}
 	}
-	return j.doubts.orUncompared(j.doubts.about(ancestry(saved), in), saved, in).Reason != ""
+	return j.doubts.orUncompared(j.traceDoubts(in).of(saved), saved, j.traceUncompared(in)).Reason != ""
 }
 
 // Inherit takes the present marks on Origins, in their order.
@@ -182,50 +184,62 @@ func (o origin) gaveFirstWeights(c descendant) bool {
 	return c.GetStep() == 0 && pointOf(o.At) == point{c.GetAttempt(), 1}
 }
 
-// originsDispute says that a state descends from a disputed origin, or returns "".
-func (j *Judge) originsDispute(c descendant) string {
-	return j.markedOrigin(c, func(m Mark) bool { return m.Disputed })
-}
-
-// doubtEvenIfClean says why a state is in doubt whatever its grade, or returns "".
-func (j *Judge) doubtEvenIfClean(c descendant) string {
-	if j.halts.doubt.reaches(c) {
-		return reasonHalted
+// doubtsEvenIfClean returns a function that says why a state is in doubt whatever its grade, or returns "".
+func (j *Judge) doubtsEvenIfClean() func(descendant) string {
+	halted, origins := j.halts.doubt.reach(j.history), j.markedOrigins(func(m Mark) bool { return m.EvenIfClean })
+	return func(c descendant) string {
+		if halted(c) {
+			return reasonHalted
+		}
+		return origins(c)
 	}
-	return j.markedOrigin(c, func(m Mark) bool { return m.EvenIfClean })
 }
 
-// mayDoubtClean reports whether doubtEvenIfClean has anything to go on.
+// mayDoubtClean reports whether doubtsEvenIfClean has anything to go on.
 func (j *Judge) mayDoubtClean() bool {
 	return j.halts.doubt != nil || slices.ContainsFunc(j.launches.origins, func(o origin) bool { return o.mark.EvenIfClean })
 }
 
 // Descends reports whether one of a run's origins may have led to its state l.
-func Descends(l *pb.Lineage, o *pb.Origin) bool { return origin{Origin: o}.ledTo(l, ancestry(l)) }
-
-func (o origin) ledTo(c descendant, steps []point) bool {
-	return mayDescend(steps, c.GetFirstAttempt(), pointOf(o.At)) || o.gaveFirstWeights(c)
+func Descends(l *pb.Lineage, o *pb.Origin) bool {
+	return firstOrigin(&history{}, []*origin{{Origin: o}})(l) != nil
 }
 
-// markedOrigin says that a state descends from an origin whose mark counts, or returns "".
-func (j *Judge) markedOrigin(c descendant, counts func(Mark) bool) string {
-	var steps []point
-	for _, o := range j.launches.origins {
-		if !counts(o.mark) {
-			continue
+// firstOrigin returns a function that finds one of some origins that may have led to a state, or nil.
+func firstOrigin(h *history, origins []*origin) func(descendant) *origin {
+	find := func(wanted func(*origin) bool) *origin {
+		if i := slices.IndexFunc(origins, wanted); i >= 0 {
+			return origins[i]
 		}
-		if steps == nil {
-			steps = ancestry(c)
+		return nil
+	}
+	ledTo := trace(h, func(found *origin, s stretch) *origin {
+		if found != nil {
+			return found
 		}
-		if o.ledTo(c, steps) {
-			return o.reason()
+		return find(func(o *origin) bool { return s.has(pointOf(o.At)) })
+	})
+	return func(c descendant) *origin {
+		if len(origins) == 0 {
+			return nil
+		}
+		return cmp.Or(ledTo.of(c), find(func(o *origin) bool { return o.gaveFirstWeights(c) }))
+	}
+}
+
+// markedOrigins returns a function that says that a state descends from an origin whose mark counts, or returns "".
+func (j *Judge) markedOrigins(counts func(Mark) bool) func(descendant) string {
+	var marked []*origin
+	for i, o := range j.launches.origins {
+		if counts(o.mark) {
+			marked = append(marked, &j.launches.origins[i])
 		}
 	}
-	return ""
-}
-
-// mayDescend reports whether a point led to a state, or lies in the part of its history that it no longer lists.
-func mayDescend(steps []point, firstAttempt uint32, from point) bool {
-	forgotten := len(steps) > maxAncestors && firstAttempt <= from.attempt && from.attempt < steps[0].attempt
-	return forgotten || slices.ContainsFunc(steps, func(last point) bool { return last.attempt == from.attempt && last.step >= from.step })
+	first := firstOrigin(j.history, marked)
+	return func(c descendant) string {
+		if o := first(c); o != nil {
+			return o.reason()
+		}
+		return ""
+	}
 }

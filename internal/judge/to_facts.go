@@ -208,7 +208,7 @@ func (cv *converter) convertCheckpoints() {
 	}
 	for _, name := range cv.order {
 		c := cv.certificates[name]
-		saved := &factpb.Checkpoint{State: cv.stateOf(ancestry(c)), Manifest: sha256Of("certificate", c.Id), EarlierSaves: c.EarlierSaves, Earned: c.Earned}
+		saved := &factpb.Checkpoint{State: cv.stateOf(listed(c)), Manifest: sha256Of("certificate", c.Id), EarlierSaves: c.EarlierSaves, Earned: c.Earned}
 		saved.LastPassedSample = cv.stateAt(pointOf(c.LastPassedSample))
 		id := cv.add(&factpb.Fact{Body: &factpb.Fact_Checkpoint{Checkpoint: saved}})
 		cv.Checkpoints[c.Id] = fact.ID(id)

@@ -28,7 +28,7 @@ func oldLevel(j *Judge, c Checkpoint) standing.Level {
 		return standing.Tainted
 	case c.Dispute != "":
 		return standing.Suspended
-	case j.halts.wentBackPast(stored):
+	case j.wentBackPast()(stored):
 		return standing.Abandoned
 	case c.Doubt.Withdrawn:
 		return standing.Withdrawn
@@ -48,8 +48,8 @@ func isExplained(c Checkpoint, old standing.Level, now standing.Standing) bool {
 // differences answers from a ledger in both ways, and returns how many checkpoints it compared. The judge says nothing
 // more of a pending checkpoint, so there only the grades are compared.
 //
-// A real lineage lists only its last 64 ancestors, and the judge then widens its doubts. The facts get such lineages,
-// and must give what the judge does with whole ones.
+// A real lineage lists only its last 64 ancestors. The facts get such lineages, and must give
+// what the judge does with whole ones.
 func differences(t testing.TB, run string, ledger []*pb.Entry) (found []string, compared, explained int) {
 	j, named := New(run, nil), map[ChipID]string{}
 	j.Heed(func(id ChipID, _ time.Time) string { return named[id] })

@@ -137,10 +137,11 @@ func (j *Judge) Resumable(accept pb.Grade, except ...pb.Grade) iter.Seq[Checkpoi
 // Tolerable is like Resumable, but also yields the checkpoints in doubt that t allows.
 func (j *Judge) Tolerable(t Tolerance, accept pb.Grade, except ...pb.Grade) iter.Seq[Checkpoint] {
 	accept = max(accept, pb.Grade_sampled)
+	wentBackPast := j.wentBackPast()
 	certified := j.heeding(t.Noted, j.selectCheckpoints(func(c *Checkpoint) bool {
 		first := c.FirstAttempt()
 		isOther := first != 0 && t.FirstAttempt != 0 && first != t.FirstAttempt
-		return c.Grade >= accept && !c.Overwritten && c.Dispute == "" && !slices.Contains(except, c.Grade) && !isOther && !j.halts.wentBackPast(c)
+		return c.Grade >= accept && !c.Overwritten && c.Dispute == "" && !slices.Contains(except, c.Grade) && !isOther && !wentBackPast(c)
 	}))
 	return func(yield func(Checkpoint) bool) {
 		for c := range certified {
@@ -172,8 +173,9 @@ func (j *Judge) BeganAgain() bool {
 // counts those that are no longer listed.
 func (j *Judge) Disputed() (latest iter.Seq[Checkpoint], total int) {
 	total = j.checkpoints.disputes
+	whySuspended := j.suspensions()
 	for _, c := range j.checkpoints.all {
-		if j.suspension(c) != "" && c.Dispute == "" {
+		if whySuspended(c) != "" {
 			total++
 		}
 	}
@@ -182,15 +184,15 @@ func (j *Judge) Disputed() (latest iter.Seq[Checkpoint], total int) {
 
 func (j *Judge) selectCheckpoints(wanted func(*Checkpoint) bool) iter.Seq[Checkpoint] {
 	return func(yield func(Checkpoint) bool) {
-		mayDoubtClean := j.mayDoubtClean()
+		mayDoubtClean, doubtEvenIfClean, whySuspended := j.mayDoubtClean(), j.doubtsEvenIfClean(), j.suspensions()
 		for _, stored := range slices.Backward(j.checkpoints.all) {
 			if mayDoubtClean && stored.Grade > pb.Grade_tainted && stored.Doubt.Reason == "" {
-				if reason := j.doubtEvenIfClean(stored); reason != "" {
+				if reason := doubtEvenIfClean(stored.Certificate); reason != "" {
 					doubted := *stored
 					doubted.Doubt, stored = Doubt{Reason: reason}, &doubted
 				}
 			}
-			if suspension := j.suspension(stored); suspension != "" && stored.Dispute == "" {
+			if suspension := whySuspended(stored); suspension != "" {
 				suspended := *stored
 				suspended.Dispute, stored = suspension, &suspended
 			}
@@ -225,7 +227,7 @@ func (j *Judge) ActivityEntry(a *pb.Activity) *pb.Entry {
 // may not know of it.
 func (j *Judge) FirstBad() *pb.Point {
 	p := j.Progress()
-	if bad, ok := j.spoiledAncestor(p.report().GetLineage()); ok {
+	if bad, ok := j.spoiledAncestor(p.report().GetLineage()); ok && (p.FirstBad.GetAttempt() == 0 || bad.compare(pointOf(p.FirstBad)) < 0) {
 		return &pb.Point{Attempt: bad.attempt, Step: bad.step}
 	}
 	return p.FirstBad

@@ -32,6 +32,9 @@ var (
 func (r *run) doubtful(noted ...judge.Note) *api.Doubtful {
 	r.entries.RLock()
 	sum, dissents := r.judge.Doubtful(noted...), r.judge.Dissents()
+	for i, d := range dissents {
+		dissents[i].Confirmed = d.Confirmed && r.judge.LedTo(d, sum.Newest)
+	}
 	r.entries.RUnlock()
 	if sum.Checkpoints == 0 {
 		return nil
@@ -48,7 +51,7 @@ func (r *run) doubtful(noted ...judge.Note) *api.Doubtful {
 				shown.Suspects = append(shown.Suspects, chip)
 			}
 		}
-		if d.Confirmed && d.LedTo(sum.Newest) && !shown.VerifiersAgree {
+		if d.Confirmed && !shown.VerifiersAgree {
 			shown.VerifiersAgree, shown.LoneSuspect = true, showCase(&pb.Case{Suspects: d.Suspects}).LoneSuspect
 		}
 	}

@@ -21,13 +21,15 @@ from replayaudit.group.side_channel import SideChannel
 from replayaudit.group.tally import Tally
 from replayaudit.group.world import Observer, World
 from replayaudit.job import PeerLostError, Ranks
-from replayaudit.record import formats
+from replayaudit.record import formats, reporting
 from replayaudit.record.folder import RunFolder, add_origins, origins_in, split_ids
 from replayaudit.record.marks import points_of
 from replayaudit.record.spool import Spool
 from replayaudit.settings import Settings
 
 MAX_ANCESTORS = 64
+#: A lineage is reported this often, so that the lists of ancestors that the service gets overlap.
+ATTEMPTS_PER_REPORT = MAX_ANCESTORS // 2
 CHIPS_PER_PART = 1024
 #: A job with few hosts has longer parts. With more than this, the judge could refuse its reports.
 MAX_CHIPS_PER_PART = 16384
@@ -169,6 +171,9 @@ def begin_attempt(world: World, reserved: int = 0) -> None:
             lineage.first_attempt = lineage.first_attempt or lineage.ancestors[0].attempt
         del lineage.ancestors[:-MAX_ANCESTORS]
     lineage.attempt = attempt
+    due = before and before // ATTEMPTS_PER_REPORT < attempt // ATTEMPTS_PER_REPORT
+    if due and len(lineage.ancestors) >= ATTEMPTS_PER_REPORT and lineage.state:
+        reporting.report_ancestors(world)
     if world.rank == 0 and world.roster.host_count == 1:
         world.folder.note_one_host(attempt)
         if not world.folder.always_on_one_host():

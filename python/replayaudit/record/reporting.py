@@ -93,6 +93,12 @@ def report(world: World, chips_counted: int) -> None:
         world.spool.report(mine, launch=_launch_for(world, mine))
 
 
+def report_ancestors(world: World) -> None:
+    """Has a few hosts tell the service of the attempts that later reports will no longer list."""
+    if world.roster.reporters.get(world.rank, HEARTBEAT_HOSTS) < HEARTBEAT_HOSTS:
+        world.spool.report(_report(world, 0, None), lasting=True)
+
+
 def report_dissent(world: World, at: Point, details: Dissent) -> None:
     """Has a step's descendants withdrawn until a proof covers it."""
     if mine := _report_of(world, 0, None):

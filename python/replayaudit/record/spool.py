@@ -154,10 +154,18 @@ class Spool:
         return path is not None
 
     def report(
-        self, report: Report, relayed_for: Sequence[str] = (), launch: Launch | None = None
+        self,
+        report: Report,
+        relayed_for: Sequence[str] = (),
+        launch: Launch | None = None,
+        lasting: bool = False,
     ) -> None:
-        """Queues a report. A progress report replaces an unsent one of the same launch."""
-        progress = not any(map(report.HasField, ("checkpoint", "dissent", "failed_sample")))
+        """Queues a report. A progress report replaces an unsent one of the same launch.
+
+        A `lasting` one is never replaced.
+        """
+        findings = map(report.HasField, ("checkpoint", "dissent", "failed_sample"))
+        progress = not (lasting or any(findings))
         if not progress and report.lineage.grade != Grade.tainted:
             self._repeat_case_files()
         limit = MAX_RECORDS - RESERVED_FOR_CASES
