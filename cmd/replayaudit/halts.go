@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -19,7 +20,7 @@ func init() {
 		Use:   "lift-halt RUN --trust CHECKPOINT --note TEXT",
 		Short: "Record which checkpoint of a halted run you trust, and let it be certified again",
 		Long: `A run is halted when witnesses confirm an error that the exact self-check had passed. Earlier errors
-of that chip may have passed too, so every earlier step is in doubt, and so is all that it led to, in this
+of that chip may have passed too, so every step until the lift is in doubt, and so is all that it led to, in this
 run and in those that began from it. Follow docs/runbook.md, and give --trust the newest checkpoint that
 you have reason to trust, such as one from before the chip joined. The steps that led to it are then in
 doubt no more. To choose later, or choose again, run this once more with another note.
@@ -46,7 +47,7 @@ Exit codes:
 		}
 		request := &api.LiftHaltRequest{Run: args[0], Halt: status.Runs[0].HaltId, Note: *note}
 		if *trust != "" {
-			if request.Trusted, err = asCertified(*trust); err != nil {
+			if request.Trusted, err = asCertified(ctx, q, args[0], *trust); err != nil {
 				return err
 			}
 			if earlier := status.Runs[0].LiftedHalts; request.Halt == "" && len(earlier) > 0 {
@@ -60,6 +61,9 @@ Exit codes:
 		if err != nil {
 			return err
 		}
+		if request.Trusted != "" && lifted.Trusted != request.Trusted {
+			return exitError{exitUsage, fmt.Errorf("a node of an older release has lifted the halt, but ignored --trust %s; upgrade every node, and run this again", *trust)}
+		}
 		if status, err = ask(ctx, q, apiconnect.AuditClient.Status, &api.StatusRequest{Run: args[0]}); err != nil {
 			return err
 		}
@@ -67,13 +71,31 @@ Exit codes:
 	})
 }
 
-// asCertified spells a checkpoint's path as jobs do: in full, and with no link on the way to its folder.
-func asCertified(path string) (string, error) {
+// asCertified spells a checkpoint's path as the run's newest certificate for that place does. Either may lead through a link.
+func asCertified(ctx context.Context, q *query, run, path string) (string, error) {
 	path, err := filepath.Abs(path)
-	if folder, unseen := filepath.EvalSymlinks(filepath.Dir(path)); unseen == nil {
-		path = filepath.Join(folder, filepath.Base(path))
+	if err != nil {
+		return "", err
 	}
-	return path, err
+	folder, _ := os.Stat(filepath.Dir(path)) // This machine need not see it.
+	for request := (&api.CheckpointsRequest{Run: run}); ; {
+		page, err := ask(ctx, q, apiconnect.AuditClient.Checkpoints, request)
+		if err != nil {
+			return "", err
+		}
+		for _, c := range page.Checkpoints {
+			if filepath.Base(c.Path) != filepath.Base(path) {
+				continue
+			}
+			if other, _ := os.Stat(filepath.Dir(c.Path)); c.Path == path || os.SameFile(folder, other) {
+				return c.Path, nil
+			}
+		}
+		if page.NextPageToken == "" {
+			return path, nil
+		}
+		request = &api.CheckpointsRequest{Run: run, PageToken: page.NextPageToken}
+	}
 }
 
 func describeLiftedHalt(l *api.LiftedHalt) string {

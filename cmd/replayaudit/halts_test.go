@@ -13,19 +13,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-// missedError is a case file, relayed by two hosts, of a wrong gradient that passed its checks.
-func missedError(run string, step uint32, culprit int) (records []*pb.Evidence) {
-	caseFile := &pb.CaseFile{}
-	for _, e := range fixture.Inquest(run, step, culprit) {
-		e.GetClaim().Checks = pb.Claim_passed
-		caseFile.Work, caseFile.Claims = e.GetClaim().Work, append(caseFile.Claims, e.GetClaim())
-	}
-	for _, e := range fixture.Inquest(run, step, culprit)[1:] {
-		e.Body = &pb.Evidence_CaseFile{CaseFile: caseFile}
-		records = append(records, e)
-	}
-	return records
-}
+var missedError = fixture.MissedError
 
 func TestAnOperatorLiftsAHaltOnTheRecord(t *testing.T) {
 	t.Parallel()
@@ -85,8 +73,10 @@ func TestWhatAnOperatorWentBackPastAtAHaltIsNotOfferedAgain(t *testing.T) {
 	c.restartWith()
 	expect(t, "resume run"+c.service, 0, "step-10")
 	expect(t, "resume run --accept-doubtful"+c.service, 0, "step-10")
-	c.certifyAt(3, 30, pb.Grade_clean, &pb.Point{Attempt: 1, Step: 10})
-	expect(t, "resume run"+c.service, 0, "step 30 of attempt 3")
+	c.certifyAt(3, 30, pb.Grade_clean, &pb.Point{Attempt: 1, Step: 10}) // Nobody has trusted its steps of the halt.
+	expect(t, "resume run"+c.service, 0, "step-10")
+	c.certifyAt(4, 35, pb.Grade_clean, &pb.Point{Attempt: 1, Step: 10})
+	expect(t, "resume run"+c.service, 0, "step 35 of attempt 4")
 	expect(t, "ledger verify"+c.service, 0)
 }
 
@@ -164,7 +154,7 @@ func TestAnAttemptThatTheJobBeginsItselfIsNoChoiceOfTheOperators(t *testing.T) {
 	expect(t, "status run"+c.service, exitFinding, "before the run was halted")
 	expect(t, "lift-halt run --note rerun --trust "+last+c.service, 0)
 	expect(t, "resume run"+c.service, 0, "step-80")
-	expect(t, "lift-halt run --note back"+c.trusting("run", 40)+c.service, 0) // as a late copy of that request
+	expect(t, "lift-halt run --note back"+c.trusting("run", 40)+c.service, exitUsage, "has been trusted since") // as a late copy of that request
 	expect(t, "resume run"+c.service, 0, "step-80")
 	expect(t, "lift-halt run --note afresh"+c.trusting("run", 0)+c.service, 0)
 	expect(t, "resume run"+c.service, 0, "step-0")
@@ -261,4 +251,15 @@ func TestAHaltReachesTheRunsThatBeganBeforeIt(t *testing.T) {
 	doubted("heir", "third")
 	expect(t, "lift-halt first --note rerun"+c.trusting("first", 20)+c.service, 0)
 	doubted()
+}
+
+func TestACheckpointCanBeTrustedAfterItsFolderHasMoved(t *testing.T) {
+	t.Parallel()
+	c, moved := halted(t), filepath.Join(t.TempDir(), "moved")
+	folder := c.job("run").Membership.Folder
+	fixture.Must(t, os.Rename(folder, moved))
+	fixture.Must(t, os.Symlink(moved, folder))
+	expect(t, "lift-halt run --note x"+c.trusting("run", 10)+c.service, 0)
+	expect(t, "lift-halt run --note x --trust "+moved+"/step-40"+c.service, 0)
+	expect(t, "resume run"+c.service, 0, "step-40")
 }

@@ -2572,7 +2572,9 @@ type HelloResponse struct {
 	// The newest format of evidence that it reads.
 	EvidenceFormat uint32 `protobuf:"varint,3,opt,name=evidence_format,json=evidenceFormat,proto3" json:"evidence_format,omitempty"`
 	// Why it is not ready, if it is not.
-	Problem       string `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
+	Problem string `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
+	// The newest rules for the ledger's entries that it follows.
+	LedgerRules   uint32 `protobuf:"varint,5,opt,name=ledger_rules,json=ledgerRules,proto3" json:"ledger_rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2633,6 +2635,13 @@ func (x *HelloResponse) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *HelloResponse) GetLedgerRules() uint32 {
+	if x != nil {
+		return x.LedgerRules
+	}
+	return 0
 }
 
 type RepairRequest struct {
@@ -2715,9 +2724,11 @@ type Repair struct {
 	Verdicts []string               `protobuf:"bytes,2,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	Note     string                 `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
 	// The name in the operator's credential. Empty without TLS.
-	Operator      string                 `protobuf:"bytes,4,opt,name=operator,proto3" json:"operator,omitempty"`
-	Time          *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
-	Suspicions    []string               `protobuf:"bytes,6,rep,name=suspicions,proto3" json:"suspicions,omitempty"`
+	Operator   string                 `protobuf:"bytes,4,opt,name=operator,proto3" json:"operator,omitempty"`
+	Time       *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
+	Suspicions []string               `protobuf:"bytes,6,rep,name=suspicions,proto3" json:"suspicions,omitempty"`
+	// It answers only the suspicions that it lists. Release 0.3 listed none, and answered those of its verdicts' chips.
+	OnlyListed    bool `protobuf:"varint,7,opt,name=only_listed,json=onlyListed,proto3" json:"only_listed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2792,6 +2803,13 @@ func (x *Repair) GetSuspicions() []string {
 		return x.Suspicions
 	}
 	return nil
+}
+
+func (x *Repair) GetOnlyListed() bool {
+	if x != nil {
+		return x.OnlyListed
+	}
+	return false
 }
 
 type LiftHaltRequest struct {
@@ -4629,19 +4647,20 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x06claims\x18\x03 \x03(\v2\x12.replayaudit.ClaimR\x06claims\x12\x16\n" +
 	"\x06folder\x18\x04 \x01(\tR\x06folder\x125\n" +
 	"\bdoubtful\x18< \x01(\v2\x19.replayaudit.api.DoubtfulR\bdoubtful\"\x0e\n" +
-	"\fHelloRequest\"\x80\x01\n" +
+	"\fHelloRequest\"\xa3\x01\n" +
 	"\rHelloResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12'\n" +
 	"\x0fevidence_format\x18\x03 \x01(\rR\x0eevidenceFormat\x12\x18\n" +
-	"\aproblem\x18\x04 \x01(\tR\aproblem\"y\n" +
+	"\aproblem\x18\x04 \x01(\tR\aproblem\x12!\n" +
+	"\fledger_rules\x18\x05 \x01(\rR\vledgerRules\"y\n" +
 	"\rRepairRequest\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x1a\n" +
 	"\bverdicts\x18\x02 \x03(\tR\bverdicts\x12\x12\n" +
 	"\x04note\x18\x03 \x01(\tR\x04note\x12\x1e\n" +
 	"\n" +
 	"suspicions\x18\x04 \x03(\tR\n" +
-	"suspicions\"\xbe\x01\n" +
+	"suspicions\"\xdf\x01\n" +
 	"\x06Repair\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x1a\n" +
 	"\bverdicts\x18\x02 \x03(\tR\bverdicts\x12\x12\n" +
@@ -4650,7 +4669,9 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1e\n" +
 	"\n" +
 	"suspicions\x18\x06 \x03(\tR\n" +
-	"suspicions\"e\n" +
+	"suspicions\x12\x1f\n" +
+	"\vonly_listed\x18\a \x01(\bR\n" +
+	"onlyListed\"e\n" +
 	"\x0fLiftHaltRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x12\n" +
 	"\x04halt\x18\x02 \x01(\tR\x04halt\x12\x12\n" +

@@ -152,6 +152,7 @@ func merge(old, update *pb.Case) *pb.Case {
 	c := &pb.Case{
 		Work: update.Work, Outcome: old.GetOutcome(), Reason: old.GetReason(),
 		ClosedBy: old.GetClosedBy(), Suspects: old.GetSuspects(), Links: old.GetLinks(), BlamesScript: old.GetBlamesScript(),
+		NotDeterministic: old.GetNotDeterministic() || update.NotDeterministic,
 	}
 	if len(update.ClosedBy) > 0 {
 		c.ClosedBy, c.Suspects, c.BlamesScript = update.ClosedBy, update.Suspects, update.BlamesScript

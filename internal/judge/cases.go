@@ -53,7 +53,7 @@ func (j *Judge) caseFileSettled(file *pb.CaseFile) bool {
 	}
 	// The work is spoiled whatever this case file says, so it matters only if it would name someone, or
 	// single out a new suspect.
-	ifClosed := merge(c, &pb.Case{Work: file.Work, Heard: file.Claims, Links: file.Links})
+	ifClosed := merge(c, &pb.Case{Work: file.Work, Heard: file.Claims, Links: file.Links, NotDeterministic: file.NotDeterministic})
 	return len(ifClosed.Heard) > 2*maxCaseFileClaims || len(j.decide(ifClosed)) == 0 && !j.isNewPathSuspect(ifClosed)
 }
 
@@ -69,8 +69,8 @@ func (j *Judge) decide(c *pb.Case) (findings []*pb.Entry) {
 	disqualified := func(w *pb.Claim) bool { return j.disqualified(w) || namedNow[keyOfChip(w.Chip)] }
 	// In a job that is not deterministic two replays can agree by chance, so only a chip whose own checks
 	// failed can be named.
-	notDeterministic := c.Work.Attempt <= j.facts.GetNotDeterministicAttempt()
-	halted := j.halts.standing != nil
+	notDeterministic := c.NotDeterministic || c.Work.Attempt <= j.facts.GetNotDeterministicAttempt()
+	halted := false
 	for i, claim := range votes.claims {
 		witnesses := votes.convict(i, disqualified)
 		if witnesses == nil || notDeterministic && sound(claim) {
@@ -79,7 +79,7 @@ func (j *Judge) decide(c *pb.Case) (findings []*pb.Entry) {
 		if spoils(claim, witnesses) {
 			c.Outcome, c.Reason = pb.Case_convicted, ""
 		}
-		if !halted && checksMissed(claim, witnesses) && !j.halts.answered(claim) {
+		if !halted && checksMissed(claim, witnesses) && !j.halts.covers(claim) {
 			halted = true
 			findings = append(findings, &pb.Entry{Body: &pb.Entry_Halt{Halt: &pb.Halt{
 				Reason: fmt.Sprintf("the self-check passed a wrong result of %s at %s", claim.Chip.Name, pointOf(c.Work)),

@@ -99,7 +99,7 @@ func (j *Judge) holdReport(ev *pb.Evidence) {
 	switch {
 	case tainted || uint32(len(senders)) >= min(matchingReports, r.Hosts):
 		if len(held.drafts) < maxDrafts {
-			held.drafts = append(held.drafts, j.draft(r, d, senders))
+			held.drafts = append(held.drafts, j.draft(ev, d, senders))
 		}
 	case len(held.overwrites) < maxDrafts:
 		// Too few hosts have reported to certify the new checkpoint, and the rest may never do so. But
@@ -110,7 +110,8 @@ func (j *Judge) holdReport(ev *pb.Evidence) {
 }
 
 // draft grades a checkpoint by its report alone.
-func (j *Judge) draft(r *pb.Report, d digest, senders []string) *pb.Certificate {
+func (j *Judge) draft(ev *pb.Evidence, d digest, senders []string) *pb.Certificate {
+	r := ev.GetReport()
 	l := r.Lineage
 	c := &pb.Certificate{
 		Id: id(j.run, l.Attempt, l.Step, r.Checkpoint.Path, l.State), Run: j.run,
@@ -133,6 +134,9 @@ func (j *Judge) draft(r *pb.Report, d digest, senders []string) *pb.Certificate 
 	// Without this rule, one member of a new run could pose as a single-host job and have any path certified.
 	if first := cmp.Or(j.facts, j.reports.facts); c.Reason == "" && r.Hosts == 1 && first.GetHosts() > 1 {
 		c.Reason = "the run began on several hosts, so one host's word does not certify it"
+	}
+	if c.Reason == "" && j.halts.wasLiftedAfter(ev.WrittenS) && j.halts.precedes(pointOf(l)) { // as if it had come in time
+		c.Reason = j.halts.whyTainted()
 	}
 	if c.Reason != "" {
 		c.Grade = pb.Grade_tainted
@@ -234,8 +238,8 @@ func (j *Judge) grade(c *pb.Certificate, firstSpoiled, firstOpen *tracer[point])
 	if known := j.checkpoints.byKey[keyOfCertificate(c)]; known != nil && known.Dispute != "" {
 		return pb.Grade_tainted, known.Dispute
 	}
-	if halt := j.halts.standing; halt != nil {
-		return pb.Grade_tainted, "the run is certified no more: " + halt.Reason
+	if j.halts.stands && j.halts.precedes(pointOf(c)) {
+		return pb.Grade_tainted, j.halts.whyTainted()
 	}
 	if bad := firstSpoiled.of(c); bad != (point{}) {
 		return pb.Grade_tainted, fmt.Sprintf("it descends from %s, which was convicted or unresolved", bad)

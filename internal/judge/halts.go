@@ -6,6 +6,8 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -15,15 +17,23 @@ import (
 
 const (
 	maxLiftedHaltsListed = 100
+	maxMissesListed      = 8
 	reasonHalted         = "it has steps from before the run was halted, whose checks may have missed an error, and no operator has trusted them"
 )
 
 // halts is what the ledger says about errors that the exact self-check missed. Such an error puts every grade
 // in doubt, so the run gets no certificates until an operator lifts the halt.
 type halts struct {
-	// standing is the halt in force, or nil.
-	standing *pb.Halt
-	lifted   []*pb.HaltLifted
+	// misses are those of the newest halt, one for each chip. stands says that it is in force.
+	misses []*pb.Halt
+	stands bool
+	// liftedAt is when it was first lifted.
+	liftedAt time.Time
+	// reachIsFinal says that a report from after the lift has shown how far the job had come by then.
+	reachIsFinal bool
+	// held are reports that take the doubt further than the ledger has it.
+	held   []*pb.Evidence
+	lifted []*pb.HaltLifted
 	// answeredUpTo has, for each chip, the last step that a lifted halt covers. It keeps old evidence, which
 	// agents may send again, from undoing the operator's decision.
 	answeredUpTo map[chipKey]point
@@ -33,7 +43,7 @@ type halts struct {
 	left map[string]bool
 }
 
-// haltDoubt is about the steps from before a halt. Each is in doubt, with all that it led to, unless it led to the
+// haltDoubt is about the steps from before a halt was lifted. Each is in doubt, with all that it led to, unless it led to the
 // checkpoint that an operator trusts. What the job goes on from is no sign of that, since a job also restarts by itself.
 type haltDoubt struct {
 	// UpTo is the last of those steps. While the halt stands, that is the end of an attempt.
@@ -74,11 +84,31 @@ func checksMissed(c *pb.Claim, witnesses []*pb.Claim) bool {
 	return exactlyChecked(c) && !c.ResultUnconfirmed && !sameResult(c, witnesses)
 }
 
-// answered reports whether an operator has already lifted a halt that covers this claim.
-func (h *halts) answered(c *pb.Claim) bool {
+// covers reports whether a claim's chip has halted the run, or an operator has lifted a halt that covers the claim.
+func (h *halts) covers(c *pb.Claim) bool {
+	sameChip := func(miss *pb.Halt) bool { return keyOfChip(miss.Claims[0].Chip) == keyOfChip(c.Chip) }
 	upTo, ok := h.answeredUpTo[keyOfChip(c.Chip)]
-	return ok && pointOf(c.Work).compare(upTo) <= 0
+	return h.stands && slices.ContainsFunc(h.misses, sameChip) || ok && pointOf(c.Work).compare(upTo) <= 0
 }
+
+// precedes reports whether a miss of the newest halt is no later than a step. An earlier checkpoint keeps the grade that
+// it has earned, whether its reports come before the halt or after. The halt's doubt holds it back.
+func (h *halts) precedes(p point) bool {
+	return slices.ContainsFunc(h.misses, func(miss *pb.Halt) bool { return pointOf(miss.Claims[0].Work).compare(p) <= 0 })
+}
+
+func (h *halts) reason() string {
+	var reasons []string
+	for _, miss := range h.misses[:min(len(h.misses), maxMissesListed)] {
+		reasons = append(reasons, miss.Reason)
+	}
+	if more := len(h.misses) - len(reasons); more > 0 {
+		reasons = append(reasons, fmt.Sprintf("so it did for %d more of the chips that are named", more))
+	}
+	return strings.Join(reasons, ", and ")
+}
+
+func (h *halts) whyTainted() string { return "the run is certified no more: " + h.reason() }
 
 // lift applies a HaltLifted entry. Appends are fenced, so the entry must be about the newest halt.
 func (h *halts) lift(entry *pb.HaltLifted, at *timestamppb.Timestamp, past *history) {
@@ -88,9 +118,11 @@ func (h *halts) lift(entry *pb.HaltLifted, at *timestamppb.Timestamp, past *hist
 	if h.answeredUpTo == nil {
 		h.answeredUpTo = map[chipKey]point{}
 	}
-	if h.standing != nil {
-		h.answeredUpTo[keyOfChip(h.standing.Claims[0].Chip)] = pointOf(entry.After)
-		if entry.After.GetAttempt() == h.doubt.UpTo.Attempt { // That attempt may go on, on sound chips.
+	if h.stands {
+		for _, miss := range h.misses {
+			h.answeredUpTo[keyOfChip(miss.Claims[0].Chip)] = pointOf(entry.After)
+		}
+		if h.liftedAt = at.AsTime(); entry.After.GetAttempt() >= h.doubt.UpTo.Attempt { // That attempt may go on, on sound chips.
 			h.doubt.UpTo = entry.After
 		}
 	}
@@ -103,7 +135,7 @@ func (h *halts) lift(entry *pb.HaltLifted, at *timestamppb.Timestamp, past *hist
 	}
 	entry = proto.CloneOf(entry)
 	entry.Time = at
-	h.standing, h.lifted = nil, append(h.lifted, entry)
+	h.stands, h.lifted = false, append(h.lifted, entry)
 }
 
 func (j *Judge) applyHalt(e *pb.Entry) {
@@ -114,9 +146,11 @@ func (j *Judge) applyHalt(e *pb.Entry) {
 			left[c.Id] = true
 		}
 	}
-	h.left, h.standing = left, proto.CloneOf(e.GetHalt())
-	h.standing.Time = e.Time
-	for _, c := range h.standing.Claims {
+	if !h.stands {
+		h.misses = nil
+	}
+	h.left, h.misses, h.stands, h.reachIsFinal = left, append(h.misses, e.GetHalt()), true, false
+	for _, c := range e.GetHalt().Claims {
 		attempt = max(attempt, c.Work.GetAttempt())
 	}
 	h.doubt = &haltDoubt{UpTo: &pb.Point{Attempt: attempt, Step: math.MaxUint32}}
@@ -136,16 +170,21 @@ func (j *Judge) wentBackPast() func(*Checkpoint) bool {
 // AwaitsTrust reports whether a checkpoint is in doubt for a halt of this run.
 func (j *Judge) AwaitsTrust(c Checkpoint) bool { return j.halts.doubt.reach(j.history)(c) }
 
-// Halt returns the halt that stops the run's certification, or nil if there is none.
-func (j *Judge) Halt() *pb.Halt { return j.halts.standing }
+// Halt returns the halt that stops the run's certification, with the reasons of all its misses, or nil if there is none.
+func (j *Judge) Halt() *pb.Halt {
+	if !j.halts.stands {
+		return nil
+	}
+	return &pb.Halt{Reason: j.halts.reason()}
+}
 
 // HaltID returns an id for the standing halt that differs from those of the run's other halts, or "" if there
-// is none.
+// is none. It changes with each further miss, so that no lift covers one that its operator has not seen.
 func (j *Judge) HaltID() string {
-	if j.halts.standing == nil {
+	if !j.halts.stands {
 		return ""
 	}
-	missed := j.halts.standing.Claims[0]
+	missed := j.halts.misses[len(j.halts.misses)-1].Claims[0]
 	return id(j.run, "halt", missed.Chip.Host, missed.Chip.Name, missed.Work.Attempt, missed.Work.Step)
 }
 
@@ -160,12 +199,15 @@ func (j *Judge) LiftedHalts() []*pb.HaltLifted {
 func (j *Judge) LiftHalt(halt, note, operator, trusted string) (*pb.Entry, error) {
 	h, after, lifted := &j.halts, j.recordedUpTo, &pb.HaltLifted{Halt: halt, Note: note, Operator: operator, Trusted: trusted}
 	switch last := len(h.lifted) - 1; {
-	case h.standing != nil && halt == j.HaltID():
-		lifted.Reason, after = h.standing.Reason, later(after, pointOf(h.standing.Claims[0].Work))
-	case h.standing == nil && last >= 0 && halt == h.lifted[last].Halt && trusted != "":
+	case h.stands && halt == j.HaltID():
+		lifted.Reason = h.reason()
+		for _, miss := range h.misses {
+			after = later(after, pointOf(miss.Claims[0].Work))
+		}
+	case !h.stands && last >= 0 && halt == h.lifted[last].Halt && trusted != "":
 		lifted.Reason, after = h.lifted[last].Reason, later(after, pointOf(h.lifted[last].After))
 	default:
-		return nil, fmt.Errorf("%.140q is not the halt of run %q", halt, j.run)
+		return nil, fmt.Errorf("%.140q is not the halt of run %q; see 'replayaudit status'", halt, j.run)
 	}
 	lifted.After = &pb.Point{Attempt: after.attempt, Step: after.step}
 	var err error

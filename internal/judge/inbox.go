@@ -154,7 +154,7 @@ func (b *bundle) admit(hostsToClose int) (update *pb.Case, note string) {
 		senders[r.digest] = append(senders[r.digest], r.Sender.Host)
 		if update.ClosedBy == nil && len(senders[r.digest]) == hostsToClose {
 			update.Heard, update.Suspects, update.Links, note = file.Claims, file.Suspects, file.Links, file.Note
-			update.ClosedBy, update.BlamesScript = slices.Clone(senders[r.digest]), file.BlamesScript
+			update.ClosedBy, update.BlamesScript, update.NotDeterministic = slices.Clone(senders[r.digest]), file.BlamesScript, file.NotDeterministic
 		}
 	}
 	return update, note

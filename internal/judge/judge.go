@@ -96,6 +96,7 @@ func (j *Judge) take(ev *pb.Evidence) {
 	j.updateProgress(ev)
 	j.doubts.hold(ev)
 	j.launches.hold(ev.Launch)
+	j.halts.hold(ev)
 	switch {
 	case j.recorded(ev):
 	case ev.GetReport() != nil:
@@ -109,7 +110,7 @@ func (j *Judge) take(ev *pb.Evidence) {
 // delete it. Otherwise the agent must send it again later.
 func (j *Judge) Settled(ev *pb.Evidence) bool {
 	return len(j.checkpoints.disputesDue) == 0 && j.recorded(ev) &&
-		(j.isSingleHostReport(ev) || !slices.ContainsFunc(doubtsIn(ev), j.doubts.isNew) && !j.launches.isNew(ev.Launch))
+		(j.isSingleHostReport(ev) || !slices.ContainsFunc(doubtsIn(ev), j.doubts.isNew) && !j.launches.isNew(ev.Launch) && j.halts.newReach(ev) == nil)
 }
 
 // recorded reports whether a record would tell the ledger nothing new.
@@ -132,7 +133,7 @@ func (j *Judge) Propose() []*pb.Entry {
 	// stages' entries applied, and never has to allow for entries that may not be appended.
 	stages := []func(*proposal){
 		j.proposeRepairs, j.proposeFacts, j.proposeDoubts, j.proposeCases, j.proposeEvictions,
-		j.proposeObjections, j.proposeDisputes, j.proposeLaunches, j.proposeCertificates, j.proposeOverwrites,
+		j.proposeHaltReach, j.proposeObjections, j.proposeDisputes, j.proposeLaunches, j.proposeCertificates, j.proposeOverwrites,
 	}
 	for _, stage := range stages {
 		p := proposal{}
@@ -155,6 +156,9 @@ func (j *Judge) Apply(e *pb.Entry) {
 	if e.Report != nil {
 		j.position = newer(j.position, progressOf(e.Report))
 		j.history.learn(e.Report.Lineage, e.Report.Lineage.GetGrade())
+	}
+	if e.HaltReach != nil {
+		j.applyHaltReach(e.HaltReach)
 	}
 	switch body := e.Body.(type) {
 	case *pb.Entry_Verdict:

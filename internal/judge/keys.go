@@ -107,6 +107,9 @@ func digestOfCaseFile(file *pb.CaseFile) digest {
 	if file.BlamesScript {
 		parts = append(parts, "b")
 	}
+	if file.NotDeterministic {
+		parts = append(parts, "n")
+	}
 	return sha256.Sum256([]byte(strings.Join(parts, "")))
 }
 

@@ -69,9 +69,9 @@ type oldLaunch struct {
 }
 
 type oldHalt struct {
-	id          string
-	lastAttempt uint32
-	lifts       []*pb.HaltLifted
+	id    string
+	upTo  point
+	lifts []*pb.HaltLifted
 }
 
 // oldSegment is an attempt. If lineages differ on where one began, it is a segment for each of them.
@@ -103,6 +103,9 @@ func (cv *converter) read(entries []*pb.Entry) {
 	defer cv.judge.Batch()()
 	for _, e := range entries {
 		cv.judge.Apply(e)
+		if n := len(cv.halts); n > 0 && e.GetHalt() == nil {
+			cv.halts[n-1].upTo = pointOf(cv.judge.halts.doubt.UpTo)
+		}
 		switch c, d := e.GetCertificate(), e.GetDispute(); {
 		case c != nil:
 			if cv.certificates[c.Id] == nil {
@@ -112,11 +115,7 @@ func (cv *converter) read(entries []*pb.Entry) {
 		case d != nil:
 			cv.disputes[checkpointKey{pointOf(d), d.Path, d.State}] = d.Reason
 		case e.GetHalt() != nil:
-			last := cv.judge.recordedUpTo.attempt
-			for _, claim := range e.GetHalt().Claims {
-				last = max(last, claim.Work.GetAttempt())
-			}
-			cv.halts = append(cv.halts, &oldHalt{id: cv.judge.HaltID(), lastAttempt: last})
+			cv.halts = append(cv.halts, &oldHalt{id: cv.judge.HaltID(), upTo: pointOf(cv.judge.halts.doubt.UpTo)})
 		case e.GetHaltLifted() != nil && len(cv.halts) > 0:
 			h := cv.halts[len(cv.halts)-1]
 			h.lifts = append(h.lifts, e.GetHaltLifted())
@@ -355,12 +354,12 @@ func (cv *converter) convertHalts() {
 	number := uint32(0)
 	for _, h := range cv.halts {
 		all = append(all, h.id)
-		cv.addFinding(&factpb.Finding{Kind: factpb.Finding_halt, Case: h.id, LastAttempt: h.lastAttempt})
+		cv.addFinding(&factpb.Finding{Kind: factpb.Finding_halt, Case: h.id, LastAttempt: h.upTo.attempt})
 		for _, lift := range h.lifts {
 			number++
 			t := &factpb.Trust{Halts: []string{h.id}, Number: number, Operator: lift.Operator, Note: lift.Note}
-			if first := pointOf(h.lifts[0].After); first.attempt == h.lastAttempt {
-				t.LiftedAt = cv.stateAt(first)
+			if h.upTo.step < math.MaxUint32 {
+				t.LiftedAt = cv.stateAt(h.upTo)
 			}
 			for _, name := range cv.order {
 				c, id := cv.certificates[name], cv.Checkpoints[name]

@@ -232,6 +232,9 @@ func describe(e *pb.Entry) string {
 	case *pb.Entry_Halt:
 		return "HALT" + because(body.Halt.Reason)
 	}
+	if r := e.HaltReach; r != nil {
+		return fmt.Sprintf("the halt reaches %d/%d", r.UpTo.Attempt, r.UpTo.Step)
+	}
 	if e.Launch != nil {
 		return "launch"
 	}

@@ -237,7 +237,11 @@ type Evidence struct {
 	// See docs/operations.md. 0 means 1. A service that knows only older formats leaves the record with its agent.
 	Format uint32 `protobuf:"varint,42,opt,name=format,proto3" json:"format,omitempty"`
 	// With a report of unproved steps: the chips that did them. Unlike the report, it may differ between hosts.
-	Launch        *Launch `protobuf:"bytes,43,opt,name=launch,proto3" json:"launch,omitempty"`
+	Launch *Launch `protobuf:"bytes,43,opt,name=launch,proto3" json:"launch,omitempty"`
+	// With a report: when its worker began, and when it wrote this, in seconds since 1970 by the host's clock.
+	// They show which steps came before a halt was lifted, however late the report is.
+	BeganS        float64 `protobuf:"fixed64,50,opt,name=began_s,json=beganS,proto3" json:"began_s,omitempty"`
+	WrittenS      float64 `protobuf:"fixed64,51,opt,name=written_s,json=writtenS,proto3" json:"written_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +357,20 @@ func (x *Evidence) GetLaunch() *Launch {
 		return x.Launch
 	}
 	return nil
+}
+
+func (x *Evidence) GetBeganS() float64 {
+	if x != nil {
+		return x.BeganS
+	}
+	return 0
+}
+
+func (x *Evidence) GetWrittenS() float64 {
+	if x != nil {
+		return x.WrittenS
+	}
+	return 0
 }
 
 type isEvidence_Body interface {
@@ -910,9 +928,11 @@ type CaseFile struct {
 	// steps are all verified exactly.
 	Doubts []*Doubt `protobuf:"bytes,60,rep,name=doubts,proto3" json:"doubts,omitempty"`
 	// The workers put the error down to the script, and refuse it. The suspects are then all of the job's chips.
-	BlamesScript  bool `protobuf:"varint,61,opt,name=blames_script,json=blamesScript,proto3" json:"blames_script,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BlamesScript bool `protobuf:"varint,61,opt,name=blames_script,json=blamesScript,proto3" json:"blames_script,omitempty"`
+	// As in the job's Lineage, whose report may come later than this.
+	NotDeterministic bool `protobuf:"varint,71,opt,name=not_deterministic,json=notDeterministic,proto3" json:"not_deterministic,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CaseFile) Reset() {
@@ -990,6 +1010,13 @@ func (x *CaseFile) GetDoubts() []*Doubt {
 func (x *CaseFile) GetBlamesScript() bool {
 	if x != nil {
 		return x.BlamesScript
+	}
+	return false
+}
+
+func (x *CaseFile) GetNotDeterministic() bool {
+	if x != nil {
+		return x.NotDeterministic
 	}
 	return false
 }
@@ -1913,7 +1940,7 @@ var File_replayaudit_evidence_proto protoreflect.FileDescriptor
 
 const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x1areplayaudit/evidence.proto\x12\vreplayaudit\"\x9f\x03\n" +
+	"\x1areplayaudit/evidence.proto\x12\vreplayaudit\"\xd5\x03\n" +
 	"\bEvidence\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12)\n" +
 	"\x06sender\x18\x02 \x01(\v2\x11.replayaudit.ChipR\x06sender\x12*\n" +
@@ -1927,7 +1954,9 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"membership\x18( \x01(\v2\x17.replayaudit.MembershipR\n" +
 	"membership\x12\x16\n" +
 	"\x06format\x18* \x01(\rR\x06format\x12+\n" +
-	"\x06launch\x18+ \x01(\v2\x13.replayaudit.LaunchR\x06launchB\x06\n" +
+	"\x06launch\x18+ \x01(\v2\x13.replayaudit.LaunchR\x06launch\x12\x17\n" +
+	"\abegan_s\x182 \x01(\x01R\x06beganS\x12\x1b\n" +
+	"\twritten_s\x183 \x01(\x01R\bwrittenSB\x06\n" +
 	"\x04bodyJ\x04\b)\x10*\"\xa3\x02\n" +
 	"\x06Launch\x12#\n" +
 	"\rfirst_attempt\x18\x01 \x01(\rR\ffirstAttempt\x12\x14\n" +
@@ -1986,7 +2015,7 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\x06passed\x10\x01\x12\x14\n" +
 	"\x10within_tolerance\x10\x02\x12\n" +
 	"\n" +
-	"\x06failed\x10\x03\"\x9a\x02\n" +
+	"\x06failed\x10\x03\"\xc7\x02\n" +
 	"\bCaseFile\x12%\n" +
 	"\x04work\x18\x01 \x01(\v2\x11.replayaudit.WorkR\x04work\x12*\n" +
 	"\x06claims\x18\x02 \x03(\v2\x12.replayaudit.ClaimR\x06claims\x12-\n" +
@@ -1994,7 +2023,8 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\x04note\x18\x04 \x01(\tR\x04note\x12'\n" +
 	"\x05links\x18\x0f \x03(\v2\x11.replayaudit.LinkR\x05links\x12*\n" +
 	"\x06doubts\x18< \x03(\v2\x12.replayaudit.DoubtR\x06doubts\x12#\n" +
-	"\rblames_script\x18= \x01(\bR\fblamesScript\"\xfd\x01\n" +
+	"\rblames_script\x18= \x01(\bR\fblamesScript\x12+\n" +
+	"\x11not_deterministic\x18G \x01(\bR\x10notDeterministic\"\xfd\x01\n" +
 	"\x05Doubt\x12%\n" +
 	"\x04chip\x18\x01 \x01(\v2\x11.replayaudit.ChipR\x04chip\x12\"\n" +
 	"\x02at\x18\x02 \x01(\v2\x12.replayaudit.PointR\x02at\x12#\n" +

@@ -77,7 +77,7 @@ func (x Case_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Case_Outcome.Descriptor instead.
 func (Case_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{4, 0}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type Activity_State int32
@@ -128,7 +128,7 @@ func (x Activity_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Activity_State.Descriptor instead.
 func (Activity_State) EnumDescriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{9, 0}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // Entry is one record of a run's stream.
@@ -151,15 +151,19 @@ type Entry struct {
 	//	*Entry_Taint
 	//	*Entry_Dispute
 	//	*Entry_Activity
+	//	*Entry_Rules
 	//	*Entry_Doubt
 	Body isEntry_Body `protobuf_oneof:"body"`
 	// With a Taint or an Activity: the report that it rests on, without its checkpoint. From it every
-	// node knows the job's position and grade between two checkpoints.
+	// node knows the job's position and grade between two checkpoints. With the Facts, repeated: a report
+	// whose ancestors the stream lacks.
 	Report *Report `protobuf:"bytes,70,opt,name=report,proto3" json:"report,omitempty"`
 	// With an Activity: how many records the run's hosts were known to have dropped.
 	Dropped uint32 `protobuf:"varint,71,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	// With the Facts, repeated so that an earlier release can read the entry: more chips of a launch.
-	Launch        *Launch `protobuf:"bytes,72,opt,name=launch,proto3" json:"launch,omitempty"`
+	Launch *Launch `protobuf:"bytes,72,opt,name=launch,proto3" json:"launch,omitempty"`
+	// Likewise: more steps that the newest halt puts in doubt.
+	HaltReach     *HaltReach `protobuf:"bytes,73,opt,name=halt_reach,json=haltReach,proto3" json:"halt_reach,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +320,15 @@ func (x *Entry) GetActivity() *Activity {
 	return nil
 }
 
+func (x *Entry) GetRules() *Rules {
+	if x != nil {
+		if x, ok := x.Body.(*Entry_Rules); ok {
+			return x.Rules
+		}
+	}
+	return nil
+}
+
 func (x *Entry) GetDoubt() *Doubt {
 	if x != nil {
 		if x, ok := x.Body.(*Entry_Doubt); ok {
@@ -342,6 +355,13 @@ func (x *Entry) GetDropped() uint32 {
 func (x *Entry) GetLaunch() *Launch {
 	if x != nil {
 		return x.Launch
+	}
+	return nil
+}
+
+func (x *Entry) GetHaltReach() *HaltReach {
+	if x != nil {
+		return x.HaltReach
 	}
 	return nil
 }
@@ -399,6 +419,10 @@ type Entry_Activity struct {
 	Activity *Activity `protobuf:"bytes,22,opt,name=activity,proto3,oneof"`
 }
 
+type Entry_Rules struct {
+	Rules *Rules `protobuf:"bytes,23,opt,name=rules,proto3,oneof"`
+}
+
 type Entry_Doubt struct {
 	Doubt *Doubt `protobuf:"bytes,60,opt,name=doubt,proto3,oneof"`
 }
@@ -427,7 +451,108 @@ func (*Entry_Dispute) isEntry_Body() {}
 
 func (*Entry_Activity) isEntry_Body() {}
 
+func (*Entry_Rules) isEntry_Body() {}
+
 func (*Entry_Doubt) isEntry_Body() {}
+
+// Rules stops a node whose release would misread the entries that follow.
+type Rules struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rules) Reset() {
+	*x = Rules{}
+	mi := &file_replayaudit_ledger_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rules) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rules) ProtoMessage() {}
+
+func (x *Rules) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_ledger_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rules.ProtoReflect.Descriptor instead.
+func (*Rules) Descriptor() ([]byte, []int) {
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Rules) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+// HaltReach says how far a job may have trained before a halt was lifted.
+type HaltReach struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	UpTo  *Point                 `protobuf:"bytes,1,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
+	// It is from a report that was written after the lift, so no later step came before that.
+	Final         bool `protobuf:"varint,2,opt,name=final,proto3" json:"final,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HaltReach) Reset() {
+	*x = HaltReach{}
+	mi := &file_replayaudit_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HaltReach) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HaltReach) ProtoMessage() {}
+
+func (x *HaltReach) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HaltReach.ProtoReflect.Descriptor instead.
+func (*HaltReach) Descriptor() ([]byte, []int) {
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *HaltReach) GetUpTo() *Point {
+	if x != nil {
+		return x.UpTo
+	}
+	return nil
+}
+
+func (x *HaltReach) GetFinal() bool {
+	if x != nil {
+		return x.Final
+	}
+	return false
+}
 
 // Verdict names a chip. A run names it again only after a Repaired entry.
 type Verdict struct {
@@ -459,7 +584,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[1]
+	mi := &file_replayaudit_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +596,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[1]
+	mi := &file_replayaudit_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +609,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{1}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Verdict) GetId() string {
@@ -598,7 +723,7 @@ type Repaired struct {
 
 func (x *Repaired) Reset() {
 	*x = Repaired{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[2]
+	mi := &file_replayaudit_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +735,7 @@ func (x *Repaired) String() string {
 func (*Repaired) ProtoMessage() {}
 
 func (x *Repaired) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[2]
+	mi := &file_replayaudit_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +748,7 @@ func (x *Repaired) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repaired.ProtoReflect.Descriptor instead.
 func (*Repaired) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{2}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Repaired) GetVerdict() string {
@@ -651,7 +776,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[3]
+	mi := &file_replayaudit_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +788,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[3]
+	mi := &file_replayaudit_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +801,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{3}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Witness) GetHost() string {
@@ -722,14 +847,16 @@ type Case struct {
 	// As in CaseFile.
 	Links []*Link `protobuf:"bytes,20,rep,name=links,proto3" json:"links,omitempty"`
 	// As in CaseFile.
-	BlamesScript  bool `protobuf:"varint,26,opt,name=blames_script,json=blamesScript,proto3" json:"blames_script,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BlamesScript bool `protobuf:"varint,26,opt,name=blames_script,json=blamesScript,proto3" json:"blames_script,omitempty"`
+	// As in CaseFile.
+	NotDeterministic bool `protobuf:"varint,27,opt,name=not_deterministic,json=notDeterministic,proto3" json:"not_deterministic,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Case) Reset() {
 	*x = Case{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[4]
+	mi := &file_replayaudit_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +868,7 @@ func (x *Case) String() string {
 func (*Case) ProtoMessage() {}
 
 func (x *Case) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[4]
+	mi := &file_replayaudit_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +881,7 @@ func (x *Case) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Case.ProtoReflect.Descriptor instead.
 func (*Case) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{4}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Case) GetWork() *Work {
@@ -841,6 +968,13 @@ func (x *Case) GetBlamesScript() bool {
 	return false
 }
 
+func (x *Case) GetNotDeterministic() bool {
+	if x != nil {
+		return x.NotDeterministic
+	}
+	return false
+}
+
 // Summary gives the outcomes of many cases without their claims. It takes the place of Case
 // entries in a run that has many cases and nobody new to name.
 type Summary struct {
@@ -852,7 +986,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[5]
+	mi := &file_replayaudit_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +998,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[5]
+	mi := &file_replayaudit_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +1011,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{5}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Summary) GetCases() []*Case {
@@ -931,7 +1065,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[6]
+	mi := &file_replayaudit_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1077,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[6]
+	mi := &file_replayaudit_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1090,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{6}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Certificate) GetId() string {
@@ -1140,7 +1274,7 @@ type Taint struct {
 
 func (x *Taint) Reset() {
 	*x = Taint{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[7]
+	mi := &file_replayaudit_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1286,7 @@ func (x *Taint) String() string {
 func (*Taint) ProtoMessage() {}
 
 func (x *Taint) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[7]
+	mi := &file_replayaudit_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1299,7 @@ func (x *Taint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Taint.ProtoReflect.Descriptor instead.
 func (*Taint) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{7}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Taint) GetFirstBad() *Point {
@@ -1199,7 +1333,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[8]
+	mi := &file_replayaudit_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1345,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[8]
+	mi := &file_replayaudit_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1358,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{8}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Dispute) GetAttempt() uint32 {
@@ -1287,7 +1421,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[9]
+	mi := &file_replayaudit_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1433,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[9]
+	mi := &file_replayaudit_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1446,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{9}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Activity) GetState() Activity_State {
@@ -1362,7 +1496,7 @@ type Overwrite struct {
 
 func (x *Overwrite) Reset() {
 	*x = Overwrite{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[10]
+	mi := &file_replayaudit_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1508,7 @@ func (x *Overwrite) String() string {
 func (*Overwrite) ProtoMessage() {}
 
 func (x *Overwrite) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[10]
+	mi := &file_replayaudit_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1521,7 @@ func (x *Overwrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overwrite.ProtoReflect.Descriptor instead.
 func (*Overwrite) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{10}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Overwrite) GetPath() string {
@@ -1412,7 +1546,8 @@ func (x *Overwrite) GetState() string {
 }
 
 // Halt stops certification for a run, until an operator lifts it: witnesses confirmed a wrong result
-// that the exact self-check had passed, so the fault model does not hold.
+// that the exact self-check had passed, so the fault model does not hold. Each further chip with such a
+// result adds an entry, and gives the halt a new id.
 type Halt struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Reason string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -1425,7 +1560,7 @@ type Halt struct {
 
 func (x *Halt) Reset() {
 	*x = Halt{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[11]
+	mi := &file_replayaudit_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1572,7 @@ func (x *Halt) String() string {
 func (*Halt) ProtoMessage() {}
 
 func (x *Halt) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[11]
+	mi := &file_replayaudit_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1585,7 @@ func (x *Halt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Halt.ProtoReflect.Descriptor instead.
 func (*Halt) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{11}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Halt) GetReason() string {
@@ -1498,7 +1633,7 @@ type HaltLifted struct {
 
 func (x *HaltLifted) Reset() {
 	*x = HaltLifted{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[12]
+	mi := &file_replayaudit_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1645,7 @@ func (x *HaltLifted) String() string {
 func (*HaltLifted) ProtoMessage() {}
 
 func (x *HaltLifted) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[12]
+	mi := &file_replayaudit_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1658,7 @@ func (x *HaltLifted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HaltLifted.ProtoReflect.Descriptor instead.
 func (*HaltLifted) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{12}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HaltLifted) GetHalt() string {
@@ -1596,7 +1731,7 @@ type Facts struct {
 
 func (x *Facts) Reset() {
 	*x = Facts{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[13]
+	mi := &file_replayaudit_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1743,7 @@ func (x *Facts) String() string {
 func (*Facts) ProtoMessage() {}
 
 func (x *Facts) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[13]
+	mi := &file_replayaudit_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1756,7 @@ func (x *Facts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facts.ProtoReflect.Descriptor instead.
 func (*Facts) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{13}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Facts) GetHosts() uint32 {
@@ -1649,7 +1784,7 @@ var File_replayaudit_ledger_proto protoreflect.FileDescriptor
 
 const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18replayaudit/ledger.proto\x12\vreplayaudit\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\"\xbb\x06\n" +
+	"\x18replayaudit/ledger.proto\x12\vreplayaudit\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\"\x9e\a\n" +
 	"\x05Entry\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x120\n" +
 	"\averdict\x18\x02 \x01(\v2\x14.replayaudit.VerdictH\x00R\averdict\x12'\n" +
@@ -1665,11 +1800,19 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\x05taint\x18\x14 \x01(\v2\x12.replayaudit.TaintH\x00R\x05taint\x120\n" +
 	"\adispute\x18\x15 \x01(\v2\x14.replayaudit.DisputeH\x00R\adispute\x123\n" +
 	"\bactivity\x18\x16 \x01(\v2\x15.replayaudit.ActivityH\x00R\bactivity\x12*\n" +
+	"\x05rules\x18\x17 \x01(\v2\x12.replayaudit.RulesH\x00R\x05rules\x12*\n" +
 	"\x05doubt\x18< \x01(\v2\x12.replayaudit.DoubtH\x00R\x05doubt\x12+\n" +
 	"\x06report\x18F \x01(\v2\x13.replayaudit.ReportR\x06report\x12\x18\n" +
 	"\adropped\x18G \x01(\rR\adropped\x12+\n" +
-	"\x06launch\x18H \x01(\v2\x13.replayaudit.LaunchR\x06launchB\x06\n" +
-	"\x04body\"\xa3\x03\n" +
+	"\x06launch\x18H \x01(\v2\x13.replayaudit.LaunchR\x06launch\x125\n" +
+	"\n" +
+	"halt_reach\x18I \x01(\v2\x16.replayaudit.HaltReachR\thaltReachB\x06\n" +
+	"\x04body\"\x1f\n" +
+	"\x05Rules\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\"J\n" +
+	"\tHaltReach\x12'\n" +
+	"\x05up_to\x18\x01 \x01(\v2\x12.replayaudit.PointR\x04upTo\x12\x14\n" +
+	"\x05final\x18\x02 \x01(\bR\x05final\"\xa3\x03\n" +
 	"\aVerdict\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x18\n" +
@@ -1692,7 +1835,7 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\aWitness\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04chip\x18\x02 \x01(\tR\x04chip\x12 \n" +
-	"\vfingerprint\x18\x03 \x01(\tR\vfingerprint\"\x94\x04\n" +
+	"\vfingerprint\x18\x03 \x01(\tR\vfingerprint\"\xc1\x04\n" +
 	"\x04Case\x12%\n" +
 	"\x04work\x18\x01 \x01(\v2\x11.replayaudit.WorkR\x04work\x123\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x19.replayaudit.Case.OutcomeR\aoutcome\x12(\n" +
@@ -1705,7 +1848,8 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\tcontested\x18\x19 \x01(\bR\tcontested\x12.\n" +
 	"\x04time\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12'\n" +
 	"\x05links\x18\x14 \x03(\v2\x11.replayaudit.LinkR\x05links\x12#\n" +
-	"\rblames_script\x18\x1a \x01(\bR\fblamesScript\"@\n" +
+	"\rblames_script\x18\x1a \x01(\bR\fblamesScript\x12+\n" +
+	"\x11not_deterministic\x18\x1b \x01(\bR\x10notDeterministic\"@\n" +
 	"\aOutcome\x12\b\n" +
 	"\x04open\x10\x00\x12\f\n" +
 	"\bharmless\x10\x01\x12\r\n" +
@@ -1799,90 +1943,95 @@ func file_replayaudit_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_replayaudit_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_replayaudit_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_replayaudit_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_replayaudit_ledger_proto_goTypes = []any{
 	(Case_Outcome)(0),             // 0: replayaudit.Case.Outcome
 	(Activity_State)(0),           // 1: replayaudit.Activity.State
 	(*Entry)(nil),                 // 2: replayaudit.Entry
-	(*Verdict)(nil),               // 3: replayaudit.Verdict
-	(*Repaired)(nil),              // 4: replayaudit.Repaired
-	(*Witness)(nil),               // 5: replayaudit.Witness
-	(*Case)(nil),                  // 6: replayaudit.Case
-	(*Summary)(nil),               // 7: replayaudit.Summary
-	(*Certificate)(nil),           // 8: replayaudit.Certificate
-	(*Taint)(nil),                 // 9: replayaudit.Taint
-	(*Dispute)(nil),               // 10: replayaudit.Dispute
-	(*Activity)(nil),              // 11: replayaudit.Activity
-	(*Overwrite)(nil),             // 12: replayaudit.Overwrite
-	(*Halt)(nil),                  // 13: replayaudit.Halt
-	(*HaltLifted)(nil),            // 14: replayaudit.HaltLifted
-	(*Facts)(nil),                 // 15: replayaudit.Facts
-	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
-	(*Doubt)(nil),                 // 17: replayaudit.Doubt
-	(*Report)(nil),                // 18: replayaudit.Report
-	(*Launch)(nil),                // 19: replayaudit.Launch
-	(*Claim)(nil),                 // 20: replayaudit.Claim
-	(*Link)(nil),                  // 21: replayaudit.Link
+	(*Rules)(nil),                 // 3: replayaudit.Rules
+	(*HaltReach)(nil),             // 4: replayaudit.HaltReach
+	(*Verdict)(nil),               // 5: replayaudit.Verdict
+	(*Repaired)(nil),              // 6: replayaudit.Repaired
+	(*Witness)(nil),               // 7: replayaudit.Witness
+	(*Case)(nil),                  // 8: replayaudit.Case
+	(*Summary)(nil),               // 9: replayaudit.Summary
+	(*Certificate)(nil),           // 10: replayaudit.Certificate
+	(*Taint)(nil),                 // 11: replayaudit.Taint
+	(*Dispute)(nil),               // 12: replayaudit.Dispute
+	(*Activity)(nil),              // 13: replayaudit.Activity
+	(*Overwrite)(nil),             // 14: replayaudit.Overwrite
+	(*Halt)(nil),                  // 15: replayaudit.Halt
+	(*HaltLifted)(nil),            // 16: replayaudit.HaltLifted
+	(*Facts)(nil),                 // 17: replayaudit.Facts
+	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
+	(*Doubt)(nil),                 // 19: replayaudit.Doubt
+	(*Report)(nil),                // 20: replayaudit.Report
+	(*Launch)(nil),                // 21: replayaudit.Launch
 	(*Point)(nil),                 // 22: replayaudit.Point
-	(*Work)(nil),                  // 23: replayaudit.Work
-	(*Chip)(nil),                  // 24: replayaudit.Chip
-	(Grade)(0),                    // 25: replayaudit.Grade
-	(*File)(nil),                  // 26: replayaudit.File
-	(*Screening)(nil),             // 27: replayaudit.Screening
+	(*Claim)(nil),                 // 23: replayaudit.Claim
+	(*Link)(nil),                  // 24: replayaudit.Link
+	(*Work)(nil),                  // 25: replayaudit.Work
+	(*Chip)(nil),                  // 26: replayaudit.Chip
+	(Grade)(0),                    // 27: replayaudit.Grade
+	(*File)(nil),                  // 28: replayaudit.File
+	(*Screening)(nil),             // 29: replayaudit.Screening
 }
 var file_replayaudit_ledger_proto_depIdxs = []int32{
-	16, // 0: replayaudit.Entry.time:type_name -> google.protobuf.Timestamp
-	3,  // 1: replayaudit.Entry.verdict:type_name -> replayaudit.Verdict
-	6,  // 2: replayaudit.Entry.case:type_name -> replayaudit.Case
-	7,  // 3: replayaudit.Entry.summary:type_name -> replayaudit.Summary
-	8,  // 4: replayaudit.Entry.certificate:type_name -> replayaudit.Certificate
-	12, // 5: replayaudit.Entry.overwrite:type_name -> replayaudit.Overwrite
-	13, // 6: replayaudit.Entry.halt:type_name -> replayaudit.Halt
-	15, // 7: replayaudit.Entry.facts:type_name -> replayaudit.Facts
-	4,  // 8: replayaudit.Entry.repaired:type_name -> replayaudit.Repaired
-	14, // 9: replayaudit.Entry.halt_lifted:type_name -> replayaudit.HaltLifted
-	9,  // 10: replayaudit.Entry.taint:type_name -> replayaudit.Taint
-	10, // 11: replayaudit.Entry.dispute:type_name -> replayaudit.Dispute
-	11, // 12: replayaudit.Entry.activity:type_name -> replayaudit.Activity
-	17, // 13: replayaudit.Entry.doubt:type_name -> replayaudit.Doubt
-	18, // 14: replayaudit.Entry.report:type_name -> replayaudit.Report
-	19, // 15: replayaudit.Entry.launch:type_name -> replayaudit.Launch
-	5,  // 16: replayaudit.Verdict.witnesses:type_name -> replayaudit.Witness
-	20, // 17: replayaudit.Verdict.claims:type_name -> replayaudit.Claim
-	16, // 18: replayaudit.Verdict.time:type_name -> google.protobuf.Timestamp
-	21, // 19: replayaudit.Verdict.links:type_name -> replayaudit.Link
-	22, // 20: replayaudit.Repaired.after:type_name -> replayaudit.Point
-	23, // 21: replayaudit.Case.work:type_name -> replayaudit.Work
-	0,  // 22: replayaudit.Case.outcome:type_name -> replayaudit.Case.Outcome
-	20, // 23: replayaudit.Case.heard:type_name -> replayaudit.Claim
-	20, // 24: replayaudit.Case.unheard:type_name -> replayaudit.Claim
-	24, // 25: replayaudit.Case.suspects:type_name -> replayaudit.Chip
-	16, // 26: replayaudit.Case.time:type_name -> google.protobuf.Timestamp
-	21, // 27: replayaudit.Case.links:type_name -> replayaudit.Link
-	6,  // 28: replayaudit.Summary.cases:type_name -> replayaudit.Case
-	25, // 29: replayaudit.Certificate.grade:type_name -> replayaudit.Grade
-	26, // 30: replayaudit.Certificate.files:type_name -> replayaudit.File
-	22, // 31: replayaudit.Certificate.ancestors:type_name -> replayaudit.Point
-	25, // 32: replayaudit.Certificate.earned:type_name -> replayaudit.Grade
-	16, // 33: replayaudit.Certificate.time:type_name -> google.protobuf.Timestamp
-	27, // 34: replayaudit.Certificate.screening:type_name -> replayaudit.Screening
-	22, // 35: replayaudit.Certificate.last_passed_sample:type_name -> replayaudit.Point
-	24, // 36: replayaudit.Certificate.named:type_name -> replayaudit.Chip
-	22, // 37: replayaudit.Taint.first_bad:type_name -> replayaudit.Point
-	25, // 38: replayaudit.Dispute.grade:type_name -> replayaudit.Grade
-	1,  // 39: replayaudit.Activity.state:type_name -> replayaudit.Activity.State
-	16, // 40: replayaudit.Activity.since:type_name -> google.protobuf.Timestamp
-	22, // 41: replayaudit.Overwrite.by:type_name -> replayaudit.Point
-	20, // 42: replayaudit.Halt.claims:type_name -> replayaudit.Claim
-	16, // 43: replayaudit.Halt.time:type_name -> google.protobuf.Timestamp
-	22, // 44: replayaudit.HaltLifted.after:type_name -> replayaudit.Point
-	16, // 45: replayaudit.HaltLifted.time:type_name -> google.protobuf.Timestamp
-	22, // 46: replayaudit.HaltLifted.trusted_steps:type_name -> replayaudit.Point
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	18, // 0: replayaudit.Entry.time:type_name -> google.protobuf.Timestamp
+	5,  // 1: replayaudit.Entry.verdict:type_name -> replayaudit.Verdict
+	8,  // 2: replayaudit.Entry.case:type_name -> replayaudit.Case
+	9,  // 3: replayaudit.Entry.summary:type_name -> replayaudit.Summary
+	10, // 4: replayaudit.Entry.certificate:type_name -> replayaudit.Certificate
+	14, // 5: replayaudit.Entry.overwrite:type_name -> replayaudit.Overwrite
+	15, // 6: replayaudit.Entry.halt:type_name -> replayaudit.Halt
+	17, // 7: replayaudit.Entry.facts:type_name -> replayaudit.Facts
+	6,  // 8: replayaudit.Entry.repaired:type_name -> replayaudit.Repaired
+	16, // 9: replayaudit.Entry.halt_lifted:type_name -> replayaudit.HaltLifted
+	11, // 10: replayaudit.Entry.taint:type_name -> replayaudit.Taint
+	12, // 11: replayaudit.Entry.dispute:type_name -> replayaudit.Dispute
+	13, // 12: replayaudit.Entry.activity:type_name -> replayaudit.Activity
+	3,  // 13: replayaudit.Entry.rules:type_name -> replayaudit.Rules
+	19, // 14: replayaudit.Entry.doubt:type_name -> replayaudit.Doubt
+	20, // 15: replayaudit.Entry.report:type_name -> replayaudit.Report
+	21, // 16: replayaudit.Entry.launch:type_name -> replayaudit.Launch
+	4,  // 17: replayaudit.Entry.halt_reach:type_name -> replayaudit.HaltReach
+	22, // 18: replayaudit.HaltReach.up_to:type_name -> replayaudit.Point
+	7,  // 19: replayaudit.Verdict.witnesses:type_name -> replayaudit.Witness
+	23, // 20: replayaudit.Verdict.claims:type_name -> replayaudit.Claim
+	18, // 21: replayaudit.Verdict.time:type_name -> google.protobuf.Timestamp
+	24, // 22: replayaudit.Verdict.links:type_name -> replayaudit.Link
+	22, // 23: replayaudit.Repaired.after:type_name -> replayaudit.Point
+	25, // 24: replayaudit.Case.work:type_name -> replayaudit.Work
+	0,  // 25: replayaudit.Case.outcome:type_name -> replayaudit.Case.Outcome
+	23, // 26: replayaudit.Case.heard:type_name -> replayaudit.Claim
+	23, // 27: replayaudit.Case.unheard:type_name -> replayaudit.Claim
+	26, // 28: replayaudit.Case.suspects:type_name -> replayaudit.Chip
+	18, // 29: replayaudit.Case.time:type_name -> google.protobuf.Timestamp
+	24, // 30: replayaudit.Case.links:type_name -> replayaudit.Link
+	8,  // 31: replayaudit.Summary.cases:type_name -> replayaudit.Case
+	27, // 32: replayaudit.Certificate.grade:type_name -> replayaudit.Grade
+	28, // 33: replayaudit.Certificate.files:type_name -> replayaudit.File
+	22, // 34: replayaudit.Certificate.ancestors:type_name -> replayaudit.Point
+	27, // 35: replayaudit.Certificate.earned:type_name -> replayaudit.Grade
+	18, // 36: replayaudit.Certificate.time:type_name -> google.protobuf.Timestamp
+	29, // 37: replayaudit.Certificate.screening:type_name -> replayaudit.Screening
+	22, // 38: replayaudit.Certificate.last_passed_sample:type_name -> replayaudit.Point
+	26, // 39: replayaudit.Certificate.named:type_name -> replayaudit.Chip
+	22, // 40: replayaudit.Taint.first_bad:type_name -> replayaudit.Point
+	27, // 41: replayaudit.Dispute.grade:type_name -> replayaudit.Grade
+	1,  // 42: replayaudit.Activity.state:type_name -> replayaudit.Activity.State
+	18, // 43: replayaudit.Activity.since:type_name -> google.protobuf.Timestamp
+	22, // 44: replayaudit.Overwrite.by:type_name -> replayaudit.Point
+	23, // 45: replayaudit.Halt.claims:type_name -> replayaudit.Claim
+	18, // 46: replayaudit.Halt.time:type_name -> google.protobuf.Timestamp
+	22, // 47: replayaudit.HaltLifted.after:type_name -> replayaudit.Point
+	18, // 48: replayaudit.HaltLifted.time:type_name -> google.protobuf.Timestamp
+	22, // 49: replayaudit.HaltLifted.trusted_steps:type_name -> replayaudit.Point
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_ledger_proto_init() }
@@ -1904,6 +2053,7 @@ func file_replayaudit_ledger_proto_init() {
 		(*Entry_Taint)(nil),
 		(*Entry_Dispute)(nil),
 		(*Entry_Activity)(nil),
+		(*Entry_Rules)(nil),
 		(*Entry_Doubt)(nil),
 	}
 	type x struct{}
@@ -1912,7 +2062,7 @@ func file_replayaudit_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replayaudit_ledger_proto_rawDesc), len(file_replayaudit_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

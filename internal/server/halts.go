@@ -6,13 +6,17 @@ import (
 	"fmt"
 	"slices"
 
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/credential"
 	"github.com/replayaudit/replayaudit/internal/ledger"
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/version"
 )
 
 // LiftHalt implements the API. Any node appends the entry itself. The append is fenced like the judge's own,
@@ -28,6 +32,11 @@ func (s *server) LiftHalt(ctx context.Context, request *api.LiftHaltRequest) (*a
 	if stale {
 		return nil, unavailable("a halt cannot be lifted now: %s", s.problem())
 	}
+	if request.Trusted != "" {
+		if err := s.checkAllFollowRules(ctx); err != nil {
+			return nil, err
+		}
+	}
 	caller, _ := credential.Caller(ctx)
 	for range maxAppends {
 		lifted, entry, after, err := r.prepareLift(request, caller.Name)
@@ -38,7 +47,11 @@ func (s *server) LiftHalt(ctx context.Context, request *api.LiftHaltRequest) (*a
 			return showLiftedHalt(lifted), s.noteDistrust()
 		}
 		entry.Time = timestamppb.Now()
-		if err := r.entries.append(ctx, after, []*pb.Entry{entry}); err == nil {
+		entries := []*pb.Entry{entry}
+		if request.Trusted != "" { // An older node that is down now must stop here, and not offer what this rules out.
+			entries = []*pb.Entry{{Time: entry.Time, Body: &pb.Entry_Rules{Rules: &pb.Rules{Number: version.Rules}}}, entry}
+		}
+		if err := r.entries.append(ctx, after, entries); err == nil {
 			s.Log.Warn("halt lifted", "run", r.name, "operator", caller.Name, "note", request.Note, "trusted", request.Trusted)
 		} else if !errors.Is(err, ledger.ErrConflict) {
 			return nil, unavailable("the halt may not have been lifted; try again: %s", client.Message(err))
@@ -47,15 +60,41 @@ func (s *server) LiftHalt(ctx context.Context, request *api.LiftHaltRequest) (*a
 	return nil, unavailable("the run's stream is busy; try again")
 }
 
+// checkAllFollowRules fails if a node that answers would have to stop at a Rules entry.
+func (s *server) checkAllFollowRules(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, leaderStatusTimeout)
+	defer cancel()
+	var group errgroup.Group
+	status := s.ledger.Status()
+	for _, peer := range status.Members {
+		if peer.Name == status.Name {
+			continue
+		}
+		group.Go(func() error {
+			hello, err := apiconnect.NewAuditClient(s.ledger.PeerClient(), s.ledger.PeerURL(peer)).Hello(ctx, &api.HelloRequest{})
+			if connect.CodeOf(err) == connect.CodeUnimplemented || err == nil && hello.LedgerRules < version.Rules {
+				return invalid(fmt.Errorf("node %s runs an older release, which would recommend checkpoints that you have not trusted; upgrade it first", peer.Name))
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
 // prepareLift returns the record of the request if it has been carried out already, so that one which comes late or
 // twice undoes no later choice. Otherwise it returns the entry for it, and the head to append that after.
 func (r *run) prepareLift(request *api.LiftHaltRequest, operator string) (lifted *pb.HaltLifted, entry *pb.Entry, after ledger.Head, err error) {
 	r.entries.RLock()
 	defer r.entries.RUnlock()
-	for _, each := range slices.Backward(r.judge.LiftedHalts()) {
-		if each.Halt == request.Halt && (request.Trusted == "" || each.Trusted == request.Trusted && each.Note == request.Note) {
-			return each, nil, after, nil
+	lifts := r.judge.LiftedHalts()
+	for _, each := range slices.Backward(lifts) {
+		if each.Halt != request.Halt || request.Trusted != "" && (each.Trusted != request.Trusted || each.Note != request.Note) {
+			continue
 		}
+		if newest := lifts[len(lifts)-1]; newest.Halt == each.Halt && newest.Trusted != each.Trusted {
+			return nil, nil, after, fmt.Errorf("that choice was recorded before, and %s has been trusted since; to go back to it, give another note", newest.Trusted)
+		}
+		return each, nil, after, nil
 	}
 	entry, err = r.judge.LiftHalt(request.Halt, request.Note, operator, request.Trusted)
 	return nil, entry, r.entries.head, err

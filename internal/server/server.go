@@ -92,6 +92,7 @@ func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config 
 	l.Handle(apiconnect.AuditStatusProcedure, connect.NewUnaryHandlerSimple(apiconnect.AuditStatusProcedure, s.statusHere, options))
 	l.Handle(apiconnect.AuditHostsProcedure, connect.NewUnaryHandlerSimple(apiconnect.AuditHostsProcedure, s.hostsHere, options))
 	l.Handle(apiconnect.AuditMachineProcedure, connect.NewUnaryHandlerSimple(apiconnect.AuditMachineProcedure, s.machineHere, options))
+	l.Handle(apiconnect.AuditHelloProcedure, connect.NewUnaryHandlerSimple(apiconnect.AuditHelloProcedure, s.Hello, options))
 	l.Handle("GET /readyz", http.HandlerFunc(s.readyz))
 
 	mux := http.NewServeMux()
@@ -155,7 +156,7 @@ func (s *server) readyz(w http.ResponseWriter, r *http.Request) {
 // Hello implements the API.
 func (s *server) Hello(context.Context, *api.HelloRequest) (*api.HelloResponse, error) {
 	status := s.ledger.Status()
-	hello := &api.HelloResponse{Node: status.Name, Release: version.Release, EvidenceFormat: version.Evidence}
+	hello := &api.HelloResponse{Node: status.Name, Release: version.Release, EvidenceFormat: version.Evidence, LedgerRules: version.Rules}
 	if !status.Ready || !s.followed.Load().caughtUp {
 		hello.Problem = s.problem()
 	}

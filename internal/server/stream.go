@@ -56,7 +56,7 @@ func (s *stream[M]) decode(entry ledger.Entry) (M, error) {
 		return m, diverged(s.name, entry.Seq, err)
 	}
 	// Skipping an unknown entry, such as a new kind of dispute, could leave a bad checkpoint on offer.
-	if e, ok := any(m).(*pb.Entry); ok && e.Body == nil {
+	if e, ok := any(m).(*pb.Entry); ok && (e.Body == nil || e.GetRules().GetNumber() > version.Rules) {
 		return m, fmt.Errorf("%w: entry %d of %s is of a kind that release %s does not know: %w", errDiverged, entry.Seq, s.name, version.Release, version.ErrNewer)
 	}
 	return m, nil

@@ -22,6 +22,10 @@ const (
 	Evidence = 1
 )
 
+// Rules covers the meaning of the ledger's entries. It is 2 since a lifted halt leaves in doubt all that was trained
+// until the lift.
+const Rules = 2
+
 // ErrNewer means that something was written by a later release. It is not damaged, and must be left alone.
 var ErrNewer = errors.New("upgrade replayaudit")
 

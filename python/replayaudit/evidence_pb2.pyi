@@ -21,7 +21,7 @@ screened: Grade
 clean: Grade
 
 class Evidence(_message.Message):
-    __slots__ = ("run", "sender", "claim", "case_file", "report", "dropped", "relayed_for", "membership", "format", "launch")
+    __slots__ = ("run", "sender", "claim", "case_file", "report", "dropped", "relayed_for", "membership", "format", "launch", "began_s", "written_s")
     RUN_FIELD_NUMBER: _ClassVar[int]
     SENDER_FIELD_NUMBER: _ClassVar[int]
     CLAIM_FIELD_NUMBER: _ClassVar[int]
@@ -32,6 +32,8 @@ class Evidence(_message.Message):
     MEMBERSHIP_FIELD_NUMBER: _ClassVar[int]
     FORMAT_FIELD_NUMBER: _ClassVar[int]
     LAUNCH_FIELD_NUMBER: _ClassVar[int]
+    BEGAN_S_FIELD_NUMBER: _ClassVar[int]
+    WRITTEN_S_FIELD_NUMBER: _ClassVar[int]
     run: str
     sender: Chip
     claim: Claim
@@ -42,7 +44,9 @@ class Evidence(_message.Message):
     membership: Membership
     format: int
     launch: Launch
-    def __init__(self, run: _Optional[str] = ..., sender: _Optional[_Union[Chip, _Mapping]] = ..., claim: _Optional[_Union[Claim, _Mapping]] = ..., case_file: _Optional[_Union[CaseFile, _Mapping]] = ..., report: _Optional[_Union[Report, _Mapping]] = ..., dropped: _Optional[int] = ..., relayed_for: _Optional[_Iterable[str]] = ..., membership: _Optional[_Union[Membership, _Mapping]] = ..., format: _Optional[int] = ..., launch: _Optional[_Union[Launch, _Mapping]] = ...) -> None: ...
+    began_s: float
+    written_s: float
+    def __init__(self, run: _Optional[str] = ..., sender: _Optional[_Union[Chip, _Mapping]] = ..., claim: _Optional[_Union[Claim, _Mapping]] = ..., case_file: _Optional[_Union[CaseFile, _Mapping]] = ..., report: _Optional[_Union[Report, _Mapping]] = ..., dropped: _Optional[int] = ..., relayed_for: _Optional[_Iterable[str]] = ..., membership: _Optional[_Union[Membership, _Mapping]] = ..., format: _Optional[int] = ..., launch: _Optional[_Union[Launch, _Mapping]] = ..., began_s: _Optional[float] = ..., written_s: _Optional[float] = ...) -> None: ...
 
 class Launch(_message.Message):
     __slots__ = ("first_attempt", "chips", "began_s", "origin", "earlier", "starts", "further_origins")
@@ -165,7 +169,7 @@ class Claim(_message.Message):
     def __init__(self, work: _Optional[_Union[Work, _Mapping]] = ..., chip: _Optional[_Union[Chip, _Mapping]] = ..., replay: _Optional[bool] = ..., fingerprint: _Optional[str] = ..., result: _Optional[str] = ..., checks: _Optional[_Union[Claim.Checks, str]] = ..., result_unconfirmed: _Optional[bool] = ..., found_by_sample: _Optional[bool] = ..., barred: _Optional[bool] = ...) -> None: ...
 
 class CaseFile(_message.Message):
-    __slots__ = ("work", "claims", "suspects", "note", "links", "doubts", "blames_script")
+    __slots__ = ("work", "claims", "suspects", "note", "links", "doubts", "blames_script", "not_deterministic")
     WORK_FIELD_NUMBER: _ClassVar[int]
     CLAIMS_FIELD_NUMBER: _ClassVar[int]
     SUSPECTS_FIELD_NUMBER: _ClassVar[int]
@@ -173,6 +177,7 @@ class CaseFile(_message.Message):
     LINKS_FIELD_NUMBER: _ClassVar[int]
     DOUBTS_FIELD_NUMBER: _ClassVar[int]
     BLAMES_SCRIPT_FIELD_NUMBER: _ClassVar[int]
+    NOT_DETERMINISTIC_FIELD_NUMBER: _ClassVar[int]
     work: Work
     claims: _containers.RepeatedCompositeFieldContainer[Claim]
     suspects: _containers.RepeatedCompositeFieldContainer[Chip]
@@ -180,7 +185,8 @@ class CaseFile(_message.Message):
     links: _containers.RepeatedCompositeFieldContainer[Link]
     doubts: _containers.RepeatedCompositeFieldContainer[Doubt]
     blames_script: bool
-    def __init__(self, work: _Optional[_Union[Work, _Mapping]] = ..., claims: _Optional[_Iterable[_Union[Claim, _Mapping]]] = ..., suspects: _Optional[_Iterable[_Union[Chip, _Mapping]]] = ..., note: _Optional[str] = ..., links: _Optional[_Iterable[_Union[Link, _Mapping]]] = ..., doubts: _Optional[_Iterable[_Union[Doubt, _Mapping]]] = ..., blames_script: _Optional[bool] = ...) -> None: ...
+    not_deterministic: bool
+    def __init__(self, work: _Optional[_Union[Work, _Mapping]] = ..., claims: _Optional[_Iterable[_Union[Claim, _Mapping]]] = ..., suspects: _Optional[_Iterable[_Union[Chip, _Mapping]]] = ..., note: _Optional[str] = ..., links: _Optional[_Iterable[_Union[Link, _Mapping]]] = ..., doubts: _Optional[_Iterable[_Union[Doubt, _Mapping]]] = ..., blames_script: _Optional[bool] = ..., not_deterministic: _Optional[bool] = ...) -> None: ...
 
 class Doubt(_message.Message):
     __slots__ = ("chip", "at", "first_attempt", "last_passed_sample", "open", "dissent")

@@ -92,6 +92,7 @@ class Spool:
         self._waiting: deque[tuple[Evidence, int]] = deque()
         self._retry_at_s = 0.0
         self._dropped = 0
+        self._began_s = time.time()
         self._asks_attempt = True
         self._own_attempt = folder / "claims" / f"{run}.attempt"
         #: Whether the service gave no fresh answer to `newest_attempt`.
@@ -170,6 +171,7 @@ class Spool:
             self._repeat_case_files()
         limit = MAX_RECORDS - RESERVED_FOR_CASES
         evidence = Evidence(report=report, relayed_for=relayed_for, launch=launch)
+        evidence.began_s, evidence.written_s = self._began_s, time.time()
         with self._lock:
             path = self._write(evidence, limit, keep=not progress or report.ended)
             if path and progress:

@@ -1,0 +1,38 @@
+package server_test
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/fixture"
+	"github.com/replayaudit/replayaudit/internal/ledger"
+	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/server"
+	"github.com/replayaudit/replayaudit/internal/version"
+)
+
+func TestTrustIsRecordedBehindAnEntryThatOlderNodesStopAt(t *testing.T) {
+	t.Parallel()
+	l := openLedger(t)
+	n := startNode(t, l, server.Config{})
+	trusted := n.certify(t.TempDir(), 10, pb.Grade_clean)
+	n.submit(fixture.MissedError("run", 50, 2)...)
+	status, err := n.Status(t.Context(), &api.StatusRequest{Run: "run"})
+	fixture.Must(t, err)
+	_, err = n.LiftHalt(t.Context(), &api.LiftHaltRequest{Run: "run", Halt: status.Runs[0].HaltId, Note: "note", Trusted: trusted.Path})
+	fixture.Must(t, err)
+
+	stored, err := l.Read(t.Context(), "run/run", 1, ledger.MaxPageEntries)
+	fixture.Must(t, err)
+	for _, each := range stored {
+		var e pb.Entry
+		if fixture.Must(t, proto.Unmarshal(each.Data, &e)); e.GetRules().GetNumber() == version.Rules {
+			return
+		} else if e.GetHaltLifted() != nil {
+			break
+		}
+	}
+	t.Error("an older node would read the lift")
+}
