@@ -15,9 +15,11 @@ code:
 
 settings.py, preflight.py and group.py set the audit up. estimate/ predicts its cost.
 stopping.py has the last lines of a job that is stopped. imports.py wraps libraries as they load.
+uploads.py keeps the audit's files out of a framework's uploads.
 """
 
 from replayaudit.manager import StoppedError
+from replayaudit.torch import uploads
 from replayaudit.torch.audit import Audit
 from replayaudit.torch.check.coverage import Coverage
 from replayaudit.torch.check.levels import Level
@@ -45,3 +47,4 @@ __all__ = [
 
 isolate(may_restart=True)  # A script may open its log before it makes its `Audit`.
 loaders.follow()
+uploads.guard()
