@@ -44,6 +44,8 @@ type caseIndex struct {
 	// budget is how many more cases may be recorded with their claims, up to budgetLimit. Further cases go
 	// into summaries. Certificates and verdicts add to it.
 	budget, budgetLimit int
+	// unresolved counts the cases that have ever been left so.
+	unresolved int
 	// floodedAttempt is the newest attempt that had a case while the budget was used up.
 	floodedAttempt uint32
 }
@@ -69,6 +71,7 @@ func (ix *caseIndex) record(update *pb.Case, at *timestamppb.Timestamp) {
 	c := merge(old, update)
 	c.Outcome, c.Agreed, c.Reason, c.Time = update.Outcome, update.Agreed, update.Reason, at
 	ix.byWork[key] = c
+	ix.count(old, c)
 	if _, ok := ix.opened.get(key.point); !ok {
 		ix.opened.put(key.point, at.AsTime())
 	}
@@ -91,6 +94,13 @@ func (ix *caseIndex) record(update *pb.Case, at *timestamppb.Timestamp) {
 			ix.spoil(ix.order[i].point)
 		}
 		ix.order = slices.Delete(ix.order, i, i+1)
+	}
+}
+
+// count takes in a case's new outcome. old may be nil.
+func (ix *caseIndex) count(old, c *pb.Case) {
+	if c.Outcome == pb.Case_unresolved && old.GetOutcome() != pb.Case_unresolved {
+		ix.unresolved++
 	}
 }
 

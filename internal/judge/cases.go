@@ -54,7 +54,10 @@ func (j *Judge) caseFileSettled(file *pb.CaseFile) bool {
 	// The work is spoiled whatever this case file says, so it matters only if it would name someone, or
 	// single out a new suspect.
 	ifClosed := merge(c, &pb.Case{Work: file.Work, Heard: file.Claims, Links: file.Links, NotDeterministic: file.NotDeterministic})
-	return len(ifClosed.Heard) > 2*maxCaseFileClaims || len(j.decide(ifClosed)) == 0 && !j.isNewPathSuspect(ifClosed)
+	if len(ifClosed.ClosedBy) == 0 {
+		ifClosed.ClosedBy, ifClosed.Suspects, ifClosed.BlamesScript = []string{"two hosts"}, file.Suspects, file.BlamesScript
+	}
+	return len(ifClosed.Heard) > 2*maxCaseFileClaims || len(j.decide(ifClosed)) == 0 && !j.isNewSuspect(ifClosed)
 }
 
 // decide applies the voting rules to a case and sets its outcome. It returns the verdicts and the halt that
@@ -137,8 +140,11 @@ func (j *Judge) review(b *bundle, hasBudget bool) (entries []*pb.Entry, summary 
 		c.Reason += " (the workers say: " + note + ")"
 	}
 	contested := c.Outcome == pb.Case_open && !j.cases.alarmed[key] && inTraining(key.kind) && b.contested()
+	// An alarm about a step that the ledger already builds on holds checkpoints back, but only once it is recorded.
+	lateAlarm := c.Outcome == pb.Case_open && inTraining(key.kind) && (contested || slices.ContainsFunc(c.Unheard, isAlarm)) &&
+		!j.cases.skippable(key) && j.history.mayHave(key.point)
 	switch {
-	case old == nil && (!hasBudget || j.cases.skippable(key)) && agreed == "" && len(entries) == 0 && !j.isNewPathSuspect(c):
+	case old == nil && (!hasBudget || j.cases.skippable(key)) && agreed == "" && len(entries) == 0 && !lateAlarm && !j.isNewSuspect(c):
 		if len(c.ClosedBy) > 0 {
 			summary = &pb.Case{Work: c.Work, Outcome: c.Outcome, Agreed: c.Agreed, ClosedBy: c.ClosedBy}
 		}

@@ -93,6 +93,15 @@ func (all spans) with(s span) spans {
 	return all
 }
 
+// then adds a span of whole attempts that are later than the others'. It extends the last one if it can.
+func (all spans) then(s span) spans {
+	if n := len(all) - 1; n >= 0 && all[n].reason == s.reason && all[n].last.attempt+1 == s.after.attempt {
+		all[n].last = s.last
+		return all
+	}
+	return all.with(s)
+}
+
 // doubts is what the ledger says about steps that are in doubt, and about those that are proved.
 type doubts struct {
 	firstAttempt *boundedMap[chipKey, uint32]

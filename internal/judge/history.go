@@ -107,6 +107,14 @@ func (h *history) isFull() bool { return len(h.order) >= maxTracedAttempts }
 // mayHaveGaps reports whether any lineage in the ledger may be impossible to trace.
 func (h *history) mayHaveGaps() bool { return len(h.looseEnds) > 0 || h.isFull() }
 
+// mayHave reports whether a step may have led to any lineage in the ledger.
+func (h *history) mayHave(p point) bool {
+	if b, known := h.attempts[p.attempt]; known {
+		return p.step <= b.reached
+	}
+	return h.isFull() || h.mayHaveGaps() && p.attempt < h.order[len(h.order)-1]
+}
+
 // needs reports whether the tree lacks a part of the older half of a lineage's list. Later lineages may not list that.
 func (h *history) needs(l *pb.Lineage) bool {
 	older := len(l.Ancestors) + 2 - maxAncestors/2

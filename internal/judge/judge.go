@@ -39,6 +39,7 @@ type Judge struct {
 	facts        *pb.Facts
 	position     Progress // the newest report in any entry
 	dropped      uint32
+	knownHosts   *boundedMap[uint64, struct{}] // as in ChipID
 
 	corroboration corroboration
 
@@ -65,6 +66,8 @@ func New(run string, namedElsewhere func(serial string) bool) *Judge {
 		namings:        map[string][]*namedChip{},
 		cases:          newCaseIndex(),
 		history:        newHistory(),
+		launches:       newLaunches(),
+		knownHosts:     newBoundedMap[uint64, struct{}](maxHosts),
 		doubts:         newDoubts(),
 		suspicions:     suspicions{singledOutAt: map[chipKey]point{}},
 		corroboration:  corroboration{notDeterministic: newBoundedMap[uint32, string](maxAncestors)},
@@ -152,6 +155,7 @@ func (j *Judge) Apply(e *pb.Entry) {
 	defer j.applyToDoubts(e)
 	defer j.disputeDescendants(e)
 	j.corroboration.apply(e)
+	j.noteHosts(e)
 	j.dropped = max(j.dropped, e.Dropped)
 	if e.Report != nil {
 		j.position = newer(j.position, progressOf(e.Report))
@@ -176,6 +180,7 @@ func (j *Judge) Apply(e *pb.Entry) {
 	case *pb.Entry_Summary:
 		for _, c := range body.Summary.Cases {
 			j.recordedUpTo = later(j.recordedUpTo, pointOf(c.Work))
+			j.cases.count(nil, c)
 			j.cases.conclude(c)
 			j.inbox.drop(keyOfWork(c.Work))
 		}
@@ -232,11 +237,16 @@ func (j *Judge) applyVerdict(v *pb.Verdict) {
 // Once it is here the ledger decides, since that also knows of repairs.
 func (j *Judge) disqualified(w *pb.Claim) bool {
 	chip, at := w.Chip, pointOf(w.Work)
-	bars := func(n *namedChip) bool {
-		return n.at.compare(at) < 0 && (!n.repaired || at.compare(j.lastBeforeRepair(n)) <= 0)
+	return w.Barred && !j.namedBefore(chip, at) || j.wasFaulty(chip, at, at)
+}
+
+// wasFaulty reports whether a chip was named for a step earlier than `before`, and not yet repaired at another step.
+// Another run's verdict counts while it stands.
+func (j *Judge) wasFaulty(chip *pb.Chip, before, at point) bool {
+	stood := func(n *namedChip) bool {
+		return n.at.compare(before) < 0 && (!n.repaired || at.compare(j.lastBeforeRepair(n)) <= 0)
 	}
-	return w.Barred && !j.namedBefore(chip, at) ||
-		slices.ContainsFunc(j.namings[cmp.Or(chip.Serial, chip.Name)], bars) || j.isNamedElsewhere(chip)
+	return slices.ContainsFunc(j.namings[cmp.Or(chip.Serial, chip.Name)], stood) || j.isNamedElsewhere(chip)
 }
 
 // namedBefore reports whether this run has named a chip for an earlier step, or another run's verdict stands

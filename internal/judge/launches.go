@@ -2,10 +2,10 @@ package judge
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"iter"
 	"math"
 	"slices"
 	"sort"
@@ -24,6 +24,8 @@ const (
 	chipIDBytes = 16
 	// maxLaunchChips bounds one launch, and twice that bounds all of a run's.
 	maxLaunchChips   = 1 << 18
+	maxLaunches      = 1 << 14
+	maxStints        = 64
 	maxHeldLaunches  = 256
 	maxEarlierStarts = 128
 	maxLaunchOrigins = 32
@@ -33,14 +35,12 @@ const (
 type ChipID struct{ Serial, Host uint64 }
 
 // IDOf returns a chip's ID.
-func IDOf(host, serial string) ChipID {
-	s, h := sha256.Sum256([]byte(serial)), sha256.Sum256([]byte(host))
-	return ChipID{binary.BigEndian.Uint64(s[:]), binary.BigEndian.Uint64(h[:])}
+func IDOf(host, serial string) ChipID { return ChipID{hashOf(serial), hashOf(host)} }
+
+func hashOf(name string) uint64 {
+	sum := sha256.Sum256([]byte(name))
+	return binary.BigEndian.Uint64(sum[:])
 }
-
-func compareSerials(a, b ChipID) int { return cmp.Compare(a.Serial, b.Serial) }
-
-func compareIDs(a, b ChipID) int { return cmp.Or(compareSerials(a, b), cmp.Compare(a.Host, b.Host)) }
 
 // FaultyAt returns a chip's name if any run has a verdict against it that was not repaired before a time, or else "".
 type FaultyAt func(ChipID, time.Time) string
@@ -50,36 +50,85 @@ type launch struct {
 	// The first attempt of the oldest start, and that of the newest.
 	first, lastFirst uint32
 	began            time.Time
-	chips            []ChipID // sorted
+	chips            int
 	// faulty is the name of a faulty one among them, if there is any.
 	faulty string
 }
 
-func (l *launch) has(id ChipID) bool {
-	_, found := slices.BinarySearchFunc(l.chips, id, compareIDs)
-	return found
-}
-
-func (l *launch) hasSerial(id ChipID) bool {
-	_, found := slices.BinarySearchFunc(l.chips, id, compareSerials)
-	return found
-}
-
-func (l *launch) add(ids []ChipID) {
-	l.chips = append(l.chips, ids...)
-	slices.SortFunc(l.chips, compareIDs)
-	l.chips = slices.Compact(l.chips)
-	l.chips = l.chips[:min(len(l.chips), maxLaunchChips)]
-}
+// stint is a row of launches that all had a chip, given by an attempt that the first and the last began with.
+type stint struct{ first, last uint32 }
 
 type launches struct {
-	all      []*launch // by first attempt
+	all []*launch // by first attempt
+	// stints has each chip's, in order. A restart changes few chips, so this grows far more slowly than a list for each.
+	stints   *boundedMap[ChipID, []stint]
 	faultyAt FaultyAt
 	// everInDoubt stays set, since a doubt ends if a node reads of the repair only after the verdict.
 	everInDoubt bool
 	// held are from records that the ledger does not have yet.
 	held    []*pb.Launch
 	origins []origin
+}
+
+func newLaunches() launches {
+	return launches{stints: newBoundedMap[ChipID, []stint](2 * maxLaunchChips)}
+}
+
+// has reports whether a launch had a chip.
+func (ls *launches) has(l *launch, id ChipID) bool {
+	stints, _ := ls.stints.get(id)
+	return slices.ContainsFunc(stints, func(s stint) bool { return s.first <= l.lastFirst && l.first <= s.last })
+}
+
+// with yields the launches that had a chip.
+func (ls *launches) with(id ChipID) iter.Seq[*launch] {
+	return func(yield func(*launch) bool) {
+		stints, _ := ls.stints.get(id)
+		for _, s := range stints {
+			for i, _ := ls.find(s.first); i < len(ls.all) && ls.all[i].first <= s.last; i++ {
+				if !yield(ls.all[i]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// add gives a launch one more chip.
+func (ls *launches) add(l *launch, id ChipID) {
+	if l.chips == maxLaunchChips || ls.has(l, id) {
+		return
+	}
+	l.chips++
+	stints, _ := ls.stints.get(id)
+	at := sort.Search(len(stints), func(i int) bool { return stints[i].first > l.first })
+	stints = slices.Insert(stints, at, stint{l.first, l.first})
+	join := func(i int) { stints = slices.Replace(stints, i, i+2, stint{stints[i].first, stints[i+1].last}) }
+	for i := min(at, len(stints)-2); i >= max(at-1, 0); i-- {
+		ends, _ := ls.find(stints[i].last)
+		if begins, _ := ls.find(stints[i+1].first); begins <= ends+1 {
+			join(i)
+		}
+	}
+	if len(stints) > maxStints { // To join the oldest two only widens the doubt.
+		join(0)
+	}
+	ls.stints.put(id, stints)
+}
+
+// insert adds a launch at its place, with no chips. So one that comes late splits the stints that pass over it.
+func (ls *launches) insert(i int, l *launch) {
+	if ls.all = slices.Insert(ls.all, i, l); i == 0 || i == len(ls.all)-1 {
+		return
+	}
+	for id, stints := range ls.stints.values {
+		n := slices.IndexFunc(stints, func(s stint) bool { return s.first < l.first && l.first < s.last })
+		if n >= 0 && len(stints) < maxStints {
+			ls.stints.put(id, slices.Replace(stints, n, n+1, stint{stints[n].first, ls.all[i-1].lastFirst}, stint{ls.all[i+1].first, stints[n].last}))
+		} else if n >= 0 {
+			ls.look(l, id)
+		}
+	}
 }
 
 func idsIn(l *pb.Launch) (ids []ChipID) {
@@ -143,7 +192,7 @@ func (ls *launches) isNew(l *pb.Launch) bool {
 	}
 	i, found := ls.find(l.FirstAttempt)
 	return !found || slices.ContainsFunc(originsOf(l), ls.isNewOrigin) || slices.ContainsFunc(earlierStarts(l), ls.isNew) ||
-		len(ls.all[i].chips) < maxLaunchChips && slices.ContainsFunc(idsIn(l), func(id ChipID) bool { return !ls.all[i].has(id) })
+		ls.all[i].chips < maxLaunchChips && slices.ContainsFunc(idsIn(l), func(id ChipID) bool { return !ls.has(ls.all[i], id) })
 }
 
 // hold keeps a new launch. One that does not fit comes again, because its record is not settled.
@@ -180,44 +229,46 @@ func (ls *launches) apply(e *pb.Entry) {
 		if s := e.Launch.BeganS; s >= 0 && s < float64(began.UnixMicro())/1e6 {
 			began = time.UnixMicro(int64(s * 1e6))
 		}
-		ls.all = slices.Insert(ls.all, i, &launch{first: first, lastFirst: first, began: began})
+		ls.insert(i, &launch{first: first, lastFirst: first, began: began})
 	}
 	for _, o := range originsOf(e.Launch) {
 		if ls.isNewOrigin(o) {
 			ls.origins = append(ls.origins, origin{Origin: Essentials(o)})
 		}
 	}
-	ls.all[i].add(ids)
-	ls.look(ls.all[i], ids)
-	total := 0
-	for _, l := range ls.all {
-		total += len(l.chips)
+	for _, id := range ids {
+		ls.add(ls.all[i], id)
+		ls.look(ls.all[i], id)
 	}
-	for len(ls.all) > maxSpans || total > 2*maxLaunchChips { // To join the oldest two only widens the doubt.
+	if len(ls.all) > maxLaunches { // To join the oldest two only widens the doubt.
 		oldest, next := ls.all[0], ls.all[1]
-		total -= len(oldest.chips) + len(next.chips)
-		oldest.add(next.chips)
 		oldest.lastFirst, oldest.began = next.lastFirst, slices.MinFunc([]time.Time{oldest.began, next.began}, time.Time.Compare)
-		ls.lookAgain(oldest)
-		ls.all, total = slices.Delete(ls.all, 1, 2), total+len(oldest.chips)
+		ls.all = slices.Delete(ls.all, 1, 2)
+		ls.lookAgain()
 	}
 }
 
-// look sees whether some of a launch's chips are faulty. It keeps the first name, so that all nodes give the same.
-func (ls *launches) look(l *launch, ids []ChipID) {
+// look sees whether one of a launch's chips is faulty. It keeps the first name, so that all nodes give the same.
+func (ls *launches) look(l *launch, id ChipID) {
 	if ls.faultyAt == nil {
 		return
 	}
-	for _, id := range ids {
-		if name := ls.faultyAt(id, l.began); name != "" && (l.faulty == "" || name < l.faulty) {
-			l.faulty, ls.everInDoubt = name, true
-		}
+	if name := ls.faultyAt(id, l.began); name != "" && (l.faulty == "" || name < l.faulty) {
+		l.faulty, ls.everInDoubt = name, true
 	}
 }
 
-func (ls *launches) lookAgain(l *launch) {
-	l.faulty = ""
-	ls.look(l, l.chips)
+func (ls *launches) lookAgain() {
+	for _, l := range ls.all {
+		l.faulty = ""
+	}
+	for id := range ls.stints.values {
+		if ls.faultyAt != nil && ls.faultyAt(id, time.Time{}) != "" {
+			for l := range ls.with(id) {
+				ls.look(l, id)
+			}
+		}
+	}
 }
 
 // lastAttempt returns the last attempt that a launch may have had.
@@ -232,7 +283,7 @@ func (ls *launches) lastAttempt(i int) uint32 {
 func (ls *launches) inDoubt() (steps spans) {
 	for i, l := range ls.all {
 		if l.faulty != "" {
-			steps = append(steps, namedSpan(l.faulty, l.first, ls.lastAttempt(i)))
+			steps = steps.then(namedSpan(l.faulty, l.first, ls.lastAttempt(i)))
 		}
 	}
 	return steps
@@ -243,14 +294,15 @@ func (j *Judge) Heed(faultyAt FaultyAt) { j.launches.faultyAt = faultyAt }
 
 // Reconsider updates the checkpoints' Doubt after some chips were named or repaired.
 func (j *Judge) Reconsider(ids []ChipID) {
-	ls, changed := &j.launches, false
-	for _, l := range ls.all {
-		if before := l.faulty; slices.ContainsFunc(ids, l.hasSerial) {
-			ls.lookAgain(l)
-			changed = changed || l.faulty != before
-		}
+	ls, serials := &j.launches, map[uint64]bool{}
+	for _, id := range ids {
+		serials[id.Serial] = true
 	}
-	if changed {
+	if !slices.ContainsFunc(ls.stints.order, func(id ChipID) bool { return serials[id.Serial] }) {
+		return
+	}
+	before := ls.inDoubt()
+	if ls.lookAgain(); !slices.Equal(before, ls.inDoubt()) {
 		j.updateDoubts(point{})
 	}
 }

@@ -103,11 +103,13 @@ func (e end) firstAccusation(links []*pb.Link) (first *pb.Link) {
 }
 
 // singledOut returns the end of links[0] that three links single out, and the first of the three, or nil.
-// A link to another chip that is named is explained by that, and does not count.
-func singledOut(all []*pb.Link, named func(*pb.Chip) bool) (*pb.Chip, *pb.Link) {
+// A link to another chip that is named, and was not yet repaired then, is explained by that, and does not count.
+func singledOut(all []*pb.Link, named func(*pb.Chip, point) bool) (*pb.Chip, *pb.Link) {
 	for _, chip := range endsOf(all[:1]) {
-		explains := func(other *pb.Chip) bool { return keyOfChip(other) != keyOfChip(chip) && named(other) }
-		links := slices.DeleteFunc(slices.Clone(all), func(l *pb.Link) bool { return explains(l.Sender) || explains(l.Receiver) })
+		links := slices.DeleteFunc(slices.Clone(all), func(l *pb.Link) bool {
+			explains := func(other *pb.Chip) bool { return keyOfChip(other) != keyOfChip(chip) && named(other, pointOf(l.At)) }
+			return explains(l.Sender) || explains(l.Receiver)
+		})
 		if len(links) == 0 || links[0] != all[0] || !twoHostsExplain(chip.Host, links) {
 			continue
 		}
@@ -127,7 +129,7 @@ func (j *Judge) decideLink(c *pb.Case) {
 	c.Outcome, c.Suspects, c.Reason = pb.Case_unresolved, endsOf(c.Links[:1]), fmt.Sprintf(
 		"a message from %s reached %s damaged; it takes faults on three links to tell which end to suspect",
 		link.Sender.Name, link.Receiver.Name)
-	chip, first := singledOut(c.Links, func(chip *pb.Chip) bool { return j.namedBefore(chip, pointOf(c.Work)) })
+	chip, first := singledOut(c.Links, func(chip *pb.Chip, at point) bool { return j.wasFaulty(chip, pointOf(c.Work), at) })
 	if chip == nil {
 		return
 	}
@@ -142,7 +144,7 @@ func (j *Judge) decideLink(c *pb.Case) {
 // rejudgeLink is rejudge for a damaged message. Releases up to 0.3 named the end that three links singled out, if
 // two other hosts had the message sent again and got it whole. Their ledgers must still verify.
 func rejudgeLink(v *pb.Verdict, disqualified func(*pb.Claim) bool) *pb.Verdict {
-	chip, _ := singledOut(v.Links, func(*pb.Chip) bool { return false })
+	chip, _ := singledOut(v.Links, func(*pb.Chip, point) bool { return false })
 	if chip == nil {
 		return nil
 	}

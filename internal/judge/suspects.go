@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -80,13 +81,20 @@ func (j *Judge) noteSuspicion(c *pb.Case) {
 	}
 }
 
-// isNewPathSuspect reports whether a decided case of a damaged message singles out a host against which no
-// suspicion stands. Like a verdict, that is recorded even in a flood of cases.
-func (j *Judge) isNewPathSuspect(c *pb.Case) bool {
-	host := LoneSuspect(c)
-	return host != "" && c.Work.Kind == pb.Work_message && !slices.ContainsFunc(j.suspicions.all, func(s Suspicion) bool {
-		return s.Host == host && (pointOf(s.Work).compare(pointOf(c.Work)) >= 0 || !j.suspicions.isRepairedBefore(s, endOfTime))
+// isNewSuspect reports whether a decided case has a lone suspect, and no suspicion that stands says as much. Like a
+// verdict, that is recorded even in a flood of cases.
+func (j *Judge) isNewSuspect(c *pb.Case) bool {
+	return c.Outcome == pb.Case_unresolved && LoneSuspect(c) != "" && !slices.ContainsFunc(j.suspicions.all, func(s Suspicion) bool {
+		return s.covers(c) && (pointOf(s.Work).compare(pointOf(c.Work)) >= 0 || !j.suspicions.isRepairedBefore(s, endOfTime))
 	})
+}
+
+// covers reports whether a suspicion has all of a case's suspects, and keeps out and puts in doubt all that the case would.
+func (s Suspicion) covers(c *pb.Case) bool {
+	isOther := func(chip *pb.Chip) bool {
+		return !slices.ContainsFunc(s.Suspects, func(known *pb.Chip) bool { return keyOfChip(known) == keyOfChip(chip) })
+	}
+	return (c.BlamesScript || !s.BlamesScript) && (inTraining(s.Work.Kind) || !inTraining(c.Work.Kind)) && !slices.ContainsFunc(c.Suspects, isOther)
 }
 
 // Suspicions returns the run's lone suspects, repaired or not: those of its cases, and then each host that two
@@ -118,30 +126,41 @@ func (j *Judge) ReconsiderSuspects() {
 }
 
 // stepsOnSuspects returns the steps that hosts took part in after the attempt in which each was a lone suspect,
-// unless the launch began after its repair.
+// unless the launch began after its repair. Its suspected chips count under any host's name.
 func (j *Judge) stepsOnSuspects() (steps spans) {
-	byHost := map[uint64][]Suspicion{}
+	byHost, bySerial := map[uint64][]Suspicion{}, map[uint64][]Suspicion{}
 	for _, s := range j.Suspicions() {
-		if host := IDOf(s.Host, "").Host; inTraining(s.Work.Kind) {
-			byHost[host] = append(byHost[host], s)
+		if !inTraining(s.Work.Kind) {
+			continue
+		}
+		host := hashOf(s.Host)
+		byHost[host] = append(byHost[host], s)
+		for _, chip := range s.Suspects {
+			if serial := hashOf(chip.Serial); chip.Serial != "" {
+				bySerial[serial] = append(bySerial[serial], s)
+			}
 		}
 	}
 	if len(byHost) == 0 {
 		return nil
 	}
-	for i, l := range j.launches.all {
-		var earliest Suspicion
-		for _, id := range l.chips {
-			for _, s := range byHost[id.Host] {
-				if (earliest.Case == nil || s.Work.Attempt < earliest.Work.Attempt) && !j.suspicions.isRepairedBefore(s, l.began) {
-					earliest = s
+	ls, earliest := &j.launches, map[*launch]Suspicion{}
+	for id := range ls.stints.values {
+		for _, s := range slices.Concat(byHost[id.Host], bySerial[id.Serial]) {
+			for l := range ls.with(id) {
+				other, found := earliest[l]
+				isEarlier := !found || cmp.Or(cmp.Compare(s.Work.Attempt, other.Work.Attempt), cmp.Compare(s.Host, other.Host)) < 0
+				if isEarlier && !j.suspicions.isRepairedBefore(s, l.began) {
+					earliest[l] = s
 				}
 			}
 		}
-		if last := j.launches.lastAttempt(i); earliest.Case != nil && earliest.Work.Attempt < last {
-			s := namedSpan("", max(l.first, earliest.Work.Attempt+1), last)
-			s.reason = "host " + earliest.Host + " worked on it, and was the only suspect of an earlier error"
-			steps = append(steps, s)
+	}
+	for i, l := range ls.all {
+		if first, found := earliest[l]; found && first.Work.Attempt < ls.lastAttempt(i) {
+			s := namedSpan("", max(l.first, first.Work.Attempt+1), ls.lastAttempt(i))
+			s.reason = "host " + first.Host + " worked on it, and was the only suspect of an earlier error"
+			steps = steps.then(s)
 		}
 	}
 	return steps

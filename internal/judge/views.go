@@ -123,6 +123,9 @@ func (j *Judge) Cases() []*pb.Case {
 	return slices.DeleteFunc(cases, j.cleared)
 }
 
+// Unresolved returns how many cases have ever been left unresolved. It never falls.
+func (j *Judge) Unresolved() int { return j.cases.unresolved }
+
 // Checkpoints yields the latest checkpoints of every grade, newest first.
 func (j *Judge) Checkpoints() iter.Seq[Checkpoint] {
 	return j.selectCheckpoints(func(*Checkpoint) bool { return true })
@@ -167,6 +170,14 @@ func (c Checkpoint) FirstAttempt() uint32 {
 func (j *Judge) BeganAgain() bool {
 	all := j.checkpoints.all
 	return slices.ContainsFunc(all, func(c *Checkpoint) bool { return c.FirstAttempt() != all[0].FirstAttempt() })
+}
+
+// HoldsBackAfter reports whether a checkpoint that is later than a point is suspended, and so may yet be offered again.
+func (j *Judge) HoldsBackAfter(at *pb.Point) bool {
+	whySuspended := j.suspensions()
+	return slices.ContainsFunc(j.checkpoints.all, func(c *Checkpoint) bool {
+		return c.Step > 0 && !c.Overwritten && pointOf(c).compare(pointOf(at)) > 0 && whySuspended(c) != ""
+	})
 }
 
 // Disputed yields the latest checkpoints whose certificates are disputed, newest first. total also
@@ -235,12 +246,6 @@ func (j *Judge) FirstBad() *pb.Point {
 
 // Hosts yields the hosts that have submitted to this judge, in no particular order.
 func (j *Judge) Hosts() iter.Seq[Host] { return maps.Values(j.hosts.values) }
-
-// HasHeardFrom reports whether a host is among Hosts.
-func (j *Judge) HasHeardFrom(host string) bool {
-	_, heard := j.hosts.get(host)
-	return heard
-}
 
 // Held returns how many cases and certificates are in memory and not wholly in the ledger.
 func (j *Judge) Held() int { return len(j.inbox.byWork) + len(j.reports.drafts) }

@@ -93,3 +93,16 @@ func TestARelayThatIsNamedForALaterStepStillCountsInALinksCaseThatComesLate(t *t
 		t.Errorf("h0 must be the lone suspect, and not named; the suspects are %v", suspects)
 	}
 }
+
+func TestALinkToANamedChipCountsAgainAfterItsRepair(t *testing.T) {
+	for repaired, want := range map[bool]int{true: 1, false: 0} {
+		s := newSession(t)
+		if s.send(inquest(1, 2, wrongChip)...); repaired {
+			s.judge.Repair(s.judge.Verdicts()[0].Id)
+		}
+		s.send(relayed(parseLinks("h3w0 h4w0 2/12 receiver 2/7\nh3w0 h2w1 2/7 receiver 2/5\nh3w0 h0w0 2/5", nil), "h0", "h1")...)
+		if got := s.judge.Suspicions(); len(got) != want {
+			t.Errorf("repaired: %v; the suspicions are %v", repaired, got)
+		}
+	}
+}

@@ -129,7 +129,7 @@ func (s *server) Verdict(ctx context.Context, request *api.VerdictRequest) (*api
 }
 
 // knowsHost reports whether any run has had that host. Without TLS, hosts are not enrolled in the ledger, so
-// only the leader knows of them, and only since it became the leader.
+// those that no entry mentions are known only to the leader, and only since it became the leader.
 func (s *server) knowsHost(ctx context.Context, host string) bool {
 	if s.machines.isEnrolled(host) {
 		return true
@@ -154,6 +154,6 @@ func (s *server) hasHeardFrom(host string) bool {
 	return slices.ContainsFunc(s.recordedRuns(), func(r *run) bool {
 		r.entries.RLock()
 		defer r.entries.RUnlock()
-		return r.judge.HasHeardFrom(host)
+		return r.judge.KnowsHost(host)
 	})
 }
