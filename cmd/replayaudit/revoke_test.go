@@ -223,3 +223,30 @@ func TestARestoreNeedNotShutOutCredentialsThatAreNewerThanItsBackup(t *testing.T
 	expect(t, "revoke"+c.as("old-operator-ana"), exitUsage, "revoked")
 	expect(t, "ledger verify"+c.as("operator-ana"), 0)
 }
+
+// reissue gives a holder a new credential in another folder, which it returns. Processes go on with the old one.
+func (c *cluster) reissue(holder string) string {
+	secrets := c.t.TempDir()
+	role, name, _ := strings.Cut(holder, "-")
+	fixture.Must(c.t, os.CopyFS(filepath.Join(secrets, "authority"), os.DirFS(filepath.Join(c.secrets, "authority"))))
+	fixture.Must(c.t, command("credentials", secrets, "--"+role, name).Run())
+	return filepath.Join(secrets, holder)
+}
+
+func TestARevokedNodeNeitherLeadsNorMakesAMajority(t *testing.T) {
+	t.Parallel()
+	c := startSecureCluster(t, 3)
+	revoked := c.leader(0)
+	witness, third, holder := (revoked+1)%3, (revoked+2)%3, fmt.Sprint("node-n", revoked)
+	newKey := c.reissue(holder)
+	_ = command(strings.Fields("revoke " + holder + " --note new --keep " + newKey + c.as("operator-ana"))...).Run() // That node may not confirm it.
+	fixture.Eventually(t, "another node leads", func() bool { return c.leader(witness) != revoked && c.leader(third) != revoked })
+	kill(c.nodes[third])
+	c.awaitProblem(witness, "without a leader")
+
+	kill(c.nodes[revoked])
+	c.args[revoked] = append(c.args[revoked], "--credential="+newKey)
+	c.start(revoked)
+	c.start(third)
+	c.leader(revoked)
+}

@@ -2,7 +2,7 @@
 // connection uses mutual TLS, and each certificate carries its holder's role and name.
 //
 // credential.go loads a credential and checks callers' roles, issue.go is the certificate authority,
-// revoke.go refuses revoked holders, and token.go lets a browser read without a client certificate.
+// revoke.go and dial.go refuse revoked holders, and token.go lets a browser read without a client certificate.
 package credential
 
 import (

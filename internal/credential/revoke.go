@@ -93,14 +93,6 @@ func OtherEnd(state tls.ConnectionState) (Identity, string) {
 	return identityOf(state.PeerCertificates[0]), fingerprint(state.PeerCertificates[0])
 }
 
-// CheckDialled returns an error if the node at the other end of a connection has been revoked.
-func (c *Credential) CheckDialled(state tls.ConnectionState) error {
-	if c.isRevoked(state.PeerCertificates[0]) {
-		return fmt.Errorf("the credential of %s has been revoked", identityOf(state.PeerCertificates[0]))
-	}
-	return nil
-}
-
 // KeepRevocationsIn loads this node's copy of the revocations from file, and has SetRevoked keep that file up
 // to date. The ledger has the original, but a node that restarts must refuse revoked nodes before it can
 // read the ledger.

@@ -30,7 +30,9 @@ func (l *Ledger) run(ctx context.Context) {
 			err = l.serve(ctx, r)
 		}
 		l.failed(err.Error())
-		if !errors.Is(err, errStoppedForColdStart) {
+		if errors.Is(err, errReplaced) {
+			<-ctx.Done()
+		} else if !errors.Is(err, errStoppedForColdStart) {
 			sleep(ctx, retryPause)
 		}
 	}

@@ -99,7 +99,7 @@ func BackupStopped(dir string, w io.Writer) error {
 	if _, err := os.Stat(dir); err != nil {
 		return fmt.Errorf("no ledger there: %w", err)
 	}
-	d, err := openDisk(dir, peerNet{}, zap.NewNop())
+	d, err := openDisk(dir, peerNet{}, zap.NewNop(), nil)
 	if err != nil {
 		return err
 	}
@@ -130,7 +130,7 @@ type Addition struct {
 // Restore makes dir, which must hold no ledger, the first disk of a new cluster with the backup's
 // entries. That cluster's nodes are the ones on the command line when it starts.
 func Restore(dir string, backup io.Reader, more ...Addition) error {
-	d, err := openDisk(dir, peerNet{}, zap.NewNop())
+	d, err := openDisk(dir, peerNet{}, zap.NewNop(), nil)
 	if err != nil {
 		return err
 	}

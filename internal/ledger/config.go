@@ -24,6 +24,8 @@ type Config struct {
 	Log        *slog.Logger // slog.Default() by default
 	// Credential secures the traffic between nodes. All nodes have one, or none has.
 	Credential *credential.Credential
+	// Lease, if set, returns an error unless this process is still the only one that may write in Dir.
+	Lease func() error `json:"-"`
 }
 
 // Peer is a node, and the HOST:PORT at which the others reach its peer port.

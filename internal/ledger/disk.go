@@ -36,12 +36,14 @@ type disk struct {
 	net  peerNet
 	log  *zap.Logger
 	lock *etcd.Lock
+	// lease is Config.Lease.
+	lease func() error
 	// reserve is how many bytes stay free for the appends in flight and for raft's own records.
 	reserve atomic.Int64
 }
 
-func openDisk(dir string, net peerNet, log *zap.Logger) (*disk, error) {
-	d := &disk{dir: dir, net: net, log: log}
+func openDisk(dir string, net peerNet, log *zap.Logger, lease func() error) (*disk, error) {
+	d := &disk{dir: dir, net: net, log: log, lease: lease}
 	d.reserve.Store(128 << 20)
 	err := os.MkdirAll(dir, 0o700)
 	if err == nil {
@@ -156,7 +158,11 @@ func (d *disk) adopt(id raftID, from io.Reader) (roster, error) {
 // atomically makes it the current one.
 func (d *disk) replace(id raftID, write func(db string) (roster, error)) (r roster, err error) {
 	dir := d.path(partialDir)
-	defer os.RemoveAll(dir)
+	defer func() {
+		if d.checkLease() == nil { // Otherwise it may be the next holder's.
+			os.RemoveAll(dir)
+		}
+	}()
 	if err := d.finishReplace(); err != nil {
 		return r, err
 	}
@@ -171,7 +177,7 @@ func (d *disk) replace(id raftID, write func(db string) (roster, error)) (r rost
 	}
 	err = errors.Join(
 		os.WriteFile(filepath.Join(dir, historyFile), []byte(r.History), 0o600),
-		syncPaths(filepath.Join(dir, historyFile)), syncPaths(etcd.Folders(dir)...))
+		syncPaths(filepath.Join(dir, historyFile)), syncPaths(etcd.Folders(dir)...), d.checkLease())
 	if err == nil {
 		err = d.rename(partialDir, nextDir)
 	}
@@ -195,6 +201,9 @@ func (d *disk) writeLog(dir string, id raftID, r roster) error {
 // finishReplace completes or discards an interrupted replacement. The old copy is deleted only if the new one
 // has its history and its entries. Otherwise it may be the only one left, so it is set aside.
 func (d *disk) finishReplace() error {
+	if err := d.checkLease(); err != nil {
+		return err
+	}
 	if err := errors.Join(os.RemoveAll(d.path(partialDir)), os.RemoveAll(d.path(trashDir))); err != nil {
 		return err
 	}

@@ -14,7 +14,7 @@
 //     through coldstart.go. peers.go is how nodes learn each other's state, over transport.go.
 //   - member.go runs etcd, maintain.go admits other nodes, and failover.go replaces a dead leader early.
 //   - disk.go and seed.go write etcd's files, and scan.go reads them back without trusting them.
-//     holdings.go keeps what an old copy holds and its replacement lacks.
+//     holdings.go keeps what an old copy holds and its replacement lacks. writer.go notices files that were replaced.
 //   - admin.go serves operators' requests and remote.go sends them. backup.go is the format of a backup, and
 //     transfer.go sends backups and copies of the database. override.go takes an operator's override.
 //

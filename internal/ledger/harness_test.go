@@ -153,10 +153,11 @@ func (c *cluster) proxy(client net.Conn, to *node) {
 
 func (c *cluster) start(nodes ...*node) {
 	for _, n := range nodes {
-		spec, _ := json.Marshal(n.nodeSpec)
+		spec, err := json.Marshal(n.nodeSpec)
+		must(err) // Without its spec a child would run all the tests, and start children of its own.
 		cmd, exited := exec.Command(os.Args[0]), make(chan struct{})
 		cmd.Env, cmd.Stderr = append(os.Environ(), nodeEnv+"="+string(spec), "GOMAXPROCS=4"), prefixed{n.Peer.Name, c.log}
-		_, err := cmd.StdinPipe()
+		_, err = cmd.StdinPipe()
 		must(errors.Join(err, cmd.Start()))
 		n.cmd, n.exited = cmd, exited
 		go func() { cmd.Wait(); close(exited) }()

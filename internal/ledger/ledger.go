@@ -107,7 +107,7 @@ func Open(ctx context.Context, cfg Config) (*Ledger, error) {
 	if l.client, err = l.net.client(cfg.Name); err != nil {
 		return nil, err
 	}
-	if l.disk, err = openDisk(cfg.Dir, l.net, etcd.Logger(cfg.Log)); err != nil {
+	if l.disk, err = openDisk(cfg.Dir, l.net, etcd.Logger(cfg.Log), cfg.Lease); err != nil {
 		return nil, err
 	}
 	l.routePeerPort()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"os"
 	"strconv"
 	"strings"
 	"sync"
@@ -31,6 +32,7 @@ const (
 // A member is one run of etcd under one raft ID. It is never restarted.
 type member struct {
 	etcd          *etcd.Node
+	files         *os.File // the directory that etcd was started in
 	net           peerNet
 	firstRevision Revision // keeps revisions growing across cold starts, which renumber etcd's
 	caughtUp      atomic.Bool
@@ -66,14 +68,19 @@ func (e *epochs) begin(r roster) Revision {
 
 // serve runs etcd on the disk that admission has just written, and returns why it stopped.
 func (l *Ledger) serve(ctx context.Context, r roster) error {
+	files, err := os.Open(l.disk.path(currentDir))
+	if err != nil {
+		return err
+	}
+	defer files.Close()
 	node, err := etcd.Start(etcd.Config{
-		Name: l.cfg.Name, Dir: l.disk.path(currentDir), URL: l.PeerURL(l.cfg.self()), TLS: l.net.etcdTLS(),
+		Name: l.cfg.Name, Dir: l.disk.path(currentDir), URL: l.PeerURL(l.cfg.self()), Adapt: l.net.own.ShunRevoked,
 		HeartbeatMs: heartbeatMs, ElectionTicks: electionTicks, MaxWriteBytes: MaxAppendBytes, Log: l.disk.log,
 	})
 	if err != nil {
 		return fmt.Errorf("could not start etcd: %w", err)
 	}
-	m := &member{etcd: node, net: l.net, firstRevision: l.epochs.begin(r)}
+	m := &member{etcd: node, files: files, net: l.net, firstRevision: l.epochs.begin(r)}
 	m.ctx, m.end = context.WithCancelCause(ctx)
 	m.leaderCtx.Store(&m.ctx)
 	l.update(func() {

@@ -36,7 +36,7 @@ func TestDamageNeverPassesForAWholeDisk(t *testing.T) {
 	l := openReady(t, Config{Dir: dir})
 	want := fill(t, l, 30, 200)
 	l.Close()
-	d, err := openDisk(dir, peerNet{}, zap.NewNop())
+	d, err := openDisk(dir, peerNet{}, zap.NewNop(), nil)
 	must(err)
 	defer d.close()
 	whole := d.inspect()

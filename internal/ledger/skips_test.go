@@ -109,7 +109,7 @@ func TestACopyWhoseMembersAreNotTheRostersIsRefused(t *testing.T) {
 		members []voter
 		sound   bool
 	}{{voters[:3], true}, {voters[:2], true}, {voters, true}, {voters[:1], false}, {[]voter{voters[0], voters[2]}, false}} {
-		d, err := openDisk(t.TempDir(), peerNet{}, zap.NewNop())
+		d, err := openDisk(t.TempDir(), peerNet{}, zap.NewNop(), nil)
 		must(err)
 		_, err = d.replace(voters[0].RaftID, func(db string) (roster, error) {
 			return r, d.seed(db, roster{Voters: each.members}, func(visitor) (position, error) { return position{Term: seedTerm, Index: 1}, nil })
@@ -273,7 +273,7 @@ func TestBesideAnOlderReleaseUnreadEntriesAreStaleUntilTheCopyIsCompared(t *test
 		if older {
 			id |= 1 << 62
 		}
-		d, err := openDisk(t.TempDir(), peerNet{}, zap.NewNop())
+		d, err := openDisk(t.TempDir(), peerNet{}, zap.NewNop(), nil)
 		must(err)
 		defer d.close()
 		self := voter{Peer{"n0", "127.0.0.1:1"}, id}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -80,7 +81,8 @@ func (l *Ledger) appendWithin(ctx context.Context, quotaBytes int64, stream stri
 	if err := l.disk.checkRoom(int64(size)); err != nil {
 		return Head{}, err
 	}
-	return m.append(ctx, stream, after, entries...)
+	head, err := m.append(ctx, stream, after, entries...)
+	return head, cmp.Or(err, l.confirm(m))
 }
 
 // Read returns up to limit entries of the stream, beginning with number from (the first is 1). A limit of 0
@@ -107,7 +109,11 @@ func (l *Ledger) readFrom(ctx context.Context, source func(context.Context) (*me
 	if err != nil {
 		return nil, err
 	}
-	return m.read(ctx, stream, max(from, 1), limit)
+	page, err := m.read(ctx, stream, max(from, 1), limit)
+	if err = cmp.Or(err, l.confirm(m)); err != nil {
+		return nil, err
+	}
+	return page, nil
 }
 
 // Head returns the end of the stream. It is linearizable.
@@ -119,7 +125,8 @@ func (l *Ledger) Head(ctx context.Context, stream string) (Head, error) {
 	if err != nil {
 		return Head{}, err
 	}
-	return m.head(ctx, stream)
+	head, err := m.head(ctx, stream)
+	return head, cmp.Or(err, l.confirm(m))
 }
 
 // Streams lists, by name, at least the streams that grew after since (0 for all), and the revision
@@ -131,7 +138,7 @@ func (l *Ledger) Streams(ctx context.Context, since Revision) ([]Stream, Revisio
 	}
 	now := m.revision()
 	streams, err := m.streams(ctx, since)
-	return streams, now, err
+	return streams, now, cmp.Or(err, l.confirm(m))
 }
 
 // Barrier returns a revision that includes every append acknowledged before the call. A cache that
@@ -161,5 +168,5 @@ func (l *Ledger) current(ctx context.Context) (*member, error) {
 	if err != nil {
 		return nil, err
 	}
-	return m, m.barrier(ctx)
+	return m, cmp.Or(m.barrier(ctx), l.confirm(m))
 }

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"net/http"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -25,17 +24,6 @@ type peerNet struct {
 
 func (n peerNet) url(addr string) string { return n.own.URL(addr) }
 
-// etcdTLS is the same credential, for the connections that etcd dials itself.
-func (n peerNet) etcdTLS() etcd.TLS {
-	if n.own == nil {
-		return etcd.TLS{}
-	}
-	return etcd.TLS{
-		CertFile: filepath.Join(n.own.Dir, credential.CertificateFile), KeyFile: filepath.Join(n.own.Dir, credential.KeyFile),
-		TrustedCAFile: filepath.Join(n.own.Dir, credential.AuthorityFile), ServerName: credential.NodeName,
-	}
-}
-
 // peerRoles says who may use a path of the peer port.
 func peerRoles(path string) []credential.Role {
 	if strings.HasPrefix(path, "/ledger/") {
@@ -45,36 +33,25 @@ func peerRoles(path string) []credential.Role {
 }
 
 func (n peerNet) client(from string) (*http.Client, error) {
-	t, err := etcd.NewTransport(n.etcdTLS(), time.Second)
+	t, err := etcd.NewTransport(time.Second)
 	if err != nil {
 		return nil, err
 	}
 	t.Proxy, t.MaxIdleConnsPerHost, t.IdleConnTimeout = nil, 256, time.Minute
-	if n.own != nil {
-		t.TLSClientConfig.VerifyConnection = n.own.CheckDialled
-	}
-	return &http.Client{Transport: fromTransport{from, n.own, t}}, nil
+	n.own.ShunRevoked(t)
+	return &http.Client{Transport: fromTransport{from, t}}, nil
 }
 
-// fromTransport adds FromHeader and a checksum to every request, and takes no answer from a revoked node.
+// fromTransport adds FromHeader and a checksum to every request.
 type fromTransport struct {
 	from string
-	own  *credential.Credential
 	*http.Transport
 }
 
 func (s fromTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	r = r.Clone(r.Context())
 	r.Header.Set(FromHeader, s.from)
-	response, err := checksum.Transport{Transport: s.Transport}.RoundTrip(r)
-	if err == nil && response.TLS != nil { // The connection may be older than the revocation.
-		if err = s.own.CheckDialled(*response.TLS); err != nil {
-			response.Body.Close()
-			s.CloseIdleConnections()
-			return nil, err
-		}
-	}
-	return response, err
+	return checksum.Transport{Transport: s.Transport}.RoundTrip(r)
 }
 
 // Handle serves pattern (as in http.ServeMux) on the peer port. Paths under /ledger/ and /raft are taken.

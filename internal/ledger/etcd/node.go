@@ -3,7 +3,7 @@
 // It uses parts of etcd that promise no compatibility, because the ledger must read and write a stopped
 // node's files. etcd_test.go states what it relies on, and fails if an upgrade of etcd changes that.
 //
-// node.go controls a running etcd and applied.go reads its log. files.go reads and writes a stopped one's files,
+// node.go controls a running etcd, dial.go its connections, and applied.go reads its log. files.go reads and writes a stopped one's files,
 // pages.go reads a database that may be damaged, and log.go adapts etcd's logger.
 package etcd
 
@@ -42,12 +42,9 @@ var watchResyncPeriod time.Duration
 
 func init() { watchResyncPeriod = time.Second }
 
-// TLS names the files of a credential. The zero value means none.
-type TLS = transport.TLSInfo
-
 // NewTransport returns an HTTP transport that dials as etcd does, with the given dial timeout.
-func NewTransport(tls TLS, timeout time.Duration) (*http.Transport, error) {
-	return transport.NewTransport(tls, timeout)
+func NewTransport(timeout time.Duration) (*http.Transport, error) {
+	return transport.NewTransport(transport.TLSInfo{}, timeout)
 }
 
 // Member is a member of raft.
@@ -93,10 +90,11 @@ func (t *Tripwire) request(fence []byte) *pb.RequestOp {
 // Config describes a node whose Dir was made by Seed and WriteLog.
 type Config struct {
 	Name, Dir, URL             string
-	TLS                        TLS
 	HeartbeatMs, ElectionTicks int
 	MaxWriteBytes              int
 	Log                        *zap.Logger
+	// Adapt, if set, is given each transport that raft dials with, to secure it.
+	Adapt func(*http.Transport)
 }
 
 // Node is a running etcd. It has no client port.
@@ -115,7 +113,7 @@ func Start(c Config) (*Node, error) {
 		return nil, err
 	}
 	server, err := etcdserver.NewServer(config.ServerConfig{
-		Name: c.Name, DataDir: c.Dir, PeerURLs: urls, PeerTLSInfo: c.TLS,
+		Name: c.Name, DataDir: c.Dir, PeerURLs: urls,
 		TickMs: uint(c.HeartbeatMs), ElectionTicks: c.ElectionTicks, PreVote: true,
 		// Appends are made durable by the raft log, so the database may commit late. A long interval keeps an
 		// idle node from waking often.
@@ -135,7 +133,13 @@ func Start(c Config) (*Node, error) {
 	}
 	n := &Node{server: server, log: memoryLog(server), Handler: etcdhttp.NewPeerHandler(c.Log, server)}
 	n.firstIndex, _ = n.log.FirstIndex()
-	server.Start()
+	if c.Adapt != nil {
+		err = adaptTransports(server, c.Adapt)
+	}
+	if server.Start(); err != nil {
+		server.HardStop() // Only a server that has started closes its files.
+		return nil, err
+	}
 	return n, nil
 }
 

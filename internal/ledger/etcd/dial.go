@@ -1,0 +1,26 @@
+package etcd
+
+import (
+	"net/http"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+)
+
+// adaptTransports passes the transports that raft dials with to adapt, before the server starts. etcd has no setting
+// for them, and is already dialling. So they are made anew, and adapted before they get their peers.
+func adaptTransports(server *etcdserver.EtcdServer, adapt func(*http.Transport)) error {
+	t := private[*rafthttp.Transport](server, "r", "transport")
+	t.Stop()
+	if err := t.Start(); err != nil {
+		return err
+	}
+	adapt(private[*http.Transport](t, "streamRt"))
+	adapt(private[*http.Transport](t, "pipelineRt"))
+	for _, m := range server.Cluster().Members() {
+		if m.ID != server.MemberID() {
+			t.AddPeer(m.ID, m.PeerURLs)
+		}
+	}
+	return nil
+}

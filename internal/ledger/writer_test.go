@@ -1,0 +1,56 @@
+package ledger
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+)
+
+// alone returns a node in this process, and the head after its first entry.
+func alone(t *testing.T, lease func() error) (*Ledger, Head) {
+	t.Parallel()
+	l, err := Open(t.Context(), Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler), Lease: lease})
+	must(err)
+	t.Cleanup(l.Close)
+	eventually(t, "an entry is written", func() bool {
+		_, err := l.Append(t.Context(), "s", Head{}, []byte("first"))
+		return err == nil || errors.Is(err, ErrConflict)
+	})
+	return l, Head{}.Next("s", []byte("first"))
+}
+
+func expectNoAnswers(t *testing.T, l *Ledger, head Head) {
+	t.Helper()
+	_, appended := l.Append(t.Context(), "s", head, []byte("guilty"))
+	_, _, listed := l.Streams(t.Context(), 0)
+	_, read := l.ReadCopy(t.Context(), "s", 1, 0)
+	_, fresh := l.Barrier(t.Context())
+	for i, err := range []error{appended, listed, read, fresh} {
+		if !errors.Is(err, ErrUnavailable) {
+			t.Errorf("call %d gives %v", i, err)
+		}
+	}
+}
+
+func TestANodeWhoseFilesWereReplacedAcknowledgesNothing(t *testing.T) {
+	l, head := alone(t, nil)
+	current, moved := l.disk.path(currentDir), filepath.Join(l.cfg.Dir, "moved")
+	must(errors.Join(os.Rename(current, moved), os.CopyFS(current, os.DirFS(moved))))
+	expectNoAnswers(t, l, head)
+	eventually(t, "it says why", func() bool { return l.Status().Failure == errReplaced.Error() })
+}
+
+func TestANodeWithoutItsLeaseAcknowledgesNothing(t *testing.T) {
+	var lost atomic.Bool
+	l, head := alone(t, func() error {
+		if lost.Load() {
+			return errors.New("lost")
+		}
+		return nil
+	})
+	lost.Store(true)
+	expectNoAnswers(t, l, head)
+}
