@@ -5,6 +5,7 @@
 package embedded
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/subtle"
@@ -18,7 +19,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/replayaudit/replayaudit/internal/agent"
@@ -53,17 +53,40 @@ func Serve(ctx context.Context, folder string, log *slog.Logger) error {
 
 // serve also gives its progress to tell, since a full disk may not take the file that has it.
 func serve(ctx context.Context, folder string, log *slog.Logger, tell func(progress)) error {
-	dir := dirOf(folder)
-	lock, err := os.OpenFile(filepath.Join(dir, "lock"), os.O_CREATE|os.O_RDWR, 0o600)
+	for {
+		err := serveOnce(ctx, folder, log, tell)
+		if ctx.Err() != nil {
+			return nil
+		} else if !errors.Is(err, errLeaseLost) {
+			return err
+		}
+		log.Warn("waiting to run the service again", "reason", err)
+	}
+}
+
+// serveOnce waits for its turn, and runs the service for as long as it has the lease.
+func serveOnce(ctx context.Context, folder string, log *slog.Logger, tell func(progress)) error {
+	lock, err := awaitLock(ctx, dirOf(folder))
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	for syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil {
-		if !pause(ctx) {
-			return nil
-		}
+	held, err := awaitLease(ctx, dirOf(folder), holderOf(lock), tell)
+	if err != nil {
+		return err
 	}
+	defer held.release()
+	var beating sync.WaitGroup
+	defer beating.Wait()
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	beating.Go(func() { end(held.keep(ctx)) })
+	err = serveUnder(ctx, held, folder, log, tell)
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+func serveUnder(ctx context.Context, held *lease, folder string, log *slog.Logger, tell func(progress)) error {
+	dir := dirOf(folder)
 	os.Remove(addressFile(folder))
 	os.Remove(progressFile(folder))
 	listener, entrance, err := listen()
@@ -72,7 +95,7 @@ func serve(ctx context.Context, folder string, log *slog.Logger, tell func(progr
 	}
 	defer listener.Close()
 	service := client.Through(entrance.address, entrance.dial)
-	l, err := ledger.Open(ctx, ledger.Config{Dir: filepath.Join(dir, "ledger"), QuotaBytes: quotaBytes})
+	l, err := ledger.Open(ctx, ledger.Config{Dir: filepath.Join(dir, "ledger"), QuotaBytes: quotaBytes, Lease: held.check})
 	if err != nil {
 		return err
 	}
@@ -94,7 +117,9 @@ func serve(ctx context.Context, folder string, log *slog.Logger, tell func(progr
 				<-ctx.Done()
 			}
 		}
-		os.Remove(addressFile(folder))
+		if held.check() == nil { // Otherwise it may be the next holder's.
+			os.Remove(addressFile(folder))
+		}
 	})
 	return server.Serve(ctx, listener, l, server.Config{Log: log, OwnFolder: folder, SilentAfter: server.DefaultSilentAfter})
 }

@@ -27,6 +27,8 @@ const (
 	slowStart = 15 * time.Second
 )
 
+const askThere = "ask there, or once the job has ended. To ask from anywhere, give the job a service with REPLAYAUDIT_SERVICE"
+
 // progress is what a service that does not answer yet says of itself.
 type progress struct {
 	// Beat keeps changing while the start is going well, and is 0 once it is not.
@@ -109,8 +111,7 @@ func (a *Access) progress(failure error) (p progress) {
 	if data, err := os.ReadFile(progressFile(a.folder)); err == nil && json.Unmarshal(data, &p) == nil {
 		return p
 	}
-	return progress{Text: fmt.Sprintf("another process has it and does not answer here (%v). It may be paused, or on another machine or in a container; "+
-		"ask there, or once the job has ended. To ask from anywhere, give the job a service with REPLAYAUDIT_SERVICE", failure)}
+	return progress{Text: fmt.Sprintf("another process has it and does not answer here (%v). It may be paused, or on another machine or in a container; %s", failure, askThere)}
 }
 
 // serve runs the service as the user who owns it. Every start rewrites the ledger, for its writer alone, so a

@@ -4,8 +4,10 @@ So a first try needs no deployment. The service itself is in internal/embedded.
 """
 
 import contextlib
+import fcntl
 import logging
 import subprocess
+import tempfile
 from pathlib import Path
 
 from replayaudit.record.spool import find_command
@@ -18,6 +20,20 @@ log = logging.getLogger("replayaudit")
 def spools_of(folder: Path) -> Path:
     """The folder of the hosts' spools. The embedded service reads them itself, with no agent."""
     return folder / "service" / "spools"
+
+
+def check_locks(folder: Path) -> None:
+    """Refuses storage without file locks, on which the service's database cannot be opened."""
+    existing = next(each for each in (folder, *folder.parents) if each.exists())
+    # A folder that takes no file is refused where the job first writes to it.
+    with contextlib.suppress(OSError), tempfile.TemporaryFile(dir=existing) as probe:
+        try:
+            fcntl.flock(probe, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except OSError as error:
+            raise ValueError(
+                f"the job's own service needs file locks, and {folder} has none ({error}). Mount "
+                "it with locks, use another folder, or give the job a REPLAYAUDIT_SERVICE"
+            ) from None
 
 
 class EmbeddedService:

@@ -146,6 +146,7 @@ class TorchSettings(Settings):
             if defaults["embedded"] and os.environ.get(OFFERED_BY):  # The supervisor must know.
                 defaults |= {"embedded": False, "service": os.environ[OFFERED_BY]}
         if (defaults | options).get("embedded"):
+            embedded.check_locks(Path(folder).absolute())
             defaults["spool"] = embedded.spools_of(Path(folder).absolute()) / chip.host
         elif "spool" not in options and "REPLAYAUDIT_SPOOL" not in os.environ:
             _make_private(DEFAULT_SPOOLS)
