@@ -6,9 +6,10 @@ that they can be certified. adapters/ has the ready-made users. See docs/framewo
 
 import contextlib
 import copy
+import functools
 import logging
 import os
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, ClassVar
 
@@ -23,7 +24,7 @@ from replayaudit.record import checkpoint
 from replayaudit.record.files import same_place, write_file
 from replayaudit.record.folder import led_to
 from replayaudit.torch.check.fingerprint import local
-from replayaudit.torch.checkpoint import failures, foreign, relaunch, restart
+from replayaudit.torch.checkpoint import exports, failures, foreign, ownership, relaunch, restart
 from replayaudit.torch.checkpoint.foreign import Framework, Pending
 from replayaudit.torch.checkpoint.keeping import Keeper
 from replayaudit.torch.internals import unwatched
@@ -202,6 +203,8 @@ class FrameworkAudit(StepAudit):
                 world.lineage = self._lineage_of(path, step)
                 name = world.folder.checkpoint_path(world.lineage.attempt, step).name
                 self._keeper.note_good(path)
+            elif path and self.report_only and (cut := restart.unfinished_save(world, path, step)):
+                world.lineage, name = cut, world.folder.checkpoint_path(cut.attempt, step).name
             elif path or step:
                 self._adopt(path, step)
             if tainted:
@@ -271,10 +274,20 @@ class FrameworkAudit(StepAudit):
         """As `StepAudit.begin_step`."""
         if self.has_matched:
             self.finish()
-        if self._at_target:
-            self._framework.rescue()  # The script saves nothing here, so the target is a rescue.
-            self.refuse("the script no longer saves a checkpoint at this step")
         super().begin_step()
+
+    def _begin_micro_batch(self, function: Callable[..., Any] | None, call: Any) -> None:
+        self._compare_as_a_rescue()
+        super()._begin_micro_batch(function, call)
+
+    def _compare_as_a_rescue(self) -> None:
+        """Ends a verifier whose script has gone past the target, and saved nothing there.
+
+        `begin_step` does not show that. An epoch may yet end, with an evaluation and a save.
+        """
+        if self._at_target and self._stage == "begun" and not (self.has_matched or self.failure):
+            self._save_as_of(self._stepper.small_state)
+            self.refuse("the script no longer saves a checkpoint at this step")
 
     @property
     def _at_target(self) -> bool:
@@ -326,8 +339,10 @@ class FrameworkAudit(StepAudit):
             with self._auditing():
                 self._prepare(pending)
                 self._keeper.make_room(path, together=True)
-            if self._world.rank == 0 and not self.failure:
-                foreign.forget(path)
+                if self._world.rank == 0:
+                    foreign.forget(path)
+                    pending.found = ownership.stamps(path)
+                self._world.side_channel.barrier()  # Only now may any rank write.
         if self.failure or not audited:
             self.make_room(path)
             if self._watching and self._world.rank == 0:
@@ -364,6 +379,19 @@ class FrameworkAudit(StepAudit):
             log.error("replayaudit: %s is overwritten, as it cannot be moved: %s", path, error)
         if not self._joined or self._world.rank == 0:
             foreign.forget(path)
+
+    def weights_noter(self) -> Callable[[Path | str], None]:
+        """Lets a job inherit this one's grade with weights that were saved outside `saving`.
+
+        Returns:
+            A function that leaves the present lineage with the weights at a path. Only rank 0 need
+            call it. It keeps neither the audit nor the model alive.
+        """
+        if self._stage == "not started" or self.verifying or self._world.rank:
+            return lambda _: None
+        lineage = copy.deepcopy(self.lineage)
+        lineage.grade = Grade.tainted if self.failure else min(lineage.grade, Grade.screened)
+        return functools.partial(exports.note, lineage, self._world.folder)
 
     def protects(self, path: Path | str) -> bool:
         """Says whether a checkpoint must be kept. Call it before the framework deletes an old one.
@@ -433,6 +461,7 @@ class FrameworkAudit(StepAudit):
         Raises:
             SystemExit: Under `replayaudit verify`, once the checkpoint is proved.
         """
+        self._compare_as_a_rescue()
         if self.has_matched and not self.failure:
             with self._auditing(), self._stepper.held.reading():
                 self._copy.certify(self._framework, self._state.device)
@@ -481,7 +510,8 @@ class FrameworkAudit(StepAudit):
             again = folder in self._taken_before and world.rank == 0
             refuse(world, _SECOND_FIT if again and restart.has_checkpoints(world) else "")
         if guarded:
-            refuse(world, restart.settle_saves(world, settings) if world.rank == 0 else "")
+            unsettled = foreign.as_rank_0_sees(world, lambda: restart.settle_saves(world, settings))
+            refuse(world, unsettled)
         origin = self._keeper.origin() if world.rank == 0 and world.folder.has_begun() else None
         began_from = origin[1] if origin and origin[1].is_absolute() else None
         path = restart.choose(world, settings, asked, newest, began_from)
@@ -594,10 +624,9 @@ class FrameworkAudit(StepAudit):
         with self._stepper.held.reading():
             self._expect(pending, contents)
 
-    def _note_failed(self, lineage: Lineage, path: Path) -> None:
-        """A step's save has not failed if it lies intact under another name."""
-        if self._intact != (lineage.attempt, lineage.step):
-            restart.note_failed(self._world, lineage, path)
+    def _note_failed(self, lineage: Lineage, path: Path | None) -> None:
+        again = self._intact == (lineage.attempt, lineage.step)
+        restart.note_failed(self._world, lineage, path, again)
 
     def _expect(self, pending: Pending, contents: Mapping[str, Any]) -> None:
         step = self.lineage.step
@@ -610,9 +639,11 @@ class FrameworkAudit(StepAudit):
 
     def _rescue(self, small_state: Mapping[str, Any]) -> None:
         """The framework starts all other saves."""
+        if self.lineage.step != self._first_step:
+            self._save_as_of(small_state)
+
+    def _save_as_of(self, small_state: Mapping[str, Any]) -> None:
         state = self._state
-        if self.lineage.step == self._first_step:
-            return
         with unwatched():
             buffers = {name: local(each).clone() for name, each in state.buffers().items()}
         rng_state, self._rescuing = state.rng_state(), True
@@ -644,14 +675,14 @@ class FrameworkAudit(StepAudit):
             del self._pending[0]
             if good:
                 world.side_channel.barrier()  # Until all hosts have reported it, it is unfinished.
-                restart.note_failed(world, pending.lineage, None)
+                self._note_failed(pending.lineage, None)
                 self._intact = pending.lineage.attempt, pending.lineage.step
                 self._stepper.failures.note_good(pending.lineage.step)
             else:
                 self._stepper.failures.note(
                     pending.lineage, self._suspects(pending), pending.path.name
                 )
-            self._note_failed(pending.lineage, pending.path)
+                self._note_failed(pending.lineage, pending.path)
             if good and pending.lineage.grade != Grade.tainted:
                 self._keeper.note_good(pending.path)
                 if world.rank == 0:

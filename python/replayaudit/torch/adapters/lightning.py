@@ -70,11 +70,13 @@ def install(**options: Any) -> None:
                 setattr(trainer, _LAST_AUDIT, _Ended(adapter.audit))
 
     @functools.wraps(save)
-    def save_after_fit(trainer: Any, filepath: Any, *args: Any, **kwargs: Any) -> Any:
+    def save_after_fit(trainer: Any, filepath: Any, *args: Any, **kwargs: Any) -> None:
         """What is saved then gets no grade, and so must not replace a good checkpoint."""
         if ended := getattr(trainer, _LAST_AUDIT, None):
             ended.audit.make_room(filepath)
-        return save(trainer, filepath, *args, **kwargs)
+        save(trainer, filepath, *args, **kwargs)
+        if ended:
+            ended.audit.weights_noter()(filepath)
 
     @functools.wraps(load)
     def load_weights(kind: Any, path: Any, *args: Any, **kwargs: Any) -> Any:
@@ -473,6 +475,8 @@ class AuditedFit(Framework):
             if not self.audit.verifying:
                 with mock.patch.object(self, "_pending", pending):
                     save(path, weights_only, **kw)
+        if weights_only:
+            self.audit.weights_noter()(path)
 
     def _link(self, link: Callable[..., None], trainer: Any, target: str, path: str) -> None:
         """With `save_last="link"`, Lightning deletes whatever has the link's name."""

@@ -77,7 +77,7 @@ class Scores:
 
     def take_notes(self, start: Path) -> None:
         """Reads what the proof before has left with its copy."""
-        with contextlib.suppress(OSError, ValueError):
+        with contextlib.suppress(FileNotFoundError, ValueError):
             ranks = json.loads((sidecar_folder(start) / _FILE).read_text())
             self._last = [_Score(*each) for each in ranks[self._trainer.global_rank]]
             self._before |= {(each.saver, each.value) for each in self._last}

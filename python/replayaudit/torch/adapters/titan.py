@@ -233,7 +233,9 @@ class AuditedTitan(Framework):
             # only once the last update has been checked.
             self.finish()
             self.audit.make_room(self._path(step))
-            return save(step, last_step)
+            saved = save(step, last_step)
+            self.audit.weights_noter()(self._path(step))
+            return saved
         with self.audit.saving(self._path(step)) as pending:
             saved = not self.audit.verifying and save(step, last_step)
             pending.future = checkpointer.save_future

@@ -10,11 +10,11 @@ import abc
 import contextlib
 import json
 import logging
-import os
+import shutil
 from collections.abc import Callable, Collection, Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from pathlib import Path
-from typing import Any, NamedTuple, cast
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 import torch
@@ -26,7 +26,7 @@ from replayaudit.group.world import World
 from replayaudit.record import checkpoint, reporting
 from replayaudit.record.files import sync_folder, write_file
 from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, local
-from replayaudit.torch.checkpoint import copies
+from replayaudit.torch.checkpoint import copies, exports, ownership
 from replayaudit.torch.checkpoint.objects import (
     fingerprints_once_loaded,
     is_opaque,
@@ -36,10 +36,12 @@ from replayaudit.torch.checkpoint.objects import (
     portable,
     stored_fingerprint,
 )
+from replayaudit.torch.checkpoint.ownership import sidecar_folder as sidecar_folder
 from replayaudit.torch.checkpoint.state import TRIES, State, fingerprint_of, leaves_of, resolved
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import refuse
 
+T = TypeVar("T")
 #: Gives what a checkpoint's files hold for a rank. See `Framework.read`.
 Reader = Callable[[Path, int], Mapping[str, Any]]
 
@@ -200,6 +202,8 @@ class Pending:
     future: Any = None
     #: Whether this rank has read its part back, and found other values.
     has_other_values: bool = False
+    #: On rank 0: the files from before the save. Any that it leaves alone is the script's.
+    found: dict[str, ownership.Stamp] = field(default_factory=dict)
 
     def expect_too(self, values: Mapping[str, Any], rank: int, classes: Sequence[Any] = ()) -> None:
         """Adds to `contents` what only this rank writes, or what is known only during the save.
@@ -217,9 +221,19 @@ class Pending:
             self.problem = self.problem or str(error)
 
 
-def sidecar_folder(path: Path) -> Path:
-    """The folder for the audit's own files. A checkpoint may be a folder, or a single file."""
-    return path.with_name(path.name + ".audit") if path.is_file() else path
+def as_rank_0_sees(world: World, look: Callable[[], T]) -> T:
+    """Gives all ranks what rank 0 finds in the storage, by way of JSON. All ranks call it.
+
+    Raises SetupError if it cannot read something.
+    """
+    found, problem = b"", ""
+    try:
+        found = json.dumps(look()).encode() if world.rank == 0 else b""
+    except OSError as error:
+        problem = f"the storage has failed: {error}. Start again once it can be read"
+    refuse(world, problem)
+    seen: T = json.loads(world.side_channel.all_reduce(found))
+    return seen
 
 
 def run_of(world: World) -> str:
@@ -229,41 +243,49 @@ def run_of(world: World) -> str:
 
 def is_sound(path: Path) -> bool:
     """Whether it has a manifest, and is not known to be tainted or damaged. Raises ValueError."""
-    notes = sidecar_folder(path)
-    if not (notes / checkpoint.MANIFEST).exists() or (notes / checkpoint.DAMAGED).exists():
+    if not ownership.is_audited(path) or (sidecar_folder(path) / checkpoint.DAMAGED).exists():
         return False
-    tainted = checkpoint.read_lineage(notes).grade == Grade.tainted
-    return not (tainted or checkpoint.read_manifest(notes).get("problem"))
+    manifest = ownership.manifest_of(path)
+    return bool(manifest) and _grade_in(manifest) != Grade.tainted
 
 
 def forget(path: Path) -> None:
     """Deletes the audit's notes on files that are about to be replaced, or are gone already."""
     for notes in path, path.with_name(path.name + ".audit"):
-        for name in checkpoint.MANIFEST, checkpoint.DAMAGED:
-            with contextlib.suppress(OSError):
-                (notes / name).unlink()
+        shutil.rmtree(notes / exports.NOTE, ignore_errors=True)
+        with contextlib.suppress(OSError):
+            if ownership.manifest_text(notes) is not None:
+                (notes / checkpoint.MANIFEST).unlink()
+            (notes / checkpoint.DAMAGED).unlink()
 
 
 def has_manifest(world: World, path: Path) -> bool:
     """Whether this run audited the checkpoint. Rank 0 looks, so that all ranks act alike."""
-    audited = world.rank == 0 and (sidecar_folder(path) / checkpoint.MANIFEST).exists()
-    if audited:
-        with contextlib.suppress(ValueError):  # If it is damaged, all ranks will say so.
-            audited = checkpoint.read_manifest(sidecar_folder(path)).get("run") == run_of(world)
-    return bool(world.side_channel.all_reduce(b"yes" if audited else b""))
+
+    def look() -> bool:
+        try:
+            return ownership.manifest_of(path).get("run") == run_of(world)
+        except ValueError:  # It is damaged, and all ranks will say so.
+            return True
+
+    return as_rank_0_sees(world, look)
 
 
 def earlier_grade(world: World, path: Path | None) -> Grade:
     """The grade that another run's audit wrote into a checkpoint, or else the best one."""
-    grade = Grade.clean
-    if path and world.rank == 0:
-        notes = sidecar_folder(path)
-        if (notes / checkpoint.MANIFEST).exists():
-            grade = Grade.tainted  # also if the manifest is damaged
-            with contextlib.suppress(ValueError):
-                if not checkpoint.read_manifest(notes).get("problem"):
-                    grade = checkpoint.read_lineage(notes).grade
-    return cast(Grade, int(world.side_channel.all_reduce(b"%d" % grade, min)))
+
+    def look() -> Grade:
+        try:
+            manifest = ownership.manifest_of(path) if path else {}
+        except ValueError:
+            return Grade.tainted
+        return _grade_in(manifest) if manifest else Grade.clean
+
+    return as_rank_0_sees(world, look)
+
+
+def _grade_in(manifest: Mapping[str, Any]) -> Grade:
+    return Grade.tainted if manifest.get("problem") else ownership.lineage_in(manifest).grade
 
 
 def expect(contents: Mapping[str, Any], rank: int) -> list[Expected]:
@@ -325,12 +347,14 @@ def certify(world: World, pending: Pending, read: Reader, device: torch.device) 
     pending.has_other_values = _OTHER_VALUE in problem
     problem = problem or mismatch(path, other, theirs, read, device)
     problem = world.side_channel.all_reduce(problem.encode(), max).decode()
+    refuse(world, as_rank_0_sees(world, lambda: _name_in_use(path)))
+    found = as_rank_0_sees(world, lambda: _left_alone(pending))
     files = hash_all(world, path)
     problem = problem or next((f"two hosts differ on {f.name}" for f in files if not f.matches), "")
 
     listing = {file.name: [file.size_bytes, file.digest] for file in files}
     facts = {"files": listing, "ranks": world.group.size, "problem": problem, "run": run_of(world)}
-    facts |= {"folder": str(world.folder.path), "nth": pending.nth}
+    facts |= {"folder": str(world.folder.path), "nth": pending.nth, "found": found}
     text = checkpoint.manifest_text(world.lineage, **facts)
     if world.rank == 0:
         with contextlib.suppress(OSError):  # A failure shows when it is read back.
@@ -358,8 +382,8 @@ def watched(files: list[File]) -> list[File]:
 
 def hash_all(world: World, path: Path) -> list[File]:
     """Has two hosts hash each of a checkpoint's own files. All ranks call it."""
-    listed = json.dumps(_names(path)).encode() if world.rank == 0 else b""
-    return _hash_twice(world, path, json.loads(world.side_channel.all_reduce(listed)))
+    names = set(as_rank_0_sees(world, lambda: list(ownership.stamps(path))))
+    return _hash_twice(world, path, sorted(names - {checkpoint.MANIFEST, checkpoint.DAMAGED}))
 
 
 def mismatch(
@@ -483,11 +507,15 @@ def _fingerprint_as(expected: Expected, found: Any, device: torch.device) -> int
     return int(resolved([fingerprint(found.to("cpu" if expected.on_cpu else device))])[0])
 
 
-def _names(path: Path) -> list[str]:
-    if path.is_file():
-        return [path.name]
-    names = (str(each.relative_to(path)) for each in path.rglob("*") if each.is_file())
-    return sorted(set(names) - {checkpoint.MANIFEST, checkpoint.DAMAGED})
+def _name_in_use(path: Path) -> str:
+    file = sidecar_folder(path) / checkpoint.MANIFEST
+    problem = f"the audit needs the name {file}. Have the script give its own file another name"
+    return problem if file.exists() and not ownership.is_audited(path) else ""
+
+
+def _left_alone(pending: Pending) -> list[str]:
+    now = ownership.stamps(pending.path)
+    return sorted(name for name, _ in pending.found.items() & now.items())
 
 
 def _hash_twice(world: World, path: Path, names: list[str]) -> list[File]:
@@ -513,14 +541,8 @@ def _hash_twice(world: World, path: Path, names: list[str]) -> list[File]:
 def _hash(path: Path, name: str, host: str) -> File:
     found = File(name=name, reader_host=host)
     try:
-        with open(path, "rb") as file:
-            # Frameworks seldom sync their files. It may fail on a read-only mount.
-            with contextlib.suppress(OSError):
-                os.fsync(file.fileno())
-            digest = xxhash.xxh3_128()
-            while data := file.read(1 << 20):
-                digest.update(data)
-            found.digest, found.size_bytes, found.matches = digest.hexdigest(), file.tell(), True
+        found.digest, found.size_bytes = ownership.digest_of(path), path.stat().st_size
+        found.matches = True
     except FileNotFoundError:
         found.digest = _MISSING
     except OSError as error:

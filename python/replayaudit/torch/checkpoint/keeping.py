@@ -3,15 +3,20 @@
 `RunFolder.needs` says which those are. One that is about to be overwritten is moved to
 replayaudit-previous/step-S-DIGEST/NAME beside it, and stays there until it is no longer needed.
 The new place is reported before the move. So whenever the job is killed, one of the two
-certificates fits the files. Unaudited training from before the run is moved too, and never deleted.
+certificates fits the files.
+
+What an earlier job left without a manifest that fits is moved too, and never deleted: it may be
+training that a restart has passed over. Nor is any file deleted that an audited save did not write.
 """
 
 import contextlib
 import copy
 import errno
+import logging
+import os
 import shutil
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -22,7 +27,7 @@ from replayaudit.group import rendezvous
 from replayaudit.group.world import World
 from replayaudit.record import checkpoint, reporting
 from replayaudit.record.files import same_place, sync_folder, write_file
-from replayaudit.torch.checkpoint import foreign
+from replayaudit.torch.checkpoint import foreign, ownership
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.settings import TorchSettings
 
@@ -30,6 +35,8 @@ from replayaudit.torch.settings import TorchSettings
 PREVIOUS = "replayaudit-previous"
 #: How long a rank that saves in mid-step waits for other hosts to do so too.
 WAIT_FOR_HOSTS_S = 60.0
+
+log = logging.getLogger("replayaudit")
 
 
 @dataclass(slots=True)
@@ -101,19 +108,24 @@ class Keeper:
 
     def protects(self, path: Path) -> bool:
         """Whether a checkpoint may still be needed. Any rank may ask alone."""
-        world, notes = self._world, foreign.sidecar_folder(path)
-        if self._is_origin(path):
+        try:
+            return self._is_origin(path) or self._is_needed(path)
+        except (OSError, ValueError):  # Nobody knows what it holds.
             return True
+
+    def _is_needed(self, path: Path) -> bool:
+        world = self._world
         if self._honour_pin and any(path == each.path for each in self._good):
             return True
+        if self._is_unknown(path):  # What is older than the run is the framework's to delete.
+            attempts = filter(str.isdigit, os.listdir(world.folder.path / "attempts"))
+            return not self._predates(path, min(map(int, attempts), default=0), max)
         saved = Lineage(grade=Grade.tainted)  # if it was never finished, or failed its read-back
-        try:
+        if manifest := ownership.manifest_of(path):
+            if manifest.get("run") != foreign.run_of(world):
+                return True
             if foreign.is_sound(path):
-                if checkpoint.read_manifest(notes).get("run") != foreign.run_of(world):
-                    return True
-                saved = checkpoint.read_lineage(notes)
-        except ValueError:  # Nobody knows what it holds.
-            return True
+                saved = ownership.lineage_in(manifest)
         feedback = world.spool.feedback() if self._honour_pin else None
         moved = path.parent.parent.name == PREVIOUS
         moved_at = self._moved_at.get(path, (world.first_attempt, 0))
@@ -143,16 +155,18 @@ class Keeper:
                 raise TimeoutError(f"only some ranks are saving, so {path} is left as it is")
             # All ranks may write into a folder, so whichever comes first moves it.
             if world.rank == 0 or path.is_dir():
-                _move(path, kept)
+                _move(path, kept, self._report_only)
         else:
             self._report(aside, together=True)
             world.side_channel.barrier()
             try:
                 if world.rank == 0:
-                    _move(path, kept)
+                    _move(path, kept, self._report_only)
             except OSError as error:
                 problem = f"{path} may still be needed, and cannot be moved aside: {error}"
             refuse(world, problem)
+        if world.rank == 0 and kept.parent.name.startswith("before-"):
+            log.warning("replayaudit: %s has no grade; it is in %s until you delete it", path, kept)
         for each in remembered:
             each.path = kept
         self._moved_at[kept] = _point(world.lineage)
@@ -164,15 +178,17 @@ class Keeper:
         """
         last = next(reversed(self._moved_at), None)
         for folder in (beside.parent / PREVIOUS).glob("step-*-*/"):
-            with contextlib.suppress(OSError):
+            with contextlib.suppress(OSError, ValueError):
                 # A single file sorts before the folder of its notes.
                 kept = min(folder.iterdir(), default=None)
                 if kept and kept.suffix != ".audit" and (kept == last or self.protects(kept)):
                     continue
                 if kept:
-                    foreign.forget(kept)  # first, so that half a copy never looks whole
+                    _delete(kept)
                     self._moved_at.pop(kept, None)
-                shutil.rmtree(folder)
+                for each, _, _ in os.walk(folder, topdown=False):
+                    with contextlib.suppress(OSError):  # The script's own files stay.
+                        os.rmdir(each)
 
     def _report_apart(self, aside: Report) -> bool:
         """Reports a new place without collectives. Returns whether enough hosts have done so."""
@@ -198,8 +214,10 @@ class Keeper:
 
     def _agreed(self, path: Path) -> Report:
         """`_describe`, as rank 0 sees the files. All ranks call it."""
-        mine = self._describe(path).SerializeToString() if self._world.rank == 0 else b""
-        return Report.FromString(self._world.side_channel.all_reduce(mine))
+        seen = foreign.as_rank_0_sees(
+            self._world, lambda: self._describe(path).SerializeToString().hex()
+        )
+        return Report.FromString(bytes.fromhex(seen))
 
     def _describe(self, path: Path) -> Report:
         """Says where the checkpoint at `path` would be kept. It is empty if it is not worth that.
@@ -211,20 +229,22 @@ class Keeper:
         if self._is_origin(path):
             aside = world.folder.origin_report()
             aside.checkpoint.path = str(self._origin_aside(path))
+        elif self._is_unknown(path):
+            name = f"before-{foreign.run_of(world)[:12]}-{world.first_attempt}"
+            kept = path.parent / PREVIOUS / name / path.name
+            return Report() if kept.exists() else Report(checkpoint=Checkpoint(path=str(kept)))
         else:
-            try:
-                text = (notes / checkpoint.MANIFEST).read_bytes()
-            except (FileNotFoundError, NotADirectoryError):
-                kept = path.parent / PREVIOUS / f"before-{foreign.run_of(world)[:12]}" / path.name
-                earlier = not kept.exists() and world.folder.predates(path)
-                return Report(checkpoint=Checkpoint(path=str(kept))) if earlier else Report()
+            if (text := ownership.manifest_text(notes)) is None:
+                return Report()
             aside, step, digest = Report(), 0, xxhash.xxh3_128_hexdigest(text)
             with contextlib.suppress(ValueError):  # If nobody knows what it holds, it is kept.
-                if not foreign.is_sound(path):
+                manifest = ownership.manifest_of(path)
+                is_own = manifest.get("run") == foreign.run_of(world)
+                if not manifest or (is_own and not foreign.is_sound(path)):
                     return Report()
-                manifest, lineage = checkpoint.read_manifest(notes), checkpoint.read_lineage(notes)
+                lineage = ownership.lineage_in(manifest)
                 step = lineage.step
-                if manifest.get("run") == foreign.run_of(world):
+                if is_own:
                     listed = manifest["files"].items()
                     files = [File(name=n, size_bytes=size, digest=d) for n, (size, d) in listed]
                     own = File(name=checkpoint.MANIFEST, size_bytes=len(text), digest=digest)
@@ -239,12 +259,26 @@ class Keeper:
             del aside.checkpoint.files[:]
         return aside
 
+    def _is_unknown(self, path: Path) -> bool:
+        """Whether it holds files from before this job that no manifest accounts for."""
+        with contextlib.suppress(ValueError):
+            if self._predates(path, self._world.first_attempt):
+                return not (ownership.is_audited(path) and all(ownership.written(path).values()))
+        return False
+
+    def _predates(self, path: Path, attempt: int, which: Callable[..., int] = min) -> bool:
+        """Whether its oldest or newest file was written before an attempt. 0 is yet to begin."""
+        times = [each.written_ns for each in ownership.stamps(path).values()]
+        if path.is_symlink() or not times:
+            return False
+        began = self._world.folder.path / "attempts" / str(attempt)
+        return not attempt or which(times) < began.stat().st_mtime_ns
+
     def _is_origin(self, path: Path) -> bool:
         if not ((origin := self.origin()) and same_place(path, origin[1])):
             return False
         with contextlib.suppress(ValueError):  # If it was deleted, its name may be in use again.
-            run = checkpoint.read_manifest(foreign.sidecar_folder(path)).get("run")
-            return run != foreign.run_of(self._world)
+            return ownership.manifest_of(path).get("run") != foreign.run_of(self._world)
         return True
 
     def _origin_aside(self, path: Path) -> Path:
@@ -282,16 +316,30 @@ def _change_in(origin: Path, files: list[File], earlier: Iterable[File]) -> str:
         if now.get(each.name) != each.digest:
             advice = "Restore it, or use a new output folder"
             return f"{each.name} of {origin} has changed since the run began from it. {advice}"
-    with contextlib.suppress(ValueError):  # It has no manifest. A missing file may be meant.
-        for name, (_, digest) in checkpoint.read_manifest(notes).get("files", {}).items():
+    with contextlib.suppress(ValueError):  # A missing file may be meant.
+        for name, (_, digest) in ownership.manifest_of(origin).get("files", {}).items():
             if now.get(name, digest) != digest:
                 advice = f"If that is meant, delete {notes / checkpoint.MANIFEST}"
                 return f"{name} of {origin} has changed since it was audited. {advice}"
     return ""
 
 
-def _move(path: Path, kept: Path) -> None:
-    """One rename takes the checkpoint, with its manifest, from one place to the other."""
+def _delete(kept: Path) -> None:
+    """Deletes what an audited save wrote, and the audit's notes on that."""
+    files, notes = ownership.written(kept), foreign.sidecar_folder(kept)
+    for file in filter(files.get, files):
+        file.unlink()
+    foreign.forget(kept)  # last, so that the next job can finish this
+    if notes.suffix == ".audit":
+        shutil.rmtree(notes)
+
+
+def _move(path: Path, kept: Path, keeps_name: bool) -> None:
+    """One rename takes the checkpoint, with its manifest, from one place to the other.
+
+    With `keeps_name` a single file is copied, for a job that will look for it by that name alone.
+    A hard link would not do, since a framework may write into the file.
+    """
     if kept.exists() or not path.exists():  # Another rank came first.
         return
     kept.parent.mkdir(parents=True, exist_ok=True)
@@ -299,9 +347,19 @@ def _move(path: Path, kept: Path) -> None:
     if not is_folder and notes.is_dir():
         (twin := kept.with_name(notes.name)).mkdir(exist_ok=True)
         for each in notes.iterdir():
-            write_file(twin / each.name, each.read_bytes())
+            if each.is_dir():
+                shutil.copytree(each, twin / each.name, dirs_exist_ok=True)
+            else:
+                write_file(twin / each.name, each.read_bytes())
+                with contextlib.suppress(OSError):  # Its time tells which files are newer.
+                    shutil.copystat(each, twin / each.name)
+    source = path
+    if keeps_name and not is_folder:
+        source = Path(shutil.copy2(path, kept.parents[1] / f"{path.name}.tmp"))
+        with open(source, "rb") as file:
+            os.fsync(file.fileno())
     try:
-        path.rename(kept)
+        source.rename(kept)
     except OSError as error:
         if error.errno not in (errno.ENOENT, errno.ENOTEMPTY, errno.EEXIST):
             raise

@@ -28,7 +28,7 @@ def note_start(folder: Path) -> None:
 def objection(folder: Path) -> str:
     """Why a job that looks new must not go on with the run in `folder`, or ""."""
     noted: dict[str, tuple[str, int]] = {}
-    with contextlib.suppress(OSError, ValueError):
+    with contextlib.suppress(FileNotFoundError, ValueError):
         noted = json.loads((folder / _NAME).read_bytes())
     same = {key: now for key, now in _now().items() if key in noted and now[0] == noted[key][0]}
     if any(count > noted[key][1] for key, (_, count) in same.items()):

@@ -25,9 +25,10 @@ from replayaudit.record.spool import find_command
 from replayaudit.settings import ACCEPT_DOUBTFUL, FROM_SCRATCH, OFFERED, OFFERED_BY
 from replayaudit.torch.check.fingerprint import combine
 from replayaudit.torch.check.levels import level_of
-from replayaudit.torch.checkpoint import foreign
+from replayaudit.torch.checkpoint import foreign, keeping, ownership
 from replayaudit.torch.checkpoint.state import resolved
 from replayaudit.torch.preflight import refuse
+from replayaudit.torch.replay.proof_folder import original_of
 from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.step_log import StepLog
 from replayaudit.torch.settings import TorchSettings
@@ -67,21 +68,22 @@ def choose(
         given = _given(settings)
         return None if given == FROM_SCRATCH else where_saved(Path(given))
     if settings.report_only:
-        return asked
-    path = problem = ""
-    if world.rank == 0:
-        path, problem = _look_up(world, settings, asked, newest, origin)
+        return asked and Path(foreign.as_rank_0_sees(world, lambda: _last_whole(world, asked)))
+    path, problem = foreign.as_rank_0_sees(
+        world, lambda: _look_up(world, settings, asked, newest, origin)
+    )
     refuse(world, problem)
-    path = world.side_channel.all_reduce(path.encode()).decode()
     return Path(path) if path else None
 
 
-def note_failed(world: World, lineage: Lineage, path: Path | None) -> None:
+def note_failed(world: World, lineage: Lineage, path: Path | None, again: bool = False) -> None:
     """Notes that a framework's save at `path` is incomplete or wrong. None takes that back.
 
-    Its step log is written first, and would otherwise stand for a good checkpoint.
+    Its step log is written first, and would otherwise stand for a good checkpoint. It still does if
+    the step lies intact under another name, and is saved `again`.
     """
     note = _failure_note(world, (lineage.attempt, lineage.step))
+    note = note.with_name(note.name + "-again" * again)
     with contextlib.suppress(OSError):
         if world.rank == 0 and path:
             note.parent.mkdir(exist_ok=True)
@@ -90,8 +92,45 @@ def note_failed(world: World, lineage: Lineage, path: Path | None) -> None:
             note.unlink()
 
 
+def unfinished_save(world: World, path: Path, step: int) -> Lineage | None:
+    """The lineage at `step`, if a kill has kept the save at `path` from getting its manifest.
+
+    All ranks call it. The job's first tally shows whether it has loaded that state.
+    """
+
+    def look() -> str:
+        points = [each for each in _points(world) if each[1] == step]
+        with contextlib.suppress(ValueError):
+            if points and _has_failed(world, path) and not ownership.is_audited(path):
+                name = world.folder.checkpoint_path(*points[-1]).name
+                return StepLog.read(world.folder.path, name, 0).lineage.SerializeToString().hex()
+        return ""
+
+    seen = foreign.as_rank_0_sees(world, look)
+    return Lineage.FromString(bytes.fromhex(seen)) if seen else None
+
+
+def _last_whole(world: World, asked: Path) -> str:
+    """A folder's place, if it was moved aside for a save that was never finished."""
+    copies = {}
+    if asked.is_dir() and _has_failed(world, asked) and not ownership.is_audited(asked):
+        for folder in _listing(asked.parent / keeping.PREVIOUS, "step-*"):
+            if own := _own_lineage(world, folder / asked.name):
+                copies[own.attempt, own.step] = folder / asked.name
+    saved = (each for each in _points(world) if not _failure_note(world, each).exists())
+    return str(copies.get(max(saved, default=(0, 0)), asked))
+
+
+def _listing(folder: Path, pattern: str) -> list[Path]:
+    """Unlike `glob`, it raises OSError if the folder is there and cannot be read."""
+    try:
+        return [each for each in folder.iterdir() if each.match(pattern)]
+    except FileNotFoundError:
+        return []
+
+
 def _has_failed(world: World, path: Path) -> bool:
-    notes = world.folder.path.glob("failed-saves/attempt-*")
+    notes = _listing(world.folder.path / "failed-saves", "attempt-*")
     return any(each.read_bytes() == os.fsencode(path.resolve()) for each in notes)
 
 
@@ -111,7 +150,7 @@ def settle_saves(world: World, settings: TorchSettings) -> str:
     not start, or "".
     """
     for point in () if has_checkpoints(world) else _points(world):
-        with contextlib.suppress(OSError, ValueError):
+        with contextlib.suppress(FileNotFoundError, ValueError):
             note = _failure_note(world, point)
             if not foreign.is_sound(Path(os.fsdecode(note.read_bytes()))):
                 continue
@@ -158,13 +197,15 @@ def other_experiment(world: World, homes: list[Path], path: Path | None, guessed
 def make_way(world: World, path: Path) -> bool:
     """Moves a worthless checkpoint away, so that a job may begin at step 0. Returns whether it did.
 
-    That is one which this run knows to be bad, or whose save it never finished. A failed save is
-    known only by its name, which other training may have used since, so nothing is deleted. Raises
-    ValueError and OSError.
+    That is one whose save failed or was never finished, and under `supervise` a tainted one. A
+    failed save is known only by its name, which other training may have used since, so nothing is
+    deleted. Raises ValueError and OSError.
     """
     own, notes = _own_lineage(world, path), foreign.sidecar_folder(path)
     if foreign.is_sound(path):
         worthless = own is not None and _failure_note(world, (own.attempt, own.step)).exists()
+    elif own and own.grade == Grade.tainted:
+        worthless = OFFERED in os.environ
     else:
         worthless = own is not None or _has_failed(world, path)
     if worthless:
@@ -228,22 +269,23 @@ def _look_up(
         return str(origin or asked or ""), ""
     if not (_given(settings) or supervised):
         return "", f"the path to resume from is empty, but the run has checkpoints. {HOW}"
+    if asked and not own and asked != origin and asked.exists():
+        log.warning("replayaudit: %s IS PASSED OVER, since this run has not graded it", asked)
     return _ask(world, settings, _acceptable(settings, last))
 
 
 def _own_lineage(world: World, path: Path) -> Lineage | None:
     """The lineage of a framework's checkpoint, if this run has audited it."""
-    notes = foreign.sidecar_folder(path)
     with contextlib.suppress(ValueError):
-        if checkpoint.read_manifest(notes).get("run") == foreign.run_of(world):
-            return checkpoint.read_lineage(notes)
+        if (manifest := ownership.manifest_of(path)).get("run") == foreign.run_of(world):
+            return ownership.lineage_in(manifest)
     return None
 
 
 def _points(world: World) -> list[tuple[int, int]]:
     """The attempt and step of each checkpoint after step 0 that the run has begun to write."""
     folder = world.folder.path
-    names = {each.name for each in (*folder.glob("attempt-*"), *folder.glob("trails/attempt-*"))}
+    names = {p.name for each in (folder, folder / "trails") for p in _listing(each, "attempt-*")}
     found = filter(None, (re.fullmatch(r"attempt-(\d+)-step-([1-9]\d*)", name) for name in names))
     return sorted((int(name[1]), int(name[2])) for name in found)
 
@@ -352,7 +394,7 @@ class DataPosition:
     """
 
     def __init__(self, world: World, settings: TorchSettings, resumed: str) -> None:
-        self._world, self._settings, self._resumed = world, settings, resumed
+        self._world, self._settings, self._resumed = world, settings, original_of(resumed)
         self._first_step = world.step
 
     def check(self, gradient: Gradient) -> None:
@@ -360,11 +402,14 @@ class DataPosition:
         world, settings = self._world, self._settings
         if not (gradient.step == self._first_step > 1 and settings.check_data) or settings.verify:
             return
-        batch, expected = combine(resolved(gradient.fingerprints)), self._read(self._resumed)
+        batch, expected, first, unread = combine(resolved(gradient.fingerprints)), None, None, ""
+        try:
+            expected, first = self._read(self._resumed), self._read("start")
+        except OSError as error:
+            unread = f"cannot check the position in the data: {error}"
+        refuse(world, unread, when=not settings.report_only)
         differs = expected not in (None, batch)
-        began_again = (
-            expected is None and batch == self._read("start") and len(gradient.fingerprints) > 1
-        )
+        began_again = expected is None and batch == first and len(gradient.fingerprints) > 1
         mine = json.dumps([[world.chip.host] if differs else [], differs, began_again]).encode()
         hosts, ranks, again = json.loads(world.side_channel.all_reduce(mine, _add))
         # One faulty host may have recorded wrong fingerprints. That must not block every restart.
@@ -387,8 +432,8 @@ class DataPosition:
     def record(self, gradient: Gradient, last_checkpoint: str) -> None:
         """Notes the step's batch if it is the first of the run, or the first after a checkpoint."""
         names = ["start"] if gradient.step == 1 else []
-        if last_checkpoint.endswith(f"-step-{gradient.step - 1}"):
-            names.append(last_checkpoint)
+        if (last := original_of(last_checkpoint)).endswith(f"-step-{gradient.step - 1}"):
+            names.append(last)
         for name in names if not self._settings.verify else ():
             with contextlib.suppress(OSError):
                 self._path(name).parent.mkdir(parents=True, exist_ok=True)
@@ -399,7 +444,7 @@ class DataPosition:
         """A recorded batch's fingerprint. None if there is none for this number of ranks."""
         try:
             ranks, batch = map(int, self._path(name).read_bytes().split())
-        except (OSError, ValueError):
+        except (FileNotFoundError, ValueError):
             return None
         return batch if ranks == self._world.group.size else None
 

@@ -4,9 +4,10 @@ It inherits that checkpoint's grade and marks, as if it had resumed from there. 
 audit has seen are taken as given.
 """
 
-import contextlib
+import errno
 import json
 import logging
+import os
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -14,9 +15,9 @@ from torch import nn
 
 from replayaudit.evidence_pb2 import Grade, Launch
 from replayaudit.group.world import World
-from replayaudit.record import checkpoint
+from replayaudit.record.files import same_place
 from replayaudit.record.folder import MAX_ORIGINS, add_origins, origins_in, split_ids
-from replayaudit.torch.checkpoint import foreign, keeping, loaders, restart
+from replayaudit.torch.checkpoint import exports, foreign, keeping, loaders, ownership, restart
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.settings import TorchSettings
 
@@ -47,9 +48,18 @@ def inherit(world: World, settings: TorchSettings, sources: Iterable[Path | str]
     verifier would prove steps that follow unproved ones.
     """
     refuse(world, _LOADED_TOO_EARLY if loaders.UNKNOWN in (sources := set(sources)) else "")
-    meant = (_checkpoint_of(Path(each)) for each in sources)
-    mine = [str(each.resolve()) for each in meant if _is_audited(each)]
-    paths = json.loads(world.side_channel.all_reduce(json.dumps(mine).encode(), _union))
+    mine = [os.path.realpath(each) for each in sources]
+    sources = json.loads(world.side_channel.all_reduce(json.dumps(mine).encode(), _union))
+
+    def look() -> tuple[list[str], str]:
+        try:
+            records = {_record_of(world, Path(each), bool(settings.verify)) for each in sources}
+        except ValueError as error:
+            return [], str(error)
+        return sorted(map(str, records - {None})), ""
+
+    paths, problem = foreign.as_rank_0_sees(world, look)
+    refuse(world, problem)
     too_many = f"the job has weights of over {MAX_ORIGINS} audited checkpoints, too many to follow"
     refuse(world, too_many, when=len(paths) > MAX_ORIGINS)
     inherited = Launch()
@@ -57,7 +67,10 @@ def inherit(world: World, settings: TorchSettings, sources: Iterable[Path | str]
         grade = foreign.earlier_grade(world, path)
         if settings.verify:
             reason = f"the run began with the weights of {path}, which are not proved. Verify that"
-            reason += " checkpoint in its own run, and have the script load its clean copy"
+            reason += " checkpoint in its own run first"
+            if path.name == exports.NOTE:
+                reason = f"no checkpoint holds the weights of {path.parent}, so they cannot be "
+                reason += f"proved. To take them as given, delete {path}"
             refuse(world, reason, when=grade != Grade.clean)
             continue
         if restart.taints(world, settings, path):
@@ -76,20 +89,33 @@ def inherit(world: World, settings: TorchSettings, sources: Iterable[Path | str]
             world.folder.note_inherited(inherited)
 
 
-def _checkpoint_of(path: Path) -> Path:
-    """Trainer saves an adapter that has a name of its own in a subfolder of its checkpoint."""
-    with contextlib.suppress(OSError, ValueError):
-        if path.is_dir() and not _is_audited(path) and _is_audited(above := path.resolve().parent):
-            if not (above / "trainer_state.json").exists():
-                checkpoint.read_manifest(above)  # Raises if another tool's file has that name.
-            return above
-    return path
-
-
-def _is_audited(path: Path) -> bool:
+def _record_of(world: World, path: Path, verifying: bool) -> Path | None:
+    """The checkpoint or note that says what an audit knows of the weights at `path`, if any."""
     try:
-        return (foreign.sidecar_folder(path) / checkpoint.MANIFEST).exists()
-    except OSError:  # It may be any name, and not a path.
+        path.stat()
+    except OSError as error:  # It may be any name, and not a path.
+        if error.errno in (errno.ENOENT, errno.ENOTDIR, errno.ENAMETOOLONG):
+            return None
+        raise
+    # Trainer saves an adapter that has a name of its own in a subfolder of its checkpoint.
+    for each in (path, path.parent) if path.is_dir() else (path,):
+        if ownership.is_audited(each) and (each == path or _is_checkpoint(each)):
+            return (exports.twin_of(path, each) if verifying else None) or each
+    record, run = exports.record_of(path), path / "replayaudit"
+    of_another_run = (run / "run.json").exists() and not same_place(run, world.folder.path)
+    if verifying and of_another_run and not record:
+        raise ValueError(
+            f"no checkpoint of the run in {run} holds the weights beside it, so they cannot be "
+            "proved. To take them as given, load them from another folder"
+        )
+    return record
+
+
+def _is_checkpoint(path: Path) -> bool:
+    """Whether a folder is one, even if its manifest is damaged."""
+    try:
+        return (path / "trainer_state.json").exists() or bool(ownership.manifest_of(path))
+    except ValueError:
         return False
 
 

@@ -18,7 +18,7 @@ from replayaudit.group.world import World
 from replayaudit.manager import StoppedError
 from replayaudit.record import checkpoint
 from replayaudit.replay.inquest import Finding
-from replayaudit.torch.checkpoint import foreign
+from replayaudit.torch.checkpoint import foreign, ownership
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.replay import private_files
 from replayaudit.torch.replay.proof_folder import OWN_FILES, ProofFolder
@@ -113,15 +113,14 @@ class CopyToProve:
 
 def _keep_only_compared(path: Path, framework: foreign.Framework) -> str:
     """Deletes the files that a proof does not compare. Objects to any that a restart may need."""
-    notes = path / checkpoint.MANIFEST, path / checkpoint.DAMAGED
-    for file in sorted(each for each in path.rglob("*") if each.is_file() and each not in notes):
-        name = file.relative_to(path)
-        if any(fnmatch(str(name), each) for each in framework.compared_files):
+    names = ownership.stamps(path).keys() - {checkpoint.MANIFEST, checkpoint.DAMAGED}
+    for name in sorted(names) if path.is_dir() else ():
+        if any(fnmatch(name, each) for each in framework.compared_files):
             continue
-        if not any(fnmatch(str(name), each) for each in framework.descriptive_files):
+        if not any(fnmatch(name, each) for each in framework.descriptive_files):
             return (
                 f"no proof covers the checkpoint's file {name}, and a restart may need it. Keep "
                 "such state where the framework saves it, or outside the checkpoint"
             )
-        file.unlink()
+        (path / name).unlink()
     return ""
