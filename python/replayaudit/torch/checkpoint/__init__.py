@@ -7,9 +7,11 @@ the ranks verified. The modules, in the order to read them:
 2. saving.py: the audit's own checkpoints. copies.py decides which rank writes what, shards.py is a
    rank's file, and metadata.py makes them readable by `torch.distributed.checkpoint`.
 3. foreign.py: checkpoints that a framework writes. formats.py reads their files safely.
+   keeping.py guards them from the framework, and ownership.py tells which files a save wrote.
    failures.py acts on a checkpoint of either kind that does not read back.
 4. shared.py: the vote, before each checkpoint, on small values such as a learning rate.
 5. restart.py: which checkpoint to resume from. buckets.py keeps DDP's rounding across a restart.
    relaunch.py tells a scheduler's restart from a new experiment.
 6. weights.py: what a job inherits with another run's weights. loaders.py notes where they are from.
+   exports.py links a final model to its run.
 """
