@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/drill"
+	"github.com/replayaudit/replayaudit/internal/notes"
 	"github.com/replayaudit/replayaudit/internal/version"
 )
 
@@ -54,9 +56,11 @@ Exit codes:
 			return err
 		}
 		fmt.Fprintf(q.out, "Wrote %s, about %s (serial %s).\n", bundle, v.Chip, v.Serial)
-		if _, err := os.Stat(call); err != nil {
+		if _, err := os.Stat(call); notes.IsAbsent(err) {
 			fmt.Fprintf(q.out, "It has the verdict and its claims. There is no reproducer, since this machine sees no saved call at %s.\n", call)
 			return nil
+		} else if err != nil {
+			return exitError{exitFinding, fmt.Errorf("the bundle has no reproducer: %w", err)}
 		}
 		flags := []string{"--add", call}
 		if *withData {
@@ -102,6 +106,9 @@ func compileFlag(cmd *cobra.Command) *bool {
 }
 
 func writeBundle(path string, answer *api.VerdictResponse) error {
+	if !mayReplace(path, answer.Verdict.Id) {
+		return fmt.Errorf("%s exists, and is not a bundle of this verdict; delete it, or give another --out", path)
+	}
 	verdict, err := api.JSON(answer)
 	var indented, bundle bytes.Buffer
 	if err = cmp.Or(err, json.Indent(&indented, verdict, "", " ")); err != nil {
@@ -114,6 +121,20 @@ func writeBundle(path string, answer *api.VerdictResponse) error {
 	}
 	_, err = indented.WriteTo(file)
 	return errors.Join(err, archive.SetComment("replayaudit "+version.Release), archive.Close(), os.WriteFile(path, bundle.Bytes(), 0o600))
+}
+
+// mayReplace reports whether writing a verdict's bundle at path destroys nothing but an earlier one.
+func mayReplace(path, id string) bool {
+	if info, err := os.Stat(path); notes.IsAbsent(err) || err == nil && info.Size() == 0 {
+		return true
+	}
+	archive, err := zip.OpenReader(path)
+	if err != nil {
+		return false
+	}
+	defer archive.Close()
+	verdict, err := fs.ReadFile(archive, "verdict.json")
+	return err == nil && bytes.Contains(verdict, []byte(id))
 }
 
 // runBundleModule runs the library's bundle tool, in the Python that this command was installed for, and

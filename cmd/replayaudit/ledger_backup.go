@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -40,7 +39,10 @@ instead, which may be behind the cluster; from a damaged disk it saves the entri
 		defer partial.Close()
 		var damage error
 		if *data == "" {
-			err = download(cmd, anyNode, func(backup io.Reader) error { _, err := io.Copy(partial, backup); return err })
+			err = download(cmd, anyNode, func(backup io.Reader) error {
+				size, err := io.Copy(io.NewOffsetWriter(partial, 0), backup)
+				return cmp.Or(err, partial.Truncate(size))
+			})
 		} else if err = ledger.BackupStopped(ledgerDir(*data), partial); errors.Is(err, ledger.ErrDamaged) {
 			if _, absent := os.Stat(args[0]); absent == nil {
 				return fmt.Errorf("%w; %s is left as it was: give a new FILE to save the entries before the damage", err, args[0])
@@ -79,30 +81,22 @@ instead, which may be behind the cluster; from a damaged disk it saves the entri
 // lastEntries returns the head of each stream of an earlier backup, which may be cut short. A head's hash
 // covers all entries before it. Other damage is an error, as it hides the entries that follow.
 func lastEntries(path string) (map[string]ledger.Head, error) {
-	backup, err := os.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if info, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
-	} else if err != nil {
+	} else if err != nil || !info.Mode().IsRegular() {
+		return nil, cmp.Or(err, errors.New("that is not a plain file"))
+	}
+	backup, err := os.Open(path)
+	if err != nil {
 		return nil, err
 	}
 	defer backup.Close()
-	heads, entries, lines := map[string]ledger.Head{}, 0, lineCount(0)
-	counted := io.TeeReader(backup, &lines)
-	err = ledger.ReadBackup(counted, func(stream string, e ledger.Entry) error { heads[stream] = e.Head; entries++; return nil })
-	if errors.Is(err, ledger.ErrDamaged) {
-		if _, unread := io.Copy(io.Discard, counted); unread == nil && int(lines) <= entries {
-			err = nil
-		}
+	heads := map[string]ledger.Head{}
+	err = ledger.ReadBackup(backup, func(stream string, e ledger.Entry) error { heads[stream] = e.Head; return nil })
+	if errors.Is(err, ledger.ErrCutShort) {
+		err = nil
 	}
 	return heads, err
-}
-
-// lineCount counts the whole lines that are written to it.
-type lineCount int
-
-func (n *lineCount) Write(data []byte) (int, error) {
-	*n += lineCount(bytes.Count(data, []byte("\n")))
-	return len(data), nil
 }
 
 func renameDurably(from, to string) error {
@@ -114,14 +108,16 @@ func renameDurably(from, to string) error {
 	return cmp.Or(os.Rename(from, to), dir.Sync())
 }
 
-// download fetches a backup from the first node that has a quorum, and passes it to use.
+// download passes use a backup from the first node that has a quorum, and from the next if that one breaks off.
 func download(cmd *cobra.Command, anyNode func(func(*ledger.Remote) error) error, use func(io.Reader) error) error {
-	var backup io.ReadCloser
-	if err := anyNode(func(node *ledger.Remote) (err error) { backup, err = node.Backup(cmd.Context()); return err }); err != nil {
-		return err
-	}
-	defer backup.Close()
-	return use(backup)
+	return anyNode(func(node *ledger.Remote) error {
+		backup, err := node.Backup(cmd.Context())
+		if err != nil {
+			return err
+		}
+		defer backup.Close()
+		return use(backup)
+	})
 }
 
 func restoreCommand() *cobra.Command {

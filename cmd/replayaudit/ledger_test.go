@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -139,4 +140,23 @@ func forge(t *testing.T, backup []byte, change func(*pb.Verdict)) []byte {
 		return json.NewEncoder(&forged).Encode(map[string]any{"stream": stream, "seq": e.Seq, "hash": fmt.Sprintf("%x", heads[stream].Hash), "data": e.Data})
 	}))
 	return fmt.Appendf(forged.Bytes(), "{\"total\":%d}\n", total)
+}
+
+func TestNoCommandWritesOverAFileThatIsNotItsOwn(t *testing.T) {
+	t.Parallel()
+	c, file := startCluster(t, 1), filepath.Join(t.TempDir(), "file")
+	c.write(fixture.Inquest("run", 25, 2)...)
+	c.awaitVerdict(0, "run")
+	named, err := client.Node(c.addresses[0]).Verdicts(t.Context(), &api.VerdictsRequest{Run: "run"})
+	fixture.Must(t, err)
+	for _, words := range []string{"ledger backup ", "export " + named.Verdicts[0].Id + " --out "} {
+		fixture.Must(t, os.WriteFile(file, []byte("weights"), 0o600))
+		failed := command(strings.Fields(words + file + c.service)...).Run()
+		if left, _ := os.ReadFile(file); failed == nil || string(left) != "weights" {
+			t.Errorf("%s gives %v, and leaves %q", words, failed, left)
+		}
+		fixture.Must(t, os.Truncate(file, 0))
+		expect(t, words+file+c.service, 0)
+		expect(t, words+file+c.service, 0)
+	}
 }

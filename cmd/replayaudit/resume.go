@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -95,35 +96,72 @@ Exit codes:
 
 // resume asks where a run should resume, and holds the answer against the run's folder.
 func (q *query) resume(ctx context.Context, run string, accept pb.Grade, doubtful bool) (answer *api.NewestCleanResponse, verified bool, err error) {
-	folder := q.folder
-	if folder == "" {
-		status, err := ask(ctx, q, apiconnect.AuditClient.Status, &api.StatusRequest{Run: run})
-		if err != nil {
-			return nil, false, err
-		}
-		for _, each := range status.Runs {
-			folder = each.Folder
-		}
+	if q.folder != "" {
+		return q.resumeIn(ctx, q.folder, run, accept, doubtful)
 	}
+	folder, unsure := q.folderOf(ctx, run)
+	if unsure != nil && !exitsWith(unsure, exitStale) {
+		return nil, false, unsure
+	}
+	answer, verified, err = q.resumeIn(ctx, folder, run, accept, doubtful)
+	if unsure == nil || answer.GetStale() || exitsWith(err, exitUnreachable) {
+		return answer, verified, err
+	}
+	// The service has come back since it was asked for the folder.
+	if folder, unsure = q.folderOf(ctx, run); unsure != nil && folder == "" {
+		return nil, false, unsure
+	}
+	return q.resumeIn(ctx, folder, run, accept, doubtful)
+}
+
+func (q *query) resumeIn(ctx context.Context, folder, run string, accept pb.Grade, doubtful bool) (answer *api.NewestCleanResponse, verified bool, err error) {
 	answer, verified, err = client.Resume(run, accept, client.HeedingFolder(folder, doubtful, func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
 		return ask(ctx, q, apiconnect.AuditClient.NewestClean, request)
 	}))
-	if exit := (exitError{}); errors.As(err, &exit) && exit.code == exitUnknownRun && client.HasCheckpoints(folder) {
-		err = exitError{exitFinding, fmt.Errorf("%s has checkpoints, but %w", folder, err)}
+	if exitsWith(err, exitUnknownRun) {
+		if has, unread := client.HasCheckpoints(folder); has {
+			err = exitError{exitFinding, fmt.Errorf("%s has checkpoints, but %w", folder, err)}
+		} else {
+			err = cmp.Or(unread, err)
+		}
 	}
-	if err == nil && !answer.Stale {
-		list := func() (*api.CheckpointsResponse, error) {
-			return ask(ctx, q, apiconnect.AuditClient.Checkpoints, &api.CheckpointsRequest{Run: run})
-		}
-		if problem := client.CheckStepZero(folder, accept, answer, list); problem != nil {
-			answer = &api.NewestCleanResponse{Lost: answer.Lost, Problem: problem.Error()}
-		}
-		if q.ownService != "" && answer.Available && !doubtful && notes.LeftOwnService(folder) {
+	if err != nil || answer.Stale {
+		return answer, verified, err
+	}
+	list := func() (*api.CheckpointsResponse, error) {
+		return ask(ctx, q, apiconnect.AuditClient.Checkpoints, &api.CheckpointsRequest{Run: run})
+	}
+	if problem := client.CheckStepZero(folder, accept, answer, list); exitsWith(problem, exitUnreachable) {
+		return nil, false, problem
+	} else if problem != nil {
+		answer = &api.NewestCleanResponse{Lost: answer.Lost, Problem: problem.Error(), Stale: errors.Is(problem, client.ErrStaleListing)}
+	}
+	if q.ownService != "" && answer.Available && !doubtful {
+		if left, err := notes.LeftOwnService(folder); err != nil {
+			return nil, false, fmt.Errorf("cannot tell whether the run has gone on under a shared service: %w", err)
+		} else if left {
 			answer = &api.NewestCleanResponse{Problem: "the run has gone on under a shared service, and its own does not know what that " +
 				"has found; set REPLAYAUDIT_SERVICE, or give the job a checkpoint's path"}
 		}
 	}
-	return answer, verified, err
+	return answer, verified, nil
+}
+
+// folderOf asks the service for a run's folder. With an error of exitStale it returns what a node last knew, if anything.
+func (q *query) folderOf(ctx context.Context, run string) (folder string, err error) {
+	status, err := ask(ctx, q, apiconnect.AuditClient.Status, &api.StatusRequest{Run: run})
+	for _, each := range status.GetRuns() {
+		folder = each.Folder
+	}
+	if status.GetStale() {
+		err = exitError{exitStale, errors.New("the service cannot tell where the run's folder is now; 'replayaudit status' says why")}
+	}
+	return folder, err
+}
+
+func exitsWith(err error, code int) bool {
+	exit, is := errors.AsType[exitError](err)
+	return is && exit.code == code
 }
 
 func explainRival(c *api.CheckpointStatus) string {

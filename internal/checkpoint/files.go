@@ -66,11 +66,13 @@ func exists(names ...string) bool {
 	return err == nil
 }
 
+func isMissing(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) }
+
 // explain says what it means that the named file of c could not be read. Only a file that is missing from a
 // folder that can be seen is lost. Any other failure is this machine's, and an ErrUnseen.
 func explain(c *pb.Checkpoint, name string, err error) error {
-	switch missing := errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR); {
-	case !missing:
+	switch {
+	case !isMissing(err):
 		return fmt.Errorf("%w: %s: %w", ErrUnseen, name, err)
 	case !Visible(c):
 		return errNoFolder
@@ -116,7 +118,7 @@ func statFiles(c *pb.Checkpoint) ([]stamp, error) {
 	if len(c.GetFiles()) == 0 {
 		return nil, errors.New("it has no files")
 	}
-	if err := markedDamaged(c.Path); err != nil {
+	if err := markedDamaged(c); err != nil {
 		return nil, err
 	}
 	stamps := make([]stamp, len(c.Files))
@@ -141,10 +143,12 @@ func statFiles(c *pb.Checkpoint) ([]stamp, error) {
 }
 
 // markedDamaged returns what the job's ranks found wrong with a checkpoint, if anything.
-func markedDamaged(folder string) error {
-	marker := locate(folder, DamageMarker)
-	if !exists(marker) {
-		return nil // If the folder itself is unreadable, checking its files reports that.
+func markedDamaged(c *pb.Checkpoint) error {
+	marker := locate(c.Path, DamageMarker)
+	if _, err := os.Lstat(marker); isMissing(err) {
+		return nil
+	} else if err != nil {
+		return explain(c, DamageMarker, err)
 	}
 	var reason []byte
 	if file, err := open(marker); err == nil {

@@ -1,8 +1,8 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -15,31 +15,36 @@ import (
 // python/replayaudit/record/folder.py writes it.
 
 // HasCheckpoints reports whether a run's folder holds checkpoints of the audit's own from after step 0.
-func HasCheckpoints(folder string) bool {
-	entries, _ := os.ReadDir(folder)
-	for _, entry := range entries {
-		var attempt, step uint32
-		if _, err := fmt.Sscanf(entry.Name(), "attempt-%d-step-%d", &attempt, &step); err == nil && step > 0 {
-			return true
-		}
-	}
-	return false
+func HasCheckpoints(folder string) (bool, error) {
+	points, err := pointsIn(folder)
+	return slices.ContainsFunc(points, func(p Point) bool { return p.Step > 0 }), err
 }
 
 // HeedingFolder wraps the service's NewestClean so that it heeds the doubts that the job has noted in folder.
 // Their cases may still be waiting in the hosts' spools. So may those of the runs that it began from, whose
 // folders the nodes may not see. With acceptDoubtful, a checkpoint in doubt will do.
+//
+// A folder that is not on this machine has no notes. One that cannot be read is an error.
 func HeedingFolder(folder string, acceptDoubtful bool, ask func(*api.NewestCleanRequest) (*api.NewestCleanResponse, error),
 ) func(*api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
 	folders := originFolders{}
 	return func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
 		request.AcceptDoubtful, request.AcceptWithdrawn = acceptDoubtful, acceptDoubtful
-		request.Noted = append(notesIn(folder, request.Run, "doubtful"), notesIn(folder, request.Run, "withdrawn")...)
-		request.NotedAttempt, request.NotedTraining = notes.NewestLaunch(folder)
+		if err := addNotes(request, folder); err != nil {
+			return nil, fmt.Errorf("the run's folder cannot be read, and may hold a note against its checkpoints: %w", err)
+		}
 		answer, err := ask(request)
-		if found := folders.notesAgainst(answer.GetOrigins()); len(found) > len(request.OriginNotes) {
+		found, unread := folders.notesAgainst(answer.GetOrigins())
+		if len(found) > len(request.OriginNotes) {
 			request.OriginNotes = found
 			answer, err = ask(request)
+		}
+		if unread != nil && answer.GetAvailable() {
+			doubt := fmt.Sprintf("the folder of a run that it began from cannot be read, and may hold a note against it (%v)", unread)
+			if !acceptDoubtful {
+				return nil, fmt.Errorf("%s is in doubt: %s. Try again, or give --accept-doubtful", answer.Path, doubt)
+			}
+			answer.Doubt = cmp.Or(answer.Doubt, doubt)
 		}
 		if answer != nil {
 			answer.Origins = nil
@@ -50,7 +55,7 @@ func HeedingFolder(folder string, acceptDoubtful bool, ask func(*api.NewestClean
 
 const (
 	// originsTimeout bounds the reading of another run's folder, since its storage may hang.
-	originsTimeout = 3 * time.Second
+	originsTimeout = 20 * time.Second
 	maxOriginNotes = 64
 )
 
@@ -58,49 +63,73 @@ const (
 type originFolders map[string]originFolder
 
 type originFolder struct {
+	doubts []notes.Doubt
+	err    error
+	// These are read only if it has doubts.
 	key   string
-	notes *notes.Folder // nil if it cannot be read
+	whole *notes.Folder // nil if some of it cannot be read
 }
 
-// notesAgainst returns the doubts in each folder that puts its origin in doubt. The service has the last word, as
-// it knows of proofs whose copies are gone.
-func (all originFolders) notesAgainst(origins []*pb.Origin) (found []*api.OriginNotes) {
+// notesAgainst returns the doubts in each folder that may put its origin in doubt. The service has the last word, as
+// it knows of proofs whose copies are gone. With an error there may be more.
+func (all originFolders) notesAgainst(origins []*pb.Origin) (found []*api.OriginNotes, err error) {
 	for _, o := range origins {
 		f := all.read(o.Folder)
-		if f.notes == nil || o.Lineage == nil || slices.ContainsFunc(found, func(n *api.OriginNotes) bool { return n.Folder == o.Folder }) {
+		if f.err != nil {
+			return found, f.err
+		}
+		if len(f.doubts) == 0 || o.Lineage == nil || slices.ContainsFunc(found, func(n *api.OriginNotes) bool { return n.Folder == o.Folder }) {
 			continue
 		}
-		if _, doubted, _ := f.notes.Against(o.Lineage); doubted && len(f.notes.Doubts) > 0 {
-			found = append(found, &api.OriginNotes{Folder: o.Folder, Key: f.key, Noted: atMost(maxOriginNotes, f.notes.Doubts, false)})
+		doubted := true
+		if f.whole != nil {
+			_, doubted, _ = f.whole.Against(o.Lineage)
+		}
+		if doubted {
+			found = append(found, &api.OriginNotes{Folder: o.Folder, Key: f.key, Noted: atMost(maxOriginNotes, f.doubts, false)})
 		}
 	}
-	return found
+	return found, nil
 }
 
 func (all originFolders) read(path string) originFolder {
 	if _, asked := all[path]; !asked {
 		seen := make(chan originFolder, 1)
-		go func() {
-			key := notes.Key(path)
-			seen <- originFolder{key, notes.Read(path, key)}
-		}()
+		go func() { seen <- readOriginFolder(path) }()
 		select {
 		case all[path] = <-seen:
 		case <-time.After(originsTimeout):
-			all[path] = originFolder{}
+			all[path] = originFolder{err: fmt.Errorf("%s has not answered in %v", path, originsTimeout)}
 		}
 	}
 	return all[path]
 }
 
-func notesIn(folder, run, kind string) []*api.NotedDoubt {
-	if folder == "" {
-		return nil
+func readOriginFolder(path string) originFolder {
+	doubtful, err1 := notes.Doubts(path, "doubtful")
+	withdrawn, err2 := notes.Doubts(path, "withdrawn")
+	f := originFolder{doubts: append(doubtful, withdrawn...), err: cmp.Or(err1, err2)}
+	if f.err == nil && len(f.doubts) > 0 {
+		f.key, f.err = notes.Key(path)
+		f.whole = notes.Read(path, f.key)
 	}
-	doubts, _ := notes.Doubts(folder, kind)
-	vetted := notes.Vetted(folder, run)
-	doubts = slices.DeleteFunc(doubts, func(d notes.Doubt) bool { return d.LastAttempt <= vetted && !d.Dissent })
-	return atMost(api.MaxUnusable/2, doubts, kind == "withdrawn")
+	return f
+}
+
+// addNotes puts what the run's own folder says into a request.
+func addNotes(request *api.NewestCleanRequest, folder string) (err error) {
+	request.Noted = nil
+	vetted := notes.Vetted(folder, request.Run)
+	for _, kind := range []string{"doubtful", "withdrawn"} {
+		doubts, err := notes.Doubts(folder, kind)
+		if err != nil {
+			return err
+		}
+		doubts = slices.DeleteFunc(doubts, func(d notes.Doubt) bool { return d.LastAttempt <= vetted && !d.Dissent })
+		request.Noted = append(request.Noted, atMost(api.MaxUnusable/2, doubts, kind == "withdrawn")...)
+	}
+	request.NotedAttempt, request.NotedTraining, err = notes.ReadNewestLaunch(folder)
+	return err
 }
 
 func atMost(limit int, doubts []notes.Doubt, withdrawn bool) (noted []*api.NotedDoubt) {

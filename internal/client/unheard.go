@@ -2,12 +2,14 @@ package client
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/notes"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -21,25 +23,35 @@ func (p Point) Compare(q Point) int {
 	return cmp.Or(cmp.Compare(p.Attempt, q.Attempt), cmp.Compare(p.Step, q.Step))
 }
 
-// CheckpointsAfter returns the checkpoints that a run's folder shows from after a point, oldest first.
-func CheckpointsAfter(folder string, after Point) (points []Point) {
-	if folder == "" {
-		return nil
+// pointsIn returns the checkpoints that the entries of a folder are named after. The folder need not exist.
+func pointsIn(folder string) (points []Point, err error) {
+	entries, err := os.ReadDir(folder)
+	if err != nil && !notes.IsAbsent(err) {
+		return nil, fmt.Errorf("the run's checkpoints cannot be listed: %w", err)
 	}
-	own, _ := os.ReadDir(folder)
-	trails, _ := os.ReadDir(filepath.Join(folder, "trails"))
-	for _, entry := range append(own, trails...) {
+	for _, entry := range entries {
 		var p Point
-		if _, err := fmt.Sscanf(entry.Name(), "attempt-%d-step-%d", &p.Attempt, &p.Step); err == nil && p.Compare(after) > 0 {
+		if _, err := fmt.Sscanf(entry.Name(), "attempt-%d-step-%d", &p.Attempt, &p.Step); err == nil {
 			points = append(points, p)
 		}
 	}
-	slices.SortFunc(points, Point.Compare)
-	return slices.Compact(points)
+	return points, nil
 }
 
-// Ungraded returns the checkpoints in a run's folder that come after all the listed ones with a final grade.
-func Ungraded(folder string, listed []*api.CheckpointStatus) []Point {
+// CheckpointsAfter returns the checkpoints that a run's folder shows from after a point, oldest first.
+func CheckpointsAfter(folder string, after Point) ([]Point, error) {
+	if folder == "" {
+		return nil, nil
+	}
+	own, err1 := pointsIn(folder)
+	trails, err2 := pointsIn(filepath.Join(folder, "trails"))
+	points := slices.DeleteFunc(append(own, trails...), func(p Point) bool { return p.Compare(after) <= 0 })
+	slices.SortFunc(points, Point.Compare)
+	return slices.Compact(points), cmp.Or(err1, err2)
+}
+
+// ListUngraded returns the checkpoints in a run's folder that come after all the listed ones with a final grade.
+func ListUngraded(folder string, listed []*api.CheckpointStatus) ([]Point, error) {
 	var newest Point
 	for _, c := range listed {
 		if p := (Point{c.Attempt, c.Step}); c.Grade != pb.Grade_pending && p.Compare(newest) > 0 {
@@ -48,6 +60,9 @@ func Ungraded(folder string, listed []*api.CheckpointStatus) []Point {
 	}
 	return CheckpointsAfter(folder, newest)
 }
+
+// ErrStaleListing is CheckStepZero's error if it cannot tell.
+var ErrStaleListing = errors.New("the service cannot tell now whether there is a checkpoint after step 0")
 
 // CheckStepZero returns an error if an answer of step 0 would give up work that the service knows nothing of. One
 // such checkpoint is no sign of that: the job may have been killed as it wrote it.
@@ -61,12 +76,19 @@ func CheckStepZero(folder string, accept pb.Grade, answer *api.NewestCleanRespon
 	if err != nil {
 		return err
 	}
+	if listed.Stale {
+		return ErrStaleListing
+	}
 	for _, c := range listed.Checkpoints {
 		if accept == pb.Grade_clean && c.Available && c.Grade != pb.Grade_clean && c.Step > 0 && c.Attempt >= answer.Attempt {
 			return fmt.Errorf("no checkpoint after step 0 is clean, and that of step %d is only %s. Verify it, or give --accept %[2]s", c.Step, c.Grade)
 		}
 	}
-	later := slices.DeleteFunc(Ungraded(folder, listed.Checkpoints), func(p Point) bool { return p.Step == 0 })
+	later, err := ListUngraded(folder, listed.Checkpoints)
+	if err != nil {
+		return err
+	}
+	later = slices.DeleteFunc(later, func(p Point) bool { return p.Step == 0 })
 	// Restarts from step 0 may each have been killed at their first checkpoint.
 	if len(later) == 0 || !slices.ContainsFunc(later, func(p Point) bool { return p.Step != later[0].Step }) {
 		return nil
@@ -74,4 +96,10 @@ func CheckStepZero(folder string, accept pb.Grade, answer *api.NewestCleanRespon
 	last := later[len(later)-1]
 	return fmt.Errorf("the service has certified nothing usable after step 0, but %s has checkpoints up to step %d of attempt %d. "+
 		"Let the hosts' agents deliver their evidence. If that is lost, as after a restore, give the job a path yourself", folder, last.Step, last.Attempt)
+}
+
+// Ungraded is ListUngraded, as far as the folder can be read.
+func Ungraded(folder string, listed []*api.CheckpointStatus) []Point {
+	points, _ := ListUngraded(folder, listed)
+	return points
 }

@@ -61,6 +61,8 @@ func (a *Authority) Issue(holder Identity, life time.Duration) (string, error) {
 	dir := filepath.Join(a.dir, holder.String())
 	if _, err := os.Stat(dir); err == nil {
 		return "", fmt.Errorf("%s exists; remove it to issue it again", dir)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return "", err
 	}
 	return dir, create(dir, template, &a.pair)
 }

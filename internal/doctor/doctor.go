@@ -193,7 +193,10 @@ func (c Config) checkFolder() Finding {
 	traces := filepath.Join(c.Folder, "doctor")
 	err := errors.Join(os.MkdirAll(traces, 0o777), tryWriting(traces))
 	if err == nil {
-		err = os.WriteFile(filepath.Join(traces, filepath.Base(c.Host)), nil, 0o666)
+		var trace *os.File
+		if trace, err = os.OpenFile(filepath.Join(traces, filepath.Base(c.Host)), os.O_WRONLY|os.O_CREATE, 0o666); err == nil {
+			err = trace.Close()
+		}
 	}
 	if err != nil {
 		return found("storage", Warning, "%s cannot take checkpoints: %v", c.Folder, err)

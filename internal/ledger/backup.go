@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/rand"
 	"encoding/hex"
 	"encoding/json"
@@ -9,8 +10,12 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
+	"strings"
 
 	"go.uber.org/zap"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/replayaudit/replayaudit/internal/version"
 )
@@ -53,27 +58,34 @@ func writeBackup(w io.Writer, walk func(visitor) error) error {
 	return errors.Join(write(backupLine{Total: &total}), buffered.Flush())
 }
 
+// ErrCutShort means that a backup ends early, and that all its whole entries were read.
+var ErrCutShort = fmt.Errorf("%w: the backup is cut short", ErrDamaged)
+
 // ReadBackup reads a backup from r and calls visit for each entry, in order. It returns ErrDamaged if a hash
-// is wrong or an entry is missing, and stops at the first error from visit.
+// is wrong or an entry is missing, and stops at the first error from visit or from r.
+//
+// The hashes cover the contents, so it takes any spacing, and any encoding that has a byte order mark.
 func ReadBackup(r io.Reader, visit func(stream string, e Entry) error) error {
-	lines := bufio.NewScanner(r)
-	lines.Buffer(nil, 2*MaxAppendBytes)
-	heads := map[string]Head{}
-	for n := uint64(0); lines.Scan(); n++ {
-		if lines.Err() != nil { // This line is only what had arrived.
-			break
-		}
+	source := &errorNoter{Reader: r}
+	text := &io.LimitedReader{R: transform.NewReader(source, unicode.BOMOverride(transform.Nop))}
+	lines, heads := json.NewDecoder(text), map[string]Head{}
+	for n := uint64(0); ; n++ {
 		var line backupLine
-		err := json.Unmarshal(lines.Bytes(), &line)
+		text.N = 2 * MaxAppendBytes
+		err := lines.Decode(&line)
 		if err := version.Check("the backup", line.Format, version.Ledger); err != nil {
 			return err
 		}
-		if err != nil {
+		switch {
+		case err != nil && errors.Is(err, source.failure):
+			return err
+		case text.N > 0 && (err == io.EOF || err == io.ErrUnexpectedEOF && beginsOneLine(lines.Buffered())):
+			return ErrCutShort
+		case err != nil:
 			return fmt.Errorf("%w: line %d of the backup: %w", ErrDamaged, n+1, err)
-		}
-		if line.Total != nil {
-			if *line.Total != n || lines.Scan() {
-				return fmt.Errorf("%w: the backup should end after %d entries", ErrDamaged, *line.Total)
+		case line.Total != nil:
+			if *line.Total != n || lines.Decode(new(any)) != io.EOF {
+				return cmp.Or(source.failure, fmt.Errorf("%w: the backup should end after %d entries", ErrDamaged, *line.Total))
 			}
 			return nil
 		}
@@ -86,10 +98,29 @@ func ReadBackup(r io.Reader, visit func(stream string, e Entry) error) error {
 			return err
 		}
 	}
-	if errors.Is(lines.Err(), ErrUnavailable) {
-		return lines.Err()
+}
+
+// beginsOneLine reports whether the rest of a file is the beginning of a backup's line, and no more.
+func beginsOneLine(buffered io.Reader) bool {
+	data, _ := io.ReadAll(buffered) // It is in memory.
+	rest := strings.TrimSpace(string(data))
+	return !strings.Contains(rest, "}") && slices.ContainsFunc([]string{`{"format":`, `{"stream":`, `{"total":`}, func(start string) bool {
+		return strings.HasPrefix(rest, start) || strings.HasPrefix(start, rest)
+	})
+}
+
+// errorNoter tells a failure to read from damage in what was read.
+type errorNoter struct {
+	io.Reader
+	failure error
+}
+
+func (r *errorNoter) Read(data []byte) (int, error) {
+	n, err := r.Reader.Read(data)
+	if err != nil && err != io.EOF {
+		r.failure = err
 	}
-	return errors.Join(fmt.Errorf("%w: the backup is cut short", ErrDamaged), lines.Err())
+	return n, err
 }
 
 // BackupStopped writes to w a backup of the stopped node whose directory is dir. That may hold less than the

@@ -75,7 +75,10 @@ func openDisk(dir string, net peerNet, log *zap.Logger, lease func() error) (*di
 // checkFormat refuses a directory written by a later release, which would otherwise look damaged and be
 // replaced. The format's number is in the name of an empty file, so corrupted contents cannot change it.
 func (d *disk) checkFormat() error {
-	entries, _ := os.ReadDir(d.dir)
+	entries, err := os.ReadDir(d.dir)
+	if err != nil {
+		return fmt.Errorf("ledger: cannot use the data directory: %w", err)
+	}
 	for _, entry := range entries {
 		var format uint32
 		if _, err := fmt.Sscanf(entry.Name(), formatFile, &format); err == nil && format > version.Ledger {

@@ -31,7 +31,7 @@ func (d *disk) survey() *holdings {
 	dir, heads := d.path(currentDir), map[string]Head{}
 	var start position
 	var log []etcd.LogEntry
-	_ = recoverDamage(func() (err error) { start, log, err = d.readLog(dir); return err })
+	logErr := recoverDamage(func() (err error) { start, log, err = d.readLog(dir); return err })
 	err := recoverDamage(func() error {
 		_, err := etcd.ReadDatabase(databaseAt(dir, start), func(kv etcd.Record) error {
 			if stream, _, e, err := decodeEntry(kv.Key, kv.Value); err == nil {
@@ -41,8 +41,10 @@ func (d *disk) survey() *holdings {
 		})
 		return err
 	})
-	_, failed := errors.AsType[*fs.PathError](err)
-	h.unreadable = failed && !errors.Is(err, fs.ErrNotExist)
+	for _, err := range []error{logErr, err} {
+		_, failed := errors.AsType[*fs.PathError](err)
+		h.unreadable = h.unreadable || failed && !errors.Is(err, fs.ErrNotExist)
+	}
 	_ = recoverDamage(func() error {
 		for _, record := range log {
 			write, _ := etcd.WriteIn(record)

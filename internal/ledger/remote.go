@@ -55,7 +55,7 @@ func (r *Remote) Backup(ctx context.Context) (io.ReadCloser, error) {
 	return r.get(ctx, "backup")
 }
 
-// get returns a body whose reads fail with ErrUnavailable once the node has been silent for silenceLimit.
+// get returns a body whose reads fail with ErrUnavailable if the connection breaks, or once the node has been silent for silenceLimit.
 func (r *Remote) get(ctx context.Context, path string) (io.ReadCloser, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	body, err := call(ctx, r.client, http.MethodGet, r.base+path)
@@ -76,6 +76,8 @@ func (b watchedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
 	if !stalled.Stop() {
 		err = fmt.Errorf("%w: the node has sent nothing for %v", ErrUnavailable, silenceLimit)
+	} else if err != nil && err != io.EOF {
+		err = fmt.Errorf("%w: the node broke off: %v", ErrUnavailable, err)
 	}
 	return n, err
 }

@@ -8,14 +8,10 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"google.golang.org/protobuf/proto"
 
@@ -43,36 +39,43 @@ type Doubt struct {
 }
 
 // Doubts returns the notes of a kind: "doubtful", "withdrawn" or "dissents". With an error there may be more.
-func Doubts(folder, kind string) (doubts []Doubt, err error) {
-	var dissents []string
+func Doubts(folder, kind string) ([]Doubt, error) {
+	r := &reader{folder: folder}
+	doubts := r.doubts(kind)
+	return doubts, r.err
+}
+
+func (r *reader) doubts(kind string) (doubts []Doubt) {
+	var names []string
 	if kind == "withdrawn" { // First, as they move from there to the others.
-		dissents = leftInProofs(folder, "dissent")
+		names = r.leftInProofs("dissent")
 	}
-	names, err := list(folder, kind)
-	if kind == "withdrawn" && changedService(folder) {
-		heard, _ := list(folder, "dissents")
-		names = append(names, heard...)
+	names = append(names, r.list(kind)...)
+	if kind == "withdrawn" && r.changedService() {
+		names = append(names, r.list("dissents")...)
 	}
-	for _, name := range append(dissents, names...) {
+	for _, name := range names {
 		d := Doubt{After: &pb.Point{}, Dissent: strings.Contains(name, "-at-")}
 		if _, err := fmt.Sscanf(name, "%d-%d-%d", &d.After.Attempt, &d.After.Step, &d.LastAttempt); err == nil {
 			doubts = append(doubts, d)
 		}
 	}
-	return doubts, err
+	return doubts
 }
 
 // Vetted returns the last attempt before a folder was moved, copied or renamed to become a run, or 0. That run's
 // jobs held what they loaded against the notes up to there, and against the former run's proofs, which its own
 // part of the ledger lacks. So of those notes only a dissent, which may be newer, still counts for it.
+//
+// If it cannot tell, it returns 0, by which every note counts.
 func Vetted(folder, run string) (attempt uint32) {
 	if label, err := identity.ReadLabel(folder); err != nil || label.Run != run {
 		return 0
 	}
-	names, _ := list(folder, "former-runs")
-	for _, name := range names {
+	r := &reader{folder: folder}
+	for _, name := range r.list("former-runs") {
 		if last, err := strconv.ParseUint(name, 10, 32); err == nil {
-			if former, err := read(folder, "former-runs", name); err != nil || string(former) == run {
+			if former := r.read("former-runs", name); r.err != nil || string(former) == run {
 				return 0 // It was moved back, and has its old checkpoints again.
 			}
 			attempt = max(attempt, uint32(last))
@@ -81,37 +84,36 @@ func Vetted(folder, run string) (attempt uint32) {
 	return attempt
 }
 
-// NewestLaunch returns the attempt of the job's newest start, and the first one of the training that it went on
+// ReadNewestLaunch returns the attempt of the job's newest start, and the first one of the training that it went on
 // with. Both are 0 if the folder does not say.
-func NewestLaunch(folder string) (attempt, trainingBegan uint32) {
-	text, _ := read(folder, "launches", "newest")
-	if _, err := fmt.Sscanf(string(text), "%d %d", &attempt, &trainingBegan); err != nil || folder == "" {
-		return 0, 0
+func ReadNewestLaunch(folder string) (attempt, trainingBegan uint32, err error) {
+	r := &reader{folder: folder}
+	text := r.read("launches", "newest")
+	if _, err := fmt.Sscanf(string(text), "%d %d", &attempt, &trainingBegan); err != nil || r.err != nil {
+		return 0, 0, r.err
 	}
-	return attempt, trainingBegan
+	return attempt, trainingBegan, nil
 }
 
 // changedService reports whether a run has had both its own service and a shared one. Neither knows what the other heard.
-func changedService(folder string) bool {
-	return exists(folder, "service", "spools") && exists(folder, "launches", "shared-service")
+func (r *reader) changedService() bool {
+	return r.exists("launches", "shared-service") && r.exists("service", "spools")
 }
 
 // LeftOwnService reports whether a run's newest start had a shared service.
-func LeftOwnService(folder string) bool {
-	newest, _ := NewestLaunch(folder)
-	return exists(folder, "attempts", fmt.Sprint(newest, ".shared"))
+func LeftOwnService(folder string) (bool, error) {
+	newest, _, err := ReadNewestLaunch(folder)
+	r := &reader{folder, err}
+	left := r.exists("attempts", fmt.Sprint(newest, ".shared"))
+	return left, r.err
 }
 
 // leftInProofs returns the names of the notes that are still in a file in the folders of internal/proof.
 // 'replayaudit verify' may be killed before it has passed them on.
-func leftInProofs(folder, file string) (names []string) {
-	all, _ := list(folder)
-	for _, each := range all {
-		if !strings.Contains(each, "-verified") {
-			continue
-		}
-		if name, err := read(folder, each, file); err == nil {
-			names = append(names, string(name))
+func (r *reader) leftInProofs(file string) (names []string) {
+	for _, each := range r.list() {
+		if strings.Contains(each, "-verified") {
+			names = append(names, strings.Fields(string(r.read(each, file)))...)
 		}
 	}
 	return names
@@ -138,31 +140,32 @@ type proof struct {
 	ofFramework bool
 }
 
-// Key returns the key in a run's folder, in hexadecimal, or "".
-func Key(folder string) string {
-	key, _ := read(folder, "key")
-	return hex.EncodeToString(key)
+// Key returns the key in a run's folder, in hexadecimal, or "" if it has none.
+func Key(folder string) (string, error) {
+	r := &reader{folder: folder}
+	key := r.read("key")
+	return hex.EncodeToString(key), r.err
 }
 
 // Read returns nil unless the folder has this key, and all of it can be read.
 func Read(folder, key string) *Folder {
-	if found, err := read(folder, "key"); err != nil || hex.EncodeToString(found) != key {
+	r := &reader{folder: folder}
+	if !r.exists("key") || hex.EncodeToString(r.read("key")) != key {
 		return nil
 	}
-	doubtful, err1 := Doubts(folder, "doubtful")
-	withdrawn, err2 := Doubts(folder, "withdrawn")
-	heard, err3 := Doubts(folder, "dissents") // After those, as they move from there to here.
-	refuted := strings.Fields(strings.Join(leftInProofs(folder, "refuted"), " "))
-	passedOn, err4 := list(folder, "refuted") // Likewise.
-	origins, err5 := originsIn(folder)
-	distrust, err6 := distrustIn(folder)
-	if errors.Join(err1, err2, err3, err4, err5, err6) != nil {
-		return nil
+	label, err := identity.ReadLabel(folder)
+	r.found(err)
+	f := &Folder{
+		Run:        label.Run,
+		OwnService: !r.exists("launches", "shared-service") && r.exists("service", "spools"),
+		Doubts:     append(r.doubts("doubtful"), r.doubts("withdrawn")...),
+		heard:      r.doubts("dissents"),                                    // After those, as they move from there to here.
+		refuted:    append(r.leftInProofs("refuted"), r.list("refuted")...), // Likewise.
+		proofs:     r.proofs(),
 	}
-	own := exists(folder, "service", "spools") && !exists(folder, "launches", "shared-service")
-	label, _ := identity.ReadLabel(folder)
-	f := &Folder{label.Run, own, append(doubtful, withdrawn...), heard, append(refuted, passedOn...), proofsIn(folder), origins, distrust}
-	if f.Size() > MaxSize {
+	var damaged error
+	f.origins, damaged = r.origins()
+	if f.distrust, err = distrustIn(folder); cmp.Or(r.err, damaged, err) != nil || f.Size() > MaxSize {
 		return nil
 	}
 	return f
@@ -180,17 +183,15 @@ func (f *Folder) Size() int {
 	return len(f.Doubts) + len(f.heard) + len(f.refuted) + len(f.origins) + len(f.distrust) + small/16
 }
 
-func proofsIn(folder string) (proofs []proof) {
-	all, _ := list(folder)
-	for _, name := range all {
+func (r *reader) proofs() (proofs []proof) {
+	for _, name := range r.list() {
 		var p proof
-		if _, err := fmt.Sscanf(name, "attempt-%d-step-%d-verified", &p.attempt, &p.step); err == nil && exists(folder, name, "proved") {
-			p.ofFramework = !exists(folder, name, "manifest.json")
+		if _, err := fmt.Sscanf(name, "attempt-%d-step-%d-verified", &p.attempt, &p.step); err == nil && r.exists(name, "proved") {
+			p.ofFramework = !r.exists(name, "manifest.json")
 			proofs = append(proofs, p)
 		}
 	}
-	pruned, _ := list(folder, "pruned") // After the copies, as a note is written before its copy goes.
-	for _, name := range pruned {
+	for _, name := range r.list("pruned") { // After the copies, as a note is written before its copy goes.
 		var p proof
 		var kind string
 		if _, err := fmt.Sscanf(name, "%d-%d-%s", &p.attempt, &p.step, &kind); err == nil {
@@ -201,24 +202,23 @@ func proofsIn(folder string) (proofs []proof) {
 	return proofs
 }
 
-func originsIn(folder string) (origins []*pb.Origin, err error) {
-	names, err := list(folder, "origins")
+func (r *reader) origins() (origins []*pb.Origin, err error) {
 	size := 0
-	for _, name := range names {
+	for _, name := range r.list("origins") {
 		if filepath.Ext(name) != ".origin" {
 			continue
 		}
 		o := &pb.Origin{}
-		data, err := read(folder, "origins", name)
+		data := r.read("origins", name)
 		if size += len(data); size > maxOriginsBytes || len(origins) == maxOrigins {
 			return nil, errors.New("there are too many origins")
 		}
-		if errors.Join(err, proto.Unmarshal(data, o), judge.ValidateOrigin(o)) != nil {
+		if errors.Join(proto.Unmarshal(data, o), judge.ValidateOrigin(o)) != nil {
 			return nil, fmt.Errorf("%s is damaged", name)
 		}
 		origins = append(origins, judge.Essentials(o))
 	}
-	return origins, err
+	return origins, nil
 }
 
 // Against tells whether a state has unproved steps, whether a note is about those, and which other runs'
@@ -285,42 +285,8 @@ func (f *Folder) unproved(l *pb.Lineage) (steps []stretch) {
 	return steps
 }
 
-// list returns the names in a folder, which need not exist.
-func list(path ...string) (names []string, err error) {
-	folder, err := os.OpenFile(filepath.Join(path...), os.O_RDONLY|syscall.O_DIRECTORY, 0)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	defer folder.Close()
-	for err == nil && len(names) < maxNames {
-		var more []string
-		more, err = folder.Readdirnames(maxNames - len(names))
-		names = append(names, more...)
-	}
-	if slices.Sort(names); errors.Is(err, io.EOF) {
-		return names, nil
-	}
-	return names, cmp.Or(err, errors.New(folder.Name()+" has too many files"))
-}
-
-func read(path ...string) ([]byte, error) { return readUpTo(maxFileBytes, filepath.Join(path...)) }
-
-// readUpTo is safe with a path that a host chose, which may lead to a pipe or a device.
-func readUpTo(limitBytes int64, name string) ([]byte, error) {
-	if info, err := os.Stat(name); err != nil || !info.Mode().IsRegular() {
-		return nil, errors.Join(err, errors.New(name+" is no file"))
-	}
-	file, err := os.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return io.ReadAll(io.LimitReader(file, limitBytes))
-}
-
-func exists(path ...string) bool {
-	_, err := os.Stat(filepath.Join(path...))
-	return err == nil
+// NewestLaunch is ReadNewestLaunch, with zeros if the folder cannot be read.
+func NewestLaunch(folder string) (attempt, trainingBegan uint32) {
+	attempt, trainingBegan, _ = ReadNewestLaunch(folder)
+	return attempt, trainingBegan
 }

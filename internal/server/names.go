@@ -129,7 +129,7 @@ func (s *server) notedLaunch(r *run) (attempt, trainingBegan uint32) {
 	read := func() (any, error) {
 		var noted [2]uint32
 		if label, _ := identity.ReadLabel(folder); label.Run == r.name {
-			noted[0], noted[1] = notes.NewestLaunch(folder)
+			noted[0], noted[1], _ = notes.ReadNewestLaunch(folder)
 		}
 		return noted, nil
 	}

@@ -268,6 +268,10 @@ func (c Config) resumePoint(ctx context.Context) (*api.NewestCleanResponse, erro
 		return nil, err
 	}
 	folder, problem := cmp.Or(c.Folder, status.GetFolder()), "the service does not know the run"
+	hasCheckpoints, err := client.HasCheckpoints(folder)
+	if err != nil {
+		return nil, err
+	}
 	if status != nil {
 		run := identity.Exact(status.FullName)
 		newest := client.HeedingFolder(folder, c.AcceptDoubtful, func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
@@ -295,7 +299,7 @@ func (c Config) resumePoint(ctx context.Context) (*api.NewestCleanResponse, erro
 		}
 		problem = answer.Problem
 		if certified := cmp.Or(lowest.Path, lowest.GetDoubtful().GetNewest().GetPath()); certified != "" {
-			if !lowest.Available && identity.Look(filepath.Dir(certified)).Missing && !client.HasCheckpoints(folder) {
+			if !lowest.Available && identity.Look(filepath.Dir(certified)).Missing && !hasCheckpoints {
 				c.Log.Warn("the run's folder has been deleted; beginning a new run", "folder", filepath.Dir(certified))
 				return nil, nil
 			}
@@ -308,7 +312,7 @@ func (c Config) resumePoint(ctx context.Context) (*api.NewestCleanResponse, erro
 			return nil, fmt.Errorf("there is nowhere to resume from: %s; see 'replayaudit checkpoints %s', and --accept", problem, c.Run)
 		}
 	}
-	if client.HasCheckpoints(folder) {
+	if hasCheckpoints {
 		return nil, fmt.Errorf("there is nowhere to resume from: %s, though %s has checkpoints; start the job once by hand", problem, folder)
 	}
 	return nil, nil

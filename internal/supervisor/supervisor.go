@@ -278,10 +278,11 @@ func (c Config) unheard(now *api.RunStatus) error {
 	if now == nil {
 		return nil
 	}
-	if later := client.CheckpointsAfter(cmp.Or(c.Folder, now.Folder), client.Point{Attempt: now.Attempt, Step: now.Step}); len(later) > 0 {
+	later, err := client.CheckpointsAfter(cmp.Or(c.Folder, now.Folder), client.Point{Attempt: now.Attempt, Step: now.Step})
+	if len(later) > 0 {
 		return fmt.Errorf("this service has not heard of step %d of attempt %d", later[0].Step, later[0].Attempt)
 	}
-	return nil
+	return err
 }
 
 // ungraded returns an error if the job's last checkpoint has no grade yet. That takes several hosts' evidence.
@@ -290,7 +291,9 @@ func (c Config) ungraded(ctx context.Context, before, now *api.RunStatus) error 
 		return nil
 	}
 	listed, err := c.checkpoints(ctx, now)
-	for _, p := range client.Ungraded(cmp.Or(c.Folder, now.Folder), listed.GetCheckpoints()) {
+	later, unread := client.ListUngraded(cmp.Or(c.Folder, now.Folder), listed.GetCheckpoints())
+	err = cmp.Or(err, unread)
+	for _, p := range later {
 		if err == nil && (now.FullName != before.GetFullName() || p.Attempt > before.GetAttempt()) {
 			return fmt.Errorf("this service has too little evidence to grade step %d of attempt %d", p.Step, p.Attempt)
 		}

@@ -1,0 +1,82 @@
+package notes
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+)
+
+// IsAbsent reports whether an error shows that nothing is at a path. Any other error leaves that unknown.
+func IsAbsent(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
+}
+
+// reader reads within a run's folder, or within none if that is "". What is absent reads as empty. So does what cannot be
+// read, but that also sets err, and then nothing that was read may be relied on.
+type reader struct {
+	folder string
+	err    error
+}
+
+func (r *reader) path(names []string) string {
+	if r.folder == "" {
+		return ""
+	}
+	return filepath.Join(r.folder, filepath.Join(names...))
+}
+
+func (r *reader) found(err error) bool {
+	if !IsAbsent(err) {
+		r.err = cmp.Or(r.err, err)
+	}
+	return err == nil
+}
+
+func (r *reader) exists(path ...string) bool {
+	_, err := os.Stat(r.path(path))
+	return r.found(err)
+}
+
+func (r *reader) read(path ...string) []byte {
+	data, err := readUpTo(maxFileBytes, r.path(path))
+	r.found(err)
+	return data
+}
+
+func (r *reader) list(path ...string) (names []string) {
+	folder, err := os.OpenFile(r.path(path), os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	if errors.Is(err, syscall.ENOTDIR) && r.exists(path...) { // A file is in its place, so no note could be written.
+		r.err = cmp.Or(r.err, err)
+	}
+	if !r.found(err) {
+		return nil
+	}
+	defer folder.Close()
+	for err == nil && len(names) < maxNames {
+		var more []string
+		more, err = folder.Readdirnames(maxNames - len(names))
+		names = append(names, more...)
+	}
+	if slices.Sort(names); !errors.Is(err, io.EOF) {
+		r.found(cmp.Or(err, errors.New(folder.Name()+" has too many files")))
+	}
+	return names
+}
+
+// readUpTo is safe with a path that a host chose, which may lead to a pipe or a device.
+func readUpTo(limitBytes int64, name string) ([]byte, error) {
+	if info, err := os.Stat(name); err != nil || !info.Mode().IsRegular() {
+		return nil, cmp.Or(err, errors.New(name+" is no file"))
+	}
+	file, err := os.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.LimitReader(file, limitBytes))
+}
