@@ -41,7 +41,8 @@ class Gradient:
     Attributes:
         values: The gradient, summed over this rank's micro-batches.
         parts: The outcome of each micro-batch.
-        whole: The outcome of all micro-batches and of their sum. Its checksum is that of `values`.
+        whole: The outcome of all micro-batches and of their sum. Its checksum is that of `values`,
+            and the audit raises an alarm unless those of the parts add up to it.
     """
 
     values: Array
@@ -75,7 +76,8 @@ class Job(Protocol):
     writes to the arrays of `state()`, may change the state.
 
     Attributes:
-        micro_batches: How many micro-batches each rank computes in a step.
+        micro_batches: How many micro-batches each rank computes in a step. It may change from one
+            step to the next, but on all ranks alike.
         data_order: All that `assignment` depends on besides the step and the rank, such as a seed.
             To replay a step of an earlier attempt, the audit briefly sets it to what it was then.
     """

@@ -5,7 +5,7 @@ a message between two ranks; a rank's *copy* of the total; and the update. It al
 holds the vote on a checkpoint's shard.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Sequence, Set
 from dataclasses import replace
 
 import numpy as np
@@ -14,7 +14,7 @@ from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Doubt, Work
 from replayaudit.exact.replaying import ExactWitnessPool, hop_outcome
 from replayaudit.exact.world import ExactWorld
-from replayaudit.job import PRIME, Array, Gradient, Hop, Outcome, TracedGroup
+from replayaudit.job import PRIME, Array, Gradient, Hop, Outcome, TracedGroup, Update
 from replayaudit.record import checkpoint, reporting
 from replayaudit.replay.doubts import open_doubt, widest
 from replayaudit.replay.inquest import (
@@ -30,14 +30,24 @@ from replayaudit.replay.ruling import Ruling, rule
 from replayaudit.replay.witnesses import announce_replay
 
 
+def with_sum_checked(gradient: Gradient) -> Gradient:
+    """Fails a gradient that is not the sum of its micro-batches. A sample replays only those."""
+    if _adds_up(gradient) and all(part.checks != Claim.failed for part in gradient.parts):
+        return gradient
+    return replace(gradient, whole=replace(gradient.whole, checks=Claim.failed))
+
+
+def _adds_up(gradient: Gradient) -> bool:
+    return sum(part.checksum for part in gradient.parts) % PRIME == gradient.whole.checksum
+
+
 def own_alarm(world: ExactWorld, gradient: Gradient) -> Claim:
     """The claim for a gradient that failed its checks.
 
     If only one micro-batch failed, it claims just that, which is quicker to replay.
     """
     failed = [i for i, part in enumerate(gradient.parts) if part.checks == Claim.failed]
-    adds_up = sum(part.checksum for part in gradient.parts) % PRIME == gradient.whole.checksum
-    if len(failed) == 1 and adds_up:  # If the parts do not add up, their sum needs a replay too.
+    if len(failed) == 1 and _adds_up(gradient):  # Otherwise their sum needs a replay too.
         return world.claim(world.gradient_work(world.rank, failed[0]), gradient.parts[failed[0]])
     return world.claim(world.gradient_work(world.rank), gradient.whole)
 
@@ -56,6 +66,7 @@ class ExactInquest(Inquest):
         self.reference = 0
         self._wrong_gradients: set[int] = set()  # by rank
         self._whole_rulings: dict[int, Ruling] = {}
+        self._update_was_wrong = False  # this rank's
 
     def examine_gradients(
         self,
@@ -103,7 +114,24 @@ class ExactInquest(Inquest):
     def examine_update(self, mine: Claim, reopened: Sequence[Claim]) -> None:
         """Holds the replicas' vote on the next state, and sets `reference`."""
         self._vote_again(mine, self._world.roster.interleaved, reopened)
-        self._vote(mine, self._panel(mine)[0])
+        panel, majority = self._panel(mine)
+        differs = mine.work == majority.work and mine.fingerprint != majority.fingerprint
+        self._update_was_wrong = differs or mine.checks == Claim.failed
+        self._vote(mine, panel)
+
+    def damage_reached_total(self, update: Update, sent_checksum: int) -> bool:
+        """For a repair: whether a replica whose update was wrong has sent a wrong gradient too.
+
+        Its state may have been damaged before that, and a self-check passes on damaged weights.
+        """
+        world, doubted = self._world, self._update_was_wrong or update.damage
+        lines = world.side_channel.union([f"{world.rank} {sent_checksum}"] if doubted else [])
+        sent = {int(rank): int(checksum) for rank, checksum in map(str.split, lines)}
+        self._replay_gradients(sent.keys())
+        for rank, checksum in sent.items():
+            if all(int(claim.result, 16) != checksum for claim in self._whole_rulings[rank].right):
+                self._wrong_gradients.add(rank)
+        return bool(self._wrong_gradients)
 
     def examine_shard(
         self, shard: int, writers: Sequence[int], voters: Sequence[int], wrote: bytes | None
@@ -132,25 +160,28 @@ class ExactInquest(Inquest):
         note = "the exchanged sum is wrong, and no hop, copy or link can be singled out"
         self._record_untraced(note, [])
 
-    def right_gradient(self, own: Gradient) -> tuple[Array, int] | None:
+    def right_gradient(self, sent: Array, checksum: int) -> tuple[Array, int] | None:
         """For a repair: this rank's gradient and its checksum, from a witness if its own was wrong.
 
         It is None on every rank if the witnesses of any wrong gradient do not agree.
         """
         world, rulings = self._world, self._whole_rulings
-        missing = sorted(self._wrong_gradients - rulings.keys())
-        cases = [CaseFile(work=world.gradient_work(rank)) for rank in missing]
-        rulings.update(
-            zip(missing, self._witness_pool.replay_cases(cases, on_record=False), strict=True)
-        )
+        self._replay_gradients(self._wrong_gradients)
         if not all(rulings[rank].right for rank in self._wrong_gradients):
             return None
         if world.rank not in self._wrong_gradients:
-            return own.values, own.whole.checksum
+            return sent, checksum
         witness = next(claim for claim in rulings[world.rank].right if claim.replay)
         holder = world.roster.rank_of[witness.chip.serial]
         raw = world.side_channel.fetch(holder, f"gradient/{world.step}/{world.rank}")
-        return np.frombuffer(raw, own.values.dtype), int(witness.result, 16)
+        return np.frombuffer(raw, sent.dtype), int(witness.result, 16)
+
+    def _replay_gradients(self, ranks: Set[int]) -> None:
+        """Has witnesses compute those of these ranks' gradients that they have not yet."""
+        missing = sorted(ranks - self._whole_rulings.keys())
+        cases = [CaseFile(work=self._world.gradient_work(rank)) for rank in missing]
+        rulings = self._witness_pool.replay_cases(cases, on_record=False)
+        self._whole_rulings.update(zip(missing, rulings, strict=True))
 
     def _resolve(self, cases: Sequence[CaseFile]) -> None:
         for case, ruling in zip(cases, self._witness_pool.replay_cases(cases), strict=True):

@@ -13,7 +13,7 @@ import numpy as np
 from replayaudit.digest import digest, draw
 from replayaudit.evidence_pb2 import Chip, Claim, Grade, Work
 from replayaudit.exact import saving
-from replayaudit.exact.disputes import ExactInquest, own_alarm
+from replayaudit.exact.disputes import ExactInquest, own_alarm, with_sum_checked
 from replayaudit.exact.world import ExactWorld
 from replayaudit.group import rendezvous
 from replayaudit.job import Array, Gradient, Outcome, PeerLostError, Update
@@ -33,6 +33,8 @@ QUICK_RESCUE_BYTES = 32 << 20
 class Draft:
     """A step that is computed and tallied, but not committed."""
 
+    sent: Array  #: this rank's gradient
+    sent_checksum: int
     total: Array
     update: Update
     sums: dict[str, int]
@@ -68,7 +70,9 @@ class Stepper:
         world.side_channel.expire_old_posts()
         self._probe_links()
         world.links.arrange_relays(world, world.step)
-        gradient = job.gradient(step, world.rank)
+        gradient = with_sum_checked(job.gradient(step, world.rank))
+        micro_batches = len(gradient.parts)
+        self._sampling = self._sampling.for_micro_batches(micro_batches)
         whole, failed = gradient.whole, gradient.whole.checks == Claim.failed
         world.spool.note(f"{world.lineage.attempt} {step} {world.rank} {whole.fingerprint.hex()}\n")
         if failed and not self.manager.inquests_paused:
@@ -83,11 +87,16 @@ class Stepper:
                 disputes=mismatch,
                 unchecked=whole.checks == Claim.unchecked,
                 tolerant=whole.checks == Claim.within_tolerance,
+                micro_batches=(count := draw(micro_batches)),
             )
         except PeerLostError:
             if not self.manager.inquests_paused:
                 ExactInquest(world, "", self._rescue_first).preserve(gradient)
             raise
+        if not world.tally.unanimous(draft.sums["micro_batches"], count):
+            job.discard()
+            raise ValueError(f"the workers differ in the micro_batches of step {step}")
+        world.note_replay_share(self._sampling.share)
         grade = Grade.screened if draft.sums["tolerant"] else Grade.clean
         if draft.sums["unchecked"] and self._sampling.share < 1:
             grade = Grade.sampled
@@ -119,10 +128,7 @@ class Stepper:
         # Otherwise a chip that was fed a bad total would be blamed for its update.
         given = draft.update.total_checksum if total_is_wrong else draft.claimed
         voted = self._agree(inquest, state, draft, given, reopened)
-        if inquest and total_is_wrong and self._settings.on_error == "repair":
-            self._commit(self._repair(inquest, gradient, draft.total), grade)
-        else:
-            self._install(inquest, state, voted, draft, grade)
+        self._conclude(inquest, state, voted, draft, grade, total_is_wrong)
 
     def save_again_if_spoilt(self) -> None:
         """Call it wherever a new attempt may begin, before the committed state is replaced."""
@@ -202,6 +208,8 @@ class Stepper:
         )
         unanimous = world.tally.unanimous
         return Draft(
+            sent,
+            claimed,
             total,
             update,
             sums,
@@ -210,7 +218,7 @@ class Stepper:
         )
 
     def _commit(self, draft: Draft, grade: Grade) -> None:
-        """Ends a step whose total is right."""
+        """Ends a step whose total is the sum of the claimed gradients."""
         if draft.updates_agree:
             state = draft.update.outcome.fingerprint
             self.world.job.commit()
@@ -218,7 +226,27 @@ class Stepper:
         else:
             aside, inquest = self._set_aside(), self._open_inquest("replicas")
             voted = self._agree(inquest, aside, draft, draft.claimed)
-            self._install(inquest, aside, voted, draft, grade)
+            self._conclude(inquest, aside, voted, draft, grade, total_is_wrong=False)
+
+    def _conclude(
+        self,
+        inquest: ExactInquest | None,
+        state: Mapping[str, Array],
+        voted: bytes,
+        draft: Draft,
+        grade: Grade,
+        total_is_wrong: bool,
+    ) -> None:
+        """Installs the majority's next state, unless the job repairs and its total was wrong."""
+        if (
+            inquest
+            and inquest.finding.spoiled
+            and self._settings.on_error == "repair"
+            and (inquest.damage_reached_total(draft.update, draft.sent_checksum) or total_is_wrong)
+        ):
+            self._commit(self._repair(inquest, draft), grade)
+        else:
+            self._install(inquest, state, voted, draft, grade)
 
     def _set_aside(self) -> Mapping[str, Array]:
         """Takes the next state out of the job, as replays and a rescue need the old one."""
@@ -277,19 +305,18 @@ class Stepper:
             raise PeerLostError("the next state changed after the vote on it")
         world.advance(adopted.hex(), grade, draft.claimed, adopted)
 
-    def _repair(self, inquest: ExactInquest, own: Gradient, total: Array) -> Draft:
+    def _repair(self, inquest: ExactInquest, wrong: Draft) -> Draft:
         """Sums the right gradients over the side channel, so that no suspect hop is used again."""
-        world, right = self.world, inquest.right_gradient(own)
+        world, right = self.world, inquest.right_gradient(wrong.sent, wrong.sent_checksum)
         if right is None:
             raise StoppedError(inquest.finding)
-        values, claimed = right
+        (values, claimed), dtype = right, wrong.total.dtype
 
         def add(items: list[bytes]) -> bytes:
-            return np.sum([np.frombuffer(i, total.dtype) for i in items], 0, total.dtype).tobytes()
+            return np.sum([np.frombuffer(each, dtype) for each in items], 0, dtype).tobytes()
 
-        total[...] = np.frombuffer(
-            world.side_channel.all_reduce(values.tobytes(), add), total.dtype
-        )
+        summed = world.side_channel.all_reduce(np.asarray(values, dtype).tobytes(), add)
+        total = np.frombuffer(summed, dtype).copy()
         self.save_again_if_spoilt()  # the rescue
         rendezvous.begin_attempt(world)
         draft = self._draft(total, values, claimed)

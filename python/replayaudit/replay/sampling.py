@@ -31,7 +31,7 @@ class Sampling:
 
     def __init__(self, key: bytes, micro_batches: int, share: float, checkpoint_every: int) -> None:
         self._key, self._micro_batches, self._period = key, micro_batches, checkpoint_every
-        self._no_share_asked = share == 0
+        self._share_asked = share
         wanted = share * micro_batches  # replays a step
         self._parts = max(1, math.ceil(wanted - 1e-9))
         self._window_steps = MAX_WINDOW_STEPS
@@ -39,9 +39,14 @@ class Sampling:
             self._window_steps = min(MAX_WINDOW_STEPS, round(self._parts / wanted))
         self.share = self._parts / (self._window_steps * micro_batches)
 
+    def for_micro_batches(self, count: int) -> "Sampling":
+        """The schedule of a step with this many, since a job may change its batch size."""
+        same = count == self._micro_batches
+        return self if same else Sampling(self._key, count, self._share_asked, self._period)
+
     def at(self, step: int, verified: bool = False) -> Sample | None:
         """The sample of `step`, if it has one. `verified` says that all earlier steps are clean."""
-        if verified and self._no_share_asked:
+        if verified and not self._share_asked:
             due = (step + draw(self._key, "phase")) % VERIFIED_PERIOD_STEPS == 0
         else:
             due = self._is_drawn_in_window(step)
