@@ -3,8 +3,8 @@
 // all evidence that is not yet in the ledger.
 //
 // agent.go watches the spool and hands each record to its run's shipper, in shipper.go. pacing.go spreads out
-// the calls of a large job. spool.go reads and writes the spool's files; overflow.go and tags.go cover the
-// second spool, which is used when the first is full. health.go lets a working agent replace a failing one.
+// the calls of a large job. spool.go reads and writes the spool's files; overflow.go, tags.go and labels.go cover
+// the second spool, which is used when the first is full. health.go lets a working agent replace a failing one.
 // memory.go is an agent without a disk, for simulated hosts.
 package agent
 
@@ -61,6 +61,8 @@ type Config struct {
 	Key []byte
 	// Shared says that other hosts can write to the spool.
 	Shared bool
+	// Label stands for Service, if the library started this agent. See labels.go.
+	Label string
 	// ExitWhenIdle, if not zero, stops the agent once the outbox has been empty for that long. It never stops
 	// while there is a record that the service has not received.
 	ExitWhenIdle time.Duration
@@ -77,6 +79,9 @@ type agent struct {
 	// known holds the records that a shipper has been given and has not finished with.
 	known   sync.Map
 	running sync.WaitGroup
+	// troubles says, for each run whose calls fail, why they do.
+	troubles   map[string]string
+	troublesMu sync.Mutex
 }
 
 // Run ships records until ctx ends, the agent has been idle for long enough, or the spool is deleted. It
@@ -87,20 +92,24 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("cannot open the spool: %w", err)
 	}
 	defer spool.lock.Close()
-	if err := takeOver(spool, config.Spool); err != nil {
+	if err := takeOver(spool, config.home()); err != nil {
 		return err
 	}
-	spool.keys, spool.shared = hostKeys(config), config.Shared
-	spool.takeBack()
+	if config.Shared {
+		if err := spool.takeBack(config.Spool); err != nil {
+			config.Log.Warn("cannot take back what was set aside", "error", err)
+		}
+		spool.countSetAside()
+	}
 	host, _ := os.Hostname()
 	id := fmt.Sprintf("%s/%08x", host, crc32.ChecksumIEEE([]byte(config.Spool)))
 	if view.Inside() { // It sees a verifier's files and not the run's. The service asks no nameless agent about files.
 		id = ""
 	}
-	a := &agent{Config: config, id: id, spool: spool, shippers: map[string]*shipper{}}
-	a.noteTrouble("")
-	if !config.Shared { // If this fails, a job that has no addresses of its own goes by the feedback alone.
-		_ = os.WriteFile(filepath.Join(config.Spool, serviceFile), []byte(strings.Join(config.Service.Addresses(), ",")), 0o666)
+	a := &agent{Config: config, id: id, spool: spool, shippers: map[string]*shipper{}, troubles: map[string]string{}}
+	a.noteTrouble("", "")
+	if err := a.provide(); err != nil {
+		a.Log.Warn("cannot yet leave jobs what they need to use a second spool", "error", err)
 	}
 	defer a.running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -134,10 +143,23 @@ func Run(ctx context.Context, config Config) error {
 		case <-changed:
 		case <-ticker.C:
 			signal(overflowed)
+			_ = a.provide() // until the disk has room
 		case <-ctx.Done():
 			return nil
 		}
 	}
+}
+
+// provide leaves what jobs look for in a host's own spool, unless it is there.
+func (a *agent) provide() (err error) {
+	if a.Shared {
+		return nil
+	}
+	path, addresses := filepath.Join(a.Spool, serviceFile), strings.Join(a.Service.Addresses(), ",")
+	if noted, _ := os.ReadFile(path); string(noted) != addresses {
+		err = os.WriteFile(path, []byte(addresses), 0o666)
+	}
+	return errors.Join(err, a.spool.leaveKeys(), a.spool.reserveLinks())
 }
 
 // awaitSpool opens the spool, retrying while its disk is failing. A wrong path or wrong permissions will not
@@ -146,7 +168,7 @@ func awaitSpool(ctx context.Context, config Config) (*spool, error) {
 	ctx, cancel := context.WithTimeout(ctx, spoolTimeout)
 	defer cancel()
 	for first := true; ; first = false {
-		s, err := openSpool(config.Spool, config.Log)
+		s, err := openSpool(config)
 		if folder, _ := os.Stat(config.Spool); err == nil || errors.Is(err, fs.ErrPermission) || folder == nil || !folder.IsDir() {
 			return s, err
 		}
@@ -253,7 +275,7 @@ func (a *agent) dispatch(ctx context.Context, names []string) (busy bool) {
 			if s := a.shipperOf(ctx, run, membership); s != nil {
 				a.known.Store(name, nil)
 				report := e.GetReport()
-				s.add(name, senders(report.GetHosts()), report != nil && report.Checkpoint == nil && report.Dissent == nil && report.FailedSample == nil && !report.Ended)
+				s.add(name, e.Sender.GetHost(), senders(report.GetHosts()), report != nil && report.Checkpoint == nil && report.Dissent == nil && report.FailedSample == nil && !report.Ended)
 			}
 		}
 	}
@@ -266,6 +288,7 @@ func (a *agent) dispatch(ctx context.Context, names []string) (busy bool) {
 		if s.quietFor() > quietFor {
 			s.stop()
 			delete(a.shippers, run)
+			a.noteTrouble(run, "")
 		}
 	}
 	return busy

@@ -2,8 +2,10 @@ package agent
 
 import (
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -49,16 +51,21 @@ func Trouble(spool string) string {
 	return string(reason)
 }
 
-// noteTrouble writes reason to errorFile, or removes that file if reason is "". An agent without a spool on
-// disk does nothing.
-func (a *agent) noteTrouble(reason string) {
+// noteTrouble notes why a run's calls fail, or with "" that they do not. It writes all runs' reasons to errorFile,
+// or removes that file if there are none. An agent without a spool on disk does nothing.
+func (a *agent) noteTrouble(run, reason string) {
 	if a.Spool == "" {
 		return
 	}
-	if path := filepath.Join(a.Spool, errorFile); reason == "" {
+	a.troublesMu.Lock()
+	defer a.troublesMu.Unlock()
+	if delete(a.troubles, run); reason != "" {
+		a.troubles[run] = reason
+	}
+	if path := filepath.Join(a.home(), errorFile); len(a.troubles) == 0 {
 		_ = os.Remove(path)
 	} else {
-		_ = os.WriteFile(path, []byte(reason), 0o666)
+		_ = os.WriteFile(path, []byte(strings.Join(slices.Compact(slices.Sorted(maps.Values(a.troubles))), "\n")), 0o666)
 	}
 }
 
@@ -79,6 +86,6 @@ func takeOver(s *spool, dir string) error {
 // shouldMakeWay reports whether this agent should exit for a waiting successor. Only a failing agent that a
 // job started does so, and never one that an operator runs as a service.
 func (a *agent) shouldMakeWay() bool {
-	request, err := os.Stat(filepath.Join(a.Spool, successorFile))
-	return a.ExitWhenIdle > 0 && err == nil && time.Since(request.ModTime()) < scanEvery && Trouble(a.Spool) != ""
+	request, err := os.Stat(filepath.Join(a.home(), successorFile))
+	return a.ExitWhenIdle > 0 && err == nil && time.Since(request.ModTime()) < scanEvery && Trouble(a.home()) != ""
 }

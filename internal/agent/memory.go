@@ -65,7 +65,7 @@ func (m *Memory) Add(reportOfHosts uint32, progress bool, parts ...[]byte) (name
 	m.added++
 	name = strconv.Itoa(m.added)
 	m.records[name] = parts
-	m.shipper.add(name, senders(reportOfHosts), progress)
+	m.shipper.add(name, "", senders(reportOfHosts), progress)
 	return name
 }
 

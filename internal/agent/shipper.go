@@ -30,6 +30,8 @@ const (
 	// files. It bounds how long a new leader waits for the records that the old one held.
 	urgentPause = 500 * time.Millisecond
 	urgentFor   = 30 * time.Second
+	// refusedPause is added for records that the service has refused, so that other calls get through in between.
+	refusedPause = 2 * time.Second
 
 	callTimeout      = 3 * time.Second
 	slowestBytesPerS = 256 << 10
@@ -64,6 +66,7 @@ type shipper struct {
 	feedback     *pb.Feedback
 	namedVersion string // of feedback.Named
 	batchBytes   int
+	refusedHosts []string // the names for which the service refuses this credential, the latest last
 	monitors     map[string]*checkpoint.Monitor
 	newMonitors  bool // some monitors have not been reported on yet
 }
@@ -71,6 +74,7 @@ type shipper struct {
 // record is a record in the spool that is not yet settled. Only the shipper's own goroutine uses its times.
 type record struct {
 	name      string
+	host      string // as its job called this host
 	senders   senders
 	heldSince time.Time // zero until the service has taken it
 	due       time.Time
@@ -78,14 +82,14 @@ type record struct {
 }
 
 // add takes a new record. progress says that it is a report without a checkpoint, such as a heartbeat.
-func (s *shipper) add(name string, c senders, progress bool) {
+func (s *shipper) add(name, host string, c senders, progress bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.addedAt, s.jobSize = time.Now(), cmp.Or(c, s.jobSize)
 	if !progress {
 		s.newsAt = s.addedAt
 	}
-	s.records = append(s.records, &record{name: name, senders: c, due: s.addedAt.Add(c.delay())})
+	s.records = append(s.records, &record{name: name, host: host, senders: c, due: s.addedAt.Add(c.delay())})
 	s.behind.Store(true)
 	signal(s.wake)
 }
@@ -136,7 +140,7 @@ func (s *shipper) ship(ctx context.Context) {
 					trouble = "the service refuses this host"
 				}
 				s.Log.Warn(trouble+", so evidence stays in the spool; see 'replayaudit doctor'", "run", s.run, "error", client.Message(err))
-				s.noteTrouble(trouble + ": " + client.Message(err))
+				s.noteTrouble(s.run, trouble+": "+client.Message(err))
 			}
 			pause = min(time.Duration(failures)*50*time.Millisecond, urgentPause)
 			if overloaded(err) {
@@ -145,11 +149,11 @@ func (s *shipper) ship(ctx context.Context) {
 			s.batchBytes = 0
 			s.resendAll(jitter(pause))
 		} else {
-			if failures > 0 {
+			if pause = s.pause(); failures > 0 && !slices.ContainsFunc(records, s.isRefused) {
 				s.Log.Info("reached the service again", "run", s.run)
-				s.noteTrouble("")
+				s.noteTrouble(s.run, "")
+				failures = 0
 			}
-			failures, pause = 0, s.pause()
 		}
 		callAt = time.Now().Add(jitter(max(pause, s.pollInterval())))
 	}
@@ -217,15 +221,19 @@ func overloaded(err error) bool {
 
 // submit makes one call with the next batch of records, and acts on the reply.
 func (s *shipper) submit(ctx context.Context) error {
-	request := &api.SubmitRequest{Run: s.run, Agent: s.id, SetAside: s.spool.asideCount(), Checked: s.checkFiles(ctx), NamedVersion: s.namedVersion}
+	request := &api.SubmitRequest{Run: s.run, Agent: s.id, SetAside: s.spool.asideCount(), Checked: s.checkFiles(ctx)}
 	batch, bytes := s.fill(request)
 	request.Membership = s.membership.Load()
 	if err := s.chooseService(); err != nil {
 		return fmt.Errorf("cannot tell which service the job named: %w", err)
 	}
+	request.NamedVersion = s.namedVersion
 	ctx, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(bytes)*time.Second/slowestBytesPerS)
 	defer cancel()
 	response, err := client.Call(ctx, s.service, apiconnect.AuditClient.Submit, request)
+	if len(batch) > 0 {
+		s.noteAnswerFor(batch[0].host, err)
+	}
 	if err != nil && ctx.Err() != nil {
 		return fmt.Errorf("%w: %s", ctx.Err(), client.Message(err))
 	} else if err != nil {
@@ -248,6 +256,19 @@ func (s *shipper) submit(ctx context.Context) error {
 	s.monitor(response.Check)
 	return nil
 }
+
+// noteAnswerFor keeps refusedHosts up to date, given the outcome of a call with records of the given host.
+func (s *shipper) noteAnswerFor(host string, err error) {
+	refused := connect.CodeOf(err) == connect.CodePermissionDenied
+	if refused || err == nil {
+		s.refusedHosts = slices.DeleteFunc(s.refusedHosts, func(each string) bool { return each == host })
+	}
+	if refused {
+		s.refusedHosts = append(s.refusedHosts, host)
+	}
+}
+
+func (s *shipper) isRefused(r *record) bool { return slices.Contains(s.refusedHosts, r.host) }
 
 // chooseService follows what the run's job has named. An agent outlives the job that started it, so its own
 // service may be another's. A job names its service before it writes a record, so this comes after reading them.
@@ -274,7 +295,9 @@ func (s *shipper) chooseService() error {
 func (s *shipper) resendAll(after time.Duration) {
 	records, _ := s.waiting()
 	for _, r := range records {
-		r.heldSince, r.due = time.Time{}, time.Now().Add(after+r.senders.delay())
+		if r.heldSince, r.due = (time.Time{}), time.Now().Add(after+r.senders.delay()); s.isRefused(r) {
+			r.due = r.due.Add(refusedPause)
+		}
 	}
 }
 
@@ -283,9 +306,15 @@ func (s *shipper) resendAll(after time.Duration) {
 // Claims and case files go first. An unsent report may go before it is due, since the call is being made
 // anyway, but not along with claims: when many chips fail at once every witness is calling, and their reports
 // would swamp the service.
+//
+// The service refuses a whole call for one record under a name that the credential lacks, as after a start with a
+// wrong host name. So a batch is of one name, and the records of refused names wait, and take turns.
 func (s *shipper) fill(request *api.SubmitRequest) (batch []*record, bytes int) {
 	records, _ := s.waiting()
-	slices.SortStableFunc(records, func(a, b *record) int { return cmp.Compare(min(a.senders, 1), min(b.senders, 1)) })
+	slices.SortStableFunc(records, func(a, b *record) int {
+		return cmp.Or(cmp.Compare(slices.Index(s.refusedHosts, a.host), slices.Index(s.refusedHosts, b.host)),
+			cmp.Compare(min(a.senders, 1), min(b.senders, 1)))
+	})
 	now := time.Now()
 	for _, wantHeld := range []bool{false, true} {
 		for _, r := range records {
@@ -293,8 +322,8 @@ func (s *shipper) fill(request *api.SubmitRequest) (batch []*record, bytes int) 
 				return batch, bytes
 			}
 			held := !r.heldSince.IsZero()
-			mustWait := held || r.senders > 0 && len(batch) > 0 && batch[0].senders == 0
-			if held != wantHeld || mustWait && now.Before(r.due) {
+			mustWait := held || s.isRefused(r) || r.senders > 0 && len(batch) > 0 && batch[0].senders == 0
+			if held != wantHeld || mustWait && now.Before(r.due) || len(batch) > 0 && r.host != batch[0].host {
 				continue
 			}
 			_, body, ok := s.spool.read(r.name)

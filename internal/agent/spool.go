@@ -29,6 +29,8 @@ const (
 	magic       = "RAE1"
 	headerBytes = len(magic) + 4
 	maxSetAside = 1000
+	// asideSuffix marks a record that a host's own agent has set aside in a second spool.
+	asideSuffix = ".set-aside"
 )
 
 var errCorrupt = errors.New("corrupt record")
@@ -80,26 +82,29 @@ type spool struct {
 	lock                *os.File
 	setAsideCount       atomic.Uint32
 	log                 *slog.Logger
-	// keys are for checkTag, and shared says that this is itself a second spool.
-	keys            [][]byte
+	// key, shared and label are as in Config.
+	key             []byte
 	shared          bool
+	label           string
 	complainOfNewer sync.Once
-	// overflowLinks is a folder of links to second spools, and overflowed has the paths of their records.
+	// overflowLinks is a folder of links to second spools, and overflowed is what was last seen in them all.
 	overflowLinks string
-	overflowed    atomic.Pointer[[]string]
+	overflowed    atomic.Pointer[overflow]
 }
 
-func openSpool(dir string, log *slog.Logger) (*spool, error) {
-	s := &spool{dir: dir, outbox: filepath.Join(dir, "outbox"), runs: filepath.Join(dir, "runs"), aside: filepath.Join(dir, "set-aside"), log: log}
+func openSpool(config Config) (*spool, error) {
+	dir := config.Spool
+	s := &spool{dir: dir, outbox: filepath.Join(dir, "outbox"), runs: filepath.Join(dir, "runs"), aside: filepath.Join(dir, "set-aside"), log: config.Log}
+	s.key, s.shared, s.label = config.Key, config.Shared, config.Label
 	s.overflowLinks = filepath.Join(dir, "overflow")
-	for _, folder := range []string{s.outbox, s.runs, s.aside} {
+	for _, folder := range []string{s.outbox, s.runs, s.aside, config.home()} {
 		if err := os.MkdirAll(folder, 0o770); err != nil {
 			return nil, err
 		}
 	}
 	s.countSetAside()
 	var err error
-	s.lock, err = os.OpenFile(filepath.Join(dir, lockFile), os.O_CREATE|os.O_RDWR, 0o666)
+	s.lock, err = os.OpenFile(filepath.Join(config.home(), lockFile), os.O_CREATE|os.O_RDWR, 0o666)
 	return s, err
 }
 
@@ -107,9 +112,9 @@ func (s *spool) flock(how int) error { return syscall.Flock(int(s.lock.Fd()), ho
 
 // list returns the names of the records, oldest first, and then those that overflowed.
 func (s *spool) list() ([]string, error) {
-	names, err := listRecords(s.outbox)
+	names, err := listFiles(s.outbox, ".ev")
 	if overflowed := s.overflowed.Load(); overflowed != nil {
-		names = append(names, *overflowed...)
+		names, err = append(names, overflowed.records...), cmp.Or(err, overflowed.err)
 	}
 	return names, err
 }
@@ -122,24 +127,36 @@ func (s *spool) path(name string) string {
 	return filepath.Join(s.outbox, name)
 }
 
-func listRecords(outbox string) ([]string, error) {
-	entries, err := os.ReadDir(outbox)
+func (s *spool) isInSecondSpool(name string) bool { return s.shared || s.path(name) == name }
+
+// unlessAbsent returns err, unless that says only that there is no such file.
+func unlessAbsent(err error) error {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		return nil
+	}
+	return err
+}
+
+func listFiles(folder, suffix string) ([]string, error) {
+	entries, err := os.ReadDir(folder)
 	var names []string
 	for _, entry := range entries {
-		if strings.HasSuffix(entry.Name(), ".ev") && entry.Type().IsRegular() {
+		if strings.HasSuffix(entry.Name(), suffix) && entry.Type().IsRegular() {
 			names = append(names, entry.Name())
 		}
 	}
 	return names, err
 }
 
-// read returns a record, or false if it is gone, corrupt, or cannot be read for now.
+// read returns a record, or false if it is gone, corrupt, another agent's, or cannot be read for now.
 func (s *spool) read(name string) (run string, body []byte, ok bool) {
 	data, err := readRecordFile(s.path(name))
 	if err == nil {
 		run, body, err = decode(data)
 	}
-	if err == nil {
+	if err == nil && s.isForAnother(name, run) {
+		return "", nil, false
+	} else if err == nil {
 		err = s.checkTag(name, data)
 	}
 	switch {
@@ -170,14 +187,14 @@ func (s *spool) remove(name string) {
 
 // setAside moves a corrupt or rejected record out of the outbox, to where an operator can inspect it.
 func (s *spool) setAside(name, reason string) {
-	if s.countSetAside() >= maxSetAside && !s.shared { // There it may be this agent that has the wrong credential.
+	if s.countSetAside() >= maxSetAside && !s.isInSecondSpool(name) { // There it may be this agent that has the wrong credential.
 		s.log.Error("deleting a record, since too many are set aside", "record", name, "reason", reason, "folder", s.aside)
 		s.remove(name)
 		return
 	}
 	aside := filepath.Join(s.aside, name)
 	if s.path(name) == name { // It is on another disk, and stays there.
-		aside = name + ".set-aside"
+		aside = name + asideSuffix
 	}
 	s.log.Error("setting a record aside", "reason", reason, "as", aside)
 	if err := os.Rename(s.path(name), aside); err != nil {
@@ -186,7 +203,9 @@ func (s *spool) setAside(name, reason string) {
 	s.countSetAside()
 }
 
-func (s *spool) asideCount() uint32 { return s.setAsideCount.Load() }
+func (s *spool) asideCount() uint32 {
+	return s.setAsideCount.Load() + uint32(cmp.Or(s.overflowed.Load(), &overflow{}).setAside)
+}
 
 func (s *spool) countSetAside() int {
 	entries, _ := os.ReadDir(s.aside)
@@ -208,10 +227,8 @@ func (s *spool) serviceOf(run string) (string, error) {
 	}
 	defer root.Close()
 	note, err := root.OpenFile(filepath.Join("services", run), os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
-		return "", nil
-	} else if err != nil {
-		return "", err
+	if err != nil {
+		return "", unlessAbsent(err)
 	}
 	defer note.Close()
 	if info, err := note.Stat(); err != nil || !info.Mode().IsRegular() {

@@ -1,10 +1,13 @@
 package agent
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -17,8 +20,13 @@ import (
 // as in NAME.TAG.ev, and an agent with a credential ships it only if one of the tags was made with a key of
 // its own host.
 
-// keyFile, in a host's own spool, holds a key for workers that cannot read the host's credential.
-const keyFile = "agent.key"
+// Two files in a host's own spool hold keys for workers that cannot read the host's credential.
+const (
+	// keyFile has a random one, which outlasts the credential.
+	keyFile = "agent.key"
+	// derivedKeyFile has one that follows from the credential, and so outlasts the disk.
+	derivedKeyFile = "host.key"
+)
 
 // tagOf returns the tag of a spool file's contents.
 func tagOf(key, contents []byte) string {
@@ -27,51 +35,66 @@ func tagOf(key, contents []byte) string {
 	return hex.EncodeToString(mac.Sum(nil)[:16])
 }
 
-// hostKeys returns the keys that this host's workers may tag records with, and creates keyFile if need be.
-// Without a credential it returns none, since anyone can then send records for any host anyway.
-func hostKeys(config Config) [][]byte {
-	if config.Key == nil {
+// derivedKey is the tag of a text that no record can be.
+func (s *spool) derivedKey() []byte { return []byte(tagOf(s.key, []byte(derivedKeyFile))) }
+
+// leaveKeys writes the key files that are missing or outdated. Without a credential there are none, since anyone
+// can then send records for any host anyway.
+func (s *spool) leaveKeys() (err error) {
+	if s.key == nil {
 		return nil
 	}
-	keys, path := [][]byte{config.Key}, filepath.Join(config.Spool, keyFile)
-	if config.Shared {
-		return keys
+	if key, _ := s.readKey(derivedKeyFile); !bytes.Equal(key, s.derivedKey()) {
+		err = os.WriteFile(filepath.Join(s.dir, derivedKeyFile), s.derivedKey(), 0o640)
 	}
-	key, _ := os.ReadFile(path)
-	if fresh := []byte(rand.Text()); len(key) != len(fresh) {
-		if key = fresh; os.WriteFile(path, key, 0o640) != nil {
-			return keys
-		}
+	key, unread := s.readKey(keyFile)
+	if fresh := []byte(rand.Text()); unread == nil && len(key) != len(fresh) {
+		return errors.Join(err, os.WriteFile(filepath.Join(s.dir, keyFile), fresh, 0o640))
 	}
-	return append(keys, key)
+	return errors.Join(err, unread)
+}
+
+// readKey returns no key, and no error, if there is no such file or any host could have written it.
+func (s *spool) readKey(file string) ([]byte, error) {
+	if s.shared {
+		return nil, nil
+	}
+	key, err := os.ReadFile(filepath.Join(s.dir, file))
+	return key, unlessAbsent(err)
 }
 
 // checkTag fails if a record is in a second spool and has no valid tag.
 func (s *spool) checkTag(name string, contents []byte) error {
-	if len(s.keys) == 0 || !s.shared && s.path(name) != name {
+	if s.key == nil || !s.isInSecondSpool(name) {
 		return nil
 	}
+	keys := [][]byte{s.key, s.derivedKey()}
+	random, unread := s.readKey(keyFile)
+	if len(random) == len(rand.Text()) {
+		keys = append(keys, random)
+	}
 	for tag := range strings.SplitSeq(filepath.Base(name), ".") {
-		if slices.ContainsFunc(s.keys, func(key []byte) bool { return hmac.Equal([]byte(tag), []byte(tagOf(key, contents))) }) {
+		if slices.ContainsFunc(keys, func(key []byte) bool { return hmac.Equal([]byte(tag), []byte(tagOf(key, contents))) }) {
 			return nil
 		}
 	}
-	return fmt.Errorf("%w: it is on shared storage, and nothing shows that this host wrote it", errCorrupt)
+	return cmp.Or(unread, fmt.Errorf("%w: it is on shared storage, and nothing shows that this host wrote it", errCorrupt))
 }
 
-// takeBack returns this host's records to a second spool's outbox. An agent with another credential sets them aside.
-func (s *spool) takeBack() {
-	if !s.shared || len(s.keys) == 0 {
-		return
+// takeBack returns this host's records to the outbox of the second spool at dir. An agent with another credential
+// sets them aside.
+func (s *spool) takeBack(dir string) error {
+	if s.key == nil {
+		return nil
 	}
-	names, _ := listRecords(s.aside)
-	for _, name := range names {
-		path := filepath.Join(s.aside, name)
-		if contents, err := readRecordFile(path); err == nil && s.checkTag(name, contents) == nil {
-			if err := os.Rename(path, s.path(name)); err != nil {
-				s.log.Warn("cannot take a record back", "error", err)
-			}
+	paths, failure := setAsideIn(dir)
+	for _, path := range paths {
+		back := filepath.Join(dir, "outbox", strings.TrimSuffix(filepath.Base(path), asideSuffix))
+		contents, err := readRecordFile(path)
+		if err == nil && s.checkTag(back, contents) == nil {
+			err = os.Rename(path, back)
 		}
+		failure = cmp.Or(failure, unlessAbsent(err))
 	}
-	s.countSetAside()
+	return failure
 }
