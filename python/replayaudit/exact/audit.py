@@ -121,6 +121,7 @@ class Audit:
             ValueError: If the ranks differ in their settings or their initial state, if none has an
                 intact state, or if the job would begin at step 0 beside checkpoints, unordered.
             StoppedError: If a chip is named and not repaired, and `on_error` is "stop".
+            OSError: On every rank, if the run's folder cannot be read or written.
         """
         world, on_disk = self._form(group)
         try:

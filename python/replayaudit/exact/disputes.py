@@ -11,7 +11,7 @@ from dataclasses import replace
 import numpy as np
 
 from replayaudit.digest import digest
-from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Doubt, Work
+from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Doubt, Point, Work
 from replayaudit.exact.replaying import ExactWitnessPool, hop_outcome
 from replayaudit.exact.world import ExactWorld
 from replayaudit.job import PRIME, Array, Gradient, Hop, Outcome, TracedGroup, Update
@@ -92,6 +92,7 @@ class ExactInquest(Inquest):
         mine = [*own, *self._sample(gradient, sampled, sum_is_right)]
         mine += [claim for claim in reopened if self._can_reopen(claim)]
         for claims in self._witness_pool.batches(mine):
+            self._note_misses(claims)
             self._resolve(self._worth_replaying(claims))
         self._copies(total, claimed_checksum, reopened, changed=bool(in_total))
         if not sum_is_right:
@@ -182,6 +183,15 @@ class ExactInquest(Inquest):
         cases = [CaseFile(work=self._world.gradient_work(rank)) for rank in missing]
         rulings = self._witness_pool.replay_cases(cases, on_record=False)
         self._whole_rulings.update(zip(missing, rulings, strict=True))
+
+    def _note_misses(self, disputed: Sequence[Claim]) -> None:
+        """Call it before the rescue checkpoint, after which retention runs."""
+        world = self._world
+        at = Point(attempt=world.lineage.attempt, step=world.step)
+        for claim in disputed if world.rank == 0 else ():
+            is_gradient = claim.work.kind in (Work.micro_batch, Work.gradient)
+            if is_gradient and claim.checks == Claim.passed and not claim.replay:
+                world.folder.note_miss(at, claim.chip.serial)
 
     def _resolve(self, cases: Sequence[CaseFile]) -> None:
         for case, ruling in zip(cases, self._witness_pool.replay_cases(cases), strict=True):

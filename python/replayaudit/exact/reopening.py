@@ -70,7 +70,7 @@ def _redo_step(
     except ValueError:
         unusable = b"!"
     if not world.side_channel.all_reduce(unusable):
-        rendezvous.begin_attempt(world)
+        rendezvous.begin_attempt(world, trains=False)
         Stepper(world, settings, sampling, claims, saved=True).step()
 
 

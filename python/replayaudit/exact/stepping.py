@@ -5,6 +5,7 @@ covers all of that, and the next state is committed. If the tally fails, the job
 old state, and the next one is set aside while an inquest finds the error (disputes.py).
 """
 
+import logging
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 
@@ -16,6 +17,7 @@ from replayaudit.exact import saving
 from replayaudit.exact.disputes import ExactInquest, own_alarm, with_sum_checked
 from replayaudit.exact.world import ExactWorld
 from replayaudit.group import rendezvous
+from replayaudit.group.world import StorageError
 from replayaudit.job import Array, Gradient, Outcome, PeerLostError, Update
 from replayaudit.manager import Manager, StoppedError
 from replayaudit.record import checkpoint
@@ -27,6 +29,8 @@ from replayaudit.settings import Settings
 #: If no rank has more than this to write, the rescue checkpoint is written before the replays, and
 #: otherwise after them.
 QUICK_RESCUE_BYTES = 32 << 20
+
+log = logging.getLogger("replayaudit")
 
 
 @dataclass(frozen=True, slots=True)
@@ -133,8 +137,8 @@ class Stepper:
     def save_again_if_spoilt(self) -> None:
         """Call it wherever a new attempt may begin, before the committed state is replaced."""
         for _ in range(saving.MAX_REWRITES):
-            if self._saver.spoilt and self._saver.folder_is_writable:
-                rendezvous.begin_attempt(self.world)
+            spoilt = self._saver.spoilt and self._saver.folder_is_writable
+            if spoilt and rendezvous.try_to_begin_attempt(self.world):
                 self.manager.save(self._saver.was_rescue)
 
     def respond_to_bad_writers(self) -> None:
@@ -166,7 +170,7 @@ class Stepper:
                 self.save_again_if_spoilt()  # the rescue
             # A case spoils its step. Training came to no harm, so it goes on in another attempt.
             if inquest.finding.spoiled:
-                rendezvous.begin_attempt(world)
+                self._begin_attempt(inquest.finding)
 
     def _replay_sample(self, gradient: Gradient) -> tuple[list[Claim], int]:
         """Returns this worker's replays, and a number that sums to 0 if everyone's match."""
@@ -248,6 +252,16 @@ class Stepper:
         else:
             self._install(inquest, state, voted, draft, grade)
 
+    def _begin_attempt(self, finding: Finding | None) -> None:
+        """Leaves a spoiled step behind. Raises StoppedError if the run's folder prevents that."""
+        try:
+            rendezvous.begin_attempt(self.world)
+        except StorageError as error:
+            reason = f"the step cannot be repaired, as {error}"
+            if self.world.rank == 0:
+                log.warning("%s", reason)
+            raise StoppedError(replace(finding or Finding(), unresolved=reason)) from error
+
     def _set_aside(self) -> Mapping[str, Array]:
         """Takes the next state out of the job, as replays and a rescue need the old one."""
         state = {name: array.copy() for name, array in self.world.job.proposed().items()}
@@ -294,7 +308,7 @@ class Stepper:
         if spoiled:
             self.save_again_if_spoilt()  # the rescue
         if spoiled and self._settings.on_error == "repair":
-            rendezvous.begin_attempt(world)
+            self._begin_attempt(inquest.finding if inquest else None)
         elif spoiled:
             grade = Grade.tainted
         for name, array in world.job.state().items():
@@ -318,7 +332,7 @@ class Stepper:
         summed = world.side_channel.all_reduce(np.asarray(values, dtype).tobytes(), add)
         total = np.frombuffer(summed, dtype).copy()
         self.save_again_if_spoilt()  # the rescue
-        rendezvous.begin_attempt(world)
+        self._begin_attempt(inquest.finding)
         draft = self._draft(total, values, claimed)
         if not draft.sum_is_right:
             world.job.discard()

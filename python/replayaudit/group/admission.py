@@ -16,7 +16,7 @@ from typing import Any
 from replayaudit import embedded
 from replayaudit.evidence_pb2 import Chip
 from replayaudit.group.world import World
-from replayaudit.record.files import same_place
+from replayaudit.record.files import is_there, same_place
 from replayaudit.record.spool import COMMAND_TIMEOUT_S, NODES_TIMEOUT, Spool, find_command
 from replayaudit.settings import Settings
 
@@ -29,10 +29,11 @@ log = logging.getLogger("replayaudit")
 def refusal_to_start(world: World, settings: Settings) -> str:
     """Returns why the job must not start, or "". All ranks call it, and get the same answer."""
     world.old_feedback = set(world.spool.feedback().named)
-    mine = (*_look_up(world, settings), sorted(world.folder.repaired())) if world.rank == 0 else ()
-    serials, remark, repaired = json.loads(
-        world.side_channel.all_reduce(json.dumps(mine).encode() if mine else b"")
-    )
+
+    def look_up() -> bytes:
+        return json.dumps([*_look_up(world, settings), sorted(world.folder.repaired())]).encode()
+
+    serials, remark, repaired = json.loads(world.from_storage(look_up))
     world.repaired = set(_in_job(world, repaired)).difference(serials)
     world.bar_convicted()
     refusal = meet_named(world, settings, serials)
@@ -119,7 +120,7 @@ def _repaired_suspects(machines: Sequence[dict[str, Any]], run: str) -> dict[str
 def _named_by_former_service(world: World) -> set[str]:
     """A shared service knows nothing of the chips that a run convicted while it had its own."""
     convicted, folder = set(_in_job(world, world.folder.convicted())), world.folder.path.absolute()
-    if not (convicted and embedded.spools_of(folder).exists()):
+    if not (convicted and is_there(embedded.spools_of(folder))):
         return set()
     answer = _ask(str(folder))
     verdicts = [v for each in answer.get("machines", []) for v in each["verdicts"]]

@@ -19,7 +19,7 @@ from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Launch, Lineage, Poi
 from replayaudit.group.roster import Roster, greeting
 from replayaudit.group.side_channel import SideChannel
 from replayaudit.group.tally import Tally
-from replayaudit.group.world import Observer, World
+from replayaudit.group.world import Observer, StorageError, World
 from replayaudit.job import PeerLostError, Ranks
 from replayaudit.record import formats, reporting
 from replayaudit.record.folder import RunFolder, add_origins, origins_in, split_ids
@@ -65,7 +65,6 @@ def form_world(
     the job knows it. Raises ValueError if the ranks differ in their settings, data or folder.
     """
     folder = RunFolder(settings.folder)
-    spool.overflow_to(folder.overflow_spool(chip.host))
     key, shared = folder.key(), replace(settings, spool=Path(), service="", listen_host="")
     # All hosts get the same list of named chips from the service, so a few ranks can send it.
     named = list(spool.feedback().named) if group.rank < 64 else []
@@ -128,42 +127,35 @@ def _compare_terms(roster: Roster) -> tuple[dict[HeldState, list[int]], set[str]
 
 def try_to_begin_attempt(world: World) -> bool:
     """For a job that can do without one if its folder is out of reach. All ranks call it."""
-    reserved = 0
-    if world.rank == 0:
-        try:
-            reserved = reserve_attempt(world, world.first_attempt)
-        except OSError as error:
+    try:
+        begin_attempt(world)
+    except StorageError as error:
+        if world.rank == 0:
             log.warning("cannot begin a new attempt: %s", error)
-    if possible := bool(world.side_channel.all_reduce(b"y" * bool(reserved))):
-        begin_attempt(world, reserved)
-    return possible
+        return False
+    return True
 
 
-def begin_attempt(world: World, reserved: int = 0) -> None:
+def begin_attempt(world: World, trains: bool = True) -> None:
     """Starts a new attempt from the committed state.
 
-    All ranks call it before a step is run again.
+    All ranks call it before a step is run again. Unless it `trains`, its result will be discarded.
+    Raises StorageError if the run's folder fails, and the job is then in the attempt that it had.
     """
-    lineage, number = world.lineage, b""
+    lineage = world.lineage
     on_hosts = world.first_attempt or _hosts_last_attempt(world)
-    if world.rank == 0:
-        number = str(reserved or reserve_attempt(world, on_hosts)).encode()
-        hosts = [world.roster.chips[rank].host for rank in world.roster.reporters]
-        # An exact job's next launch begins in memory, and loads nothing.
-        if not (lineage.step or world.took_weights):
-            world.folder.note_inherited(Launch())
-        if not world.first_attempt:
-            world.folder.note_launch(int(number), world.roster.rank_of, b"".join(_chip_ids(world)))
-            world.folder.note_newest_launch(int(number), lineage)
-        if world.folder.suspects().intersection(hosts):
-            world.folder.note_doubtful(int(number), int(number))
-    attempt = int(world.side_channel.all_reduce(number))
-    world.first_attempt = world.first_attempt or attempt
-    if world.rank in world.roster.reporters:
+    attempt = int(world.from_storage(lambda: b"%d" % _note_attempt(world, on_hosts, trains)))
+    first_attempt, launch = world.first_attempt or attempt, world.launch
+
+    def describe_launch() -> None:
+        nonlocal launch
         world.spool.note_attempt(attempt)
-        world.launch = world.launch or _launch_of(world, attempt)
+        launch = launch or _launch_of(replace(world, first_attempt=first_attempt), attempt)
         if lineage.attempt and not lineage.step:
-            world.launch = _with_first_weights(world, world.launch, attempt)
+            launch = _with_first_weights(world, launch, attempt)
+
+    world.from_storage(describe_launch, world.rank in world.roster.reporters)
+    world.first_attempt, world.launch = first_attempt, launch
     before = lineage.attempt or None
     if before:
         lineage.ancestors.append(Point(attempt=before, step=lineage.step))
@@ -174,7 +166,23 @@ def begin_attempt(world: World, reserved: int = 0) -> None:
     due = before and before // ATTEMPTS_PER_REPORT < attempt // ATTEMPTS_PER_REPORT
     if due and len(lineage.ancestors) >= ATTEMPTS_PER_REPORT and lineage.state:
         reporting.report_ancestors(world)
-    if world.rank == 0 and world.roster.host_count == 1:
+    world.notify("attempt", from_attempt=before, from_step=lineage.step)
+
+
+def _note_attempt(world: World, on_hosts: int, trains: bool) -> int:
+    """Reserves the next attempt's number, and notes in the run's folder who takes part in it."""
+    lineage, attempt = world.lineage, reserve_attempt(world, on_hosts)
+    hosts = [world.roster.chips[rank].host for rank in world.roster.reporters]
+    # An exact job's next launch begins in memory, and loads nothing.
+    if trains and not (lineage.step or world.took_weights):
+        world.folder.note_inherited(Launch())
+    if not world.first_attempt:
+        world.folder.note_launch(attempt, world.roster.rank_of, b"".join(_chip_ids(world)))
+        if trains:
+            world.folder.note_newest_launch(attempt, lineage)
+    if world.folder.suspects().intersection(hosts):
+        world.folder.note_doubtful(attempt, attempt)
+    if world.roster.host_count == 1:
         world.folder.note_one_host(attempt)
         if not world.folder.always_on_one_host():
             log.warning(
@@ -182,7 +190,7 @@ def begin_attempt(world: World, reserved: int = 0) -> None:
                 "one. Use more hosts, or a new run. After a rehearsal, let the ranks pose as new "
                 "hosts: REPLAYAUDIT_HOST='spare{rank}'"
             )
-    if not before and world.rank == 0 and (earlier := world.folder.unrelated_checkpoints(lineage)):
+    if not lineage.attempt and (earlier := world.folder.unrelated_checkpoints(lineage)):
         log.warning(
             "this job starts at step 0, though its folder has checkpoints of earlier training, up "
             "to %s. They are never deleted, but `replayaudit resume` will now give this job's. To "
@@ -190,7 +198,7 @@ def begin_attempt(world: World, reserved: int = 0) -> None:
             "lists",
             world.folder.checkpoint_path(*earlier[-1]),
         )
-    world.notify("attempt", from_attempt=before, from_step=lineage.step)
+    return attempt
 
 
 def _launch_of(world: World, attempt: int) -> Launch:
@@ -276,9 +284,8 @@ def reserve_attempt(world: World, on_hosts: int) -> int:
 
 def open_claims(world: World) -> list[Claim]:
     """Gives every rank the disputed claims that a crash left undecided."""
-    mine = world.folder.open_claims() if world.rank == 0 else []
-    return list(
-        CaseFile.FromString(
-            world.side_channel.all_reduce(CaseFile(claims=mine).SerializeToString())
-        ).claims
-    )
+
+    def read() -> bytes:
+        return CaseFile(claims=world.folder.open_claims()).SerializeToString()
+
+    return list(CaseFile.FromString(world.from_storage(read)).claims)

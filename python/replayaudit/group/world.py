@@ -24,6 +24,10 @@ REPLICATED = (Work.copy, Work.update, Work.shard)
 log = logging.getLogger("replayaudit")
 
 
+class StorageError(OSError):
+    """A rank cannot read or write what the job needs. It is raised on every rank."""
+
+
 @dataclass(slots=True)
 class World:
     """The ways to reach other ranks and the disk, and the facts that all ranks agree on."""
@@ -78,6 +82,25 @@ class World:
     def step(self) -> int:
         """The step in progress."""
         return self.lineage.step + 1
+
+    def from_storage(self, work: Callable[[], bytes | None], mine: bool | None = None) -> bytes:
+        """Has rank 0 do some `work` on files, and gives all ranks its result. All ranks call it.
+
+        If given, `mine` says whether this rank does it. If the storage fails any of them, all raise
+        StorageError, so that none is left waiting.
+        """
+
+        def merge(items: list[bytes]) -> bytes:
+            failures = (each for each in items if each.startswith(b"!"))
+            return next(failures, b"") or b"+" + b"".join(each[1:] for each in items)
+
+        try:
+            item = b"+" + ((work() or b"") if (self.rank == 0 if mine is None else mine) else b"")
+        except OSError as error:
+            item = f"!{self.chip.host} cannot use the run's files: {error}".encode(errors="replace")
+        if (merged := self.side_channel.all_reduce(item, merge)).startswith(b"!"):
+            raise StorageError(merged[1:].decode())
+        return merged[1:]
 
     def notify(self, kind: str, **fields: Any) -> None:
         """Passes an event to the job's observer."""

@@ -19,7 +19,7 @@ from replayaudit.digest import digest, raw_bytes
 from replayaudit.evidence_pb2 import File, Lineage
 from replayaudit.job import Array, Job
 from replayaudit.record import formats
-from replayaudit.record.files import sync_folder, write_file
+from replayaudit.record.files import ABSENT, files_in, sync_folder, write_file
 
 MANIFEST = "manifest.json"
 MAX_SHARDS = 64
@@ -28,6 +28,8 @@ MAX_SHARDS = 64
 MAX_HASHED_BYTES = 1 << 30
 #: Ranks leave this file in a checkpoint that they find damaged. It is then no longer recommended.
 DAMAGED = "damaged.txt"
+#: An empty file in a checkpoint that did not read back. Its manifest cannot say so.
+FAILED = "failed"
 _READ_BYTES = 1 << 18
 
 log = logging.getLogger("replayaudit")
@@ -155,6 +157,25 @@ def mark_damaged(path: Path, reason: str) -> None:
         log.warning("%s is damaged, and cannot be marked; remove it by hand: %s", path, error)
 
 
+def mark_failed(path: Path) -> None:
+    """Leaves `FAILED`. If the storage takes not even an empty file, the manifest gets that name."""
+    try:
+        (path / FAILED).touch()
+    except OSError:
+        with contextlib.suppress(OSError):
+            (path / MANIFEST).rename(path / FAILED)
+
+
+def looks_whole(path: Path) -> bool:
+    """Whether a checkpoint has its manifest and shards, and no mark against it."""
+    try:
+        shards = map(shard_name, range(read_manifest(path).get("shards", 0)))
+    except ValueError:
+        return False
+    names = {each.name for each in files_in(path)}
+    return names.issuperset(shards) and names.isdisjoint((DAMAGED, FAILED))
+
+
 def read_manifest(path: Path, name: str = MANIFEST) -> dict[str, Any]:
     """Raises ValueError if the manifest is missing, damaged, or from a newer release."""
     try:
@@ -169,6 +190,12 @@ def read_manifest(path: Path, name: str = MANIFEST) -> dict[str, Any]:
             f"{formats.MANIFEST}: upgrade replayaudit"
         )
     return manifest
+
+
+def raise_if_unread(error: ValueError) -> None:
+    """Raises the OSError behind an error of `read_manifest`, unless there is just no manifest."""
+    if isinstance(cause := error.__cause__, OSError) and not isinstance(cause, ABSENT):
+        raise cause
 
 
 def unusable(path: Path, reason: object) -> ValueError:

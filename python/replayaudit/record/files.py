@@ -1,9 +1,38 @@
-"""Atomic, durable file writes: after a crash, a file is either complete or absent."""
+"""Reads and writes files, so that neither a crash nor failing storage gives a wrong picture.
+
+After a crash, a file is either complete or absent. And only "no such file" means that it is absent:
+`Path.glob`, and in some Pythons `Path.exists`, take any error for that.
+"""
 
 import contextlib
 import errno
+import fnmatch
 import os
 from pathlib import Path
+
+ABSENT = FileNotFoundError, NotADirectoryError
+
+
+def is_there(path: Path) -> bool:
+    """Raises OSError if the storage does not say."""
+    with contextlib.suppress(*ABSENT):
+        path.stat()
+        return True
+    return False
+
+
+def read_if_there(path: Path) -> bytes:
+    """Empty if there is no such file. Raises OSError if it cannot be read."""
+    with contextlib.suppress(*ABSENT):
+        return path.read_bytes()
+    return b""
+
+
+def files_in(folder: Path, pattern: str = "*") -> list[Path]:
+    """Sorted, and empty if there is no such folder. Raises OSError if it cannot be listed."""
+    with contextlib.suppress(*ABSENT):
+        return [folder / name for name in sorted(fnmatch.filter(os.listdir(folder), pattern))]
+    return []
 
 
 def write_file(

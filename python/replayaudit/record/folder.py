@@ -10,6 +10,7 @@ convicted           the chips that the run's inquests have convicted
 repairs             the verdicts whose chips the service has said are repaired
 ended               why the job ended, if some ranks may not have heard
 failed-saves/       the path of each framework's checkpoint that is incomplete or wrong
+misses/             one empty file for each error that the self-check passed, which stops retention
 withdrawn/          one empty file for each stretch of steps that a sample or a proof put in doubt
 doubtful/           likewise for the steps of each chip that is convicted or the lone suspect
 dissents/           notes from withdrawn/ that the service has heard of, kept for other runs'
@@ -30,6 +31,8 @@ origins/            each such checkpoint, for later starts and for the runs that
 resumed-from        the other folder whose attempts this run's descend from
 former-runs/        the runs that this folder was before it was moved, copied or renamed
 key, secret         random bytes, which are made once for the run
+
+A method that cannot read what it needs raises OSError, unless it says what it assumes instead.
 """
 
 import contextlib
@@ -67,8 +70,23 @@ from replayaudit.evidence_pb2 import (
 )
 from replayaudit.evidence_pb2 import Launch as Inherited
 from replayaudit.record import formats
-from replayaudit.record.checkpoint import MANIFEST, MAX_SHARDS, read_lineage, read_manifest
-from replayaudit.record.files import same_place, write_file
+from replayaudit.record.checkpoint import (
+    FAILED,
+    MANIFEST,
+    MAX_SHARDS,
+    NewerFormatError,
+    looks_whole,
+    read_lineage,
+    read_manifest,
+)
+from replayaudit.record.files import (
+    ABSENT,
+    files_in,
+    is_there,
+    read_if_there,
+    same_place,
+    write_file,
+)
 
 MAX_OPEN_CLAIMS = 1024
 #: The service takes no launch with more.
@@ -114,6 +132,7 @@ class RunFolder:
         #: False for a verifier, which must leave no case for a restart to reopen.
         self.keeps_claims = True
         self._has_shared_service = False
+        self._unwritten_misses: set[Path] = set()
 
     def key(self) -> bytes:
         """Reads the run's random key, making it on first use.
@@ -141,8 +160,10 @@ class RunFolder:
         Raises ValueError if the run has begun, and the secret no longer fits that label.
         """
         label, folder, old = self.path / "run.json", str(self.path), {}
-        with contextlib.suppress(OSError, ValueError, KeyError, TypeError):
-            old = json.loads(label.read_bytes())
+        noted = read_if_there(label)
+        # The folder that this one was copied from may be another user's.
+        with contextlib.suppress(*ABSENT, PermissionError, ValueError, KeyError, TypeError):
+            old = json.loads(noted)
             if self.path.samefile(old["folder"]):  # the same folder by another path
                 folder = old["folder"]
         secret = self.secret()
@@ -178,13 +199,15 @@ class RunFolder:
 
     def original(self, attempt: int) -> Path | None:
         """The folder that had an attempt, if this one is a copy of it and it is still there."""
-        with contextlib.suppress(OSError, ValueError, KeyError, TypeError):
+        with contextlib.suppress(*ABSENT, ValueError, KeyError, TypeError):
             if last := self._former_end(attempt):
                 place = os.fsdecode((self.path / "former-runs" / f"{last}.folder").read_bytes())
             else:
                 place = json.loads((self.path / "run.json").read_bytes())["folder"]
-            if Path(place, "key").read_bytes() == self.key() and not same_place(place, self.path):
-                return Path(place)
+            with contextlib.suppress(PermissionError):  # It is another user's.
+                key = Path(place, "key").read_bytes()
+                if key == self.key() and not same_place(place, self.path):
+                    return Path(place)
         return None
 
     def new_attempt(self, data_order: str = "", after: int = 0, confirmed: bool = False) -> int:
@@ -203,7 +226,7 @@ class RunFolder:
         elif not confirmed and self.has_begun():
             after = max(after, _clock())
             log.warning("nobody can confirm that %s is current: its attempts skip ahead", self.path)
-        attempt = max([after, *self._taken()]) + 1
+        attempt = max([after, *self._taken(), *(each for each, _ in self.checkpoints())]) + 1
         try:
             write_file(self._attempts / str(attempt), data_order.encode(), replace=False)
         except FileExistsError:
@@ -247,7 +270,7 @@ class RunFolder:
 
     def last_launch(self) -> int:
         """The first attempt of the newest launch, or 0."""
-        return max((int(path.stem) for path in self._launches.glob("*.chips")), default=0)
+        return max(self._first_attempts(), default=0)
 
     def has_begun(self) -> bool:
         return bool(self._taken())
@@ -256,7 +279,7 @@ class RunFolder:
         """Whether this is, or holds, a file that was written before the run's first attempt."""
         with contextlib.suppress(FileNotFoundError):
             firsts = [(self._attempts / str(min(taken))).stat()] if (taken := self._taken()) else []
-            files = (each.stat() for each in (path, *path.glob("*")) if each.is_file())
+            files = (each.stat() for each in (path, *files_in(path)) if each.is_file())
             return not path.is_symlink() and any(
                 file.st_mtime_ns < first.st_mtime_ns for file in files for first in firsts
             )
@@ -283,14 +306,14 @@ class RunFolder:
 
     def note_shared_service(self) -> None:
         """Such a service may hold doubts that the folder lacks. internal/notes reads this."""
-        if not (note := self._launches / "shared-service").exists():
+        if not is_there(note := self._launches / "shared-service"):
             write_file(note, b"")
         self._has_shared_service = True
 
     def had_other_service(self, attempt: int, shared: bool) -> bool:
         """Whether an attempt had the run's own service, if this one is `shared`, or the reverse."""
-        had_shared = (self._attempts / f"{attempt}.shared").exists()
-        return had_shared != shared and (self.path / "service" / "spools").exists()
+        had_shared = is_there(self._attempts / f"{attempt}.shared")
+        return had_shared != shared and is_there(self.path / "service" / "spools")
 
     def pin_clean_copy(self, path: Path) -> None:
         """Keeps `verify --follow` from deleting another run's copy, if this one begins at it.
@@ -299,7 +322,7 @@ class RunFolder:
         """
         for copy in (path := path.resolve()), path.parent:
             is_copy = re.fullmatch(r"attempt-\d+-step-\d+-verified(-\d+)?", copy.name)
-            if is_copy and (copy.parent / "run.json").exists():
+            if is_copy and is_there(copy.parent / "run.json"):
                 pin = copy.parent / "begun-from" / copy.name
                 try:
                     if not (pin.exists() or same_place(copy.parent, self.path)):
@@ -310,7 +333,7 @@ class RunFolder:
 
     def chip_ids(self, attempts: Iterable[int]) -> bytes:
         """The chips of the launches that had these attempts."""
-        known = [int(path.stem) for path in self._launches.glob("*.chips")]
+        known = self._first_attempts()
         firsts = {max((n for n in known if n <= attempt), default=0) for attempt in attempts}
         ids = (split_ids(_read_checked(self._launches / f"{first}.ids")) for first in firsts)
         return b"".join(sorted(set().union(*ids)))
@@ -342,7 +365,7 @@ class RunFolder:
 
     def _start_of(self, attempt: int) -> Inherited:
         noted = self._attempts / f"{attempt}.one-host"
-        dated = noted if noted.exists() else self._attempts / str(attempt)
+        dated = noted if is_there(noted) else self._attempts / str(attempt)
         began_s = float(_read_checked(noted) or dated.stat().st_mtime)  # Older notes are empty.
         return Inherited(first_attempt=attempt, chips=self.chip_ids([attempt]), began_s=began_s)
 
@@ -365,7 +388,7 @@ class RunFolder:
 
     def heirs_start(self, lineage: Lineage) -> Inherited | None:
         """This run's last such launch that led to an unproved state."""
-        noted = {int(path.stem) for path in self._launches.glob("*.heir")} & _attempts_of(lineage)
+        noted = self._first_attempts("heir") & _attempts_of(lineage)
         first = max(noted, default=0)
         if not first or lineage.grade == Grade.clean or self.former_run(first):
             return None
@@ -375,8 +398,8 @@ class RunFolder:
     def origins_of(self, lineage: Lineage) -> list[Origin]:
         """The other runs' checkpoints that led to a state, as of the last start that had any."""
         origins = []
-        for path in sorted(self.path.glob("origins/*.origin")):
-            with contextlib.suppress(OSError, DecodeError):
+        for path in files_in(self.path / "origins", "*.origin"):
+            with contextlib.suppress(DecodeError):
                 origins.append(Origin.FromString(path.read_bytes()))
         led = [each for each in origins if led_to(each.at, lineage)]
         last = max((each.at for each in led), key=lambda at: (at.attempt, at.step), default=None)
@@ -392,15 +415,22 @@ class RunFolder:
             _write_checked(self._launches / f"{first_attempt}.sample", sample.SerializeToString())
 
     def launches(self, last_attempt: int, passed: Point) -> list[Launch]:
-        """The launches up to an attempt, oldest first. `passed` counts even without its record."""
-        firsts = sorted({1, *(int(path.stem) for path in self._launches.glob("*.chips"))})
+        """The launches up to an attempt, oldest first. `passed` counts even without its record.
+
+        If they cannot be read, any chip may have been there from the start, and passed no sample.
+        """
         launches = []
-        for first, following in zip(firsts, [*firsts[1:], last_attempt + 1], strict=True):
-            serials = _read_checked(self._launches / f"{first}.chips")
-            noted = Point.FromString(_read_checked(self._launches / f"{first}.sample"))
-            own = [p for p in (noted, passed) if serials and first <= p.attempt < following]
-            last = max(((p.attempt, p.step) for p in own), default=(0, 0))
-            launches.append(Launch(first, serials, last))
+        try:
+            firsts = sorted({1, *self._first_attempts()})
+            for first, following in zip(firsts, [*firsts[1:], last_attempt + 1], strict=True):
+                serials = _read_checked(self._launches / f"{first}.chips")
+                noted = Point.FromString(_read_checked(self._launches / f"{first}.sample"))
+                own = [p for p in (noted, passed) if serials and first <= p.attempt < following]
+                last = max(((p.attempt, p.step) for p in own), default=(0, 0))
+                launches.append(Launch(first, serials, last))
+        except OSError as error:
+            log.warning("cannot tell when a chip joined, so all steps count as its: %s", error)
+            launches = [Launch(1, b"", (0, 0))]
         return [launch for launch in launches if launch.first_attempt <= last_attempt]
 
     def note_end(self, group: bytes, why: bytes) -> None:
@@ -412,25 +442,30 @@ class RunFolder:
             log.warning("some ranks may not learn that the job has ended: %s", error)
 
     def end_of(self, group: bytes) -> bytes:
-        """What `note_end` was given for this group, or b""."""
-        noted = _read_checked(self.path / "ended")
-        return noted.removeprefix(group) if noted.startswith(group) else b""
+        """What `note_end` was given for this group, or b"" if that is not known yet."""
+        with contextlib.suppress(OSError):  # The caller goes on waiting, and asks again.
+            if (noted := _read_checked(self.path / "ended")).startswith(group):
+                return noted.removeprefix(group)
+        return b""
 
     def convicted(self) -> set[str]:
         """The serials of the chips that the run has convicted, unless known to be repaired."""
         return set(filter(None, _read_checked(self.path / "convicted").decode().split("\0")))
 
     def note_convicted(self, serials: Collection[str]) -> None:
-        self._set_convicted(self.convicted().union(serials))
+        try:
+            self._set_convicted(self.convicted().union(serials))
+        except OSError as error:
+            log.warning("only the service knows which chips a restart must avoid: %s", error)
 
     def note_repaired(self, verdicts: Mapping[str, str]) -> None:
         """Takes the serial of each repaired chip, by verdict. What came before no longer counts."""
         known = self._repairs()
         if new := {serial for verdict, serial in verdicts.items() if verdict not in known}:
-            self._set_convicted(self.convicted() - new)
             links = self.accused_links()
             rest = [x for x in links if new.isdisjoint((x.sender.serial, x.receiver.serial))]
             try:
+                self._set_convicted(self.convicted() - new)
                 if rest != links:
                     self._write_links(rest)
                 _write_checked(self.path / "repairs", json.dumps({**known, **verdicts}).encode())
@@ -492,7 +527,7 @@ class RunFolder:
         return self.is_refuted(point) or self._is_noted("dissents", point, 0)
 
     def is_refuted(self, point: tuple[int, int]) -> bool:
-        return (self.path / "refuted" / "{}-{}".format(*point)).exists()
+        return is_there(self.path / "refuted" / "{}-{}".format(*point))
 
     def note_doubtful(self, first_attempt: int, last_attempt: int) -> None:
         """Like `note_withdrawn`, for the attempts of a convicted chip or a lone suspect."""
@@ -528,7 +563,7 @@ class RunFolder:
             write_file(self.path / "training", str(attempt).encode(), sync=False)
 
     def being_verified(self) -> Path | None:
-        with contextlib.suppress(OSError, ValueError):
+        with contextlib.suppress(*ABSENT, ValueError):
             return Path((self.path / "verifying").read_text())
         return None
 
@@ -587,8 +622,8 @@ class RunFolder:
 
     def open_claims(self) -> list[Claim]:
         claims = []
-        for path in sorted(self._open.glob("*.claim"), reverse=True)[:MAX_OPEN_CLAIMS]:
-            with contextlib.suppress(OSError, DecodeError):
+        for path in files_in(self._open, "*.claim")[::-1][:MAX_OPEN_CLAIMS]:
+            with contextlib.suppress(*ABSENT, DecodeError):
                 claim = Claim.FromString(path.read_bytes())
                 if self._claim_path(claim) == path:  # The name is a digest of the contents.
                     claims.append(claim)
@@ -633,8 +668,19 @@ class RunFolder:
 
         - those that it has pinned, and the one that is being verified;
         - if the job `waits`, those that no certificate in its past has overtaken. Their own may be
-          on its way, or they are withdrawn and could be proved. So old feedback only keeps more.
+          on its way, or they are withdrawn and could be proved.
+
+        So is any of which the storage does not let it tell.
         """
+        try:
+            return self._needs(path, saved, job, feedback, waits)
+        except OSError as error:
+            log.warning("keeping %s, as it may still be needed: %s", path, error)
+            return True
+
+    def _needs(
+        self, path: Path, saved: Lineage, job: Lineage, feedback: Feedback | None, waits: bool
+    ) -> bool:
         pinned = [*feedback.pinned, self.being_verified()] if feedback is not None else []
         if any(each and same_place(path, each) for each in pinned):
             return True
@@ -657,25 +703,33 @@ class RunFolder:
         earlier = (each for each in self._taken() if each < saved.attempt)
         return saved.grade == Grade.screened and all(map(self._had_one_host, earlier))
 
+    def note_miss(self, at: Point, serial: str) -> None:
+        """Stops retention, as a replay differs from a chip's work that passed the exact self-check.
+
+        The service will halt the run, and its operator may then choose any checkpoint. But the
+        feedback may not say so for a long time.
+        """
+        name = f"{at.attempt}-{at.step}-{digest(serial).hex()}.miss"
+        self._unwritten_misses.add(self.path / "misses" / name)
+        with contextlib.suppress(OSError):  # `prune` tries again, before it deletes anything.
+            self._write_misses()
+
     def prune(
         self, keep: int, feedback: Feedback | None, lineage: Lineage, good_step: int | None = None
     ) -> None:
         """Deletes all but the newest `keep` checkpoints, and those that the run `needs`.
 
-        With `feedback` it also keeps the two newest that can be certified, in case a pinned one is
-        lost before the feedback says so. After a failed save, `good_step` is that of the last one
-        that succeeded, which is kept too.
+        It keeps the newest that looks whole. With `feedback` it keeps two such that can be
+        certified, in case a pinned one is lost before the feedback says so. After a failed save,
+        `good_step` is that of the last one that succeeded, which is kept too. If the folder cannot
+        be read, it deletes nothing.
         """
-        saved = {point: self._lineage_at(point, lineage) for point in self.checkpoints()}
-        spared = {*list(saved)[-keep:], *(point for point in saved if point[1] == good_step)}
-        if feedback is not None:
-            spared.update([p for p in saved if self.can_be_certified(saved[p])][-2:])
-            if not any(same_place(Path(each).parent, self.path) for each in feedback.pinned):
-                feedback = Feedback(pinned=feedback.pinned)  # Its certificates are of other files.
-        for point in saved:
-            path = self.checkpoint_path(*point)
-            if point not in spared and not self.needs(path, saved[point], lineage, feedback):
-                _delete(path)
+        try:
+            if feedback is None or not self._awaits_halt(feedback):
+                for path in self._replaced(keep, feedback, lineage, good_step):
+                    _delete(path)
+        except OSError as error:
+            log.warning("keeping all checkpoints, as any may still be needed: %s", error)
 
     def unrelated_checkpoints(self, lineage: Lineage) -> list[tuple[int, int]]:
         """Untainted checkpoints that have no attempt in common with `lineage`.
@@ -695,6 +749,45 @@ class RunFolder:
         others = ((a, step) for a, step in self.checkpoints() if step > 0 and a not in attempts)
         return [point for point in others if unrelated(self.checkpoint_path(*point))]
 
+    def _replaced(
+        self, keep: int, feedback: Feedback | None, job: Lineage, good_step: int | None
+    ) -> list[Path]:
+        found = {self.checkpoint_path(*p): self._lineage_at(p, job) for p in self.checkpoints()}
+        saved = {path: lineage for path, lineage in found.items() if lineage is not None}
+        whole = [path for path in saved if looks_whole(path)]
+        spared = {*list(saved)[-keep:], *whole[-1:]}
+        spared.update(path for path in saved if saved[path].step == good_step)
+        if feedback is not None:
+            spared.update([path for path in whole if self.can_be_certified(saved[path])][-2:])
+            if not any(same_place(Path(each).parent, self.path) for each in feedback.pinned):
+                feedback = Feedback(pinned=feedback.pinned)  # Its certificates are of other files.
+        others = (path for path in saved if path not in spared)
+        return [path for path in others if not self._needs(path, saved[path], job, feedback, True)]
+
+    def _write_misses(self) -> None:
+        for note in self._unwritten_misses:
+            note.parent.mkdir(exist_ok=True)
+            write_file(note, b"")
+        self._unwritten_misses.clear()
+
+    def _awaits_halt(self, feedback: Feedback) -> bool:
+        """Whether the feedback may be from before a `note_miss` reached the service.
+
+        It is not, once it names the chip, if that was convicted, and certifies a later step. During
+        a halt it certifies none.
+        """
+        self._write_misses()
+        newest, held = (feedback.certified.attempt, feedback.certified.step), False
+        for note in files_in(self.path / "misses", "[0-9]*-[0-9]*-*.miss"):
+            attempt, step, chip = note.stem.split("-")
+            unnamed = {digest(each).hex() for each in self.convicted().difference(feedback.named)}
+            if newest >= (int(attempt), int(step)) and chip not in unnamed:
+                note.unlink(missing_ok=True)
+            elif not held:
+                held = True
+                log.warning("keeping all checkpoints, as the self-check missed an error: %s", note)
+        return held
+
     def _other_source(self, path: Path) -> bytes:
         """What tells the folder that wrote a checkpoint from this one, or b"" if nothing does.
 
@@ -702,16 +795,14 @@ class RunFolder:
         """
         manifest = read_manifest(path)
         key = str(manifest.get("key", ""))
-        with contextlib.suppress(OSError):
-            key = key or (path.parent / "key").read_bytes().hex()
+        key = key or read_if_there(path.parent / "key").hex()
         if key not in ("", self.key().hex()):
             return key.encode()
         # Folders can share a key: one may be a copy of the other, or have been given its key.
         name, attempt = manifest.get("run_name"), read_lineage(path).attempt
-        with contextlib.suppress(OSError):
-            name = name or _name_in(path.parent)
-        formerly = (p for p in self.path.glob("former-runs/*") if p.name.isdigit())
-        own = {self.full_name(), *(p.read_text() for p in formerly if int(p.name) >= attempt)}
+        name = name or _name_in(path.parent)
+        formerly = (self.former_run(last) for last in self._former_ends() if last >= attempt)
+        own = {self.full_name(), *formerly}
         return str(name).encode() if name and name not in own else b""
 
     def _repairs(self) -> dict[str, str]:
@@ -722,7 +813,7 @@ class RunFolder:
 
     def _former_ends(self) -> list[int]:
         """The last attempt of each run that this folder was before."""
-        return [int(p.name) for p in self.path.glob("former-runs/*") if p.name.isdigit()]
+        return [int(p.name) for p in files_in(self.path / "former-runs") if p.name.isdigit()]
 
     def _former_end(self, attempt: int) -> int:
         return min((each for each in self._former_ends() if each >= attempt), default=0)
@@ -736,10 +827,10 @@ class RunFolder:
 
     def _notes(self, kind: str) -> dict[Path, str]:
         """With their names. A dissent's stays in its proof's folder if `verify` is killed."""
-        notes = {each: each.name for each in self.path.glob(f"{kind}/*")}
-        for each in self.path.glob("attempt-*-verified*/dissent") if kind == "withdrawn" else ():
-            with contextlib.suppress(OSError, ValueError):
-                notes[each] = each.read_text()
+        notes = {each: each.name for each in files_in(self.path / kind)}
+        for proof in files_in(self.path, "attempt-*-verified*") if kind == "withdrawn" else ():
+            with contextlib.suppress(*ABSENT, ValueError):
+                notes[proof / "dissent"] = (proof / "dissent").read_text()
         return notes
 
     def _is_noted(self, kind: str, point: tuple[int, int], vetted: int) -> bool:
@@ -749,16 +840,13 @@ class RunFolder:
         return any((int(s[1]), int(s[2])) < point and point[0] <= int(s[3]) for s in counted)
 
     def _set_convicted(self, serials: set[str]) -> None:
-        try:
-            if serials != self.convicted():
-                _write_checked(self.path / "convicted", _joined(serials))
-        except OSError as error:
-            log.warning("only the service knows which chips a restart must avoid: %s", error)
+        if serials != self.convicted():
+            _write_checked(self.path / "convicted", _joined(serials))
 
     def _random_file(self, name: str, size_bytes: int, mode: int = 0o666) -> bytes:
         """Random bytes that stay with the folder, made by whoever asks first."""
         path = self.path / name
-        if not path.exists():
+        if not is_there(path):
             with contextlib.suppress(FileExistsError):
                 write_file(path, os.urandom(size_bytes), replace=False, mode=mode)
         # Nothing checks these bytes later, and a rank with its own key would leave the others.
@@ -772,7 +860,7 @@ class RunFolder:
         return {each for each in taken if self.had_other_service(each, shared=True)}
 
     def _had_one_host(self, attempt: int) -> bool:
-        return (self._attempts / f"{attempt}.one-host").exists()
+        return is_there(self._attempts / f"{attempt}.one-host")
 
     def _stamp(self) -> bytes:
         """When the first attempt's file came to be here. No copy can keep that time."""
@@ -782,14 +870,29 @@ class RunFolder:
     def _taken(self) -> list[int]:
         return [int(name) for name in os.listdir(self._attempts) if name.isdigit()]
 
-    def _lineage_at(self, point: tuple[int, int], job: Lineage) -> Lineage:
-        """A checkpoint's lineage, or what is safe to assume if its manifest cannot be read."""
+    def _first_attempts(self, note: str = "chips") -> set[int]:
+        """Those of the launches that have such a note."""
+        return {int(path.stem) for path in files_in(self._launches, f"*.{note}")}
+
+    def _lineage_at(self, point: tuple[int, int], job: Lineage) -> Lineage | None:
+        """A checkpoint's lineage, or what is safe to assume if its manifest is missing or damaged.
+
+        None unless it is known to be this run's to delete. A link is an operator's.
+        """
+        path = self.checkpoint_path(*point)
         try:
-            saved = read_lineage(self.checkpoint_path(*point))
+            if path.is_symlink() or not self.wrote(path):
+                return None
+            saved = read_lineage(path)
         except ValueError as error:
             saved = Lineage(grade=Grade.screened)
             if isinstance(error.__cause__, FileNotFoundError):  # unfinished, so no lineage needs it
-                saved.ancestors.add(attempt=job.attempt)
+                if point[0] in self._taken():
+                    saved.ancestors.add(attempt=job.attempt)
+            elif isinstance(error.__cause__, OSError) or isinstance(error, NewerFormatError):
+                return None
+        if is_there(path / FAILED):
+            saved.grade = Grade.tainted
         saved.attempt, saved.step = point
         return saved
 
@@ -808,14 +911,14 @@ def _identity(name: str, folder: str, secret: bytes) -> tuple[str, bytes]:
 
 def _name_in(folder: Path) -> str:
     with contextlib.suppress(ValueError, KeyError, TypeError):
-        return str(json.loads((folder / "run.json").read_bytes())["run"])
+        return str(json.loads(read_if_there(folder / "run.json"))["run"])
     return ""
 
 
 def written_on_one_host(path: Path) -> bool:
     """An earlier release's manifest does not say, but the folder that it lies in does."""
     noted = path.parent / "attempts" / f"{read_lineage(path).attempt}.one-host"
-    return bool(read_manifest(path).get("hosts", 1 if noted.exists() else 0) == 1)
+    return bool(read_manifest(path).get("hosts", 1 if is_there(noted) else 0) == 1)
 
 
 def _joined(serials: Iterable[str]) -> bytes:
@@ -837,9 +940,9 @@ def where_saved(path: Path) -> Path:
     target, way = path.resolve(), [path]
     while way[-1].is_symlink() and len(way) <= 40:  # as many as Linux follows
         way.append(way[-1].parent / way[-1].readlink())
-    if not (target.parent / "run.json").exists():
+    if not is_there(target.parent / "run.json"):
         for link in reversed(way[:-1]):
-            if link.name.startswith("attempt-") and (link.parent / "run.json").exists():
+            if link.name.startswith("attempt-") and is_there(link.parent / "run.json"):
                 return link.parent.resolve() / link.name
     return target
 
@@ -863,11 +966,8 @@ def _write_checked(path: Path, body: bytes) -> None:
 
 def _read_checked(path: Path) -> bytes:
     """Empty if the file is missing or damaged."""
-    with contextlib.suppress(OSError):
-        raw = path.read_bytes()
-        if raw[:16] == digest(raw[16:]):
-            return raw[16:]
-    return b""
+    raw = read_if_there(path)
+    return raw[16:] if raw[:16] == digest(raw[16:]) else b""
 
 
 def led_to(earlier: Point | Lineage, job: Lineage) -> bool:

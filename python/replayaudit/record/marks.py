@@ -4,7 +4,6 @@ A manifest cannot say what was found out after it was written. That is in the ot
 in its part of the ledger. The new run's service is told where to look for what is found out later.
 """
 
-import contextlib
 import json
 import logging
 import subprocess
@@ -14,7 +13,7 @@ from typing import Any
 from replayaudit.environment import switch
 from replayaudit.evidence_pb2 import Grade, Launch, Lineage, Origin
 from replayaudit.record import checkpoint
-from replayaudit.record.files import same_place
+from replayaudit.record.files import is_there, read_if_there, same_place
 from replayaudit.record.folder import RunFolder, add_origins
 from replayaudit.record.spool import find_command
 from replayaudit.settings import ACCEPT_DOUBTFUL
@@ -44,7 +43,8 @@ def taints(notes: Path, own: RunFolder, service: str, accepts: bool = False) -> 
     except OSError as error:  # There may be a mark that only the ledger knows.
         mark = f"cannot tell whether the run that wrote {notes} still trusts it: {error}"
         if not accepts:
-            advice = "Try again once its service answers"
+            advice = "Try again once "
+            advice += "that can be read" if error.errno else "its service answers"
             if isinstance(error, _LostRunError):
                 advice = "Give its path in that folder, or copy the whole folder. To take it as "
                 advice += f"unaudited, delete {notes / checkpoint.MANIFEST}"
@@ -66,7 +66,8 @@ def _look_up(notes: Path, own: RunFolder, service: str) -> tuple[str, Launch]:
     """Another run's mark on a checkpoint or "", and what a launch from it must tell the service."""
     try:
         manifest, lineage = checkpoint.read_manifest(notes), checkpoint.read_lineage(notes)
-    except ValueError:  # It was not audited, or loading it will fail.
+    except ValueError as error:  # It was not audited, or loading it will fail.
+        checkpoint.raise_if_unread(error)
         return "", Launch()
     if lineage.grade == Grade.tainted or manifest.get("problem"):
         return "", Launch()  # Its manifest says all.
@@ -83,7 +84,7 @@ def _look_up(notes: Path, own: RunFolder, service: str) -> tuple[str, Launch]:
     if lineage.grade != Grade.clean and any(map(folder.is_withdrawn, points_of(lineage))):
         return "it is withdrawn, since a sample or a proof failed", Launch()
     # A run may have had its own service in some attempts, and a shared one in others.
-    its_own = str(folder.path) if (folder.path / "service" / "spools").exists() else ""
+    its_own = str(folder.path) if is_there(folder.path / "service" / "spools") else ""
     answers = [_listed(run or str(folder.path), each) for each in dict.fromkeys((its_own, service))]
     listed = [each for answer in answers for each in answer]
     mark = max(_listed_mark(answer, notes, lineage) for answer in answers)
@@ -140,19 +141,27 @@ def _unproved(lineage: Lineage, listed: list[dict[str, Any]]) -> list[tuple[int,
 
 
 def _folder_of(notes: Path, manifest: dict[str, Any], own: RunFolder) -> RunFolder | None:
-    """The folder of the run that wrote a checkpoint, if that can still be found."""
+    """The folder of the run that wrote a checkpoint, if that can still be found.
+
+    Raises OSError if it may be one that cannot be read.
+    """
+    places, unread = list(notes.parents), None
     if key := manifest.get("run"):  # A framework wrote it, in a place of its own.
-        above = (each / name for each in notes.parents for name in ("", "replayaudit"))
-        for place in *above, Path(manifest.get("folder", own.path)), own.path:
-            with contextlib.suppress(OSError):
-                if (place / "run.json").exists() and key == (place / "key").read_bytes().hex():
-                    return RunFolder(place)
-        return None
-    for place in notes.parents:
-        with contextlib.suppress(OSError):
-            if (place / "run.json").exists() and (folder := RunFolder(place)).wrote(notes):
-                return folder
-    return own if manifest.get("key") == own.key().hex() and own.wrote(notes) else None
+        places = [each / name for each in places for name in ("", "replayaudit")]
+        places += Path(manifest.get("folder", own.path)), own.path
+    for place in places:
+        try:
+            if is_there(place / "run.json") and (
+                key == read_if_there(place / "key").hex() if key else RunFolder(place).wrote(notes)
+            ):
+                return RunFolder(place)
+        except OSError as error:
+            unread = unread or error
+    if not key and manifest.get("key") == own.key().hex() and own.wrote(notes):
+        return own
+    if unread:
+        raise unread
+    return None
 
 
 def _listed(run: str, service: str) -> list[dict[str, Any]]:

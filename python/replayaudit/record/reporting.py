@@ -12,6 +12,7 @@ from replayaudit.evidence_pb2 import Checkpoint, Dissent, Doubt, Grade, Launch, 
 from replayaudit.group import admission
 from replayaudit.group.world import World
 from replayaudit.job import PeerLostError
+from replayaudit.record import checkpoint
 
 HOSTS_TO_CERTIFY = 3
 #: The service calls a run silent unless it hears from three hosts within 20 s.
@@ -22,6 +23,10 @@ MAX_NAMED_REPORTED = 64
 
 def report_checkpoint(world: World, saved: Checkpoint) -> None:
     """Checks with a tally that all ranks agree on what was saved, and reports it."""
+    own_path = world.folder.checkpoint_path(world.lineage.attempt, world.lineage.step)
+    failed = not all(file.matches for file in saved.files)
+    if world.rank == 0 and failed and saved.path == str(own_path):
+        checkpoint.mark_failed(own_path)
     view = draw(world.lineage.SerializeToString(), saved.SerializeToString())
     sums = world.tally.take(chips=1, checkpoint=view)
     if not world.tally.unanimous(sums["checkpoint"], view):

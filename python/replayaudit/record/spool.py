@@ -39,7 +39,13 @@ from replayaudit.evidence_pb2 import (
     Report,
 )
 from replayaudit.record import formats
-from replayaudit.record.files import fill_reserve, write_file, write_from_reserve
+from replayaudit.record.files import (
+    files_in,
+    fill_reserve,
+    read_if_there,
+    write_file,
+    write_from_reserve,
+)
 from replayaudit.record.folder import RunFolder
 from replayaudit.settings import Settings
 
@@ -77,6 +83,8 @@ class Spool:
     ) -> None:
         self._membership = membership
         self._folder, self.run, self._chip, self._service = folder, run, chip, service
+        #: Stands for the service in a second spool; see internal/agent/labels.go.
+        self._label = digest(*sorted(_nodes(service))).hex()[:16] if service else "agent"
         self._claim_log = folder / "claims" / f"{run}.{chip.name.replace('/', '_')}.log"
         self._open_log: io.FileIO | None = None
         self._last_progress: Path | None = None
@@ -111,14 +119,27 @@ class Spool:
         """A worker's spool. Its records carry the run's identity, from the run's folder.
 
         A job's `own_service` lives in that folder, so it knows of no attempt that the folder lacks.
+        Raises ValueError if no agent would ever find the job's evidence.
         """
-        run, membership = RunFolder(settings.folder).identify(settings.run)
+        folder = RunFolder(settings.folder)
+        run, membership = folder.identify(settings.run)
         spool = cls(settings.spool, run, chip, settings.service, membership)
         spool._asks_attempt = not own_service
+        try:
+            spool.overflow_to(folder.overflow_spool(chip.host))
+        except OSError as error:
+            if not settings.service:  # With one, the job starts an agent for the second spool.
+                raise ValueError(
+                    f"the agent of {settings.spool} cannot be told where evidence goes that does "
+                    f"not fit there: {error}. Make room, or give the job the service's addresses"
+                ) from error
         return spool
 
     def overflow_to(self, folder: Path) -> None:
-        """Sets the second spool, and tells the agent of it now, while the disk still has room."""
+        """Sets the second spool, and tells the agent of it now, while the disk still has room.
+
+        Raises OSError if the agent cannot be told. The second spool is set all the same.
+        """
         self._overflow = folder
         self._signal_overflow(folder)
 
@@ -207,10 +228,7 @@ class Spool:
 
     def agents_service(self) -> str:
         """The addresses that this spool's agent was last given, or "" if it has never had one."""
-        try:
-            return (self._folder / "agent.service").read_text()
-        except (OSError, ValueError):
-            return ""
+        return read_if_there(self._folder / "agent.service").decode(errors="replace")
 
     def ensure_agent(self) -> None:
         """Starts the host's agent unless one is running. If two start at once, one exits."""
@@ -263,24 +281,31 @@ class Spool:
                 note.parent.mkdir(0o770, exist_ok=True)
                 write_file(note, self._service.encode())
         except OSError as error:
+            if not (noted or os.access(self._folder / "outbox", os.W_OK)):
+                return  # All goes to the second spool, where each record has the service's label.
             other = noted or self.agents_service()
-            if self._service and other and not _nodes(other) & _nodes(self._service):
+            wanted = self._service or self.agents_service()
+            if other and not _nodes(other) & _nodes(wanted):
                 raise ValueError(
                     f"the agent of {self._folder} would send this job's evidence to {other}, and "
-                    f"cannot be told of {self._service}: {error}"
+                    f"cannot be told of {wanted or 'the change'}: {error}"
                 ) from error
 
     def _ensure_agent(self, folder: Path) -> None:
         if not self._service or (folder in self._agents and self._agents[folder].poll() is None):
             return
+        shared = folder == self._overflow
+        home = folder / "agents" / self._label if shared else folder
         try:
+            if shared:
+                home.mkdir(0o700, parents=True, exist_ok=True)
             # If an earlier job's agent cannot reach the service (agent.error), replace it, once,
             # with one that has this job's credential and addresses.
-            if folder in self._agents or not (folder / "agent.error").exists():
-                with open(folder / "agent.lock", "a") as lock:
+            if folder in self._agents or not (home / "agent.error").exists():
+                with open(home / "agent.lock", "a") as lock:
                     fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
-            command = [find_command(), "agent", "--spool", str(folder)]
-            command += ["--shared"] * (folder == self._overflow)
+            command = [find_command(), "agent", "--spool", str(folder), "--label", self._label]
+            command += ["--shared"] * shared
             # Appends, or an agent that gives up would overwrite the log of the one that runs.
             with open(folder / "agent.log", "a") as output:
                 if output.tell() > MAX_LOG_BYTES:
@@ -343,21 +368,34 @@ class Spool:
         (self._overflow / "outbox").mkdir(0o700, parents=True, exist_ok=True)
         path = self._store(self._overflow, evidence, max_records, sync)
         self._overflowed = True
-        self._signal_overflow(self._overflow)
+        with contextlib.suppress(OSError):
+            self._signal_overflow(self._overflow)
         self._ensure_agent(self._overflow)
         return path
 
     def _signal_overflow(self, overflow: Path) -> None:
-        """Touches the symlink by which the agent finds the second spool.
+        """Touches the link by which the agent finds the second spool, or makes one.
 
-        That works on a full disk.
+        That works on a full disk. A long symlink needs room, so a file that the agent has reserved
+        then holds the path.
         """
-        link = self._folder / "overflow" / digest(str(overflow)).hex()
-        with contextlib.suppress(OSError):
-            link.parent.mkdir(exist_ok=True)
-            link.symlink_to(overflow)
-        with contextlib.suppress(OSError):
-            os.utime(link, follow_symlinks=False)
+        links, name = self._folder / "overflow", digest(str(overflow)).hex()
+        if not files_in(links, f"{name}*"):
+            try:
+                links.mkdir(exist_ok=True)
+                try:
+                    (links / name).symlink_to(overflow)
+                except OSError as error:
+                    if error.errno != errno.EEXIST:
+                        mine = links / f"{name}.{os.urandom(4).hex()}.path"
+                        reserve = self._folder / "overflow-reserve"
+                        write_from_reserve(mine, os.fsencode(overflow), reserve)
+            except OSError:
+                if not files_in(links, f"{name}*"):  # The host's other workers try too.
+                    raise
+        for link in files_in(links, f"{name}*"):
+            with contextlib.suppress(OSError):
+                os.utime(link, follow_symlinks=False)
 
     def _store(
         self,
@@ -371,7 +409,7 @@ class Spool:
         evidence.dropped, evidence.format = self._dropped, formats.EVIDENCE
         body = evidence.SerializeToString()
         record = b"RAE%d" % formats.SPOOL + zlib.crc32(body).to_bytes(4, "little") + body
-        tags = self._tags(record) if folder == self._overflow else ""
+        tags = f".to-{self._label}{self._tags(record)}" if folder == self._overflow else ""
         path = folder / "outbox" / f"{time.time_ns():020d}-{os.urandom(6).hex()}{tags}.ev"
         if len(os.listdir(path.parent)) >= max_records:
             raise OSError("the spool is full; is the service reachable?")
@@ -385,10 +423,10 @@ class Spool:
         """HMACs for a record's file name, which show the agent that this host wrote it.
 
         They are needed in the second spool, since every host can write there. There is one for
-        each key that the agent may have: the credential's, and the one that a separately started
+        each key that the agent may have: the credential's, and those that a separately started
         agent leaves in the spool.
         """
-        keys, tags = [self._folder / "agent.key"], ""
+        keys, tags = [self._folder / "agent.key", self._folder / "host.key"], ""
         if credential := os.environ.get("REPLAYAUDIT_CREDENTIAL"):
             keys.append(Path(credential) / "key.pem")
         for key in keys:

@@ -162,9 +162,10 @@ class AccusedLinks:
 
     @classmethod
     def load(cls, world: World) -> "AccusedLinks":
-        saved = CaseFile(links=world.folder.accused_links() if world.rank == 0 else [])
-        links = CaseFile.FromString(world.side_channel.all_reduce(saved.SerializeToString())).links
-        return cls(links)
+        def read() -> bytes:
+            return CaseFile(links=world.folder.accused_links()).SerializeToString()
+
+        return cls(CaseFile.FromString(world.from_storage(read)).links)
 
     def arrange_relays(self, world: World, step: int) -> None:
         """Call it before each step's exchange. It does nothing unless something has changed."""

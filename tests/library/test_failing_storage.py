@@ -1,0 +1,117 @@
+"""What cannot be read is not absent, and failing storage leaves no rank waiting."""
+
+import errno
+import io
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from replayaudit import Chip, Claim, RunFolder, Settings
+from replayaudit.evidence_pb2 import Grade, Point
+from replayaudit.record import marks
+from replayaudit.record.spool import Spool
+from tests.exact.own_trainer import FAULTY_STEP, train
+from tests.library.test_retention import certifying, kept
+from tests.library.test_storage import write_checkpoints
+
+
+@contextmanager
+def unreadable(path: Path) -> Iterator[None]:
+    def failing(real: Any) -> Any:
+        def call(name: Any, *more: Any, **named: Any) -> Any:
+            if str(name) == str(path):
+                raise OSError(errno.EACCES, "refused", str(path))
+            return real(name, *more, **named)
+
+        return call
+
+    with pytest.MonkeyPatch.context() as patch:
+        for module, name in (io, "open"), (os, "listdir"), (os, "scandir"):
+            patch.setattr(module, name, failing(getattr(module, name)))
+        yield
+
+
+@pytest.fixture
+def folder(tmp_path: Path) -> RunFolder:
+    made = RunFolder(tmp_path / "run")
+    made.identify("run")
+    write_checkpoints(made, made.new_attempt(), [Grade.screened] * 4)
+    return made
+
+
+@pytest.mark.parametrize("name", ["withdrawn", "doubtful", "attempt-1-step-2/manifest.json"])
+def test_no_run_begins_from_a_checkpoint_whose_marks_cannot_be_read(
+    folder: RunFolder, tmp_path: Path, name: str
+) -> None:
+    heir, path = RunFolder(tmp_path / "heir"), folder.checkpoint_path(1, 2)
+    assert not marks.taints(path, heir, "")
+    with unreadable(folder.path / name), pytest.raises(ValueError, match=f"cannot tell.*{name}"):
+        marks.taints(path, heir, "")
+
+
+def test_a_note_that_cannot_be_read_is_not_overwritten(folder: RunFolder) -> None:
+    folder.note_convicted(["first"])
+    folder.note_suspect("first")
+    with unreadable(folder.path / "convicted"), unreadable(folder.path / "suspect-hosts"):
+        folder.note_convicted(["second"])
+        folder.note_suspect("second")
+    assert "first" in folder.convicted() & folder.suspects()
+    with unreadable(folder.path / "run.json"), pytest.raises(OSError, match="refused"):
+        folder.identify("renamed")
+
+
+@pytest.mark.parametrize("name", ["verifying", "attempt-1-step-1/manifest.json", "misses"])
+def test_retention_keeps_what_it_cannot_tell_of(folder: RunFolder, name: str) -> None:
+    with unreadable(folder.path / name):
+        assert 1 in kept(folder, certifying(folder, 4))
+    assert kept(folder, certifying(folder, 4)) == [3, 4]
+
+
+def test_unreadable_launches_clear_no_chip(folder: RunFolder) -> None:
+    folder.note_launch(1, ["early"])
+    folder.note_launch(2, ["late"])
+    with unreadable(folder.path / "launches"):
+        assert any(each.may_have_had("late") for each in folder.launches(3, Point()))
+
+
+@pytest.mark.parametrize("name", ["convicted", "suspect-hosts", "accused-links", "open-claims"])
+def test_a_job_does_not_start_without_its_runs_notes(tmp_path: Path, name: str) -> None:
+    with unreadable(tmp_path / "r" / name), pytest.raises(OSError, match=f"h0 cannot use.*{name}"):
+        train(tmp_path, {})
+
+
+def full(*_: Any) -> None:
+    raise OSError(errno.ENOSPC, "full")
+
+
+def test_every_rank_stops_if_a_repair_can_begin_no_attempt(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    real = RunFolder.new_attempt
+    monkeypatch.setattr(
+        RunFolder, "new_attempt", lambda it, *more: full() if it.has_begun() else real(it, *more)
+    )
+    lineage, stop = train(tmp_path, {2: ["checked product"]}, on_error="repair")
+    assert stop and stop.convicted == ["h2"] and lineage.step == FAULTY_STEP - 1
+
+
+def test_a_job_on_a_full_disk_tells_the_agent_of_its_second_spool_or_is_refused(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(os, "symlink", full)
+    own, second = tmp_path / "spool", tmp_path / "run" / "spools" / "h0"
+    job = Settings(run="run", folder=tmp_path / "run", spool=own), Chip(host="h0", name="c")
+    with pytest.raises(ValueError, match="Make room"):
+        Spool.of(*job)
+    (own / "overflow-reserve").mkdir()
+    for left_by_agent in "overflow-reserve/0.room", "agent.key", "host.key":
+        (own / left_by_agent).write_bytes(bytes(4096))
+    spool = Spool.of(*job)
+    assert [each.read_text() for each in own.glob("overflow/*.path")] == [str(second)]
+    (own / "outbox").rmdir()
+    spool.claim(Claim())
+    assert len(list(second.glob("outbox/*.to-agent.*.*.ev"))) == 1

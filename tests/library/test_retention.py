@@ -1,0 +1,91 @@
+"""Retention deletes only what the run wrote, and has replaced."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from replayaudit import Lineage, RunFolder
+from replayaudit.evidence_pb2 import Feedback, File, Grade, Point
+from replayaudit.record import checkpoint
+from replayaudit.record.spool import Spool
+from tests.exact.own_trainer import train
+from tests.library.test_storage import write_checkpoints
+
+
+def certifying(folder: RunFolder, step: int, *named: str) -> Feedback:
+    pinned = [str(folder.checkpoint_path(1, step))]
+    return Feedback(pinned=pinned, certified=Point(attempt=1, step=step), named=named)
+
+
+def kept(folder: RunFolder, feedback: Feedback) -> list[int]:
+    folder.prune(1, feedback, Lineage(attempt=1))
+    return [step for _, step in folder.checkpoints()]
+
+
+@pytest.fixture
+def folder(tmp_path: Path) -> RunFolder:
+    made = RunFolder(tmp_path / "run")
+    write_checkpoints(made, made.new_attempt(), [Grade.clean] * 6)
+    return made
+
+
+@pytest.mark.parametrize(
+    "spoil",
+    [
+        lambda path: (path / checkpoint.MANIFEST).unlink(),
+        lambda path: checkpoint.mark_damaged(path, "rot"),
+        lambda path: (path / checkpoint.MANIFEST).write_bytes(
+            checkpoint.manifest_text(checkpoint.read_lineage(path), shards=2)
+        ),
+    ],
+    ids=["no manifest", "damaged", "no shards"],
+)
+def test_broken_checkpoints_push_out_no_good_one(
+    folder: RunFolder, spoil: Callable[[Path], None]
+) -> None:
+    for step in 4, 5, 6:
+        spoil(folder.checkpoint_path(1, step))
+    assert kept(folder, certifying(folder, 3))[:2] == [2, 3]
+
+
+def test_saves_that_do_not_read_back_push_out_no_good_one(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def read_back(path: Path, _pieces: Any) -> File:
+        return File(name=path.name, matches=int(path.parent.name.rpartition("-")[2]) <= 4)
+
+    monkeypatch.setattr(checkpoint, "read_back", read_back)
+    monkeypatch.setattr(Spool, "feedback", lambda _: certifying(RunFolder(tmp_path / "r"), 4))
+    train(tmp_path, {}, checkpoint_every=2, checkpoint_keep=1)
+    assert [step for _, step in RunFolder(tmp_path / "r").checkpoints()] == [2, 4, 8]
+
+
+def test_a_link_and_another_runs_checkpoint_are_left_alone(
+    folder: RunFolder, tmp_path: Path
+) -> None:
+    link, copied = folder.checkpoint_path(1, 1), folder.checkpoint_path(1, 2)
+    link.symlink_to(link.rename(tmp_path / "archive"))
+    theirs = checkpoint.manifest_text(checkpoint.read_lineage(copied), key="00")
+    (copied / checkpoint.MANIFEST).write_bytes(theirs)
+    assert kept(folder, certifying(folder, 6)) == [1, 2, 5, 6]
+    assert checkpoint.read_lineage(tmp_path / "archive").step == 1
+
+
+def test_a_job_that_sees_its_check_miss_deletes_nothing_by_older_feedback(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Spool, "feedback", lambda _: certifying(RunFolder(tmp_path / "r"), 4))
+    keeping = {"checkpoint_every": 2, "checkpoint_keep": 2}
+    train(tmp_path, {2: ["product"]}, on_error="repair", replay_share=1, **keeping)
+    assert [step for _, step in RunFolder(tmp_path / "r").checkpoints()] == [2, 4, 5, 6, 8]
+
+
+def test_retention_goes_on_once_the_service_has_dealt_with_a_miss(folder: RunFolder) -> None:
+    folder.note_miss(Point(attempt=1, step=5), "chip")
+    folder.note_convicted(["chip"])
+    restarted = RunFolder(folder.path)
+    for early in certifying(folder, 4, "chip"), certifying(folder, 6):
+        assert kept(restarted, early) == [1, 2, 3, 4, 5, 6]
+    assert kept(restarted, certifying(folder, 6, "chip")) == [5, 6]
