@@ -184,6 +184,7 @@ class Stepper:
         sampled = bool(function) and self._gradients.is_due(step)
         wary = self._gradients.wary
         self.current = Gradient(self._state, self.held, step, sampled, self._callbacks, wary)
+        self.current.began = self._began
         self.current.add(function, call)
         learned = self._verifier and self._verifier.recomputation()
         self._runner.recomputation = learned or self._runner.recomputation
@@ -214,7 +215,7 @@ class Stepper:
         run, self._run = self._run, None
         changed = self._tally_gradient(run)
         if gradient.repeatable and (self._verifier or self._gradients.may_rerun(gradient, run)):
-            self._gradients.confirm_repeatable(gradient, self._began)
+            self._gradients.confirm_repeatable(gradient)
         run.sums = runner.with_plans(run.recorder.exchange, run.sums, gradient)
         if world.step == self._first_step:
             runner.pairing.learn(run.recorder.partners)
@@ -251,12 +252,12 @@ class Stepper:
         self._coverages.missed_a_message |= bool(run.sums["misfit"])
         self._begin_update(entry, Grade.tainted if spoiled else grade, late)
 
-    def stepping(self, optimizer: torch.optim.Optimizer) -> None:
-        """Is called before each optimizer's `step`."""
+    def stepping(self, optimizer: torch.optim.Optimizer, has_closure: bool = False) -> None:
+        """Is called before each optimizer's `step`. A closure may still change its inputs."""
         update = self._update
         if update and id(optimizer) not in update.to_step:
             raise RuntimeError("step each optimizer at most once after each audited gradient")
-        if update and self._replicas.can_name and Ballot.fits(self._state):
+        if update and self._replicas.can_name and Ballot.fits(self._state) and not has_closure:
             update.ballot = Ballot(self._state, self.held, optimizer)
             update.check.twice = bool(update.check.sampler)
 

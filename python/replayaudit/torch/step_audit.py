@@ -521,12 +521,13 @@ class StepAudit:
             reporting.report_own_end(self._world, chips_counted=0)
 
     @internals.hidden_from_dynamo
-    def _stepping(self, optimizer: Optimizer, *_: Any) -> None:
+    def _stepping(self, optimizer: Optimizer, args: Any, kwargs: Any) -> None:
         self._depth += 1
         # In a step that has only begun, the optimizer may be about to run the gradient's closure.
         if self._watching and self._depth == 1 and self._stage != "begun":
             with self._auditing():
-                self._stepper.stepping(optimizer)
+                given = *args[1:], *kwargs.values()
+                self._stepper.stepping(optimizer, has_closure=any(map(callable, given)))
 
     @internals.hidden_from_dynamo
     def _stepped(self, optimizer: Optimizer, *_: Any) -> None:

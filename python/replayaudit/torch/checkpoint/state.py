@@ -182,6 +182,10 @@ class State:
         """Each optimizer's learning rates and the like."""
         return self._optimizers.settings()
 
+    def groups(self) -> list[list[list[str]]]:
+        """The names of the tensors in each optimizer's groups."""
+        return self._optimizers.groups()
+
     def holders(self) -> list[object]:
         """The objects that hold this state: modules, optimizers and the values of `extra`."""
         return [*self.modules, *self._optimizers.all, *self.extra.values()]
@@ -305,7 +309,7 @@ class State:
     def _phase(self) -> dict[str, Any]:
         unfrozen = [n for n in self._frozen_at_first if self.parameters[n].requires_grad]
         return {
-            "groups": self._optimizers.groups(),
+            "groups": self.groups(),
             "unfrozen": unfrozen,
             "buckets": list(self.buckets),
             # A script that finds them unfrozen after a restart may skip its own `train` or `eval`.

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 import torch
-from torch import Tensor
+from torch import Tensor, UntypedStorage
 
 from replayaudit.evidence_pb2 import Chip
 from replayaudit.torch import internals
@@ -35,6 +35,8 @@ class Evidence:
     values: list[Tensor] = field(default_factory=list)
     #: `call.work()` as it was first offered to witnesses. A faulty chip may not get it twice.
     work: int = 0
+    #: Where the inputs lay that were copied only after the call.
+    sources: set[UntypedStorage] = field(default_factory=set)
 
     @property
     def result(self) -> int:
@@ -48,7 +50,10 @@ class Evidence:
         Those that the call only read need not be copies.
         """
         values = [each.detach().clone() for each in outputs]
-        return cls(before.copy(), list(map(fingerprint, outputs)), values=values, **rest)
+        sources = {each.untyped_storage() for each in before.inputs()}
+        return cls(
+            before.copy(), list(map(fingerprint, outputs)), values=values, sources=sources, **rest
+        )
 
 
 class Sampler:

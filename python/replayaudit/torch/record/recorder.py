@@ -10,10 +10,11 @@ from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Sequence
 from functools import partial
 from typing import Any
+from weakref import WeakSet
 
 import torch
 import torch.distributed as dist
-from torch import Tensor
+from torch import Tensor, UntypedStorage
 
 from replayaudit.digest import draw
 from replayaudit.torch import internals
@@ -70,6 +71,8 @@ class Recorder:
         self._mixed: dict[int, list[Fingerprint]] = {}
         #: By place in the claim: `Call.manner`, and the fingerprints of that call's inputs.
         self._operands: dict[int, list[Fingerprint]] = {}
+        #: Where those inputs lay. They were fingerprinted before the call read them.
+        self.sources = WeakSet[UntypedStorage]()
         #: The ranks that it exchanged activations with, other than in sums and gathers.
         self.partners: set[int] = set()
         #: In a trace: operators that are not PyTorch's own, by the next place in the portable
@@ -367,6 +370,8 @@ class Recorder:
         outputs: Sequence[Tensor],
         operands: list[Fingerprint],
     ) -> int:
+        if operands:
+            self.sources.update(each.untyped_storage() for each in call.inputs())
         for index, each in enumerate(outputs):
             if operands:
                 self._operands[len(self.claim.values)] = operands

@@ -61,13 +61,10 @@ class Batch:
 
     def has_changed(self) -> bool:
         """Whether an array differs from its copy."""
-        with unwatched():
-            return not all(
-                torch.equal(_bytes(array), _bytes(was))
-                if isinstance(array, Tensor)
-                else array.tobytes() == was.tobytes()
-                for array, was in self._kept
-            )
+        return any(_differs(*each) for each in self._kept)
+
+    def changed_tensors(self) -> list[Tensor]:
+        return [now for now, was in self._kept if isinstance(now, Tensor) and _differs(now, was)]
 
     def now(self) -> "Batch":
         """A new copy, with the values that the last run left in the arrays."""
@@ -289,6 +286,13 @@ def _has_no_values(tensor: Tensor) -> bool:
     if not (is_wrapper(type(tensor)) and tensor.numel()):
         return False
     return bool(address_of(tensor) == tensor.storage_offset() * tensor.element_size())
+
+
+def _differs(array: Any, was: Any) -> bool:
+    if not isinstance(array, Tensor):
+        return bool(array.tobytes() != was.tobytes())
+    with unwatched():
+        return not torch.equal(_bytes(array), _bytes(was))
 
 
 def _bytes(tensor: Tensor) -> Tensor:

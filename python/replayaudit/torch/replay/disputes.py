@@ -11,6 +11,8 @@ import logging
 from collections import Counter
 from collections.abc import Iterable, Sequence
 
+from torch import UntypedStorage
+
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Grade, Work
 from replayaudit.replay.inquest import MAX_SUSPECTS, Finding, Inquest, majority_of
@@ -28,6 +30,11 @@ CHANGED_AT_REST = (
     "a tensor changed between two operators. Failing memory does that, and so does software: a "
     "kernel that writes past its buffer, a pointer that is kept, or another thread. If it comes "
     "back on another host, look for it in the software"
+)
+UNSTEADY = (
+    "a result of its gradient did not repeat, but a batch, a weight or another input may have been "
+    "written meanwhile, as by another thread. If it comes back on another host, look for it in the "
+    "software"
 )
 OTHER_SUMMAND = "what it gave to a sum over ranks changed on its way there"
 IF_REORDERED = '. If its library does not repeat its order of addition, use screen="light"'
@@ -62,6 +69,8 @@ class CallInquest(Inquest):
         self.set_up_in_doubt = False
         #: Why a wrong result of this chip's that does not repeat may be software's doing, or "".
         self.excuse_for_one_offs = ""
+        #: Memory that software may have written as a call read it, which excuses that call's too.
+        self.unsteady: set[UntypedStorage] = set()
 
     @property
     def convicted(self) -> set[str]:
@@ -339,9 +348,8 @@ class CallInquest(Inquest):
             return NOT_OWN.format(operator.name)
         if self.witness.reads_past_its_inputs(evidence.call):
             return READS_PAST.format(operator.name)
-        if self.excuse_for_one_offs and self.witness.result_here(claim) != evidence.result:
-            return self.excuse_for_one_offs
-        return ""
+        excuse = UNSTEADY if self.unsteady & evidence.sources else self.excuse_for_one_offs
+        return excuse if excuse and self.witness.result_here(claim) != evidence.result else ""
 
 
 def _first(items: Iterable[bytes]) -> bytes:

@@ -16,7 +16,6 @@ from replayaudit.evidence_pb2 import Claim, Grade
 from replayaudit.group import rendezvous
 from replayaudit.manager import StoppedError
 from replayaudit.replay.inquest import Finding, reasons_in
-from replayaudit.torch.check.fingerprint import Fingerprint
 from replayaudit.torch.check.held import Recheck
 from replayaudit.torch.check.outliers import Outliers
 from replayaudit.torch.preflight import refuse
@@ -131,12 +130,12 @@ class GradientAudit:
         """Call it once a step's runs are over."""
         self._obstacle = self._obstacle or gradient.obstacle
 
-    def confirm_repeatable(self, gradient: Gradient, began: list[Fingerprint]) -> None:
-        """Call it before a step's first rerun. `began` is as for `Gradient.can_be_undone`."""
+    def confirm_repeatable(self, gradient: Gradient) -> None:
+        """Call it before a step's first rerun."""
         if not self._obstacle:
             gradient.look_for_obstacle()
             self.note_obstacle(gradient)
-        lasts = bool(self._obstacle) or not gradient.can_be_undone(began)
+        lasts = bool(self._obstacle) or not gradient.can_be_undone()
         sums = self._world.tally.take(lasts=lasts, obstacle=bool(self._obstacle))
         gradient.repeatable, self.reruns_ended = not sums["lasts"], bool(sums["obstacle"])
         if self.reruns_ended:
@@ -251,6 +250,7 @@ class GradientAudit:
                     self._unrepeatable = 0
                 return Finding(), False
             calls = CallInquest(self._witness, reasons[0])
+            calls.unsteady = gradient.unsteady_inputs()
             inquest = StepInquest(calls, self._runner, gradient, repairs)
             calls.examine_samples(sample.calls, sample.dispute)
             policy, tainted = self._settings.on_error, world.lineage.grade == Grade.tainted

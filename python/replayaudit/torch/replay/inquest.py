@@ -24,7 +24,7 @@ from replayaudit.torch.check.recomputation import Recomputation
 from replayaudit.torch.record.call import Call
 from replayaudit.torch.record.claim import Difference, Entry, StepClaim
 from replayaudit.torch.record.evidence import Trace
-from replayaudit.torch.replay.disputes import NOT_OWN, READS_PAST, CallInquest
+from replayaudit.torch.replay.disputes import NOT_OWN, READS_PAST, UNSTEADY, CallInquest
 from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.runner import Run, Runner, exchange_failed
 
@@ -87,6 +87,8 @@ class StepInquest:
         #: Why healthy chips might make different claims about this rank's batch.
         self._excuse, self._claims = "", dict[str, StepClaim]()
         self._traced_run: Run | None = None
+        #: Whether software may have written an operand that the first run's claim vouches for.
+        self._unsteady = False
         #: Whether all that is known is that the first run, which raised no alarm, was not repeated.
         self.merely_odd = False
         #: Whether most replicas' second tries made other claims, and left other gradients.
@@ -108,7 +110,9 @@ class StepInquest:
     def examine(self, first: Run, samples: Sequence[Run], saved: Sequence[Claim] = ()) -> None:
         """`first` was made for training. `saved` are claims that a crash left open in this step."""
         world, calls = self._world, self._calls
-        kept = self._keep(first) if first.recorder.recomputation_alarm() else None
+        self._unsteady = not calls.unsteady.isdisjoint(first.recorder.sources)
+        keeps = first.recorder.recomputation_alarm() and not self._unsteady
+        kept = self._keep(first) if keeps else None
         calls.examine_calls(first.recorder.evidence)
         for turn in range(2 * calls.anyone(both := first.recorder.contradictions)):
             calls.examine_calls(() if world.chip.serial in calls.convicted else both[turn:][:1])
@@ -196,7 +200,7 @@ class StepInquest:
 
     def accuse(self, accused: Sequence[Claim], right: Sequence[Statement]) -> None:
         """Opens a case for this rank's batch, if any claims about it are `accused`."""
-        excuse = self._excuse
+        excuse = self._excuse or UNSTEADY * self._unsteady
         if accused and self._traced_run and (claim := self._claims.get(accused[0].fingerprint)):
             place = claim.portable().first_difference(right[0].claim.portable())
             if operator := self._traced_run.recorder.foreign.get(place):  # It may have a rare race.

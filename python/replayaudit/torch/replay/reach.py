@@ -144,6 +144,12 @@ class Reach:
         tensors = (each for each, *_ in self._walk.found if issubclass(type(each), Tensor))
         return [each for each in tensors if each.requires_grad and each.is_leaf]
 
+    def shared_tensors(self) -> list[Tensor]:
+        """Those that another thread reaches too, besides the model's own."""
+        found = (each for each, _, shared in self._walk.found if shared)
+        tensors = (each for each in found if issubclass(type(each), Tensor))
+        return [each for each in tensors if _storage_of(each) not in self._storages]
+
     def places(self) -> int:
         """A hash of how far all that cannot be put back has got."""
         return draw(repr([each() for each in self._watched]))

@@ -8,13 +8,14 @@ from functools import partial
 from typing import Any, NamedTuple
 
 import torch
-from torch import Tensor, nn
+from torch import Tensor, UntypedStorage, nn
 from torch.amp.grad_scaler import GradScaler
 
 from replayaudit.digest import draw
 from replayaudit.torch import internals
 from replayaudit.torch.check.fingerprint import Fingerprint, combine, local, packed, resolve
 from replayaudit.torch.check.held import Held
+from replayaudit.torch.checkpoint.layouts import plain_parts
 from replayaudit.torch.checkpoint.state import State, ddp_wrappers, fingerprints_of, leaves_of
 from replayaudit.torch.record import parcel
 from replayaudit.torch.replay.batch import Batch
@@ -22,6 +23,7 @@ from replayaudit.torch.replay.leaves import Leaves
 from replayaudit.torch.replay.lockstep import ReplayError
 from replayaudit.torch.replay.reach import Imports, Reach
 from replayaudit.torch.replay.script import Attributes, Change, Snapshot
+from replayaudit.torch.replay.threads import OtherThreads
 
 USES_OUTSIDE = (
     "uses an open file, or reaches an object that changes and that another thread may use"
@@ -81,6 +83,10 @@ class Gradient:
         self._last_changes: list[Change] = []
         #: The fingerprints of the micro-batches' arguments.
         self.fingerprints: list[Fingerprint] = []
+        #: Those of `State.tensors` before the first run.
+        self.began: list[Fingerprint] = []
+        #: Those that ran beside any of its runs.
+        self.threads = OtherThreads()
         #: What their functions returned, in the run that counts.
         self.results: list[Any] = []
         #: False if the job gave no function to run again, or if on any rank the first run changed
@@ -133,6 +139,22 @@ class Gradient:
     @property
     def changed_arguments(self) -> bool:
         return any(batch.has_changed() for batch in self._batches)
+
+    def unsteady_inputs(self) -> set[UntypedStorage]:
+        """The memory that is older than the step, and may have been written as a call read it."""
+        weights = list(map(local, plain_parts(self._state.parameters).values()))
+        resolve(self.began, now := self._held.peek(weights))
+        moved = [
+            w for w, *both in zip(weights, self.began, now, strict=False) if both[0] != both[1]
+        ]
+        moved += (each for batch in self._batches for each in batch.changed_tensors())
+        if self.threads.writer:
+            moved += weights if self.changed_weights else ()  # It may have written them back.
+            moved += self._reach().shared_tensors()
+            moved += (
+                self._before.changed_tensors() if self._before else self._state.buffers().values()
+            )
+        return {each.untyped_storage() for each in map(local, moved) if internals.is_plain(each)}
 
     def digest(self) -> int:
         """A hash of all that the micro-batches were given, random state included."""
@@ -229,11 +251,9 @@ class Gradient:
             if before and view is not None and (restarted or internals.is_view(before[0])):
                 self._gradients[place] = view, before[1]
 
-    def can_be_undone(self, began: list[Fingerprint]) -> bool:
-        """Whether `rewind` undoes all that the first run did to the state that checkpoints hold.
-
-        `began` are the fingerprints of `State.tensors` before that run.
-        """
+    def can_be_undone(self) -> bool:
+        """Whether `rewind` undoes all that the first run did to the state that checkpoints hold."""
+        began = self.began
         resolve(*(each for marks in (*self._starts, *self._ends) for each in marks.values()))
         stretches = zip(self._starts, self._ends, strict=False)
         written = {name for was, now in stretches for name in was if was[name] != now[name]}

@@ -223,6 +223,7 @@ class Runner:
         during = "replay" if shift else "train"
         try:
             with contextlib.ExitStack() as stack:
+                stack.enter_context(gradient.threads.noting())
                 if tracing and trace and not gradient.replaying:  # Training must keep its bits.
                     stack.enter_context(tapping(tracing))
                     tracing = None

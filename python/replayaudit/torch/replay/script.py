@@ -148,6 +148,7 @@ class Snapshot:
                 for key, each in self._watched.items()
                 if internals.is_plain(part := local(each)) and id(part.untyped_storage()) not in own
             }
+        self._versions = list(map(internals.version_of, self._watched.values()))
 
     def generator_states(self) -> list[Any]:
         """Those of the script's own random generators now, in a form that can travel."""
@@ -167,6 +168,14 @@ class Snapshot:
         ]
         places += (draw(each.tobytes()) for each in self._arrays)
         return places + list(map(internals.version_of, self._watched.values()))
+
+    def changed_tensors(self) -> list[Tensor]:
+        """Those that differ from their copies, or have none and were written by an operator."""
+        watched = zip(self._watched.values(), self._versions, strict=True)
+        written = [each for each, was in watched if internals.version_of(each) != was]
+        with internals.unwatched():
+            pairs = ((self._seen[key], was) for key, was in self._tensors.items())
+            return written + [each for each, was in pairs if not same_bits(each.detach(), was)]
 
     def restore(self) -> None:
         with internals.unwatched(), torch.no_grad():

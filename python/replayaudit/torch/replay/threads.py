@@ -1,12 +1,17 @@
-"""Notes whether another thread of the script could have written to the state during an update.
+"""Notes whether another thread of the script could have written what a step was reading.
 
-Such a write looks just like a chip's one-off error, so that update's error then names nobody.
+Such a write looks just like a chip's one-off error, so that error then names nobody.
 Nothing shows which thread wrote what, so any counts that is not known to leave the state alone.
 """
 
+import _thread
 import contextlib
+import gc
+import sys
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from types import FrameType
+from typing import Any
 
 from replayaudit.torch import internals
 from replayaudit.torch.replay.outside import LOGS
@@ -15,6 +20,7 @@ OTHER_THREAD = (
     "its update differs, but its thread {} was running, and a write by that looks the same. If it "
     "comes back on another host, look for it in the software"
 )
+_UNNAMED = "without a name"
 #: The modules whose threads run none of the script's code that could reach the state.
 _HARMLESS = (
     *("replayaudit.", "multiprocessing.queues.", "shutil.", *LOGS),
@@ -30,25 +36,71 @@ class OtherThreads:
     @contextlib.contextmanager
     def noting(self) -> Iterator[None]:
         """Notes the threads that are running now, and those that start meanwhile."""
-        real = threading.Thread.start
-
-        def start(thread: threading.Thread) -> None:
-            self._note(thread)
-            real(thread)
-
-        threading.Thread.start = start  # type: ignore[method-assign,assignment]
         for each in threading.enumerate():
             if each is not threading.current_thread():
                 self._note(each)
-        try:
+        self._note_bare_threads()
+        with (
+            _hearing(threading.Thread, "start", self._note),
+            _hearing(_thread, "start_new_thread", self._note_bare),
+            _hearing(_thread, "start_new", self._note_bare),
+        ):
             yield
-        finally:
-            if threading.Thread.start is start:  # A library may have put its own there since.
-                threading.Thread.start = real  # type: ignore[method-assign]
+        self._note_bare_threads()
+
+    def _note_bare_threads(self) -> None:
+        """Those that run Python, and that `_thread` or native code has started."""
+        for key, stack in other_stacks().items():
+            home = f"{stack[-1].f_globals.get('__name__')}."
+            # Any thread, such as gloo's, runs a weak reference's callback if it frees the object.
+            known = home.startswith(
+                ("threading.", "torch.", "weakref.", "_weakrefset.", *_HARMLESS)
+            )
+            if not (known or key == threading.main_thread().ident):
+                self._note_bare(None)
+
+    def _note_bare(self, _function: object) -> None:
+        self.writer = self.writer or _UNNAMED
 
     def _note(self, thread: threading.Thread) -> None:
         if not self.writer and not _is_harmless(thread):
-            self.writer = thread.name or "without a name"
+            self.writer = thread.name or _UNNAMED
+
+
+def other_stacks() -> dict[int, list[FrameType]]:
+    """The frames of each other thread, the innermost first."""
+    was_on = gc.isenabled()
+    gc.disable()  # Python 3.11 can deadlock if it collects garbage while it lists them.
+    try:
+        innermost = sys._current_frames()
+        del innermost[threading.get_ident()]
+        return {key: list(_stack_of(frame)) for key, frame in innermost.items()}
+    finally:
+        if was_on:
+            gc.enable()
+
+
+def _stack_of(frame: FrameType | None) -> Iterator[FrameType]:
+    while frame:
+        yield frame
+        frame = frame.f_back
+
+
+@contextlib.contextmanager
+def _hearing(owner: object, name: str, note: Callable[[Any], None]) -> Iterator[None]:
+    """Gives `note` the first argument of each call of that function."""
+    real = getattr(owner, name)
+
+    def heard(first: Any, *rest: Any) -> Any:
+        note(first)
+        return real(first, *rest)
+
+    setattr(owner, name, heard)
+    try:
+        yield
+    finally:
+        if getattr(owner, name) is heard:  # A library may have put its own there since.
+            setattr(owner, name, real)
 
 
 def _is_harmless(thread: threading.Thread) -> bool:

@@ -14,26 +14,43 @@ from replayaudit.evidence_pb2 import Claim, Work
 from replayaudit.group import rendezvous
 from replayaudit.replay.inquest import Finding
 from replayaudit.torch import internals
+from replayaudit.torch.check.agreement import compare
 from replayaudit.torch.check.exchange import Exchange
 from replayaudit.torch.check.fingerprint import Fingerprint, combine, local
 from replayaudit.torch.check.held import Held, Recheck
 from replayaudit.torch.check.host_numbers import OTHER_NUMBER, HostNumbers
 from replayaudit.torch.check.placements import DRIFTED, PlacedCopies
 from replayaudit.torch.check.update import UpdateCheck
-from replayaudit.torch.checkpoint.state import State, fingerprints_of, resolved
+from replayaudit.torch.checkpoint.state import State, fingerprint_of, fingerprints_of, resolved
 from replayaudit.torch.preflight import SetupError
+from replayaudit.torch.record.operator import kernel_switches
 from replayaudit.torch.replay.disputes import CHANGED_AT_REST, CallInquest
 from replayaudit.torch.replay.replicas import Replicas
 from replayaudit.torch.replay.response import Response
 from replayaudit.torch.replay.threads import OTHER_THREAD
 from replayaudit.torch.replay.witness import Witness
 
+OTHER_MANNER = (
+    "its state differs from its replicas', but so do {}. That gives other bits on a healthy chip, "
+    "so make those alike"
+)
+
 
 class Ballot:
     """Fingerprints of all that goes into an optimizer's step, and of all that comes out."""
 
     def __init__(self, state: State, held: Held, optimizer: torch.optim.Optimizer) -> None:
-        self._state, self._held = state, held
+        self._state, self._held, self._optimizer = state, held, optimizer
+        #: All else that chooses the step's bits, by what a message calls it.
+        self.manner: dict[str, object] = {
+            "its optimizer's class or groups": [type(optimizer).__name__, state.groups()],
+            "the types or layouts of its tensors": [
+                f"{name} {each.dtype} {local(each).stride()}"
+                for name, each in (*state.parameters.items(), *state.named_gradients().items())
+                if each.layout is torch.strided
+            ],
+        }
+        self._note_settings("")
         # A gradient scaler passes these two to a fused optimizer.
         scaling = [getattr(optimizer, name, None) for name in ("grad_scale", "found_inf")]
         self.inputs = self._of_state() + held.hold(list(map(local, state.gradients())), voted=True)
@@ -56,6 +73,26 @@ class Ballot:
 
     def close(self) -> None:
         self.outputs = self._of_state()
+        self._note_settings(" by the end of the update")  # A signal's handler may have run.
+
+    def _note_settings(self, when: str) -> None:
+        device = self._state.device.type
+        switches = (
+            kernel_switches(on_cpu=device == "cpu"),
+            device == "cuda" and internals.cublas_settings(),
+            torch.is_autocast_enabled(device) and torch.get_autocast_dtype(device),
+            internals.in_compiled_function(),
+        )
+        kernels = "torch.backends, threads, autocast, compiling or the flushing of denormals"
+        self.manner[f"its settings of {kernels}{when}"] = repr(switches)
+        self.manner[f"its optimizer's settings{when}"] = [
+            {
+                key: (str(key), isinstance(value, torch.Tensor) or value)
+                for key, value in group.items()
+                if key != "params"
+            }
+            for group in self._optimizer.param_groups
+        ]
 
     def _of_state(self) -> list[Fingerprint]:
         return self._held.hold(list(map(local, self._state.tensors().values())), voted=True)
@@ -79,6 +116,8 @@ class UpdateInquest:
         self._dissenters: set[int] = set()
         #: The ranks whose update read something that had changed at rest, or may have.
         self._misfed: set[int] = set()
+        #: The parts of its `Ballot.manner` that no majority of this rank's replicas has.
+        self._odd_manner: dict[str, int] = {}
 
     def hold(
         self,
@@ -114,6 +153,7 @@ class UpdateInquest:
             differs = self._replicas.dissents()
             if not calls.explained and not calls.anyone(not ballot):
                 assert ballot
+                self._compare_manners(ballot)
                 misfed = changed or ballot.began_on_changed_state()
                 chips = calls.suspect(CHANGED_AT_REST, when=misfed)
                 outvoted = calls.would_be_outvoted(self._claim(ballot), self._replicas.ranks)
@@ -126,9 +166,10 @@ class UpdateInquest:
                 and not (calls.explained or calls.note)
             ):
                 advice = "replicas differ; sync their gradients inside the audited function"
+                advice = self._other_manner() or advice
                 calls.suspect(advice, when=differs)
                 raise SetupError(calls.note or advice)
-            reason = "its state differs from its replicas'"
+            reason = self._other_manner() or "its state differs from its replicas'"
             chips = (
                 calls.gather(differs) if calls.explained else calls.suspect(reason, when=differs)
             )
@@ -142,6 +183,7 @@ class UpdateInquest:
         calls = CallInquest(self._witness, "reopened")
         if not calls.anyone(not ballot):
             assert ballot
+            self._compare_manners(ballot)
             calls.vote(self._claim(ballot), self._replicas.ranks, claims)
         return calls.close()
 
@@ -170,9 +212,20 @@ class UpdateInquest:
         replicas.split_off(dissenters)
         return False
 
+    def _compare_manners(self, ballot: Ballot) -> None:
+        panel = self._replicas.ranks[0]
+        mine = {f"{panel} {name}": fingerprint_of(each) for name, each in ballot.manner.items()}
+        splits = sorted(compare(self._world, mine).splits.items())
+        self._odd_manner = {k.partition(" ")[2]: mine[k] for k, split in splits if split.outvoted}
+
+    def _other_manner(self) -> str:
+        return OTHER_MANNER.format(min(self._odd_manner)) if self._odd_manner else ""
+
     def _claim(self, ballot: Ballot) -> Claim:
         # This kind tells the judge that each replica's claim is a replay of the others'.
         inputs = digest(combine(resolved(ballot.inputs)), "update")
+        if self._odd_manner:
+            inputs = digest(inputs, repr(self._odd_manner))
         if self._world.rank in self._misfed or ballot.began_on_changed_state():
             inputs = digest(inputs, self._world.rank)  # No replica had these, so none outvotes it.
         work = self._world.work(Work.update, inputs)

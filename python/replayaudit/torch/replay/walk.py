@@ -51,6 +51,7 @@ from replayaudit.torch.internals import dispatcher
 from replayaudit.torch.replay import outside, script
 from replayaudit.torch.replay.outside import FILE_WRITES, FRAMEWORKS, LOGS
 from replayaudit.torch.replay.script import MAX_ITEMS, NUMBERS
+from replayaudit.torch.replay.threads import other_stacks
 
 #: The most objects that are looked into, the nearest first.
 MAX_OBJECTS = 20_000
@@ -117,8 +118,7 @@ def _without_collection() -> Iterator[None]:
 
 @_without_collection()
 def walk_from(state: State, functions: Iterable[Any], callbacks: Iterable[Any]) -> "Walk":
-    stacks = [list(_stack_of(each)) for each in _other_threads()]
-    frames = [f for each in stacks if not _only_logs(each) for f in each]
+    frames = [f for each in other_stacks().values() if not _only_logs(each) for f in each]
     handlers = map(signal.getsignal, signal.valid_signals())
     writers = [
         *frames,
@@ -430,17 +430,6 @@ def space_of(value: Any) -> Any:
         )
     except AttributeError:
         return None
-
-
-def _other_threads() -> list[FrameType]:
-    """The innermost frame of each."""
-    return [each for key, each in sys._current_frames().items() if key != threading.get_ident()]
-
-
-def _stack_of(frame: FrameType | None) -> Iterator[FrameType]:
-    while frame:
-        yield frame
-        frame = frame.f_back
 
 
 def _only_logs(stack: list[FrameType]) -> bool:
