@@ -33,7 +33,7 @@ from replayaudit.torch import internals
 from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.record.parcel import has_memory
 from replayaudit.torch.replay import outside, script
-from replayaudit.torch.replay.script import NUMBERS
+from replayaudit.torch.replay.script import NUMBERS, plain_state
 from replayaudit.torch.replay.walk import (
     ABSENT,
     ARRAYS,
@@ -111,6 +111,7 @@ class Reach:
         self._operators = internals.defined_operators()
         #: What the function does that keeps any rerun from being undone, or "".
         self.obstacle, self.has_others = walk.obstacle, walk.has_others
+        self.writers = walk.writers
         for was in ((*each, lookup(*each)) for each in walk.variables):
             self._kept.append((partial(_is_rebound, *was), partial(_bind, *was)))
         readers: dict[object, Callable[[], object]] = {
@@ -174,7 +175,12 @@ class Reach:
             self._keep_tensor(internals.local(value), writable)
         elif isinstance(value, script.GENERATORS):
             was, now = script.state_of(value), partial(script.state_of, value)
-            keep((lambda: _plain(now()) != _plain(was), partial(script.set_state, value, was)))
+            keep(
+                (
+                    lambda: plain_state(now()) != plain_state(was),
+                    partial(script.set_state, value, was),
+                )
+            )
         elif writable and isinstance(value, CONTAINERS) and not _is_too_long(value):
             items = items_of(value)
             keep((lambda: not _are_same(items_of(value), items), partial(_refill, value, items)))
@@ -200,7 +206,7 @@ class Reach:
                 self._give_up("reaches a pipe, or a file that is being looped over", way)
             return partial(outside.place_in, value)
         if isinstance(value, script.GENERATORS):
-            return lambda: _plain(script.state_of(value))
+            return lambda: plain_state(script.state_of(value))
         if isinstance(value, queue.Queue):
             return lambda: list(map(id, itertools.islice(value.queue, 1)))
         if not isinstance(value, CONTAINERS):
@@ -382,7 +388,3 @@ def _is_private(data: Any) -> bool:
     while isinstance(data, np.ndarray) and data.base is not None:
         data = data.base
     return isinstance(data, np.ndarray | bytearray | array.array)
-
-
-def _plain(state: tuple[str, Any]) -> object:
-    return state[1].tolist() if isinstance(state[1], Tensor) else state[1]

@@ -21,6 +21,7 @@ from replayaudit.torch.record import parcel
 from replayaudit.torch.replay.batch import Batch
 from replayaudit.torch.replay.leaves import Leaves
 from replayaudit.torch.replay.lockstep import ReplayError
+from replayaudit.torch.replay.others import Theirs, putting_off_signals
 from replayaudit.torch.replay.reach import Imports, Reach
 from replayaudit.torch.replay.script import Attributes, Change, Snapshot
 from replayaudit.torch.replay.threads import OtherThreads
@@ -79,6 +80,7 @@ class Gradient:
         self.imports = Imports(state, lambda: [each.function for each in script], callbacks)
         self._rest = iter(self._script)  # what a rerun has yet to get to
         self._before: Snapshot | None = None
+        self._theirs = Theirs()
         self._changes_since: Callable[[], list[Change]] = list
         self._last_changes: list[Change] = []
         #: The fingerprints of the micro-batches' arguments.
@@ -177,9 +179,10 @@ class Gradient:
         self.fingerprints += batch.fingerprints()
         self.repeatable &= function is not None
         if function and not self._script:
-            self._before = Snapshot(self._state, function)
+            self._before = Snapshot(self._state, function, self._theirs)
             if self.sampled or self._wary:
                 self._hidden = Reach.of(self._state, [function], self._callbacks)
+                self._theirs.writers += self._hidden.writers
             if self.sampled and self._hidden:
                 self.leaves.add(self._hidden.leaves())
             others = (each for each in self._state.extra.values() if isinstance(each, nn.Module))
@@ -225,6 +228,8 @@ class Gradient:
     def look_for_obstacle(self) -> None:
         """Call it after the first run, which may have loaded or made what it needs."""
         self.obstacle = self.obstacle or self._reach().obstacle
+        if self._before and self._before.has_lost_track():
+            self.obstacle = self.obstacle or USES_OUTSIDE
 
     def end_micro_batch(self) -> None:
         self.note_writes()
@@ -333,7 +338,7 @@ class Gradient:
             rng["numpy"] = tuple(rng["numpy"])
             changes = attributes.in_place_of(own.changes, changed)
             script.append(MicroBatch(own.function, partial(tuple, arguments), rng, changes))
-        attributes.put(taken)
+        attributes.put(taken, self._theirs)
         return script, note
 
     def outputs(self) -> list[Tensor]:
@@ -367,13 +372,14 @@ class Gradient:
     @contextlib.contextmanager
     def redoing(self) -> Iterator[None]:
         """For a run that replaces the first. It may be the first to show what that one hid."""
-        self.rewind()
-        places = (hidden := self._reach()).places()
-        yield
-        self.wrote_hidden |= bool(hidden.outside.changed() or self.obstacle)
-        with self.aside():
+        with putting_off_signals():
             self.rewind()
-            self.wrote_hidden |= hidden.has_changed() or hidden.places() != places
+            places = (hidden := self._reach()).places()
+            yield
+            self.wrote_hidden |= bool(hidden.outside.changed() or self.obstacle)
+            with self.aside():
+                self.rewind()
+                self.wrote_hidden |= hidden.has_changed() or hidden.places() != places
 
     def has_changed_hidden(self) -> bool:
         """Undoes the last run, and tells whether the step has changed what that leaves out."""
@@ -396,7 +402,7 @@ class Gradient:
 
         It gives a function that keeps the newest run's instead.
         """
-        with self.hidden_aside(), contextlib.ExitStack() as stack:
+        with putting_off_signals(), self.hidden_aside(), contextlib.ExitStack() as stack:
             stack.callback(self._way_back())
             stack.callback(self.leaves.way_back())
             try:
@@ -406,7 +412,9 @@ class Gradient:
                 raise
 
     def _reach(self) -> Reach:
-        return Reach.of(self._state, [each.function for each in self._script], self._callbacks)
+        reach = Reach.of(self._state, [each.function for each in self._script], self._callbacks)
+        self._theirs.writers += reach.writers
+        return reach
 
     def _note_changes_outside(self, hidden: Reach) -> None:
         """What the first run is known to have left alone, another thread has written."""
@@ -428,7 +436,7 @@ class Gradient:
         ]
         weights = state.parameters.values()  # Megatron's gradients stay in one buffer.
         sums = [(w.main_grad, _clone(w.main_grad)) for w in weights if hasattr(w, "main_grad")]
-        after = Snapshot(state, self._script[0].function, self._before)
+        after = Snapshot(state, self._script[0].function, self._theirs, self._before)
         batches, rng_state = [batch.now() for batch in self._batches], state.rng_state()
 
         def go_back() -> None:

@@ -6,7 +6,7 @@ names: counters, running sums, lists of losses, generators. It follows the scrip
 and objects among those, other modules, and the items of containers, but not a library's objects.
 Nothing shows that this is all. So reach.py puts back the rest once the reruns are over, rerun.py
 checks the state that checkpoints hold, and inquest.py refuses a job whose reruns differ from each
-other.
+other. What other threads and signals' handlers write is left alone (others.py).
 """
 
 import contextlib
@@ -18,11 +18,13 @@ import os
 import random
 import sys
 import sysconfig
+import threading
 from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, MutableMapping
 from functools import partial
 from pathlib import Path
 from types import (
+    CellType,
     CodeType,
     FunctionType,
     MemberDescriptorType,
@@ -43,6 +45,7 @@ from replayaudit.digest import draw
 from replayaudit.torch import internals
 from replayaudit.torch.check.fingerprint import Fingerprint, local
 from replayaudit.torch.checkpoint.state import State
+from replayaudit.torch.replay.others import CELL, Theirs
 
 #: Larger tensors and containers, such as a data set, are not kept. Buffers always are.
 MAX_BYTES, MAX_ITEMS, MAX_OBJECTS = 1 << 20, 4096, 100
@@ -54,6 +57,7 @@ _DATA = (*NUMBERS, Tensor, np.generic, tuple, list, dict)
 _CONTAINERS = list, dict, set, deque, defaultdict, OrderedDict, Counter
 GENERATORS = torch.Generator, np.random.RandomState, np.random.Generator, random.Random
 OF_EVERY_MODULE = frozenset(vars(nn.Module())) - {"training"}
+_OF_EVERY_THREAD = frozenset(vars(threading.Thread(name="unstarted")))
 
 
 class Change(NamedTuple):
@@ -85,17 +89,17 @@ class _Slot(MutableMapping[str, Any]):
     """An attribute that is in no `dict` that could be written, as a mapping of one item."""
 
     def __init__(self, owner: Any, name: str) -> None:
-        self._owner, self._name = owner, name
+        self.owner, self._name = owner, name
 
     def __getitem__(self, name: str) -> Any:
-        return getattr(self._owner, name, None)
+        return getattr(self.owner, name, None)
 
     def __setitem__(self, name: str, value: Any) -> None:
         if self[name] is not value:  # Its owner may be frozen.
-            setattr(self._owner, name, value)
+            setattr(self.owner, name, value)
 
     def __delitem__(self, name: str) -> None:
-        delattr(self._owner, name)
+        delattr(self.owner, name)
 
     def __iter__(self) -> Iterator[str]:
         return iter([self._name])
@@ -107,9 +111,14 @@ class _Slot(MutableMapping[str, Any]):
 class Snapshot:
     """Those variables as they are now. `restore` may be called any number of times."""
 
-    def __init__(self, state: State, function: Any, earlier: Self | None = None) -> None:
+    def __init__(
+        self, state: State, function: Any, theirs: Theirs, earlier: Self | None = None
+    ) -> None:
         """It covers all that an `earlier` one does, so that it can undo that one's `restore`."""
         self._undo: list[Callable[[], object]] = []
+        self._theirs = theirs
+        #: Each generator, container, tensor and cell: what it held, and how to put that back.
+        self._contents: list[tuple[Any, Any, Callable[[Any, Any], object]]] = []
         self._containers: list[Any] = []
         #: A copy of each tensor by its `id`.
         self._tensors: dict[int, Tensor] = {}
@@ -158,7 +167,8 @@ class Snapshot:
         """It leaves them alone if these are another rank's, which has other generators."""
         if [kind for kind, _ in states] == [type(each).__name__ for each in self._generators]:
             for pair in zip(self._generators, states, strict=True):
-                set_state(*pair)
+                if not self._theirs.has(pair[0]):
+                    set_state(*pair)
 
     def places(self) -> list[Fingerprint]:
         """How far all that cannot be put back has got: iterators, arrays and watched tensors."""
@@ -181,6 +191,18 @@ class Snapshot:
         with internals.unwatched(), torch.no_grad():
             for undo in self._undo:
                 undo()
+            for value, was, put in self._contents:
+                if not self._theirs.has(value):
+                    put(value, was)
+
+    def has_lost_track(self) -> bool:
+        """Whether something has changed that is left to another thread. The run may have done it."""
+        is_left = partial(self._theirs.has, only_threads=True)
+        variables = ((s, key, was) for s, values in self._spaces[1:] for key, was in values.items())
+        if any(s.get(key) is not was and is_left(_owner_of(s), key) for s, key, was in variables):
+            return True
+        with internals.unwatched():
+            return any(is_left(each) and not _holds(each, was) for each, was, _ in self._contents)
 
     def mark(self) -> Callable[[], list[Change]]:
         """Returns a function that lists what the job has changed from now on."""
@@ -241,7 +263,7 @@ class Snapshot:
         for cell in function.__closure__ or ():
             with contextlib.suppress(ValueError):  # It is empty.
                 if isinstance(value := cell.cell_contents, _DATA):
-                    self._undo.append(partial(setattr, cell, "cell_contents", value))
+                    self._contents.append((cell, value, lambda cell, was: setattr(cell, CELL, was)))
                 self._keep_contents(value, any_size=False)
 
     def _keep_counts_of(self, owner: Any, names: set[str]) -> None:
@@ -260,7 +282,7 @@ class Snapshot:
         keys = space.keys() - OF_EVERY_MODULE if names is None else space.keys() & names
         values = {key: space[key] for key in sorted(keys, key=str)}
         self._spaces.append((space, values))
-        self._undo.append(partial(_rebind, space, values, names is None))
+        self._undo.append(partial(_rebind, space, values, names is None, self._theirs))
         for value in values.values():
             if not isinstance(value, NUMBERS):
                 self._keep_contents(value, any_size)
@@ -296,21 +318,21 @@ class Snapshot:
             self._unopened.append((value.func, *value.args, *value.keywords.values()))
         elif isinstance(value, type | ModuleType):
             self._keep_namespace(value)
-        elif not self._keep_data(value) and _is_plain_object(value) and self._is_new(value):
+        elif not self._keep_data(value) and is_plain_object(value) and self._is_new(value):
             self._keep_object(value)
 
     def _keep_data(self, value: Any) -> bool:
         """Returns whether it is a generator, an iterator or a container."""
-        kind, undo = type(value), self._undo.append
+        kind, keep = type(value), self._contents.append
         if isinstance(value, GENERATORS) and kind is not random.SystemRandom:
             self._generators.append(value)
-            undo(partial(set_state, value, state_of(value)))
+            keep((value, state_of(value), set_state))
         elif kind is itertools.count or (kind.__module__ == "builtins" and _is_iterator(kind)):
             self._iterators.append(value)
         elif kind is list and len(value) > MAX_ITEMS:
-            undo(partial(value.__delitem__, slice(len(value), None)))
+            keep((value, len(value), lambda long, was: long.__delitem__(slice(was, None))))
         elif kind in _CONTAINERS and len(value) <= MAX_ITEMS:
-            undo(partial(_refill, value, items := value.copy()))
+            keep((value, items := value.copy(), _refill))
             self._containers.append(value)
             self._unopened.append(items.values() if isinstance(items, dict) else items)
         elif isinstance(value, tuple) and len(value) <= MAX_ITEMS:
@@ -358,13 +380,16 @@ class Snapshot:
         if internals.is_plain(tensor) and (any_size or tensor.nbytes <= MAX_BYTES):
             with internals.unwatched():
                 self._tensors[id(tensor)] = (alias := tensor.detach()).clone()
-            self._undo.append(partial(put_back, tensor, alias, self._tensors[id(tensor)]))
+            was = self._tensors[id(tensor)]
+            self._contents.append((tensor, was, lambda now, was: put_back(now, alias, was)))
             self._seen[id(tensor)] = tensor
         else:
             self._watched[id(tensor)] = tensor
 
     def _keep_object(self, value: Any) -> None:
-        if hasattr(value, "__dict__"):
+        if isinstance(value, threading.Thread):  # The rest is the record of a live thread.
+            self._keep(vars(value), vars(value).keys() - _OF_EVERY_THREAD)
+        elif hasattr(value, "__dict__"):
             self._keep(vars(value), None)
         for member in self._members_of(type(value), self._names):
             if isinstance(member, MemberDescriptorType):  # a slot
@@ -438,10 +463,11 @@ class Attributes:
         staying = [each for each in own if not self.among([each])]
         return staying + [Change(self._spaces[place], key, value) for place, key, value in theirs]
 
-    def put(self, taken: list[tuple[int, str, Any]]) -> None:
+    def put(self, taken: list[tuple[int, str, Any]], theirs: Theirs) -> None:
         """Makes them another rank's, until a `Snapshot` is restored."""
         for space, first in zip(self._spaces, self._first, strict=True):
-            space.update(first)
+            _rebind(space, first, False, theirs)
+        taken = [each for each in taken if not theirs.has(self._spaces[each[0]], each[1])]
         uses = Counter(id(each) for space in self._spaces for each in space.values())
         given = {id(self._spaces[place].get(key)): value for place, key, value in taken}
         for place, key, value in taken:
@@ -488,6 +514,11 @@ def state_of(generator: Any) -> tuple[str, Any]:
     return type(generator).__name__, state
 
 
+def plain_state(state: tuple[str, Any]) -> object:
+    """A result of `state_of`, in a form that can be compared."""
+    return state[1].tolist() if isinstance(state[1], Tensor) else state[1]
+
+
 def set_state(generator: Any, kept: tuple[str, Any]) -> None:
     state = kept[1]
     if isinstance(generator, random.Random):
@@ -510,11 +541,36 @@ def _is_iterator(kind: type) -> bool:
     return hasattr(kind, "__length_hint__")
 
 
-def _rebind(space: dict[str, Any], values: dict[str, Any], drop_others: bool) -> None:
+def _rebind(
+    space: dict[str, Any], values: dict[str, Any], drop_others: bool, theirs: Theirs
+) -> None:
+    owner = _owner_of(space)
     for key in space.keys() - OF_EVERY_MODULE - values.keys() if drop_others else ():
-        if isinstance(space[key], _DATA):  # a cache that the run has made
-            del space[key]
-    space.update({key: value for key, value in values.items() if isinstance(value, _DATA)})
+        if isinstance(space[key], _DATA) and not theirs.has(owner, key):
+            del space[key]  # a cache that the run has made
+    for key, value in values.items():
+        moved = key not in space or space[key] is not value
+        if moved and isinstance(value, _DATA) and not theirs.has(owner, key):
+            space[key] = value
+
+
+def _owner_of(space: Any) -> object:
+    if not isinstance(space, _Slot):
+        return space
+    return vars(space.owner) if isinstance(space.owner, ModuleType) else space.owner
+
+
+def _holds(value: Any, was: Any) -> bool:
+    """Whether one of a snapshot's contents is as it was kept."""
+    if isinstance(value, Tensor):
+        return same_bits(value.detach(), was)
+    if isinstance(value, GENERATORS):
+        return plain_state(state_of(value)) == plain_state(was)
+    if isinstance(value, CellType):
+        with contextlib.suppress(ValueError):  # It is empty.
+            return value.cell_contents is was
+        return False
+    return len(value) == was if isinstance(was, int) else _same_items(value.copy(), was)
 
 
 def _refill(container: Any, items: Any) -> None:
@@ -534,7 +590,7 @@ def _same_items(*both: Any) -> bool:
     return len(one) == len(other) and all(map(operator.is_, one, other))
 
 
-def _is_plain_object(value: Any) -> bool:
+def is_plain_object(value: Any) -> bool:
     """Not a library's, whose attributes its own threads may be using."""
     own = type(value) is SimpleNamespace or is_the_scripts(type(value).__module__)
     return own and not isinstance(value, type)

@@ -8,6 +8,7 @@ import contextlib
 import contextvars
 import csv
 import ctypes
+import dis
 import functools
 import gc
 import inspect
@@ -17,7 +18,6 @@ import mmap
 import pickle
 import queue
 import random
-import signal
 import socket
 import sys
 import threading
@@ -49,6 +49,7 @@ from replayaudit.torch import internals
 from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.internals import dispatcher
 from replayaudit.torch.replay import outside, script
+from replayaudit.torch.replay.others import Writers, handlers, handlers_interrupt
 from replayaudit.torch.replay.outside import FILE_WRITES, FRAMEWORKS, LOGS
 from replayaudit.torch.replay.script import MAX_ITEMS, NUMBERS
 from replayaudit.torch.replay.threads import other_stacks
@@ -91,6 +92,10 @@ _WRAPPERS: Any = (
 )
 ABSENT = object()
 TOO_MUCH = "reaches more objects or data than the audit can look through"
+_SHARES_CHANCE = "runs beside a thread that draws from a global random generator"
+_TORCH_DRAWS = {"rand", "randn", "randint", "randperm", "rand_like", "randn_like", "multinomial"}
+_BINDING = {f"{how}_{what}" for how in ("STORE", "DELETE") for what in ("ATTR", "GLOBAL", "DEREF")}
+_OWN_GENERATORS = {"default_rng", "Generator", "Random", "RandomState", "generator"}
 
 
 class Way(Enum):
@@ -119,16 +124,26 @@ def _without_collection() -> Iterator[None]:
 @_without_collection()
 def walk_from(state: State, functions: Iterable[Any], callbacks: Iterable[Any]) -> "Walk":
     frames = [f for each in other_stacks().values() if not _only_logs(each) for f in each]
-    handlers = map(signal.getsignal, signal.valid_signals())
-    writers = [
-        *frames,
-        *(each for each in handlers if type(each) in (FunctionType, MethodType, partial)),
-    ]
+    writers = [*frames, *handlers().values()]
     # The checkpointed state is rerun.py's business.
     known = [each for each in state.holders() if not isinstance(each, nn.Module)]
     others, quiet = (Walk(list(each), [*known, *state.modules]) for each in (writers, callbacks))
     room = MAX_OBJECTS + MAX_OBJECTS_OF_A_MODULE * len(state.modules)
-    return Walk([*functions, *state.modules], known, (others, quiet), bool(frames), room)
+    walk = Walk([*functions, *state.modules], known, (others, quiet), bool(frames), room)
+    if writers:
+        only_theirs = others.stored - walk.stored
+        walk.writers.append(Writers({}, others.owners(state), only_theirs.__contains__, False))
+    if threads := frames if handlers_interrupt() else writers:
+        model = *state.modules, *state.parameters.values(), *state.buffers().values()
+        named, mine = Walk(list(threads), list(model), by_name=True), walk.names
+        walk.writers.append(
+            Writers(named.contents(), named.owners(state), named.stored.__contains__)
+        )
+        # They may also bind by a name that they work out.
+        walk.writers.append(Writers({}, walk.shared, lambda name: name not in mine))
+        walk.watch_what_threads_bind()
+        walk.obstacle = walk.obstacle or _SHARES_CHANCE * named.draws
+    return walk
 
 
 class Walk:
@@ -145,11 +160,21 @@ class Walk:
         earlier: "tuple[Walk, Walk] | None" = None,
         threads: bool = False,
         room: int = MAX_OBJECTS,
+        by_name: bool = False,
     ) -> None:
         """What the first `earlier` walk found is shared, and what the second found is left out.
 
-        If there are `threads`, all that has a lock is shared too.
+        If there are `threads`, all that has a lock is shared too. With `by_name`, it takes only
+        what the code names of the script's own objects too.
         """
+        #: What other threads and signals' handlers may write.
+        self.writers: list[Writers] = []
+        #: The variables that the code binds, and whether the script's draws from global generators.
+        self.stored, self.draws = set[str](), False
+        self._bound_cells: dict[int, Any] = {}
+        self._by_name, self._met_a_module = by_name, False
+        #: By `id`, those that it has taken a variable of.
+        self._homes: dict[int, Any] = {}
         #: Containers, data, files and iterators, the way to each, and whether it is shared.
         self.found: list[tuple[Any, Way, bool]] = []
         #: Owners and names.
@@ -159,11 +184,11 @@ class Walk:
         self.has_others: bool = bool(others and others.roots)
         self._seen: dict[int, Any] = (quiet._seen if quiet else {}) | {id(k): k for k in known}
         self._taken: set[tuple[int, str]] = set(quiet._taken if quiet else ())
-        self._shared: dict[int, Any] = dict(others._seen if others else {})
+        self.shared: dict[int, Any] = dict(others._seen if others else {})
         self._shared_names: set[tuple[int, str]] = others._taken if others else set()
         self._fences = (*_OUTLETS, *(_LOCKS if threads else ()))
         self._is_of_others = others is None
-        self._names = {"forward", "backward"}
+        self.names = {"forward", "backward"}
         self._spaces: dict[int, Any] = {}
         self._functions: dict[int, Any] = {}
         self._owners = {id(each.__self__) for each in roots if isinstance(each, MethodType)}
@@ -172,6 +197,7 @@ class Walk:
         self._queue.extend([*roots, *(internals.global_hooks() if others else ())])
         while way := self._next_way():
             value = self._queues[way].popleft()
+            self._met_a_module |= id(value) in self._seen and issubclass(type(value), nn.Module)
             if not (type(value) in NUMBERS or id(value) in self._seen):
                 if (room := room - 1) < 0:
                     self._give_up(TOO_MUCH, way)
@@ -181,9 +207,32 @@ class Walk:
                     self._visit(value, way)
         for each in known:
             self._seen.pop(id(each), None)
-        if others and "ops" in self._names:
-            for each in dispatcher.operators_named(self._names):
+        if others and "ops" in self.names:
+            for each in dispatcher.operators_named(self.names):
                 self._note_native(each, Way.DIRECT)
+
+    def contents(self) -> dict[int, Any]:
+        """By `id`, all that it has come upon, and the cells that the code binds."""
+        return self._seen | self._bound_cells
+
+    def owners(self, state: State) -> dict[int, Any]:
+        """By `id`, all in which the code could bind a variable."""
+        named = [each for each in self._spaces.values() if each is not None]
+        named += state.modules if self._met_a_module else ()
+        return self._seen | self._homes | {id(each): each for each in (*named, *map(vars, named))}
+
+    def watch_what_threads_bind(self) -> None:
+        variables, self.variables = self.variables, []
+        for owner, name in variables:
+            both = owner, space_of(owner)
+            theirs = any(w.are_threads and w.has(each, name) for w in self.writers for each in both)
+            (self.shared_variables if theirs else self.variables).append((owner, name))
+
+    def _is_taken_by_name(self, value: Any) -> bool:
+        if not (self._by_name and script.is_plain_object(value)):
+            return id(value) in self._owners
+        whole = nn.Module, Tensor, threading.Thread, Iterator, tuple, *CONTAINERS
+        return not issubclass(type(value), whole) and space_of(value) is not None
 
     def _next_way(self) -> Way | None:
         if self._queue or (not self._queues[Way.SHARED] and self._take_named()):
@@ -201,14 +250,14 @@ class Walk:
             self._give_up(f"reaches the native code of {name}, which may keep state", way)
 
     def _add(self, value: Any, way: Way) -> None:
-        self.found.append((value, way, way is Way.SHARED or id(value) in self._shared))
+        self.found.append((value, way, way is Way.SHARED or id(value) in self.shared))
 
     def _visit(self, value: Any, way: Way) -> None:
         kind: Any = type(value)
         queue, writable = self._queues[way], way is Way.DIRECT
         if kind not in CONTAINERS:
             self._note_native(value, way)
-        if issubclass(kind, type | ModuleType) or id(value) in self._owners:
+        if issubclass(kind, type | ModuleType) or self._is_taken_by_name(value):
             if way is not Way.DRAWN_FROM:
                 self._add_space(value)
         elif kind is FunctionType:
@@ -263,7 +312,7 @@ class Walk:
             way = Way.DRAWN_FROM
         fences = (each for each in held if issubclass(type(each), self._fences))
         if not all(issubclass(type(e), io.IOBase) and outside.is_console(e) for e in fences):
-            self._shared |= {id(each): each for each in (value, space)}
+            self.shared |= {id(each): each for each in (value, space)}
             way = Way.SHARED if way is Way.DIRECT else way
         if is_loaders and not self._is_of_others:
             self.shared_variables += ((value, n) for n, v in space.items() if type(v) is int)
@@ -311,24 +360,28 @@ class Walk:
             self._queue.extend(each for each in inner if type(each) in code)
             return
         self._visit_code(function.__code__, home)
-        for cell in cells:
+        for name, cell in zip(function.__code__.co_freevars, cells, strict=True):
             self._take(cell, "cell_contents")
+            if name in _stored_in(function.__code__):
+                self._bound_cells[id(cell)] = cell
         self._queue.extend([vars(function), function.__defaults__, function.__kwdefaults__])
 
     def _visit_frame(self, frame: FrameType) -> None:
         for each in list(frame.f_locals.values()):
             is_thread = issubclass(type(each), threading.Thread)
-            self._queue.extend(list(vars(each).values()) if is_thread else [each])
+            self._queue.extend([vars(each), type(each)] if is_thread else [each])
         if _is_followed(frame.f_globals.get("__name__")):
             self._visit_code(frame.f_code, frame.f_globals)
 
     def _visit_code(self, code: CodeType, home: dict[str, Any]) -> None:
-        self._names |= (names := _names_in(code))
+        self.names |= (names := _names_in(code))
+        self.stored |= _stored_in(code)
         for name in sorted(home.keys() & names):
             self._take(home, name)
         imported = filter(None, map(sys.modules.get, sorted(outside.imported_in(code))))
         if script.is_the_scripts(home.get("__name__")):
             self._queue.extend(imported)
+            self.draws |= _draws_globally(code, home)
             if "ctypes" in names and not names.isdisjoint(_LOADERS):
                 self._give_up(_USES_CTYPES, Way.DIRECT)
         else:  # A library's imports for rare cases would lead through much that is installed.
@@ -356,7 +409,7 @@ class Walk:
 
     def _take_named(self) -> bool:
         for owner in [each for each in self._spaces.values() if each is not None]:
-            for name in sorted(self._names.intersection(vars(owner))):
+            for name in sorted(self.names.intersection(vars(owner))):
                 if not name.startswith("__"):
                     self._take(owner, name)
         return bool(self._queue)
@@ -366,6 +419,7 @@ class Walk:
             owner = vars(owner)
         if (id(owner), name) not in self._taken:
             self._taken.add((id(owner), name))
+            self._homes[id(owner)] = owner
             shared = way is Way.SHARED or (id(owner), name) in self._shared_names
             (self.shared_variables if shared else self.variables).append((owner, name))
             self._queues[way].append(lookup(owner, name))
@@ -485,3 +539,23 @@ def _names_in(code: CodeType) -> set[str]:
     inner = (_names_in(each) for each in code.co_consts if isinstance(each, CodeType))
     strings = (each for each in code.co_consts if type(each) is str)
     return {*code.co_names, *strings}.union(*inner)
+
+
+@functools.lru_cache(4096)
+def _stored_in(code: CodeType) -> set[str]:
+    """The attributes, globals and closures' variables that it may bind."""
+    if not {"setattr", "vars", "globals", "__dict__"}.isdisjoint(code.co_names):
+        return _names_in(code)
+    binds = (each for each in dis.get_instructions(code) if each.opname in _BINDING)
+    inner = (_stored_in(each) for each in code.co_consts if isinstance(each, CodeType))
+    return {each.argval for each in binds}.union(*inner)
+
+
+def _draws_globally(code: CodeType, home: dict[str, Any]) -> bool:
+    """Whether it names a way to draw numbers, and no generator of its own."""
+    names = set(code.co_names)
+    modules = {each.__name__ for each in map(home.get, names) if type(each) is ModuleType}
+    draws = "random" in names and not modules.isdisjoint(("numpy", "numpy.random", "random"))
+    draws |= "torch" in modules and not names.isdisjoint(_TORCH_DRAWS)
+    keywords = (word for each in code.co_consts if type(each) is tuple for word in each)
+    return draws and _OWN_GENERATORS.isdisjoint([*names, *keywords])

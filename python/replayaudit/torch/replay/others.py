@@ -1,0 +1,80 @@
+"""Keeps reruns from undoing what the script's other threads and its signals' handlers write."""
+
+import contextlib
+import signal
+import threading
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from functools import partial
+from types import FrameType
+from typing import Any
+
+#: The key that stands for a closure's variable in its cell.
+CELL = "cell_contents"
+
+
+@dataclass(slots=True)
+class Writers:
+    """What a walk has found that they may write."""
+
+    #: By `id`: the containers, tensors and generators that their code names.
+    contents: dict[int, Any]
+    #: By `id`: the dicts, classes and other owners of variables that they reach.
+    owners: dict[int, Any]
+    #: Whether they may bind a variable of that name there.
+    binds: Callable[[str], bool]
+    are_threads: bool = True
+
+    def has(self, owner: object, key: str | None) -> bool:
+        if key is None:
+            return id(owner) in self.contents
+        return id(owner) in self.owners and self.binds(key)
+
+
+@dataclass(slots=True)
+class Theirs:
+    """All that a step's walks have found. A thread may have ended since one of them."""
+
+    writers: list[Writers] = field(default_factory=list)
+
+    def has(self, owner: object, key: str | None = None, only_threads: bool = False) -> bool:
+        """For a variable, or without a `key` for an object's contents."""
+        return any(w.has(owner, key) for w in self.writers if w.are_threads or not only_threads)
+
+
+def handlers() -> dict[int, Callable[..., object]]:
+    """The script's handlers of signals."""
+    found = {number: signal.getsignal(number) for number in signal.valid_signals()}
+    return {n: f for n, f in found.items() if callable(f) and f is not signal.default_int_handler}
+
+
+def handlers_interrupt() -> bool:
+    """Whether they run on this thread. If not, they are like any other thread."""
+    return threading.current_thread() is threading.main_thread()
+
+
+@contextlib.contextmanager
+def putting_off_signals() -> Iterator[None]:
+    """The handler of a signal that arrives within it runs as it ends."""
+    arrived: dict[int, Callable[[], object]] = {}
+    real = handlers() if handlers_interrupt() else {}
+    stand_ins = {number: partial(_note, arrived, each) for number, each in real.items()}
+    try:
+        for number, each in stand_ins.items():
+            signal.signal(number, each)
+        yield
+    finally:
+        for number, each in stand_ins.items():
+            if signal.getsignal(number) is each:
+                signal.signal(number, real[number])
+        for handle in arrived.values():
+            handle()
+
+
+def _note(
+    arrived: dict[int, Callable[[], object]],
+    handler: Callable[..., object],
+    number: int,
+    frame: FrameType | None,
+) -> None:
+    arrived[number] = partial(handler, number, frame)
