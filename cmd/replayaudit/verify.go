@@ -287,7 +287,11 @@ func (v verifier) prove(ctx context.Context, path string) (*api.CheckpointStatus
 	// A framework's retention spares the checkpoint that this file names. The job says so if that failed.
 	pin := filepath.Join(run.Folder, "verifying")
 	_ = os.WriteFile(pin, []byte(target.Path), 0o666)
-	defer os.Remove(pin)
+	defer func() {
+		if text, _ := os.ReadFile(pin); string(text) == target.Path { // A later command may have put its own there.
+			_ = os.Remove(pin)
+		}
+	}()
 	folder, err := run.Begin(target.Attempt, target.Step)
 	if err != nil {
 		return nil, exitError{exitFinding, err}
@@ -329,7 +333,7 @@ func (v verifier) prove(ctx context.Context, path string) (*api.CheckpointStatus
 func (v verifier) withdraw(ctx context.Context, folder *proof.Folder, target *api.CheckpointStatus) error {
 	note, err := folder.Withdraw()
 	if note == "" {
-		return nil
+		return err
 	}
 	if target.Withdrawn { // Nothing would show that the service has heard of this one, which may reach further back.
 		return err

@@ -25,7 +25,6 @@ import (
 // The files in a proof's folder, besides the checkpoint.
 const (
 	order = "order"
-	taken = "taken"
 	// reported says that the service has been told of the copy, and so that a certificate may be on its way.
 	reported = "proved"
 	// dissent has the name of a note for the run's folder, if the job got another result than the run.
@@ -138,6 +137,8 @@ type Folder struct {
 	Lock *os.File
 	run  Run
 	name name
+	// unread says that it may hold a dissent which could not be passed on.
+	unread bool
 }
 
 // Begin makes the folder for a proof of a checkpoint. The commands on all nodes of one job get the same, since
@@ -146,7 +147,7 @@ func (r Run) Begin(attempt, step uint32) (*Folder, error) {
 	fresh, graded := name{int(attempt), int(step), 1}, r.graded()
 	for _, n := range slices.Concat(r.onDisk(), graded) {
 		if n.attempt == fresh.attempt && n.step == fresh.step && n.number >= fresh.number {
-			if fresh = n; slices.Contains(graded, n) || r.has(n, taken) || r.has(n, reported) {
+			if fresh = n; slices.Contains(graded, n) || !r.isUnused(n) {
 				fresh.number++
 			}
 		}
@@ -170,26 +171,44 @@ func (r Run) Begin(attempt, step uint32) (*Folder, error) {
 	return &Folder{Path: r.path(fresh, ""), Lock: lock, run: r, name: fresh}, nil
 }
 
+// isUnused reports whether a folder is known to hold nothing but another node's order.
+func (r Run) isUnused(n name) bool {
+	entries, err := os.ReadDir(r.path(n, ""))
+	return err == nil && !slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != order })
+}
+
 // Holds reports whether a checkpoint is this proof's copy.
 func (f *Folder) Holds(c *api.CheckpointStatus) bool { return nameOf(c) == f.name }
 
 // Withdraw notes the job's dissent in the run's folder, where a restart sees it even if the service has not heard
 // of it. It returns the note's path, or "" if the job left no dissent.
-func (f *Folder) Withdraw() (string, error) { return f.run.withdraw(f.name) }
+func (f *Folder) Withdraw() (string, error) {
+	note, err := f.run.withdraw(f.name)
+	f.unread = err != nil
+	return note, err
+}
 
 func (r Run) withdraw(n name) (string, error) {
-	r.noteRefuted(n)
-	text, _ := os.ReadFile(r.path(n, dissent))
-	if !notePattern.Match(text) {
-		return "", nil
+	text, err := r.read(n, dissent)
+	if err = errors.Join(err, r.noteRefuted(n)); !notePattern.Match(text) {
+		return "", err
 	}
 	note := filepath.Join(r.Folder, notes, string(text))
-	return note, cmp.Or(os.MkdirAll(filepath.Dir(note), 0o777), os.WriteFile(note, nil, 0o666))
+	return note, cmp.Or(err, os.MkdirAll(filepath.Dir(note), 0o777), os.WriteFile(note, nil, 0o666))
+}
+
+// read gives nothing, and no error, for a file that is not there.
+func (r Run) read(n name, file string) ([]byte, error) {
+	text, err := os.ReadFile(r.path(n, file))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return text, err
 }
 
 // noteRefuted passes a proof's list on only once, since a later proof may take a note back.
-func (r Run) noteRefuted(n name) {
-	text, err := os.ReadFile(r.path(n, refuted))
+func (r Run) noteRefuted(n name) error {
+	text, err := r.read(n, refuted)
 	for _, at := range pointPattern.FindAllString(string(text), -1) {
 		note := filepath.Join(r.Folder, refuted, at)
 		err = cmp.Or(err, os.MkdirAll(filepath.Dir(note), 0o777), os.WriteFile(note, nil, 0o666))
@@ -197,6 +216,7 @@ func (r Run) noteRefuted(n name) {
 	if err == nil {
 		_ = os.Remove(r.path(n, refuted))
 	}
+	return err
 }
 
 // Heard leaves a note only to the services of the runs that began from this one. If that fails, it stays for all.
@@ -214,7 +234,7 @@ func (f *Folder) GiveBack() {
 	f.run.notePruned(f.name)
 	for _, n := range f.run.onDisk() {
 		if f.run.has(n, reported) { // Its command may have been killed, and its list counts while it is there.
-			f.run.noteRefuted(n)
+			_ = f.run.noteRefuted(n)
 		}
 	}
 	_ = os.Remove(filepath.Join(f.run.Folder, refuted, fmt.Sprintf("%d-%d", f.name.attempt, f.name.step)))
@@ -240,7 +260,7 @@ func (f *Folder) GiveBack() {
 
 // End deletes the folder if the proof failed.
 func (f *Folder) End() {
-	if f.Lock.Close(); !f.run.has(f.name, reported) {
+	if f.Lock.Close(); !f.run.has(f.name, reported) && !f.unread {
 		_ = f.run.discard(f.name)
 	}
 }
@@ -271,7 +291,7 @@ func (r Run) Prune(keep int) (err error) {
 				heirs++
 			}
 		}
-		replaced := keep > 0 && heirs >= keep && n != next && !r.isPinned(n)
+		replaced := keep > 0 && heirs >= keep && n != next && !r.isPinned(n) && slices.Contains(graded, n)
 		if replaced && slices.ContainsFunc(usable, func(c *api.CheckpointStatus) bool { return nameOf(c) == n }) {
 			r.notePruned(n)
 		}
@@ -319,14 +339,19 @@ func (r Run) isPinned(n name) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// discard deletes a folder, unless a verifier may still be at work on it.
+// discard deletes a folder, unless a verifier may still be at work on it. A link in its place is the user's.
 func (r Run) discard(n name) error {
+	if info, err := os.Lstat(r.path(n, "")); err != nil || !info.IsDir() {
+		return nil
+	}
 	if lock, err := os.OpenFile(r.path(n, order), os.O_RDWR, 0); err == nil {
 		defer lock.Close()
 		err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
 		if errors.Is(err, syscall.EWOULDBLOCK) || err != nil && !r.has(n, reported) {
 			return nil
 		}
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	return errors.Join(os.RemoveAll(r.path(n, reported)), os.RemoveAll(r.path(n, "")))
 }

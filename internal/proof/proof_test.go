@@ -13,6 +13,9 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
+// taken is the file by which a job takes a folder.
+const taken = "taken"
+
 // begin starts a proof, and has its job write these files.
 func begin(t *testing.T, r *Run, step uint32, files ...string) *Folder {
 	f, err := r.Begin(1, step)
@@ -216,4 +219,36 @@ func TestSoDoesOneThatIsDeletedByHand(t *testing.T) {
 			t.Errorf("step %d is unproved: %v", step, unproved)
 		}
 	}
+}
+
+func TestPruningLeavesAnArchivedCopyAndAUsersOwnAlone(t *testing.T) {
+	r, archive := &Run{Folder: t.TempDir()}, filepath.Join(t.TempDir(), "kept")
+	moved := prove(t, r, 2)
+	fixture.Must(t, errors.Join(os.Rename(moved.Path, archive), os.Symlink(archive, moved.Path)))
+	fixture.Must(t, os.CopyFS(prove(t, r, 4).Path+"-2026", os.DirFS(archive)))
+	prove(t, r, 8)
+	fixture.Must(t, r.Prune(1))
+	expectFolders(t, r, name{1, 2, 1}, name{1, 4, 2026}, name{1, 8, 1})
+	_, err := os.Stat(filepath.Join(archive, reported))
+	fixture.Must(t, err)
+}
+
+func TestAProofTakesNoFolderThatHoldsOtherFiles(t *testing.T) {
+	r := &Run{Folder: t.TempDir()}
+	fixture.Must(t, os.MkdirAll(r.path(name{1, 4, 1}, "weights"), 0o777))
+	begin(t, r, 4).End()
+	if !r.has(name{1, 4, 1}, "weights") {
+		t.Error("a failed proof deleted what it had not written")
+	}
+}
+
+func TestADissentThatCannotBeReadIsKept(t *testing.T) {
+	r := &Run{Folder: t.TempDir()}
+	f := begin(t, r, 4, taken)
+	fixture.Must(t, os.Mkdir(filepath.Join(f.Path, dissent), 0o777))
+	_, err := f.Withdraw()
+	if f.End(); err == nil || r.Prune(1) == nil {
+		t.Error("it was taken for none")
+	}
+	expectFolders(t, r, name{1, 4, 1})
 }

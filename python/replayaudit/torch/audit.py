@@ -5,6 +5,7 @@ also what `replayaudit verify` drives, to run old steps again on other machines.
 """
 
 import contextlib
+import fnmatch
 import functools
 import os
 import weakref
@@ -111,7 +112,7 @@ class Audit(StepAudit):
                     self._loaded_rng_state = self._state.rng_state()
                 self._start(start.name if start else "")
                 self._first_step = self.lineage.step
-        if self.failure and any(Path(folder).glob("attempt-*-step-[1-9]*")):
+        if self.failure and _may_have_checkpoints(folder):
             raise self.failure  # Even with `report_only`, or the job would start again from step 0.
 
     def steps(self, count: int) -> Iterator[int]:
@@ -323,6 +324,13 @@ class Audit(StepAudit):
             reason = f"{path} was written wrongly; verify again, on other machines"
             raise StoppedError(Finding(unresolved=reason))
         proof.folder.note_proved(proof.lineage)
+
+
+def _may_have_checkpoints(folder: Path | str) -> bool:
+    try:
+        return bool(fnmatch.filter(os.listdir(folder), "attempt-*-step-[1-9]*"))
+    except OSError as error:
+        return not isinstance(error, FileNotFoundError | NotADirectoryError)
 
 
 def _is_one_value(tensor: torch.Tensor) -> bool:

@@ -4,12 +4,13 @@ If they could differ, say through other kernels or a nondeterministic setting, a
 healthy chip named. Such a job is refused, with a message that says what to change.
 """
 
+import contextlib
 import importlib.metadata
 import platform
 import re
 import sys
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import torch
@@ -60,6 +61,17 @@ def refuse(world: World, reason: str, when: object = True) -> None:
     first = world.side_channel.all_reduce(mine, lambda reasons: next(filter(None, reasons), b""))
     if first:
         raise SetupError(first.decode())
+
+
+@contextlib.contextmanager
+def refusing_io_errors(world: World) -> Iterator[None]:
+    """Turns any rank's I/O error within it into a refusal. All ranks must enter it."""
+    problem = ""
+    try:
+        yield
+    except OSError as error:
+        problem = f"cannot read the run's folder: {error}. Start again once the storage works"
+    refuse(world, problem)
 
 
 def unsupported(state: State) -> str:

@@ -22,7 +22,7 @@ from replayaudit.group.world import World
 from replayaudit.record.files import write_file
 from replayaudit.torch import internals
 from replayaudit.torch.checkpoint.state import State, ddp_wrappers
-from replayaudit.torch.preflight import STATIC_GRAPH, SetupError
+from replayaudit.torch.preflight import STATIC_GRAPH, SetupError, refusing_io_errors
 
 _NAME = "ddp-buckets.json"
 
@@ -57,13 +57,17 @@ def record(world: World, state: State, reruns_repeat: bool) -> None:
 
 
 def are_recorded(world: World) -> bool:
-    return (world.folder.path / _NAME).exists()
+    """All ranks call it."""
+    found = False
+    with refusing_io_errors(world), contextlib.suppress(FileNotFoundError):
+        found = bool((world.folder.path / _NAME).stat())
+    return found
 
 
 def restore(world: World, state: State, only_if_recorded: bool, heeds_record: bool) -> None:
     """Call it on all ranks, before the first step after a restart."""
     orders: list[list[int]] = []
-    with contextlib.suppress(OSError):
+    with refusing_io_errors(world), contextlib.suppress(FileNotFoundError):
         if world.rank == 0 and heeds_record:
             orders = json.loads((world.folder.path / _NAME).read_bytes())
     pairs = itertools.zip_longest(state.buckets, orders, fillvalue=list[int]())

@@ -23,6 +23,7 @@ from torch import Tensor
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Checkpoint, File, Lineage
 from replayaudit.group.world import World
+from replayaudit.job import PeerLostError
 from replayaudit.record import checkpoint, reporting
 from replayaudit.record.files import sync_folder, write_file
 from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, local
@@ -31,7 +32,7 @@ from replayaudit.torch.checkpoint.metadata import Slots
 from replayaudit.torch.checkpoint.shards import Record
 from replayaudit.torch.checkpoint.state import TRIES, SmallState, State, resolved
 from replayaudit.torch.internals import unwatched
-from replayaudit.torch.preflight import refuse
+from replayaudit.torch.preflight import SetupError, refuse
 
 #: A report names at most this many files that do not match.
 MAX_WRONG_FILES = 8
@@ -39,6 +40,10 @@ MAX_WRONG_FILES = 8
 #: What reading a wrong file, or one of another job, can raise.
 _UNREADABLE = (OSError, RuntimeError, ValueError, LookupError, EOFError, pickle.UnpicklingError)
 _MOST_GPUS = 128
+_LONE_READER = (
+    "The job's one host found a newer checkpoint damaged too, so it may be misreading them. Try "
+    "another host, or move the damaged ones out of the folder"
+)
 
 log = logging.getLogger("replayaudit")
 
@@ -79,7 +84,10 @@ def save(
     reporting.report_checkpoint(world, Checkpoint(path=str(path), files=files, rescue=rescue))
     if all(file.matches for file in files):
         return Written(True)
-    fault = "unwritable" if errors else _own_fault(path, world.rank, state.device, faithful)
+    fault = "unwritable" * bool(errors)
+    doubted = any(each.name == shards.file_name(world.rank) and not each.matches for each in files)
+    if not errors and (doubted or not faithful):
+        fault = _own_fault(path, world.rank, state.device, faithful)
     unwritable, miscopied, damaged = (
         failures.gather(world, [world.rank] if fault == each else [])
         for each in ("unwritable", "miscopied", "damaged")
@@ -91,14 +99,19 @@ def _own_fault(path: Path, rank: int, device: torch.device, faithful: bool) -> s
     """A writer reads its own file, so that it does not answer for a faulty reader.
 
     The file ends with a hash of the bytes as they were in memory. If that fits, the storage is not
-    what made them wrong.
+    what made them wrong. A file that is there and cannot be read shows nothing.
     """
     fault = "damaged"
-    with contextlib.suppress(*_UNREADABLE), open(path / shards.file_name(rank), "rb") as file:
-        shards.check(path / shards.file_name(rank))
-        fault = "miscopied"
-        if faithful and _holds_verified_state(file, shards.read_index(file).records, device):
-            fault = ""
+    try:
+        with open(path / shards.file_name(rank), "rb") as file:
+            shards.check(path / shards.file_name(rank))
+            fault = "miscopied"
+            if faithful and _holds_verified_state(file, shards.read_index(file).records, device):
+                return ""
+    except _UNREADABLE as error:
+        if isinstance(error, OSError) and not isinstance(error, FileNotFoundError):
+            log.warning("cannot read %s: %s", path, error)
+            return ""
     return fault
 
 
@@ -109,17 +122,30 @@ def resume(world: World, state: State, choose: Callable[[], Path | None]) -> Pat
     asked again. Raises SetupError if that gives the same path, or if the job does not fit the
     checkpoint.
     """
-    path = choose()
-    while path and (damage := _find_damage(world, path)):
-        older = choose()
-        refuse(world, damage if older in (path, None) else "")
-        if world.rank == 0:
-            log.warning("%s. Falling back to %s", damage, older)
-        path = older
+    path, passed_over = choose(), 0
+    with contextlib.ExitStack() as take_back:
+        while path and (damage := _find_damage(world, path)):
+            if world.roster.host_count == 1:  # Its word counts only if it reads the next one well.
+                take_back.callback(_unmark, world, path)
+                refuse(world, f"{damage}. {_LONE_READER}", when=passed_over)
+            older = choose()
+            refuse(world, damage if older in (path, None) else "")
+            if world.rank == 0:
+                log.warning("%s. Falling back to %s", damage, older)
+            path, passed_over = older, passed_over + 1
+        take_back.pop_all()
     if path:
         world.lineage, problem = _load(world, state, path)
         refuse(world, problem or (world.folder.take_in(path) if world.rank == 0 else ""))
     return path
+
+
+def _unmark(world: World, path: Path) -> None:
+    if world.rank == 0:
+        with _warn_if_unwritable(path, []):
+            (path / checkpoint.DAMAGED).unlink(missing_ok=True)
+    with contextlib.suppress(PeerLostError):  # A launcher kills all ranks once one has failed.
+        world.side_channel.barrier()
 
 
 def load(world: World, state: State, path: Path) -> tuple[Lineage, str]:
@@ -367,9 +393,9 @@ def _slots(manifest: dict[str, Any]) -> Slots:
 def _find_damage(world: World, path: Path) -> str:
     """Hashes a checkpoint before it is loaded, one file on each rank. All ranks call it.
 
-    Damage that a second host sees too is marked in the folder, and described on every rank. Damage
-    that only one host sees, or an I/O error, raises SetupError instead, since the checkpoint itself
-    may be good.
+    Damage that a second host sees in the same file is marked in the folder, and described on every
+    rank. Damage that only one host sees, or an I/O error, raises SetupError instead, since the
+    checkpoint itself may be good.
     """
     manifest, problem = {}, ""
     try:
@@ -382,18 +408,31 @@ def _find_damage(world: World, path: Path) -> str:
         problem = str(error)
     refuse(world, problem)
 
-    first = _check_files(world, path, manifest, world.rank)
-    if not first:
+    def anyones(text: str) -> str:
+        return world.side_channel.all_reduce(text.encode(), max).decode()
+
+    digest, own_damage = _check_file(world, path, manifest, world.rank)
+    if world.tally.take(digests=draw(world.rank, digest))["digests"] == manifest["digests"]:
         return ""
-    second = _check_files(world, path, manifest, world.roster.audited_by(world.rank, 0))
-    refuse(world, "" if second else f"{first} in {path}, but other hosts read it well; start again")
+    world.side_channel.post("digest of own file", digest.encode())
+    writer = world.roster.audited_by(world.rank, 0)
+    digest, damage = _check_file(world, path, manifest, writer)
+    agreed = world.side_channel.fetch(writer, "digest of own file").decode() == digest
+    if not (confirmed := anyones(damage * agreed)):
+        hosts = f"{world.roster.chips[writer].host} and {world.chip.host}"
+        doubt = f"{hosts} read {path / shards.file_name(writer)} differently"
+        if found := anyones(own_damage or damage):
+            doubt = f"{found} in {path}, but other hosts read it well"
+        if doubt := anyones("" if agreed else doubt):
+            raise SetupError(f"{doubt}; start again, and if that recurs, on other hosts")
+    confirmed = confirmed or "a file is of another state"
     if world.rank == 0:
-        checkpoint.mark_damaged(path, second)
-    return str(checkpoint.unusable(path, second))
+        checkpoint.mark_damaged(path, confirmed)
+    return str(checkpoint.unusable(path, confirmed))
 
 
-def _check_files(world: World, path: Path, manifest: dict[str, Any], writer: int) -> str:
-    """Checks what `writer` wrote, and returns any damage that any rank found. All ranks call it."""
+def _check_file(world: World, path: Path, manifest: dict[str, Any], writer: int) -> tuple[str, str]:
+    """Returns the digest of what `writer` wrote, or else its damage. All ranks call it."""
     digest = damage = trouble = ""
     try:
         digest = shards.check(path / shards.file_name(writer))[0]
@@ -406,9 +445,7 @@ def _check_files(world: World, path: Path, manifest: dict[str, Any], writer: int
     except _UNREADABLE as error:
         trouble = f"cannot read {path}: {error}"
     refuse(world, trouble)
-    total = world.tally.take(digests=draw(writer, digest))["digests"]
-    damage = world.side_channel.all_reduce(damage.encode(), max).decode()
-    return damage or ("" if total == manifest["digests"] else "a file is of another state")
+    return "" if damage else digest, damage
 
 
 def _load(world: World, state: State, path: Path) -> tuple[Lineage, str]:

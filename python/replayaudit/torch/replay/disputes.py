@@ -20,6 +20,7 @@ from replayaudit.replay.ruling import Ruling, rule
 from replayaudit.replay.witnesses import announce_replay, cases_of
 from replayaudit.torch.check.exchange import Exchange
 from replayaudit.torch.check.held import Recheck
+from replayaudit.torch.preflight import refusing_io_errors
 from replayaudit.torch.record import parcel
 from replayaudit.torch.record.call import digest_of
 from replayaudit.torch.record.evidence import Evidence
@@ -145,8 +146,10 @@ class CallInquest(Inquest):
         different result that the accused chip itself got for that call.
         """
         world, mine = self._world, []
-        for claim in (each for each in claims if each.work.rank % world.group.size == world.rank):
-            if "call" in (parts := self.witness.kept(claim)) and claim.work.rank == world.rank:
+        with refusing_io_errors(world):
+            kept = [(c, self.witness.kept(c)) for c in claims if c.work.rank == world.rank]
+        for claim, parts in kept:
+            if "call" in parts:
                 world.side_channel.post(f"call/{claim.work.inputs}", parts["call"])
                 world.side_channel.post(f"other/{claim.work.inputs}", parts["other"])
                 mine.append(claim)

@@ -21,6 +21,7 @@ from replayaudit.evidence_pb2 import Chip, Claim, Work
 from replayaudit.replay.inquest import already_convicted
 from replayaudit.torch import internals
 from replayaudit.torch.check.recomputation import Recomputation
+from replayaudit.torch.preflight import refusing_io_errors
 from replayaudit.torch.record.call import Call
 from replayaudit.torch.record.claim import Difference, Entry, StepClaim
 from replayaudit.torch.record.evidence import Trace
@@ -562,7 +563,8 @@ class StepInquest:
         world, runner = self._world, self._runner
         work = self.claim_for(self._statements[0]).work if saved else Work()
         mine = [c for c in saved if (c.work.rank, c.work.inputs) == (work.rank, work.inputs)]
-        parts = self._calls.witness.kept(mine[0]) if mine else {}
+        with refusing_io_errors(world):
+            parts = self._calls.witness.kept(mine[0]) if mine else {}
         if len(self._calls.gather(parts)) == 1:
             learned = runner.recomputation
             if parts:

@@ -29,13 +29,16 @@ class ProofFolder:
 
     def __init__(self, world: World, target: Path) -> None:
         self._world, self.target, names, problem = world, target, [], ""
+        #: On rank 0: whether a command has made the folder.
+        self._is_ordered = False
         if target.parent.resolve() != world.folder.path.resolve():
             problem = f"{target} is not in this job's folder, {world.folder.path}"
         elif world.rank == 0:
             try:
                 with private_files.real_files():
                     starts = clean_copies(target)
-                    names = [_take(target).name, *starts.values()]
+                    names = [(path := _take(target)).name, *starts.values()]
+                    self._is_ordered = _has(path, ORDER)
             except OSError as error:
                 problem = f"cannot make a folder for the proof: {error}"
         refuse(world, problem)
@@ -74,16 +77,15 @@ class ProofFolder:
         if self._world.rank == 0:
             with private_files.real_files():
                 self._world.folder.note_refuted(at)
-            if (self.path / ORDER).exists():  # As with a dissent, its command passes this on.
+            if self._is_ordered:  # As with a dissent, its command passes this on.
                 with contextlib.suppress(OSError), open(self.path / REFUTED, "a") as listed:
                     print(f"{at.attempt}-{at.step}", file=listed)
 
     def abandon(self) -> None:
         """Deletes it after a failure, unless the command that made it will."""
-        if self._world.rank == 0 and not self._written:
+        if self._world.rank == 0 and not (self._written or self._is_ordered):
             with private_files.real_files():
-                if not (self.path / ORDER).exists():
-                    shutil.rmtree(self.path, ignore_errors=True)
+                shutil.rmtree(self.path, ignore_errors=True)
 
 
 def original_of(name: str) -> str:
@@ -103,8 +105,18 @@ def clean_copies(target: Path) -> dict[str, str]:
 
 
 def finished_copies(folder: Path) -> dict[str, str]:
-    copies = sorted((each.parent for each in folder.glob(f"*-verified*/{PROVED}")), key=_number)
-    return {original_of(each.name): each.name for each in copies}
+    return {original_of(each.name): each.name for each in _copies_in(folder) if _has(each, PROVED)}
+
+
+def _copies_in(folder: Path) -> list[Path]:
+    return sorted(filter(_number, folder.iterdir()), key=_number)
+
+
+def _has(copy: Path, name: str) -> bool:
+    """Raises OSError if that cannot be told."""
+    with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+        return bool((copy / name).stat())
+    return False
 
 
 def _number(copy: Path) -> int:
@@ -113,12 +125,12 @@ def _number(copy: Path) -> int:
 
 
 def _copies_of(target: Path) -> list[Path]:
-    return sorted(target.parent.glob(f"{target.name}-verified*"), key=_number)
+    return [each for each in _copies_in(target.parent) if original_of(each.name) == target.name]
 
 
 def _ordered(target: Path) -> Path | None:
     """The folder that a command has made for this proof, if any."""
-    waiting = (c for c in _copies_of(target) if (c / ORDER).exists() and not (c / TAKEN).exists())
+    waiting = (c for c in _copies_of(target) if _has(c, ORDER) and not _has(c, TAKEN))
     return max(waiting, key=_number, default=None)
 
 

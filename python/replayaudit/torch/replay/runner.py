@@ -30,6 +30,7 @@ from replayaudit.torch.check.plans import Plans
 from replayaudit.torch.check.recomputation import Recomputation
 from replayaudit.torch.checkpoint.state import State, ddp_wrappers
 from replayaudit.torch.group import patience_s
+from replayaudit.torch.preflight import refusing_io_errors
 from replayaudit.torch.record.claim import StepClaim
 from replayaudit.torch.record.compiled import KERNELS
 from replayaudit.torch.record.evidence import Trace
@@ -152,7 +153,7 @@ class Runner:
         #: The last step in which this chip runs its operators twice. A restart reads it back.
         self._doubles_until = 0
         self._doubles_path = world.folder.path / "suspects" / digest(world.chip.serial).hex()
-        with contextlib.suppress(OSError, ValueError):
+        with refusing_io_errors(world), contextlib.suppress(FileNotFoundError, ValueError):
             self._doubles_until = int(self._doubles_path.read_text())
 
     def double_on(self, suspects: Sequence[Chip]) -> None:

@@ -196,7 +196,7 @@ class Snapshot:
                     put(value, was)
 
     def has_lost_track(self) -> bool:
-        """Whether something has changed that is left to another thread. The run may have done it."""
+        """Whether anything that is left to another thread has changed, maybe by the run."""
         is_left = partial(self._theirs.has, only_threads=True)
         variables = ((s, key, was) for s, values in self._spaces[1:] for key, was in values.items())
         if any(s.get(key) is not was and is_left(_owner_of(s), key) for s, key, was in variables):

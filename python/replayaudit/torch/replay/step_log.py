@@ -109,8 +109,11 @@ class StepLog:
             kept: dict[str, Any] = checkpoint.read_manifest(
                 folder / "trails" / name, f"{rank}.json"
             )
-        except ValueError:
-            raise ValueError(f"rank {rank}'s step log for {name} is missing or damaged") from None
+        except ValueError as error:
+            cause, state = error.__cause__, "is missing or damaged"
+            if isinstance(cause, OSError) and not isinstance(cause, FileNotFoundError):
+                state = f"cannot be read: {cause}"
+            raise ValueError(f"rank {rank}'s step log for {name} {state}") from None
         if any("claim" not in each for each in kept["entries"]):
             raise ValueError(
                 f"the step log for {name} is of an older version; verify with that one"
@@ -151,7 +154,7 @@ def advice(world: World, run: str, newest: str, convicted: dict[str, Chip]) -> s
             since_touch.append(name)
             if not convicted.keys().isdisjoint(step_log.serials):
                 touched, since_touch = touched + since_touch, []
-    except ValueError as error:
+    except (ValueError, OSError) as error:
         return f"It is not known which checkpoints it touched: {error}."
     if not touched:
         return "It touched no checkpoint that is still unproved."

@@ -48,7 +48,7 @@ class Proof:
             if origins and self.step_logs and self.step_logs[0].previous in origins:
                 older = "an older version began this run from another's copy, and it has no proof"
                 problem = problem or older * (self.step_logs[0].found_buckets is None)
-        except ValueError as error:
+        except (ValueError, OSError) as error:
             problem = str(error)
         preflight.refuse(world, problem)
         first = self.step_logs[0]

@@ -1,6 +1,7 @@
 """Sends a call and its inputs to other hosts over the side channel, and replays theirs."""
 
 import contextlib
+import io
 import json
 import logging
 from collections.abc import Sequence
@@ -138,11 +139,12 @@ class Witness:
                 log.warning("this case may be lost in a crash: %s", error)
 
     def kept(self, claim: Claim) -> dict[str, bytes]:
-        """What `keep` saved, or nothing if that is damaged."""
+        """What `keep` saved, or nothing if that is lost or damaged. It may raise OSError."""
+        path = self.world.folder.evidence_path(claim)
         try:
-            with ZipFile(self.world.folder.evidence_path(claim)) as file:  # It has checksums.
+            with ZipFile(io.BytesIO(path.read_bytes())) as file:  # It has checksums.
                 return {name: file.read(name) for name in file.namelist()}
-        except (OSError, EOFError, BadZipFile):
+        except (FileNotFoundError, ValueError, EOFError, BadZipFile):
             return {}
 
 

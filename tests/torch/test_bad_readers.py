@@ -1,0 +1,48 @@
+"""What one host cannot read, or reads wrongly, is neither damaged nor absent."""
+
+import errno
+
+import pytest
+
+from replayaudit.record.checkpoint import DAMAGED, DamageError
+from replayaudit.torch.checkpoint import shards
+from replayaudit.torch.replay.proof_folder import finished_copies
+from tests.torch.small_jobs import DDP, mlp, run
+
+
+def reads_with(me, error=None, where=""):
+    """Rank 0 gets that error for each file of the checkpoints whose names end so."""
+    real = shards.check
+
+    def check(path):
+        if error and me.rank == 0 and path.parent.name.endswith(where):
+            raise error
+        return real(path)
+
+    shards.check = check
+    me.train(DDP(mlp()), count=4)
+
+
+@pytest.mark.parametrize("hosts", [1, 3])
+def test_a_host_that_misreads_all_files_marks_none_as_damaged(tmp_path, hosts):
+    run(tmp_path, reads_with, ranks=hosts)
+    got = run(tmp_path, reads_with, DamageError("a file is damaged"), ranks=hosts)
+    assert "h0/cpu0 found that" in got.error and not list(got.folder.glob(f"*/{DAMAGED}"))
+    assert got.recommended == 4
+
+
+def test_a_host_whose_reads_fail_during_a_save_is_no_suspect(tmp_path):
+    got = run(tmp_path, reads_with, OSError(errno.ESTALE, "Stale file handle"), "step-2")
+    assert (got.error, got.listed_suspects, got.recommended) == ("", set(), 4)
+
+
+def test_a_restart_that_cannot_read_the_order_of_ddps_buckets_is_refused(tmp_path):
+    record = run(tmp_path, reads_with, ranks=2).folder / "ddp-buckets.json"
+    record.unlink(), record.symlink_to(record)
+    assert "ddp-buckets.json" in run(tmp_path, reads_with, ranks=2).error
+
+
+def test_a_clean_copy_that_cannot_be_read_is_not_taken_for_none(tmp_path):
+    (copy := tmp_path / "attempt-1-step-2-verified").symlink_to(copy)
+    with pytest.raises(OSError, match=copy.name):
+        finished_copies(tmp_path)
