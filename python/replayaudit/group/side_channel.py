@@ -140,6 +140,29 @@ class SideChannel:
         """Waits until every rank has called it."""
         self.all_reduce(b"")
 
+    def all_reach(self, place: str, timeout_s: float) -> bool:
+        """Like `barrier`, for a place that the others may never come to. It uses up no round.
+
+        If it returns False, others may still have got True, so call `close`.
+        """
+
+        def wait_for(rank: int, key: str) -> None:
+            peer, connection = self._connect(rank, timeout_s)
+            with peer:
+                connection.send(_REQUEST.pack(key.encode(), 0, -1))
+                connection.receive()
+
+        try:
+            for child in self._children:
+                wait_for(child, f"{place}/up")
+            self.post(f"{place}/up", b"")
+            if self.rank > 0:
+                wait_for(self.parent, f"{place}/down")
+        except OSError:
+            return False
+        self.post(f"{place}/down", b"")
+        return True
+
     @property
     def closed(self) -> bool:
         return self._closed
@@ -175,8 +198,8 @@ class SideChannel:
         if known := self._dialled.pop(rank, None):
             known[0].close()
 
-    def _connect(self, rank: int) -> tuple[socket.socket, Connection]:
-        peer = dial(self._peers[rank], self._deadline_s)
+    def _connect(self, rank: int, timeout_s: float = 0) -> tuple[socket.socket, Connection]:
+        peer = dial(self._peers[rank], timeout_s or self._deadline_s)
         try:
             return peer, Connection(peer, self._secret, self._peers[rank], dialled=True)
         except OSError:

@@ -7,7 +7,10 @@ also what `replayaudit verify` drives, to run old steps again on other machines.
 import contextlib
 import fnmatch
 import functools
+import logging
 import os
+import sys
+import threading
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
@@ -22,7 +25,7 @@ from replayaudit.evidence_pb2 import Grade
 from replayaudit.manager import StoppedError
 from replayaudit.paths import url_among
 from replayaudit.replay.inquest import Finding
-from replayaudit.torch import preflight
+from replayaudit.torch import leaving, preflight
 from replayaudit.torch.check.fingerprint import local
 from replayaudit.torch.checkpoint import layouts, restart, saving
 from replayaudit.torch.checkpoint.objects import whole_fingerprint
@@ -41,6 +44,12 @@ from replayaudit.torch.step_audit import Models, StepAudit, as_list
 
 P = ParamSpec("P")
 T = TypeVar("T")
+UNVERIFIED = (
+    "replayaudit: the last update is not verified, since %s. If the job did not fail, call "
+    "`audit.finish()` on every rank as its loop ends"
+)
+
+log = logging.getLogger("replayaudit")
 
 
 class Audit(StepAudit):
@@ -93,6 +102,10 @@ class Audit(StepAudit):
         devices = (local(weight).device for each in as_list(model) for weight in each.parameters())
         super().__init__(next(devices, torch.device("cpu")), folder=folder, **options)
         self._first_step = 0
+        #: While the loop's body runs: the steps done before it.
+        self._turn: int | None = None
+        #: Where the loop runs. A loader's worker that is forked has a copy of it.
+        self._pid, self._thread = os.getpid(), threading.get_ident()
         #: For a proof that begins at step 0: the original run's `State.small_state()` there.
         self._first_small_state: dict[str, Any] = {}
         self._stepped_in_update: list[Optimizer] = []
@@ -119,7 +132,8 @@ class Audit(StepAudit):
         """Use it in place of `range(count)` in the training loop, on every rank.
 
         It starts at the step that the job resumed from, writes checkpoints between steps, and calls
-        `finish` after the last.
+        `finish` after the last. If the script leaves the loop, as by `break`, the last update is
+        still verified, and StoppedError is raised where the script lets go of the iterator.
 
         Args:
             count: The number of steps in the whole run, including those before a restart.
@@ -138,6 +152,7 @@ class Audit(StepAudit):
             self._state.restore_modes()
             self._loaded_rng_state = {}
         hook = register_optimizer_step_pre_hook(StepWatcher(self._note_optimizer))
+        self._thread = threading.get_ident()
         try:
             if proof and self._first_small_state:
                 with self._auditing():
@@ -146,18 +161,46 @@ class Audit(StepAudit):
             for done in range(self._first_step, proof.lineage.step if proof else count):
                 with self._finding_unsaved_optimizers():
                     self.begin_step()
+                self._turn = done
                 yield done
-                if self._stage == "begun" and not self.failure:
-                    raise RuntimeError("call the function marked with audit.gradient in every step")
-                self.end_step()
-                self._refuse_another_optimizer()
-                self._checkpoint_if_due(done + 1)
+                self._end_turn()
             self.finish()
         finally:  # The script may have left its loop, or have raised an error.
             hook.remove()
-            self.close()
-        if proof:
+            self._close_unasked()
+
+    def finish(self) -> None:
+        """Ends a loop that does not run `steps` to its end, such as one over `zip(loader, steps)`.
+
+        Call it on every rank, before the script saves its model. It verifies the last update, and
+        writes that step's checkpoint if one is due. Once the audit has finished it does nothing.
+
+        Raises:
+            StoppedError: On every rank, if the last update was wrong.
+            SystemExit: Under `replayaudit verify`, once the checkpoint is proved.
+        """
+        if self._finished and not self.failure:
+            return
+        if self._stage == "update":
+            self._end_turn()
+        self._turn = None
+        super().finish()
+        if self._proof:
             raise SystemExit(0)  # Skip the rest of the script, which may publish a model.
+
+    def close(self) -> None:
+        """Stops checking. If all ranks have left `steps` early, it first verifies the last update.
+
+        Raises:
+            StoppedError: If that update was wrong.
+        """
+        self._report_end_at_exit()
+        was_in_loop, self._turn = self._turn is not None, None
+        try:
+            if was_in_loop and self._watching and not self._proof and self._stepper.has_open_update:
+                self._verify_last_update()
+        finally:
+            super().close()
 
     def gradient(self, function: Callable[P, T]) -> Callable[P, T]:
         """Decorates the function that runs forward and backward over all of a step's micro-batches.
@@ -190,6 +233,47 @@ class Audit(StepAudit):
             return result
 
         return audited
+
+    def _end_turn(self) -> None:
+        done, self._turn = self._turn, None
+        if done is None:
+            return
+        if self._stage == "begun" and not self.failure:
+            with self._auditing():
+                raise RuntimeError("call the function marked with audit.gradient in every step")
+        self.end_step()
+        self._refuse_another_optimizer()
+        self._checkpoint_if_due(done + 1)
+
+    def _close_unasked(self) -> None:
+        try:
+            if os.getpid() == self._pid:
+                self.close()
+        except StoppedError as stop:
+            leaving.raise_in_the_script(stop)
+
+    def _verify_last_update(self) -> None:
+        world, stepper = self._world, self._stepper
+        by_error = sys.exc_info()[0] not in (None, GeneratorExit) or leaving.is_by_an_error()
+        wait_s = leaving.BRIEF_WAIT_S if by_error else self._settings.deadline_s
+        with self._auditing():
+            try:
+                if threading.get_ident() != self._thread:
+                    raise RuntimeError("another thread has ended the loop")
+                if not world.side_channel.all_reach(f"left/{world.step}", wait_s):
+                    raise RuntimeError("the other ranks have not left the loop")
+                stepper.tally_last_update()
+                self._unwatch()
+                world.leave() if by_error else self._shut_down()
+            except StoppedError:
+                raise
+            except Exception as error:  # The script may have taken its model or its groups apart.
+                log.warning(UNVERIFIED, error)
+                world.side_channel.close()
+                self._group.close()
+                if finding := stepper.suspect_own_update():
+                    self._joined = False
+                    raise StoppedError(finding) from None
 
     def _note_optimizer(self, optimizer: Optimizer) -> None:
         if self._watching and self._stage == "update" and not self._depth:
@@ -309,6 +393,10 @@ class Audit(StepAudit):
         It goes beside the original checkpoint, and has the original's lineage.
         """
         world, small_state = self._world, self._state.small_state()
+        early = (
+            f"the script ended its loop at step {world.lineage.step}; give it the run's arguments"
+        )
+        preflight.refuse(world, early, when=world.lineage.step != proof.lineage.step)
         result = whole_fingerprint(small_state)
         alike = result == proof.step_logs[-1].small_state
         alike &= world.lineage.state == proof.lineage.state
@@ -324,6 +412,15 @@ class Audit(StepAudit):
             reason = f"{path} was written wrongly; verify again, on other machines"
             raise StoppedError(Finding(unresolved=reason))
         proof.folder.note_proved(proof.lineage)
+
+
+def _close_open_loops() -> None:
+    for each in StepAudit.active:
+        if isinstance(each, Audit) and each._turn is not None:
+            each._close_unasked()
+
+
+leaving.before_exit(_close_open_loops)
 
 
 def _may_have_checkpoints(folder: Path | str) -> bool:

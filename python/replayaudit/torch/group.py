@@ -30,7 +30,10 @@ def patience_s(deadline_s: float) -> float:
 
 
 class GlooGroup:
-    """A process group of all ranks. It uses gloo, so that a tally never waits for a GPU."""
+    """A process group of all ranks. It uses gloo, so that a tally never waits for a GPU.
+
+    It calls only the group's own methods, which work after the script's `destroy_process_group`.
+    """
 
     def __init__(self, deadline_s: float) -> None:
         if not dist.is_initialized() and os.environ.get("WORLD_SIZE", "1") == "1":
@@ -50,7 +53,7 @@ class GlooGroup:
         """
         with raising_peer_lost():
             rows = self._rows(len(item), self.size)
-            dist.all_gather(rows, _pack(item, rows[0].numel()), self.raw)
+            self.raw.allgather([rows], [_pack(item, rows[0].numel())]).wait()
         return list(map(_unpack, rows))
 
     def tally(self, phase: int, words: Array) -> Array:
@@ -79,7 +82,7 @@ class GlooGroup:
         If they did so while Python shuts down, the process would abort.
         """
         with raising_peer_lost():
-            dist.barrier(self.raw)
+            self._rows(0, 0)
 
     def close(self) -> None:
         """Disconnects, so that ranks that are waiting in one of these collectives fail at once."""
@@ -97,7 +100,7 @@ class GlooGroup:
     def _rows(self, size_bytes: int, count: int) -> list[torch.Tensor]:
         """Buffers with room for the longest item of any rank, and its length."""
         longest = torch.tensor([size_bytes], device="cpu")
-        dist.all_reduce(longest, dist.ReduceOp.MAX, self.raw)
+        self.raw.allreduce(longest, dist.ReduceOp.MAX).wait()
         return list(torch.from_numpy(np.zeros((count, _LENGTH_BYTES + int(longest)), np.uint8)))
 
 

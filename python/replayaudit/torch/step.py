@@ -308,6 +308,31 @@ class Stepper:
             refuse(self._world, differs, when=not known)
             self._world.lineage.state = state
 
+    @property
+    def has_open_update(self) -> bool:
+        return self._update is not None
+
+    def tally_last_update(self) -> None:
+        """Commits it after the script has left its loop, and may have changed the state since."""
+        assert self._update
+        self.end_update()
+        tensors, ballot = list(map(local, self._state.tensors().values())), self._update.ballot
+        outputs = ballot.outputs if ballot and len(ballot.outputs) == len(tensors) else []
+        held = all(internals.is_copy_on_write(each) for each in tensors if each.numel())
+        sums = self._world.tally.take(moved=not held, lacking=not outputs)
+        voted = [] if sums["lacking"] else resolved(outputs)
+        self._commit(self._update, rechecks=True, voted=voted if sums["moved"] else None)
+
+    def suspect_own_update(self) -> Finding | None:
+        """For an update that gets no tally: a finding, if this rank's own check failed."""
+        world, update = self._world, self._update
+        if update:
+            update.check.resolve()
+        if not (update and (update.check.failed() or update.check.changed())):
+            return None
+        note = f"{world.chip.name}: its last update failed a check, too late for an inquest"
+        return Finding(spoiled=True, unresolved=note, suspects={world.chip.name})
+
     def close(self) -> None:
         """Lets the job go on without the audit."""
         self._watching.close()
@@ -431,8 +456,13 @@ class Stepper:
             self._runner.watching(step, "update", check.on_call, check.run)
         )
 
-    def _commit(self, update: Update, rechecks: bool) -> None:
-        """Takes the update's tally, deals with what that shows, and advances the lineage."""
+    def _commit(
+        self, update: Update, rechecks: bool, voted: list[Fingerprint] | None = None
+    ) -> None:
+        """Takes the update's tally, deals with what that shows, and advances the lineage.
+
+        If the state is no longer what the update left, ranks compare only `voted`, if anything.
+        """
         world, check, replicas, dispute = self._world, update.check, self._replicas, None
         # Otherwise the next gradient's tally rechecks the state, but not what that has written.
         found = self.held.recheck(((self._lasting if rechecks else {}) | self._carried()).items())
@@ -444,13 +474,14 @@ class Stepper:
         if check.sampler:
             self._sampled_bytes = check.sampler.offered_bytes
             dispute = self._witness.cross_check(check.sampler.kept, draw(world.lineage.digest))
+        compared = self.state_fingerprints if voted is None else voted
         sums, state = self._count(
             alarms=bool(check.failed() or changed),
             disputes=bool(dispute),
             abstained=self._witness.abstained_at == world.step,
-            replicas=replicas.vote(self.state_fingerprints),
+            replicas=replicas.vote(compared) if compared else 0,
             numbers=self._numbers.term(self._lasting.values()),
-            copies=self._copies.term(),
+            copies=self._copies.term() if voted is None else 0,
             wavered=(wavered := Rehashing.wavered and not self._told_of_wavering),
             **exchange_fields(check.exchange, wrong_sums),
         )

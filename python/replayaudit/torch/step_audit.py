@@ -354,9 +354,13 @@ class StepAudit:
         does nothing.
         """
         self._unwatch()
-        if self._joined and not (self._finished or self._proof):
-            atexit.register(self._end_unless_crashed)
+        self._report_end_at_exit()
         self._retire()
+
+    def _report_end_at_exit(self) -> None:
+        if self._joined and not (self._proof or self._world.side_channel.closed):
+            atexit.unregister(self._end_unless_crashed)
+            atexit.register(self._end_unless_crashed)
 
     def _inspect(self, model: Models, optimizer: Any, extra: Mapping[str, Any] | None) -> None:
         """Finds the job's state, and raises SetupError if it cannot be audited.
@@ -517,7 +521,7 @@ class StepAudit:
 
     def _end_unless_crashed(self) -> None:
         """At exit, reports an orderly end, so that the run's silence raises no alert."""
-        if not (hasattr(sys, "last_value") or self._world.side_channel.closed):
+        if not (hasattr(sys, "last_value") or self._finished):
             reporting.report_own_end(self._world, chips_counted=0)
 
     @internals.hidden_from_dynamo

@@ -211,6 +211,8 @@ class Sums:
 
     def unbalanced(self) -> Fingerprint:
         """That number alone. All ranks call it."""
+        if not dist.is_initialized():  # The script has left its loop, and ended its groups.
+            return 0
         with unwatched():
             return _unbalanced(sum(map(self._total_of, self._balances), self._blank()), None)
 

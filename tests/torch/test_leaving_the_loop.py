@@ -1,0 +1,103 @@
+"""A script that never asks for the next step still has its last update verified."""
+
+import contextlib
+import subprocess
+import sys
+
+import pytest
+import torch
+import torch.distributed as dist
+
+from replayaudit.torch import leaving
+from tests.torch.small_jobs import DDP, NOW, flip, mlp, override, run
+from tests.torch.test_whole_updates import sharded
+
+
+def leaves(me, how, faulty=True, wrap=DDP):
+    """The loop ends after step 4, whose update is wrong on rank 1."""
+    model, leaving.BRIEF_WAIT_S = wrap(mlp()), 0.01 if how == "alone" else 60
+    optimizer = torch.optim.AdamW(model.parameters(), foreach=False)
+
+    def strike(result):
+        if faulty and (me.rank, NOW["step"], NOW["strikes"]) == (1, 4, 0):
+            flip(result, 22)
+
+    def train(rows):
+        me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
+        optimizer.step()
+        optimizer.zero_grad()
+
+    override("aten::sqrt", after=strike)
+    if how in ("zip", "finish"):
+        steps = me.steps(model, optimizer, 4)
+        for _, rows in zip(range(4), steps, strict=False):
+            train(rows)
+        me.audit.finish() if how == "finish" else dist.destroy_process_group()
+        if me.rank == 0:  # as in loading its best weights
+            next(model.parameters()).detach().zero_()
+        del steps
+    else:
+        with contextlib.suppress(EOFError):
+            for rows in me.steps(model, optimizer, 9):
+                train(rows)
+                if NOW["step"] == 4 and how == "break":
+                    break
+                if NOW["step"] == 4:
+                    if how == "alone" and me.rank != 1:
+                        dist.barrier()
+                    raise EOFError
+    me.states["published"] = True
+
+
+@pytest.mark.parametrize(("how", "wrap"), [("break", sharded), ("zip", DDP), ("error", DDP)])
+def test_a_wrong_last_update_names_its_chip_and_stops_the_script(tmp_path, how, wrap):
+    got = run(tmp_path, leaves, how, True, wrap)
+    assert (got.named, "published" in got.states) == ({"h1"}, False)
+    assert got.error.startswith("StoppedError")
+
+
+def leaves_alone(me):
+    try:
+        leaves(me, "alone", True, sharded)
+    finally:
+        if me.rank == 1:
+            dist.barrier()
+
+
+def test_a_rank_that_leaves_alone_stops_for_its_own_failed_check(tmp_path):
+    got = run(tmp_path, leaves_alone)
+    assert got.error.startswith("StoppedError") and "h1/cpu1: its last update" in got.error
+
+
+@pytest.mark.parametrize("ranks", [2, 3])
+def test_weights_that_one_rank_changes_after_the_loop_make_no_suspect(tmp_path, ranks):
+    got = run(tmp_path, leaves, "zip", False, ranks=ranks)
+    assert (got.error, got.listed_suspects) == ("", set())
+
+
+def test_finish_writes_the_checkpoint_of_the_last_step(tmp_path):
+    assert run(tmp_path, leaves, "finish", False).recommended == 4
+
+
+KEEPS_ITS_STEPS = """
+import sys, torch
+from replayaudit.torch import Audit
+from tests.torch.small_jobs import NOW, batch, flip, mlp, override
+
+torch.use_deterministic_algorithms(True)
+override("aten::sqrt", after=lambda result: NOW == {"step": 4, "strikes": 0} and flip(result))
+optimizer = torch.optim.AdamW((model := mlp()).parameters(), foreach=False)
+audit = Audit(model, optimizer, run="r", folder=sys.argv[1])
+steps = audit.steps(4)
+for NOW["step"], _ in zip(range(1, 5), steps):
+    audit.gradient(lambda rows: model(rows).sum().backward())(batch(0, 0))
+    optimizer.step()
+    optimizer.zero_grad()
+torch.distributed.destroy_process_group()
+"""
+
+
+def test_a_script_that_keeps_its_iterator_to_the_end_exits_with_the_error(tmp_path):
+    command = sys.executable, "-c", KEEPS_ITS_STEPS, tmp_path / "run"
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert done.returncode == 1 and "stopped the job at step 4" in done.stderr, done.stderr
