@@ -30,7 +30,8 @@ class _Finder(importlib.abc.MetaPathFinder):
 
             def execute_and_wrap(module: ModuleType) -> None:
                 execute(module)
-                _waiting[name](module)
+                if module.__name__ == name:  # One loader may serve many modules, as a zip's does.
+                    _waiting[name](module)
 
             spec.loader.exec_module = execute_and_wrap  # type: ignore[method-assign]
         return spec
