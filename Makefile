@@ -42,7 +42,7 @@ test:
 	.venv/bin/python -m tests.side_by_side lint test-python test-judge test-service $(MORE)
 
 NEEDS.lint := torch go-tests-built
-NEEDS.test-frameworks := .venv-frameworks/.installed
+NEEDS.test-frameworks := deepspeed-compiled titan-compiled
 NEEDS.docs := build/docs-tools/.installed
 NEEDS.check-dist := build/dist-tools/.installed
 
@@ -91,6 +91,14 @@ test-python: torch
 	.venv/bin/python -m pip install -q --disable-pip-version-check --no-deps --no-compile --target .venv-frameworks -r $<
 	$(COMPILE) .venv-frameworks
 	touch $@
+
+# These only fill caches; see tests/frameworks/precompile.py. If one fails, the tests will say why.
+.PHONY: deepspeed-compiled titan-compiled
+deepspeed-compiled: torch .venv-frameworks/.installed
+	-PYTHONPATH=$(CURDIR)/.venv-frameworks .venv/bin/python -c 'from deepspeed.comm.torch import build_shm_op; build_shm_op()' >.venv/$@.log 2>&1
+
+titan-compiled: torch .venv-frameworks/.installed
+	-PYTHONPATH=$(CURDIR)/.venv-frameworks .venv/bin/python -m tests.frameworks.precompile >.venv/$@.log 2>&1
 
 .PHONY: test-frameworks
 test-frameworks: torch .venv-frameworks/.installed
