@@ -173,9 +173,13 @@ class Held:
             pass
 
     @contextlib.contextmanager
-    def writing(self, tensors: list[Tensor]) -> Iterator[None]:
-        """For an operator that writes just these. The rest of their storages stays held."""
+    def writing(self, tensors: list[Tensor], read: Sequence[Tensor] = ()) -> Iterator[None]:
+        """For an operator that writes just these. The rest of their storages stays held.
+
+        So do those in `read`, though it asks for writable pointers to them.
+        """
         opened = [(each, memory) for each in tensors if (memory := self._memory_of(each))]
+        spared = [(each, memory) for each in read if (memory := self._memory_of(each))]
         for tensor, memory in opened:
             start, stop = parcel.span_of(tensor)
             spans = ((key, value.span) for key, value in memory.values.items())
@@ -183,7 +187,7 @@ class Held:
                 del memory.values[key]
             tensor.untyped_storage().data_ptr()  # Some kernels cannot clear the flag from threads.
         yield
-        _set_flags(opened)
+        _set_flags(opened + spared)
 
     @contextlib.contextmanager
     def reading(self) -> Iterator[None]:

@@ -4,7 +4,7 @@ It has few operators, so each is run twice, whatever the optimizer. Replicas tha
 update vote on its result instead, which costs only a fingerprint (../replay/replicas.py).
 """
 
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from itertools import repeat
 from typing import Any
 
@@ -83,7 +83,7 @@ class UpdateCheck:
 
     def _run(self, call: Call) -> Any:
         if call.operator.func is internals.item:  # such as the count of steps
-            self._recheck(call)
+            self._recheck(call.tensors())
         if not (call.operator.computes and call.operator.own):
             return call.run()[0]
         if self.only is not None:
@@ -93,7 +93,11 @@ class UpdateCheck:
         parts = list(_parts(call)) if call.operator.for_each and self.twice else [call]
         results = list(map(self._run_in_slices, parts))
         if self.sampler:  # An input may have changed since it was rechecked, and before both runs.
-            self._recheck(call)
+            self._recheck(call.tensors())
+        elif self._spares and self.twice:  # Or the next tally would put it back, as if unread.
+            outputs = set(map(id, call.written()))
+            read = (t for t in call.tensors() if id(t) not in outputs and t.layout is torch.strided)
+            self._recheck(t for t in read if id(t.untyped_storage()) not in self._gradients)
         if len(results) == 1 or results[0] is None:
             return results[0]
         return [each for part in results for each in part]
@@ -119,16 +123,16 @@ class UpdateCheck:
     def _run_in_slices(self, call: Call) -> Any:
         if not (self.twice and (slices := _slices(call))):
             return self._run_part(call)
-        self._recheck(call)
-        with self._held.writing(written := call.written()):
+        self._recheck(call.tensors())
+        with self._held.writing(written := call.written(), _fused_gradients(call)):
             for part in slices:
                 self._run_twice(part)
         self._held.hold(written, spares=self._spares)
         return None if call.operator.for_each else written[0]
 
     def _run_part(self, call: Call) -> Any:
-        self._recheck(call)
-        with self._held.writing(call.written()):
+        self._recheck(call.tensors())
+        with self._held.writing(call.written(), _fused_gradients(call)):
             if not self.twice or call.operator.may_draw or not call.can_be_copied():
                 return call.run()[0]
             result, outputs, known, twins = self._run_twice(call)
@@ -176,13 +180,13 @@ class UpdateCheck:
             self._spare_bytes -= size_bytes
         return fits
 
-    def _recheck(self, call: Call) -> None:
+    def _recheck(self, tensors: Iterable[Tensor]) -> None:
         """Rechecks what a call reads, unless replicas will vote on that.
 
         A change that the next tally finds in the state is thus known to have done no harm.
         """
         named = []
-        for each in (each for each in call.tensors() if each.layout is torch.strided):
+        for each in (each for each in tensors if each.layout is torch.strided):
             if name := self._gradients.get(id(each.untyped_storage())):
                 named.append((f"{name}{GRADIENT}{each.storage_offset()}", each))
             elif self.twice:
@@ -193,6 +197,12 @@ class UpdateCheck:
             elif found.changed:
                 [found.tensor] = internals.clones([found.tensor])  # The update may write it next.
                 self._rechecks.append(found)
+
+
+def _fused_gradients(call: Call) -> list[Tensor]:
+    """A fused optimizer's kernel asks to write these, even if it only reads them."""
+    is_fused = call.operator.for_each and "grads" in call.operator.written
+    return tensors_in(call.args[1]) if is_fused else []
 
 
 def _parts(call: Call) -> Iterator[Call]:
