@@ -10,6 +10,7 @@ import contextlib
 import json
 import logging
 from collections.abc import Callable
+from operator import attrgetter
 from pathlib import Path
 from typing import Any
 from zipfile import ZipFile
@@ -105,11 +106,20 @@ def reproduce(
 
 def _switches() -> dict[str, Any]:
     """The global settings that a reproducer needs to get the same bits."""
+    precision = "highest"
+    with contextlib.suppress(RuntimeError):  # The script has set a backend's own instead.
+        precision = torch.get_float32_matmul_precision()
     return {
         "threads": torch.get_num_threads(),
         "deterministic": torch.are_deterministic_algorithms_enabled(),
-        "precision": torch.get_float32_matmul_precision(),
+        "precision": precision,
+        "backends": {name: each.fp32_precision for name, each in _backends().items()},
     }
+
+
+def _backends() -> dict[str, Any]:
+    names = "cuda.matmul", "cudnn.conv", "mkldnn.matmul", "mkldnn.conv"
+    return {name: attrgetter(name)(torch.backends) for name in names}
 
 
 def _read_call(file: ZipFile) -> tuple[dict[str, Any], Call]:
@@ -122,6 +132,8 @@ def _read_call(file: ZipFile) -> tuple[dict[str, Any], Call]:
     torch.set_num_threads(facts["switches"]["threads"])
     torch.use_deterministic_algorithms(facts["switches"]["deterministic"])
     torch.set_float32_matmul_precision(facts["switches"]["precision"])
+    for name, precision in facts["switches"].get("backends", {}).items():
+        _backends()[name].fp32_precision = precision
     call = Call.unpack(file.read(CALL))
     if not (stays_within_its_tensors(call.operator.func) or switch(COMPILE_FOREIGN)):
         raise ForeignCodeError(
