@@ -4,11 +4,9 @@ torchrun ... -m replayaudit.launch SCRIPT ARGS
 torchrun ... -m replayaudit.launch -m MODULE ARGS
 """
 
-import atexit
 import os
 import runpy
 import sys
-import time
 from typing import Any
 
 from replayaudit.torch import adapters
@@ -20,9 +18,6 @@ def main(argv: list[str], **options: Any) -> None:
     if len(argv) <= is_module or argv[0] in ("-h", "--help"):
         sys.exit(__doc__)
     adapters.install(**options)
-    # Few scripts destroy their process group. Gloo's threads then abort the process, if they have
-    # not freed the last collective's tensors by the time that Python shuts down.
-    atexit.register(time.sleep, 0.2)
     sys.argv = argv[is_module:]
     if is_module:
         runpy.run_module(sys.argv[0], run_name="__main__", alter_sys=True)

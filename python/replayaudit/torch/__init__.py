@@ -27,6 +27,7 @@ from replayaudit.torch.checkpoint import loaders
 from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.checkpoint.state import Variables
 from replayaudit.torch.framework import FrameworkAudit
+from replayaudit.torch.internals.exiting import spare_gloo_at_exit
 from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.replay.isolation import isolate
 from replayaudit.torch.settings import TorchSettings
@@ -48,3 +49,4 @@ __all__ = [
 isolate(may_restart=True)  # A script may open its log before it makes its `Audit`.
 loaders.follow()
 uploads.guard()
+spare_gloo_at_exit()
