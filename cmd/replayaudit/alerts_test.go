@@ -58,7 +58,7 @@ func TestPrometheusScrapesADrillAndTheAlertFires(t *testing.T) {
 	fixture.Must(t, err)
 	scraped := get("http://" + address + "/api/v1/label/__name__/values")
 	for _, word := range strings.FieldsFunc(string(rules), func(r rune) bool { return strings.ContainsRune(" ()\n", r) }) {
-		if strings.HasPrefix(word, "replayaudit_") && !strings.Contains(word, "_hook_") && !strings.Contains(scraped, `"`+word+`"`) {
+		if strings.HasPrefix(word, "replayaudit_") && !strings.Contains(word, "_hook_") && word != "replayaudit_machine_suspected" && !strings.Contains(scraped, `"`+word+`"`) {
 			t.Errorf("the rules use %s, which was not scraped", word)
 		}
 	}

@@ -144,7 +144,7 @@ func (c *cluster) leader(node int) (leader int) {
 	fixture.Eventually(c.t, fmt.Sprintf("n%d is up to date", node), func() bool {
 		status, err := ask.Status(c.t.Context(), &api.StatusRequest{})
 		_, unnamed := fmt.Sscanf(status.GetLeader(), "n%d", &leader)
-		return err == nil && unnamed == nil && !status.Stale
+		return err == nil && unnamed == nil && !client.IsStale(status)
 	})
 	return leader
 }

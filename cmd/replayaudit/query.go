@@ -207,7 +207,7 @@ func (q *query) print(a answer, forPeople func(), finding error) error {
 	} else {
 		forPeople()
 	}
-	if a.GetStale() {
+	if client.IsStale(a) {
 		return exitError{exitStale, fmt.Errorf("this answer may be out of date; 'replayaudit status' says why")}
 	}
 	return finding

@@ -46,7 +46,7 @@ Exit codes:
 			}
 		}
 		troubled := slices.ContainsFunc(status.Runs, func(r *api.RunStatus) bool { return len(troubles(r, r.Run)) > 0 })
-		troubled = troubled || slices.ContainsFunc(status.Members, func(m *api.Member) bool { return m.Problem != "" })
+		troubled = troubled || status.Full || slices.ContainsFunc(status.Members, func(m *api.Member) bool { return m.Problem != "" })
 		return q.print(status, func() { printStatus(q.out, status, q.folder) }, findingIf(troubled))
 	})
 }

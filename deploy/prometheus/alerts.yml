@@ -10,6 +10,13 @@ groups:
           summary: "{{ $labels.chip }} on {{ $labels.host }} computed wrong numbers in run {{ $labels.run }}"
           action: "Take {{ $labels.host }} out, and restart from: replayaudit resume {{ $labels.run }}"
 
+      - alert: LoneSuspect
+        expr: max by (run, host) (replayaudit_machine_suspected) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.host }} is the only suspect of an error in run {{ $labels.run }}"
+          action: "Leave it out until it is tested, and then: replayaudit repair {{ $labels.host }}"
+
       # The service decides this, and records it in the ledger. The minute lets a job restart.
       - alert: RunSilent
         expr: max by (run) (replayaudit_run_silent) > 0
@@ -22,8 +29,8 @@ groups:
       # What a run has suffered stays on record, so these rules let go once it is an hour or a day old.
       - alert: CaseUnresolved
         expr: |
-          max by (run) (replayaudit_run_unresolved_cases) > 0
-          unless max by (run) (replayaudit_run_unresolved_cases) <= max by (run) (replayaudit_run_unresolved_cases offset 1h)
+          max by (run) (replayaudit_run_unresolved_cases_ever) > 0
+          unless max by (run) (replayaudit_run_unresolved_cases_ever) <= max by (run) (replayaudit_run_unresolved_cases_ever offset 1h)
         labels: { severity: page }
         annotations:
           summary: "Run {{ $labels.run }} has a dispute that nobody can be named for; nothing after it is clean"

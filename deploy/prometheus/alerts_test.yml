@@ -18,7 +18,8 @@ tests:
       - { series: 'replayaudit_resume_timestamp_seconds{run="ended"}', values: 0x120 }
       - { series: 'replayaudit_run_step{run="ill"}', values: 0+10x120 }
       - { series: 'replayaudit_resume_timestamp_seconds{run="ill"}', values: 0x120 }
-      - { series: 'replayaudit_run_unresolved_cases{run="ill"}', values: 0x10 1x110 }
+      - { series: 'replayaudit_run_unresolved_cases_ever{run="ill"}', values: 0x10 1x110 }
+      - { series: 'replayaudit_machine_suspected{run="ill", host="h3"}', values: _x10 1x10 stale }
       - { series: 'replayaudit_run_lost_checkpoints{run="ill"}', values: 0x10 1x10 0x100 }
       - { series: 'replayaudit_run_tainted{run="ill"}', values: 0x10 1x10 0x100 }
       - { series: 'replayaudit_run_halted{run="ill"}', values: 0x120 }
@@ -34,6 +35,7 @@ tests:
       - eval_time: 20m
         expr: count by (alertname, run) (ALERTS{alertstate="firing"})
         exp_samples:
+          - { labels: '{alertname="LoneSuspect", run="ill"}', value: 1 }
           - { labels: '{alertname="CaseUnresolved", run="ill"}', value: 1 }
           - { labels: '{alertname="CleanCheckpointAtRisk", run="ill"}', value: 1 }
           - { labels: '{alertname="RunNotCertified", run="ill"}', value: 1 }

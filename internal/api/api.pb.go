@@ -147,6 +147,8 @@ type SubmitRequest struct {
 	// result, so if any differs the answer is `unavailable`, and the agent sends them all again.
 	// Agents before 0.2 leave it empty. The whole call has a checksum too, but not with 0.2 at either end.
 	Checksums []uint32 `protobuf:"fixed32,7,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
+	// It can read none of the checkpoints that it was asked to check, so another agent should.
+	Blind bool `protobuf:"varint,10,opt,name=blind,proto3" json:"blind,omitempty"`
 	// From the run's records. Without it the answer is `permission_denied`.
 	Membership *pb.Membership `protobuf:"bytes,40,opt,name=membership,proto3" json:"membership,omitempty"`
 	// The name in the caller's credential. Clients leave it empty: the node that takes the call sets
@@ -233,6 +235,13 @@ func (x *SubmitRequest) GetChecksums() []uint32 {
 		return x.Checksums
 	}
 	return nil
+}
+
+func (x *SubmitRequest) GetBlind() bool {
+	if x != nil {
+		return x.Blind
+	}
+	return false
 }
 
 func (x *SubmitRequest) GetMembership() *pb.Membership {
@@ -1962,7 +1971,7 @@ type MachineResponse struct {
 	// The repairs that cover those verdicts, and `suspicions`.
 	Repairs []*Repair `protobuf:"bytes,4,rep,name=repairs,proto3" json:"repairs,omitempty"`
 	// A run has had a host of that name, or a verdict names it. Healthy chips are not recorded. Without
-	// TLS, only hosts count that the judging node has heard from.
+	// TLS, only hosts count that the ledger mentions, or that the judging node has heard from.
 	Known bool `protobuf:"varint,5,opt,name=known,proto3" json:"known,omitempty"`
 	// One of `suspicions` has no repair. It is not named for that, but is best left out.
 	LoneSuspect bool `protobuf:"varint,6,opt,name=lone_suspect,json=loneSuspect,proto3" json:"lone_suspect,omitempty"`
@@ -2727,7 +2736,8 @@ type Repair struct {
 	Operator   string                 `protobuf:"bytes,4,opt,name=operator,proto3" json:"operator,omitempty"`
 	Time       *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
 	Suspicions []string               `protobuf:"bytes,6,rep,name=suspicions,proto3" json:"suspicions,omitempty"`
-	// It answers only the suspicions that it lists. Release 0.3 listed none, and answered those of its verdicts' chips.
+	// Of the suspicions that are newer than its verdicts, it answers only those that it lists. Earlier releases'
+	// repairs answer all of their chips' that came before them.
 	OnlyListed    bool `protobuf:"varint,7,opt,name=only_listed,json=onlyListed,proto3" json:"only_listed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3696,10 +3706,12 @@ type StatusResponse struct {
 	// Whether this node has caught up with the ledger. If not, it lists no runs.
 	Ready bool `protobuf:"varint,4,opt,name=ready,proto3" json:"ready,omitempty"`
 	// What is wrong with the ledger as this node sees it.
-	Problem       string       `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
-	Members       []*Member    `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
-	Runs          []*RunStatus `protobuf:"bytes,7,rep,name=runs,proto3" json:"runs,omitempty"`
-	LedgerMib     float64      `protobuf:"fixed64,8,opt,name=ledger_mib,json=ledgerMib,proto3" json:"ledger_mib,omitempty"`
+	Problem   string       `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
+	Members   []*Member    `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
+	Runs      []*RunStatus `protobuf:"bytes,7,rep,name=runs,proto3" json:"runs,omitempty"`
+	LedgerMib float64      `protobuf:"fixed64,8,opt,name=ledger_mib,json=ledgerMib,proto3" json:"ledger_mib,omitempty"`
+	// It is stale only because the ledger is full: it has all that was recorded, but evidence may have been refused.
+	Full          bool `protobuf:"varint,9,opt,name=full,proto3" json:"full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3788,6 +3800,13 @@ func (x *StatusResponse) GetLedgerMib() float64 {
 		return x.LedgerMib
 	}
 	return 0
+}
+
+func (x *StatusResponse) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
 }
 
 type Member struct {
@@ -3912,8 +3931,10 @@ type RunStatus struct {
 	Doubtful *Doubtful    `protobuf:"bytes,60,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	// The chips that the newest attempt trains on, though they are named in some run and not repaired.
 	TrainingOnNamed []*pb.Chip `protobuf:"bytes,61,rep,name=training_on_named,json=trainingOnNamed,proto3" json:"training_on_named,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// How many cases have ever been left unresolved, listed or not.
+	EverUnresolved uint32 `protobuf:"varint,90,opt,name=ever_unresolved,json=everUnresolved,proto3" json:"ever_unresolved,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RunStatus) Reset() {
@@ -4147,6 +4168,13 @@ func (x *RunStatus) GetTrainingOnNamed() []*pb.Chip {
 		return x.TrainingOnNamed
 	}
 	return nil
+}
+
+func (x *RunStatus) GetEverUnresolved() uint32 {
+	if x != nil {
+		return x.EverUnresolved
+	}
+	return 0
 }
 
 type Case struct {
@@ -4431,7 +4459,7 @@ var File_replayaudit_api_proto protoreflect.FileDescriptor
 
 const file_replayaudit_api_proto_rawDesc = "" +
 	"\n" +
-	"\x15replayaudit/api.proto\x12\x0freplayaudit.api\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\x1a\x18replayaudit/ledger.proto\"\xb4\x02\n" +
+	"\x15replayaudit/api.proto\x12\x0freplayaudit.api\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\x1a\x18replayaudit/ledger.proto\"\xca\x02\n" +
 	"\rSubmitRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\x12\x14\n" +
@@ -4439,7 +4467,9 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\achecked\x18\x04 \x03(\v2\x1a.replayaudit.api.FileCheckR\achecked\x12\x1b\n" +
 	"\tset_aside\x18\x05 \x01(\rR\bsetAside\x12#\n" +
 	"\rnamed_version\x18\x06 \x01(\tR\fnamedVersion\x12\x1c\n" +
-	"\tchecksums\x18\a \x03(\aR\tchecksums\x127\n" +
+	"\tchecksums\x18\a \x03(\aR\tchecksums\x12\x14\n" +
+	"\x05blind\x18\n" +
+	" \x01(\bR\x05blind\x127\n" +
 	"\n" +
 	"membership\x18( \x01(\v2\x17.replayaudit.MembershipR\n" +
 	"membership\x12\x12\n" +
@@ -4731,7 +4761,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x06silent\x18\a \x01(\bR\x06silent\">\n" +
 	"\rStatusRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1b\n" +
-	"\task_nodes\x18\x02 \x01(\bR\baskNodes\"\x84\x02\n" +
+	"\task_nodes\x18\x02 \x01(\bR\baskNodes\"\x98\x02\n" +
 	"\x0eStatusResponse\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
@@ -4741,12 +4771,13 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\amembers\x18\x06 \x03(\v2\x17.replayaudit.api.MemberR\amembers\x12.\n" +
 	"\x04runs\x18\a \x03(\v2\x1a.replayaudit.api.RunStatusR\x04runs\x12\x1d\n" +
 	"\n" +
-	"ledger_mib\x18\b \x01(\x01R\tledgerMib\"s\n" +
+	"ledger_mib\x18\b \x01(\x01R\tledgerMib\x12\x12\n" +
+	"\x04full\x18\t \x01(\bR\x04full\"s\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x18\n" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12\x18\n" +
-	"\arelease\x18\x04 \x01(\tR\arelease\"\x83\t\n" +
+	"\arelease\x18\x04 \x01(\tR\arelease\"\xac\t\n" +
 	"\tRunStatus\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1b\n" +
 	"\tfull_name\x18( \x01(\tR\bfullName\x12\x16\n" +
@@ -4781,7 +4812,8 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\bdisputes\x18\x1f \x01(\rR\bdisputes\x121\n" +
 	"\bactivity\x18  \x01(\v2\x15.replayaudit.ActivityR\bactivity\x125\n" +
 	"\bdoubtful\x18< \x01(\v2\x19.replayaudit.api.DoubtfulR\bdoubtful\x12=\n" +
-	"\x11training_on_named\x18= \x03(\v2\x11.replayaudit.ChipR\x0ftrainingOnNamedJ\x04\b3\x104\"\xb3\x01\n" +
+	"\x11training_on_named\x18= \x03(\v2\x11.replayaudit.ChipR\x0ftrainingOnNamed\x12'\n" +
+	"\x0fever_unresolved\x18Z \x01(\rR\x0eeverUnresolvedJ\x04\b3\x104\"\xb3\x01\n" +
 	"\x04Case\x12%\n" +
 	"\x04work\x18\x01 \x01(\v2\x11.replayaudit.WorkR\x04work\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12-\n" +

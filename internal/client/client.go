@@ -183,8 +183,12 @@ func Call[Request, Response any](ctx context.Context, c *Client,
 	return nil, connect.NewError(connect.CodeUnavailable, errors.New(strings.Join(failures, "; ")))
 }
 
-// IsStale reports whether a response says that it may be out of date.
+// IsStale reports whether a response says that it may be out of date. The status of a full ledger does not count:
+// no other node has a better one, and it reports that as a problem.
 func IsStale(response any) bool {
+	if status, ok := response.(*api.StatusResponse); ok && status.GetFull() {
+		return false
+	}
 	r, ok := response.(interface{ GetStale() bool })
 	return ok && r.GetStale()
 }

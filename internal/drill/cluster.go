@@ -129,7 +129,7 @@ func (c *cluster) start(ctx context.Context) error {
 	defer cancel()
 	for _, n := range c.nodes {
 		for {
-			if status, err := n.status(ctx, ""); err == nil && status.Ready && !status.Stale {
+			if status, err := n.status(ctx, ""); err == nil && status.Ready && !client.IsStale(status) {
 				break
 			}
 			if !process.Sleep(ctx, 50*time.Millisecond) {
@@ -150,7 +150,7 @@ func (c *cluster) watchLeader(ctx context.Context, watchers *sync.WaitGroup) {
 		watchers.Go(func() {
 			for ok := true; ok; ok = process.Sleep(ctx, pollPeriod) {
 				sent := c.drill.history.Now()
-				if status, err := n.status(ctx, ""); err == nil && !status.Stale && status.Leader == n.name {
+				if status, err := n.status(ctx, ""); err == nil && !client.IsStale(status) && status.Leader == n.name {
 					c.mu.Lock()
 					c.leader, c.ledSince = n, sent
 					c.mu.Unlock()

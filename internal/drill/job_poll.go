@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/drill/history"
 	"github.com/replayaudit/replayaudit/internal/drill/process"
 	"github.com/replayaudit/replayaudit/internal/drill/readers"
@@ -134,7 +135,7 @@ func (j *job) awaitResumePoint(ctx context.Context, timeout time.Duration, enoug
 // askStatus returns nil unless some node's answer is up to date.
 func (j *job) askStatus(ctx context.Context) *api.RunStatus {
 	for _, n := range j.drill.cluster.nodes {
-		if status, err := n.status(ctx, j.ID); err == nil && !status.Stale && len(status.Runs) == 1 {
+		if status, err := n.status(ctx, j.ID); err == nil && !client.IsStale(status) && len(status.Runs) == 1 {
 			return status.Runs[0]
 		}
 	}

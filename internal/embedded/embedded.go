@@ -197,7 +197,7 @@ func awaitSpools(ctx context.Context, waiting *backlog, l *ledger.Ledger, servic
 	for changedAt, before := time.Now(), 0; pause(ctx); {
 		unread, held := waiting.look()
 		status, err := client.Call(ctx, service, apiconnect.AuditClient.Status, &api.StatusRequest{})
-		fresh := err == nil && !status.Stale
+		fresh := err == nil && !client.IsStale(status)
 		if fresh {
 			answeredAt.Store(int64(time.Since(began)))
 		}

@@ -1414,7 +1414,9 @@ type Activity struct {
 	// When the run fell silent, ended, or was heard from again.
 	Since *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=since,proto3" json:"since,omitempty"`
 	// The name in the credential of the operator who ended it, if any.
-	Operator      string `protobuf:"bytes,5,opt,name=operator,proto3" json:"operator,omitempty"`
+	Operator string `protobuf:"bytes,5,opt,name=operator,proto3" json:"operator,omitempty"`
+	// An operator ended it, and with it any attempt that had begun by then, heard from or not.
+	ByOperator    bool `protobuf:"varint,6,opt,name=by_operator,json=byOperator,proto3" json:"by_operator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1482,6 +1484,13 @@ func (x *Activity) GetOperator() string {
 		return x.Operator
 	}
 	return ""
+}
+
+func (x *Activity) GetByOperator() bool {
+	if x != nil {
+		return x.ByOperator
+	}
+	return false
 }
 
 // Overwrite says that a host saw another state written to a certified checkpoint's folder.
@@ -1895,13 +1904,15 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\tR\x05state\x12(\n" +
 	"\x05grade\x18\x05 \x01(\x0e2\x12.replayaudit.GradeR\x05grade\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\tR\x06reason\"\xe7\x01\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\"\x88\x02\n" +
 	"\bActivity\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.replayaudit.Activity.StateR\x05state\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x03 \x01(\rR\x04step\x120\n" +
 	"\x05since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12\x1a\n" +
-	"\boperator\x18\x05 \x01(\tR\boperator\",\n" +
+	"\boperator\x18\x05 \x01(\tR\boperator\x12\x1f\n" +
+	"\vby_operator\x18\x06 \x01(\bR\n" +
+	"byOperator\",\n" +
 	"\x05State\x12\f\n" +
 	"\btraining\x10\x00\x12\n" +
 	"\n" +

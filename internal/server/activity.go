@@ -28,6 +28,8 @@ const (
 	// stalledAfter is the gap between two checks that shows that this node was itself stalled. It could not
 	// have received anything meanwhile, so that time does not count as silence.
 	stalledAfter = 3 * time.Second
+	// A file's time comes from a coarse clock, and may be this much too early.
+	fileClockTick = 50 * time.Millisecond
 )
 
 // heartbeats tracks the reports that this node, as the leader, has received from a run's hosts.
@@ -243,6 +245,9 @@ func UnheardAttempt(run string, recorded *pb.Activity, seen identity.FolderState
 	if recorded.GetState() != pb.Activity_ended || seen.Run != run || seen.Attempt <= recorded.Attempt || time.Since(seen.Since) < silentAfter {
 		return nil
 	}
+	if recorded.ByOperator && recorded.Since.AsTime().Sub(seen.Since) > fileClockTick {
+		return nil
+	}
 	// Any host of the run can write that file. So believe only that there was a next attempt, and not its
 	// number.
 	return &pb.Activity{State: pb.Activity_silent, Attempt: recorded.Attempt + 1, Since: timestamppb.New(seen.Since)}
@@ -277,12 +282,14 @@ func (s *server) End(ctx context.Context, request *api.EndRequest) (*api.EndResp
 	caller, _ := credential.Caller(ctx)
 	response := &api.EndResponse{}
 	err = s.recordActivity(ctx, r, func() *pb.Activity {
-		if response.Activity = cmp.Or(r.activity, &pb.Activity{}); response.Activity.State != pb.Activity_silent {
+		// A run that has ended is ended again, since its folder may show the caller an attempt that no node can see.
+		if response.Activity = cmp.Or(r.activity, &pb.Activity{}); response.Activity.State == pb.Activity_training {
 			return nil
 		}
 		reached := r.reached()
 		response.Activity = &pb.Activity{
 			State: pb.Activity_ended, Attempt: reached.Attempt, Step: reached.Step, Since: timestamppb.Now(), Operator: caller.Name,
+			ByOperator: true,
 		}
 		return response.Activity
 	})

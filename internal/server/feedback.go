@@ -23,10 +23,10 @@ const (
 	// retention also keeps everything newer than `certified`.
 	pinsWait = 20 * time.Millisecond
 	// If the leader cannot see a run's files, one agent checks them. Another takes over once that agent has
-	// been silent for checkerTimeout.
+	// been silent for checkerTimeout, or cannot see them either.
 	checkerTimeout = 5 * time.Second
 	// Of each grade, the files of this many usable checkpoints and of this many lost ones are checked again
-	// and again. If a grade has no usable one, the older lost ones take turns of lostTurn.
+	// and again. Further lost ones take turns of lostTurn, if no usable one is newer.
 	watchedUsable   = 4
 	watchedLost     = 8
 	lostTurn        = 2 * time.Second
@@ -44,6 +44,8 @@ type pins struct {
 	checker   string // the agent that checks them
 	checkerAt time.Time
 	checked   []*api.FileCheck // its findings, for the next refresh
+	blind     string           // the last agent that gave the task back
+	blindAt   time.Time
 }
 
 // feedback returns what an agent should leave for its workers, and which checkpoints it should check. Only
@@ -53,9 +55,13 @@ func (s *server) feedback(l *leader, r *run, request *api.SubmitRequest) (feedba
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	p := &f.pins
-	isChecker := request.Agent != "" && (request.Agent == p.checker || now.Sub(p.checkerAt) > checkerTimeout)
+	mayCheck := request.Agent != "" && (request.Agent != p.blind || now.Sub(p.blindAt) > checkerTimeout)
+	isChecker := mayCheck && (request.Agent == p.checker || now.Sub(p.checkerAt) > checkerTimeout)
 	if isChecker {
 		p.checker, p.checkerAt, p.checked = request.Agent, now, request.Checked
+	}
+	if isChecker && request.Blind {
+		p.checker, p.checkerAt, p.blind, p.blindAt, isChecker = "", time.Time{}, request.Agent, now, false
 	}
 	if !p.refreshing && (p.seq != seq || now.Sub(p.refreshedAt) > pinsFreshFor) {
 		checked, done := p.checked, make(chan struct{})
@@ -151,8 +157,8 @@ func (r *run) watchedOf(t judge.Tolerance) (watched []judge.Checkpoint) {
 			enough[c.Grade] = true
 		}
 	}
-	for grade, all := range lost {
-		if usable[grade] == 0 && len(all) > watchedLost {
+	for _, all := range lost {
+		if len(all) > watchedLost {
 			turns := slices.Collect(slices.Chunk(all[watchedLost:], watchedLost))
 			watched = append(watched, turns[time.Now().UnixNano()/int64(lostTurn)%int64(len(turns))]...)
 		}

@@ -117,7 +117,7 @@ func (s *server) Verdict(ctx context.Context, request *api.VerdictRequest) (*api
 		if i := slices.IndexFunc(shown, func(v *api.Verdict) bool { return v.Id == request.Id }); i >= 0 {
 			s.inherit(r)
 			return &api.VerdictResponse{
-				Stale: stale, Verdict: s.machines.markRepaired(shown[i : i+1])[0], Claims: recorded[i].Claims, Folder: r.describe().Folder,
+				Stale: stale || s.mayMissEvidence(), Verdict: s.machines.markRepaired(shown[i : i+1])[0], Claims: recorded[i].Claims, Folder: r.describe().Folder,
 				Doubtful: r.doubtful(),
 			}, nil
 		}

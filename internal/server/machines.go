@@ -288,7 +288,7 @@ func (s *server) Repair(ctx context.Context, request *api.RepairRequest) (*api.M
 	}
 	after, record := s.repairs.end(), s.record(request.Machine, "", false)
 	caller, _ := credential.Caller(ctx)
-	repair := &api.Repair{Machine: request.Machine, Note: request.Note, Operator: caller.Name, Time: timestamppb.Now()}
+	repair := &api.Repair{Machine: request.Machine, Note: request.Note, Operator: caller.Name, Time: timestamppb.Now(), OnlyListed: true}
 	for _, id := range request.Verdicts {
 		i := slices.IndexFunc(record.Verdicts, func(v *api.Verdict) bool { return v.Id == id })
 		if i < 0 {

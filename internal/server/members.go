@@ -125,8 +125,8 @@ func (m *members) barredSerials(all *machines) (serials []string, version string
 }
 
 // enrol records the run's folder and the calling host, unless the ledger has them. If the run is new, or
-// urgent is set, it waits for the append. Otherwise the append is batched, and if it fails the host's next
-// call tries again.
+// urgent is set, it waits for the append: a host whose records are settled may never call again. Otherwise the
+// append is batched, and if it fails the host's next call tries again.
 func (m *members) enrol(ctx context.Context, l *leader, request *api.SubmitRequest, urgent bool) error {
 	if !identity.HasID(request.Run) {
 		return nil
@@ -147,8 +147,11 @@ func (m *members) enrol(ctx context.Context, l *leader, request *api.SubmitReque
 		time.AfterFunc(enrolEvery, func() { _ = m.record(l.ctx, l, folder) })
 	}
 	m.mu.Unlock()
-	if urgent {
-		return m.record(ctx, l, folder)
+	for urgent { // One entry may not have room for all that wait.
+		if err := m.record(ctx, l, folder); err != nil {
+			return err
+		}
+		urgent = request.Host != "" && !m.has(request.Host)
 	}
 	return nil
 }

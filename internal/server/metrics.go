@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -10,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/judge"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -34,7 +36,7 @@ func (metrics) Describe(chan<- *prometheus.Desc) {}
 func (s metrics) Collect(out chan<- prometheus.Metric) {
 	ctx, cancel := context.WithTimeout(s.alive, scrapeTimeout)
 	defer cancel()
-	status, err := s.Status(ctx, &api.StatusRequest{})
+	status, err := s.statusOfRuns(ctx, &api.StatusRequest{})
 	if err != nil {
 		status = s.nodeStatus(true)
 	}
@@ -53,6 +55,11 @@ func (s metrics) Collect(out chan<- prometheus.Metric) {
 		gauges{out, prometheus.Labels{"run": v.Run, "host": v.Host, "chip": v.Chip, "verdict": v.Id}}.set("machine_named",
 			"A verdict that no repair has answered; the newest 1,000.", 1)
 	}
+	suspects := slices.DeleteFunc(s.loneSuspicions(func(*run, judge.Suspicion) bool { return true }), func(each *api.Suspicion) bool { return !isStanding(each) })
+	for _, each := range suspects[max(0, len(suspects)-maxPageSize):] {
+		gauges{out, prometheus.Labels{"run": each.Run, "host": each.Host, "suspicion": each.Id}}.set("machine_suspected",
+			"A lone suspect that no repair has answered; the newest 1,000.", 1)
+	}
 	for _, r := range status.Runs {
 		run := gauges{out, prometheus.Labels{"run": r.Run}}
 		run.set("run_step", "The newest step that was reported.", float64(r.Step))
@@ -60,6 +67,7 @@ func (s metrics) Collect(out chan<- prometheus.Metric) {
 		run.set("run_chips", "The size of the job.", float64(r.Chips))
 		run.set("run_named_chips", "Chips named in the run, repaired or not.", float64(r.Named))
 		run.set("run_unresolved_cases", "Cases that nobody could be named for, up to 100.", float64(len(r.Unresolved)))
+		run.set("run_unresolved_cases_ever", "All cases that nobody could be named for at first. It never falls.", float64(r.EverUnresolved))
 		run.set("run_open_cases", "Cases whose evidence is still due, up to 100.", float64(len(r.Open)))
 		run.set("run_lost_checkpoints", "Certified checkpoints newer than the resume point whose files are not usable, up to 16.", float64(len(r.Lost)))
 		run.set("run_lost_records", "Evidence that did not fit in its host's spool, or that an agent set aside.", float64(r.Dropped+r.SetAside))
@@ -67,6 +75,9 @@ func (s metrics) Collect(out chan<- prometheus.Metric) {
 		run.flag("run_silent", "Too few hosts are heard from to certify anything, and the job has not said that it ended.", r.Activity.GetState() == pb.Activity_silent)
 		run.flag("run_tainted", "The job has applied a step that was wrong or unresolved.", r.FirstBad != nil)
 		run.flag("run_halted", "The run is certified no more, or is not deterministic.", r.Halted != "" || r.NotDeterministic)
+		if s.mayMissEvidence() { // A metric cannot be marked stale, so it then recommends nothing.
+			continue
+		}
 		if c := r.Resume; c != nil {
 			resume := gauges{out, prometheus.Labels{"run": r.Run, "grade": c.Grade.String()}}
 			resume.set("resume_step", "The step of the recommended checkpoint, which is the newest clean one.", float64(c.Step))

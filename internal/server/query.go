@@ -73,13 +73,17 @@ func (s *server) mayMissEvidence() bool { return s.ledger.Status().MayRefuse() }
 // newest decides where a run resumes, for every kind of job and every command.
 //
 // A checkpoint in doubt is given only if the request accepts that, and a withdrawn one only as the last resort.
-// Step 0 is not given in their place, nor as clean in place of unproved work, because discarding a run's work is
-// for a person to decide.
+// Step 0 is not given in their place, nor in that of suspended ones, nor as clean in place of unproved work, because
+// discarding a run's work is for a person to decide.
 func (r *run) newest(ctx context.Context, t judge.Tolerance, accept pb.Grade, request *api.NewestCleanRequest) *api.NewestCleanResponse {
 	response := r.newestOf(ctx, t, accept, request)
 	if accept == pb.Grade_clean && response.Available && response.Step == 0 && r.hasUnproved(t, response) {
 		// It is still described, as its certificate stands. An empty path would say that the run has none.
 		response.Available, response.Problem = false, "no checkpoint after step 0 is clean and usable"
+		return response
+	}
+	if response.Available && response.Step == 0 && r.holdsBackAfter(response.Attempt) {
+		response.Available, response.Problem = false, "the checkpoints after step 0 are held back until more evidence comes; see 'replayaudit checkpoints'"
 		return response
 	}
 	if response.Available && response.Step > 0 || t.Doubtful && !request.AcceptWithdrawn {
@@ -125,6 +129,12 @@ func (r *run) presentTraining(ctx context.Context, request *api.NewestCleanReque
 	return first
 }
 
+func (r *run) holdsBackAfter(attempt uint32) bool {
+	r.entries.RLock()
+	defer r.entries.RUnlock()
+	return r.judge.HoldsBackAfter(&pb.Point{Attempt: attempt})
+}
+
 func (r *run) beganAgain() bool {
 	r.entries.RLock()
 	defer r.entries.RUnlock()
@@ -145,7 +155,10 @@ func (r *run) newestOf(ctx context.Context, t judge.Tolerance, accept pb.Grade, 
 		}
 		err, heldAgainst := unusable[c.FolderID], ""
 		if err == nil {
-			if err = r.files.check(ctx, c); err != nil && request.GetRecheck() && !errors.Is(err, checkpoint.ErrUnfinished) {
+			if err = r.files.check(ctx, c); errors.Is(err, checkpoint.ErrUnfinished) && request.GetWithFiles() {
+				err = r.files.reported(c) // The caller checks the files itself, as it does if this node cannot see them.
+			}
+			if err != nil && request.GetRecheck() && !errors.Is(err, checkpoint.ErrUnfinished) {
 				err, heldAgainst = nil, err.Error()
 			}
 		}
@@ -250,7 +263,7 @@ func (s *server) Checkpoints(ctx context.Context, request *api.CheckpointsReques
 		return nil, err
 	}
 	page, next := r.pageOfCheckpoints(request.PageToken, pageSize(request.PageSize, checkpointPageSize))
-	response := &api.CheckpointsResponse{Stale: stale, NextPageToken: next, Doubtful: r.doubtful()}
+	response := &api.CheckpointsResponse{Stale: stale || s.mayMissEvidence(), NextPageToken: next, Doubtful: r.doubtful()}
 	ctx, cancel := context.WithTimeout(ctx, maxUnfinished*checkTimeout)
 	defer cancel()
 	watched := sync.OnceValue(r.watched)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/identity"
@@ -19,21 +20,27 @@ import (
 const (
 	leaderStatusTimeout = 700 * time.Millisecond
 	askNodesTimeout     = time.Second
+	maxRunsAtOnce       = 64
 	maxCasesListed      = 100
 )
 
 // Status implements the API.
 func (s *server) Status(ctx context.Context, request *api.StatusRequest) (*api.StatusResponse, error) {
-	if !request.AskNodes {
-		return s.statusOfRuns(ctx, request)
-	}
 	members := make(chan []*api.Member, 1)
-	go func() { members <- s.askNodes(ctx) }()
+	if request.AskNodes {
+		go func() { members <- s.askNodes(ctx) }()
+	}
 	response, err := s.statusOfRuns(ctx, request)
-	if err == nil {
+	if err != nil {
+		return nil, err
+	}
+	if request.AskNodes {
 		response.Members = <-members
 	}
-	return response, err
+	if !response.Stale && s.mayMissEvidence() {
+		response.Stale, response.Full, response.Problem = true, true, "it is full and refuses evidence, so what it says of the runs may be out of date"
+	}
+	return response, nil
 }
 
 func (s *server) askNodes(ctx context.Context) (members []*api.Member) {
@@ -91,6 +98,8 @@ func (s *server) statusHere(ctx context.Context, request *api.StatusRequest) (*a
 	}
 	response := s.nodeStatus(stale)
 	labels := s.labels(runs)
+	var group errgroup.Group // Side by side, so that runs whose storage hangs do not add up.
+	group.SetLimit(maxRunsAtOnce)
 	for _, r := range runs {
 		if labels[r.name] == "" && request.Run == "" {
 			continue
@@ -98,11 +107,14 @@ func (s *server) statusHere(ctx context.Context, request *api.StatusRequest) (*a
 		status := r.status(&s.machines)
 		status.FullName, status.Folder = identity.Exact(r.name), r.describe().Folder
 		status.Run = cmp.Or(labels[r.name], status.FullName)
-		s.addResume(ctx, r, status)
-		status.Doubtful = r.doubtful()
 		response.Runs = append(response.Runs, status)
+		group.Go(func() error {
+			s.addResume(ctx, r, status)
+			status.Doubtful = r.doubtful()
+			return nil
+		})
 	}
-	return response, nil
+	return response, group.Wait()
 }
 
 func (s *server) nodeStatus(stale bool) *api.StatusResponse {
@@ -145,7 +157,7 @@ func (r *run) status(fleet *machines) *api.RunStatus {
 			break
 		}
 	}
-	status.HaltId = r.judge.HaltID()
+	status.HaltId, status.EverUnresolved = r.judge.HaltID(), uint32(r.judge.Unresolved())
 	for _, lifted := range r.judge.LiftedHalts() {
 		status.LiftedHalts = append(status.LiftedHalts, showLiftedHalt(lifted))
 	}
@@ -162,6 +174,12 @@ func (r *run) status(fleet *machines) *api.RunStatus {
 			status.Unresolved = append(status.Unresolved, shown)
 		} else if c.Outcome == pb.Case_open && len(status.Open) < maxCasesListed {
 			status.Open = append(status.Open, showCase(c))
+		}
+	}
+	for _, each := range r.judge.Suspicions() { // No number of later cases hides a host that must be left out.
+		isListed := func(c *api.Case) bool { return c.LoneSuspect == each.Host && !c.Repaired }
+		if len(status.Unresolved) < maxPageSize && !each.OnlyVerifiers && fleet.repairOfSuspicion(each) == nil && !slices.ContainsFunc(status.Unresolved, isListed) {
+			status.Unresolved = append(status.Unresolved, showCase(each.Case))
 		}
 	}
 	return status

@@ -79,7 +79,7 @@ func (s *server) submitHere(ctx context.Context, request *api.SubmitRequest) (*a
 		}
 	}
 	if r != nil {
-		if err := r.members.enrol(ctx, l, request, hasClaim(evidence)); errors.Is(err, ledger.ErrFull) {
+		if err := r.members.enrol(ctx, l, request, len(evidence) > 0); errors.Is(err, ledger.ErrFull) {
 			return nil, connect.NewError(connect.CodeResourceExhausted, err)
 		} else if err != nil {
 			return nil, unavailable("the run's members cannot be recorded: %w", err)
@@ -115,15 +115,6 @@ func (s *server) submitHere(ctx context.Context, request *api.SubmitRequest) (*a
 		}
 	}
 	return response, nil
-}
-
-func hasClaim(evidence map[*api.Receipt]*pb.Evidence) bool {
-	for _, e := range evidence {
-		if e.GetClaim() != nil {
-			return true
-		}
-	}
-	return false
 }
 
 // errQueueFull makes an agent back off. Its records stay in its spool.

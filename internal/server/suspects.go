@@ -99,7 +99,7 @@ func withRepairsOf(suspicions []*api.Suspicion, repairs []*api.Repair) []*api.Re
 }
 
 // repairOfSuspicion returns the repair that answers a suspicion, or nil. That is one which lists it, or else a later
-// one for a verdict against its only chip. The repairs of earlier releases list only verdicts.
+// verdict against its only chip. When the repair was recorded does not count, since its request may have been held up.
 func (m *machines) repairOfSuspicion(s judge.Suspicion) *api.Repair {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
@@ -107,7 +107,11 @@ func (m *machines) repairOfSuspicion(s judge.Suspicion) *api.Repair {
 		return r
 	}
 	for _, v := range m.byName[s.Host] {
-		if r := m.repaired[v.Id]; r != nil && v.Host == s.Host && v.Chip == s.Suspects[0].Name && r.Time.AsTime().After(s.Time.AsTime()) {
+		r := m.repaired[v.Id]
+		if r == nil || v.Host != s.Host || v.Chip != s.Suspects[0].Name {
+			continue
+		}
+		if v.Time.AsTime().After(s.Time.AsTime()) || !r.OnlyListed && r.Time.AsTime().After(s.Time.AsTime()) {
 			return r
 		}
 	}

@@ -35,6 +35,7 @@ func (s *server) Watch(ctx context.Context, request *api.WatchRequest, out *conn
 	beat := time.NewTimer(0)
 	defer beat.Stop()
 	var watched *run
+	var due *api.WatchResponse // a heartbeat, which waits for the entries that its barrier has brought
 	for cursor := request.After; ; {
 		followed := s.followed.Load()
 		r, err := s.resolve(request.Run)
@@ -44,8 +45,9 @@ func (s *server) Watch(ctx context.Context, request *api.WatchRequest, out *conn
 		if watched != nil && r != watched {
 			cursor = 0 // The name has gone to another run.
 		}
-		if watched = r; r != nil && r.entries.end().Seq > uint64(cursor) {
-			// If the ledger cannot be read now, the next heartbeat tells the watcher that this node is stale.
+		behind := r != nil && r.entries.end().Seq > uint64(cursor)
+		if watched = r; behind {
+			// If the ledger cannot be read now, the next heartbeat tells the watcher that it is stale.
 			page, _ := r.entries.read(ctx, uint64(cursor)+1, watchPageEntries)
 			for _, stored := range page {
 				entry, err := r.entries.decode(stored)
@@ -61,6 +63,14 @@ func (s *server) Watch(ctx context.Context, request *api.WatchRequest, out *conn
 				continue
 			}
 		}
+		if due != nil {
+			due.Cursor, due.Stale = cursor, due.Stale || behind
+			if err := out.Send(due); err != nil {
+				return err
+			}
+			due = nil
+			beat.Reset(watchHeartbeat)
+		}
 		select {
 		case <-followed.replaced:
 		case <-beat.C:
@@ -68,10 +78,7 @@ func (s *server) Watch(ctx context.Context, request *api.WatchRequest, out *conn
 			if err != nil {
 				return err
 			}
-			if err := out.Send(&api.WatchResponse{Cursor: cursor, Stale: stale}); err != nil {
-				return err
-			}
-			beat.Reset(watchHeartbeat)
+			due = &api.WatchResponse{Stale: stale || s.mayMissEvidence()}
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -1,0 +1,105 @@
+package server
+
+import (
+	"context"
+	"log/slog"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/checkpoint"
+	"github.com/replayaudit/replayaudit/internal/fixture"
+	"github.com/replayaudit/replayaudit/internal/ledger"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// idleServers returns two leaders of one ledger that do nothing in the background, so a test decides what each has read.
+func idleServers(t *testing.T) (both [2]*server) {
+	t.Parallel()
+	log := slog.New(slog.DiscardHandler)
+	l, err := ledger.Open(t.Context(), ledger.Config{Dir: t.TempDir(), Log: log})
+	fixture.Must(t, err)
+	t.Cleanup(l.Close)
+	fixture.Eventually(t, "the ledger is ready", func() bool { return l.Status().Ready })
+	for i := range both {
+		s := &server{Config: Config{Log: log}, ledger: l, alive: t.Context(), lagging: make(chan struct{}, 1), runs: map[string]*run{}, namesakes: map[string][]*run{}}
+		s.repairs.ledger, s.repairs.name, s.repairs.apply = l, repairsStream, s.machines.repair
+		s.followed.Store(&followed{caughtUp: true, replaced: make(chan struct{})})
+		s.setLeader(ledger.Peer{Name: l.Status().Name})
+		fixture.Must(t, s.catchUp(t.Context()))
+		both[i] = s
+	}
+	return both
+}
+
+// catchUpOnDemand reads the ledger only when a barrier waits for that.
+func (s *server) catchUpOnDemand(ctx context.Context) {
+	for {
+		select {
+		case <-s.lagging:
+			_ = s.catchUp(ctx)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *server) mustJudge(t *testing.T, host string, evidence ...*pb.Evidence) {
+	request := &api.SubmitRequest{Run: evidence[0].Run, Host: host}
+	for _, e := range evidence {
+		record, err := proto.Marshal(e)
+		fixture.Must(t, err)
+		request.Records = append(request.Records, record)
+	}
+	fixture.Eventually(t, "the evidence is taken", func() bool {
+		_, err := s.submitHere(t.Context(), request)
+		return err == nil
+	})
+}
+
+func TestAWatchSendsAllThatWasAcknowledgedBeforeItCallsItselfFresh(t *testing.T) {
+	nodes := idleServers(t)
+	nodes[0].mustJudge(t, "", fixture.Inquest("run", 30, 2)...)
+	go nodes[1].catchUpOnDemand(t.Context())
+	web := httptest.NewServer(connect.NewServerStreamHandlerSimple(apiconnect.AuditWatchProcedure, nodes[1].Watch))
+	t.Cleanup(web.Close)
+	events, err := apiconnect.NewAuditClient(web.Client(), web.URL).Watch(t.Context(), &api.WatchRequest{Run: "run"})
+	fixture.Must(t, err)
+	for events.Receive() && events.Msg().GetVerdict() == nil {
+		if !events.Msg().Stale {
+			t.Fatal("it is fresh without the verdict")
+		}
+	}
+	fixture.Must(t, events.Err())
+}
+
+func TestAHostIsEnrolledBeforeItsRecordsAreSettled(t *testing.T) {
+	s, job := idleServers(t)[0], fixture.NewJob(t, "run", t.TempDir())
+	for _, report := range job.Own(fixture.Reports("run", 10, pb.Grade_clean, nil)...) {
+		if s.mustJudge(t, report.Sender.Host, report); !s.machines.isEnrolled(report.Sender.Host) {
+			t.Errorf("a failover would forget %s", report.Sender.Host)
+		}
+	}
+}
+
+func TestACallerThatChecksTheFilesDoesNotWaitForSlowStorage(t *testing.T) {
+	s, saved := idleServers(t)[0], fixture.Checkpoint(t, t.TempDir(), 10)
+	s.mustJudge(t, "", fixture.Reports("run", 10, pb.Grade_clean, saved)...)
+	r := s.findRun("run")
+	for c := range r.resumable(noDoubt, pb.Grade_clean, nil) {
+		hung := checkpoint.NewLazyMonitor(saved.Path, func() (*pb.Checkpoint, error) { <-t.Context().Done(); return saved, nil })
+		r.files.mu.Lock()
+		r.files.monitors[c.Id] = &monitored{Monitor: hung, lookedAt: time.Now()}
+		r.files.mu.Unlock()
+	}
+	for _, checks := range []bool{true, false} {
+		if got := r.newestOf(t.Context(), noDoubt, pb.Grade_clean, &api.NewestCleanRequest{WithFiles: checks}); got.Available != checks || got.Stale == checks {
+			t.Errorf("with files: %v; the answer is %v", checks, got)
+		}
+	}
+}
