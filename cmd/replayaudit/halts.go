@@ -51,7 +51,8 @@ Exit codes:
 				return err
 			}
 			if earlier := status.Runs[0].LiftedHalts; request.Halt == "" && len(earlier) > 0 {
-				request.Halt = earlier[len(earlier)-1].Halt
+				last := earlier[len(earlier)-1]
+				request.Halt, request.Replaces = last.Halt, last.Time
 			}
 		}
 		if request.Halt == "" {

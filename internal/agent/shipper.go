@@ -221,7 +221,8 @@ func overloaded(err error) bool {
 
 // submit makes one call with the next batch of records, and acts on the reply.
 func (s *shipper) submit(ctx context.Context) error {
-	request := &api.SubmitRequest{Run: s.run, Agent: s.id, SetAside: s.spool.asideCount(), Checked: s.checkFiles(ctx)}
+	request := &api.SubmitRequest{Run: s.run, Agent: s.id, SetAside: s.spool.asideCount()}
+	request.Checked, request.Blind = s.checkFiles(ctx)
 	batch, bytes := s.fill(request)
 	request.Membership = s.membership.Load()
 	if err := s.chooseService(); err != nil {
@@ -387,16 +388,19 @@ func (s *shipper) monitor(checkpoints []*pb.Checkpoint) {
 	s.monitors = monitors
 }
 
-// checkFiles returns the results of the checks that finish at once. Slower ones go with a later call.
-func (s *shipper) checkFiles(ctx context.Context) (checked []*api.FileCheck) {
+// checkFiles returns the results of the checks that finish at once. Slower ones go with a later call. blind says
+// that there are none, and that this host cannot read some of the files.
+func (s *shipper) checkFiles(ctx context.Context) (checked []*api.FileCheck, blind bool) {
 	ctx, cancel := context.WithTimeout(ctx, checkWait)
 	defer cancel()
 	for id, monitor := range s.monitors {
 		if err := monitor.Check(ctx); err == nil {
 			checked = append(checked, &api.FileCheck{Id: id})
-		} else if !errors.Is(err, checkpoint.ErrUnfinished) && !errors.Is(err, checkpoint.ErrUnseen) {
+		} else if errors.Is(err, checkpoint.ErrUnseen) {
+			blind = true
+		} else if !errors.Is(err, checkpoint.ErrUnfinished) {
 			checked = append(checked, &api.FileCheck{Id: id, Problem: err.Error()})
 		}
 	}
-	return checked
+	return checked, blind && len(checked) == 0
 }

@@ -2583,7 +2583,9 @@ type HelloResponse struct {
 	// Why it is not ready, if it is not.
 	Problem string `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
 	// The newest rules for the ledger's entries that it follows.
-	LedgerRules   uint32 `protobuf:"varint,5,opt,name=ledger_rules,json=ledgerRules,proto3" json:"ledger_rules,omitempty"`
+	LedgerRules uint32 `protobuf:"varint,5,opt,name=ledger_rules,json=ledgerRules,proto3" json:"ledger_rules,omitempty"`
+	// By its clock.
+	Time          *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2651,6 +2653,13 @@ func (x *HelloResponse) GetLedgerRules() uint32 {
 		return x.LedgerRules
 	}
 	return 0
+}
+
+func (x *HelloResponse) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
 }
 
 type RepairRequest struct {
@@ -2831,7 +2840,10 @@ type LiftHaltRequest struct {
 	Note string `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
 	// The path of the newest checkpoint that the operator trusts, as Checkpoints lists it. Steps from before the halt
 	// that did not lead to it stay in doubt. It may also be given, or changed, once the newest halt has been lifted.
-	Trusted       string `protobuf:"bytes,4,opt,name=trusted,proto3" json:"trusted,omitempty"`
+	Trusted string `protobuf:"bytes,4,opt,name=trusted,proto3" json:"trusted,omitempty"`
+	// In that case, the `time` of the last of `lifted_halts` in Status. A request that was held up therefore cannot
+	// replace a later choice.
+	Replaces      *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2892,6 +2904,13 @@ func (x *LiftHaltRequest) GetTrusted() string {
 		return x.Trusted
 	}
 	return ""
+}
+
+func (x *LiftHaltRequest) GetReplaces() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Replaces
+	}
+	return nil
 }
 
 type LiftedHalt struct {
@@ -4677,13 +4696,14 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x06claims\x18\x03 \x03(\v2\x12.replayaudit.ClaimR\x06claims\x12\x16\n" +
 	"\x06folder\x18\x04 \x01(\tR\x06folder\x125\n" +
 	"\bdoubtful\x18< \x01(\v2\x19.replayaudit.api.DoubtfulR\bdoubtful\"\x0e\n" +
-	"\fHelloRequest\"\xa3\x01\n" +
+	"\fHelloRequest\"\xd3\x01\n" +
 	"\rHelloResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12'\n" +
 	"\x0fevidence_format\x18\x03 \x01(\rR\x0eevidenceFormat\x12\x18\n" +
 	"\aproblem\x18\x04 \x01(\tR\aproblem\x12!\n" +
-	"\fledger_rules\x18\x05 \x01(\rR\vledgerRules\"y\n" +
+	"\fledger_rules\x18\x05 \x01(\rR\vledgerRules\x12.\n" +
+	"\x04time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"y\n" +
 	"\rRepairRequest\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x1a\n" +
 	"\bverdicts\x18\x02 \x03(\tR\bverdicts\x12\x12\n" +
@@ -4701,12 +4721,13 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"suspicions\x18\x06 \x03(\tR\n" +
 	"suspicions\x12\x1f\n" +
 	"\vonly_listed\x18\a \x01(\bR\n" +
-	"onlyListed\"e\n" +
+	"onlyListed\"\x9d\x01\n" +
 	"\x0fLiftHaltRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x12\n" +
 	"\x04halt\x18\x02 \x01(\tR\x04halt\x12\x12\n" +
 	"\x04note\x18\x03 \x01(\tR\x04note\x12\x18\n" +
-	"\atrusted\x18\x04 \x01(\tR\atrusted\"\xb2\x01\n" +
+	"\atrusted\x18\x04 \x01(\tR\atrusted\x126\n" +
+	"\breplaces\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\breplaces\"\xb2\x01\n" +
 	"\n" +
 	"LiftedHalt\x12\x12\n" +
 	"\x04halt\x18\x01 \x01(\tR\x04halt\x12\x16\n" +
@@ -4993,72 +5014,74 @@ var file_replayaudit_api_proto_depIdxs = []int32{
 	17, // 49: replayaudit.api.VerdictResponse.verdict:type_name -> replayaudit.api.Verdict
 	65, // 50: replayaudit.api.VerdictResponse.claims:type_name -> replayaudit.Claim
 	14, // 51: replayaudit.api.VerdictResponse.doubtful:type_name -> replayaudit.api.Doubtful
-	59, // 52: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
-	59, // 53: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
-	59, // 54: replayaudit.api.Revocation.time:type_name -> google.protobuf.Timestamp
-	37, // 55: replayaudit.api.RevocationsResponse.revocations:type_name -> replayaudit.api.Revocation
-	59, // 56: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
-	66, // 57: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
-	45, // 58: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
-	48, // 59: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
-	49, // 60: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
-	13, // 61: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
-	12, // 62: replayaudit.api.RunStatus.unproved:type_name -> replayaudit.api.Unproved
-	13, // 63: replayaudit.api.RunStatus.rival:type_name -> replayaudit.api.CheckpointStatus
-	50, // 64: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
-	50, // 65: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
-	34, // 66: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
-	57, // 67: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
-	13, // 68: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
-	56, // 69: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
-	13, // 70: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
-	66, // 71: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
-	14, // 72: replayaudit.api.RunStatus.doubtful:type_name -> replayaudit.api.Doubtful
-	62, // 73: replayaudit.api.RunStatus.training_on_named:type_name -> replayaudit.Chip
-	63, // 74: replayaudit.api.Case.work:type_name -> replayaudit.Work
-	62, // 75: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
-	17, // 76: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
-	13, // 77: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
-	50, // 78: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
-	13, // 79: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
-	66, // 80: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
-	2,  // 81: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
-	8,  // 82: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
-	15, // 83: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
-	19, // 84: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
-	21, // 85: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
-	23, // 86: replayaudit.api.Audit.Machines:input_type -> replayaudit.api.MachinesRequest
-	27, // 87: replayaudit.api.Audit.Verdict:input_type -> replayaudit.api.VerdictRequest
-	29, // 88: replayaudit.api.Audit.Hello:input_type -> replayaudit.api.HelloRequest
-	31, // 89: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
-	33, // 90: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
-	41, // 91: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
-	35, // 92: replayaudit.api.Audit.Revoke:input_type -> replayaudit.api.RevokeRequest
-	38, // 93: replayaudit.api.Audit.Revocations:input_type -> replayaudit.api.RevocationsRequest
-	43, // 94: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
-	46, // 95: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
-	51, // 96: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
-	5,  // 97: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
-	11, // 98: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
-	16, // 99: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
-	20, // 100: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
-	22, // 101: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
-	24, // 102: replayaudit.api.Audit.Machines:output_type -> replayaudit.api.MachinesResponse
-	28, // 103: replayaudit.api.Audit.Verdict:output_type -> replayaudit.api.VerdictResponse
-	30, // 104: replayaudit.api.Audit.Hello:output_type -> replayaudit.api.HelloResponse
-	22, // 105: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
-	34, // 106: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
-	42, // 107: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
-	36, // 108: replayaudit.api.Audit.Revoke:output_type -> replayaudit.api.RevokeResponse
-	39, // 109: replayaudit.api.Audit.Revocations:output_type -> replayaudit.api.RevocationsResponse
-	44, // 110: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
-	47, // 111: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
-	52, // 112: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
-	97, // [97:113] is the sub-list for method output_type
-	81, // [81:97] is the sub-list for method input_type
-	81, // [81:81] is the sub-list for extension type_name
-	81, // [81:81] is the sub-list for extension extendee
-	0,  // [0:81] is the sub-list for field type_name
+	59, // 52: replayaudit.api.HelloResponse.time:type_name -> google.protobuf.Timestamp
+	59, // 53: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
+	59, // 54: replayaudit.api.LiftHaltRequest.replaces:type_name -> google.protobuf.Timestamp
+	59, // 55: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
+	59, // 56: replayaudit.api.Revocation.time:type_name -> google.protobuf.Timestamp
+	37, // 57: replayaudit.api.RevocationsResponse.revocations:type_name -> replayaudit.api.Revocation
+	59, // 58: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
+	66, // 59: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
+	45, // 60: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
+	48, // 61: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
+	49, // 62: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
+	13, // 63: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
+	12, // 64: replayaudit.api.RunStatus.unproved:type_name -> replayaudit.api.Unproved
+	13, // 65: replayaudit.api.RunStatus.rival:type_name -> replayaudit.api.CheckpointStatus
+	50, // 66: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
+	50, // 67: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
+	34, // 68: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
+	57, // 69: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
+	13, // 70: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
+	56, // 71: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
+	13, // 72: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
+	66, // 73: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
+	14, // 74: replayaudit.api.RunStatus.doubtful:type_name -> replayaudit.api.Doubtful
+	62, // 75: replayaudit.api.RunStatus.training_on_named:type_name -> replayaudit.Chip
+	63, // 76: replayaudit.api.Case.work:type_name -> replayaudit.Work
+	62, // 77: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
+	17, // 78: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
+	13, // 79: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
+	50, // 80: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
+	13, // 81: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
+	66, // 82: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
+	2,  // 83: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
+	8,  // 84: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
+	15, // 85: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
+	19, // 86: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
+	21, // 87: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
+	23, // 88: replayaudit.api.Audit.Machines:input_type -> replayaudit.api.MachinesRequest
+	27, // 89: replayaudit.api.Audit.Verdict:input_type -> replayaudit.api.VerdictRequest
+	29, // 90: replayaudit.api.Audit.Hello:input_type -> replayaudit.api.HelloRequest
+	31, // 91: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
+	33, // 92: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
+	41, // 93: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
+	35, // 94: replayaudit.api.Audit.Revoke:input_type -> replayaudit.api.RevokeRequest
+	38, // 95: replayaudit.api.Audit.Revocations:input_type -> replayaudit.api.RevocationsRequest
+	43, // 96: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
+	46, // 97: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
+	51, // 98: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
+	5,  // 99: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
+	11, // 100: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
+	16, // 101: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
+	20, // 102: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
+	22, // 103: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
+	24, // 104: replayaudit.api.Audit.Machines:output_type -> replayaudit.api.MachinesResponse
+	28, // 105: replayaudit.api.Audit.Verdict:output_type -> replayaudit.api.VerdictResponse
+	30, // 106: replayaudit.api.Audit.Hello:output_type -> replayaudit.api.HelloResponse
+	22, // 107: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
+	34, // 108: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
+	42, // 109: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
+	36, // 110: replayaudit.api.Audit.Revoke:output_type -> replayaudit.api.RevokeResponse
+	39, // 111: replayaudit.api.Audit.Revocations:output_type -> replayaudit.api.RevocationsResponse
+	44, // 112: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
+	47, // 113: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
+	52, // 114: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
+	99, // [99:115] is the sub-list for method output_type
+	83, // [83:99] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_api_proto_init() }

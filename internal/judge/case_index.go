@@ -4,14 +4,14 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/types/known/timestamppb"
-
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
 const (
 	// maxCases is how many cases are kept in memory with their claims.
 	maxCases = 1024
+	// crowdedAt is how many of them may be open before others wait with their agents, if they can.
+	crowdedAt = maxCases / 2
 	// maxFinishedCases is how many more are remembered by their outcome alone.
 	maxFinishedCases   = 1 << 15
 	maxSpoiledAttempts = 1 << 16
@@ -44,8 +44,8 @@ type caseIndex struct {
 	// budget is how many more cases may be recorded with their claims, up to budgetLimit. Further cases go
 	// into summaries. Certificates and verdicts add to it.
 	budget, budgetLimit int
-	// unresolved counts the cases that have ever been left so.
-	unresolved int
+	// unresolved counts the cases that have ever been left so, and open those in byWork that are.
+	unresolved, open int
 	// floodedAttempt is the newest attempt that had a case while the budget was used up.
 	floodedAttempt uint32
 }
@@ -65,15 +65,20 @@ func (ix *caseIndex) addBudget(budget int) { ix.budget = min(ix.budget+budget, i
 
 // record applies a Case entry. If the index is then too large, it evicts the oldest decided case. If all are
 // open it evicts the oldest and spoils its step, since nothing could clear that step any more.
-func (ix *caseIndex) record(update *pb.Case, at *timestamppb.Timestamp) {
+func (ix *caseIndex) record(e *pb.Entry) {
+	update, at, opened := e.GetCase(), e.Time, e.Time.AsTime()
+	if e.AfterRepair != nil {
+		opened = e.AfterRepair.AsTime().Add(time.Nanosecond)
+	}
 	key := keyOfWork(update.Work)
 	old, known := ix.byWork[key]
 	c := merge(old, update)
 	c.Outcome, c.Agreed, c.Reason, c.Time = update.Outcome, update.Agreed, update.Reason, at
 	ix.byWork[key] = c
 	ix.count(old, c)
+	ix.open += countOpen(c) - countOpen(old)
 	if _, ok := ix.opened.get(key.point); !ok {
-		ix.opened.put(key.point, at.AsTime())
+		ix.opened.put(key.point, opened)
 	}
 	if inTraining(key.kind) && (update.Contested || slices.ContainsFunc(update.Unheard, isAlarm)) {
 		ix.alarmed[key] = true
@@ -90,11 +95,26 @@ func (ix *caseIndex) record(update *pb.Case, at *timestamppb.Timestamp) {
 		i := max(0, slices.IndexFunc(ix.order, func(k workKey) bool { return ix.byWork[k].Outcome != pb.Case_open }))
 		oldest := ix.byWork[ix.order[i]]
 		delete(ix.byWork, ix.order[i])
+		ix.open -= countOpen(oldest)
 		if ix.conclude(oldest); oldest.Outcome == pb.Case_open && inTraining(oldest.Work.Kind) {
 			ix.spoil(ix.order[i].point)
 		}
 		ix.order = slices.Delete(ix.order, i, i+1)
 	}
+}
+
+func countOpen(c *pb.Case) int {
+	if c != nil && c.Outcome == pb.Case_open {
+		return 1
+	}
+	return 0
+}
+
+// mustRecordAlarm reports whether an alarm about a step cannot wait. It can if many cases are open, and one of them
+// already holds back all that this one would.
+func (ix *caseIndex) mustRecordAlarm(p point) bool {
+	first, alarmed := ix.openAlarms[p.attempt]
+	return ix.open < crowdedAt || !alarmed || p.step < first
 }
 
 // count takes in a case's new outcome. old may be nil.

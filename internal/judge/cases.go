@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -33,7 +34,7 @@ func (j *Judge) claimSettled(claim *pb.Claim) bool {
 }
 
 // caseFileSettled reports whether a case file would tell the ledger nothing new.
-func (j *Judge) caseFileSettled(file *pb.CaseFile) bool {
+func (j *Judge) caseFileSettled(file *pb.CaseFile, writtenS float64) bool {
 	key := keyOfWork(file.Work)
 	if agreed, finished := j.cases.finished.get(key); finished {
 		return agreed == "" || !contradicts(file, agreed)
@@ -57,19 +58,19 @@ func (j *Judge) caseFileSettled(file *pb.CaseFile) bool {
 	if len(ifClosed.ClosedBy) == 0 {
 		ifClosed.ClosedBy, ifClosed.Suspects, ifClosed.BlamesScript = []string{"two hosts"}, file.Suspects, file.BlamesScript
 	}
-	return len(ifClosed.Heard) > 2*maxCaseFileClaims || len(j.decide(ifClosed)) == 0 && !j.isNewSuspect(ifClosed)
+	return len(ifClosed.Heard) > 2*maxCaseFileClaims || len(j.decide(ifClosed, writtenS)) == 0 && !j.isNewSuspect(ifClosed)
 }
 
 // decide applies the voting rules to a case and sets its outcome. It returns the verdicts and the halt that
-// follow from the case and are not yet in the ledger.
-func (j *Judge) decide(c *pb.Case) (findings []*pb.Entry) {
+// follow from the case and are not yet in the ledger. writtenS is the time of its newest evidence, or 0.
+func (j *Judge) decide(c *pb.Case, writtenS float64) (findings []*pb.Entry) {
 	if c.Work.Kind == pb.Work_message {
 		j.decideLink(c)
 		return nil
 	}
 	votes := newVote(c)
 	namedNow := map[chipKey]bool{}
-	disqualified := func(w *pb.Claim) bool { return j.disqualified(w) || namedNow[keyOfChip(w.Chip)] }
+	disqualified := func(w *pb.Claim) bool { return j.disqualified(w, writtenS) || namedNow[keyOfChip(w.Chip)] }
 	// In a job that is not deterministic two replays can agree by chance, so only a chip whose own checks
 	// failed can be named.
 	notDeterministic := c.NotDeterministic || c.Work.Attempt <= j.facts.GetNotDeterministicAttempt()
@@ -135,14 +136,20 @@ func (j *Judge) review(b *bundle, hasBudget bool) (entries []*pb.Entry, summary 
 	if agreed != "" {
 		c.Outcome, c.Reason = pb.Case_unresolved, "a different result came to light after the hearing"
 	}
-	entries = j.decide(c)
+	byTime := func(a, b record) int { return cmp.Compare(a.WrittenS, b.WrittenS) }
+	entries = j.decide(c, slices.MaxFunc(b.records, byTime).WrittenS)
+	for _, e := range entries {
+		if e.GetVerdict() != nil {
+			e.WrittenS = slices.MinFunc(b.records, byTime).WrittenS
+		}
+	}
 	if c.Outcome == pb.Case_unresolved && len(old.GetClosedBy()) == 0 && note != "" {
 		c.Reason += " (the workers say: " + note + ")"
 	}
 	contested := c.Outcome == pb.Case_open && !j.cases.alarmed[key] && inTraining(key.kind) && b.contested()
 	// An alarm about a step that the ledger already builds on holds checkpoints back, but only once it is recorded.
 	lateAlarm := c.Outcome == pb.Case_open && inTraining(key.kind) && (contested || slices.ContainsFunc(c.Unheard, isAlarm)) &&
-		!j.cases.skippable(key) && j.history.mayHave(key.point)
+		!j.cases.skippable(key) && j.history.mayHave(key.point) && j.cases.mustRecordAlarm(key.point)
 	switch {
 	case old == nil && (!hasBudget || j.cases.skippable(key)) && agreed == "" && len(entries) == 0 && !lateAlarm && !j.isNewSuspect(c):
 		if len(c.ClosedBy) > 0 {
@@ -237,13 +244,14 @@ func chipsIn(claims []*pb.Claim, links []*pb.Link) []*pb.Chip {
 
 // proposeEvictions makes room when the inbox is over its limit.
 //
-// Bundles about steps that are already spoiled are simply dropped: their agents still have them, and will
-// send them again. Forgetting any other alarm could let a checkpoint be certified past it, so the oldest of
+// Bundles about steps that are already spoiled are simply dropped, and so are those that look harmless: their
+// agents still have them, and will send them again.
+// Forgetting any other alarm could let a checkpoint be certified past it, so the oldest of
 // those cases are recorded as unresolved instead.
 func (j *Judge) proposeEvictions(p *proposal) {
 	j.inbox.shed(func(b *bundle) bool {
 		_, spoiled := j.cases.spoiledBy(pointOf(b.work))
-		return spoiled
+		return spoiled || b.looksHarmless()
 	})
 	if j.inbox.weight <= maxHeldWeight {
 		return
@@ -254,6 +262,15 @@ func (j *Judge) proposeEvictions(p *proposal) {
 		summary.Cases = append(summary.Cases, &pb.Case{Work: b.work, Outcome: pb.Case_unresolved})
 	}
 	p.add(&pb.Entry{Body: &pb.Entry_Summary{Summary: summary}})
+}
+
+// looksHarmless reports whether nothing in a bundle says that training went wrong: each host that claims to have done
+// the work has also sent a case file, and all of those find it harmless.
+func (b *bundle) looksHarmless() bool {
+	return !b.contested() && !slices.ContainsFunc(b.records, func(r record) bool {
+		answers := func(other record) bool { return other.GetCaseFile() != nil && other.Sender.Host == r.Sender.Host }
+		return r.GetClaim() != nil && !r.GetClaim().Replay && !slices.ContainsFunc(b.records, answers)
+	})
 }
 
 // spansHosts reports whether more than one host appears in the bundle.

@@ -135,7 +135,7 @@ func (j *Judge) draft(ev *pb.Evidence, d digest, senders []string) *pb.Certifica
 	if first := cmp.Or(j.facts, j.reports.facts); c.Reason == "" && r.Hosts == 1 && first.GetHosts() > 1 {
 		c.Reason = "the run began on several hosts, so one host's word does not certify it"
 	}
-	if c.Reason == "" && j.halts.wasLiftedAfter(ev.WrittenS) && j.halts.precedes(pointOf(l)) { // as if it had come in time
+	if c.Reason == "" && j.halts.wasLiftedAfter(ev.WrittenS) && j.halts.beganBeforeLift(ev) && j.halts.precedes(pointOf(l)) { // as if it had come in time
 		c.Reason = j.halts.whyTainted()
 	}
 	if c.Reason != "" {
@@ -210,8 +210,12 @@ func (j *Judge) proposeCertificates(p *proposal) {
 		}
 	}
 	// An open case that holds up a certificate must be in the ledger before that certificate. Otherwise a
-	// node that takes over would find the pending certificate, see no open case, and grade it clean.
+	// node that takes over would find the pending certificate, see no open case, and grade it clean. But so many
+	// that the index would have to give up on some stay with their agents, and reach that node as late evidence.
 	for _, b := range j.inbox.oldestFirst() {
+		if j.cases.open >= crowdedAt {
+			break
+		}
 		key := keyOfWork(b.work)
 		if step, ok := awaited[b.work.Attempt]; ok && b.work.Step <= step && j.cases.byWork[key] == nil && !j.cases.isFinished(key) {
 			p.add(&pb.Entry{Body: &pb.Entry_Case{Case: &pb.Case{Work: b.work}}})

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/replayaudit/replayaudit/internal/pb"
@@ -42,4 +43,43 @@ func TestALateAlarmHoldsItsCheckpointsBackAfterAFlood(t *testing.T) {
 	s.expectOffer("nothing")
 	s.send(records...)
 	s.expectOffer("2/10")
+}
+
+func TestOneHostsBacklogOfHarmlessCasesTaintsNothing(t *testing.T) {
+	t.Parallel()
+	s := newSession(t)
+	for host := range 2 {
+		var backlog []*pb.Evidence
+		for step := range uint32(maxHeldWeight / 3) {
+			backlog = append(backlog, inquest(1, 1+step, wrongChecker)[3+host])
+		}
+		s.send(backlog...)
+	}
+	for i := 0; i < 10 && len(s.spooled) > 0; i++ {
+		s.resend()
+	}
+	if grade := s.certify(&pb.Point{Attempt: 1, Step: maxHeldWeight}); grade != pb.Grade_clean || len(s.spooled) > 0 {
+		t.Errorf("the checkpoint is %s, and %d records are held", grade, len(s.spooled))
+	}
+}
+
+func TestThousandsOfOpenCasesThatEndHarmlessTaintNothing(t *testing.T) {
+	t.Parallel()
+	const steps = 3 * maxCases
+	for _, certifiedFirst := range []bool{true, false} {
+		s, saved := newSession(t), &pb.Point{Attempt: 1, Step: steps}
+		var alarms, files []*pb.Evidence
+		for step := range uint32(steps) {
+			records := inquest(1, 1+step, wrongChecker)
+			alarms, files = append(alarms, records[0]), append(files, records[3:5]...)
+		}
+		if certifiedFirst {
+			s.certify(saved)
+		}
+		s.send(alarms...)
+		s.certify(saved)
+		s.expectOffer("nothing")
+		s.send(files...)
+		s.expectOffer(fmt.Sprint("1/", steps))
+	}
 }

@@ -9,11 +9,20 @@ import (
 
 // A job may train on during a halt, and nobody has trusted those steps either. Their reports may come long after the
 // lift. So each report says when its worker began and when it was written, and takes the halt's doubt as far as that
-// worker may have come before the lift. One host's word is enough, since it errs on the safe side.
+// worker may have come before the lift. Two hosts must say that they began before it, since one may have a slow clock.
 
 // wasLiftedAfter reports whether the newest halt was lifted after a time in a record. Earlier releases give none.
 func (h *halts) wasLiftedAfter(seconds float64) bool {
 	return h.doubt != nil && !h.stands && seconds > 0 && seconds < float64(h.liftedAt.UnixMicro())/1e6
+}
+
+// beganBeforeLift reports whether a report's worker did, and another host of its attempt bears that out.
+func (h *halts) beganBeforeLift(ev *pb.Evidence) bool {
+	if !h.wasLiftedAfter(ev.BeganS) {
+		return false
+	}
+	hosts, _ := h.early.get(ev.GetReport().Lineage.Attempt)
+	return len(hosts) > 1 || ev.GetReport().Hosts == 1
 }
 
 // lacksHaltedChips reports whether a job knows all chips that halted the run to be faulty, and trains on none of them.
@@ -27,7 +36,7 @@ func (h *halts) lacksHaltedChips(r *pb.Report) bool {
 // newReach returns what a record adds to the halt's doubt, or nil.
 func (h *halts) newReach(ev *pb.Evidence) *pb.HaltReach {
 	r := ev.GetReport()
-	if r == nil || !h.stands && !h.wasLiftedAfter(ev.BeganS) {
+	if r == nil || !h.stands && !h.beganBeforeLift(ev) {
 		return nil
 	}
 	at, upTo := pointOf(r.Lineage), pointOf(h.doubt.UpTo)
@@ -46,6 +55,11 @@ func (h *halts) newReach(ev *pb.Evidence) *pb.HaltReach {
 
 // hold keeps a report that adds to the doubt. One that does not fit comes again, because it is not settled.
 func (h *halts) hold(ev *pb.Evidence) {
+	if r := ev.GetReport(); r != nil && h.wasLiftedAfter(ev.BeganS) {
+		if hosts, _ := h.early.get(r.Lineage.Attempt); len(hosts) < 2 && !slices.Contains(hosts, ev.Sender.Host) {
+			h.early.put(r.Lineage.Attempt, append(hosts, ev.Sender.Host))
+		}
+	}
 	if h.newReach(ev) != nil && len(h.held) < maxUnmatchedReports {
 		h.held = append(h.held, ev)
 	}

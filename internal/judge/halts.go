@@ -31,6 +31,8 @@ type halts struct {
 	liftedAt time.Time
 	// reachIsFinal says that a report from after the lift has shown how far the job had come by then.
 	reachIsFinal bool
+	// early has, for each attempt, up to two hosts that say that they began before the lift.
+	early *boundedMap[uint32, []string]
 	// held are reports that take the doubt further than the ledger has it.
 	held   []*pb.Evidence
 	lifted []*pb.HaltLifted
@@ -147,7 +149,7 @@ func (j *Judge) applyHalt(e *pb.Entry) {
 		}
 	}
 	if !h.stands {
-		h.misses = nil
+		h.misses, h.early = nil, newBoundedMap[uint32, []string](maxSpans)
 	}
 	h.left, h.misses, h.stands, h.reachIsFinal = left, append(h.misses, e.GetHalt()), true, false
 	for _, c := range e.GetHalt().Claims {

@@ -134,3 +134,14 @@ func TestNoChipOfARacyJobIsNamedAheadOfItsReports(t *testing.T) {
 		}
 	}
 }
+
+func TestOneSlowClockPutsNoRestartBeforeTheLift(t *testing.T) {
+	s := halted(t)
+	s.trust("/saved/1-49")
+	job := s.chainFrom("1/49")
+	job.train(2, 2)
+	reports := stamped(liftS+1, liftS+2, job.checkpoint())
+	stamped(1, 2, reports[2:])
+	s.send(reports...)
+	s.expectOffer("2/50")
+}

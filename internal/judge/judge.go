@@ -17,10 +17,10 @@ const (
 
 // Judge is the state machine for one run. It does no locking of its own. Settled and the methods in views.go
 // only read, so they can share a read lock. Messages passed in or returned must not be modified afterwards,
-// except for Entry.Time.
+// except for an Entry's times.
 type Judge struct {
 	run            string
-	namedElsewhere func(serial string) bool
+	namedElsewhere NamedElsewhere
 
 	// State derived from the ledger, which is the same on every node.
 	applied      uint64
@@ -52,12 +52,13 @@ type Judge struct {
 	heardUpTo point // the newest step in any record
 }
 
+// NamedElsewhere reports whether another run has named the chip with a serial, for an error that is not known to be
+// later than a time. Such a chip does not count as a witness. The time is 0 if it is not known.
+type NamedElsewhere func(serial string, beforeS float64) bool
+
 // New returns the judge of a run, given its full name, as if the run's stream were empty. Apply the stream's
-// entries to bring it up to date.
-//
-// namedElsewhere reports whether another run has named the chip with that serial; such a chip does not count
-// as a witness. It may be nil.
-func New(run string, namedElsewhere func(serial string) bool) *Judge {
+// entries to bring it up to date. namedElsewhere may be nil.
+func New(run string, namedElsewhere NamedElsewhere) *Judge {
 	return &Judge{
 		run:            run,
 		namedElsewhere: namedElsewhere,
@@ -122,7 +123,7 @@ func (j *Judge) recorded(ev *pb.Evidence) bool {
 	case *pb.Evidence_Claim:
 		return j.claimSettled(body.Claim)
 	case *pb.Evidence_CaseFile:
-		return j.caseFileSettled(body.CaseFile)
+		return j.caseFileSettled(body.CaseFile, ev.WrittenS)
 	default:
 		return j.isSingleHostReport(ev) || j.reportSettled(ev.GetReport())
 	}
@@ -174,7 +175,7 @@ func (j *Judge) Apply(e *pb.Entry) {
 		j.inbox.reconsider()
 	case *pb.Entry_Case:
 		j.recordedUpTo = later(j.recordedUpTo, pointOf(body.Case.Work))
-		j.cases.record(body.Case, e.Time)
+		j.cases.record(e)
 		j.noteSuspicion(j.cases.byWork[keyOfWork(body.Case.Work)])
 		j.inbox.touch(keyOfWork(body.Case.Work))
 	case *pb.Entry_Summary:
@@ -230,34 +231,32 @@ func (j *Judge) applyVerdict(v *pb.Verdict) {
 }
 
 // disqualified reports whether a replay does not count: its chip was named for an earlier
-// step and not repaired since, or another run has named it. A naming for the same step or a later one does
+// step and not repaired since, or another run has named it for an earlier error. A naming for the same step or a later one does
 // not bar it, because the workers could not know of that when they chose their witnesses.
 //
 // The evidence for the earlier naming may still be on its way, so the workers mark the claim if they knew.
 // Once it is here the ledger decides, since that also knows of repairs.
-func (j *Judge) disqualified(w *pb.Claim) bool {
+func (j *Judge) disqualified(w *pb.Claim, writtenS float64) bool {
 	chip, at := w.Chip, pointOf(w.Work)
-	return w.Barred && !j.namedBefore(chip, at) || j.wasFaulty(chip, at, at)
+	return w.Barred && !j.namedBefore(chip, at) || j.wasFaulty(chip, at, at) || j.isNamedElsewhere(chip, writtenS)
 }
 
 // wasFaulty reports whether a chip was named for a step earlier than `before`, and not yet repaired at another step.
-// Another run's verdict counts while it stands.
 func (j *Judge) wasFaulty(chip *pb.Chip, before, at point) bool {
 	stood := func(n *namedChip) bool {
 		return n.at.compare(before) < 0 && (!n.repaired || at.compare(j.lastBeforeRepair(n)) <= 0)
 	}
-	return slices.ContainsFunc(j.namings[cmp.Or(chip.Serial, chip.Name)], stood) || j.isNamedElsewhere(chip)
+	return slices.ContainsFunc(j.namings[cmp.Or(chip.Serial, chip.Name)], stood)
 }
 
-// namedBefore reports whether this run has named a chip for an earlier step, or another run's verdict stands
-// against it.
+// namedBefore reports whether this run has named a chip for an earlier step.
 func (j *Judge) namedBefore(chip *pb.Chip, at point) bool {
 	earlier := func(n *namedChip) bool { return n.at.compare(at) < 0 }
-	return slices.ContainsFunc(j.namings[cmp.Or(chip.Serial, chip.Name)], earlier) || j.isNamedElsewhere(chip)
+	return slices.ContainsFunc(j.namings[cmp.Or(chip.Serial, chip.Name)], earlier)
 }
 
-func (j *Judge) isNamedElsewhere(chip *pb.Chip) bool {
-	return chip.Serial != "" && j.namedElsewhere != nil && j.namedElsewhere(chip.Serial)
+func (j *Judge) isNamedElsewhere(chip *pb.Chip, beforeS float64) bool {
+	return chip.Serial != "" && j.namedElsewhere != nil && j.namedElsewhere(chip.Serial, beforeS)
 }
 
 // proposal collects the entries that one call of Propose returns.

@@ -129,7 +129,9 @@ func (j *Judge) decideLink(c *pb.Case) {
 	c.Outcome, c.Suspects, c.Reason = pb.Case_unresolved, endsOf(c.Links[:1]), fmt.Sprintf(
 		"a message from %s reached %s damaged; it takes faults on three links to tell which end to suspect",
 		link.Sender.Name, link.Receiver.Name)
-	chip, first := singledOut(c.Links, func(chip *pb.Chip, at point) bool { return j.wasFaulty(chip, pointOf(c.Work), at) })
+	chip, first := singledOut(c.Links, func(chip *pb.Chip, at point) bool {
+		return j.wasFaulty(chip, pointOf(c.Work), at) || j.isNamedElsewhere(chip, 0)
+	})
 	if chip == nil {
 		return
 	}

@@ -56,7 +56,7 @@ func (w *world) buildService() {
 }
 
 func (w *world) newNode() *node {
-	j := New("run", func(serial string) bool { return serial == w.disqualifiedSerial })
+	j := New("run", func(serial string, _ float64) bool { return serial == w.disqualifiedSerial })
 	j.cases.budget, j.cases.budgetLimit = w.budgetLimit, w.budgetLimit
 	return &node{Judge: j}
 }

@@ -58,7 +58,7 @@ func LoneSuspect(c *pb.Case) string {
 func (j *Judge) SuspicionOf(c *pb.Case) Suspicion {
 	w, host := c.Work, LoneSuspect(c)
 	return Suspicion{
-		Case: &pb.Case{Work: w, Outcome: c.Outcome, Reason: c.Reason, Suspects: c.Suspects, Time: c.Time, BlamesScript: c.BlamesScript},
+		Case: &pb.Case{Work: w, Outcome: c.Outcome, Reason: c.Reason, Suspects: c.Suspects, Time: c.Time, BlamesScript: c.BlamesScript, ClosedBy: c.ClosedBy},
 		ID:   id("suspicion", j.run, host, w.Attempt, w.Step, int32(w.Kind), w.Rank, w.Part, w.Inputs), Host: host,
 	}
 }

@@ -59,7 +59,7 @@ func newSession(t testing.TB) *session {
 }
 
 func (s *session) failover() {
-	s.judge = New("run", func(serial string) bool { return slices.Contains(s.elsewhere, serial) })
+	s.judge = New("run", func(serial string, _ float64) bool { return slices.Contains(s.elsewhere, serial) })
 	for _, e := range s.ledger {
 		s.judge.Apply(e)
 	}

@@ -238,8 +238,8 @@ type Evidence struct {
 	Format uint32 `protobuf:"varint,42,opt,name=format,proto3" json:"format,omitempty"`
 	// With a report of unproved steps: the chips that did them. Unlike the report, it may differ between hosts.
 	Launch *Launch `protobuf:"bytes,43,opt,name=launch,proto3" json:"launch,omitempty"`
-	// With a report: when its worker began, and when it wrote this, in seconds since 1970 by the host's clock.
-	// They show which steps came before a halt was lifted, however late the report is.
+	// When its worker began, and when it wrote this, in seconds since 1970 by the host's clock. However late
+	// the record is, they show what came before a halt was lifted, or before another run's case.
 	BeganS        float64 `protobuf:"fixed64,50,opt,name=began_s,json=beganS,proto3" json:"began_s,omitempty"`
 	WrittenS      float64 `protobuf:"fixed64,51,opt,name=written_s,json=writtenS,proto3" json:"written_s,omitempty"`
 	unknownFields protoimpl.UnknownFields

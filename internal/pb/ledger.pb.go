@@ -134,7 +134,7 @@ func (Activity_State) EnumDescriptor() ([]byte, []int) {
 // Entry is one record of a run's stream.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// By the clock of the node that appended it. No grade or verdict depends on it. Views copy it
+	// By the clock of the node that appended it. Views copy it
 	// into the `time` of the message below.
 	Time *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
 	// Types that are valid to be assigned to Body:
@@ -163,7 +163,11 @@ type Entry struct {
 	// With the Facts, repeated so that an earlier release can read the entry: more chips of a launch.
 	Launch *Launch `protobuf:"bytes,72,opt,name=launch,proto3" json:"launch,omitempty"`
 	// Likewise: more steps that the newest halt puts in doubt.
-	HaltReach     *HaltReach `protobuf:"bytes,73,opt,name=halt_reach,json=haltReach,proto3" json:"halt_reach,omitempty"`
+	HaltReach *HaltReach `protobuf:"bytes,73,opt,name=halt_reach,json=haltReach,proto3" json:"halt_reach,omitempty"`
+	// With a Verdict: when its evidence was first written, as in Evidence. 0 if that does not say.
+	WrittenS float64 `protobuf:"fixed64,74,opt,name=written_s,json=writtenS,proto3" json:"written_s,omitempty"`
+	// With a Case: the time of the latest repair that came before it, if a clock put that after `time`.
+	AfterRepair   *timestamppb.Timestamp `protobuf:"bytes,75,opt,name=after_repair,json=afterRepair,proto3" json:"after_repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -362,6 +366,20 @@ func (x *Entry) GetLaunch() *Launch {
 func (x *Entry) GetHaltReach() *HaltReach {
 	if x != nil {
 		return x.HaltReach
+	}
+	return nil
+}
+
+func (x *Entry) GetWrittenS() float64 {
+	if x != nil {
+		return x.WrittenS
+	}
+	return 0
+}
+
+func (x *Entry) GetAfterRepair() *timestamppb.Timestamp {
+	if x != nil {
+		return x.AfterRepair
 	}
 	return nil
 }
@@ -1793,7 +1811,7 @@ var File_replayaudit_ledger_proto protoreflect.FileDescriptor
 
 const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18replayaudit/ledger.proto\x12\vreplayaudit\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\"\x9e\a\n" +
+	"\x18replayaudit/ledger.proto\x12\vreplayaudit\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\"\xfa\a\n" +
 	"\x05Entry\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x120\n" +
 	"\averdict\x18\x02 \x01(\v2\x14.replayaudit.VerdictH\x00R\averdict\x12'\n" +
@@ -1815,7 +1833,9 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\adropped\x18G \x01(\rR\adropped\x12+\n" +
 	"\x06launch\x18H \x01(\v2\x13.replayaudit.LaunchR\x06launch\x125\n" +
 	"\n" +
-	"halt_reach\x18I \x01(\v2\x16.replayaudit.HaltReachR\thaltReachB\x06\n" +
+	"halt_reach\x18I \x01(\v2\x16.replayaudit.HaltReachR\thaltReach\x12\x1b\n" +
+	"\twritten_s\x18J \x01(\x01R\bwrittenS\x12=\n" +
+	"\fafter_repair\x18K \x01(\v2\x1a.google.protobuf.TimestampR\vafterRepairB\x06\n" +
 	"\x04body\"\x1f\n" +
 	"\x05Rules\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\"J\n" +
@@ -2006,43 +2026,44 @@ var file_replayaudit_ledger_proto_depIdxs = []int32{
 	20, // 15: replayaudit.Entry.report:type_name -> replayaudit.Report
 	21, // 16: replayaudit.Entry.launch:type_name -> replayaudit.Launch
 	4,  // 17: replayaudit.Entry.halt_reach:type_name -> replayaudit.HaltReach
-	22, // 18: replayaudit.HaltReach.up_to:type_name -> replayaudit.Point
-	7,  // 19: replayaudit.Verdict.witnesses:type_name -> replayaudit.Witness
-	23, // 20: replayaudit.Verdict.claims:type_name -> replayaudit.Claim
-	18, // 21: replayaudit.Verdict.time:type_name -> google.protobuf.Timestamp
-	24, // 22: replayaudit.Verdict.links:type_name -> replayaudit.Link
-	22, // 23: replayaudit.Repaired.after:type_name -> replayaudit.Point
-	25, // 24: replayaudit.Case.work:type_name -> replayaudit.Work
-	0,  // 25: replayaudit.Case.outcome:type_name -> replayaudit.Case.Outcome
-	23, // 26: replayaudit.Case.heard:type_name -> replayaudit.Claim
-	23, // 27: replayaudit.Case.unheard:type_name -> replayaudit.Claim
-	26, // 28: replayaudit.Case.suspects:type_name -> replayaudit.Chip
-	18, // 29: replayaudit.Case.time:type_name -> google.protobuf.Timestamp
-	24, // 30: replayaudit.Case.links:type_name -> replayaudit.Link
-	8,  // 31: replayaudit.Summary.cases:type_name -> replayaudit.Case
-	27, // 32: replayaudit.Certificate.grade:type_name -> replayaudit.Grade
-	28, // 33: replayaudit.Certificate.files:type_name -> replayaudit.File
-	22, // 34: replayaudit.Certificate.ancestors:type_name -> replayaudit.Point
-	27, // 35: replayaudit.Certificate.earned:type_name -> replayaudit.Grade
-	18, // 36: replayaudit.Certificate.time:type_name -> google.protobuf.Timestamp
-	29, // 37: replayaudit.Certificate.screening:type_name -> replayaudit.Screening
-	22, // 38: replayaudit.Certificate.last_passed_sample:type_name -> replayaudit.Point
-	26, // 39: replayaudit.Certificate.named:type_name -> replayaudit.Chip
-	22, // 40: replayaudit.Taint.first_bad:type_name -> replayaudit.Point
-	27, // 41: replayaudit.Dispute.grade:type_name -> replayaudit.Grade
-	1,  // 42: replayaudit.Activity.state:type_name -> replayaudit.Activity.State
-	18, // 43: replayaudit.Activity.since:type_name -> google.protobuf.Timestamp
-	22, // 44: replayaudit.Overwrite.by:type_name -> replayaudit.Point
-	23, // 45: replayaudit.Halt.claims:type_name -> replayaudit.Claim
-	18, // 46: replayaudit.Halt.time:type_name -> google.protobuf.Timestamp
-	22, // 47: replayaudit.HaltLifted.after:type_name -> replayaudit.Point
-	18, // 48: replayaudit.HaltLifted.time:type_name -> google.protobuf.Timestamp
-	22, // 49: replayaudit.HaltLifted.trusted_steps:type_name -> replayaudit.Point
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	18, // 18: replayaudit.Entry.after_repair:type_name -> google.protobuf.Timestamp
+	22, // 19: replayaudit.HaltReach.up_to:type_name -> replayaudit.Point
+	7,  // 20: replayaudit.Verdict.witnesses:type_name -> replayaudit.Witness
+	23, // 21: replayaudit.Verdict.claims:type_name -> replayaudit.Claim
+	18, // 22: replayaudit.Verdict.time:type_name -> google.protobuf.Timestamp
+	24, // 23: replayaudit.Verdict.links:type_name -> replayaudit.Link
+	22, // 24: replayaudit.Repaired.after:type_name -> replayaudit.Point
+	25, // 25: replayaudit.Case.work:type_name -> replayaudit.Work
+	0,  // 26: replayaudit.Case.outcome:type_name -> replayaudit.Case.Outcome
+	23, // 27: replayaudit.Case.heard:type_name -> replayaudit.Claim
+	23, // 28: replayaudit.Case.unheard:type_name -> replayaudit.Claim
+	26, // 29: replayaudit.Case.suspects:type_name -> replayaudit.Chip
+	18, // 30: replayaudit.Case.time:type_name -> google.protobuf.Timestamp
+	24, // 31: replayaudit.Case.links:type_name -> replayaudit.Link
+	8,  // 32: replayaudit.Summary.cases:type_name -> replayaudit.Case
+	27, // 33: replayaudit.Certificate.grade:type_name -> replayaudit.Grade
+	28, // 34: replayaudit.Certificate.files:type_name -> replayaudit.File
+	22, // 35: replayaudit.Certificate.ancestors:type_name -> replayaudit.Point
+	27, // 36: replayaudit.Certificate.earned:type_name -> replayaudit.Grade
+	18, // 37: replayaudit.Certificate.time:type_name -> google.protobuf.Timestamp
+	29, // 38: replayaudit.Certificate.screening:type_name -> replayaudit.Screening
+	22, // 39: replayaudit.Certificate.last_passed_sample:type_name -> replayaudit.Point
+	26, // 40: replayaudit.Certificate.named:type_name -> replayaudit.Chip
+	22, // 41: replayaudit.Taint.first_bad:type_name -> replayaudit.Point
+	27, // 42: replayaudit.Dispute.grade:type_name -> replayaudit.Grade
+	1,  // 43: replayaudit.Activity.state:type_name -> replayaudit.Activity.State
+	18, // 44: replayaudit.Activity.since:type_name -> google.protobuf.Timestamp
+	22, // 45: replayaudit.Overwrite.by:type_name -> replayaudit.Point
+	23, // 46: replayaudit.Halt.claims:type_name -> replayaudit.Claim
+	18, // 47: replayaudit.Halt.time:type_name -> google.protobuf.Timestamp
+	22, // 48: replayaudit.HaltLifted.after:type_name -> replayaudit.Point
+	18, // 49: replayaudit.HaltLifted.time:type_name -> google.protobuf.Timestamp
+	22, // 50: replayaudit.HaltLifted.trusted_steps:type_name -> replayaudit.Point
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_ledger_proto_init() }

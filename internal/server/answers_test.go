@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/replayaudit/replayaudit/internal/api"
@@ -153,5 +154,28 @@ func TestNoAnswerOfAFullLedgerIsFresh(t *testing.T) {
 	fixture.Must(t, err)
 	if !n.status().Stale || !listed.Stale || !events.Receive() || !events.Msg().Stale || strings.Contains(n.scrape(), "replayaudit_resume_step") {
 		t.Error("status, checkpoints, a watch or the metrics are fresh")
+	}
+}
+
+func TestAWitnessIsBarredOnlyByAnotherRunsEarlierError(t *testing.T) {
+	t.Parallel()
+	for otherS, want := range map[float64]int{0: 0, 100: 0, 300: 1} {
+		n := startNode(t, openLedger(t), server.Config{})
+		own, other := fixture.Inquest("run", 30, 2), fixture.Inquest("other", 30, 3)
+		other[0].GetClaim().Chip.Serial = own[1].GetClaim().Chip.Serial
+		for i := range own {
+			own[i].WrittenS, other[i].WrittenS = 200, otherS
+		}
+		n.submit(other...)
+		n.submit(own...)
+		if got, err := n.Verdicts(t.Context(), &api.VerdictsRequest{Run: "run"}); err != nil || len(got.Verdicts) != want {
+			t.Errorf("with the witness's own error at %v s: %v, %v", otherS, got, err)
+		}
+	}
+}
+
+func TestNoMachineIsClearedInARunThatIsNotKnown(t *testing.T) {
+	if _, err := alone(t).Machine(t.Context(), &api.MachineRequest{Machine: "h2", Run: "misspelt"}); connect.CodeOf(err) != connect.CodeNotFound {
+		t.Error(err)
 	}
 }

@@ -97,6 +97,7 @@ func (s *server) catchUp(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	s.admitVouchedHosts()
 	s.passOnNamings()
 	if !old.caughtUp {
 		s.Credential.ConfirmRevocations()

@@ -6,12 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/types/known/timestamppb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/replayaudit/replayaudit/internal/api"
-	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/credential"
 	"github.com/replayaudit/replayaudit/internal/ledger"
@@ -32,9 +29,10 @@ func (s *server) LiftHalt(ctx context.Context, request *api.LiftHaltRequest) (*a
 	if stale {
 		return nil, unavailable("a halt cannot be lifted now: %s", s.problem())
 	}
-	if request.Trusted != "" {
-		if err := s.checkAllFollowRules(ctx); err != nil {
-			return nil, err
+	peers := s.greetPeers(ctx, leaderStatusTimeout)
+	for _, peer := range peers {
+		if request.Trusted != "" && peer.LedgerRules < version.Rules {
+			return nil, invalid(fmt.Errorf("node %s runs an older release, which would recommend checkpoints that you have not trusted; upgrade it first", peer.Node))
 		}
 	}
 	caller, _ := credential.Caller(ctx)
@@ -46,7 +44,7 @@ func (s *server) LiftHalt(ctx context.Context, request *api.LiftHaltRequest) (*a
 		if lifted != nil {
 			return showLiftedHalt(lifted), s.noteDistrust()
 		}
-		entry.Time = timestamppb.Now()
+		entry.Time = agreedTime(peers)
 		entries := []*pb.Entry{entry}
 		if request.Trusted != "" { // An older node that is down now must stop here, and not offer what this rules out.
 			entries = []*pb.Entry{{Time: entry.Time, Body: &pb.Entry_Rules{Rules: &pb.Rules{Number: version.Rules}}}, entry}
@@ -58,27 +56,6 @@ func (s *server) LiftHalt(ctx context.Context, request *api.LiftHaltRequest) (*a
 		}
 	}
 	return nil, unavailable("the run's stream is busy; try again")
-}
-
-// checkAllFollowRules fails if a node that answers would have to stop at a Rules entry.
-func (s *server) checkAllFollowRules(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, leaderStatusTimeout)
-	defer cancel()
-	var group errgroup.Group
-	status := s.ledger.Status()
-	for _, peer := range status.Members {
-		if peer.Name == status.Name {
-			continue
-		}
-		group.Go(func() error {
-			hello, err := apiconnect.NewAuditClient(s.ledger.PeerClient(), s.ledger.PeerURL(peer)).Hello(ctx, &api.HelloRequest{})
-			if connect.CodeOf(err) == connect.CodeUnimplemented || err == nil && hello.LedgerRules < version.Rules {
-				return invalid(fmt.Errorf("node %s runs an older release, which would recommend checkpoints that you have not trusted; upgrade it first", peer.Name))
-			}
-			return nil
-		})
-	}
-	return group.Wait()
 }
 
 // prepareLift returns the record of the request if it has been carried out already, so that one which comes late or
@@ -95,6 +72,9 @@ func (r *run) prepareLift(request *api.LiftHaltRequest, operator string) (lifted
 			return nil, nil, after, fmt.Errorf("that choice was recorded before, and %s has been trusted since; to go back to it, give another note", newest.Trusted)
 		}
 		return each, nil, after, nil
+	}
+	if n := len(lifts) - 1; n >= 0 && lifts[n].Halt == request.Halt && !proto.Equal(lifts[n].Time, request.Replaces) {
+		return nil, nil, after, errors.New("that halt has been lifted meanwhile; see 'replayaudit status', and choose again with this release's lift-halt, or with `replaces`")
 	}
 	entry, err = r.judge.LiftHalt(request.Halt, request.Note, operator, request.Trusted)
 	return nil, entry, r.entries.head, err

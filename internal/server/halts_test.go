@@ -36,3 +36,20 @@ func TestTrustIsRecordedBehindAnEntryThatOlderNodesStopAt(t *testing.T) {
 	}
 	t.Error("an older node would read the lift")
 }
+
+func TestALiftThatWasHeldUpReplacesNoLaterChoice(t *testing.T) {
+	n, folder := alone(t), t.TempDir()
+	early, late := n.certify(folder, 20, pb.Grade_clean), n.certify(folder, 40, pb.Grade_clean)
+	n.submit(fixture.MissedError("run", 50, 2)...)
+	request := &api.LiftHaltRequest{Run: "run", Halt: n.status().Runs[0].HaltId, Note: "note", Trusted: early.Path}
+	lifted, err := n.LiftHalt(t.Context(), request)
+	fixture.Must(t, err)
+	request.Trusted = late.Path
+	if _, err := n.LiftHalt(t.Context(), request); err == nil || n.newest(pb.Grade_clean).Step != 20 {
+		t.Error("it has replaced a choice that it did not know of")
+	}
+	request.Replaces = lifted.Time
+	if _, err := n.LiftHalt(t.Context(), request); err != nil || n.newest(pb.Grade_clean).Step != 40 {
+		t.Errorf("the operator cannot choose again: %v", err)
+	}
+}

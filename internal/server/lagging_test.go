@@ -9,10 +9,12 @@ import (
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/checkpoint"
+	"github.com/replayaudit/replayaudit/internal/credential"
 	"github.com/replayaudit/replayaudit/internal/fixture"
 	"github.com/replayaudit/replayaudit/internal/ledger"
 	"github.com/replayaudit/replayaudit/internal/pb"
@@ -101,5 +103,41 @@ func TestACallerThatChecksTheFilesDoesNotWaitForSlowStorage(t *testing.T) {
 		if got := r.newestOf(t.Context(), noDoubt, pb.Grade_clean, &api.NewestCleanRequest{WithFiles: checks}); got.Available != checks || got.Stale == checks {
 			t.Errorf("with files: %v; the answer is %v", checks, got)
 		}
+	}
+}
+
+func TestAChipIsNamedAgainAfterARepairThatAFastClockDated(t *testing.T) {
+	s := idleServers(t)[0]
+	s.mustJudge(t, "", fixture.Inquest("run", 30, 2)...)
+	fast := timestamppb.New(time.Now().Add(time.Hour))
+	repair := &api.Repair{Machine: "h2", Verdicts: []string{s.machines.standingVerdicts()[0].Id}, Time: fast}
+	fixture.Must(t, s.repairs.append(t.Context(), s.repairs.end(), []*api.Repair{repair}))
+	for _, claim := range fixture.Inquest("run", 70, 2) {
+		s.mustJudge(t, "", claim)
+	}
+	if len(s.machines.standingVerdicts()) != 1 {
+		t.Error("its next error names nobody")
+	}
+	if agreedTime([]*api.HelloResponse{{Time: fast}, {Time: timestamppb.Now()}}).AsTime().After(time.Now()) {
+		t.Error("one fast clock of three sets the time")
+	}
+}
+
+func TestAHostThatNeverCallsIsNamedOnlyByHostsThatShareARunWithIt(t *testing.T) {
+	s, job, earlier := idleServers(t)[0], fixture.NewJob(t, "run", t.TempDir()), fixture.NewJob(t, "earlier", t.TempDir())
+	s.Credential = &credential.Credential{}
+	standing := func(records ...*pb.Evidence) int {
+		for _, e := range records {
+			s.mustJudge(t, e.Sender.Host, e)
+		}
+		s.admitVouchedHosts()
+		return len(s.machines.standingVerdicts())
+	}
+	reports := earlier.Own(fixture.Reports("earlier", 10, pb.Grade_clean, nil)...)
+	if standing(append(job.Own(fixture.MissedError("run", 30, 2)...), reports[2], reports[1])...) != 0 {
+		t.Error("a stranger has had it named")
+	}
+	if standing(reports[0]) != 1 {
+		t.Error("it passes a check")
 	}
 }

@@ -39,6 +39,9 @@ type machines struct {
 	changed  []judge.ChipID            // named or repaired since the runs' judges were last told
 	// suspicions has the lone suspects of each run that has any. Readers keep the slices.
 	suspicions map[*run][]judge.Suspicion
+	// writtenS has when each verdict's evidence was written, by its id. latestRepair is the latest time of any repair.
+	writtenS     map[string]float64
+	latestRepair time.Time
 	// hasNewRepair says that they have yet to be told of a repair, which may answer a suspicion.
 	hasNewRepair bool
 
@@ -62,6 +65,25 @@ func (m *machines) add(v *api.Verdict) {
 		m.byName[name] = append(m.byName[name], v)
 	}
 	m.addStanding(v)
+}
+
+func (m *machines) noteWritten(verdict string, seconds float64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.writtenS == nil {
+		m.writtenS = map[string]float64{}
+	}
+	m.writtenS[verdict] = seconds
+}
+
+// repairAfter returns the time of a recorded repair that a clock has put after now, or nil.
+func (m *machines) repairAfter(now time.Time) *timestamppb.Timestamp {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if m.latestRepair.Before(now) {
+		return nil
+	}
+	return timestamppb.New(m.latestRepair)
 }
 
 func (m *machines) addHosts(hosts []string) {
@@ -100,7 +122,9 @@ func (m *machines) repair(r *api.Repair) {
 	for _, id := range slices.Concat(r.Verdicts, r.Suspicions) {
 		m.repaired[id] = r
 	}
-	m.hasNewRepair = true
+	if m.hasNewRepair = true; r.Time.AsTime().After(m.latestRepair) {
+		m.latestRepair = r.Time.AsTime()
+	}
 	before := m.standing
 	m.standing, m.serials, m.version, m.named = nil, nil, "", map[string][]string{}
 	for _, v := range before {
@@ -148,12 +172,12 @@ func (m *machines) hostsNamedWith(serial string) []string {
 	return m.named[serial]
 }
 
-// hostsNamedElsewhere is hostsNamedWith, without the verdicts of one run.
-func (m *machines) hostsNamedElsewhere(serial, run string) (hosts []string) {
+// hostsNamedElsewhere is hostsNamedWith, without the verdicts of one run, or those for errors after a time that is not 0.
+func (m *machines) hostsNamedElsewhere(serial, run string, beforeS float64) (hosts []string) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	for _, v := range m.byName[serial] {
-		if v.Serial == serial && v.RunFullName != identity.Exact(run) && m.repaired[v.Id] == nil {
+		if v.Serial == serial && v.RunFullName != identity.Exact(run) && m.repaired[v.Id] == nil && !(beforeS > 0 && m.writtenS[v.Id] > beforeS) {
 			hosts = append(hosts, v.Host)
 		}
 	}
@@ -270,6 +294,8 @@ func (s *server) Machine(ctx context.Context, request *api.MachineRequest) (*api
 		return nil, err
 	} else if r != nil {
 		run = identity.Exact(r.name)
+	} else if run != "" {
+		return nil, s.unknownRun(run, stale)
 	}
 	caller, _ := credential.Caller(ctx)
 	asksOfItself := caller == credential.Identity{Role: credential.Host, Name: request.Machine}
@@ -286,9 +312,10 @@ func (s *server) Repair(ctx context.Context, request *api.RepairRequest) (*api.M
 	if stale, err := s.barrier(ctx); stale || err != nil {
 		return nil, unavailable("a repair cannot be recorded now: %s", s.problem())
 	}
+	now := agreedTime(s.greetPeers(ctx, clockTimeout))
 	after, record := s.repairs.end(), s.record(request.Machine, "", false)
 	caller, _ := credential.Caller(ctx)
-	repair := &api.Repair{Machine: request.Machine, Note: request.Note, Operator: caller.Name, Time: timestamppb.Now(), OnlyListed: true}
+	repair := &api.Repair{Machine: request.Machine, Note: request.Note, Operator: caller.Name, Time: now, OnlyListed: true}
 	for _, id := range request.Verdicts {
 		i := slices.IndexFunc(record.Verdicts, func(v *api.Verdict) bool { return v.Id == id })
 		if i < 0 {

@@ -32,7 +32,8 @@ type members struct {
 	hosts  map[string]bool
 	// unchecked says that hosts took part without credentials, so that any host counts as a member.
 	unchecked bool
-	withheld  []*api.Verdict // against hosts that are not members yet
+	vouched   map[string]bool   // see vouching.go
+	withheld  []withheldVerdict // against hosts that are not members yet
 
 	appending chan struct{} // holds one token, so that one append at a time is in flight
 
@@ -40,6 +41,11 @@ type members struct {
 	waiting   map[string]bool // hosts that have yet to be recorded
 	scheduled bool
 	named     namedSerials
+}
+
+type withheldVerdict struct {
+	*api.Verdict
+	closedBy []string
 }
 
 // namedSerials caches the result of barredSerials. It is valid for one version of the list of all named
@@ -54,6 +60,7 @@ type namedSerials struct {
 func (m *members) init(s *server, run string) {
 	m.ledger, m.name = s.ledger, membersPrefix+run
 	m.hosts, m.waiting, m.appending = map[string]bool{}, map[string]bool{}, make(chan struct{}, 1)
+	m.vouched = map[string]bool{}
 	m.unchecked = s.Credential == nil || !identity.HasID(run)
 	m.apply = func(entry *api.Members) {
 		m.folder, m.unchecked = entry.Folder, m.unchecked || len(entry.Hosts) == 0
@@ -69,26 +76,29 @@ func (m *members) init(s *server, run string) {
 func (m *members) has(host string) bool {
 	m.RLock()
 	defer m.RUnlock()
-	return m.unchecked || m.hosts[host]
+	return m.counts(host)
 }
 
+// counts is has, for a caller that holds the lock.
+func (m *members) counts(host string) bool { return m.unchecked || m.hosts[host] || m.vouched[host] }
+
 // publish puts a verdict on its machine's record, now or when its host turns out to be a member.
-func (m *members) publish(v *api.Verdict, to *machines) {
+func (m *members) publish(v *api.Verdict, closedBy []string, to *machines) {
 	m.Lock()
 	defer m.Unlock()
-	if m.unchecked || m.hosts[v.Host] {
+	if m.counts(v.Host) {
 		to.add(v)
 	} else {
-		m.withheld = append(m.withheld, v)
+		m.withheld = append(m.withheld, withheldVerdict{v, closedBy})
 	}
 }
 
 // release publishes the withheld verdicts whose hosts have become members.
 func (m *members) release(to *machines) {
-	m.withheld = slices.DeleteFunc(m.withheld, func(v *api.Verdict) bool {
-		isMember := m.unchecked || m.hosts[v.Host]
+	m.withheld = slices.DeleteFunc(m.withheld, func(v withheldVerdict) bool {
+		isMember := m.counts(v.Host)
 		if isMember {
-			to.add(v)
+			to.add(v.Verdict)
 		}
 		return isMember
 	})
@@ -102,7 +112,7 @@ func (m *members) bars(hosts []string) bool {
 	}
 	m.RLock()
 	defer m.RUnlock()
-	return m.unchecked || slices.ContainsFunc(hosts, func(host string) bool { return m.hosts[host] })
+	return slices.ContainsFunc(hosts, m.counts)
 }
 
 // barredSerials returns the chips that the run's workers must not use as witnesses, and a version of that

@@ -57,7 +57,9 @@ func (s *server) newRun(name string) *run {
 		name: name, epoch: rand.Text(), createdAt: time.Now(),
 		setAside: map[string]uint32{}, committing: make(chan struct{}, 1),
 	}
-	r.judge = judge.New(name, func(serial string) bool { return r.members.bars(s.machines.hostsNamedElsewhere(serial, name)) })
+	r.judge = judge.New(name, func(serial string, beforeS float64) bool {
+		return r.members.bars(s.machines.hostsNamedElsewhere(serial, name, beforeS))
+	})
 	r.judge.Heed(s.faultyAt)
 	r.judge.HeedRepairs(s.machines.repairedAt)
 	r.members.init(s, name)
@@ -75,7 +77,8 @@ func (s *server) newRun(name string) *run {
 		for _, v := range r.judge.Verdicts()[len(r.verdicts):] {
 			verdict := showVerdict(v, v.Time)
 			r.verdicts = append(r.verdicts, verdict)
-			r.members.publish(verdict, &s.machines)
+			s.machines.noteWritten(v.Id, entry.WrittenS)
+			r.members.publish(verdict, v.ClosedBy, &s.machines)
 		}
 	}
 	r.files.init(s, r)
@@ -148,10 +151,14 @@ func (s *server) runForReading(ctx context.Context, name string) (r *run, stale 
 	if r != nil || err != nil {
 		return r, stale, err
 	}
+	return nil, false, s.unknownRun(name, stale)
+}
+
+func (s *server) unknownRun(name string, stale bool) error {
 	if stale {
-		return nil, false, unavailable("this node does not know run %q, but may be out of date: %s", name, s.problem())
+		return unavailable("this node does not know run %q, but may be out of date: %s", name, s.problem())
 	}
-	return nil, false, connect.NewError(connect.CodeNotFound, fmt.Errorf("no evidence of a run named %q has been recorded", name))
+	return connect.NewError(connect.CodeNotFound, fmt.Errorf("no evidence of a run named %q has been recorded", name))
 }
 
 // recordedRuns lists the runs that the ledger knows, by name.

@@ -15,6 +15,7 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
@@ -156,7 +157,7 @@ func (s *server) readyz(w http.ResponseWriter, r *http.Request) {
 // Hello implements the API.
 func (s *server) Hello(context.Context, *api.HelloRequest) (*api.HelloResponse, error) {
 	status := s.ledger.Status()
-	hello := &api.HelloResponse{Node: status.Name, Release: version.Release, EvidenceFormat: version.Evidence, LedgerRules: version.Rules}
+	hello := &api.HelloResponse{Node: status.Name, Release: version.Release, EvidenceFormat: version.Evidence, LedgerRules: version.Rules, Time: timestamppb.Now()}
 	if !status.Ready || !s.followed.Load().caughtUp {
 		hello.Problem = s.problem()
 	}

@@ -171,7 +171,9 @@ func (s *server) commit(ctx context.Context, l *leader, r *run) error {
 		}
 		now := timestamppb.Now()
 		for _, entry := range entries {
-			entry.Time = now
+			if entry.Time = now; entry.GetCase() != nil {
+				entry.AfterRepair = s.machines.repairAfter(now.AsTime())
+			}
 		}
 		// Use the leader's context and not the request's: this append serves every waiting request.
 		if err := r.entries.append(l.ctx, after, entries); err == nil {
