@@ -71,12 +71,16 @@ func planBootstrap(rs reports, configured []Peer) (bootstrapPlan, error) {
 	}
 
 	next := roster{History: cmp.Or(history, rand.Text()[:8]), ClusterID: uint64(newRaftID())}
-	if doubt := cmp.Or(checkNothingLost(rs, peers, best), checkAddresses(rs, best), checkNoLaterNodes(rs, configured, best)); doubt != nil {
+	if doubt := cmp.Or(checkNothingLost(rs, peers, best), checkAddresses(rs, best), checkNoLaterNodes(rs, configured, best), checkNoSuccessors(rs, best)); doubt != nil {
 		if !rs.overridden() {
 			return bootstrapPlan{}, fmt.Errorf("%w; %s", doubt, overrideHint)
 		}
 		if answering := len(peers) - len(rs.silent(peers)); answering < majority(len(peers)) {
 			return bootstrapPlan{}, fmt.Errorf("even an override needs %d of the %d nodes; start them, on empty disks if need be", majority(len(peers)), len(peers))
+		}
+		if history == "" && rs.any(func(r report) bool { return r.DiskState.Damage != "" }) {
+			return bootstrapPlan{}, errors.New("no disk that answers can be used, so an override would start an empty ledger; " +
+				"`replayaudit ledger backup FILE --data DIR` saves the entries before a disk's damage, for `replayaudit ledger restore`")
 		}
 		next.History += "/" + rand.Text()[:8] // disks that come back later are then set aside, not erased
 	}
@@ -186,6 +190,25 @@ func checkAddresses(rs reports, best report) error {
 		}
 		if r.DiskState.Roster.History != best.DiskState.Roster.History || slices.Contains(best.DiskState.Former, r.Peer) {
 			return fmt.Errorf("no quorum, and no answer from %s at %s: the machine at %s has its name, but is not the member", s.Name, s.Addr, r.Addr)
+		}
+	}
+	return nil
+}
+
+// checkNoSuccessors returns an error if a command line has an address that the disk of best has never heard of, and that
+// does not lead to the node which answers to that name. A successor may be there, with all that followed that disk.
+//
+// Each node tries its own addresses, since they may work from nowhere else.
+func checkNoSuccessors(rs reports, best report) error {
+	known := append(best.DiskState.Roster.peers(), best.DiskState.Former...)
+	for _, name := range slices.Sorted(maps.Keys(rs)) {
+		lister := rs[name]
+		for _, p := range lister.Status.Cluster {
+			r, answers := rs[p.Name]
+			if answers && r.Peer != p && lister.Reaches != nil && lister.Reaches[p.Name] != r.RaftID && !slices.Contains(known, p) {
+				return fmt.Errorf("no quorum, and the --cluster of %s has %s at %s, which may hold a newer ledger than the machine at %s: "+
+					"start the one and stop the other, or correct that --cluster", name, p.Name, p.Addr, r.Addr)
+			}
 		}
 	}
 	return nil

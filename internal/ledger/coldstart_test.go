@@ -155,3 +155,10 @@ func TestPlanBootstrap(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOverrideStartsNoEmptyLedgerInPlaceOfDamagedOnes(t *testing.T) {
+	rs, peers := stopped("damaged! damaged empty")
+	if _, err := planBootstrap(rs, peers); err == nil || !strings.Contains(err.Error(), "ledger backup") {
+		t.Errorf("got %v", err)
+	}
+}

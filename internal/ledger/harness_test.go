@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -34,6 +35,8 @@ type node struct {
 }
 
 type cluster struct {
+	damageOnce atomic.Pointer[string] // the next message of raft's with this text gets a flipped bit
+
 	t     testing.TB
 	dir   string
 	log   *lockedBuffer
@@ -141,7 +144,7 @@ func (c *cluster) proxy(client net.Conn, to *node) {
 	pipe := func(dst io.Writer, src io.Reader) {
 		defer server.Close()
 		defer client.Close()
-		io.Copy(dst, progressReader{src, func() {
+		io.Copy(damaging{dst, &c.damageOnce}, progressReader{src, func() {
 			for from.side.Load() != to.side.Load() && c.t.Context().Err() == nil {
 				time.Sleep(10 * time.Millisecond)
 			}
@@ -149,6 +152,20 @@ func (c *cluster) proxy(client net.Conn, to *node) {
 	}
 	go pipe(client, server)
 	pipe(server, io.MultiReader(&first, client))
+}
+
+type damaging struct {
+	io.Writer
+	text *atomic.Pointer[string]
+}
+
+func (d damaging) Write(data []byte) (int, error) {
+	if text := d.text.Load(); text != nil {
+		if i := bytes.Index(data, []byte(*text)); i >= 0 && d.text.CompareAndSwap(text, nil) {
+			data = slices.Concat(data[:i], []byte{data[i] ^ 4}, data[i+1:])
+		}
+	}
+	return d.Writer.Write(data)
 }
 
 func (c *cluster) start(nodes ...*node) {

@@ -42,6 +42,7 @@ type Ledger struct {
 	member        *member
 	overrideUntil time.Time
 	callers       map[Peer]time.Time // when each last fetched our report
+	reaches       map[string]raftID  // as in report; replaced, never changed
 }
 
 // Status is a node's own view of itself and the cluster. It may be stale.
@@ -101,7 +102,7 @@ func Open(ctx context.Context, cfg Config) (*Ledger, error) {
 	l := &Ledger{
 		cfg: cfg, net: peerNet{cfg.Credential}, mux: http.NewServeMux(), done: make(chan struct{}), changed: make(chan struct{}),
 		status: Status{Name: cfg.Name, Release: version.Release, Format: version.Ledger, Reason: "starting", Members: cfg.Cluster, Cluster: cfg.Cluster, QuotaBytes: cfg.QuotaBytes},
-		phase:  busy, callers: map[Peer]time.Time{},
+		phase:  busy, callers: map[Peer]time.Time{}, reaches: map[string]raftID{},
 		backups: make(chan struct{}, maxBackups), justAsked: make(chan struct{}, 1),
 	}
 	if l.client, err = l.net.client(cfg.Name); err != nil {

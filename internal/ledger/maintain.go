@@ -31,6 +31,7 @@ func untilTick(period time.Duration) time.Duration { return period - time.Since(
 // leader, it stops the member once this generation cannot recover, so that a cold start can follow.
 func (l *Ledger) maintain(m *member) {
 	lastLed, lastPoll := time.Now(), time.Time{}
+	var leader report
 	for steady := false; m.ctx.Err() == nil; l.rest(m, steady) {
 		steady = false
 		r, head, err := m.readRoster(m.ctx)
@@ -72,16 +73,21 @@ func (l *Ledger) maintain(m *member) {
 		default:
 			lastLed, steady = time.Now(), true
 		}
-		l.noteLeadersRoom(m)
+		l.noteLeadersRoom(m, &leader)
 	}
 }
 
 // noteLeadersRoom asks the leader whether it is full, once that is plausible. Copies of one ledger differ in
 // size, so a follower cannot tell from its own. A leader with a full disk stays only if the others' are full too.
-func (l *Ledger) noteLeadersRoom(m *member) {
+//
+// Quotas differ as well, so it asks each new leader once. It keeps the newest answer in last.
+func (l *Ledger) noteLeadersRoom(m *member, last *report) {
 	s, full := l.Status(), false
-	if s.Ready && s.Leader.Name != s.Name && (s.SizeBytes > s.QuotaBytes/4 || s.DiskFull) {
-		full = l.ask(m.ctx, s.Leader).Status.MayRefuse()
+	if leader := m.leader(); s.Ready && s.Leader.Name != s.Name && (leader != last.RaftID || s.SizeBytes > last.Status.QuotaBytes/4 || s.DiskFull || s.leaderIsFull) {
+		if answer := l.ask(m.ctx, s.Leader); answer.Name != "" {
+			*last = answer
+		}
+		full = last.Status.MayRefuse()
 	}
 	if full != s.leaderIsFull {
 		l.update(func() { l.status.leaderIsFull = full })

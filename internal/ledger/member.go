@@ -74,7 +74,7 @@ func (l *Ledger) serve(ctx context.Context, r roster) error {
 	}
 	defer files.Close()
 	node, err := etcd.Start(etcd.Config{
-		Name: l.cfg.Name, Dir: l.disk.path(currentDir), URL: l.PeerURL(l.cfg.self()), Adapt: l.net.own.ShunRevoked,
+		Name: l.cfg.Name, Dir: l.disk.path(currentDir), URL: l.PeerURL(l.cfg.self()), Adapt: l.net.forRaft,
 		HeartbeatMs: heartbeatMs, ElectionTicks: electionTicks, MaxWriteBytes: MaxAppendBytes, Log: l.disk.log,
 	})
 	if err != nil {

@@ -405,3 +405,13 @@ func TestRestoreOneDiskOfThree(t *testing.T) {
 	fresh.nodes[0].write("third")
 	fresh.expect("first second third", fresh.nodes...)
 }
+
+func TestAFollowerWithALargerQuotaKnowsThatTheLeaderIsFull(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	roomy := c.nodes[2]
+	c.nodes[0].QuotaBytes, c.nodes[1].QuotaBytes, roomy.NoTimer = 1, 1, true
+	c.start(c.nodes...)
+	c.awaitReady(c.nodes...)
+	eventually(t, "it knows", func() bool { return roomy.do(request{Op: "may refuse"}).Err == ErrFull.Error() })
+}

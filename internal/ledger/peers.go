@@ -33,6 +33,8 @@ type report struct {
 	ClusterID uint64     `json:"cluster_id,omitempty"` // while running
 	Voters    []voter    `json:"voters,omitempty"`     // while running
 	Progress  progress   `json:"progress,omitzero"`    // while running
+	// Reaches has, by name, who last answered at each address on its command line. An earlier release does not say.
+	Reaches map[string]raftID `json:"reaches"`
 }
 
 // hasVoter reports whether the node's running member counts id as a voter.
@@ -92,6 +94,7 @@ func (l *Ledger) pollPeers(ctx context.Context, peers []Peer) reports {
 		wg.Go(func() { answers[i] = l.ask(ctx, p) })
 	}
 	wg.Wait()
+	l.noteReached(asked, answers)
 	rs := reports{l.cfg.Name: l.report()}
 	for _, r := range answers {
 		if _, seen := rs[r.Name]; !seen && r.Name != "" {
@@ -99,6 +102,18 @@ func (l *Ledger) pollPeers(ctx context.Context, peers []Peer) reports {
 		}
 	}
 	return rs
+}
+
+func (l *Ledger) noteReached(asked []Peer, answers []report) {
+	reaches := map[string]raftID{}
+	for i, p := range asked {
+		if slices.Contains(l.cfg.Cluster, p) {
+			reaches[p.Name] = answers[i].RaftID
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.reaches = reaches
 }
 
 // ask returns the peer's report, or the zero report if it gives none.
@@ -147,7 +162,7 @@ func (l *Ledger) report() report {
 	defer l.mu.Unlock()
 	r := report{
 		voter: voter{l.cfg.self(), l.raftID}, Phase: l.phase, Status: l.status, DiskState: l.diskState,
-		Override: time.Now().Before(l.overrideUntil),
+		Override: time.Now().Before(l.overrideUntil), Reaches: l.reaches,
 	}
 	if l.member != nil {
 		r.ClusterID, r.Voters, r.Progress = l.member.etcd.ClusterID(), l.member.voters(), l.member.readings().most

@@ -82,18 +82,37 @@ func TestTheMembersShowWhoseCommandLineHasTheOldAddress(t *testing.T) {
 	outdated(false, true, false)
 }
 
-// With its successor in its place, the cluster would start from that disk, and lose nothing.
-func TestKnownBugAReplacedMachineCountsIfNoDiskRemembersItsSuccessor(t *testing.T) {
+func TestOneCorrectedCommandLineRemembersTheSuccessor(t *testing.T) {
 	t.Parallel()
-	c, members, old := replaced(t)
+	c, members, old := replacedAndForgotten(t)
+	members[0].Cluster = members[2].Cluster
+	c.start(members[0], members[1], old)
+	for _, n := range []*node{members[0], members[1], old} {
+		n.awaitReason("n2 at " + members[2].Addr)
+	}
+	c.kill(old)
+	c.start(members[2])
+	c.expect("first guilty", members...)
+}
+
+// replacedAndForgotten is replaced, with all nodes stopped. Only the successor's disk has "guilty", or knows of the move.
+func replacedAndForgotten(t *testing.T) (c *cluster, members []*node, old *node) {
+	c, members, old = replaced(t)
 	members[0].write("guilty")
 	c.expect("first guilty", members...)
 	c.kill(members...)
 	members[0].wipe()
 	members[1].wipe()
 	must(os.CopyFS(members[1].Dir, os.DirFS(old.Dir))) // as it was before the replacement
+	return c, members, old
+}
+
+// With its successor in its place, the cluster would start from that disk, and lose nothing.
+func TestKnownBugAReplacedMachineCountsIfNoDiskRemembersItsSuccessor(t *testing.T) {
+	t.Parallel()
+	c, members, old := replacedAndForgotten(t)
 	c.start(members[0], members[1], old)
-	// If this fails, the bug is gone: delete this test, and its line in docs/limits.md.
+	// If this fails, the bug is gone: delete this test, and its line in the README's known issues.
 	c.expect("first", members[0], members[1], old)
 }
 

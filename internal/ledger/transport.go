@@ -13,7 +13,7 @@ import (
 // FromHeader names the node that sent a request to a peer port.
 const FromHeader = "X-Replayaudit-From"
 
-// maxPeerRequestBytes is more than any call that a node forwards. It does not apply to raft's messages.
+// maxPeerRequestBytes is more than any call that a node forwards, and any message of raft's but a snapshot.
 const maxPeerRequestBytes = 16 << 20
 
 // peerNet is how nodes reach each other. Raft, admission and forwarding all take their URL scheme and HTTP
@@ -23,6 +23,24 @@ type peerNet struct {
 }
 
 func (n peerNet) url(addr string) string { return n.own.URL(addr) }
+
+// forRaft adapts a transport that etcd dials with. Without TLS it adds checksums, since the leader would commit a
+// damaged proposal to every disk.
+func (n peerNet) forRaft(t *http.Transport) http.RoundTripper {
+	if n.own.ShunRevoked(t); n.own != nil {
+		return t
+	}
+	return checksummedRaft{t}
+}
+
+type checksummedRaft struct{ *http.Transport }
+
+func (c checksummedRaft) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path == "/raft/snapshot" { // It is too large to buffer, and the entries' own hashes show its damage.
+		return c.Transport.RoundTrip(r)
+	}
+	return checksum.Transport(c).RoundTrip(r)
+}
 
 // peerRoles says who may use a path of the peer port.
 func peerRoles(path string) []credential.Role {

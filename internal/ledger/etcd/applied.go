@@ -13,16 +13,16 @@ import (
 
 // memoryLog returns the newest part of a server's log, which raft keeps in memory. etcd has no accessor for it.
 func memoryLog(server *etcdserver.EtcdServer) *raft.MemoryStorage {
-	return private[*raft.MemoryStorage](server, "r", "raftStorage")
+	return *private[*raft.MemoryStorage](server, "r", "raftStorage")
 }
 
-// private returns an unexported field of the struct that owner points to.
-func private[T any](owner any, path ...string) T {
+// private returns the address of an unexported field of the struct that owner points to.
+func private[T any](owner any, path ...string) *T {
 	field := reflect.ValueOf(owner).Elem()
 	for _, name := range path {
 		field = field.FieldByName(name)
 	}
-	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Interface().(T)
+	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Interface().(*T)
 }
 
 // AppliedWrites is a stretch of the log that a node has applied, whether or not the fences held.

@@ -93,8 +93,8 @@ type Config struct {
 	HeartbeatMs, ElectionTicks int
 	MaxWriteBytes              int
 	Log                        *zap.Logger
-	// Adapt, if set, is given each transport that raft dials with, to secure it.
-	Adapt func(*http.Transport)
+	// Adapt, if set, is given each transport that raft dials with, and returns what to use in its place.
+	Adapt func(*http.Transport) http.RoundTripper
 }
 
 // Node is a running etcd. It has no client port.
