@@ -42,6 +42,9 @@ Exit codes:
 		if err != nil {
 			return err
 		}
+		if !record.Known && strings.ContainsAny(machine, ",;[* \t\r\n") {
+			return fmt.Errorf("%q is not the name of one machine; check each by itself", machine)
+		}
 		return q.print(record, func() { printRecord(q.out, machine, record) }, findingIf(record.Named || record.LoneSuspect))
 	})
 }

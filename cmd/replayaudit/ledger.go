@@ -25,6 +25,10 @@ Exit codes:
   1  a node needs attention (members), or the ledger is damaged, wrong or behind its backup (verify, backup, restore)
   2  bad usage, or the cluster refused
   3  no node answered, or there is no quorum`,
+		Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			return errors.New("ledger takes a command; see 'replayaudit ledger --help'")
+		},
 	}
 	cmd.AddCommand(membersCommand(), addCommand(), removeCommand(), overrideCommand(), backupCommand(), restoreCommand(), verifyCommand())
 	for _, sub := range cmd.Commands() {

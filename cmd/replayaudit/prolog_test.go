@@ -55,3 +55,20 @@ func TestThePrologWaitsForANodeBehindThoseThatHang(t *testing.T) {
 	}
 	all.Wait()
 }
+
+func TestThePrologReadsWindowsLineEndsAndDrainsNobodyWithoutItsFile(t *testing.T) {
+	t.Parallel()
+	c, bin, self := startSecureCluster(t, 1), t.TempDir(), command()
+	c.write(fixture.Inquest("run", 25, 2)...)
+	c.awaitVerdict(0, "run")
+	fixture.Must(t, os.Symlink(self.Path, filepath.Join(bin, "replayaudit")))
+	lines := "REPLAYAUDIT_SERVICE=" + c.addresses[0] + "\r\nREPLAYAUDIT_CREDENTIAL=" + filepath.Join(c.secrets, "host-h2") + "\r\n"
+	fixture.Must(t, os.WriteFile(filepath.Join(bin, "windows"), []byte(lines), 0o600))
+	for file, wanted := range map[string]int{"windows": 1, "missing": 0} {
+		prolog := exec.Command(inRepository(t, "deploy/hooks/slurm-prolog.sh"))
+		prolog.Env = append(self.Env, "PATH="+bin, "REPLAYAUDIT_ENV="+filepath.Join(bin, file), "REPLAYAUDIT_SERVICE=unset", "SLURMD_NODENAME=h2")
+		if said, _ := prolog.CombinedOutput(); prolog.ProcessState.ExitCode() != wanted {
+			t.Errorf("with the %s file it exits with %d: %s", file, prolog.ProcessState.ExitCode(), said)
+		}
+	}
+}

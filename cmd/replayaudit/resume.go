@@ -25,7 +25,7 @@ func init() {
 A PyTorch job has none until 'replayaudit verify' has proved its steps. A newer screened or sampled checkpoint is
 shown as unproved, and --accept screened or --accept sampled gives its path, at your own risk.
 It holds no unproved step of a chip that is named or the lone suspect, unless you give --accept-doubtful.
-A doubtful checkpoint is unproved too, so without --accept that flag implies --accept best.
+A doubtful checkpoint is unproved too, so without --accept that flag implies --accept best. Its variable does not.
 A checkpoint of step 0 is recommended only if there is no other, not even an unproved or doubtful one.
 Its grade and other explanations go to standard error. If this machine can see the files, it reads them once more,
 also those that the service takes for lost.
@@ -51,7 +51,7 @@ Exit codes:
 		if err != nil {
 			return err
 		}
-		if doubtful && !cmd.Flags().Changed("accept") {
+		if doubtful && cmd.Flags().Changed("accept-doubtful") && !cmd.Flags().Changed("accept") {
 			grade = client.Best
 		}
 		answer, verified, err := q.resume(ctx, args[0], grade, doubtful)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/credential"
 )
 
@@ -39,14 +40,23 @@ Exit codes:
 			return listRevocations(ctx, q)
 		}
 		request := &api.RevokeRequest{Holder: args[0], Note: *note}
-		if kept, err := credential.Load(*keep); err != nil {
+		kept, err := credential.Load(*keep)
+		if err != nil {
 			return err
 		} else if kept != nil && kept.Identity.String() != request.Holder {
 			return fmt.Errorf("%s is a credential of %s, not of %s", *keep, kept.Identity, request.Holder)
+		} else if kept != nil && !ownCredential.Accepts(kept) {
+			return fmt.Errorf("%s is of another authority than this cluster's, so no node would accept it", *keep)
 		} else if kept != nil {
 			request.Keep = kept.Fingerprint()
 		}
 		answer, err := ask(ctx, q, apiconnect.AuditClient.Revoke, request)
+		if err != nil && kept != nil && ownCredential != nil && kept.Identity == ownCredential.Identity {
+			// If it was recorded, the nodes have hung up on the old key.
+			if q.service, err = client.NewAs(kept, strings.Join(q.service.Addresses(), ",")); err == nil {
+				answer, err = ask(ctx, q, apiconnect.AuditClient.Revoke, request)
+			}
+		}
 		if err != nil {
 			return err
 		}

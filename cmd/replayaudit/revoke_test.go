@@ -250,3 +250,22 @@ func TestARevokedNodeNeitherLeadsNorMakesAMajority(t *testing.T) {
 	c.start(third)
 	c.leader(revoked)
 }
+
+func TestReplacingKeysShutsOutOnlyWhatIsMeant(t *testing.T) {
+	t.Parallel()
+	c, strangers := startSecureCluster(t, 1), t.TempDir()
+	keepReader := "revoke reader-bo --note new --keep " + c.reissue("reader-bo") + c.as("operator-ana")
+	expect(t, keepReader, 0)
+	expect(t, keepReader, 0)
+	expect(t, "revoke reader-bo --note lost"+c.as("operator-ana"), 0)
+	expect(t, keepReader, exitUsage, "a later revocation")
+
+	expect(t, "credentials --operator ana "+strangers, 0)
+	keepOwn := "revoke operator-ana --note new" + c.as("operator-ana") + " --keep "
+	expect(t, keepOwn+filepath.Join(strangers, "operator-ana"), exitUsage, "another authority")
+	expect(t, keepOwn+c.reissue("operator-ana"), 0, "is revoked, except")
+	expect(t, "revoke"+c.as("operator-ana"), exitUsage, "revoked")
+
+	fixture.Must(t, os.RemoveAll(filepath.Join(strangers, "authority")))
+	expect(t, "credentials --reader bo "+strangers, exitUsage, "bring it back")
+}

@@ -67,6 +67,9 @@ Start a node with the same flags every time, whatever state its disk is in.`,
 		if config.Listen = listen; listen == "" { // The system would take it for every interface.
 			return errors.New("--listen is empty; give HOST:PORT")
 		}
+		if !(quotaGiB > 0 && quotaGiB < 1<<32) {
+			return fmt.Errorf("--quota-gib must be a size above 0, not %v", quotaGiB)
+		}
 		if err = checkExposure(insecure, listen, node.PeerListen); err != nil {
 			return err
 		}

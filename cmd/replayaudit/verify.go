@@ -200,7 +200,12 @@ func (v verifier) isLast(ctx context.Context, offered *api.CheckpointStatus) err
 			return exitError{exitFinding, fmt.Errorf("%s is clean, but the run went on to %s, which cannot be proved: %s", describeStep(offered), describeStep(c), c.Problem)}
 		}
 	}
-	for _, p := range client.Ungraded(cmp.Or(v.q.folder, v.folder(ctx)), all.Checkpoints) {
+	folder, err := v.folder(ctx)
+	later, unread := client.ListUngraded(folder, all.Checkpoints)
+	if err = cmp.Or(err, unread); err != nil {
+		return err
+	}
+	for _, p := range later {
 		if p.Step > offered.Step {
 			return exitError{exitFinding, fmt.Errorf("%s is clean, but the run went on to step %d of attempt %d, which has no certificate yet", describeStep(offered), p.Step, p.Attempt)}
 		}
@@ -217,20 +222,23 @@ func (v verifier) look(ctx context.Context) (proof.Run, error) {
 	if all.Stale {
 		return proof.Run{}, exitError{exitStale, errors.New("the service cannot tell which copies are clean now; 'replayaudit status' says why")}
 	}
-	run := proof.Run{Folder: v.folder(ctx), Checkpoints: all.Checkpoints}
+	folder, err := v.q.folderOf(ctx, v.run)
+	if err != nil {
+		return proof.Run{}, err
+	}
+	run := proof.Run{Folder: folder, Checkpoints: all.Checkpoints}
 	if _, err := os.Stat(run.Folder); err != nil {
 		return run, exitError{exitFinding, fmt.Errorf("a verifier must see the run's folder: %w", err)}
 	}
 	return run, nil
 }
 
-// folder returns the run's folder, or "" if the service does not say.
-func (v verifier) folder(ctx context.Context) string {
-	status, _ := ask(ctx, v.q, apiconnect.AuditClient.Status, &api.StatusRequest{Run: v.run})
-	if len(status.GetRuns()) == 0 {
-		return ""
+// folder returns the run's folder, as it was given or else as the service has it.
+func (v verifier) folder(ctx context.Context) (string, error) {
+	if v.q.folder != "" {
+		return v.q.folder, nil
 	}
-	return status.Runs[0].Folder
+	return v.q.folderOf(ctx, v.run)
 }
 
 // newest returns the newest checkpoint that is offered, or that a proof would give back.
@@ -241,7 +249,13 @@ func (v *verifier) newest(ctx context.Context) (_ *api.CheckpointStatus, err err
 		}
 	}
 	request := &api.NewestCleanRequest{Run: v.run, Accept: pb.Grade_sampled, AcceptDoubtful: true}
-	request.NotedAttempt, request.NotedTraining = notes.NewestLaunch(cmp.Or(v.q.folder, v.folder(ctx)))
+	folder, err := v.folder(ctx)
+	if err == nil {
+		request.NotedAttempt, request.NotedTraining, err = notes.ReadNewestLaunch(folder)
+	}
+	if err != nil {
+		return nil, err
+	}
 	offer, err := ask(ctx, v.q, apiconnect.AuditClient.NewestClean, request)
 	if err != nil {
 		return nil, err
@@ -312,7 +326,10 @@ func (v verifier) prove(ctx context.Context, path string) (*api.CheckpointStatus
 			return nil, err
 		}
 		i := slices.IndexFunc(all.Checkpoints, folder.Holds)
-		if i < 0 || all.Checkpoints[i].Grade == pb.Grade_pending {
+		if all.Stale {
+			problem = "has no certificate that is known to be up to date; 'replayaudit status' says why"
+		}
+		if all.Stale || i < 0 || all.Checkpoints[i].Grade == pb.Grade_pending {
 			continue
 		}
 		switch c := all.Checkpoints[i]; {

@@ -1,8 +1,9 @@
 #!/bin/sh
 # For Prolog= in slurm.conf: a failure drains this host and requeues the job. Only a naming or a lone
 # suspect fails it, so that a service which is away cannot drain the fleet. Slurm gives a prolog no PATH.
+# Slurm holds the requeued job, unless SchedulerParameters has nohold_on_prolog_fail.
 set -a
-. "${REPLAYAUDIT_ENV:-/etc/replayaudit/env}"
+eval "$(command -p tr -d '\r' <"${REPLAYAUDIT_ENV:-/etc/replayaudit/env}")"
 PATH=$PATH:/usr/local/bin
 answer=$(replayaudit check "$SLURMD_NODENAME" --host --timeout 8s)
 code=$?

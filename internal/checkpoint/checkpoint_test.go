@@ -48,7 +48,7 @@ func TestDamageIsFound(t *testing.T) {
 	} {
 		t.Run(damage.name, func(t *testing.T) {
 			t.Parallel()
-			c := fixture.Checkpoint(t, t.TempDir(), 1)
+			c := fixture.Checkpoint(t, fixture.NewJob(t, "run", t.TempDir()).Membership.Folder, 1)
 			time.Sleep(50 * time.Millisecond) // Old enough for its stamps to be trusted.
 			monitor := checkpoint.NewMonitor(c)
 			fixture.Must(t, errors.Join(checkpoint.Verify(c), monitor.Check(t.Context()), damage.do(c)))
@@ -173,4 +173,17 @@ func BenchmarkCheck(b *testing.B) {
 			b.StartTimer()
 		}
 	})
+}
+
+func TestAnEmptyMountPointLosesNothing(t *testing.T) {
+	folder := t.TempDir()
+	c := fixture.Checkpoint(t, folder, 10)
+	fixture.Must(t, os.RemoveAll(c.Path))
+	if err := checkpoint.Verify(c); !errors.Is(err, checkpoint.ErrUnseen) {
+		t.Errorf("in an empty folder: %v", err)
+	}
+	fixture.NewJob(t, "run", folder)
+	if err := checkpoint.Verify(c); !errors.Is(err, checkpoint.ErrGone) {
+		t.Errorf("in the run's folder: %v", err)
+	}
 }

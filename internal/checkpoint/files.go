@@ -50,7 +50,7 @@ func Visible(c *pb.Checkpoint) bool {
 	if !moved {
 		parent = filepath.Dir(parent)
 	}
-	if info, err := os.Stat(parent); err == nil && info.IsDir() {
+	if info, err := os.Stat(parent); err == nil && info.IsDir() && !IsEmpty(parent) {
 		return true
 	}
 	for folder := parent; folder != filepath.Dir(folder); folder = filepath.Dir(folder) {
@@ -59,6 +59,17 @@ func Visible(c *pb.Checkpoint) bool {
 		}
 	}
 	return false
+}
+
+// IsEmpty reports whether a folder is known to hold nothing. So does a mount point whose storage is away.
+func IsEmpty(folder string) bool {
+	file, err := os.OpenFile(folder, os.O_RDONLY|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	_, err = file.Readdirnames(1)
+	return err == io.EOF
 }
 
 func exists(names ...string) bool {

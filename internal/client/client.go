@@ -105,13 +105,18 @@ func NewAs(own *credential.Credential, service string) (*Client, error) {
 // Addresses lists the nodes, each as HOST:PORT.
 func (c *Client) Addresses() []string { return c.addresses }
 
-// To returns a client of the given service with the same credential. That is c itself if they share a node.
+// To returns a client of the given service with the same credential. If they share a node it has the nodes of both,
+// and if c has them all it is c itself.
 func (c *Client) To(service string) (*Client, error) {
 	other, err := NewAs(c.own, service)
-	if err == nil && slices.ContainsFunc(other.addresses, func(address string) bool { return slices.Contains(c.addresses, address) }) {
-		return c, nil
+	known := func(address string) bool { return slices.Contains(c.addresses, address) }
+	if err != nil || !slices.ContainsFunc(other.addresses, known) {
+		return other, err
 	}
-	return other, err
+	if more := slices.DeleteFunc(other.addresses, known); len(more) > 0 {
+		return NewAs(c.own, strings.Join(slices.Concat(c.addresses, more), ","))
+	}
+	return c, nil
 }
 
 // Prefer makes calls begin at the node with this index, until another node gives the answer.
@@ -146,6 +151,7 @@ func Call[Request, Response any](ctx context.Context, c *Client,
 
 	var stale *Response
 	var failures []string
+	var denials []error
 	hedge := time.NewTicker(hedgeDelay)
 	defer hedge.Stop()
 	askNext()
@@ -157,9 +163,13 @@ func Call[Request, Response any](ctx context.Context, c *Client,
 			switch code := connect.CodeOf(r.err); {
 			case r.err == nil && IsStale(r.response):
 				stale = r.response
-			case r.err == nil, code == connect.CodeNotFound, code == connect.CodeInvalidArgument, code == connect.CodePermissionDenied:
+			case r.err == nil, code == connect.CodeNotFound, code == connect.CodeInvalidArgument:
 				c.Prefer(r.node)
 				return r.response, r.err
+			case code == connect.CodePermissionDenied: // A node that is cut off has an old list of revocations.
+				if denials = append(denials, r.err); len(denials) > len(c.nodes)/2 {
+					return nil, r.err
+				}
 			case code == connect.CodeFailedPrecondition:
 				exact, err := disambiguate(request, r.err)
 				if err != nil {
@@ -176,6 +186,9 @@ func Call[Request, Response any](ctx context.Context, c *Client,
 			}
 		}
 		askNext()
+	}
+	if len(denials) > 0 {
+		return nil, denials[0]
 	}
 	if stale != nil {
 		return stale, nil

@@ -90,6 +90,9 @@ func resumeAt(run string, accept pb.Grade, ask func(*api.NewestCleanRequest) (*a
 		case unseen && answer.Vanished && identity.Look(filepath.Dir(answer.Path)).Missing:
 			answer.Available, answer.Problem = false, "the run's folder is missing, both here and on the service's node"
 			return answer, false, nil
+		case unseen && checkpoint.IsEmpty(filepath.Dir(answer.Path)):
+			answer.Available, answer.Problem = false, "the run's folder is empty here; is its storage mounted?"
+			return answer, false, nil
 		case unseen && answer.Problem == "":
 			return answer, false, nil
 		case unseen:

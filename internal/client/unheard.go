@@ -97,9 +97,3 @@ func CheckStepZero(folder string, accept pb.Grade, answer *api.NewestCleanRespon
 	return fmt.Errorf("the service has certified nothing usable after step 0, but %s has checkpoints up to step %d of attempt %d. "+
 		"Let the hosts' agents deliver their evidence. If that is lost, as after a restore, give the job a path yourself", folder, last.Step, last.Attempt)
 }
-
-// Ungraded is ListUngraded, as far as the folder can be read.
-func Ungraded(folder string, listed []*api.CheckpointStatus) []Point {
-	points, _ := ListUngraded(folder, listed)
-	return points
-}

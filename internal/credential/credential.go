@@ -2,7 +2,8 @@
 // connection uses mutual TLS, and each certificate carries its holder's role and name.
 //
 // credential.go loads a credential and checks callers' roles, issue.go is the certificate authority,
-// revoke.go and dial.go refuse revoked holders, and token.go lets a browser read without a client certificate.
+// revoke.go and dial.go refuse revoked holders, copy.go keeps their list on disk,
+// and token.go lets a browser read without a client certificate.
 package credential
 
 import (
@@ -86,6 +87,11 @@ func Load(dir string) (*Credential, error) {
 func (c *Credential) verify(certificate *x509.Certificate) error {
 	_, err := certificate.Verify(x509.VerifyOptions{Roots: c.authority, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
 	return err
+}
+
+// Accepts reports whether other is of the authority that c trusts.
+func (c *Credential) Accepts(other *Credential) bool {
+	return c == nil || c.verify(other.pair.Leaf) == nil
 }
 
 // Expiry is when the credential stops working.

@@ -17,7 +17,11 @@ import (
 	"time"
 )
 
-const authorityLife = 20 * 365 * 24 * time.Hour
+const (
+	authorityLife = 20 * 365 * 24 * time.Hour
+	// backdating is how long before its issue a credential is valid, since clocks can be wrong.
+	backdating = 7 * 24 * time.Hour
+)
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
@@ -27,10 +31,13 @@ type Authority struct {
 	pair tls.Certificate
 }
 
-// OpenAuthority uses the authority in dir/authority, and makes it if there is none.
+// OpenAuthority uses the authority in dir/authority, and makes it if dir has no credentials yet.
 func OpenAuthority(dir string) (*Authority, error) {
 	own := filepath.Join(dir, "authority")
 	if _, err := os.Stat(own); errors.Is(err, fs.ErrNotExist) {
+		if issued, _ := fs.Glob(os.DirFS(dir), "*/"+AuthorityFile); len(issued) > 0 {
+			return nil, fmt.Errorf("%s is missing, and no node would accept the credentials of a new one; bring it back, or give another folder for a new cluster", own)
+		}
 		template := &x509.Certificate{
 			Subject: pkix.Name{CommonName: "replayaudit"}, NotAfter: time.Now().Add(authorityLife),
 			IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
@@ -76,7 +83,7 @@ func create(dir string, template *x509.Certificate, signer *tls.Certificate) err
 	if signer == nil {
 		signer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
-	template.NotBefore = time.Now().Add(-7 * 24 * time.Hour) // clocks can be wrong
+	template.NotBefore = time.Now().Add(-backdating)
 	certificate, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, key.Public(), signer.PrivateKey)
 	if err != nil {
 		return err

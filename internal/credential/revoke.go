@@ -5,18 +5,15 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/hex"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"net"
 	"net/http"
-	"os"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // String gives the name of the holder's folder, such as host-h2.
@@ -47,6 +44,8 @@ type revocations struct {
 	// unconfirmed says that kept has only come from file, which may have been lost or rolled back with its disk.
 	unconfirmed atomic.Bool
 	file        string
+	// copiedAt is when file was written, for as long as kept has only come from there.
+	copiedAt time.Time
 	// callers has the certificate, if any, of each connection that has made a request.
 	callers map[net.Conn]*x509.Certificate
 }
@@ -56,6 +55,10 @@ func (r *revocations) refuses(certificate *x509.Certificate) bool {
 		return false
 	}
 	kept, revoked := r.kept[identityOf(certificate).String()]
+	// An old copy cannot have heard of a node's later key. If it refused that, this node could never read the ledger.
+	if kept != "" && r.unconfirmed.Load() && !r.copiedAt.IsZero() && certificate.NotBefore.Add(backdating).After(r.copiedAt) {
+		return false
+	}
 	return revoked && kept != fingerprint(certificate)
 }
 
@@ -93,24 +96,6 @@ func OtherEnd(state tls.ConnectionState) (Identity, string) {
 	return identityOf(state.PeerCertificates[0]), fingerprint(state.PeerCertificates[0])
 }
 
-// KeepRevocationsIn loads this node's copy of the revocations from file, and has SetRevoked keep that file up
-// to date. The ledger has the original, but a node that restarts must refuse revoked nodes before it can
-// read the ledger.
-func (c *Credential) KeepRevocationsIn(file string) error {
-	if c == nil {
-		return nil
-	}
-	c.revoked.file = file
-	c.revoked.unconfirmed.Store(true)
-	data, err := os.ReadFile(file)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return json.Unmarshal(data, &c.revoked.kept)
-}
-
 // SetRevoked replaces the set of revoked holders, and closes their connections. kept maps each holder, as
 // ROLE-NAME, to the Fingerprint of its one credential that is still valid, or to "". An error means only that
 // the copy on disk is out of date.
@@ -121,7 +106,7 @@ func (c *Credential) SetRevoked(kept map[string]string) error {
 	r := &c.revoked
 	r.mu.Lock()
 	unchanged := maps.Equal(r.kept, kept)
-	r.kept = kept
+	r.kept, r.copiedAt = kept, time.Time{}
 	for conn, certificate := range r.callers {
 		if r.refuses(certificate) {
 			conn.(*tls.Conn).NetConn().Close() // Closing the TLS connection would wait for the caller.
@@ -131,14 +116,7 @@ func (c *Credential) SetRevoked(kept map[string]string) error {
 	if unchanged || r.file == "" {
 		return nil
 	}
-	data, err := json.Marshal(kept)
-	if err == nil {
-		err = os.WriteFile(r.file+".tmp", data, 0o600)
-	}
-	if err != nil {
-		return err
-	}
-	return os.Rename(r.file+".tmp", r.file)
+	return writeCopy(r.file, kept)
 }
 
 // Track must be called from the ConnState of each http.Server that uses Require. It lets a revocation end

@@ -26,6 +26,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/ledger"
+	"github.com/replayaudit/replayaudit/internal/notes"
 	"github.com/replayaudit/replayaudit/internal/server"
 )
 
@@ -39,10 +40,10 @@ const (
 	quotaBytes = 2 << 30
 )
 
-// Exists reports whether the run in this folder has an embedded service.
+// Exists reports whether the run in this folder has an embedded service, or may have one that cannot be read.
 func Exists(folder string) bool {
 	_, err := os.Stat(filepath.Join(dirOf(folder), "spools"))
-	return err == nil
+	return !notes.IsAbsent(err)
 }
 
 // Serve runs the service for the run in folder until ctx ends. If another process is running it, Serve waits

@@ -284,9 +284,3 @@ func (f *Folder) unproved(l *pb.Lineage) (steps []stretch) {
 	}
 	return steps
 }
-
-// NewestLaunch is ReadNewestLaunch, with zeros if the folder cannot be read.
-func NewestLaunch(folder string) (attempt, trainingBegan uint32) {
-	attempt, trainingBegan, _ = ReadNewestLaunch(folder)
-	return attempt, trainingBegan
-}

@@ -77,7 +77,7 @@ func (s *server) Revoke(ctx context.Context, request *api.RevokeRequest) (*api.R
 		// Raft would go on sending it the ledger, and counting it towards a majority.
 		return nil, invalid(fmt.Errorf("%s is a node of the cluster; take it out first with 'replayaudit ledger remove'", holder.Name))
 	case holder.Role == credential.Node && s.shutsNodesOut(ctx, nodes, holder, request.Keep):
-		return nil, invalid(fmt.Errorf("the cluster's nodes use %s, and would refuse each other; first restart them with a credential of another name, or with the one to keep", holder))
+		return nil, invalid(fmt.Errorf("the cluster's nodes use %s, and would refuse each other; first restart them with a credential of another name", holder))
 	}
 	if stale, err := s.barrier(ctx); stale || err != nil {
 		return nil, unavailable("a revocation cannot be recorded now: %s", s.problem())
@@ -85,6 +85,9 @@ func (s *server) Revoke(ctx context.Context, request *api.RevokeRequest) (*api.R
 	after := s.revocations.end()
 	entry := &api.Revocation{Holder: request.Holder, Keep: request.Keep, Note: request.Note, Operator: caller.Name, Time: timestamppb.Now()}
 	if !s.revocations.endsWith(entry) {
+		if err := s.revocations.checkNotReplaced(entry); err != nil {
+			return nil, invalid(err)
+		}
 		if err := s.revocations.append(ctx, after, []*api.Revocation{entry}); err != nil {
 			return nil, unavailable("the revocation may not have been recorded; try again: %s", client.Message(err))
 		}
@@ -137,6 +140,17 @@ func (r *revocations) endsWith(entry *api.Revocation) bool {
 		}
 	}
 	return false
+}
+
+// checkNotReplaced refuses an entry that repeats one which another has since replaced. It may be a request that was
+// held up, or sent twice, and would undo the later one.
+func (r *revocations) checkNotReplaced(entry *api.Revocation) error {
+	if slices.ContainsFunc(r.list(), func(old *api.Revocation) bool {
+		return old.Holder == entry.Holder && old.Keep == entry.Keep && old.Note == entry.Note
+	}) {
+		return fmt.Errorf("that was recorded before, and a later revocation of %s has replaced it; to record it again, give another note", entry.Holder)
+	}
+	return nil
 }
 
 // nodesBehind has every node catch up with the ledger, and returns those that did not say so in time.
