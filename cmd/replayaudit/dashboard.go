@@ -15,6 +15,7 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/credential"
 	"github.com/replayaudit/replayaudit/internal/embedded"
+	"github.com/replayaudit/replayaudit/internal/identity"
 )
 
 func init() {
@@ -30,7 +31,7 @@ The address holds a secret. Whoever has it can read and change the job's ledger 
 	}
 	port := cmd.Flags().Uint16("port", 0, "the port on 127.0.0.1, as for an SSH tunnel (default any free one)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		ctx, folder := cmd.Context(), auditFolder(args[0])
+		ctx, folder := cmd.Context(), identity.AuditFolder(args[0])
 		if !embedded.Exists(folder) {
 			return exitError{exitUnknownRun, fmt.Errorf("%s holds no job with a service of its own; for a shared service, browse to any of its nodes", folder)}
 		}

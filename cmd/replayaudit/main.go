@@ -41,7 +41,11 @@ func (e exitError) Error() string { return fmt.Sprint(e.err) }
 func main() {
 	ctx, stop := context.Background(), func() {}
 	if !entersView {
-		ctx, stop = signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
+		endings := []os.Signal{os.Interrupt, syscall.SIGTERM}
+		if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
+			endings = append(endings, syscall.SIGHUP)
+		}
+		ctx, stop = signal.NotifyContext(ctx, endings...)
 	}
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see '%s --help'", err, cmd.CommandPath())

@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -23,6 +22,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/embedded"
+	"github.com/replayaudit/replayaudit/internal/identity"
 )
 
 const defaultAddress = "127.0.0.1:7300"
@@ -91,7 +91,7 @@ func addQuery(cmd *cobra.Command, run func(ctx context.Context, q *query, args [
 		service := addresses()
 		noService := !cmd.Flags().Changed("service") && os.Getenv("REPLAYAUDIT_SERVICE") == ""
 		if takesRun && len(args) > 0 {
-			if inside := auditFolder(args[0]); inside != args[0] && (strings.Contains(args[0], "/") || noService && embedded.Exists(inside)) {
+			if inside := identity.AuditFolder(args[0]); inside != args[0] && (strings.Contains(args[0], "/") || noService && embedded.Exists(inside)) {
 				args[0] = inside
 			}
 		}
@@ -122,16 +122,6 @@ func addQuery(cmd *cobra.Command, run func(ctx context.Context, q *query, args [
 
 func ownServiceError(err error) error {
 	return exitError{exitUnreachable, fmt.Errorf("the run's own service did not answer: %w", err)}
-}
-
-// auditFolder returns the audit's own folder, if folder is a framework's output folder that holds one.
-// Otherwise it returns folder.
-func auditFolder(folder string) string {
-	inside := filepath.Join(folder, "replayaudit")
-	if _, err := os.Stat(filepath.Join(inside, "run.json")); err == nil {
-		return inside + "/"
-	}
-	return folder
 }
 
 // runIn returns the name of the run that a folder belongs to.

@@ -27,7 +27,7 @@ func init() {
 newest checkpoint that is not in doubt. A job whose training turns out to be tainted is stopped and restarted
 too, and so is one that fails for another reason, up to twice from one place.
 That checkpoint may be screened or sampled, since it holds what an unbroken job would hold. The log then says
-"going on, unproved". Give --accept clean to restart only from a proved one.
+"going on, unproved". Give --accept clean, or set REPLAYAUDIT_ACCEPT, to restart only from a proved one.
 If an unresolved case suspects one host alone, that host is left out without a verdict, while spares last,
 until its repair is recorded. If damaged messages point to it, a running job is stopped for that.
 If every checkpoint after step 0 holds unproved steps of such a chip, it stops: run 'replayaudit verify',
@@ -40,6 +40,7 @@ COMMAND starts the whole job and ends with it. It finds in its environment:
   REPLAYAUDIT_OFFERED     the same, which tells the library that the job is supervised
   REPLAYAUDIT_OFFERED_BY  the service that was asked
   REPLAYAUDIT_ACCEPT      the lowest grade to resume from, if one is known
+  REPLAYAUDIT_OFFERED_LATER    ATTEMPT:GRADE, which replaces that once a later attempt has saved
   REPLAYAUDIT_ACCEPT_DOUBTFUL  1 with --accept-doubtful, else 0
   REPLAYAUDIT_VERIFY      only for a verifier: the checkpoint to prove
 It must pass them all on to its workers. A PyTorch job asks the service again whenever its workers
@@ -89,6 +90,12 @@ Exit codes:
 		if config.Service, err = client.NewAs(ownCredential, config.Addresses); err != nil {
 			return err
 		}
+		if grade := os.Getenv("REPLAYAUDIT_ACCEPT"); grade != "" && !flags.Changed("accept") {
+			cobra.CheckErr(flags.Set("accept", grade))
+			if _, err := accept(); err != nil {
+				return fmt.Errorf("REPLAYAUDIT_ACCEPT: %w", err)
+			}
+		}
 		if config.Accept, err = accept(); err != nil || identity.CheckRun(config.Run) != nil {
 			return cmp.Or(err, identity.CheckRun(config.Run))
 		}
@@ -104,16 +111,33 @@ Exit codes:
 					return fmt.Errorf("a verifier needs %d spare hosts, and %d are left", config.Need, len(spares))
 				}
 				return verifier{
-					q:   &query{service: config.Service, folder: config.Folder, timeout: time.Minute, out: os.Stdout, err: os.Stderr},
+					q:   &query{service: config.Service, folder: config.AwaitFolder(ctx, ended), timeout: time.Minute, out: os.Stdout, err: os.Stderr},
 					run: config.Run, service: cmd.Flag("service").Value.String(), wait: time.Minute, hosts: spares, need: config.Need,
 					supervised: true, command: config.Command, env: []string{"REPLAYAUDIT_RUN=" + config.Run},
 				}.follow(ctx, keptCopies, ended)
 			}
 		}
+		supervisor.OutliveTheLog()
 		if err := supervisor.Run(cmd.Context(), config); err != nil {
 			return exitError{exitFinding, err}
 		}
 		return nil
+	}
+	root.AddCommand(cmd)
+}
+
+func init() {
+	cmd := &cobra.Command{
+		Use: supervisor.KeeperCommand + " -- COMMAND...", Short: "Run a supervised job, and end all of its processes with it", Hidden: true,
+		Args: cobra.MinimumNArgs(1),
+	}
+	grace := cmd.Flags().Duration("grace", 0, "how long they get after SIGTERM")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		code, err := supervisor.Keep(cmd.Context(), args, *grace)
+		if err != nil || code == 0 {
+			return err
+		}
+		return exitError{code: code}
 	}
 	root.AddCommand(cmd)
 }

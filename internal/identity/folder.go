@@ -24,6 +24,19 @@ const LabelFile = "run.json"
 // TrainingFile, in a run's folder, holds the number of the newest attempt that began to train.
 const TrainingFile = "training"
 
+// DefaultFolder is the name of a run's folder in its framework's output folder.
+const DefaultFolder = "replayaudit"
+
+// AuditFolder returns the audit's own folder, if folder is a framework's output folder that holds one.
+// Otherwise it returns folder.
+func AuditFolder(folder string) string {
+	inside := filepath.Join(folder, DefaultFolder)
+	if _, err := os.Stat(filepath.Join(inside, LabelFile)); err == nil {
+		return inside + "/"
+	}
+	return folder
+}
+
 // Label is what LabelFile holds.
 type Label struct {
 	Run    string `json:"run"`

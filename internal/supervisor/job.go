@@ -11,21 +11,40 @@ import (
 	"github.com/replayaudit/replayaudit/internal/client"
 )
 
-// job is the command and all that it starts: a process group.
+// job is the command and all that it starts. They run under a keeper; see Keep.
 type job struct {
 	cmd     *exec.Cmd
+	leash   *os.File
 	ended   chan struct{}
 	failure error // Set before ended is closed.
 }
 
 func (c Config) launch(s start) (*job, error) {
-	j := &job{cmd: exec.Command(c.Command[0], c.Command[1:]...), ended: make(chan struct{})}
+	if _, err := exec.LookPath(c.Command[0]); err != nil {
+		return nil, fmt.Errorf("cannot start the job: %w", err)
+	}
+	keepers, ours, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer keepers.Close()
+	// That path still leads to this program after an upgrade has replaced its file.
+	keeper := exec.Command("/proc/self/exe", append([]string{KeeperCommand, "--grace", c.Grace.String(), "--"}, c.Command...)...)
+	keeper.Args[0], keeper.ExtraFiles = os.Args[0], []*os.File{keepers}
+	j := &job{cmd: keeper, leash: ours, ended: make(chan struct{})}
 	j.cmd.Env = append(os.Environ(), "REPLAYAUDIT_RUN="+c.Run, "REPLAYAUDIT_HOSTS="+strings.Join(s.hosts, ","), "REPLAYAUDIT_RESUME="+s.resume)
 	// These tell the library that REPLAYAUDIT_RESUME is no person's order. A PyTorch job then asks the service
 	// itself, each time that its workers start.
 	j.cmd.Env = append(j.cmd.Env, "REPLAYAUDIT_OFFERED="+s.resume, "REPLAYAUDIT_OFFERED_BY="+c.Addresses)
 	if s.accept != client.Best {
 		j.cmd.Env = append(j.cmd.Env, "REPLAYAUDIT_ACCEPT="+s.accept.String())
+	}
+	if s.accept != c.Accept {
+		asked := "best"
+		if c.Accept != client.Best {
+			asked = c.Accept.String()
+		}
+		j.cmd.Env = append(j.cmd.Env, fmt.Sprintf("REPLAYAUDIT_OFFERED_LATER=%d:%s", s.attempt, asked))
 	}
 	if c.AcceptDoubtful {
 		j.cmd.Env = append(j.cmd.Env, client.AcceptDoubtful+"=1")
@@ -34,6 +53,7 @@ func (c Config) launch(s start) (*job, error) {
 	}
 	j.cmd.Stdout, j.cmd.Stderr, j.cmd.SysProcAttr = os.Stdout, os.Stderr, &syscall.SysProcAttr{Setpgid: true}
 	if err := j.cmd.Start(); err != nil {
+		_ = ours.Close()
 		return nil, fmt.Errorf("cannot start the job: %w", err)
 	}
 	go func() {
@@ -50,12 +70,12 @@ func (j *job) await(most time.Duration) {
 	}
 }
 
-// stop ends the job with SIGTERM, and after grace with SIGKILL, and returns how the command ended. A signal
-// fails only if the process group is gone already.
-func (j *job) stop(grace time.Duration) error {
-	_ = syscall.Kill(-j.cmd.Process.Pid, syscall.SIGTERM)
-	j.await(grace)
-	_ = syscall.Kill(-j.cmd.Process.Pid, syscall.SIGKILL)
+// stop has the keeper end all that is left of the job, and returns how the command ended.
+func (j *job) stop() error {
+	_ = j.leash.Close()
 	<-j.ended
 	return j.failure
 }
+
+// isLoose reports whether the keeper was killed, so that the job may be running still.
+func (j *job) isLoose() bool { return !j.cmd.ProcessState.Exited() }

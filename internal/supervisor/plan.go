@@ -58,8 +58,11 @@ func (c Config) findRun(ctx context.Context) (string, error) {
 	status := func(request *api.StatusRequest) (*api.StatusResponse, error) {
 		return ask(ctx, c, apiconnect.AuditClient.Status, request)
 	}
+	if c.pinned != "" {
+		return c.pinned, nil
+	}
 	if c.Folder != "" {
-		run, err := client.RunIn(c.Folder, status)
+		run, err := client.RunIn(c.folder(), status)
 		if !errors.Is(err, fs.ErrNotExist) {
 			return run, err
 		}
@@ -90,47 +93,6 @@ func (c Config) verdicts(ctx context.Context) ([]*api.Verdict, error) {
 		return ask(ctx, c, apiconnect.AuditClient.Verdicts, page)
 	})
 	return all.GetVerdicts(), err
-}
-
-// namedAmong returns one of the hosts that is named in this run, if any is.
-func (c Config) namedAmong(ctx context.Context, hosts []string) (string, error) {
-	verdicts, err := c.verdicts(ctx)
-	for _, v := range verdicts {
-		if slices.Contains(hosts, v.Host) {
-			return v.Host, nil
-		}
-	}
-	return "", err
-}
-
-// reasonToStop says why a running job must not go on, or returns "". before is the run's status from just
-// before the job was started; it keeps the previous job's taint from being held against this one.
-func (c Config) reasonToStop(ctx context.Context, s start, before *api.RunStatus) string {
-	if host, _ := c.namedAmong(ctx, s.hosts); host != "" {
-		return "a chip of " + host + " is named"
-	}
-	now, _ := c.status(ctx)
-	ofThisJob := func(attempt uint32) bool {
-		return now.FullName != before.GetFullName() || attempt > before.GetAttempt()
-	}
-	// Workers that repair their steps do not stop for damaged messages.
-	for _, u := range now.GetUnresolved() {
-		isNewPath := u.Work.GetKind() == pb.Work_message && ofThisJob(u.Work.Attempt) && !u.Repaired
-		if isNewPath && len(s.spares) > 0 && slices.Contains(s.hosts, u.LoneSuspect) {
-			return "the network path of " + u.LoneSuspect + " is the lone suspect"
-		}
-	}
-	if bad := now.GetFirstBad(); bad != nil && ofThisJob(now.Attempt) {
-		return fmt.Sprintf("it descends from step %d of attempt %d, which is tainted", bad.Step, bad.Attempt)
-	}
-	// One verifier's word does not stop a job, or a faulty verifier could keep a sound run from ever ending.
-	if c := now.GetDoubtful().GetNewest(); c.GetWithdrawn() && !now.Doubtful.Dissent && !s.withdrawn && ofThisJob(c.Attempt) {
-		return "its newest checkpoint is " + c.Problem
-	}
-	if d := now.GetDoubtful(); d.GetVerifiersAgree() && ofThisJob(d.Newest.Attempt) && c.offersClean(ctx, now.FullName) {
-		return "two verifiers agree on another result, and what came before it is proved"
-	}
-	return ""
 }
 
 // offersClean reports whether the best checkpoint that is not withdrawn is a clean one.
@@ -229,6 +191,10 @@ func (c Config) goodHosts(ctx context.Context) (good []string, err error) {
 		}
 		// Another host chooses what its own chips are called, so only this host's verdicts count.
 		stands := func(v *api.Verdict) bool { return v.Host == host && !v.Repaired }
+		isHere := func(chip *pb.Chip) bool { return chip.Host == host } // It may have been named on another host.
+		if slices.ContainsFunc(status.GetTrainingOnNamed(), isHere) {
+			continue
+		}
 		if slices.ContainsFunc(record.Verdicts, stands) || slices.ContainsFunc(verdicts, func(v *api.Verdict) bool { return v.Host == host }) {
 			continue
 		}
@@ -267,7 +233,7 @@ func (c Config) resumePoint(ctx context.Context) (*api.NewestCleanResponse, erro
 	if err != nil {
 		return nil, err
 	}
-	folder, problem := cmp.Or(c.Folder, status.GetFolder()), "the service does not know the run"
+	folder, problem := c.folderOf(status), "the service does not know the run"
 	hasCheckpoints, err := client.HasCheckpoints(folder)
 	if err != nil {
 		return nil, err
@@ -315,5 +281,5 @@ func (c Config) resumePoint(ctx context.Context) (*api.NewestCleanResponse, erro
 	if hasCheckpoints {
 		return nil, fmt.Errorf("there is nowhere to resume from: %s, though %s has checkpoints; start the job once by hand", problem, folder)
 	}
-	return nil, nil
+	return nil, c.missingStorage(ctx)
 }

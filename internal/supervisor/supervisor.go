@@ -2,7 +2,8 @@
 // or its training turns out to be tainted, and starts it again on healthy hosts from its newest
 // checkpoint that is not in doubt. It keeps no state on disk: who is named and where to resume come from the ledger.
 //
-// supervisor.go is the loop, plan.go asks the service what to do, and job.go controls the job's processes.
+// supervisor.go is the loop, plan.go chooses each start, and watch.go says when to stop it. job.go starts the
+// job under keeper.go, which ends all of its processes.
 package supervisor
 
 import (
@@ -23,7 +24,7 @@ import (
 
 const (
 	pollPeriod = 250 * time.Millisecond
-	// maxFruitless is how many times in a row the job may start from the same checkpoint on the same hosts.
+	// maxFruitless is how many times in a row the job may start from the same step on the same hosts.
 	maxFruitless = 3
 )
 
@@ -58,15 +59,23 @@ type Config struct {
 	Verify func(ctx context.Context, spares []string, ended <-chan struct{}) error
 
 	Log *slog.Logger
+
+	// pinned is the run that the running job was seen to have. Its folder need not be read again.
+	pinned string
 }
 
 // start is the hosts and the checkpoint for one start of the job.
 type start struct {
 	hosts, spares []string
 	resume        string   // Empty if the service offers none.
-	step          uint32   // That of resume, since a job may save every checkpoint under one name.
+	step          uint32   // That of resume, which shows progress where a path does not.
 	accept        pb.Grade // The lowest grade that the job may resume from, or client.Best.
 	withdrawn     bool     // resume is withdrawn, and was accepted all the same.
+
+	// As the job starts: the newest attempt that trained in the run's folder, the newest that is known at all, and that
+	// of each run with the same name.
+	trained, attempt uint32
+	namesakes        map[string]uint32
 }
 
 // Run supervises the job until it succeeds, with no taint, doubt or named host, and then returns nil.
@@ -91,7 +100,7 @@ func Run(ctx context.Context, c Config) error {
 			return fmt.Errorf("%d hosts would be left out within an hour, and the limit is %d; look at 'replayaudit verdicts %s', then start again",
 				len(removedAt), c.RemovalsPerHour, c.Run)
 		}
-		if fruitless++; next.resume != last.resume || next.step != last.step || !slices.Equal(next.hosts, last.hosts) {
+		if fruitless++; next.step != last.step || !slices.Equal(next.hosts, last.hosts) {
 			fruitless = 0
 		} else if fruitless == maxFruitless {
 			if status, _ := c.status(ctx); status == nil {
@@ -113,12 +122,21 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 	if err != nil {
 		return false, err
 	}
+	others, err := c.namesakes(ctx)
+	if err != nil {
+		return false, err
+	}
+	s.trained, s.namesakes = identity.Look(c.folderOf(before)).Attempt, map[string]uint32{}
+	s.attempt = max(s.trained, before.GetAttempt())
+	for _, other := range others {
+		s.namesakes[other.FullName] = other.Attempt
+	}
 	j, err := c.launch(s)
 	if err != nil {
 		return false, err
 	}
 	watching, stopWatching := context.WithCancel(ctx)
-	mustStop, ended, verified := make(chan string, 1), make(chan struct{}), make(chan struct{})
+	mustStop, ended, verified := make(chan alarm, 1), make(chan struct{}), make(chan struct{})
 	defer func() { stopWatching(); <-verified }()
 	var unproved error
 	go func() {
@@ -130,23 +148,28 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 		}
 	}()
 	go func() {
-		for sleep(watching, pollPeriod) {
-			if reason := c.reasonToStop(watching, s, before); reason != "" {
-				mustStop <- reason
-				return
-			}
+		if a, raised := c.watch(watching, s, before); raised {
+			mustStop <- a
 		}
 	}()
-	var reason string
+	var a alarm
 	select {
 	case <-j.ended:
 	case <-ctx.Done():
-	case reason = <-mustStop:
-		c.Log.Warn("stopping the job", "reason", reason)
-		j.await(c.Grace) // It may be writing a rescue checkpoint.
+	case a = <-mustStop:
+		c.Log.Warn("stopping the job", "reason", cmp.Or(a.reason, "it cannot be watched"))
+		if a.reason != "" {
+			j.await(c.Grace) // It may be writing a rescue checkpoint.
+		}
 	}
-	failure := j.stop(c.Grace)
+	failure, reason := j.stop(), a.reason
+	if j.isLoose() {
+		return false, fmt.Errorf("'replayaudit %s' ended with %w, so the job may be running still; stop it before you start again", KeeperCommand, failure)
+	}
 	c.Log.Info("the job has ended", "error", failure)
+	if a.err != nil {
+		return false, a.err
+	}
 	sleep(ctx, c.Settle)
 	if failure == nil {
 		c.awaitLastGrade(ctx, before)
@@ -158,8 +181,12 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 		select {
 		case <-verified:
 			sleep(ctx, c.Settle)
-			reason = c.reasonToStop(ctx, s, before)
-		case reason = <-mustStop:
+			reason, err = c.reasonToStop(ctx, s, before)
+		case a = <-mustStop:
+			reason, err = a.reason, a.err
+		}
+		if err != nil {
+			return false, err
 		}
 		if reason != "" {
 			c.Log.Warn("the job must go back", "reason", reason)
@@ -168,7 +195,7 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 	}
 
 	// A job that went on after a taint also exits with 0, so check the ledger before calling it a success.
-	host, err := c.namedAmong(ctx, s.hosts)
+	host, err := c.namedAmong(ctx, s, before)
 	if err != nil || host != "" || failure != nil {
 		return false, err
 	}
@@ -178,7 +205,8 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 		c.Log.Warn("the job ended tainted", "attempt", bad.Attempt, "step", bad.Step)
 		return false, nil
 	}
-	if reason = cmp.Or(reason, c.reasonToStop(ctx, s, before)); reason != "" {
+	late, unanswered := c.reasonToStop(ctx, s, before)
+	if reason, err = cmp.Or(reason, late), cmp.Or(err, unanswered); reason != "" {
 		c.Log.Warn("the job ended, but its result does not stand", "reason", reason)
 		return false, nil
 	}
@@ -207,7 +235,7 @@ func (c Config) spoiltSave(ctx context.Context, before, now *api.RunStatus) erro
 		return err
 	}
 	last := listed.Checkpoints[0]
-	if now.FullName == before.GetFullName() && last.Attempt <= before.GetAttempt() {
+	if !isAfter(before, now, last.Attempt) {
 		return nil
 	}
 	for _, each := range listed.Checkpoints {
@@ -227,14 +255,14 @@ func (c Config) doubtAbout(ctx context.Context, before, now *api.RunStatus) erro
 	if now == nil {
 		return nil
 	}
-	answer, err := client.HeedingFolder(cmp.Or(c.Folder, now.Folder), false, func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
+	answer, err := client.HeedingFolder(c.folderOf(now), false, func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
 		return ask(ctx, c, apiconnect.AuditClient.NewestClean, request)
 	})(&api.NewestCleanRequest{Run: identity.Exact(now.FullName), Accept: pb.Grade_sampled})
 	if err != nil {
 		return err
 	}
 	d := answer.Doubtful
-	if d == nil || now.FullName == before.GetFullName() && d.Newest.Attempt <= before.GetAttempt() {
+	if d == nil || !isAfter(before, now, d.Newest.Attempt) {
 		return nil
 	}
 	if c.AcceptDoubtful {
@@ -247,10 +275,10 @@ func (c Config) doubtAbout(ctx context.Context, before, now *api.RunStatus) erro
 // hasHeard reports whether the service knows what a job did, given the run's status before it and now. If it has
 // heard nothing new, only the run's folder can show that there was nothing to hear.
 func (c Config) hasHeard(before, now *api.RunStatus) bool {
-	if now == nil || now.FullName != before.GetFullName() || now.Attempt > before.GetAttempt() {
+	if now == nil || isAfter(before, now, now.Attempt) {
 		return now != nil
 	}
-	folder := cmp.Or(c.Folder, now.Folder)
+	folder := c.folderOf(now)
 	_, err := os.Stat(folder)
 	return err == nil && identity.Look(folder).Attempt <= now.Attempt
 }
@@ -278,7 +306,7 @@ func (c Config) unheard(now *api.RunStatus) error {
 	if now == nil {
 		return nil
 	}
-	later, err := client.CheckpointsAfter(cmp.Or(c.Folder, now.Folder), client.Point{Attempt: now.Attempt, Step: now.Step})
+	later, err := client.CheckpointsAfter(c.folderOf(now), client.Point{Attempt: now.Attempt, Step: now.Step})
 	if len(later) > 0 {
 		return fmt.Errorf("this service has not heard of step %d of attempt %d", later[0].Step, later[0].Attempt)
 	}
@@ -291,10 +319,10 @@ func (c Config) ungraded(ctx context.Context, before, now *api.RunStatus) error 
 		return nil
 	}
 	listed, err := c.checkpoints(ctx, now)
-	later, unread := client.ListUngraded(cmp.Or(c.Folder, now.Folder), listed.GetCheckpoints())
+	later, unread := client.ListUngraded(c.folderOf(now), listed.GetCheckpoints())
 	err = cmp.Or(err, unread)
 	for _, p := range later {
-		if err == nil && (now.FullName != before.GetFullName() || p.Attempt > before.GetAttempt()) {
+		if err == nil && isAfter(before, now, p.Attempt) {
 			return fmt.Errorf("this service has too little evidence to grade step %d of attempt %d", p.Step, p.Attempt)
 		}
 	}

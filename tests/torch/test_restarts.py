@@ -59,6 +59,13 @@ def test_a_supervised_job_asks_again_whenever_its_workers_start(job):
     assert "only screened" in supervised("", REPLAYAUDIT_ACCEPT="clean")
 
 
+def test_a_supervisors_own_grade_holds_only_until_the_job_has_saved(job):
+    offer = {"REPLAYAUDIT_RESUME": "", "REPLAYAUDIT_OFFERED": "", "REPLAYAUDIT_ACCEPT": "clean"}
+    assert begins_at(job, 3) == 0
+    assert "only screened" in begins_at(job, 3, REPLAYAUDIT_OFFERED_LATER=f"{2**32}:best", **offer)
+    assert begins_at(job, 3, REPLAYAUDIT_OFFERED_LATER="0:best", **offer) == 2
+
+
 def test_a_run_that_began_from_a_checkpoint_does_not_go_back_to_step_0(job, tmp_path):
     begins_at(job, 2)
     (new := tmp_path / "new").mkdir()

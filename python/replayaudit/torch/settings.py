@@ -1,6 +1,7 @@
 """The settings of a PyTorch job's audit, and their defaults from the environment."""
 
 import os
+import re
 import socket
 import stat
 from dataclasses import dataclass, field, fields
@@ -128,6 +129,11 @@ class TorchSettings(Settings):
         for name in "run", "resume", "accept", "on_error", "screen":
             if (variable := f"REPLAYAUDIT_{name.upper()}") in os.environ:
                 defaults[name] = os.environ[variable]
+        if later := os.environ.get("REPLAYAUDIT_OFFERED_LATER"):
+            # A supervisor's grade is for the checkpoints that it knew of.
+            attempt, _, grade = later.partition(":")
+            if _has_saved_after(Path(folder), int(attempt)):
+                defaults["accept"] = grade
         if share := os.environ.get("REPLAYAUDIT_REPLAY_SHARE"):
             try:
                 defaults["replay_share"] = float(share)
@@ -160,6 +166,13 @@ def is_report_only(options: dict[str, Any]) -> bool:
     if given not in (True, False, None):
         raise ValueError(f"report_only {given!r}: give True or False")
     return bool(given)
+
+
+def _has_saved_after(folder: Path, attempt: int) -> bool:
+    """Whether a later attempt has logged the steps to a checkpoint."""
+    names = (each.name for each in folder.glob("trails/attempt-*"))
+    found = filter(None, (re.fullmatch(r"attempt-(\d+)-step-[1-9]\d*", name) for name in names))
+    return any(int(each[1]) > attempt for each in found)
 
 
 def _make_private(folder: Path) -> None:

@@ -1,0 +1,231 @@
+package supervisor
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/identity"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+const (
+	// sightPeriod spaces the costlier questions, which show whether the supervisor is watching the right run.
+	sightPeriod = 2 * time.Second
+	// longestUnheard is how long a job may train before its first evidence reaches a service that answers.
+	longestUnheard = 10 * time.Minute
+	mostHosts      = 1000
+)
+
+// alarm says why a running job must not go on. With a reason it may start again; with err a person is needed.
+type alarm struct {
+	reason string
+	err    error
+}
+
+// watch follows a running job until it must stop, or ctx is done. before is the run's status from just before the
+// job was started.
+func (c Config) watch(ctx context.Context, s start, before *api.RunStatus) (a alarm, raised bool) {
+	sawAt, lookedAt, knowsHosts := time.Now(), time.Now(), false
+	var unseen error
+	for sleep(ctx, pollPeriod) {
+		now, err := c.status(ctx)
+		if now != nil && isAfter(before, now, now.Attempt) {
+			c.pinned, unseen = identity.Exact(now.FullName), nil
+		}
+		if err == nil && time.Since(lookedAt) >= sightPeriod {
+			if lookedAt = time.Now(); c.pinned == "" {
+				unseen = c.trainsUnseen(ctx, s, before)
+			} else if !knowsHosts {
+				knowsHosts, a.err = c.compareHosts(ctx, now)
+			}
+		}
+		if err == nil {
+			a.reason, err = c.reasonToStop(ctx, s, before)
+		}
+		if err == nil {
+			err = unseen
+		}
+		if err == nil {
+			sawAt = time.Now()
+		} else if time.Since(sawAt) > c.Grace {
+			a.err = fmt.Errorf("the job was stopped, since it cannot be watched: %w", err)
+		}
+		if a.reason != "" || a.err != nil {
+			return a, ctx.Err() == nil
+		}
+	}
+	return a, false
+}
+
+// namedAmong returns one of the job's hosts that is named in this run, if any is.
+func (c Config) namedAmong(ctx context.Context, s start, before *api.RunStatus) (string, error) {
+	verdicts, err := c.verdicts(ctx)
+	for _, v := range verdicts {
+		if slices.Contains(s.hosts, v.Host) {
+			return v.Host, nil
+		}
+		if !slices.Contains(c.Hosts, v.Host) && isAfter(before, &api.RunStatus{FullName: identity.Exact(v.RunFullName)}, v.Attempt) && v.Attempt > s.trained {
+			err = fmt.Errorf("the named host %w", notListed(v.Host))
+		}
+	}
+	return "", err
+}
+
+// reasonToStop says why a running job must not go on, or returns "". before keeps the previous job's taint from being
+// held against this one.
+func (c Config) reasonToStop(ctx context.Context, s start, before *api.RunStatus) (string, error) {
+	if host, err := c.namedAmong(ctx, s, before); err != nil {
+		return "", err
+	} else if host != "" {
+		return "a chip of " + host + " is named", nil
+	}
+	now, err := c.status(ctx)
+	ofThisJob := func(attempt uint32) bool { return isAfter(before, now, attempt) }
+	for _, chip := range now.GetTrainingOnNamed() {
+		if ofThisJob(now.Attempt) && slices.Contains(s.hosts, chip.Host) {
+			return "another run has named a chip of " + chip.Host, nil
+		}
+	}
+	// Workers that repair their steps do not stop for damaged messages.
+	for _, u := range now.GetUnresolved() {
+		isNewPath := u.Work.GetKind() == pb.Work_message && ofThisJob(u.Work.Attempt) && !u.Repaired
+		if isNewPath && len(s.spares) > 0 && slices.Contains(s.hosts, u.LoneSuspect) {
+			return "the network path of " + u.LoneSuspect + " is the lone suspect", nil
+		}
+	}
+	if bad := now.GetFirstBad(); bad != nil && ofThisJob(now.Attempt) {
+		return fmt.Sprintf("it descends from step %d of attempt %d, which is tainted", bad.Step, bad.Attempt), nil
+	}
+	// One verifier's word does not stop a job, or a faulty verifier could keep a sound run from ever ending.
+	if c := now.GetDoubtful().GetNewest(); c.GetWithdrawn() && !now.Doubtful.Dissent && !s.withdrawn && ofThisJob(c.Attempt) {
+		return "its newest checkpoint is " + c.Problem, nil
+	}
+	if d := now.GetDoubtful(); d.GetVerifiersAgree() && ofThisJob(d.Newest.Attempt) && c.offersClean(ctx, now.FullName) {
+		return "two verifiers agree on another result, and what came before it is proved", nil
+	}
+	return "", err
+}
+
+// isAfter reports whether an attempt of the run in now began after the status before was taken.
+func isAfter(before, now *api.RunStatus, attempt uint32) bool {
+	return now.GetFullName() != before.GetFullName() || attempt > before.GetAttempt()
+}
+
+// folder returns the run's folder, if one was given. That may have been a framework's output folder.
+func (c Config) folder() string {
+	if c.Folder == "" {
+		return ""
+	}
+	return filepath.Clean(identity.AuditFolder(c.Folder))
+}
+
+// AwaitFolder returns the run's folder once the job has made it, or has ended. It is "" if none was given.
+func (c Config) AwaitFolder(ctx context.Context, ended <-chan struct{}) string {
+	for c.Folder != "" && identity.Look(c.folder()).Run == "" && sleep(ctx, pollPeriod) {
+		select {
+		case <-ended:
+			return c.folder()
+		default:
+		}
+	}
+	return c.folder()
+}
+
+// folderOf is folder, or else the one that the service knows.
+func (c Config) folderOf(run *api.RunStatus) string { return cmp.Or(c.folder(), run.GetFolder()) }
+
+// namesakes returns the status of each run that has this one's name.
+func (c Config) namesakes(ctx context.Context) ([]*api.RunStatus, error) {
+	all, err := ask(ctx, c, apiconnect.AuditClient.Status, &api.StatusRequest{})
+	return slices.DeleteFunc(all.GetRuns(), func(r *api.RunStatus) bool { return identity.Name(r.FullName) != identity.Name(c.Run) }), err
+}
+
+// hostsOf returns the hosts that have reported a run's newest attempt.
+func (c Config) hostsOf(ctx context.Context, run *api.RunStatus) (names []string, err error) {
+	listed, err := ask(ctx, c, apiconnect.AuditClient.Hosts, &api.HostsRequest{Run: identity.Exact(run.FullName), Limit: mostHosts})
+	for _, h := range listed.GetHosts() {
+		if h.Attempt == run.Attempt {
+			names = append(names, h.Name)
+		}
+	}
+	return names, err
+}
+
+// trainsUnseen returns an error if a job that the watched run does not show has begun to train all the same. One that
+// has not may be waiting in a scheduler's queue.
+func (c Config) trainsUnseen(ctx context.Context, s start, before *api.RunStatus) error {
+	if seen := identity.Look(c.folderOf(before)); seen.Attempt > s.trained && time.Since(seen.Since) > longestUnheard {
+		return fmt.Errorf("none of its evidence has reached this service in %v; run 'replayaudit doctor' on its hosts", longestUnheard)
+	}
+	if c.Folder == "" {
+		return nil
+	}
+	others, err := c.namesakes(ctx)
+	for _, other := range others {
+		if other.Attempt <= s.namesakes[other.FullName] || sameFolder(other.Folder, c.folder()) {
+			continue
+		}
+		hosts, err := c.hostsOf(ctx, other)
+		if err != nil {
+			return err
+		}
+		isForeign := func(host string) bool { return !slices.Contains(s.hosts, host) }
+		if len(hosts) >= min(len(s.hosts), mostHosts) && !slices.ContainsFunc(hosts, isForeign) {
+			return fmt.Errorf("its hosts train in %s, and --folder is %s", other.Folder, c.Folder)
+		}
+	}
+	return err
+}
+
+// compareHosts returns an error if the workers call none of their hosts as Hosts does. It is done once all have reported.
+func (c Config) compareHosts(ctx context.Context, now *api.RunStatus) (done bool, err error) {
+	hosts, unanswered := c.hostsOf(ctx, now)
+	if slices.ContainsFunc(hosts, func(host string) bool { return slices.Contains(c.Hosts, host) }) {
+		return true, nil
+	}
+	if unanswered != nil || len(hosts) < min(max(int(now.Hosts), 1), mostHosts) {
+		return false, nil
+	}
+	return true, fmt.Errorf("the job was stopped, since its host %w", notListed(hosts[0]))
+}
+
+func notListed(host string) error {
+	return fmt.Errorf("%s is not in --hosts; list each host as its workers name it, or set REPLAYAUDIT_HOST for them", host)
+}
+
+func sameFolder(a, b string) bool {
+	here, _ := os.Stat(a)
+	there, _ := os.Stat(b)
+	return a == b || os.SameFile(here, there)
+}
+
+// missingStorage returns an error if the service has checkpoints of a run in a folder that shows none here, and that
+// is not known to have been deleted.
+func (c Config) missingStorage(ctx context.Context) error {
+	if c.Folder == "" || identity.Look(c.Folder).Missing || identity.Look(c.folder()).Run != "" {
+		return nil
+	}
+	runs, err := c.namesakes(ctx)
+	for _, r := range runs {
+		isHere := sameFolder(r.Folder, c.Folder) || filepath.Base(r.Folder) == identity.DefaultFolder && sameFolder(filepath.Dir(r.Folder), c.Folder)
+		if !isHere {
+			continue
+		}
+		listed, err := c.checkpoints(ctx, r)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(listed.Checkpoints, func(each *api.CheckpointStatus) bool { return each.Step > 0 }) {
+			return fmt.Errorf("the service has checkpoints of %s in %s, but this machine sees no run there. Mount its storage. "+
+				"To begin anew, make sure that %s exists, and %s does not", r.FullName, r.Folder, filepath.Dir(c.Folder), c.Folder)
+		}
+	}
+	return err
+}
