@@ -163,3 +163,16 @@ func writeProgram(t *testing.T, path string, text []byte) {
 	defer syscall.ForkLock.RUnlock()
 	fixture.Must(t, os.WriteFile(path, text, 0o777))
 }
+
+func TestAChangedHookHearsOfTheVerdictsThatStand(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.write(fixture.Inquest("run", 5, 2)...)
+	for _, name := range []string{"log", "drain"} {
+		program := filepath.Join(c.dir, name)
+		writeProgram(t, program, []byte("#!/bin/sh\n: >$0.$REPLAYAUDIT_HOST"))
+		c.restartWith("--hook", program)
+		fixture.Eventually(t, name+" hears of h2", func() bool { _, err := os.Stat(program + ".h2"); return err == nil })
+		c.awaitMetric(`replayaudit_hook_waiting_verdicts{hook="command"} 0`)
+	}
+}

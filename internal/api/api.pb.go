@@ -3276,11 +3276,13 @@ func (x *RevocationsResponse) GetRevocations() []*Revocation {
 
 // Delivery is an entry of a stream `sent/HOOK`: a verdict or a suspicion is about to go to that hook, or has gone.
 type Delivery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Verdict       string                 `protobuf:"bytes,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	Host          string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
-	Done          bool                   `protobuf:"varint,3,opt,name=done,proto3" json:"done,omitempty"`
-	Time          *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Verdict string                 `protobuf:"bytes,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Host    string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	Done    bool                   `protobuf:"varint,3,opt,name=done,proto3" json:"done,omitempty"`
+	Time    *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
+	// A checksum of the hook's program or URL.
+	Target        uint32 `protobuf:"fixed32,5,opt,name=target,proto3" json:"target,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3341,6 +3343,13 @@ func (x *Delivery) GetTime() *timestamppb.Timestamp {
 		return x.Time
 	}
 	return nil
+}
+
+func (x *Delivery) GetTarget() uint32 {
+	if x != nil {
+		return x.Target
+	}
+	return 0
 }
 
 type EndRequest struct {
@@ -4752,12 +4761,13 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x12RevocationsRequest\"j\n" +
 	"\x13RevocationsResponse\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\x12=\n" +
-	"\vrevocations\x18\x02 \x03(\v2\x1b.replayaudit.api.RevocationR\vrevocations\"|\n" +
+	"\vrevocations\x18\x02 \x03(\v2\x1b.replayaudit.api.RevocationR\vrevocations\"\x94\x01\n" +
 	"\bDelivery\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x12\n" +
 	"\x04done\x18\x03 \x01(\bR\x04done\x12.\n" +
-	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\x1e\n" +
+	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x16\n" +
+	"\x06target\x18\x05 \x01(\aR\x06target\"\x1e\n" +
 	"\n" +
 	"EndRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\"V\n" +

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"net/http"
 	"net/url"
@@ -47,6 +48,8 @@ func kindOf(e Event) (kind, verdict string) {
 type Hook struct {
 	// Name identifies the hook in the ledger, which records what has been delivered to it.
 	Name string
+	// Target tells it from another program or URL under that name. It is too short to give away a secret in a URL.
+	Target uint32
 	// HostsPerHour bounds how many different hosts it is told of in any hour, unless it is 0.
 	HostsPerHour int
 	// Tell delivers one event. After an error it is called again later.
@@ -61,7 +64,7 @@ func Webhook(address string) (Hook, error) {
 	}
 	// Following a redirect would turn the POST into a GET, whose success means nothing.
 	client := &http.Client{Timeout: webhookTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	return Hook{Name: "webhook", Tell: func(ctx context.Context, e Event) error {
+	return Hook{Name: "webhook", Target: crc32.ChecksumIEEE([]byte(address)), Tell: func(ctx context.Context, e Event) error {
 		body, err := api.JSON(e)
 		if err != nil {
 			return err
@@ -95,7 +98,7 @@ func Command(program string, hostsPerHour int) (Hook, error) {
 	if err != nil {
 		return Hook{}, fmt.Errorf("the hook cannot be run: %w", err)
 	}
-	return Hook{Name: "command", HostsPerHour: hostsPerHour, Tell: func(ctx context.Context, e Event) error {
+	return Hook{Name: "command", Target: crc32.ChecksumIEEE([]byte(program)), HostsPerHour: hostsPerHour, Tell: func(ctx context.Context, e Event) error {
 		body, err := api.JSON(e)
 		if err != nil {
 			return err

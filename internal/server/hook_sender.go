@@ -39,9 +39,9 @@ func (s *server) newHookSender(h hook.Hook) *hookSender {
 	hs := &hookSender{Hook: h, server: s, begun: map[string]bool{}, done: map[string]bool{}, countedAt: map[string]time.Time{}}
 	hs.sent.ledger, hs.sent.name = s.ledger, sentPrefix+h.Name
 	hs.sent.apply = func(d *api.Delivery) {
-		hs.begun[d.Verdict], hs.countedAt[d.Host] = true, d.Time.AsTime()
-		if d.Done {
-			hs.done[d.Verdict] = true
+		hs.countedAt[d.Host] = d.Time.AsTime() // The limit holds across a change of program.
+		if d.Target == h.Target {
+			hs.begun[d.Verdict], hs.done[d.Verdict] = true, hs.done[d.Verdict] || d.Done
 		}
 	}
 	return hs

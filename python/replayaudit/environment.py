@@ -1,5 +1,6 @@
 """Reads environment variables strictly. A name or a value that is not understood is refused."""
 
+import logging
 import os
 import re
 from difflib import SequenceMatcher
@@ -11,6 +12,20 @@ VARIABLES = (
     *("FOLDER", "HOST", "HOSTS", "ISA", "ON_ERROR", "REPLAY_SHARE", "REPORT_ONLY", "RERUNS"),
     *("RESUME", "RUN", "SCREEN", "SERVICE", "SPOOL", "VERIFY"),
 )
+#: Other words that people use for some of them.
+_SYNONYMS = {
+    "FOLDER": "(RUN_|OUTPUT_|CHECKPOINT_)?(DIR|DIRECTORY|PATH|FOLDER)|OUTPUT",
+    "SERVICE": "(SERVICE_|SERVER_)?(ADDR|ADDRESS|URL|ENDPOINT)|SERVERS?",
+    "SPOOL": "SPOOL_(DIR|PATH|FOLDER)",
+    "CREDENTIAL": "CREDENTIALS?_(DIR|PATH|FOLDER)|CERTS?",
+    "RUN": "RUN_(NAME|ID)",
+    "RESUME": "RESUME_(FROM|PATH)",
+}
+#: Those that the product sets or reads elsewhere, and those that Kubernetes sets for a service.
+_NOT_FOR_A_JOB = re.compile(
+    "OFFERED(_BY)?|MAY_MOUNT|WEBHOOK|ENV|EVENT|VERDICT|CHIP|SERIAL|STEP"
+    "|(.*_)?(SERVICE_HOST|PORT(_.*)?)"
+)
 #: Those in which any text would pass for a path.
 _PATHS = "CREDENTIAL", "FOLDER", "RESUME", "SPOOL", "VERIFY"
 #: What a file of variables leaves in a value, and no shell has taken out: quotes, a `~`, a byte
@@ -20,18 +35,22 @@ _STRAY = re.compile(r"""^[~'"\s\ufeff]|\s\Z""")
 _SWITCH = dict.fromkeys(("1", "true", "yes", "on"), True)
 _SWITCH |= dict.fromkeys(("0", "false", "no", "off"), False)
 
+log = logging.getLogger("replayaudit")
+
 
 def check_variables() -> None:
     """Raises ValueError for a misspelt name, or a path with stray characters.
 
-    Other names with the prefix are left alone, since scripts and Kubernetes set their own.
-    internal/typed has the same rules for the command.
+    Other names with the prefix get only a warning, since scripts may set their own.
+    internal/typed checks spelling and paths in the same way for the command.
     """
     known = [_PREFIX + each for each in VARIABLES]
     for name in os.environ.keys() - set(known):
         for meant in known if "REPL" in name.upper() or "AUDIT" in name.upper() else ():
             if meant not in os.environ and _resembles(name, meant):
                 raise ValueError(f"{name!r} is set, but replayaudit reads only {meant}; rename it")
+        if name.startswith(_PREFIX) and not _NOT_FOR_A_JOB.fullmatch(name, len(_PREFIX)):
+            log.warning("replayaudit: %s is set, but replayaudit does not read it", name)
     for name in (_PREFIX + each for each in _PATHS):
         if _STRAY.search(value := os.environ.get(name, "")) and not os.path.exists(value):
             raise ValueError(
@@ -40,7 +59,10 @@ def check_variables() -> None:
 
 
 def _resembles(name: str, meant: str) -> bool:
-    """Whether they differ by one letter, or by two if the name is long."""
+    """Whether they differ by one letter, by two if the name is long, or by a synonym."""
+    synonyms = _SYNONYMS.get(meant.removeprefix(_PREFIX))
+    if synonyms and re.fullmatch(f"{_PREFIX}({synonyms})", name):
+        return True
     typed, right = (re.sub("[^A-Z0-9]", "", each.upper()) for each in (name, meant))
     shared = sum(each.size for each in SequenceMatcher(None, typed, right).get_matching_blocks())
     return max(len(typed), len(right)) - shared <= 1 + (len(meant.removeprefix(_PREFIX)) >= 8)

@@ -84,6 +84,8 @@ def settings():
         ("REPLAY_AUDIT_FOLDER", "FOLDER"),
         ("replayaudit_service", "SERVICE"),
         ("REPLAYAUDIT_HSOT", "HOST"),
+        ("REPLAYAUDIT_DIR", "FOLDER"),
+        ("REPLAYAUDIT_SERVER_URL", "SERVICE"),
         ("REPLAYAUDT_RESUME", "RESUME"),
         ("\ufeffREPLAYAUDIT_RUN", "RUN"),
     ],
@@ -99,6 +101,13 @@ def test_variables_that_the_product_kubernetes_or_a_script_sets_are_left_alone(m
     for name in *others.split(), "DEVICE", "SECRET", "VERSION", "ENV", "INJECT":
         monkeypatch.setenv(f"REPLAYAUDIT_{name}", "1")
     assert settings().run == "r"
+
+
+def test_a_variable_that_nothing_reads_is_mentioned(monkeypatch, caplog):
+    for name in "SAMPLE_RATE", "PORT_7300_TCP":
+        monkeypatch.setenv(f"REPLAYAUDIT_{name}", "1")
+    settings()
+    assert "SAMPLE_RATE is set" in caplog.text and "PORT" not in caplog.text
 
 
 def test_every_variable_that_the_library_reads_is_known_to_the_check():
