@@ -241,6 +241,7 @@ class Stepper:
         if Kind.GRADIENT in run.about_me.kinds:  # The script may have skipped the backward pass.
             runner.end_step()
         samples = gradient.repeatable and self._gradients.replicas_replay
+        samples &= not runner.pairing.stays_on_a_host
         self._coverages.forward_only = runner.forward_only
         self._coverages.foreign_code = self._witness.met_foreign_code
         self._coverages.repeatable = gradient.repeatable
@@ -512,9 +513,20 @@ class Stepper:
             if not self.manager.inquests_paused:
                 never_agreed = self._first_step == 1 and not self._has_updated
                 thread = update.threads.writer
-                finding = inquest.hold(
-                    reasons, check, failed, update.ballot, dispute, changed, never_agreed, thread
-                )
+                with contextlib.ExitStack() as stack:
+                    if "disputes" in reasons and "alarms" not in reasons:
+                        differing = self._witness.chip_of(dispute) if dispute else None
+                        stack.enter_context(self._response.after_a_failed_sample(differing))
+                    finding = inquest.hold(
+                        reasons,
+                        check,
+                        failed,
+                        update.ballot,
+                        dispute,
+                        changed,
+                        never_agreed,
+                        thread,
+                    )
                 finding = self._repaired(update, inquest, finding, failed)
                 self._response.to(finding, repairable=False)
             update.grade = Grade.tainted if finding.spoiled else update.grade

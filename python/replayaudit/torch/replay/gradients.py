@@ -8,7 +8,7 @@ calls from the run that trains.
 
 import logging
 from collections.abc import Callable, Sequence
-from contextlib import nullcontext
+from contextlib import ExitStack, nullcontext
 from dataclasses import dataclass, field
 
 from replayaudit.digest import draw
@@ -68,7 +68,8 @@ class Sample:
     dispute: Claim | None = None
     #: Whether this rank got a wrong result for a sum that is known.
     wrong_sum: bool = False
-    #: Whether any rank found a difference.
+    #: Whether this rank found a difference, and whether any did.
+    differs: bool = False
     failed: bool = False
     #: Whether a rank ran out of memory in one of its runs, which was then compared with no other.
     incomplete: bool = False
@@ -237,7 +238,7 @@ class GradientAudit:
         if not (any(signs.values()) or (self._owed and can_sample)):
             return Finding(), False
         run.note_outputs(gradient)
-        with gradient.aside() if gradient.repeatable else nullcontext():
+        with gradient.aside() if gradient.repeatable else nullcontext(), ExitStack() as stack:
             if gradient.sampled and gradient.repeatable:
                 self.wary = self.wary or gradient.has_changed_hidden()
             sample = Sample() if any(signs.values()) else self._sample(gradient, run, repairs)
@@ -249,6 +250,9 @@ class GradientAudit:
                 if sample.runs:
                     self._unrepeatable = 0
                 return Finding(), False
+            if sample.failed:
+                differing = self._witness.chip_of(sample.dispute) if sample.differs else None
+                stack.enter_context(self._response.after_a_failed_sample(differing))
             calls = CallInquest(self._witness, reasons[0])
             calls.unsteady = gradient.unsteady_inputs()
             inquest = StepInquest(calls, self._runner, gradient, repairs)
@@ -330,7 +334,7 @@ class GradientAudit:
         other_code = any(first.about_me.compare(r.about_me) is Difference.CODE for r in sample.runs)
         other_code = self._world.tally.take(code=other_code and not first.compiled)["code"] > 0
         lone = not sample.runs
-        if other_code or lone:
+        if other_code or lone or runner.pairing.stays_on_a_host:
             self._sample_calls(gradient, first, sample, repairs)
         sample.wrong_sum = first.recorder.exchange.sums.known_sum_is_wrong()
         differs = bool(sample.dispute) or sample.wrong_sum
@@ -355,6 +359,7 @@ class GradientAudit:
             if comparable and not run.shift and run.about_me.kinds != first.about_me.kinds:
                 difference = Difference.NONE
             differs |= run.alarmed or difference not in ignored
+        sample.differs = differs
         sample.failed = bool(self._world.tally.take(differs=differs)["differs"])
         return sample
 

@@ -34,6 +34,8 @@ class Pairing:
         self._ranks = ranks
         #: The number of replicas that can replay each other.
         self.count = 1
+        #: Whether the newest sample left some rank's batch on its own host, whose fault it shares.
+        self.stays_on_a_host = False
 
     def learn(self, partners: Collection[int]) -> None:
         """After the first step. Under expert parallelism, several peers make up one replica."""
@@ -69,6 +71,8 @@ class Pairing:
         while candidates and len(chosen) < 2:
             mine = json.dumps(list(map(objections, candidates))).encode()
             totals = json.loads(world.side_channel.all_reduce(mine, _add))
+            if not chosen:
+                self.stays_on_a_host = min(totals) > 0 and world.roster.host_count > 1
             chosen.append(candidates.pop(totals.index(min(totals))))
         return chosen
 

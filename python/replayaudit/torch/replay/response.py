@@ -1,12 +1,16 @@
 """What follows any inquest: its cases go to the service, and the job acts on the finding."""
 
+import contextlib
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
-from replayaudit.evidence_pb2 import Chip
+from replayaudit.evidence_pb2 import Chip, Grade, Work
 from replayaudit.group.world import World
 from replayaudit.manager import Manager
+from replayaudit.record import reporting
+from replayaudit.replay.doubts import open_doubt
 from replayaudit.replay.inquest import Finding
+from replayaudit.replay.witnesses import RELAYS
 from replayaudit.torch.check.fingerprint import Rehashing
 from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.replay.disputes import CallInquest
@@ -21,6 +25,27 @@ class Response:
         self, world: World, manager: Manager, advice: Callable[[dict[str, Chip]], str]
     ) -> None:
         self._world, self.manager, self._advice = world, manager, advice
+        self._open_sample: Work | None = None
+
+    @contextlib.contextmanager
+    def after_a_failed_sample(self, differing: Chip | None) -> Iterator[None]:
+        """For its inquest. If that is cut short, what followed the last passed sample is withdrawn.
+
+        `differing` is the chip whose work this rank has seen differ, if any. The service hears only
+        of an inquest that fails, since its doubt would stay if the script proved to be the cause.
+        """
+        world, doubt = self._world, None
+        work = world.work(Work.gradient, b"")
+        speaks = differing or world.roster.reporters.get(world.rank, RELAYS) < RELAYS
+        if speaks and world.lineage.step and world.lineage.grade != Grade.tainted:
+            doubt = open_doubt(world, work, differing or world.chip)
+            world.folder.note_open_sample(doubt.last_passed_sample, work)
+        self._open_sample = work
+        try:
+            yield
+        finally:
+            if self._open_sample and doubt and differing:
+                reporting.report_failed_sample(world, doubt)
 
     def close(self, inquest: CallInquest, refusal: str = "") -> Finding:
         """With a `refusal`, the script is what is wrong, and it raises SetupError."""
@@ -29,6 +54,9 @@ class Response:
             raise SetupError(refusal or inquest.note)
         inquest.note, inquest.blames_script = refusal or inquest.note, bool(refusal)
         finding = inquest.close()
+        sample, self._open_sample = self._open_sample, None
+        if sample and self._world.rank == 0:
+            self._world.folder.forget_open_sample(sample)
         if refusal:
             raise SetupError(refusal)
         return finding

@@ -11,7 +11,7 @@ from zipfile import BadZipFile, ZipFile
 from torch import Tensor
 
 from replayaudit.digest import digest
-from replayaudit.evidence_pb2 import Claim, Work
+from replayaudit.evidence_pb2 import Chip, Claim, Work
 from replayaudit.group.world import World
 from replayaudit.job import Outcome
 from replayaudit.replay.witnesses import WitnessPool
@@ -57,6 +57,10 @@ class Witness:
 
     def claim(self, work: Work, result: int, replay: bool = False) -> Claim:
         return self.world.claim(work, outcome_of(result), replay)
+
+    def chip_of(self, dispute: Claim | None) -> Chip:
+        """The chip whose work it is about. Without a dispute, this one."""
+        return self.world.roster.chips[dispute.work.rank if dispute else self.world.rank]
 
     def offer(self, evidence: Evidence) -> Work:
         """Posts a call and its inputs for other ranks to fetch."""
