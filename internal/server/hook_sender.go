@@ -131,7 +131,7 @@ func (hs *hookSender) deliver(ctx context.Context, e hook.Event) error {
 		return nil // It was repaired since this round began.
 	}
 	note := func(done bool) error {
-		return hs.sent.append(ctx, hs.sent.end(), []*api.Delivery{{Verdict: id, Host: ownHost, Done: done, Time: timestamppb.Now()}})
+		return hs.sent.append(ctx, hs.sent.end(), []*api.Delivery{{Verdict: id, Host: ownHost, Done: done, Target: hs.Target, Time: timestamppb.Now()}})
 	}
 	// Record the host against the rate limit before running the hook, because the node may die right
 	// afterwards. That covers an hour of tries, and a host that is taken counts for an hour from then.
