@@ -120,3 +120,18 @@ func TestCommandsAtOnceFollowAnOwnServiceThatMoves(t *testing.T) {
 	}
 	commands.Wait()
 }
+
+func TestAnOwnServiceIsAskedIfTheSharedOneDoesNotKnowTheRun(t *testing.T) {
+	folder, c := finishedJob(t), startCluster(t, 1)
+	resume := func() error {
+		cmd := command("resume", folder)
+		cmd.Env = append(cmd.Env, "REPLAYAUDIT_SERVICE="+c.addresses[0])
+		return cmd.Run()
+	}
+	fixture.Must(t, resume())
+	fixture.Must(t, errors.Join(os.MkdirAll(filepath.Join(folder, "attempts", "2.shared"), 0o700), os.Mkdir(filepath.Join(folder, "launches"), 0o700),
+		os.WriteFile(filepath.Join(folder, "launches", "newest"), []byte("2 1"), 0o600)))
+	if resume() == nil {
+		t.Error("it is asked though the run has left it")
+	}
+}

@@ -23,6 +23,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/embedded"
 	"github.com/replayaudit/replayaudit/internal/identity"
+	"github.com/replayaudit/replayaudit/internal/notes"
 )
 
 const defaultAddress = "127.0.0.1:7300"
@@ -96,8 +97,9 @@ func addQuery(cmd *cobra.Command, run func(ctx context.Context, q *query, args [
 			}
 		}
 		byFolder := takesRun && len(args) > 0 && strings.Contains(args[0], "/")
-		if byFolder && noService && embedded.Exists(args[0]) {
+		if byFolder && embedded.Exists(args[0]) && (noService || !cmd.Flags().Changed("service") && q.isUnknownTo(cmd.Context(), service, args[0])) {
 			service = args[0]
+			os.Unsetenv("REPLAYAUDIT_SERVICE") // A verifier's job must report there too.
 		}
 		if strings.Contains(service, "/") && embedded.Exists(service) {
 			slog.SetLogLoggerLevel(slog.LevelError)
@@ -118,6 +120,18 @@ func addQuery(cmd *cobra.Command, run func(ctx context.Context, q *query, args [
 		return run(cmd.Context(), q, args)
 	}
 	root.AddCommand(cmd)
+}
+
+// isUnknownTo reports whether a shared service is sure not to know the run in a folder, which has not left its own.
+func (q *query) isUnknownTo(ctx context.Context, service, folder string) bool {
+	label, unlabelled := identity.ReadLabel(folder)
+	left, unread := notes.LeftOwnService(folder)
+	shared, err := client.NewAs(ownCredential, service)
+	if left || cmp.Or(unlabelled, unread, err) != nil {
+		return false
+	}
+	_, err = ask(ctx, &query{service: shared, timeout: q.timeout}, apiconnect.AuditClient.Status, &api.StatusRequest{Run: label.Run})
+	return exitsWith(err, exitUnknownRun)
 }
 
 func ownServiceError(err error) error {

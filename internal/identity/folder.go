@@ -27,14 +27,19 @@ const TrainingFile = "training"
 // DefaultFolder is the name of a run's folder in its framework's output folder.
 const DefaultFolder = "replayaudit"
 
-// AuditFolder returns the audit's own folder, if folder is a framework's output folder that holds one.
+// AuditFolder returns the audit's own folder, if folder is a framework's output folder that holds one, readable or not.
 // Otherwise it returns folder.
 func AuditFolder(folder string) string {
 	inside := filepath.Join(folder, DefaultFolder)
-	if _, err := os.Stat(filepath.Join(inside, LabelFile)); err == nil {
+	if _, err := os.Stat(filepath.Join(inside, LabelFile)); !errors.Is(err, fs.ErrNotExist) && isFolder(inside) {
 		return inside + "/"
 	}
 	return folder
+}
+
+func isFolder(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.IsDir()
 }
 
 // Label is what LabelFile holds.
