@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -45,9 +46,17 @@ The address holds a secret. Whoever has it can read and change the job's ledger 
 		if err != nil {
 			return err
 		}
-		proxy, path := embedded.Proxy(folder)
+		whole, err := filepath.Abs(folder)
+		if err != nil {
+			return err
+		}
+		service, path := embedded.Proxy(folder)
+		proxy := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Replayaudit-Folder", url.PathEscape(whole)) // for the commands that the page suggests
+			service.ServeHTTP(w, r)
+		})
 		page := fmt.Sprint("http://", listener.Addr(), path)
-		fmt.Fprintf(cmd.OutOrStdout(), "The dashboard is at %s until you press Ctrl-C.\nTo the commands that it suggests, add: --service %s/\n", page, filepath.Clean(folder))
+		fmt.Fprintf(cmd.OutOrStdout(), "The dashboard is at %s until you press Ctrl-C.\n", page)
 		if os.Getenv("DISPLAY")+os.Getenv("WAYLAND_DISPLAY") != "" {
 			defer openInBrowser(page, folder)()
 		}

@@ -21,16 +21,30 @@ export const byId = (id) => document.getElementById(id);
 
 const drawn = new Map();
 
-/** Replaces the contents of the element `id`, keeping its scroll position. Does nothing if they are unchanged. */
+/** Replaces the contents of the element `id`, keeping its scroll position and focus. Does nothing if they are unchanged. */
 export function show(id, ...children) {
   const fresh = h("div", children), section = byId(id);
   if (drawn.get(id) === fresh.innerHTML) return;
   drawn.set(id, fresh.innerHTML);
   const scroller = () => section.querySelector(".scroll") ?? section;
   const top = scroller().scrollTop;
+  const stops = () => [...section.querySelectorAll("a, button, .scroll")], nameOf = (stop) => stop.getAttribute("href") ?? stop.tagName;
+  const focused = document.activeElement, place = stops().indexOf(focused);
+  const alike = () => stops().filter((stop) => nameOf(stop) === nameOf(focused)), among = place >= 0 && alike().indexOf(focused);
   section.replaceChildren(...fresh.childNodes);
+  if (place >= 0) (alike()[among] ?? stops()[place] ?? stops().at(-1))?.focus({ preventScroll: true });
   scroller().scrollTop = top;
 }
+
+/** What the last answers said: the folder whose own service this is, if any, and each run's shortest name by its full one. */
+export const service = { folder: "", labels: new Map() };
+
+/** What a command must call a run. */
+export const runWord = (run) => quote(service.folder || run.run);
+/** The end of a command that takes no run. */
+export const serviceFlag = () => service.folder && ` --service ${quote(service.folder)}`;
+/** The `verify` command that the service gave, which calls the run by its name. */
+export const verifyCommand = (text) => command(service.folder ? text.replace(/ verify \S+/, () => ` verify ${runWord()}`) : text);
 
 /** A shell command with a button that copies it. */
 export function command(text) {
@@ -65,6 +79,9 @@ export const date = (time) => new Date(time).toLocaleString("sv-SE");
 
 /** A link to another view of this page, such as { host: "h2" }. */
 export const link = (text, view) => Object.assign(h("a", text), { href: `#${new URLSearchParams(view)}` });
-export const runLink = (run) => link(run, { run });
+export function runLink(fullName) {
+  const run = service.labels.get(fullName) ?? fullName;
+  return link(run, { run });
+}
 export const hostLink = (host) => link(host, { host });
 export const verdictLink = (id) => link(id, { verdict: id });

@@ -1,6 +1,6 @@
 // The pages that span all runs: every named or suspect machine, one machine, and one verdict.
 
-import { at, command, count, date, h, hostLink, link, number, quote, runLink, verdictLink } from "./dom.js";
+import { at, command, count, date, h, hostLink, link, number, quote, runLink, serviceFlag, verdictLink } from "./dom.js";
 import { doubtful, evidence } from "./sections.js";
 
 const STATES = { named: ["✖ Named", "bad"], suspect: ["⚠ Suspect", "warn"], repaired: ["✔ Repaired", "good"] };
@@ -11,9 +11,9 @@ const state = (machine) => h(`b.${STATES[machine.state][1]}`, machine.lone_suspe
 /** A machine's verdicts, repairs and suspicions, newest first. */
 function history(machine) {
   return [
-    ...machine.verdicts.map((v) => [v.time, h("span.bad", "Named: "), `${v.chip} in `, runLink(v.run), ` at ${at(v)}; verdict `, verdictLink(v.id)]),
+    ...machine.verdicts.map((v) => [v.time, h("span.bad", "Named: "), `${v.chip} in `, runLink(v.run_full_name), ` at ${at(v)}; verdict `, verdictLink(v.id)]),
     ...machine.repairs.map((r) => [r.time, h("span.good", "Repaired"), r.operator && ` by ${r.operator}`, `: ${r.note}`]),
-    ...machine.suspicions.map((s) => [s.time, h("span.warn", s.lone ? "Lone suspect" : s.hosts === 1 ? "Suspect" : `One of ${number(s.hosts)} suspects`), " in ", runLink(s.run), ` at ${at(s.work)}: ${s.reason}`]),
+    ...machine.suspicions.map((s) => [s.time, h("span.warn", s.lone ? "Lone suspect" : s.hosts === 1 ? "Suspect" : `One of ${number(s.hosts)} suspects`), " in ", runLink(s.run_full_name), ` at ${at(s.work)}: ${s.reason}`]),
   ].sort(([a], [b]) => new Date(b) - new Date(a)).map(([time, ...what]) => h("div.event", h("span.quiet", date(time)), h("span", what)));
 }
 
@@ -37,14 +37,14 @@ export function machine(host, { machines: [found] }) {
   if (!found) return [h("h2", "Machine"), h("p.headline", host), h("p", "It has never been named or suspect.")];
   return [
     h("h2", "Machine"), h("p.headline", `${host} `, state(found)), h("p.quiet", `Since ${date(found.since)}.`), history(found),
-    (found.state === "named" || found.lone_suspect) && command(`replayaudit repair ${quote(host)} --note 'what was done'`),
+    (found.state === "named" || found.lone_suspect) && command(`replayaudit repair ${quote(host)} --note 'what was done'${serviceFlag()}`),
   ];
 }
 
 export function oneVerdict({ verdict: v, doubtful: checkpoints }) {
   return [
     h("h2", "Verdict"), h(`p.headline.${v.repaired ? "quiet" : "bad"}`, "✖ Host ", hostLink(v.host), " computed wrong numbers"),
-    h("p", `${date(v.time)}, in `, runLink(v.run), "."), evidence(v), doubtful(checkpoints),
-    h("p", "To send the evidence to the chip's vendor:"), command(`replayaudit export ${quote(v.id)}`),
+    h("p", `${date(v.time)}, in `, runLink(v.run_full_name), "."), evidence(v), doubtful(checkpoints),
+    h("p", "To send the evidence to the chip's vendor:"), command(`replayaudit export ${quote(v.id)}${serviceFlag()}`),
   ];
 }

@@ -1,6 +1,6 @@
 // The page's main loop: polls the node that served the page, and draws the view that the URL's hash asks for.
 
-import { age, byId, count, h, runLink, show } from "./dom.js";
+import { age, byId, count, h, runLink, service, show } from "./dom.js";
 import { fleet, machine, oneVerdict } from "./fleet.js";
 import { cases, figures, hosts, ledger, resume, troubled, verdict } from "./sections.js";
 import { timeline } from "./timeline.js";
@@ -23,6 +23,8 @@ async function call(method, request) {
     body: JSON.stringify(request),
     signal: AbortSignal.timeout(TIMEOUT_MS),
   });
+  if (!response.headers.get("Content-Type")?.includes("json")) throw new Error((await response.text()).trim().slice(0, 200) || response.statusText);
+  service.folder = decodeURIComponent(response.headers.get("Replayaudit-Folder") ?? "");
   const answer = await response.json();
   if (!response.ok) throw Object.assign(new Error(answer.message), { code: answer.code });
   return answer;
@@ -41,10 +43,11 @@ let details = {};
 
 /** Returns a run's verdicts and checkpoints, from the last fetch if the run's status is unchanged. */
 async function fetchDetails(run) {
-  const key = JSON.stringify([run.run, run.attempt, run.named, run.unrepaired, run.resume, run.unproved, run.lost, run.first_bad, run.unresolved.length, run.disputes, run.doubtful, run.activity]);
+  const key = JSON.stringify([run.full_name, run.attempt, run.named, run.unrepaired, run.resume, run.unproved, run.lost, run.first_bad, run.unresolved.length, run.disputes, run.doubtful, run.activity]);
   if (key === details.key && !details.stale && Date.now() - details.time < DETAILS_FRESH_MS) return details;
+  details = {}; // If this fails halfway, the table of hosts is no longer theirs.
   const [named, graded] = await Promise.all([
-    allVerdicts(run.run), call("Checkpoints", { run: run.run, page_size: CHECKPOINTS_SHOWN }), drawHosts(),
+    allVerdicts(run.full_name), call("Checkpoints", { run: run.full_name, page_size: CHECKPOINTS_SHOWN }), drawHosts(),
   ]);
   return (details = { key, time: Date.now(), verdicts: named.verdicts, checkpoints: graded.checkpoints, stale: named.stale || graded.stale });
 }
@@ -78,19 +81,35 @@ async function drawFleet() {
   return answer.stale;
 }
 
+const isChosen = (run) => [run.run, run.full_name].includes(chosenRun());
+
+/** The chosen run's status. One whose name has passed to another run is not listed, so it is asked for. */
+async function findChosen(runs) {
+  if (!chosenRun() || runs.some(isChosen)) return { run: runs.find(isChosen) };
+  try {
+    const { runs: [run], stale } = await call("Status", { run: chosenRun() });
+    return { run, stale, refusal: "The node cannot answer yet." };
+  } catch (error) {
+    if (!["not_found", "invalid_argument", "failed_precondition"].includes(error.code)) throw error;
+    return { refusal: error.code === "failed_precondition" && `Several runs are called ${chosenRun()}. Choose one above.` };
+  }
+}
+
 function drawRuns(runs) {
+  service.labels = new Map(runs.map((run) => [run.full_name, run.run]));
   if (!chosenRun() && !spansRuns() && runs.length) history.replaceState(null, "", `#run=${(runs.find(troubled) ?? runs[0]).run}`);
   show("run", runs.map((run) => new Option((troubled(run) ? "⚠ " : "") + run.run, run.run)));
-  if (byId("run").value !== chosenRun()) byId("run").value = chosenRun();
-  const others = runs.filter((run) => run.run !== chosenRun() && troubled(run));
+  const chosen = runs.find(isChosen)?.run ?? "";
+  if (byId("run").value !== chosen) byId("run").value = chosen;
+  const others = runs.filter((run) => !isChosen(run) && troubled(run));
   show("others", others.length > 0 && h("span.warn", `⚠ ${count(others.length, "other run")} in trouble: `,
-    others.slice(0, 4).map((run) => runLink(run.run))));
+    others.slice(0, 4).map((run) => runLink(run.full_name))));
 }
 
 async function drawHosts() {
   const request = { run: chosenRun(), search: byId("search").value.trim() };
-  const answer = await call("Hosts", request);
-  if (request.run === chosenRun() && request.search === byId("search").value.trim()) show("hosts", hosts(answer, request.search));
+  const [answer, { machines }] = await Promise.all([call("Hosts", request), call("Machines", {})]);
+  if (request.run === chosenRun() && request.search === byId("search").value.trim()) show("hosts", hosts(answer, request.search, machines));
 }
 
 let nodes = { members: [] };
@@ -108,21 +127,23 @@ async function draw() {
   askNodes();
   show("ledger", ledger(status, nodes.members));
   if (status.stale && !status.runs.length) return status.problem;
-  drawRuns(status.runs);
+  const asked = location.hash, found = await findChosen(status.runs);
+  if (asked !== location.hash) return status.problem;
+  drawRuns([...new Set([...status.runs, found.run].filter(Boolean))]);
   if (spansRuns()) return (await drawFleet()) ? status.problem || UNCONFIRMED : status.problem;
-  const run = status.runs.find((each) => each.run === chosenRun());
+  const hash = location.hash, run = found.run ?? status.runs.find(isChosen);
   if (run) {
     const { verdicts, checkpoints, stale } = await fetchDetails(run);
-    if (run.run !== chosenRun()) return status.problem;
+    if (hash !== location.hash) return status.problem;
     show("verdict", verdict(run, verdicts));
     show("resume", resume(run));
     show("figures", figures(run));
     show("timeline", timeline(run, checkpoints, verdicts));
     show("cases", cases(run, verdicts));
     document.title = `${troubled(run) ? "⚠ " : ""}${run.run} · replayaudit`;
-    if (stale) status.problem ||= UNCONFIRMED;
+    if (stale || found.stale) status.problem ||= UNCONFIRMED;
   }
-  show("empty", status.runs.length ? `No run is called ${chosenRun()}. Choose one above.` : "No run has sent evidence yet.");
+  show("empty", found.refusal || (status.runs.length ? `No run is called ${chosenRun()}. Choose one above.` : "No run has sent evidence yet."));
   reveal(run ? "details" : "empty");
   return status.problem;
 }
@@ -134,8 +155,10 @@ async function poll() {
   polling = true;
   clearTimeout(timer);
   let refused = false;
+  const hash = location.hash;
   const problem = await draw().catch((error) => {
     refused = ["unauthenticated", "permission_denied"].includes(error.code);
+    show("ledger", ledger());
     if (!refused) return `this node does not answer (${error.message}); try another`;
     show("refusal", localStorage.getItem("token") && h("span.bad", `✖ Refused: ${error.message}.`));
     reveal("sign-in");
@@ -145,7 +168,7 @@ async function poll() {
   show("stale", problem && `⚠ Stale: ${problem}.`);
   show("live", refused ? "Not signed in" : problem ? h("span.warn", "⚠ Stale", confirmedAt && ` for ${age(confirmedAt)}`) : h("span.good", "● Live"));
   polling = false;
-  timer = setTimeout(poll, POLL_MS);
+  timer = setTimeout(poll, hash === location.hash ? POLL_MS : 0);
 }
 
 let typing;
@@ -160,5 +183,11 @@ byId("sign-in").onsubmit = (event) => {
   event.target.reset();
   poll();
 };
-onhashchange = document.onvisibilitychange = poll;
+onhashchange = () => { // What is drawn belongs to the view that was left.
+  show("empty", "The node has given no answer for this view yet.");
+  if (byId("sign-in").hidden) reveal("empty");
+  document.title = "replayaudit";
+  poll();
+};
+document.onvisibilitychange = poll;
 poll();

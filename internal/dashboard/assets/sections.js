@@ -1,7 +1,7 @@
 // The sections of a run's page. Each function turns answers of the API into one section. A colour always
 // comes with a sign and a word, so that the page can be read without colour.
 
-import { age, at, command, count, h, hostLink, number, quote, some, verdictLink } from "./dom.js";
+import { age, at, command, count, h, hostLink, number, runWord, some, verdictLink, verifyCommand } from "./dom.js";
 
 const CASES_SHOWN = 50;
 
@@ -55,10 +55,10 @@ export function verdict(run, verdicts) {
       h("p", standing.length > 1 ? "First, chip " : "Chip ", h("b", first.chip), ` got a wrong ${WORK[first.work?.kind] ?? "result"} at ${at(first)}. `,
         `Replays on ${some(first.witnesses.map((w) => w.host), 3)} agree with each other, against it.`,
         first.replay && " It was checking another chip, so this did not harm training."),
-      command(`replayaudit verdicts ${quote(run.run)}`),
+      command(`replayaudit verdicts ${runWord(run)}`),
     ];
   } else if (silent(run)) {
-    body = [h("p.headline.bad", `✖ Silent since ${at(run.activity)}`), h("p", "If the job was killed on purpose, say so:"), command(`replayaudit end ${quote(run.run)}`)];
+    body = [h("p.headline.bad", `✖ Silent since ${at(run.activity)}`), h("p", "If the job was killed on purpose, say so:"), command(`replayaudit end ${runWord(run)}`)];
   } else if (problems.length) {
     body = h("p.headline.warn", verdicts.length + run.training_on_named.length ? "⚠ This run needs attention" : "⚠ Nobody is named, but there is trouble");
   } else if (run.open.length) {
@@ -79,7 +79,7 @@ export const doubtful = (d) => d && [
     `from ${at(d.oldest)} to ${at(d.newest)}, and not recommended. `,
     d.withdrawn > 0 && `${number(d.withdrawn)} withdrawn. `, `Of the newest: ${d.newest.doubt}. `,
     noProof(d) || "A PyTorch job can prove its steps on other machines:"),
-  noProof(d) ? null : command(d.verify_command),
+  noProof(d) ? null : verifyCommand(d.verify_command),
   h("p", noProof(d) ? "You can" : "Or", " go on at your own risk, with ", h("code", "--accept-doubtful"), " or ", h("code", "REPLAYAUDIT_ACCEPT_DOUBTFUL=1"), "."),
 ];
 
@@ -93,9 +93,9 @@ function unproved(run) {
       c.screening && `${(100 * c.screening.coverage * (c.screening.arithmetic ?? 0)).toFixed(1)}% of the matrix products were checked, to a relative error of ${+c.screening.tolerance.toPrecision(2)}. `,
       h("code", c.path)),
     c.screening?.unseen.length > 0 && h("p", `Its checks do not see: ${c.screening.unseen.join("; ")}.`),
-    verify ? [h("p", "A PyTorch job can prove it on other machines:"), command(verify)] : null,
+    verify ? [h("p", "A PyTorch job can prove it on other machines:"), verifyCommand(verify)] : null,
     h("p", "To go on from it unproved:"),
-    command(`replayaudit resume ${quote(run.run)} --accept ${c.grade}`),
+    command(`replayaudit resume ${runWord(run)} --accept ${c.grade}`),
   ];
 }
 
@@ -107,13 +107,13 @@ export function resume(run) {
   if (!c) {
     return [h("h2", "Resume point"), run.doubtful || run.unproved ? h("p.headline.warn", "⚠ No checkpoint is recommended")
       : lost.length ? h("p.headline.bad", "✖ No checkpoint is usable") : h("p.headline.warn", "○ No checkpoint is certified"),
-      lost, unproved(run) ?? command(`replayaudit checkpoints ${quote(run.run)}`), doubtful(run.doubtful)];
+      lost, unproved(run) ?? command(`replayaudit checkpoints ${runWord(run)}`), doubtful(run.doubtful)];
   }
   return [
     h("h2", "Resume point"),
     h("p.headline.good", `✔ Step ${number(c.step)} is ${c.grade}`),
     h("p", `Attempt ${c.attempt}. `, h("code", c.path)),
-    command(`replayaudit resume ${quote(run.run)}`),
+    command(`replayaudit resume ${runWord(run)}`),
     lost,
     unproved(run),
     doubtful(run.doubtful),
@@ -149,14 +149,19 @@ export function cases(run, verdicts) {
   const total = verdicts.length + run.unresolved.length + run.open.length;
   const articles = [...verdicts.slice(0, CASES_SHOWN).map(evidence), ...run.unresolved.map(undecided("⚠ Unresolved")), ...run.open.map(undecided("○ Open"))];
   if (!total) return h("p.quiet", "No work has been disputed. A named chip's claim appears here, beside the two replays that contradict it.");
-  return [articles, total > articles.length && h("p.quiet", `${count(total - articles.length, "more verdict")}: replayaudit verdicts ${run.run}`)];
+  return [articles, total > articles.length && h("p.quiet", `${count(total - articles.length, "more verdict")}: replayaudit verdicts ${runWord(run)}`)];
 }
 
-/** The table of hosts, from an answer to Hosts for the text `search`. */
-export function hosts(answer, search) {
+/** The table of hosts, from an answer to Hosts for the text `search`. `machines` has their records over all runs. */
+export function hosts(answer, search, machines) {
+  if (!answer.matched && !search) return h("p.quiet", "The hosts are not known: none has reported since the judging node took over.");
   const state = (host) => {
-    if (host.named.length) return h("b.bad", `✖ Named: ${some(host.named, 4)}`);
-    if (host.suspected.length) return h("span.warn", `⚠ Suspected: ${some(host.suspected, 4)}`);
+    const record = machines.find((each) => each.host === host.name);
+    const named = record ? [...new Set(record.verdicts.filter((v) => !v.repaired).map((v) => v.chip))] : host.named;
+    if (named.length || record?.state === "named") return h("b.bad", `✖ Named: ${some(named, 4)}`);
+    if (record?.state === "repaired" && !host.dropped && !host.silent) return h("span.good", "✔ Repaired");
+    if (record?.lone_suspect && !host.suspected.length) return h("span.warn", "⚠ Lone suspect");
+    if (host.suspected.length && record?.state !== "repaired") return h("span.warn", `⚠ Suspected: ${some(host.suspected, 4)}`);
     if (host.dropped) return h("span.warn", `⚠ Spool was full for ${count(host.dropped, "record")}`);
     return host.silent ? h("span.warn", "○ Silent") : h("span.good", "✔ No complaint");
   };
@@ -169,8 +174,9 @@ export function hosts(answer, search) {
   ];
 }
 
-/** The health of the service's nodes. */
+/** The health of the service's nodes. Without `status`, this node gave no answer. */
 export function ledger(status, members) {
+  if (!status) return [h("h2", "Ledger"), h("b.bad", "✖ Not known: this page cannot reach its node.")];
   const unhealthy = members.filter((member) => member.problem);
   const role = ({ name }) => name + (name === status.leader ? " (leads)" : "");
   return [

@@ -38,7 +38,9 @@ export function timeline(run, checkpoints, verdicts) {
   });
   const gone = (c) => (!c.available && !c.disputed && !c.withdrawn && !["pending", "tainted"].includes(c.grade) ? " gone" : "");
   const mark = (c) => MARKS[c.disputed ? "disputed" : c.withdrawn ? "withdrawn" : c.doubt ? "doubtful" : c.grade];
-  const marks = checkpoints.filter(shown).map((c) => text(x(c.step), y(c.attempt) + 5.5, `mark ${mark(c)[1]}${gone(c)}`, mark(c)[0],
+  // A proof has its original's place, and is drawn over it while it can be used.
+  const isProof = (c) => c.grade === "clean" && c.available;
+  const marks = checkpoints.filter(shown).sort((a, b) => isProof(a) - isProof(b)).map((c) => text(x(c.step), y(c.attempt) + 5.5, `mark ${mark(c)[1]}${gone(c)}`, mark(c)[0],
     `${c.grade}${c.rescue ? " rescue" : ""} checkpoint at ${at(c)}, ${date(c.time)}${(c.problem || c.doubt) && `: ${c.problem || c.doubt}`}`));
   // Checkpoints come newest first. Each shows when it was graded, as far as there is room.
   const timed = [], today = checkpoints.every((c) => Date.now() - new Date(c.time) < DAY_MS / 2);
