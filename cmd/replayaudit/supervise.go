@@ -29,14 +29,14 @@ too, and so is one that fails for another reason, up to twice from one place.
 That checkpoint may be screened or sampled, since it holds what an unbroken job would hold. The log then says
 "going on, unproved". Give --accept clean, or set REPLAYAUDIT_ACCEPT, to restart only from a proved one.
 If an unresolved case suspects one host alone, that host is left out without a verdict, while spares last,
-until its repair is recorded. If damaged messages point to it, a running job is stopped for that.
+until its repair is recorded. A running job is stopped for that.
 If every checkpoint after step 0 holds unproved steps of such a chip, it stops: run 'replayaudit verify',
 or give --accept-doubtful.
 
 COMMAND starts the whole job and ends with it. It finds in its environment:
   REPLAYAUDIT_RUN         the run's name
   REPLAYAUDIT_HOSTS       the hosts to use, as A,B,...
-  REPLAYAUDIT_RESUME      the checkpoint to resume from; empty if the service knows of none
+  REPLAYAUDIT_RESUME      the checkpoint to resume from; if the run has none, whatever you set it to
   REPLAYAUDIT_OFFERED     the same, which tells the library that the job is supervised
   REPLAYAUDIT_OFFERED_BY  the service that was asked
   REPLAYAUDIT_ACCEPT      the lowest grade to resume from, if one is known
@@ -85,6 +85,9 @@ Exit codes:
 			if config.Folder, err = filepath.Abs(config.Folder); err != nil {
 				return err
 			}
+		}
+		if begin := os.Getenv("REPLAYAUDIT_RESUME"); begin != "recommended" {
+			config.Begin = begin
 		}
 		config.Addresses = addresses()
 		if config.Service, err = client.NewAs(ownCredential, config.Addresses); err != nil {

@@ -209,3 +209,45 @@ func TestASupervisorKeepsTheOperatorsGradeApartFromItsOwn(t *testing.T) {
 		t.Errorf("with REPLAYAUDIT_ACCEPT=clean the job got %q: %v", said, err)
 	}
 }
+
+func TestASupervisorNeitherDropsNorRepeatsAnOrderToBeginElsewhere(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	ordered := func() string {
+		cmd := command(strings.Fields("supervise run --hosts h0 --need 1 --settle 0s" + c.service + " -- printenv REPLAYAUDIT_RESUME REPLAYAUDIT_OFFERED")...)
+		cmd.Env = append(cmd.Env, "REPLAYAUDIT_RESUME=/base/step-12")
+		said, _ := cmd.CombinedOutput()
+		return string(said)
+	}
+	if said := ordered(); !strings.Contains(said, "\n/base/step-12\n\n") {
+		t.Errorf("a new run did not get the order: %s", said)
+	}
+	c.certify("run", 20, pb.Grade_clean)
+	if said := ordered(); !strings.Contains(said, "unset it") || strings.Contains(said, "starting the job") {
+		t.Errorf("a run with checkpoints was not refused: %s", said)
+	}
+}
+
+func TestASupervisorSwapsOutAnyLoneSuspect(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	s := c.supervised("--hosts h0,h1,h2,h3 --need 3", "echo $REPLAYAUDIT_HOSTS >>starts; "+worker)
+	fixture.Must(t, s.Start())
+	s.await("starts", "h0,h1,h2")
+	c.write(untraced("run", 5, 2)...)
+	s.await("supervise.log", "h2 is the lone suspect")
+	s.await("starts", "h0,h1,h3")
+}
+
+func TestASupervisorStopsAJobWhoseEveryCheckpointTwoVerifiersRefute(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	s := c.supervised("--hosts h0,h1,h2 --need 3", worker)
+	fixture.Must(t, s.Start())
+	s.await("worker", "\n")
+	c.certify("run", 50, pb.Grade_screened)
+	c.dissent(0, "a")
+	c.dissent(1, "a")
+	s.await("supervise.log", "two verifiers agree")
+	s.callsAPerson("nowhere to resume from")
+}

@@ -33,7 +33,10 @@ func (c Config) launch(s start) (*job, error) {
 	keeper.Args[0], keeper.ExtraFiles = os.Args[0], []*os.File{keepers}
 	j := &job{cmd: keeper, leash: ours, ended: make(chan struct{})}
 	j.cmd.Env = append(os.Environ(), "REPLAYAUDIT_RUN="+c.Run, "REPLAYAUDIT_HOSTS="+strings.Join(s.hosts, ","), "REPLAYAUDIT_RESUME="+s.resume)
-	// These tell the library that REPLAYAUDIT_RESUME is no person's order. A PyTorch job then asks the service
+	if c.Begin != "" && s.step == 0 {
+		j.cmd.Env = append(j.cmd.Env, "REPLAYAUDIT_RESUME="+c.Begin)
+	}
+	// These tell the library when REPLAYAUDIT_RESUME is no person's order. A PyTorch job then asks the service
 	// itself, each time that its workers start.
 	j.cmd.Env = append(j.cmd.Env, "REPLAYAUDIT_OFFERED="+s.resume, "REPLAYAUDIT_OFFERED_BY="+c.Addresses)
 	if s.accept != client.Best {

@@ -95,12 +95,6 @@ func (c Config) verdicts(ctx context.Context) ([]*api.Verdict, error) {
 	return all.GetVerdicts(), err
 }
 
-// offersClean reports whether the best checkpoint that is not withdrawn is a clean one.
-func (c Config) offersClean(ctx context.Context, run string) bool {
-	offer, _ := ask(ctx, c, apiconnect.AuditClient.NewestClean, &api.NewestCleanRequest{Run: run, Accept: pb.Grade_sampled, AcceptDoubtful: true})
-	return offer.GetAvailable() && offer.Grade == pb.Grade_clean
-}
-
 // status returns the run's status, or nil if the ledger does not know the run yet.
 func (c Config) status(ctx context.Context) (*api.RunStatus, error) {
 	run, err := c.findRun(ctx)

@@ -42,6 +42,8 @@ type Config struct {
 	// Hosts are those that the job may use, best first. It takes Need of them.
 	Hosts []string
 	Need  int
+	// Begin is where a person has told the run to begin, such as another run's checkpoint. It holds until the run has its own.
+	Begin string
 	// Accept is the lowest grade to resume from, or client.Best.
 	Accept pb.Grade
 	// AcceptDoubtful lets the job resume from a doubtful or withdrawn checkpoint.
@@ -88,6 +90,9 @@ func Run(ctx context.Context, c Config) error {
 		next, err := c.plan(ctx)
 		if err != nil {
 			return err
+		}
+		if last.hosts == nil && c.Begin != "" && next.step > 0 && !sameFolder(c.Begin, next.resume) {
+			return fmt.Errorf("REPLAYAUDIT_RESUME is %s, but the run would go on from %s; unset it, or start the job once by hand", c.Begin, next.resume)
 		}
 		for _, host := range last.hosts {
 			if !slices.Contains(next.hosts, host) {

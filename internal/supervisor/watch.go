@@ -93,12 +93,16 @@ func (c Config) reasonToStop(ctx context.Context, s start, before *api.RunStatus
 			return "another run has named a chip of " + chip.Host, nil
 		}
 	}
-	// Workers that repair their steps do not stop for damaged messages.
+	// Workers that redo their steps do not stop for a lone suspect, though its checkpoints are in doubt.
 	for _, u := range now.GetUnresolved() {
-		isNewPath := u.Work.GetKind() == pb.Work_message && ofThisJob(u.Work.Attempt) && !u.Repaired
-		if isNewPath && len(s.spares) > 0 && slices.Contains(s.hosts, u.LoneSuspect) {
+		isNew := ofThisJob(u.Work.GetAttempt()) && !u.Repaired
+		if !isNew || len(s.spares) == 0 || !slices.Contains(s.hosts, u.LoneSuspect) {
+			continue
+		}
+		if u.Work.GetKind() == pb.Work_message {
 			return "the network path of " + u.LoneSuspect + " is the lone suspect", nil
 		}
+		return u.LoneSuspect + " is the lone suspect", nil
 	}
 	if bad := now.GetFirstBad(); bad != nil && ofThisJob(now.Attempt) {
 		return fmt.Sprintf("it descends from step %d of attempt %d, which is tainted", bad.Step, bad.Attempt), nil
@@ -107,8 +111,17 @@ func (c Config) reasonToStop(ctx context.Context, s start, before *api.RunStatus
 	if c := now.GetDoubtful().GetNewest(); c.GetWithdrawn() && !now.Doubtful.Dissent && !s.withdrawn && ofThisJob(c.Attempt) {
 		return "its newest checkpoint is " + c.Problem, nil
 	}
-	if d := now.GetDoubtful(); d.GetVerifiersAgree() && ofThisJob(d.Newest.Attempt) && c.offersClean(ctx, now.FullName) {
-		return "two verifiers agree on another result, and what came before it is proved", nil
+	if d := now.GetDoubtful(); d.GetVerifiersAgree() && ofThisJob(d.Newest.Attempt) {
+		// The best checkpoint that is not withdrawn. If a verifier can still prove it, that comes first.
+		left, err := ask(ctx, c, apiconnect.AuditClient.NewestClean, &api.NewestCleanRequest{Run: now.FullName, Accept: pb.Grade_sampled, AcceptDoubtful: true})
+		switch {
+		case err != nil:
+			return "", err
+		case left.Available && left.Grade == pb.Grade_clean:
+			return "two verifiers agree on another result, and what came before it is proved", nil
+		case (!left.Available || left.Step == 0) && !s.withdrawn:
+			return "two verifiers agree on another result, and no checkpoint came before it", nil
+		}
 	}
 	return "", err
 }

@@ -23,7 +23,7 @@ _SYNONYMS = {
 }
 #: Those that the product sets or reads elsewhere, and those that Kubernetes sets for a service.
 _NOT_FOR_A_JOB = re.compile(
-    "OFFERED(_BY)?|MAY_MOUNT|WEBHOOK|ENV|EVENT|VERDICT|CHIP|SERIAL|STEP"
+    "OFFERED(_BY|_LATER)?|MAY_MOUNT|WEBHOOK|ENV|EVENT|VERDICT|CHIP|SERIAL|STEP"
     "|(.*_)?(SERVICE_HOST|PORT(_.*)?)"
 )
 #: Those in which any text would pass for a path.
