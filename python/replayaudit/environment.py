@@ -5,6 +5,8 @@ import os
 import re
 from difflib import SequenceMatcher
 
+from replayaudit.paths import stray_among
+
 _PREFIX = "REPLAYAUDIT_"
 #: The variables that people set for a job, without the prefix.
 VARIABLES = (
@@ -28,9 +30,6 @@ _NOT_FOR_A_JOB = re.compile(
 )
 #: Those in which any text would pass for a path.
 _PATHS = "CREDENTIAL", "FOLDER", "RESUME", "SPOOL", "VERIFY"
-#: What a file of variables leaves in a value, and no shell has taken out: quotes, a `~`, a byte
-#: order mark, spaces or a line's end.
-_STRAY = re.compile(r"""^[~'"\s\ufeff]|\s\Z""")
 
 _SWITCH = dict.fromkeys(("1", "true", "yes", "on"), True)
 _SWITCH |= dict.fromkeys(("0", "false", "no", "off"), False)
@@ -51,11 +50,9 @@ def check_variables() -> None:
                 raise ValueError(f"{name!r} is set, but replayaudit reads only {meant}; rename it")
         if name.startswith(_PREFIX) and not _NOT_FOR_A_JOB.fullmatch(name, len(_PREFIX)):
             log.warning("replayaudit: %s is set, but replayaudit does not read it", name)
-    for name in (_PREFIX + each for each in _PATHS):
-        if _STRAY.search(value := os.environ.get(name, "")) and not os.path.exists(value):
-            raise ValueError(
-                f"{name} is {value!r}: give the path without quotes, ~ or spaces around it"
-            )
+    paths = {_PREFIX + each: os.environ.get(_PREFIX + each, "") for each in _PATHS}
+    if problem := stray_among(**paths):
+        raise ValueError(problem)
 
 
 def _resembles(name: str, meant: str) -> bool:

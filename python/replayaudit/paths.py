@@ -1,13 +1,17 @@
-"""Tells a URL from a path. internal/typed has the same rule for the command.
+"""Refuses what only looks like a path. internal/typed has the same rules for the command.
 
 The audit reads and writes only file systems. `Path("s3://bucket/run")` is a local folder named
 "s3:", so the checkpoints in it would be lost with the container.
 """
 
+import os
 import re
 
 #: `Path` leaves one slash of the two.
 _URL = re.compile(r"://|^[A-Za-z][A-Za-z0-9+.:_-]*:/")
+#: What a script or a file of variables leaves in a path, and no shell has taken out: quotes, a `~`,
+#: a byte order mark, spaces or a line's end.
+_STRAY = re.compile(r"""^[~'"\s\ufeff]|\s\Z""")
 
 
 def url_among(**places: object) -> str:
@@ -22,6 +26,14 @@ def url_among(**places: object) -> str:
 
 
 def refuse_urls(**places: object) -> None:
-    """Raises ValueError if one of these settings is a URL."""
-    if problem := url_among(**places):
+    """Raises ValueError if one of these settings is a URL, or has stray characters."""
+    if problem := url_among(**places) or stray_among(**places):
         raise ValueError(problem)
+
+
+def stray_among(**places: object) -> str:
+    """What to tell the user if one of these paths has stray characters and leads nowhere, or ""."""
+    for name, place in places.items():
+        if _STRAY.search(text := str(place)) and not os.path.exists(text):
+            return f"{name} is {text!r}: give the path without quotes, ~ or spaces around it"
+    return ""

@@ -23,7 +23,7 @@ from torch.optim.optimizer import register_optimizer_step_pre_hook
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Grade
 from replayaudit.manager import StoppedError
-from replayaudit.paths import url_among
+from replayaudit.paths import stray_among, url_among
 from replayaudit.replay.inquest import Finding
 from replayaudit.torch import leaving, preflight
 from replayaudit.torch.check.fingerprint import local
@@ -97,7 +97,8 @@ class Audit(StepAudit):
     ) -> None:
         # Even with `report_only`, or the job would begin at step 0 and write no checkpoint.
         resume = options.get("resume", os.environ.get("REPLAYAUDIT_RESUME"))
-        if problem := url_among(folder=folder, resume=resume):
+        places = {"folder": folder, "resume": resume}
+        if problem := url_among(**places) or stray_among(**places):
             raise SetupError(problem)
         devices = (local(weight).device for each in as_list(model) for weight in each.parameters())
         super().__init__(next(devices, torch.device("cpu")), folder=folder, **options)
