@@ -28,6 +28,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Are the files still there?](are-the-files-still-there.md) |
 | | [Evidence that comes late, or never](late-and-missing-evidence.md) |
 | | [Only a clean checkpoint is recommended](only-clean-is-recommended.md) |
+| | [The work that did not land](the-work-that-did-not-land.md), and why CI refused it |
 | | [Facts, and one function for a checkpoint's standing](facts-and-standing.md) |
 | | [What a naming says of earlier checkpoints](doubting-earlier-steps.md) |
 | | [An origin that cannot be followed is in doubt](an-origin-that-cannot-be-followed.md), and a halt is lifted by naming a checkpoint |
@@ -106,6 +107,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A Lightning run with an object as a key of its hyperparameters cannot be proved (open)](bug-an-object-as-a-key-cannot-be-proved.md)
 - [A Megatron-Core run that fine-tuned could resume from none of its checkpoints](bug-megatron-fine-tuning-cannot-resume.md)
 - [A PEFT adapter with a name of its own lost its checkpoint's marks](bug-a-named-adapter-drops-its-taint.md)
+- [A `Watch` called itself fresh too early](bug-watch-is-fresh-too-early.md)
 - [A `clean` copy held a best metric that nothing had proved](bug-clean-copy-has-an-unproved-best-metric.md)
 - [A `clean` copy held a file that nothing had proved](bug-clean-copy-has-an-unproved-file.md)
 - [A `clean` copy held a wrong, infinite best score](bug-infinite-best-score-is-clean.md)
@@ -113,15 +115,18 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A `clean` copy held the verifier's wrong `extra`](bug-clean-copy-has-the-verifiers-wrong-extra.md)
 - [A `verify` that was killed lost its job's dissent](bug-killed-verify-loses-its-dissent.md)
 - [A backup hung on a paused node](bug-backup-hangs-on-a-paused-node.md)
-- [A bad cable shielded a faulty chip](bug-a-bad-cable-shields-a-faulty-chip.md)
-- [A bad cable to a relay got a healthy chip named](bug-a-bad-cable-to-a-relay-gets-a-healthy-chip-named.md)
+- [A bad cable shielded a faulty chip (narrowed, and still open)](bug-a-bad-cable-shields-a-faulty-chip.md)
+- [A bad cable to a relay got a healthy chip named (narrowed, and still open)](bug-a-bad-cable-to-a-relay-gets-a-healthy-chip-named.md)
 - [A batch at an odd address got a healthy chip named](bug-a-batch-at-an-odd-address-names-a-healthy-chip.md)
+- [A blind agent hid a deleted checkpoint](bug-blind-agent-hides-a-loss.md)
 - [A brief outage hid the proved checkpoint](bug-brief-outage-hides-the-proved-checkpoint.md)
 - [A caller with no credential could exhaust a node's memory](bug-no-credential-needed-to-exhaust-a-nodes-memory.md)
 - [A changed frozen weight that a Lightning module's `state_dict` leaves out was not missed](bug-a-weight-that-state-dict-leaves-out.md)
+- [A changed hook heard of no standing verdict](bug-changed-hook-hears-of-no-standing-verdict.md)
 - [A checkpoint could make the unpickler follow any pointer](bug-the-unpicklers-allow-list-is-not-memory-safe.md)
 - [A checkpoint of a folder with the same key destroyed earlier training](bug-a-folder-with-the-same-key-destroys-earlier-training.md)
 - [A checkpoint that verifiers had refuted stayed on offer](bug-refuted-checkpoint-stays-on-offer.md)
+- [A checkpoint that was put back stayed lost](bug-restored-checkpoint-stays-lost.md)
 - [A checkpoint with an adapter was certified though it lacked trained weights](bug-an-adapters-checkpoint-lacks-trained-weights.md)
 - [A chip that always got one total's checksum wrong was never named](bug-repeatable-checksum-error-blocks-the-job.md)
 - [A chip that damaged messages both ways was named late](bug-chip-that-damages-both-ways-is-not-named.md)
@@ -131,8 +136,11 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A chip that spoilt every checkpoint was never named](bug-chip-that-corrupts-checkpoints-is-never-named.md)
 - [A chip that was named in another run left no doubt](bug-chip-named-in-another-run-leaves-no-doubt.md)
 - [A clean step 0 was given in place of what another run's naming had put in doubt](bug-clean-step-0-is-given-for-a-chip-named-elsewhere.md)
+- [A cold start lost verdicts though `--cluster` named the replaced machine's successor](bug-cold-start-overlooks-a-listed-successor.md)
 - [A collective that failed, or a group that was destroyed, stopped a healthy job](bug-a-failed-collective-stops-a-healthy-job.md)
 - [A collective that was never awaited stopped a healthy job](bug-a-collective-that-is-never-awaited-stops-a-healthy-job.md)
+- [A command on another machine took a running job's ledger](bug-second-writer-of-an-own-ledger.md)
+- [A crash in the inquest forgot a PyTorch sample that had failed](bug-a-crash-forgets-a-failed-pytorch-sample.md)
 - [A damaged `secret` made the folder another run](bug-a-damaged-secret-cuts-a-folder-off-from-its-run.md)
 - [A damaged call was repeated on the damaged connection](bug-a-damaged-call-is-repeated-on-the-damaged-connection.md)
 - [A dissent's note was removed before the service had heard of it](bug-a-dissents-note-is-removed-unheard.md)
@@ -140,22 +148,31 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A failed first save blocks every restart](bug-failed-first-checkpoint-blocks-restarts.md)
 - [A failed sample left the corrupt rescue checkpoint on offer](bug-failed-sample-leaves-corrupt-rescue-on-offer.md)
 - [A failed sample whose case was still open left no note in the folder](bug-an-open-failed-sample-leaves-no-note.md)
+- [A failover forgot a member](bug-failover-forgets-a-member.md)
 - [A fault hides in a first run that never repeats](bug-fault-hides-in-a-first-run-that-never-repeats.md)
 - [A fault in a compiled kernel that only one stage has named nobody](bug-a-fault-in-one-stages-compiled-kernel-names-nobody.md)
 - [A fault in a pipeline's first step was seen, and applied](bug-fault-in-a-pipelines-first-step-is-applied.md)
 - [A fault in the verifier got a chip of the run named](bug-faulty-verifier-gets-a-healthy-chip-named.md)
 - [A faulty chip was taken for the script](bug-faulty-chip-is-taken-for-the-script.md)
 - [A faulty switch got healthy chips named](bug-faulty-switch-gets-a-healthy-chip-named.md)
+- [A fine-tune of a tainted run's final model was `clean`](bug-a-fine-tune-of-a-tainted-model-is-clean.md)
 - [A first run that did one more backward pass through a second network stopped a healthy job](bug-a-first-run-that-does-more-stops-a-job.md)
 - [A flip after a product's rounding was missed on a CPU](bug-fault-tests-that-the-screen-cannot-pass.md)
 - [A flip in the audit's copy of the state gave a corrupt `clean` checkpoint](bug-a-state-is-adopted-unchecked.md)
 - [A folder that was rolled back in place reused an attempt's number (narrowed, and still open)](bug-folder-rolled-back-in-place-reuses-an-attempt.md)
+- [A follower with a larger quota hid a full ledger](bug-larger-quota-hides-a-full-ledger.md)
 - [A framework's proof gave back a checkpoint that it passed without comparing](bug-frameworks-proof-gives-back-what-it-passes.md)
+- [A framework's restart took a read error for absence](bug-a-frameworks-restart-takes-a-read-error-for-absence.md)
 - [A frozen network that was built in `on_fit_start` tainted a healthy Lightning job](bug-a-late-frozen-network-taints.md)
+- [A full folder killed rank 0 of a job that repairs, and left the others waiting](bug-full-folder-ends-a-job-that-repairs.md)
 - [A full ledger said that all was well](bug-full-ledger-says-all-is-well.md)
+- [A full replay missed an error in the sum of the micro-batches](bug-full-replay-misses-the-sum-of-micro-batches.md)
+- [A full replay missed micro-batches that were added in mid-run](bug-full-replay-misses-added-micro-batches.md)
 - [A function that reads its summed gradient had other bits after a restart](bug-a-restart-keeps-a-run-with-other-buckets.md)
 - [A further optimizer whose state began as zeros passed for a saved one](bug-zeros-pass-for-a-saved-optimizer.md)
+- [A fused optimizer dropped the fingerprints of gradients that it had yet to read](bug-a-fused-optimizer-drops-gradients-fingerprints.md)
 - [A grown cluster became two ledgers after a disk swap](bug-grown-cluster-splits-after-a-disk-swap.md)
+- [A hangup or a closed log left the job unwatched](bug-supervise-dies-and-leaves-its-job.md)
 - [A healthy pipeline was suspected on an older PyTorch](bug-healthy-pipeline-is-suspected-on-old-pytorch.md)
 - [A healthy run lost its checkpoints when its origin's proof was pruned](bug-pruned-proof-doubts-the-heir.md)
 - [A healthy step was redone as another step](bug-step-is-redone-with-other-bits.md)
@@ -170,20 +187,27 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A job's own service hung commands and restarts](bug-own-service-hangs-commands-and-restarts.md)
 - [A job's own service that could not become ready hung its commands](bug-a-jobs-own-service-hangs-commands-and-restarts.md)
 - [A kernel's own compiler flags got a healthy chip named](bug-a-kernels-own-flags-get-a-healthy-chip-named.md)
+- [A kill in a save sent a report-only job to step 0, or tainted it](bug-a-kill-in-a-save-starts-a-report-only-job-over.md)
 - [A kill in the first checkpoint's read-back blocked every restart](bug-kill-in-the-first-read-back-blocks-restarts.md)
 - [A kill while a checkpoint was moved aside blocked restarts](bug-kill-while-moving-aside-blocks-restarts.md)
 - [A killed `verify` never passed on what its job had refuted, or given back](bug-a-killed-verify-keeps-what-it-refuted.md)
 - [A large checkpoint that had lost its files was recommended](bug-large-rotten-checkpoint-is-recommended.md)
+- [A late alarm made `resume` give step 0](bug-late-alarm-gives-step-0.md)
+- [A late repair cleared a newer suspicion](bug-late-repair-clears-a-newer-suspicion.md)
 - [A later dissent, dispute or lone suspect did not reach the run that had gone on from the checkpoint](bug-a-later-dissent-does-not-reach-a-new-run.md)
 - [A later doubt did not reach a run with another service](bug-a-later-doubt-does-not-reach-another-service.md)
 - [A later proof gave back a checkpoint that a verifier had refuted](bug-later-proof-gives-back-a-refuted-checkpoint.md)
 - [A library that set itself up in a replay was half put back](bug-library-sets-itself-up-in-a-replay.md)
+- [A lift that was held up replaced a later choice](bug-late-lift-replaces-a-later-choice.md)
+- [A lift trusted the steps that were trained during the halt](bug-lift-trusts-the-steps-of-the-halt.md)
 - [A lone DDP replica failed its first sample](bug-a-lone-ddp-replica-fails-its-first-sample.md)
 - [A lone suspect's later steps were recommended](bug-kept-suspects-steps-are-recommended.md)
 - [A loop that began from another run's `clean` copy could not be proved](bug-an-heir-of-a-clean-copy-cannot-be-proved.md)
 - [A loop that changed its optimizer could not be resumed](bug-loop-new-group-cannot-resume.md)
+- [A loop that ended by `break` or `zip` dropped a wrong update](bug-break-drops-a-wrong-update.md)
 - [A mark that came later did not reach the run that had gone on from the checkpoint](bug-a-later-mark-does-not-reach-a-new-run.md)
 - [A meta tensor in a batch crashed the audit](bug-a-batch-without-memory-crashes.md)
+- [A moment that changed just before its call left a wrong weight in the rescue checkpoint](bug-a-moment-that-rots-before-its-call-is-rescued.md)
 - [A moved checkpoint was taken for a second job](bug-a-moved-checkpoint-is-taken-for-a-second-job.md)
 - [A moved run was in doubt again, though its doubt was proved](bug-a-moved-run-is-in-doubt-again.md)
 - [A named chip's earlier error was recommended](bug-named-chips-earlier-error-is-recommended.md)
@@ -203,10 +227,14 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A proof from the other save of a restart's step withdrew a healthy Lightning run](bug-proof-from-the-other-save-of-a-restart.md)
 - [A proof of an earlier checkpoint gave back a refuted one](bug-earlier-proof-gives-back-a-refuted-checkpoint.md)
 - [A query by root locked the owner out of a run](bug-a-query-by-root-locks-the-owner-out-of-a-run.md)
+- [A rank with other settings, or a thread's write, got a healthy chip named](bug-a-rank-with-other-settings-is-named.md)
 - [A rare augmentation got a healthy chip named](bug-rare-augmentation-gets-a-healthy-chip-named.md)
 - [A repair counted a step twice in a library's object](bug-repair-counts-twice-in-a-library.md)
+- [A repair crashed on a total that was read-only](bug-repair-crashes-on-a-read-only-total.md)
+- [A repair kept a gradient that came from damaged weights](bug-repair-keeps-a-gradient-from-damaged-weights.md)
 - [A repair trained on the wrong product that a cache had kept](bug-a-repair-trains-on-a-cached-wrong-product.md)
 - [A repaired chip could not be a witness](bug-repaired-chip-cannot-witness.md)
+- [A repaired chip hid a bad network path](bug-repaired-chip-hides-a-bad-path.md)
 - [A repeated `ledger add` said that the node was not running](bug-adding-a-node-twice-fails.md)
 - [A replaced machine answered for its successor, and a verdict was lost](bug-replaced-machine-answers-for-its-successor.md)
 - [A report-only job died in a replay](bug-report-only-job-dies-in-a-replay.md)
@@ -219,9 +247,11 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A restart changed the bits of a job that zeroes its gradients in place](bug-restart-changes-bits-with-bucket-views.md)
 - [A restart doubled a gradient that is added by hand](bug-restart-doubles-a-gradient-that-is-added-by-hand.md)
 - [A restart drew the random numbers of the script's set-up twice](bug-loop-restart-draws-twice.md)
+- [A restart from a `clean` copy took other data](bug-a-restart-from-a-clean-copy-takes-other-data.md)
 - [A restart from a tainted checkpoint overwrote the good one](bug-report-only-restart-overwrites-the-kept-checkpoint.md)
 - [A restart from earlier training was forgotten if it was killed before its first checkpoint](bug-a-restart-from-earlier-training-is-forgotten.md)
 - [A restart or a repair lost a count in the script's own `training_step`](bug-a-kept-rerun-loses-a-trainers-count.md)
+- [A restart overwrote training that had no manifest](bug-unaudited-training-is-overwritten.md)
 - [A restart took a checkpoint that a verifier had just refuted](bug-restart-outruns-a-verifiers-dissent.md)
 - [A restart took a stale answer](bug-restart-takes-a-stale-resume-point.md)
 - [A restart's pass of zeros ran hooks on a weight's accumulator](bug-a-restarts-pass-of-zeros-runs-hooks.md)
@@ -230,6 +260,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A restored folder reused an attempt's number](bug-restored-folder-reuses-an-attempt.md)
 - [A retry after running out of memory stopped a healthy job](bug-retry-after-out-of-memory-stops-a-healthy-job.md)
 - [A revoked node is still believed when another dials it](bug-a-revoked-node-is-still-believed-when-dialled.md)
+- [A revoked node went on leading](bug-revoked-node-goes-on-leading.md)
 - [A ring that keeps a receive posted was stopped, or hung in a sample](bug-a-ring-with-a-receive-posted-is-stopped-or-hangs.md)
 - [A rotten list of members split the cluster](bug-a-rotten-member-list-splits-the-cluster.md)
 - [A run could begin from a rotten checkpoint, and certify it](bug-a-rotten-origin-is-certified.md)
@@ -248,14 +279,20 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A sample advanced counts that the script keeps](bug-sample-advances-the-scripts-own-counts.md)
 - [A sample ran a Lightning callback, and so changed a healthy job](bug-a-sample-runs-lightning-callbacks.md)
 - [A sample silently changed a healthy job](bug-sample-silently-changes-a-healthy-job.md)
+- [A sample undid what a thread or a signal's handler had written](bug-a-sample-undoes-other-writers.md)
 - [A save after Lightning's `fit` destroyed the certified checkpoint](bug-a-save-after-fit-destroys-the-certified-checkpoint.md)
 - [A save on an exception left no resume point](bug-save-on-exception-leaves-no-resume-point.md)
 - [A score that ranks shared by chance withdrew a healthy run](bug-score-shared-by-chance-withdraws-a-healthy-run.md)
+- [A script that sets `fp32_precision` crashed the convicted rank](bug-a-backends-precision-crashes-the-convicted-rank.md)
+- [A script's exports were deleted with an old checkpoint](bug-a-scripts-exports-are-pruned.md)
 - [A script's second model was replaced by its first](bug-second-fit-takes-the-first-ones-weights.md)
 - [A second Lightning experiment went on from the first one's weights](bug-lightning-resumes-another-experiment.md)
 - [A second attempt from step 0 lost the origin of its weights](bug-a-second-attempt-at-step-0-loses-its-origin.md)
+- [A second chip's miss was lifted with the first](bug-second-miss-is-lifted-with-the-first.md)
 - [A second network that joined in late stopped a healthy job](bug-a-second-network-that-joins-late-stops-a-job.md)
 - [A second proof said `clean`, but its copy was unusable](bug-second-proof-says-clean-but-is-unusable.md)
+- [A second spool was never shipped if the disk was full at the start](bug-second-spool-is-never-shipped.md)
+- [A second spool went to the earlier job's service](bug-second-spool-goes-to-the-earlier-jobs-service.md)
 - [A set of objects now and then tainted a healthy checkpoint](bug-a-set-of-objects-taints-now-and-then.md)
 - [A slower verifier destroyed the clean copy](bug-slower-verifier-destroys-the-clean-copy.md)
 - [A small error in a sum was never seen](bug-small-error-in-a-sum-is-never-seen.md)
@@ -269,10 +306,12 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A sum that only some ranks watch crashes a healthy job](bug-a-sum-that-only-some-ranks-watch.md)
 - [A supervised verifier trained a second job](bug-supervised-verifier-trains-a-second-job.md)
 - [A supervisor of release 0.3 started over once the service was upgraded](bug-an-old-supervisor-starts-over.md)
+- [A suspect escaped by a new host name](bug-renamed-suspect-casts-no-doubt.md)
 - [A suspect in a compiled job ran its products only once](bug-a-compiled-suspects-products-run-once.md)
 - [A suspect whose fault outlasted two runs of a call was never named](bug-a-suspect-whose-fault-outlasts-two-runs-is-never-named.md)
 - [A taint was lost after 64 attempts](bug-taint-is-lost-after-64-attempts.md)
 - [A test raced with its own timer](bug-a-test-raced-with-its-own-timer.md)
+- [A thousand restarts put a sound run in doubt](bug-many-restarts-put-a-run-in-doubt.md)
 - [A thread that drew from `random` tainted a healthy Lightning job](bug-a-threads-draw-taints-a-lightning-job.md)
 - [A verifier could delete the run's files if the spool's folder held them](bug-verifier-writes-through-a-spool-that-holds-the-run.md)
 - [A verifier ended a healthy run's checkpoints for good](bug-verifier-ends-a-healthy-runs-checkpoints.md)
@@ -285,36 +324,51 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A verifier's job outlived its command](bug-a-verifiers-job-outlives-its-command.md)
 - [A verifier's script could write in the audit's folder](bug-verifier-writes-in-the-audits-folder.md)
 - [A wait for any earlier message costs a step that changes its batch its reruns](bug-any-earlier-wait-costs-a-changed-batch-its-reruns.md)
+- [A witness's later error in another run cleared the accused](bug-later-error-of-a-witness-clears-the-accused.md)
 - [A write that moves no version stops a job which waits in the next step](bug-a-write-without-a-version-stops-a-late-wait.md)
 - [A wrong fingerprint stopped or tainted a sound job](bug-wrong-fingerprint-stops-or-taints-a-sound-job.md)
 - [A wrong product in a compiled graph only made a suspect](bug-compiled-products-buffer-hides-the-faulty-chip.md)
 - [A wrong sum that the gradient only returned was seen, and applied](bug-a-wrong-sum-that-is-only-returned-is-applied.md)
 - [A wrong sum was seen and applied](bug-wrong-sum-is-seen-and-applied.md)
+- [After 256 cases, a late alarm held nothing back](bug-flood-hides-a-late-alarm.md)
+- [After 256 cases, a lone suspect was not recorded](bug-flood-hides-a-lone-suspect.md)
+- [After 64 attempts, findings no longer reached their descendants](bug-ancestry-ends-after-64-attempts.md)
 - [After `ledger restore`, a run went back to step 0](bug-a-restore-goes-back-to-step-0.md)
 - [After a halt, `resume` gave the checkpoint that the operator had left](bug-a-halted-run-offers-what-was-left.md)
 - [After a restart of the service, a tainted run was shown as clean](bug-status-forgets-taint-after-restart.md)
 - [After a rollback, `verify --follow` proved one checkpoint and deleted its copy, for ever](bug-a-follower-proves-and-deletes-for-ever.md)
 - [After a stall, some ranks stopped and the rest waited an hour to rejoin them](bug-ranks-wait-to-rejoin-a-job-that-has-ended.md)
+- [After an outage, a chip of a racy job was named](bug-outage-names-a-chip-of-a-racy-job.md)
 - [After an outage, a run recommended what descended from another run's refuted checkpoint](bug-an-outage-cuts-a-run-off-from-its-origin.md)
+- [An agent forgot the named chips](bug-agent-forgets-the-named-chips.md)
 - [An agent that a verifier had started reported sound checkpoints as lost](bug-verifiers-agent-reports-sound-checkpoints-lost.md)
 - [An empty NumPy array tainted a Lightning checkpoint](bug-an-empty-array-taints-a-checkpoint.md)
+- [An empty mount point made every checkpoint count as deleted](bug-empty-mount-point-loses-every-checkpoint.md)
 - [An error in a second network was taken for harmless](bug-an-error-in-a-second-network-is-excused.md)
 - [An exact run that began through a symbolic link skipped the other run's marks](bug-an-exact-run-through-a-link-skips-marks.md)
 - [An exact trainer that is given no path begins at step 0 beside its checkpoints](bug-exact-trainer-starts-over-without-a-path.md)
 - [An inquest left a healthy job's gradients in buckets that DDP had given up](bug-inquest-leaves-gradients-in-old-buckets.md)
 - [An inquest that ran out of memory excused a fault](bug-inquest-without-memory-excuses-a-fault.md)
+- [An older node ignored `lift-halt --trust`](bug-old-node-ignores-trust.md)
 - [An older version's Lightning run could not be proved past a restart](bug-an-older-lightning-restart-cannot-be-proved.md)
 - [An outage at a run's first start lost the chips that it inherits](bug-an-outage-loses-inherited-chips.md)
+- [An outage before a halt tainted the sound checkpoints](bug-outage-and-halt-taint-sound-checkpoints.md)
 - [An outage could lose the list of a start's chips](bug-an-outage-loses-a-starts-chips.md)
 - [An outage of the storage lost checkpoints for good](bug-storage-outage-loses-checkpoints-for-good.md)
 - [An unfinished collective hid every wrong message of its step](bug-an-unfinished-collective-hides-wrong-messages.md)
 - [Another folder's checkpoint destroyed earlier training](bug-another-folders-checkpoint-destroys-earlier-training.md)
+- [Another tool's `manifest.json` tainted a run](bug-another-tools-manifest-taints-a-run.md)
 - [Any host could stall a node with the origins of its own runs](bug-origins-can-stall-a-node.md)
 - [Any user of the machine controlled a job's own service](bug-another-user-controls-a-jobs-own-service.md)
+- [At the quota, `status` and `checkpoints` were not stale](bug-status-is-fresh-at-the-quota.md)
 - [Checkpoints kept an order of buckets that no longer fitted](bug-a-stale-order-of-buckets.md)
+- [Commands exited with 0 for what they had not understood](bug-commands-succeed-without-understanding.md)
+- [Commands took what they could not read, or a stale answer, for nothing](bug-unreadable-is-taken-for-absent-by-commands.md)
 - [FSDP2 over tensor parallelism was refused on PyTorch 2.11](bug-fsdp2-over-tensor-parallelism-is-refused-on-pytorch-2-11.md)
+- [Failed saves pushed out the second good checkpoint](bug-failed-saves-push-out-good-checkpoints.md)
 - [Faults from before its repair got a healthy chip named](bug-old-faults-name-a-repaired-chip.md)
 - [Generating kernels for witnesses could end a healthy job](bug-generating-kernels-ends-a-healthy-job.md)
+- [Gloo aborts a job that has ended well](bug-gloo-aborts-a-job-at-its-exit.md)
 - [Healthy Trainer jobs with some adapters had no usable checkpoint](bug-healthy-jobs-with-adapters-have-no-checkpoint.md)
 - [Healthy jobs deadlocked now and then on PyTorch 2.11](bug-healthy-jobs-deadlock-on-pytorch-2-11.md)
 - [Hidden state that reruns agree on changed a job](bug-hidden-state-that-reruns-agree-on.md)
@@ -325,6 +379,8 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Logging a step's time made every chip a suspect](bug-logging-a-step-time-makes-every-chip-a-suspect.md)
 - [Megatron's asynchronous save lost all training](bug-megatron-async-save-loses-all-training.md)
 - [Moving a node lost the quorum](bug-moving-a-node-loses-the-quorum.md)
+- [No alert fired for a lone suspect](bug-lone-suspect-fires-no-alert.md)
+- [No checkpoint could be trusted after a move](bug-no-trust-after-a-move.md)
 - [No rescue was written after a spoilt checkpoint](bug-no-rescue-after-a-spoilt-checkpoint.md)
 - [NumPy arrays, and what a Lightning hook saves, were not read back](bug-arrays-and-hook-state-not-read-back.md)
 - [Odd sums crashed a healthy job](bug-odd-sums-crash-a-healthy-job.md)
@@ -334,40 +390,53 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [On a GPU, two streams could lose a term of a sum's check](bug-two-streams-lose-a-term-of-a-sums-check.md)
 - [On one host, retention deleted the only good checkpoint](bug-one-host-prune-deletes-the-only-good-checkpoint.md)
 - [Once a run was moved, nothing that was found there reached the runs that had begun from it](bug-a-moved-origin-is-refuted-unheard.md)
+- [One agent's backlog tainted a sound run](bug-backlog-taints-a-sound-run.md)
+- [One fast clock made a repaired chip immune](bug-fast-clock-makes-a-chip-immune.md)
+- [One flipped bit between two nodes damaged the ledger on every disk](bug-damaged-proposal-ruins-every-disk.md)
 - [One full disk blocked the cold start](bug-one-full-disk-blocks-the-cold-start.md)
+- [One host that misread files got every checkpoint marked as damaged](bug-one-bad-reader-condemns-every-checkpoint.md)
 - [One host's credential could stall every node](bug-one-outsider-stalls-every-node-and-cannot-be-revoked.md)
 - [One node with an old list of revocations stopped the cluster](bug-an-old-list-of-revocations-stops-the-cluster.md)
 - [One old disk erased the other two](bug-one-old-disk-erases-the-other-two.md)
 - [One outsider can have its path given for another job's name](bug-one-outsider-has-its-path-given-for-anothers-run-name.md)
 - [One rotten bit under a running node cut a backup short](bug-a-rotten-key-cuts-a-backup-short.md)
 - [One run's folder could take a node's memory, and make `status` doubt other runs](bug-one-folder-takes-a-nodes-memory.md)
+- [One run's recovery deleted `agent.error` while another's calls failed](bug-another-runs-recovery-deletes-agent-error.md)
 - [Open: a Megatron job that is killed just after its first save does not restart by itself](bug-megatron-killed-after-its-first-save.md)
-- [A bad switch port got its host's chip named](bug-a-bad-switch-port-gets-its-hosts-chip-named.md)
+- [Open: a bad switch port gets its host's chip named](bug-a-bad-switch-port-gets-its-hosts-chip-named.md)
 - [Open: a crafted call reaches a witness's other memory](bug-a-crafted-call-reaches-other-memory.md)
 - [Open: a fault in a kernel that witnesses cannot generate names nobody](bug-a-fault-in-a-kernel-that-witnesses-cannot-generate-names-nobody.md)
 - [Outsiders can fail `check` for a host that has not trained](bug-outsiders-fail-check-for-a-host-that-has-not-trained.md)
 - [Probes got a healthy chip named more often](bug-probes-get-a-healthy-chip-named-more-often.md)
 - [Putting back hidden state broke healthy jobs](bug-putting-back-breaks-a-healthy-job.md)
+- [Records under a wrong host name blocked a run for good](bug-misnamed-records-block-a-run.md)
+- [Replacing a key could shut out good holders, or let a revoked one back in](bug-replacing-keys-shuts-out-good-holders.md)
 - [Replays advanced state that was not put back](bug-replays-advance-state-that-is-not-put-back.md)
 - [Replays of a V-shaped pipeline counted a gradient twice](bug-replays-of-a-v-shaped-pipeline-count-a-gradient-twice.md)
+- [Replicas on one host passed each other's samples](bug-replicas-on-one-host-pass-each-others-samples.md)
+- [Retention broke an archived checkpoint through its link](bug-retention-follows-a-link.md)
 - [Retention deleted a pin after a restart by another path](bug-retention-deletes-a-pin-after-a-restart-by-another-path.md)
+- [Retention deleted checkpoints during a halt that it had not heard of](bug-retention-deletes-during-a-halt.md)
 - [Retention stopped when a job repaired every step](bug-retention-stops-under-repair.md)
 - [Revoking the credential that the nodes share stops the cluster](bug-revoking-the-charts-node-credential-stops-the-cluster.md)
 - [Saving under one name overwrote the pinned checkpoint](bug-one-name-overwrites-the-pinned-checkpoint.md)
+- [Slow storage kept a job from restarting](bug-slow-storage-makes-resume-stale.md)
 - [Steps that one host trained alone became `clean`](bug-one-hosts-steps-become-clean.md)
 - [Sums after the optimizer's step kept their buffers](bug-sums-after-the-step-keep-their-buffers.md)
 - [The PyTorch audit costs more than 5% (open)](bug-the-pytorch-audit-costs-more-than-5-percent.md)
 - [The backup of an emptied ledger replaced a damaged one that had the verdicts](bug-a-damaged-backup-is-replaced.md)
 - [The backup of an emptied ledger replaced the good one](bug-backup-of-an-emptied-ledger-replaces-the-good-one.md)
 - [The best model was loaded from a tainted checkpoint](bug-best-model-is-loaded-from-a-tainted-checkpoint.md)
+- [The dashboard showed one run's answer under another's name](bug-the-dashboard-shows-another-runs-answer.md)
 - [The default spool could belong to another user](bug-default-spool-can-belong-to-another-user.md)
 - [The ledger's quota had no alert](bug-the-quota-has-no-alert.md)
+- [The library took notes that it could not read for none](bug-unreadable-notes-pass-for-none-in-the-library.md)
 - [The note of a failed save condemned later files of that name](bug-a-failed-saves-note-condemns-later-files.md)
 - [The rehearsal crashed on PyTorch 2.11](bug-rehearsal-crashes-on-pytorch-2-11.md)
 - [The runbook shipped a second spool unchecked](bug-runbook-ships-a-second-spool-unchecked.md)
 - [The stand-in's workers waited an hour for a dead coordinator](bug-rendezvous-waits-for-dead-coordinator.md)
 - [The wrong result of a sum was blamed on the script](bug-wrong-result-of-a-sum-is-blamed-on-the-script.md)
-- [Three damaged messages named nobody after a damaged probe](bug-three-damaged-messages-name-nobody-after-a-probe.md)
+- [Three damaged messages name nobody after a damaged probe (open)](bug-three-damaged-messages-name-nobody-after-a-probe.md)
 - [TorchTitan deleted certified checkpoints that it took for abandoned](bug-titan-deletes-what-it-takes-for-abandoned.md)
 - [Trainer's checkpoint on SIGTERM destroyed the certified one](bug-sigterm-checkpoint-destroys-the-certified-one.md)
 - [Training from a refuted checkpoint was given back](bug-training-from-a-refuted-checkpoint-is-given-back.md)
@@ -378,27 +447,47 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Under `supervise`, torchrun's own restart went back to the launch](bug-supervise-with-max-restarts-goes-back-to-step-0.md)
 - [Who was named depended on the order in which evidence arrived](bug-storm-loses-a-case.md)
 - [Who was named depended on when a witness's own naming arrived (narrowed, and still open)](bug-a-late-naming-lets-a-barred-witness-count.md)
+- [With TLS, a named host whose agent was down passed `check`](bug-named-host-without-an-agent-passes-check.md)
 - [With `--insecure` beyond loopback, a web page could reach a node](bug-an-insecure-node-accepts-any-host-name.md)
+- [With `REPLAYAUDIT_SERVICE` set, commands did not find a run that has its own service](bug-variable-hides-a-runs-own-service.md)
 - [With an empty host name, nothing was certified and nothing said so](bug-an-empty-host-name-silently-certifies-nothing.md)
 - [Without a quorum the Slurm prolog passed a named host](bug-the-prolog-passes-a-named-host.md)
 - [Workers still barred a repaired chip as a witness](bug-workers-bar-a-repaired-witness.md)
 - [`Audit(verify=...)` got no private view of the files](bug-verify-as-an-option-gets-no-view.md)
+- [`Machine` cleared a host in a run that it did not know](bug-machine-in-an-unknown-run.md)
+- [`REPLAYAUDIT_DIR` was ignored in silence](bug-other-words-for-a-variable-are-ignored.md)
 - [`REPLAYAUDIT_REPORT_ONLY=false` turned report-only mode on](bug-report-only-false-turns-report-only-on.md)
+- [`agent --shared` set a dead host's evidence aside](bug-shared-agent-sets-a-dead-hosts-evidence-aside.md)
 - [`agent --shared` with the wrong credential threw a second spool out](bug-wrong-credential-discards-a-second-spool.md)
+- [`check` did not know a host that had trained](bug-check-does-not-know-a-host.md)
+- [`end` did not end a run whose last start was never heard](bug-end-does-not-end-a-silent-run.md)
 - [`export` gave the vendor the run's paths](bug-export-gives-the-vendor-the-runs-paths.md)
 - [`export` ran code that a host had chosen](bug-export-runs-code-from-a-saved-call.md)
+- [`ledger backup` replaced a backup that it could not read](bug-backup-replaces-what-it-cannot-read.md)
 - [`ledger members` missed an old address in a node's `--cluster`](bug-ledger-members-misses-an-old-address.md)
+- [`lift-halt` said that it trusted one checkpoint, and trusted another](bug-lift-halt-says-it-trusts-another.md)
+- [`push_to_hub` published the run's secret, its ledger and real training inputs](bug-push-to-hub-publishes-the-runs-secret.md)
 - [`resume` gave step 0 for a job with convolutions](bug-resume-gives-step-0-for-a-convolutional-job.md)
 - [`resume` gave the training that was given up](bug-resume-gives-the-training-that-was-given-up.md)
+- [`status` missed records that were set aside in a second spool](bug-status-misses-records-set-aside-in-a-second-spool.md)
 - [`supervise --verify` succeeded without a clean last checkpoint](bug-supervise-succeeds-without-a-clean-last-checkpoint.md)
 - [`supervise --verify` tainted a healthy run and dropped a healthy host](bug-supervise-rolls-back-a-healthy-run.md)
+- [`supervise` began at step 0 while the storage was away](bug-supervise-starts-over-without-its-storage.md)
 - [`supervise` called a doubtful result a success](bug-supervise-calls-a-doubtful-result-a-success.md)
 - [`supervise` called a job that it never heard of a success](bug-supervise-calls-an-unheard-job-a-success.md)
 - [`supervise` can exit with 0 for a bad result](bug-supervise-succeeds-though-the-result-is-bad.md)
+- [`supervise` changed the grade that a job accepts](bug-supervise-changes-the-accepted-grade.md)
+- [`supervise` could not see its run, and did not say so](bug-supervise-goes-blind.md)
+- [`supervise` dropped the checkpoint that a run was to begin from](bug-supervise-drops-the-checkpoint-to-begin-from.md)
 - [`supervise` exited with 0 though the run was halted, or its last save was tainted](bug-supervise-succeeds-with-a-halt-or-a-tainted-save.md)
 - [`supervise` gives up on a job that saves under one name](bug-supervise-gives-up-on-a-job-that-advances.md)
+- [`supervise` kept a chip that another run had named](bug-supervise-keeps-a-chip-that-another-run-named.md)
+- [`supervise` kept a lone suspect with spares idle](bug-supervise-keeps-a-lone-suspect.md)
+- [`supervise` left the old job training](bug-supervise-leaves-the-old-job-training.md)
+- [`supervise` restarted a broken job for ever](bug-supervise-restarts-a-broken-job-for-ever.md)
 - [`supervise` started over among checkpoints](bug-supervise-starts-over-and-destroys-checkpoints.md)
 - [`supervise` succeeded for a last checkpoint that had no grade, or was in doubt](bug-supervise-succeeds-on-one-hosts-report.md)
+- [`supervise` trained on though two verifiers agreed against the run](bug-supervise-trains-on-though-two-verifiers-agree.md)
 - [`supervise` trained over a run whose checkpoints were all withdrawn](bug-supervise-restarts-a-withdrawn-run-from-step-0.md)
 - [`torch.compile` crashed the job](bug-torch-compile-crashes-the-job.md)
 - [`verify --follow` deleted the clean copies of earlier training](bug-follow-deletes-earlier-training.md)
@@ -407,10 +496,12 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`verify --follow` hung once the job's own service ended](bug-follow-hangs-once-the-jobs-own-service-ends.md)
 - [`verify --follow` never got past a restart](bug-follow-never-gets-past-a-restart.md)
 - [`verify` called a checkpoint the newest on a stale answer](bug-verify-takes-a-stale-answer.md)
+- [`verify` deleted files that were not its own, and took unreadable ones for none](bug-proofs-delete-what-they-did-not-write.md)
 - [`verify` failed if the output path had two dots](bug-verify-fails-if-the-output-path-has-two-dots.md)
 - [`verify` named a healthy chip after a file was edited](bug-verify-names-a-healthy-chip.md)
 - [`verify` proved the training that had been given up](bug-verify-proves-abandoned-training.md)
 - [`verify` withdraws a healthy run whose second DDP joins just after a proved checkpoint](bug-a-late-second-ddp-fails-its-proof.md)
+- [`verify` withdrew a `Trainer` run that evaluates by epochs](bug-verify-withdraws-a-trainer-that-evaluates-by-epochs.md)
 
 ## Replaced
 
