@@ -26,6 +26,7 @@ MAX_TRIES = 3
 
 _REQUEST = struct.Struct("<96sqq")  # key, first byte, end or -1
 _IP_BIND_ADDRESS_NO_PORT = 24
+_ACCEPT_PAUSE_S = 0.05
 
 Post = bytes | Array | Callable[[], bytes | Array]
 
@@ -172,7 +173,9 @@ class SideChannel:
         with self._changed:
             self._closed = True
             self._changed.notify_all()
-            sockets = [self._listener, *self._served, *(s for s, _ in self._dialled.values())]
+            sockets = [*self._served, *(s for s, _ in self._dialled.values())]
+            with contextlib.suppress(OSError):
+                self._listener.shutdown(socket.SHUT_RDWR)  # `_accept` then closes it.
         for each in sockets:
             with contextlib.suppress(OSError):
                 each.shutdown(socket.SHUT_RDWR)
@@ -207,10 +210,17 @@ class SideChannel:
             raise
 
     def _accept(self) -> None:
-        with contextlib.suppress(OSError):
-            while True:
+        """Only this thread closes the listener. It could else accept on a reused descriptor."""
+        while not self._closed:
+            try:
                 peer, _ = self._listener.accept()
+            except OSError:  # such as too many open files, or a caller that gave up
+                with self._changed:
+                    self._changed.wait_for(lambda: self._closed, _ACCEPT_PAUSE_S)
+            else:
                 threading.Thread(target=self._serve, args=(peer,), daemon=True).start()
+        with self._changed:
+            self._listener.close()
 
     def _serve(self, peer: socket.socket) -> None:
         with self._changed:
