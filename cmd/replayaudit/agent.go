@@ -42,6 +42,9 @@ says so and exits with 0.`,
 			return err
 		}
 		if ownCredential != nil {
+			if config.CredentialDir, err = filepath.Abs(ownCredential.Dir); err != nil {
+				return err
+			}
 			if config.Key, err = os.ReadFile(filepath.Join(ownCredential.Dir, credential.KeyFile)); err != nil {
 				return err
 			}

@@ -85,14 +85,14 @@ func TestStepZeroIsNotGivenInPlaceOfCheckpointsThatTheServiceLacks(t *testing.T)
 	expect(t, "supervise run --hosts h0 --need 1 --settle 0s"+c.service+" -- true", exitFinding, "up to step 80")
 }
 
-func TestKnownBugStepZeroIsGivenInPlaceOfALoneCheckpointThatTheServiceLacks(t *testing.T) {
+func TestStepZeroIsNotGivenInPlaceOfALoneCheckpointThatWasReported(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	start := c.certify("run", 0, pb.Grade_clean)
 	c.leave("attempt-1-step-400")
-	if said, _ := command("resume", "run", c.service[1:]).Output(); !strings.Contains(string(said), start.Path) {
-		t.Error("the bug is gone: delete this test, and its line in the README's known issues")
-	}
+	expect(t, "resume run"+c.service, 0, start.Path) // The job may have been killed in that save.
+	fixture.Must(t, os.WriteFile(filepath.Join(c.job("run").Membership.Folder, "reported"), []byte("1 400"), 0o666))
+	expect(t, "resume run"+c.service, exitFinding, "up to step 400")
 }
 
 func TestKnownBugAProofOfARunsFormerServiceAnswersNoNote(t *testing.T) {

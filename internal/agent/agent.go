@@ -59,6 +59,8 @@ type Config struct {
 	Service *client.Client
 	// Key is the private key of the agent's credential, if it has one. See tags.go.
 	Key []byte
+	// CredentialDir is the absolute path of that credential's folder.
+	CredentialDir string
 	// Shared says that other hosts can write to the spool.
 	Shared bool
 	// Label stands for Service, if the library started this agent. See labels.go.
@@ -155,9 +157,10 @@ func (a *agent) provide() (err error) {
 	if a.Shared {
 		return nil
 	}
-	path, addresses := filepath.Join(a.Spool, serviceFile), strings.Join(a.Service.Addresses(), ",")
-	if noted, _ := os.ReadFile(path); string(noted) != addresses {
-		err = os.WriteFile(path, []byte(addresses), 0o666)
+	for name, text := range map[string]string{serviceFile: strings.Join(a.Service.Addresses(), ","), credentialFile: a.CredentialDir} {
+		if noted, _ := os.ReadFile(filepath.Join(a.Spool, name)); string(noted) != text {
+			err = errors.Join(err, os.WriteFile(filepath.Join(a.Spool, name), []byte(text), 0o666))
+		}
 	}
 	return errors.Join(err, a.spool.leaveKeys(), a.spool.reserveLinks())
 }

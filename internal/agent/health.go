@@ -15,6 +15,8 @@ const (
 	lockFile = "agent.lock"
 	// serviceFile has the service's addresses, so that a starting job can ask whether its chips are named.
 	serviceFile = "agent.service"
+	// credentialFile has the path of the agent's credential, for a job that has none and may read that one.
+	credentialFile = "agent.credential"
 	// errorFile says why the agent's calls fail, for as long as they do.
 	errorFile = "agent.error"
 	// successorFile says that another agent is waiting for the lock.

@@ -25,6 +25,7 @@ const (
 	overflowRescan = time.Minute
 	// overflowLinkLife is how long after it was last touched a link is deleted, if its run's folder is gone.
 	overflowLinkLife = 24 * time.Hour
+	reserveFolder    = "overflow-reserve"
 	reservedLinks    = 4
 	maxPathBytes     = 4096
 )
@@ -40,7 +41,7 @@ type overflow struct {
 
 // reserveLinks sets room aside for the links of jobs that start on a full disk.
 func (s *spool) reserveLinks() error {
-	folder := filepath.Join(s.dir, "overflow-reserve")
+	folder := filepath.Join(s.dir, reserveFolder)
 	err := os.Mkdir(folder, 0o770)
 	if errors.Is(err, fs.ErrExist) {
 		err = nil

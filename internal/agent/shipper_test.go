@@ -78,3 +78,33 @@ func TestNamedChipsOutlastAnotherSpellingOfTheService(t *testing.T) {
 		t.Errorf("the feedback is %s", data)
 	}
 }
+
+func TestFeedbackArrivesThoughNoNewFileCanBeWritten(t *testing.T) {
+	var pinned atomic.Value
+	config := scripted(t, func(_ context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
+		response := all(api.Receipt_settled, request)
+		response.Feedback = &pb.Feedback{Pinned: []string{pinned.Load().(string)}}
+		return response, nil
+	})
+	fixture.Must(t, os.MkdirAll(filepath.Join(config.Spool, "runs", "run.tmp"), 0o777))
+	pinned.Store("/first")
+	start(t, config)
+	for _, want := range []string{"/first", "/second"} {
+		pinned.Store(want)
+		fixture.Spool(t, config.Spool, fixture.Inquest("run", 1, 2)[0])
+		fixture.Eventually(t, want+" is pinned", func() bool {
+			data, _ := os.ReadFile(filepath.Join(config.Spool, "runs", "run.json"))
+			return strings.Contains(string(data), want)
+		})
+	}
+}
+
+func TestAnAgentSaysWhereItsCredentialIs(t *testing.T) {
+	config, _ := settling(t)
+	for _, config.CredentialDir = range []string{"/etc/credential", ""} {
+		untilIdle(t, config)
+		if noted, _ := os.ReadFile(filepath.Join(config.Spool, "agent.credential")); string(noted) != config.CredentialDir {
+			t.Errorf("it says %q for %q", noted, config.CredentialDir)
+		}
+	}
+}

@@ -94,10 +94,10 @@ type spool struct {
 
 func openSpool(config Config) (*spool, error) {
 	dir := config.Spool
-	s := &spool{dir: dir, outbox: filepath.Join(dir, "outbox"), runs: filepath.Join(dir, "runs"), aside: filepath.Join(dir, "set-aside"), log: config.Log}
+	s := &spool{dir: dir, outbox: filepath.Join(dir, "outbox"), runs: filepath.Join(config.home(), "runs"), aside: filepath.Join(dir, "set-aside"), log: config.Log}
 	s.key, s.shared, s.label = config.Key, config.Shared, config.Label
 	s.overflowLinks = filepath.Join(dir, "overflow")
-	for _, folder := range []string{s.outbox, s.runs, s.aside, config.home()} {
+	for _, folder := range []string{s.outbox, s.runs, s.aside} {
 		if err := os.MkdirAll(folder, 0o770); err != nil {
 			return nil, err
 		}
@@ -108,7 +108,14 @@ func openSpool(config Config) (*spool, error) {
 	return s, err
 }
 
-func (s *spool) flock(how int) error { return syscall.Flock(int(s.lock.Fd()), how|syscall.LOCK_NB) }
+// flock succeeds on storage that has no locks. Several agents may then send the same records, which does no harm.
+func (s *spool) flock(how int) error {
+	err := syscall.Flock(int(s.lock.Fd()), how|syscall.LOCK_NB)
+	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, syscall.ENOLCK) {
+		return nil
+	}
+	return err
+}
 
 // list returns the names of the records, oldest first, and then those that overflowed.
 func (s *spool) list() ([]string, error) {
@@ -272,7 +279,23 @@ func (s *spool) writeFeedback(run string, feedback *pb.Feedback) error {
 		return nil
 	}
 	if err := os.WriteFile(path+".tmp", data, 0o666); err != nil {
-		return err
+		return s.overwrite(path+".json", data)
 	}
 	return os.Rename(path+".tmp", path+".json")
+}
+
+// overwrite writes a file on a full disk: in place, or else in one that was reserved. A reader may see it torn.
+func (s *spool) overwrite(path string, data []byte) error {
+	rooms, _ := pathsIn(filepath.Join(s.dir, reserveFolder), ".room")
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) && len(rooms) > 0 {
+		_ = os.Rename(rooms[0], path)
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|syscall.O_NOFOLLOW, 0)
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(data); err == nil {
+		err = file.Truncate(int64(len(data)))
+	}
+	return errors.Join(err, file.Close())
 }

@@ -65,7 +65,7 @@ func ListUngraded(folder string, listed []*api.CheckpointStatus) ([]Point, error
 var ErrStaleListing = errors.New("the service cannot tell now whether there is a checkpoint after step 0")
 
 // CheckStepZero returns an error if an answer of step 0 would give up work that the service knows nothing of. One
-// such checkpoint is no sign of that: the job may have been killed as it wrote it.
+// such checkpoint is a sign of that only if the folder says that it was reported: the job may have been killed as it wrote it.
 //
 // Nor may it give up unproved work, if only clean checkpoints are accepted. A node of release 0.3 offers that.
 func CheckStepZero(folder string, accept pb.Grade, answer *api.NewestCleanResponse, list func() (*api.CheckpointsResponse, error)) error {
@@ -89,8 +89,17 @@ func CheckStepZero(folder string, accept pb.Grade, answer *api.NewestCleanRespon
 		return err
 	}
 	later = slices.DeleteFunc(later, func(p Point) bool { return p.Step == 0 })
+	if len(later) == 0 {
+		return nil
+	}
+	reported, err := os.ReadFile(filepath.Join(folder, "reported"))
+	if err != nil && !notes.IsAbsent(err) {
+		return fmt.Errorf("cannot tell which checkpoints were reported: %w", err)
+	}
 	// Restarts from step 0 may each have been killed at their first checkpoint.
-	if len(later) == 0 || !slices.ContainsFunc(later, func(p Point) bool { return p.Step != later[0].Step }) {
+	if !slices.ContainsFunc(later, func(p Point) bool {
+		return p.Step != later[0].Step || string(reported) == fmt.Sprint(p.Attempt, p.Step)
+	}) {
 		return nil
 	}
 	last := later[len(later)-1]

@@ -117,7 +117,8 @@ class Job(Protocol):
             rank: Any rank.
 
         Returns:
-            Bytes that differ whenever the data or settings do, and are the same on every worker.
+            Bytes that differ whenever the data or settings do, the optimizer's included, and are
+            the same on every worker.
         """
 
     def gradient(self, step: int, rank: int) -> Gradient:

@@ -129,7 +129,7 @@ class Manager:
         self.rescue(last_chance=stop)
         if stop:
             raise StoppedError(finding)
-        admission.note_in_use(self._world, present)
+        admission.note_in_use(self._world, [c for c in present if c.serial not in finding.repaired])
 
     def rescue(self, accused: Sequence[Chip] = (), last_chance: bool = False) -> None:
         """Checkpoints the last finished step after an alarm, so that no good work is lost.
@@ -187,12 +187,13 @@ class Manager:
 
     def _remember(self, finding: Finding) -> None:
         world, lineage = self._world, self._world.lineage
-        world.named.update(finding.convicted)
-        if finding.convicted:
+        convicted = finding.convicted.keys() - finding.repaired
+        world.named.update(convicted)
+        if convicted:
             world.conviction_step = world.step
             if world.rank == 0:
-                world.folder.note_convicted(finding.convicted)
-        lineage.convicted.extend(sorted(finding.convicted.keys() - set(lineage.convicted)))
+                world.folder.note_convicted(convicted)
+        lineage.convicted.extend(sorted(convicted - set(lineage.convicted)))
         del lineage.convicted[:-MAX_CONVICTED]
         self._unresolved_streak = self._unresolved_streak + 1 if finding.unresolved else 0
         if self._unresolved_streak >= MAX_UNRESOLVED_STREAK and lineage.grade == Grade.tainted:

@@ -380,6 +380,9 @@ def attempts_around_a_rollback(tmp_path, *launches):
 
 
 def test_the_same_hosts_remember_an_attempt_that_their_folder_has_lost(tmp_path):
+    """That counts where only their agents have a credential, so that the job can never ask."""
+    (tmp_path / "old" / "h0").mkdir(parents=True)
+    (tmp_path / "old" / "h0" / "agent.key").write_bytes(b"key")
     assert attempts_around_a_rollback(tmp_path, "old", "old", "old") == [1, 2, 3]
 
 
@@ -388,7 +391,6 @@ def test_new_hosts_without_the_service_reuse_no_attempt_of_a_rolled_back_folder(
     assert again > lost
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="these hosts confirm the old folder")
 def test_hosts_that_return_to_a_rolled_back_folder_reuse_no_attempt(tmp_path):
     _, lost, again = attempts_around_a_rollback(tmp_path, "old", "new", "old")
     assert again > lost

@@ -13,8 +13,10 @@ import pytest
 from replayaudit import Chip, Claim, RunFolder, Settings
 from replayaudit.evidence_pb2 import Grade, Point
 from replayaudit.record import marks
+from replayaudit.record.files import write_file
 from replayaudit.record.spool import Spool
 from tests.exact.own_trainer import FAULTY_STEP, train
+from tests.exact.runs import Run
 from tests.library.test_retention import certifying, kept
 from tests.library.test_storage import write_checkpoints
 
@@ -115,3 +117,43 @@ def test_a_job_on_a_full_disk_tells_the_agent_of_its_second_spool_or_is_refused(
     (own / "outbox").rmdir()
     spool.claim(Claim())
     assert len(list(second.glob("outbox/*.to-agent.*.*.ev"))) == 1
+
+
+def test_a_job_trains_on_storage_without_hard_links(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def link(*_: Any) -> None:
+        raise OSError(errno.ENOTSUP, "no links")
+
+    monkeypatch.setattr(os, "link", link)
+    assert train(tmp_path, {}).lineage.grade == Grade.clean
+    assert (tmp_path / "r" / "secret").stat().st_mode & 0o777 == 0o600
+    with pytest.raises(FileExistsError):
+        write_file(tmp_path / "r" / "secret", b"another", replace=False)
+
+
+def test_a_purge_of_old_files_leaves_a_run_its_notes(folder: RunFolder) -> None:
+    name = folder.full_name()
+    folder.note_withdrawn(Point(attempt=1, step=2), 1)
+    for each in folder.path.rglob("*"):
+        os.utime(each, (1, 1))
+    folder.upkeep.refresh()
+    for each in [each for each in folder.path.rglob("*") if each.is_file()]:
+        if each.stat().st_mtime == 1:
+            each.unlink()
+    folder.upkeep.refresh()
+    assert folder.identify("run")[0] == name and folder.has_begun() and folder.is_withdrawn((1, 3))
+
+
+def test_each_checkpoint_refreshes_the_notes_and_says_that_it_was_reported(tmp_path: Path) -> None:
+    first = Run(tmp_path, workers_per_host=1, steps=4)
+    os.utime(tmp_path / "r" / "secret", (1, 1))
+    Run(tmp_path, workers_per_host=1, resume=Path(first.record.of("checkpoint")[-1]["path"]))
+    assert (tmp_path / "r" / "secret").stat().st_mtime > 1
+    assert (tmp_path / "r" / "reported").read_text() == "2 8"
+
+
+@pytest.mark.parametrize("path", ["~/run", '"/run"', "/run\n"])
+def test_a_path_that_no_shell_has_read_is_refused(tmp_path: Path, path: str) -> None:
+    with pytest.raises(ValueError, match="without quotes, ~ or spaces"):
+        Settings(run="run", folder=Path(path), spool=tmp_path)

@@ -7,8 +7,8 @@ from typing import Any
 import pytest
 
 from replayaudit import Lineage, RunFolder
-from replayaudit.evidence_pb2 import Feedback, File, Grade, Point
-from replayaudit.record import checkpoint
+from replayaudit.evidence_pb2 import Claim, Feedback, File, Grade, Point, Work
+from replayaudit.record import checkpoint, marks
 from replayaudit.record.spool import Spool
 from tests.exact.own_trainer import train
 from tests.library.test_storage import write_checkpoints
@@ -89,3 +89,21 @@ def test_retention_goes_on_once_the_service_has_dealt_with_a_miss(folder: RunFol
     for early in certifying(folder, 4, "chip"), certifying(folder, 6):
         assert kept(restarted, early) == [1, 2, 3, 4, 5, 6]
     assert kept(restarted, certifying(folder, 6, "chip")) == [5, 6]
+
+
+def test_the_checkpoint_that_an_open_case_needs_is_kept(folder: RunFolder) -> None:
+    folder.keep_open(claim := Claim(work=Work(attempt=1, step=3)))
+    assert kept(folder, certifying(folder, 6)) == [2, 5, 6]
+    folder.close_claim(claim)
+    assert kept(folder, certifying(folder, 6)) == [5, 6]
+
+
+def test_what_another_run_began_from_is_kept_until_that_has_its_own(
+    folder: RunFolder, tmp_path: Path
+) -> None:
+    folder.identify("run")
+    heir = RunFolder(tmp_path / "heir")
+    assert not marks.taints(folder.checkpoint_path(1, 2), heir, "")
+    assert kept(folder, certifying(folder, 6)) == [2, 5, 6]
+    write_checkpoints(heir, 2, [Grade.clean] * 3)
+    assert kept(folder, certifying(folder, 6)) == [5, 6]

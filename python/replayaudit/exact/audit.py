@@ -84,7 +84,11 @@ class Audit:
         resume = where_saved(Path(resume)) if resume and not self._from_scratch else None
         self._origin = _LOADED if resume else _NEW
         self._from_one_host = False  # whether one host alone vouches for the state held here
-        if resume:
+        #: Why the checkpoint to load is gone. A replaced worker gets the state from the others.
+        self._gone: ValueError | None = None
+        if resume and folder.has_replaced(resume):
+            self._gone, self._start = checkpoint.unusable(resume, "it is gone"), Lineage(state="?")
+        elif resume:
             try:
                 self._start = checkpoint.load(resume, job, self._key)
             except checkpoint.DamageError:
@@ -132,9 +136,11 @@ class Audit:
         world.links = AccusedLinks.load(world)  # Admission may have learnt of a repair.
         _refuse_to_start_over(world, self._from_scratch)
         new_data = on_disk and data_has_changed(world)
+        barred = set(world.named)
         open_claims = reopening.reopen_cases(
             world, self._settings, self._sampling, trains_next=True
         )
+        self._meet_convicted(world, world.named - barred)
         self._stepper = Stepper(world, self._settings, self._sampling, open_claims, on_disk)
         rendezvous.begin_attempt(world)
         reporting.start_heartbeat(world)
@@ -159,9 +165,8 @@ class Audit:
             PeerLostError: If a rank fails.
         """
         world, _ = self._form(group)
-        open_claims = reopening.reopen_cases(
-            world, self._settings, self._sampling, trains_next=False
-        )
+        reopening.reopen_cases(world, self._settings, self._sampling, trains_next=False)
+        open_claims = rendezvous.open_claims(world, every=True)
         world.leave()
         self.leave()
         return open_claims
@@ -227,6 +232,20 @@ class Audit:
             self._side_channel.close()
             self._side_channel = None
 
+    def _meet_convicted(self, world: ExactWorld, serials: set[str]) -> None:
+        """Treats the chips that reopened cases have convicted as the next start would."""
+        ranks = world.roster.rank_of
+        chips = {each: world.roster.chips[ranks[each]] for each in serials if each in ranks}
+        if not chips:
+            return
+        heeds = world.from_storage(
+            lambda: b"y" * admission.has_service(self._settings, self._spool)
+        )
+        if heeds and admission.meet_named(world, self._settings, sorted(chips)):
+            world.leave()
+            self._note_end(world, stop := StoppedError(Finding(chips)))
+            raise stop
+
     def _disband(self, world: ExactWorld) -> None:
         reporting.report_end(world)
         world.leave()
@@ -253,8 +272,11 @@ class Audit:
         holds = rendezvous.describe_state(self._origin, held) if intact else None
         parts = group, side_channel, self._spool, chip, settings, self._observer
         formed, holders = rendezvous.form_world(*parts, held, holds, job.assignment(1, 0))
+        if self._gone and not any(origin == _TRAINED for origin, *_ in holders):
+            raise self._gone
         self._world = world = ExactWorld.of(formed, job)
         share_state(world, holders)
+        self._gone = None
         world.bar_convicted()
         is_newest = holds is not None and holds[:3] == max(holders)[:3]
         _taint_what_one_host_trained(world, is_newest and self._from_one_host)

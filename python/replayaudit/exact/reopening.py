@@ -33,9 +33,9 @@ def reopen_cases(
     claims = rendezvous.open_claims(world)
     if not claims:
         return claims
-    found = json.dumps(_starts(world, claims, trains_next)).encode() if world.rank == 0 else b""
+    found = world.from_storage(lambda: json.dumps(_starts(world, claims, trains_next)).encode())
     settings = replace(settings, on_error="continue", rescue=False)
-    for path, data_order in json.loads(world.side_channel.all_reduce(found)):
+    for path, data_order in json.loads(found):
         with _borrowed(world.job, data_order, world.lineage.state):
             _redo_step(
                 replace(world, data_order=data_order), settings, sampling, Path(path), claims
@@ -50,7 +50,7 @@ def _starts(world: ExactWorld, claims: Sequence[Claim], trains_next: bool) -> li
     """For the newest disputed steps: a checkpoint of the step before, and the order of the data."""
     folder, starts = world.folder, []
     on_its_way = (world.lineage.state, world.data_order) if trains_next else None
-    saved = folder.checkpoints()
+    saved = [p for p in folder.checkpoints() if checkpoint.looks_whole(folder.checkpoint_path(*p))]
     for attempt, step in sorted({(c.work.attempt, c.work.step) for c in claims}, reverse=True):
         if before := [point for point in saved if point[0] <= attempt and point[1] == step - 1]:
             path = folder.checkpoint_path(*before[-1])

@@ -343,9 +343,11 @@ class Stepper:
         """This replica's claim for the update. `state` is a digest of the next state's bytes.
 
         So a replica does not differ merely because it took a sketch wrongly. One that read a
-        damaged state does differ, even if its result came out right.
+        damaged state does differ, even if its result came out right. The job's settings count
+        among the inputs, since a job with others may reopen the case.
         """
-        work = self.world.work(Work.update, digest(self.world.lineage.state, checksum))
+        settings = self.world.job.assignment(self.world.step, 0)
+        work = self.world.work(Work.update, digest(self.world.lineage.state, checksum, settings))
         fingerprint = digest(state, update.damage) if update.damage else state
         return self.world.claim(work, Outcome(fingerprint, 0, update.outcome.checks))
 

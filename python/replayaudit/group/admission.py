@@ -31,9 +31,10 @@ def refusal_to_start(world: World, settings: Settings) -> str:
     world.old_feedback = set(world.spool.feedback().named)
 
     def look_up() -> bytes:
-        return json.dumps([*_look_up(world, settings), sorted(world.folder.repaired())]).encode()
+        named, folder = _look_up(world, settings), world.folder
+        return json.dumps([*named, sorted(folder.repaired()), folder.repaired_after()]).encode()
 
-    serials, remark, repaired = json.loads(world.from_storage(look_up))
+    serials, remark, repaired, world.repaired_after = json.loads(world.from_storage(look_up))
     world.repaired = set(_in_job(world, repaired)).difference(serials)
     world.bar_convicted()
     refusal = meet_named(world, settings, serials)
@@ -42,8 +43,11 @@ def refusal_to_start(world: World, settings: Settings) -> str:
 
 def news_of_named(world: World) -> list[str]:
     """The serials of this job's chips that the service has named since it was admitted."""
+    feedback = world.spool.feedback()
+    if feedback.ByteSize():  # A chip that it has stopped listing can only be named anew.
+        world.old_feedback.intersection_update(feedback.named)
     known = world.old_feedback | {chip.serial for chip in world.trains_on}
-    return _in_job(world, set(world.spool.feedback().named) - known)
+    return _in_job(world, set(feedback.named) - known)
 
 
 def meet_named(world: World, settings: Settings, serials: Sequence[str]) -> str:
@@ -82,7 +86,7 @@ def _look_up(world: World, settings: Settings) -> tuple[list[str], str]:
     own_service = _own_service(settings)
     service = own_service or shared_service(settings, world.spool)
     if service and not (own_service or same_place(service, settings.folder)):
-        world.folder.note_shared_service()
+        world.folder.note_shared_service(service)
     # `world.named` has what the hosts' agents last heard. Without a service, nothing could name a
     # chip that the job has convicted, or record its repair.
     known = _in_job(world, world.named | (world.folder.convicted() if service else set()))
@@ -100,6 +104,8 @@ def _look_up(world: World, settings: Settings) -> tuple[list[str], str]:
     cut_short = machines and machines[-1]["state"] == "named" and answer["matched"] > len(machines)
     if answer.get("stale", True) or cut_short:
         remark = ". The service did not confirm this, so a recent repair would not be known here"
+        if not world.spool.may_ask():
+            remark += ". To ask it, the job needs its host's REPLAYAUDIT_CREDENTIAL, or a reader's"
         return _in_job(world, standing.union(known)), remark
     repaired = {v["id"]: v["serial"] for v in verdicts if v["serial"] not in standing}
     world.folder.note_repaired(repaired)
@@ -107,6 +113,13 @@ def _look_up(world: World, settings: Settings) -> tuple[list[str], str]:
     if not own_service and (former := _named_by_former_service(world) - standing):
         remark = f". The run's own service named it, so give repair --service {world.folder.path}/"
         return _in_job(world, standing | former), remark
+    if unheard := set(_in_job(world, world.folder.convicted())) - standing:
+        remark = (
+            ". This run convicted it, and the service does not list it yet: start its host's "
+            f"agent. If that evidence is lost, delete {world.folder.path / 'convicted'} once the "
+            "chip is repaired"
+        )
+        return _in_job(world, standing | unheard), remark
     return _in_job(world, standing), ""
 
 
@@ -125,7 +138,17 @@ def _named_by_former_service(world: World) -> set[str]:
     answer = _ask(str(folder))
     verdicts = [v for each in answer.get("machines", []) for v in each["verdicts"]]
     standing = {v["serial"] for v in verdicts if not v["repaired"]}
-    return convicted if answer.get("stale", True) else convicted & standing
+    if answer.get("stale", True):
+        return convicted
+    world.folder.note_repaired(
+        {v["id"]: v["serial"] for v in verdicts if v["serial"] not in standing}
+    )
+    return convicted & standing
+
+
+def has_service(settings: Settings, spool: Spool) -> bool:
+    """Without one, nothing could name a chip that the job has convicted, or record its repair."""
+    return bool(_own_service(settings) or shared_service(settings, spool))
 
 
 def shared_service(settings: Settings, spool: Spool) -> str:

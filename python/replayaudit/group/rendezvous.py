@@ -275,17 +275,39 @@ def _hosts_last_attempt(world: World) -> int:
 def reserve_attempt(world: World, on_hosts: int) -> int:
     """Call it on rank 0. `on_hosts` is the newest attempt that the hosts remember.
 
-    The folder may have been rolled back. Only the service knows, or a host of its last launch.
+    The folder may have been rolled back. Only the service knows. A job that can never ask it goes
+    by the hosts of the folder's last launch.
     """
-    known = max(world.lineage.attempt, on_hosts, world.spool.newest_attempt())
-    confirmed = not world.spool.was_cut_off or on_hosts >= world.folder.last_launch()
-    return world.folder.new_attempt(world.data_order, known, confirmed)
+    folder, spool = world.folder, world.spool
+    known = max(world.lineage.attempt, on_hosts, spool.newest_attempt(folder.has_begun()))
+    confirmed = not spool.was_cut_off or (not spool.may_ask() and on_hosts >= folder.last_launch())
+    attempt = folder.new_attempt(world.data_order, known, confirmed)
+    spool.was_cut_off = False  # From here on this job's own attempts are the newest.
+    return attempt
 
 
-def open_claims(world: World) -> list[Claim]:
-    """Gives every rank the disputed claims that a crash left undecided."""
+def open_claims(world: World, every: bool = False) -> list[Claim]:
+    """Gives every rank the disputed claims that a crash left undecided.
+
+    Unless it is to give `every` one, it leaves the cases for which this job has fewer witnesses
+    than a conviction needs and than their own job had. It would close them undecided, for good.
+    """
+
+    def lacks_witnesses(claim: Claim, hosts: set[str]) -> bool:
+        others = len(hosts - {claim.chip.host})
+        return others < 2 and others < world.folder.host_count(claim.work.attempt) - 1
+
+    def is_answered(claim: Claim) -> bool:
+        """Since a move, the service cannot see that the case came before its chip's repair."""
+        repaired = claim.work.attempt <= world.repaired_after.get(claim.chip.serial, -1)
+        return repaired and bool(world.folder.former_run(claim.work.attempt))
 
     def read() -> bytes:
-        return CaseFile(claims=world.folder.open_claims()).SerializeToString()
+        claims = [claim for claim in world.folder.open_claims() if not is_answered(claim)]
+        if world.roster.host_count < 3 and not every:
+            hosts = {world.roster.chips[rank].host for rank in world.roster.reporters}
+            left = [claim.work for claim in claims if lacks_witnesses(claim, hosts)]
+            claims = [claim for claim in claims if claim.work not in left]
+        return CaseFile(claims=claims).SerializeToString()
 
     return list(CaseFile.FromString(world.from_storage(read)).claims)

@@ -63,6 +63,8 @@ class World:
     old_feedback: set[str] = field(default_factory=set)
     #: The serials of chips that were repaired before the start. The same on every rank.
     repaired: set[str] = field(default_factory=set)
+    #: By a repaired chip's serial, the last attempt before its repair. The same on every rank.
+    repaired_after: dict[str, int] = field(default_factory=dict)
     #: The serials of this job's chips that this rank has heard to be named since.
     newly_named: list[str] = field(default_factory=list)
     #: The open doubt of the last sample that failed. The same on every rank.

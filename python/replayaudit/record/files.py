@@ -11,6 +11,8 @@ import os
 from pathlib import Path
 
 ABSENT = FileNotFoundError, NotADirectoryError
+#: How a file system says that it lacks an operation.
+UNSUPPORTED = errno.ENOTSUP, errno.ENOSYS, errno.EINVAL, errno.ENOLCK
 
 
 def is_there(path: Path) -> bool:
@@ -42,7 +44,10 @@ def write_file(
     replace: bool = True,
     mode: int = 0o666,
 ) -> None:
-    """Writes `path` atomically. Unless `replace`, raises FileExistsError if it is there."""
+    """Writes `path` atomically. Unless `replace`, raises FileExistsError if it is there.
+
+    That takes a hard link. On storage that has none, the file is empty for a moment.
+    """
     draft = path.with_name(f"{path.stem}.{os.urandom(4).hex()}.tmp")
     try:
         with open(draft, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
@@ -50,11 +55,21 @@ def write_file(
             if sync:
                 file.flush()
                 os.fsync(file.fileno())
-        (os.replace if replace else os.link)(draft, path)
+        (os.replace if replace else _move_to_new)(draft, path)
     finally:
         draft.unlink(missing_ok=True)
     if sync:
         sync_folder(path.parent)
+
+
+def _move_to_new(draft: Path, path: Path) -> None:
+    try:
+        os.link(draft, path)
+    except OSError as error:
+        if error.errno not in (errno.EPERM, *UNSUPPORTED):
+            raise
+        path.touch(0o600, exist_ok=False)
+        os.replace(draft, path)
 
 
 def fill_reserve(reserve: Path, files: int, size_bytes: int) -> None:
@@ -100,5 +115,8 @@ def sync_folder(folder: Path) -> None:
     descriptor = os.open(folder, os.O_RDONLY)
     try:
         os.fsync(descriptor)
+    except OSError as error:
+        if error.errno not in UNSUPPORTED:  # as on SMB, whose server keeps its own folders
+            raise
     finally:
         os.close(descriptor)

@@ -5,9 +5,11 @@ attempts/           one file for each attempt, so that no number is used twice
 launches/           the chips of each start of the job, and the last sample that they passed
 launches/newest     the newest start's attempt, and the first one of the training it went on with
 launches/shared-service   is there if any start had a service that was not the run's own
-begun-from/         the name of each clean copy that another run began from, which is never pruned
+begun-from/         the checkpoints and clean copies that other runs began from, which are kept
 convicted           the chips that the run's inquests have convicted
 repairs             the verdicts whose chips the service has said are repaired
+repaired-after      for each of those chips, the last attempt before the run heard of its repair
+reported            the last checkpoint that every host has reported
 ended               why the job ended, if some ranks may not have heard
 failed-saves/       the path of each framework's checkpoint that is incomplete or wrong
 misses/             one empty file for each error that the self-check passed, which stops retention
@@ -87,10 +89,13 @@ from replayaudit.record.files import (
     same_place,
     write_file,
 )
+from replayaudit.record.upkeep import Upkeep
 
 MAX_OPEN_CLAIMS = 1024
 #: The service takes no launch with more.
 MAX_ORIGINS = 32
+_UNKNOWN_SERVICE = "?"
+_EMPTY_FOR_S = 10
 _ID_DIGITS = 24
 _CHIP_ID_BYTES = 16
 
@@ -131,7 +136,8 @@ class RunFolder:
             each.mkdir(parents=True, exist_ok=True)
         #: False for a verifier, which must leave no case for a restart to reopen.
         self.keeps_claims = True
-        self._has_shared_service = False
+        self._shared_service = ""
+        self.upkeep = Upkeep(self.path)
         self._unwritten_misses: set[Path] = set()
 
     def key(self) -> bytes:
@@ -231,8 +237,9 @@ class RunFolder:
             write_file(self._attempts / str(attempt), data_order.encode(), replace=False)
         except FileExistsError:
             return self.new_attempt(data_order, after, confirmed=True)
-        if self._has_shared_service:  # internal/notes reads this too.
-            write_file(self._attempts / f"{attempt}.shared", b"")
+        self.upkeep.watch(self._attempts / str(attempt))
+        if self._shared_service:  # internal/notes reads this too.
+            write_file(self._attempts / f"{attempt}.shared", self._shared_service.encode())
         if noted != self._stamp():
             _write_checked(stamp, self._stamp())
         return attempt
@@ -241,13 +248,14 @@ class RunFolder:
         """Notes that a job goes on from a checkpoint. Returns why it must not, or "".
 
         A lineage knows its attempts only by their numbers. Those of another folder's checkpoint
-        must not be taken for the ones of earlier training here, which retention would then delete.
+        must not be taken for the ones of earlier training here. Retention would then delete that,
+        and the service would hand on its taints.
         """
         if same_place(path.parent, self.path) or not (theirs := self._other_source(path)):
             return ""
         noted = _read_checked(self.path / "resumed-from")
-        clash = noted not in (b"", theirs) or _attempts_of(read_lineage(path)) & set(self._taken())
-        if clash and any(step for _, step in self.checkpoints()):
+        has_trained = noted not in (b"", theirs) and any(step for _, step in self.checkpoints())
+        if has_trained or _attempts_of(read_lineage(path)) & set(self._taken()):
             return (
                 f"cannot resume from {path}: it is of another folder, and {self.path} holds other "
                 "training, whose attempts may have the same numbers. Go on in a new folder"
@@ -304,11 +312,17 @@ class RunFolder:
         first = min(_attempts_of(resumed)) or attempt
         write_file(self._launches / "newest", b"%d %d" % (attempt, first))
 
-    def note_shared_service(self) -> None:
+    def note_shared_service(self, addresses: str = _UNKNOWN_SERVICE) -> None:
         """Such a service may hold doubts that the folder lacks. internal/notes reads this."""
         if not is_there(note := self._launches / "shared-service"):
             write_file(note, b"")
-        self._has_shared_service = True
+        self._shared_service = addresses
+
+    def service_of(self, attempt: int) -> str:
+        """The addresses of an attempt's service, this folder for the run's own, or else ""."""
+        if is_there(note := self._attempts / f"{attempt}.shared"):
+            return note.read_text(errors="replace").removeprefix(_UNKNOWN_SERVICE)
+        return str(self.path) if self.had_other_service(attempt, shared=True) else ""
 
     def had_other_service(self, attempt: int, shared: bool) -> bool:
         """Whether an attempt had the run's own service, if this one is `shared`, or the reverse."""
@@ -331,12 +345,30 @@ class RunFolder:
                 except OSError as error:
                     log.warning("this run needs %s, and cannot pin it there: %s", copy, error)
 
+    def pin_origin(self, origin: Origin) -> None:
+        """Keeps another run's retention from a checkpoint, until this run has a clean one."""
+        name = self.checkpoint_path(origin.lineage.attempt, origin.lineage.step).name
+        pin = Path(
+            origin.folder, "begun-from", f"{name}.{digest(os.fsencode(self.path)).hex()}.pin"
+        )
+        try:
+            pin.parent.mkdir(exist_ok=True)
+            write_file(pin, os.fsencode(self.path))
+        except OSError as error:
+            log.warning(
+                "the run in %s may delete what this one begins from: %s", origin.folder, error
+            )
+
     def chip_ids(self, attempts: Iterable[int]) -> bytes:
         """The chips of the launches that had these attempts."""
         known = self._first_attempts()
         firsts = {max((n for n in known if n <= attempt), default=0) for attempt in attempts}
         ids = (split_ids(_read_checked(self._launches / f"{first}.ids")) for first in firsts)
         return b"".join(sorted(set().union(*ids)))
+
+    def host_count(self, attempt: int) -> int:
+        """How many hosts the launch of an attempt had, or 0 if that is not known."""
+        return len({chip[_CHIP_ID_BYTES // 2 :] for chip in split_ids(self.chip_ids([attempt]))})
 
     def start_on_one_host(self, lineage: Lineage, *, shared: bool = False) -> Inherited | None:
         """The newest attempts that led to an unproved state, if each had one host.
@@ -468,6 +500,8 @@ class RunFolder:
                 self._set_convicted(self.convicted() - new)
                 if rest != links:
                     self._write_links(rest)
+                after = self.repaired_after() | dict.fromkeys(new, max(self._taken(), default=0))
+                _write_checked(self.path / "repaired-after", json.dumps(after).encode())
                 _write_checked(self.path / "repairs", json.dumps({**known, **verdicts}).encode())
             except OSError as error:
                 log.warning("cannot note which chips are repaired: %s", error)
@@ -475,6 +509,10 @@ class RunFolder:
     def repaired(self) -> set[str]:
         """The serials of the chips that were repaired, and that the run has not convicted since."""
         return set(self._repairs().values()) - self.convicted()
+
+    def repaired_after(self) -> dict[str, int]:
+        """By a repaired chip's serial, the last attempt before the run heard of that."""
+        return dict(json.loads(_read_checked(self.path / "repaired-after") or b"{}"))
 
     def note_withdrawn(self, after: Point, last_attempt: int, dissent: Point | None = None) -> str:
         """Records that all checkpoints from a step to an attempt's end are withdrawn.
@@ -561,6 +599,12 @@ class RunFolder:
         """Lets the service see that a run goes on, even if none of its evidence gets through."""
         with contextlib.suppress(OSError):
             write_file(self.path / "training", str(attempt).encode(), sync=False)
+
+    def note_reported(self, lineage: Lineage) -> None:
+        """Tells internal/client that a service which lacks this checkpoint has lost something."""
+        with contextlib.suppress(OSError):
+            if self.can_be_certified(lineage):
+                write_file(self.path / "reported", b"%d %d" % (lineage.attempt, lineage.step))
 
     def being_verified(self) -> Path | None:
         with contextlib.suppress(*ABSENT, ValueError):
@@ -652,6 +696,13 @@ class RunFolder:
         names = (re.fullmatch(r"attempt-(\d+)-step-(\d+)", name) for name in os.listdir(self.path))
         return sorted((int(name[1]), int(name[2])) for name in names if name)
 
+    def has_replaced(self, path: Path) -> bool:
+        """Whether a checkpoint of this folder is gone, and a later attempt has written one."""
+        name = re.fullmatch(r"attempt-(\d+)-step-\d+", path.name)
+        if not name or is_there(path) or not same_place(path.parent, self.path):
+            return False
+        return any(attempt > int(name[1]) for attempt, _ in self.checkpoints())
+
     def needs(
         self,
         path: Path,
@@ -664,7 +715,8 @@ class RunFolder:
 
         `saved` is the checkpoint's lineage, and `job` that of the job that would delete it. Always
         needed are the untainted ones that the job's own can never replace: those of another
-        lineage, and for a job on one host, those of larger jobs. With the service's `feedback`:
+        lineage, and for a job on one host, those of larger jobs. So are those that another run
+        began from, until it has a clean one. With the service's `feedback`:
 
         - those that it has pinned, and the one that is being verified;
         - if the job `waits`, those that no certificate in its past has overtaken. Their own may be
@@ -686,6 +738,9 @@ class RunFolder:
             return True
         if saved.grade == Grade.tainted:
             return False
+        pins = f"{self.checkpoint_path(saved.attempt, saved.step).name}.*.pin"
+        if any(_heir_needs(saved, pin) for pin in files_in(self.path / "begun-from", pins)):
+            return True
         if saved.step and _attempts_of(job).isdisjoint(_attempts_of(saved)):
             return True
         if self._had_one_host(job.attempt) and not self._had_one_host(saved.attempt):
@@ -757,6 +812,9 @@ class RunFolder:
         whole = [path for path in saved if looks_whole(path)]
         spared = {*list(saved)[-keep:], *whole[-1:]}
         spared.update(path for path in saved if saved[path].step == good_step)
+        for work in (claim.work for claim in self.open_claims()):  # Its replay begins there.
+            before = (path for path in whole if saved[path].step == work.step - 1)
+            spared.update([path for path in before if saved[path].attempt <= work.attempt][-1:])
         if feedback is not None:
             spared.update([path for path in whole if self.can_be_certified(saved[path])][-2:])
             if not any(same_place(Path(each).parent, self.path) for each in feedback.pinned):
@@ -849,6 +907,11 @@ class RunFolder:
         if not is_there(path):
             with contextlib.suppress(FileExistsError):
                 write_file(path, os.urandom(size_bytes), replace=False, mode=mode)
+        deadline_s = time.monotonic() + _EMPTY_FOR_S
+        while not (path.stat().st_size or self.has_begun()):  # See `write_file`.
+            if time.monotonic() > deadline_s:
+                raise ValueError(f"{path} is empty, as after a kill at the first start. Delete it")
+            time.sleep(0.05)
         # Nothing checks these bytes later, and a rank with its own key would leave the others.
         return statistics.mode(path.read_bytes() for _ in range(3))
 
@@ -979,6 +1042,15 @@ def led_to(earlier: Point | Lineage, job: Lineage) -> bool:
 def _attempts_of(lineage: Lineage) -> set[int]:
     listed = (ancestor.attempt for ancestor in lineage.ancestors)
     return {lineage.attempt, lineage.first_attempt or lineage.attempt, *listed}
+
+
+def _heir_needs(origin: Lineage, pin: Path) -> bool:
+    """Whether the run that left a pin is not known to have a clean checkpoint of its own since."""
+    with contextlib.suppress(OSError, ValueError):
+        theirs = files_in(Path(os.fsdecode(pin.read_bytes())), "attempt-*-step-*")
+        lineages = (read_lineage(path) for path in theirs if looks_whole(path))
+        return not any(each.grade == Grade.clean and each.step > origin.step for each in lineages)
+    return True
 
 
 def _delete(path: Path) -> None:

@@ -15,7 +15,7 @@ from replayaudit.evidence_pb2 import Grade, Launch, Lineage, Origin
 from replayaudit.record import checkpoint
 from replayaudit.record.files import is_there, read_if_there, same_place
 from replayaudit.record.folder import RunFolder, add_origins
-from replayaudit.record.spool import find_command
+from replayaudit.record.spool import find_command, nodes_of
 from replayaudit.settings import ACCEPT_DOUBTFUL
 
 _UNKNOWN_RUN = 4  # an exit code of the command
@@ -59,6 +59,8 @@ def taints(notes: Path, own: RunFolder, service: str, accepts: bool = False) -> 
         log.warning("replayaudit: all checkpoints after %s are tainted: %s", notes, mark)
     own.note_inherited(inherited)
     own.pin_clean_copy(notes)
+    if inherited.origin.folder and not notes.resolve().is_relative_to(own.path):
+        own.pin_origin(inherited.origin)
     return bool(mark)
 
 
@@ -80,7 +82,8 @@ def _look_up(notes: Path, own: RunFolder, service: str) -> tuple[str, Launch]:
     if is_own and not run:  # The service knows what descends from it, unless that has changed.
         refuted = lineage.grade != Grade.clean and folder.is_refuted(points_of(lineage)[0])
         unheard = refuted and folder.had_other_service(lineage.attempt, shared=bool(service))
-        return "a verifier differs from it" if unheard else "", Launch()
+        mark = "a verifier differs from it" if unheard else ""
+        return mark or _former_services_mark(folder, notes, lineage, service), Launch()
     if lineage.grade != Grade.clean and any(map(folder.is_withdrawn, points_of(lineage))):
         return "it is withdrawn, since a sample or a proof failed", Launch()
     # A run may have had its own service in some attempts, and a shared one in others.
@@ -108,6 +111,25 @@ def _look_up(notes: Path, own: RunFolder, service: str) -> tuple[str, Launch]:
     launch = Launch(chips=chips, earlier=earlier)
     add_origins(launch, origins or [origin])
     return mark, launch
+
+
+def _former_services_mark(own: RunFolder, notes: Path, lineage: Lineage, service: str) -> str:
+    """A dispute or a halt that only the service which had a checkpoint's attempt knows of.
+
+    The run's folder has notes of the doubts about unproved steps.
+    """
+    former = own.service_of(lineage.attempt)
+    if not former or nodes_of(former) & nodes_of(service or str(own.path)):
+        return ""
+    if any(each.get("attempt") == lineage.attempt for each in _listed(str(own.path), service)):
+        return ""  # The ledger was taken along, or only the addresses are new.
+    try:
+        listed = _listed(str(own.path), former)
+    except OSError as error:
+        advice = "whose ledger `replayaudit ledger backup` and `restore` can bring along"
+        raise OSError(f"it was reported to {former}, {advice}: {error}") from error
+    final = (c for c in listed if c.get("disputed") or c.get("grade") in ("clean", "tainted"))
+    return _listed_mark(list(final), notes, lineage)
 
 
 def points_of(lineage: Lineage) -> list[tuple[int, int]]:

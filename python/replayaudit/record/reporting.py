@@ -38,6 +38,11 @@ def report_checkpoint(world: World, saved: Checkpoint) -> None:
     finally:
         if mine:
             world.spool.report(mine, peers, _launch_for(world, mine))
+    world.side_channel.barrier()
+    if world.rank == 0 and world.folder.keeps_claims:
+        world.folder.upkeep.refresh()
+        if not failed:
+            world.folder.note_reported(world.lineage)
 
 
 def report_alone(world: World, saved: Checkpoint) -> None:

@@ -40,6 +40,7 @@ from replayaudit.evidence_pb2 import (
 )
 from replayaudit.record import formats
 from replayaudit.record.files import (
+    UNSUPPORTED,
     files_in,
     fill_reserve,
     read_if_there,
@@ -61,6 +62,8 @@ DRAIN_S = 30
 MAX_LOG_BYTES = 1 << 20
 #: How long a starting job waits for the service. Training must be able to start while it is down.
 NODES_TIMEOUT = "1s"
+#: The same for a restart's question about attempts. `status` waits a second for a silent node.
+ATTEMPTS_TIMEOUT = "3s"
 COMMAND_TIMEOUT_S = 30
 
 log = logging.getLogger("replayaudit")
@@ -71,8 +74,18 @@ def find_command() -> str:
     return shutil.which("replayaudit", path=Path(sys.executable).parent) or "replayaudit"
 
 
-def _nodes(service: str) -> set[str]:
+def nodes_of(service: str) -> set[str]:
     return {each.strip().removeprefix("http://") for each in service.split(",")}
+
+
+def _try_lock(path: Path) -> None:
+    """Raises BlockingIOError if an agent holds it. Without locks, several agents may run."""
+    with open(path, "a+") as lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except OSError as error:
+            if error.errno not in UNSUPPORTED:
+                raise
 
 
 class Spool:
@@ -84,7 +97,7 @@ class Spool:
         self._membership = membership
         self._folder, self.run, self._chip, self._service = folder, run, chip, service
         #: Stands for the service in a second spool; see internal/agent/labels.go.
-        self._label = digest(*sorted(_nodes(service))).hex()[:16] if service else "agent"
+        self._label = digest(*sorted(nodes_of(service))).hex()[:16] if service else "agent"
         self._claim_log = folder / "claims" / f"{run}.{chip.name.replace('/', '_')}.log"
         self._open_log: io.FileIO | None = None
         self._last_progress: Path | None = None
@@ -125,6 +138,7 @@ class Spool:
         run, membership = folder.identify(settings.run)
         spool = cls(settings.spool, run, chip, settings.service, membership)
         spool._asks_attempt = not own_service
+        spool._share_agents_credential()
         try:
             spool.overflow_to(folder.overflow_spool(chip.host))
         except OSError as error:
@@ -192,7 +206,6 @@ class Spool:
             self._repeat_case_files()
         limit = MAX_RECORDS - RESERVED_FOR_CASES
         evidence = Evidence(report=report, relayed_for=relayed_for, launch=launch)
-        evidence.began_s, evidence.written_s = self._began_s, time.time()
         with self._lock:
             path = self._write(evidence, limit, keep=not progress or report.ended)
             if path and progress:
@@ -216,8 +229,12 @@ class Spool:
 
         A damaged file counts as empty until the agent's next call, when it is written again.
         """
+        homes = [self._folder]
+        if self._overflow and self._overflowed:  # The first agent may be unable to write at all.
+            homes.append(self._overflow / "agents" / self._label)
+        files = filter(os.path.exists, (home / "runs" / f"{self.run}.json" for home in homes))
         try:
-            raw = (self._folder / "runs" / f"{self.run}.json").read_bytes()
+            raw = max(files, key=os.path.getmtime).read_bytes()
             first_line, _, rest = raw.partition(b"\n")
             # Older agents write one line, with no checksum.
             if rest and first_line != b'{"crc32": %d,' % zlib.crc32(rest):
@@ -237,7 +254,7 @@ class Spool:
         if self._overflow and self._overflowed:
             self._ensure_agent(self._overflow)
 
-    def newest_attempt(self) -> int:
+    def newest_attempt(self, restart: bool) -> int:
         """The run's newest attempt that the service is known to have heard of.
 
         The first call also asks the service, since this host may have had no part in that attempt.
@@ -245,14 +262,22 @@ class Spool:
         attempts = [self.feedback().attempt]
         if self._asks_attempt and (service := self._service or self.agents_service()):
             self._asks_attempt, self.was_cut_off = False, True
-            command = [find_command(), "status", self.run, "--json", "--timeout", NODES_TIMEOUT]
-            command += ["--service", service]
+            command = [find_command(), "status", self.run, "--json", "--service", service]
+            command += (
+                "--timeout",
+                ATTEMPTS_TIMEOUT if restart and self.may_ask() else NODES_TIMEOUT,
+            )
             with contextlib.suppress(OSError, ValueError, subprocess.TimeoutExpired):
                 done = subprocess.run(command, capture_output=True, timeout=COMMAND_TIMEOUT_S)
                 answer = json.loads(done.stdout)
                 attempts += [run.get("attempt", 0) for run in answer.get("runs", ())]
                 self.was_cut_off = answer.get("stale", True)
         return max(attempts)
+
+    def may_ask(self) -> bool:
+        """False if the service wants a credential, and only this host's agent has one."""
+        has_own = self._service or os.environ.get("REPLAYAUDIT_CREDENTIAL")
+        return bool(has_own) or not files_in(self._folder, "agent.key")
 
     def own_attempt(self) -> int:
         """The run's last attempt that this host took part in, or 0."""
@@ -264,6 +289,19 @@ class Spool:
     def note_attempt(self, attempt: int) -> None:
         with contextlib.suppress(OSError):
             write_file(self._own_attempt, str(attempt).encode(), sync=False)
+
+    def _share_agents_credential(self) -> None:
+        """Gives a job that has no credential that of its service's agent, if it may read that.
+
+        The commands by which it asks about repairs and checkpoints take it from the environment.
+        """
+        if os.environ.get("REPLAYAUDIT_CREDENTIAL"):
+            return
+        with contextlib.suppress(OSError):  # Those commands then say that they lack one.
+            theirs = os.fsdecode((self._folder / "agent.credential").read_bytes())
+            same = not self._service or nodes_of(self._service) & nodes_of(self.agents_service())
+            if theirs and same and os.access(Path(theirs, "key.pem"), os.R_OK):
+                os.environ["REPLAYAUDIT_CREDENTIAL"] = theirs
 
     def _name_service(self) -> None:
         """Tells the agent where this run's evidence must go, since it may be an earlier job's.
@@ -285,7 +323,7 @@ class Spool:
                 return  # All goes to the second spool, where each record has the service's label.
             other = noted or self.agents_service()
             wanted = self._service or self.agents_service()
-            if other and not _nodes(other) & _nodes(wanted):
+            if other and not nodes_of(other) & nodes_of(wanted):
                 raise ValueError(
                     f"the agent of {self._folder} would send this job's evidence to {other}, and "
                     f"cannot be told of {wanted or 'the change'}: {error}"
@@ -302,8 +340,7 @@ class Spool:
             # If an earlier job's agent cannot reach the service (agent.error), replace it, once,
             # with one that has this job's credential and addresses.
             if folder in self._agents or not (home / "agent.error").exists():
-                with open(home / "agent.lock", "a") as lock:
-                    fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
+                _try_lock(home / "agent.lock")
             command = [find_command(), "agent", "--spool", str(folder), "--label", self._label]
             command += ["--shared"] * shared
             # Appends, or an agent that gives up would overwrite the log of the one that runs.
@@ -345,6 +382,7 @@ class Spool:
 
         With `keep` the record is synced, and waits in memory if it cannot be written.
         """
+        evidence.began_s, evidence.written_s = self._began_s, time.time()
         with self._lock:
             try:
                 return self._store(self._folder, evidence, max_records, keep)

@@ -43,6 +43,8 @@ class Finding:
     """What an inquest concluded. It is the same on every rank."""
 
     convicted: dict[str, Chip] = field(default_factory=dict)  #: by serial
+    #: The serials of those that only a reopened case from before their repair convicts.
+    repaired: set[str] = field(default_factory=set)
     spoiled: bool = False  #: this step's result is wrong, or may be
     unresolved: str = ""  #: why the error could not be traced to a chip
     suspects: set[str] = field(default_factory=set)  #: the names of the chips that it may be
@@ -181,7 +183,13 @@ class Inquest:
     def _record(self, case: CaseFile, ruling: Ruling) -> None:
         """Sends a case to the service, and adds its ruling to the finding."""
         world, finding, work = self._world, self.finding, case.work
-        finding.convicted.update((claim.chip.serial, claim.chip) for claim in ruling.convicted)
+        for claim in ruling.convicted:
+            serial = claim.chip.serial
+            if claim.replay or work.attempt > world.repaired_after.get(serial, -1):
+                finding.repaired.discard(serial)
+            elif serial not in finding.convicted:
+                finding.repaired.add(serial)
+            finding.convicted[serial] = claim.chip
         if ruling.unresolved:
             replays = [c for c in case.claims if c.replay or work.kind in REPLICATED]
             disagree = not ruling.right and len({claim.chip.host for claim in replays}) >= 2

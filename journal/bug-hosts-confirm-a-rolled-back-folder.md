@@ -1,0 +1,13 @@
+# Old hosts confirmed a folder that was rolled back
+
+**How it showed.** A folder was rolled back in place, and the job started on the snapshot's hosts. With the service away, or just one follower paused, it reused an attempt and inherited its taints.
+
+**Found by** an independent review that checked a record of clients' requests.
+
+**Cause.** Hosts of the folder's last launch could confirm it, though others might have trained since. And the job gave `status` one second, which is as long as that waits for a silent node.
+
+**Fix.** Only the service confirms a start's first attempt, and a restart waits three seconds for it. Otherwise the number comes from the clock. A job that can never ask, for want of a credential, still goes by its hosts.
+
+**Test.** `tests/exact/test_restarts.py::test_hosts_that_return_to_a_rolled_back_folder_reuse_no_attempt`
+
+**Cost.** A restart without the service takes three seconds more, and gets a large attempt number.

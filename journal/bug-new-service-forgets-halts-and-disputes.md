@@ -1,0 +1,13 @@
+# A run under another service forgot its halts and disputes
+
+**How it showed.** Given a checkpoint's path under a new service, a job went on from a halted or disputed state.
+
+**Found by** an independent review of the known bugs.
+
+**Cause.** For its own checkpoint, a run asked only its present service.
+
+**Fix.** The folder notes each attempt's service. If the present one is another, and does not know that attempt, the job asks the former, and refuses on a mark or without an answer. Restarts under the same service are untouched.
+
+**Test.** `tests/exact/test_reopening.py::test_a_run_under_a_new_service_heeds_the_one_that_it_had`
+
+**Cost.** The old service must answer once more, or its ledger be taken along. A ledger that is lost and begun anew at the same addresses is still not noticed, nor is the shared service of an earlier release's attempt.

@@ -1,0 +1,155 @@
+"""What a start does with the cases and convictions that earlier jobs left in its folder."""
+
+import shutil
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
+
+import pytest
+
+from replayaudit import Chip, Claim, PeerLostError, RunFolder, Settings
+from replayaudit.evidence_pb2 import Feedback, Grade
+from replayaudit.exact import Audit
+from replayaudit.group import admission
+from replayaudit.record import marks
+from replayaudit.standin.worker import FINISHED, STOPPED
+from tests.exact.own_trainer import Trainer, train
+from tests.exact.runs import Run, fault
+from tests.exact.test_audit import cut_short
+from tests.library.test_exchange import on_all
+from tests.library.test_storage import write_checkpoints
+
+
+def serve(monkeypatch: pytest.MonkeyPatch, answer: dict[str, Any]) -> None:
+    """Gives the job a service with this list of machines."""
+    monkeypatch.setattr(admission, "shared_service", lambda *_: "service:1")
+    monkeypatch.setattr(admission, "_ask", lambda _: answer)
+
+
+def repaired(folder: Path) -> dict[str, Any]:
+    run = RunFolder(folder)
+    (serial,) = run.convicted() | {claim.chip.serial for claim in run.open_claims()}
+    verdict = {"id": "v", "host": "h2", "serial": serial, "repaired": True}
+    machine = {"state": "repaired", "verdicts": [verdict], "suspicions": []}
+    return {"stale": False, "machines": [machine]}
+
+
+def test_settling_a_case_is_no_start_of_training(tmp_path: Path) -> None:
+    cut_short(tmp_path, "activation")
+    newest = (tmp_path / "r/launches/newest").read_text()
+    assert Run(tmp_path, settle=True, fleet="spares").convicted == {"h2w1"}
+    assert (tmp_path / "r/launches/newest").read_text() == newest
+
+
+def test_too_few_hosts_leave_a_case_to_a_later_job(tmp_path: Path) -> None:
+    cut_short(tmp_path, "activation")
+    alone = Run(tmp_path, settle=True, hosts=1, workers_per_host=8)
+    assert alone.record.of("settled")[0]["still_open"] == ["h2w1"]
+    assert Run(tmp_path, settle=True, hosts=2, workers_per_host=4).convicted == {"h2w1"}
+
+
+def test_a_job_does_not_train_on_a_chip_that_its_reopened_case_convicts(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cut_short(tmp_path, "activation")
+    serve(monkeypatch, {})
+    run = Run(tmp_path, resume=tmp_path / "r/attempt-1-step-4")
+    assert run.record.codes == {STOPPED} and not run.record.of("step")
+
+
+def test_a_case_from_before_a_repair_does_not_bar_the_chip(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cut_short(tmp_path, "activation")
+    serve(monkeypatch, repaired(tmp_path / "r"))
+    run = Run(tmp_path, resume=tmp_path / "r/attempt-1-step-4")
+    assert run.record.codes == {FINISHED} and not RunFolder(tmp_path / "r").convicted()
+
+
+def test_only_a_repair_clears_a_chip_that_the_run_has_convicted(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    assert Run(tmp_path, fault("activation")).convicted == {"h2w1"}
+    for answer, code in ({"stale": False}, STOPPED), (repaired(tmp_path / "r"), FINISHED):
+        serve(monkeypatch, answer)
+        assert Run(tmp_path, resume=tmp_path / "r/attempt-1-step-4").record.codes == {code}
+
+
+def test_a_repaired_chip_that_is_named_again_is_news() -> None:
+    named, cleared, damaged = Feedback(attempt=1, named=["chip"]), Feedback(attempt=1), Feedback()
+    world: Any = SimpleNamespace(
+        old_feedback={"chip"},
+        trains_on=(),
+        roster=SimpleNamespace(rank_of={"chip": 0}),
+        spool=SimpleNamespace(feedback=iter([damaged, named, cleared, named]).__next__),
+    )
+    assert [admission.news_of_named(world) for _ in range(4)] == [[], [], [], ["chip"]]
+
+
+def test_no_run_goes_on_from_anothers_attempt_whose_number_it_has_used(tmp_path: Path) -> None:
+    Run(tmp_path, workers_per_host=1, steps=4)
+    heir, path = RunFolder(tmp_path / "heir"), tmp_path / "r/attempt-1-step-4"
+    shutil.copy(tmp_path / "r/key", heir.path)
+    heir.identify("heir")
+    assert not heir.take_in(path)
+    heir.new_attempt()
+    assert "Go on in a new folder" in heir.take_in(path)
+
+
+@pytest.mark.parametrize("mark", [{"disputed": True, "problem": "marked"}, {"doubt": "marked"}])
+def test_a_run_under_a_new_service_heeds_the_one_that_it_had(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, mark: dict[str, Any]
+) -> None:
+    folder = RunFolder(tmp_path)
+    folder.identify("run")
+    folder.note_shared_service("old:1,old:2")
+    write_checkpoints(folder, folder.new_attempt(), [Grade.clean])
+    path = folder.checkpoint_path(1, 1)
+    entry = {"attempt": 1, "step": 1, "state": "", "path": str(path), "grade": "clean"}
+    ledgers = {"old:1,old:2": [entry], "new:1": []}
+    monkeypatch.setattr(marks, "_listed", lambda _, service: ledgers[service])
+    assert not marks.taints(path, folder, "new:1")
+    ledgers["old:1,old:2"] = [entry | mark]
+    with pytest.raises(ValueError, match="marked"):
+        marks.taints(path, folder, "new:1")
+    ledgers = {"new:1": [entry]}  # The ledger was taken along, and the old service is gone.
+    assert not marks.taints(path, folder, "new:1")
+
+
+def test_a_job_with_another_optimizer_reopens_no_vote(tmp_path: Path) -> None:
+    def die(line: dict[str, Any]) -> None:
+        if line["kind"] == "replayed":
+            raise PeerLostError("as if the job had been killed")
+
+    job: dict[str, Any] = {"hosts": 2, "workers_per_host": 1, "audit": "replay", "replay_share": 1}
+    wrong = fault("optimizer_state", ["h0w0"], steps=[5])
+    Run(tmp_path, wrong, on_worker_loss="resume_recommended", watch=die, features=[], **job)
+    assert [claim.chip.name for claim in RunFolder(tmp_path / "r").open_claims()] == ["h1w0"]
+    assert not Run(tmp_path, settle=True, features=["momentum"], **job).case_files
+    assert Run(tmp_path, settle=True, features=[], **job).case_files
+
+
+def test_a_replaced_worker_needs_no_checkpoint_that_retention_has_deleted(tmp_path: Path) -> None:
+    first = tmp_path / "r/attempt-1-step-8"
+    train(tmp_path, {}, checkpoint_every=4)
+
+    def audit_of(rank: int) -> Audit:
+        settings = Settings(run="r", folder=first.parent, spool=tmp_path / "s", checkpoint_every=1)
+        chip = Chip(host=f"h{rank}", name=f"h{rank}", serial=f"h{rank}")
+        return Audit(Trainer(Claim.passed, (), 2), chip, settings, first)
+
+    def work(group: Any) -> int:
+        (audit := audit_of(group.rank)).join(group)
+        audit.step()
+        group.gather(b"")
+        if group.rank == 2:
+            shutil.rmtree(first)
+            audit.leave()
+            audit = audit_of(2)
+        audit.join(group)
+        audit.finish()
+        return audit.lineage.step
+
+    assert on_all(3, work) == [9] * 3
+    with pytest.raises(ValueError, match="it is gone"):
+        on_all(3, work)
