@@ -126,6 +126,7 @@ func addNotes(request *api.NewestCleanRequest, folder string) (err error) {
 			return err
 		}
 		doubts = slices.DeleteFunc(doubts, func(d notes.Doubt) bool { return d.LastAttempt <= vetted && !d.Dissent })
+		notes.PastFormerProofs(folder, doubts)
 		request.Noted = append(request.Noted, atMost(api.MaxUnusable/2, doubts, kind == "withdrawn")...)
 	}
 	request.NotedAttempt, request.NotedTraining, err = notes.ReadNewestLaunch(folder)

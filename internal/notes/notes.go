@@ -84,6 +84,22 @@ func Vetted(folder, run string) (attempt uint32) {
 	return attempt
 }
 
+// PastFormerProofs makes each of the job's own doubts begin after the last step of its attempt that the folder has a proof
+// of. That is only for a run that has changed its service, since the present one knows only the proofs that it certified.
+func PastFormerProofs(folder string, doubts []Doubt) {
+	r := &reader{folder: folder}
+	if !r.changedService() {
+		return
+	}
+	for _, p := range r.proofs() {
+		for _, d := range doubts {
+			if r.err == nil && !d.Dissent && !p.ofFramework && p.attempt == d.After.Attempt {
+				d.After.Step = max(d.After.Step, p.step)
+			}
+		}
+	}
+}
+
 // ReadNewestLaunch returns the attempt of the job's newest start, and the first one of the training that it went on
 // with. Both are 0 if the folder does not say.
 func ReadNewestLaunch(folder string) (attempt, trainingBegan uint32, err error) {
