@@ -63,6 +63,7 @@ beside the original as PATH-verified, which is certified clean, and this command
 (A framework's checkpoint is copied into the audit's folder instead.) If one does not, the checkpoints from
 that step on are withdrawn until a proof gives them back, and the chip that differs is a suspect. Nobody
 is named, since the verifier may be the one that erred, or may have been given another job.
+If the place where the proof began may explain the difference, COMMAND is run again from another.
 
 COMMAND runs in a private view of the files, where what it writes is lost. If it starts workers on other
 machines, it must pass REPLAYAUDIT_VERIFY and REPLAYAUDIT_RESUME on to them.
@@ -129,7 +130,12 @@ type verifier struct {
 	following bool
 	// supervised says that the job is taken back from a difference that two verifiers agree on.
 	supervised bool
+	// What the earlier tries of the proof that is under way have found, and the copies that they began at.
+	found, passedOver []string
 }
+
+// mostRetries lets a proof pass over each copy that a follower keeps, and then turn to a restart.
+const mostRetries = keptCopies + 1
 
 // follow proves the newest checkpoint again and again. After a failure it moves every rank to another host, as
 // the difference may be its own, and waits longer each time. Once ended is closed it returns as soon as the
@@ -226,7 +232,7 @@ func (v verifier) look(ctx context.Context) (proof.Run, error) {
 	if err != nil {
 		return proof.Run{}, err
 	}
-	run := proof.Run{Folder: folder, Checkpoints: all.Checkpoints}
+	run := proof.Run{Folder: folder, Checkpoints: all.Checkpoints, PassedOver: v.passedOver}
 	if _, err := os.Stat(run.Folder); err != nil {
 		return run, exitError{exitFinding, fmt.Errorf("a verifier must see the run's folder: %w", err)}
 	}
@@ -310,13 +316,26 @@ func (v verifier) prove(ctx context.Context, path string) (*api.CheckpointStatus
 	if err != nil {
 		return nil, exitError{exitFinding, err}
 	}
-	if err := v.runJob(ctx, run.Folder, target.Path, folder); err != nil {
-		err = errors.Join(err, v.withdraw(ctx, folder, target))
-		folder.End()
+	defer folder.End()
+	failed := v.runJob(ctx, run.Folder, target.Path, folder)
+	err = v.withdraw(ctx, folder, target) // A command may hide its workers' exit codes.
+	if next, again := v.afterDifference(folder); again && cmp.Or(err, ctx.Err()) == nil {
+		if len(next.passedOver) > len(v.passedOver) {
+			fmt.Fprintln(v.q.err, "The copy that this proof began at may explain that. Trying an earlier start.")
+			return next.prove(ctx, path)
+		}
+		if first := run.FirstToProve(target); first != target {
+			fmt.Fprintf(v.q.err, "The run restarted from %s, which may explain that. Proving it first.\n", describeStep(first))
+			if _, err = next.prove(ctx, first.Path); err == nil {
+				return next.prove(ctx, path)
+			}
+		}
+	}
+	if failed != nil {
+		err = errors.Join(failed, err)
 		return nil, exitError{exitFinding, fmt.Errorf("%s was not proved (%w); 'replayaudit status %s' shows whether it is withdrawn", target.Path, err, cmp.Or(v.q.folder, v.run))}
 	}
-	defer folder.End()
-	if err := v.withdraw(ctx, folder, target); err != nil { // A command may hide its workers' exit codes.
+	if err != nil {
 		return nil, exitError{exitFinding, err}
 	}
 	problem := "has no certificate; does the job use replayaudit.torch or -m replayaudit.launch, with this run's name?"
@@ -344,6 +363,22 @@ func (v verifier) prove(ctx context.Context, path string) (*api.CheckpointStatus
 		}
 	}
 	return nil, exitError{exitFinding, fmt.Errorf("the job ended, but the copy of %s %s", target.Path, problem)}
+}
+
+// afterDifference returns the verifier for another try, if the job has asked for one. A fault gives the same
+// difference from every start, so it costs one more try. A start that is known to be inexact counts as none.
+func (v verifier) afterDifference(folder *proof.Folder) (_ verifier, again bool) {
+	found, start, asked := folder.Retry()
+	if !asked || slices.Contains(v.found, found) || slices.Contains(v.passedOver, start) {
+		return v, false
+	}
+	if found != proof.Inexact {
+		v.found = append(slices.Clone(v.found), found)
+	}
+	if start != "" {
+		v.passedOver = append(slices.Clone(v.passedOver), start)
+	}
+	return v, len(v.found) <= mostRetries
 }
 
 // withdraw has restarts heed the note of a job's dissent until the service has heard of it.

@@ -32,7 +32,12 @@ const (
 	dissent = "dissent"
 	// refuted lists the checkpoints whose contents the job differs from. Each gets a note in the run's folder of that name.
 	refuted = "refuted"
+	// retry says that the job's start may explain a difference. See Folder.Retry.
+	retry = "retry"
 )
+
+// Inexact is what Folder.Retry finds if the job's start is known to lack something that the run had.
+const Inexact = "0"
 
 // notes is the folder, in the run's, that internal/client reads withdrawals from.
 const notes = "withdrawn"
@@ -74,6 +79,15 @@ func nameOf(c *api.CheckpointStatus) name {
 type Run struct {
 	Folder      string
 	Checkpoints []*api.CheckpointStatus
+	// PassedOver has the names of the copies that a proof must not begin at.
+	PassedOver []string
+}
+
+func (r Run) passesOver(c *api.CheckpointStatus) bool {
+	return slices.ContainsFunc(r.PassedOver, func(text string) bool {
+		n := parse(text)
+		return n.attempt == int(c.Attempt) && n.step == int(c.Step)
+	})
 }
 
 // Usable returns the copies that are certified clean and whose files are intact, newest first.
@@ -86,7 +100,7 @@ func (r Run) Usable() []*api.CheckpointStatus {
 // FirstToProve returns the checkpoint of the oldest restart that led to target and is still to be proved, or else
 // target. A job may have other bits after a restart, so a proof must load what the job loaded there.
 func (r Run) FirstToProve(target *api.CheckpointStatus) *api.CheckpointStatus {
-	usable := r.Usable()
+	usable := slices.DeleteFunc(r.Usable(), r.passesOver)
 	for attempt := target.Attempt; ; {
 		i := slices.IndexFunc(r.Checkpoints, func(c *api.CheckpointStatus) bool { return c.Attempt == attempt && c.ResumedFrom != nil })
 		if i < 0 || r.Checkpoints[i].ResumedFrom.Attempt >= attempt {
@@ -162,6 +176,9 @@ func (r Run) Begin(attempt, step uint32) (*Folder, error) {
 	_ = syscall.Flock(int(lock.Fd()), syscall.LOCK_SH) // Where there are no locks, discard leaves it alone.
 	var starts strings.Builder
 	for _, c := range r.Usable() {
+		if r.passesOver(c) {
+			starts.WriteString("!")
+		}
 		fmt.Fprintln(&starts, nameOf(c))
 	}
 	if _, err = lock.WriteString(starts.String()); cmp.Or(err, lock.Truncate(int64(starts.Len()))) != nil {
@@ -179,6 +196,13 @@ func (r Run) isUnused(n name) bool {
 
 // Holds reports whether a checkpoint is this proof's copy.
 func (f *Folder) Holds(c *api.CheckpointStatus) bool { return nameOf(c) == f.name }
+
+// Retry reports whether the job has asked for another start. If so it returns a hash of the difference that the job
+// found, and the copy that it began at, or "" if it should have begun at a later restart.
+func (f *Folder) Retry() (found, start string, asked bool) {
+	text, _ := f.run.read(f.name, retry) // Without it, the job's dissent or refusal stands.
+	return strings.Cut(string(text), " ")
+}
 
 // Withdraw notes the job's dissent in the run's folder, where a restart sees it even if the service has not heard
 // of it. It returns the note's path, or "" if the job left no dissent.

@@ -10,7 +10,7 @@ from torch import nn
 from torch.utils._python_dispatch import TorchDispatchMode
 
 from replayaudit.digest import draw
-from replayaudit.torch import Audit, StoppedError
+from replayaudit.torch import Audit, SetupError, StoppedError
 from tests.support.ranks import on_ranks, start_rank
 from tests.support.service import spooled
 
@@ -92,7 +92,7 @@ def job(rank, coordinator, root, flaw, verify, by_rank):
             dist.all_reduce(model.total.copy_(model.weight.grad.sum(0)))
             optimizer.step()
             optimizer.zero_grad()
-    except StoppedError as stop:
+    except (SetupError, StoppedError) as stop:
         return str(stop)
     except SystemExit:
         pass
@@ -112,7 +112,9 @@ def test_nothing_on_the_verifiers_side_is_held_against_a_sound_run(tmp_path):
     assert "Verify again" in run(tmp_path, (1, "train"), verify=2)
     assert "written wrongly" in run(tmp_path, "file", verify=2)
     assert run(tmp_path, verify=2) == ""
-    for flaw in "option", "view", "operand", "table", "kernel", "sine", (4, "train"):
+    assert "does not repeat its own step 4" in run(tmp_path, "sine", verify=4)
+    assert not list(tmp_path.glob("run/withdrawn/*"))
+    for flaw in "option", "view", "operand", "table", "kernel", (4, "train"):
         assert "are withdrawn" in run(tmp_path, flaw, verify=4), flaw
     assert "all steps match, but not" in run(tmp_path, (4, "update"), verify=4)
     assert run(tmp_path, verify=4) == ""

@@ -14,11 +14,13 @@ import threading
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Any, ParamSpec, TypeVar
+from typing import Any, ClassVar, ParamSpec, TypeVar
 
 import torch
+from torch.distributed.fsdp import FSDPModule
 from torch.optim import Optimizer
 from torch.optim.optimizer import register_optimizer_step_pre_hook
+from torch.utils.data import DataLoader
 
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Grade
@@ -30,7 +32,6 @@ from replayaudit.torch.check.fingerprint import local
 from replayaudit.torch.checkpoint import layouts, restart, saving
 from replayaudit.torch.checkpoint.objects import whole_fingerprint
 from replayaudit.torch.checkpoint.state import (
-    ddp_wrappers,
     fingerprints_of,
     first_difference,
     leaves_of,
@@ -44,6 +45,15 @@ from replayaudit.torch.step_audit import Models, StepAudit, as_list
 
 P = ParamSpec("P")
 T = TypeVar("T")
+SECOND_MODEL = (
+    "this process has trained another model in this folder, whose checkpoint would replace this "
+    "one's weights. Give each model a folder of its own. To go on from that checkpoint, give "
+    '`Audit` resume="recommended"'
+)
+JOINED_LATE = (
+    "an optimizer has got weights that were not the model's when the audit was made, so no restart "
+    "could load them. Put their module in `extra` from the start, and add them by `add_param_group`"
+)
 UNVERIFIED = (
     "replayaudit: the last update is not verified, since %s. If the job did not fail, call "
     "`audit.finish()` on every rank as its loop ends"
@@ -86,6 +96,9 @@ class Audit(StepAudit):
         ValueError: If a setting is invalid, or differs between ranks.
     """
 
+    #: By folder, the last module of the model that this process has trained to its end there.
+    _trained: ClassVar[dict[Path, weakref.ref[torch.nn.Module]]] = {}
+
     def __init__(
         self,
         model: Models,
@@ -100,11 +113,16 @@ class Audit(StepAudit):
         places = {"folder": folder, "resume": resume}
         if problem := url_among(**places) or stray_among(**places):
             raise SetupError(problem)
+        for each in (each for outer in as_list(model) for each in outer.modules()):
+            if isinstance(each, FSDPModule):  # An evaluation leaves the root's weights gathered.
+                each.reshard()
         devices = (local(weight).device for each in as_list(model) for weight in each.parameters())
         super().__init__(next(devices, torch.device("cpu")), folder=folder, **options)
         self._first_step = 0
         #: While the loop's body runs: the steps done before it.
         self._turn: int | None = None
+        #: Whether any optimizer has stepped in this turn.
+        self._has_stepped = False
         #: Where the loop runs. A loader's worker that is forked has a copy of it.
         self._pid, self._thread = os.getpid(), threading.get_ident()
         #: For a proof that begins at step 0: the original run's `State.small_state()` there.
@@ -120,13 +138,14 @@ class Audit(StepAudit):
         if not self.failure:
             with self._auditing():
                 self._inspect(model, optimizer, extra)
-                self._state.buckets = [None for _ in ddp_wrappers(self._state.models)]
+                self._state.find_other_ddps()
+                self._state.buckets = [None for _ in self._state.ddps]
                 start = self._load()
                 if start and not self._first_small_state:
                     self._loaded_rng_state = self._state.rng_state()
                 self._start(start.name if start else "")
                 self._first_step = self.lineage.step
-        if self.failure and _may_have_checkpoints(folder):
+        if self.failure and SECOND_MODEL not in str(self.failure) and _may_have_checkpoints(folder):
             raise self.failure  # Even with `report_only`, or the job would start again from step 0.
 
     def steps(self, count: int) -> Iterator[int]:
@@ -147,14 +166,17 @@ class Audit(StepAudit):
             RuntimeError: If the loop's body did not call the function marked with `gradient`.
             SystemExit: Under `replayaudit verify`, once the checkpoint is proved.
         """
-        proof = self._proof
-        if self._loaded_rng_state:  # What the script has drawn since, the run drew before step 0.
+        proof, resumed = self._proof, bool(self._loaded_rng_state)
+        if resumed:  # What the script has drawn since, the run drew before step 0.
             self._state.set_rng_state(self._loaded_rng_state)
             self._state.restore_modes()
             self._loaded_rng_state = {}
         hook = register_optimizer_step_pre_hook(StepWatcher(self._note_optimizer))
         self._thread = threading.get_ident()
         try:
+            if self._may_go_on("steps", "between steps"):
+                with self._auditing():
+                    self._stepper.begin_loop(resumed)
             if proof and self._first_small_state:
                 with self._auditing():
                     self._compare_starts(proof, self._first_small_state)
@@ -162,7 +184,7 @@ class Audit(StepAudit):
             for done in range(self._first_step, proof.lineage.step if proof else count):
                 with self._finding_unsaved_optimizers():
                     self.begin_step()
-                self._turn = done
+                self._turn, self._has_stepped = done, False
                 yield done
                 self._end_turn()
             self.finish()
@@ -241,10 +263,23 @@ class Audit(StepAudit):
             return
         if self._stage == "begun" and not self.failure:
             with self._auditing():
-                raise RuntimeError("call the function marked with audit.gradient in every step")
+                self._skip_gradient()
         self.end_step()
         self._refuse_another_optimizer()
         self._checkpoint_if_due(done + 1)
+
+    def _skip_gradient(self) -> None:
+        """A report-only loop may skip a batch with `continue`. That makes an empty step."""
+        if self._has_stepped or not self.report_only:
+            raise RuntimeError("call the function marked with audit.gradient in every step")
+        self.micro_batch(lambda: None)
+        self._stepper.current.is_skipped = True
+        self.end_gradient()
+
+    def _shut_down(self) -> None:
+        if not self.failure:
+            Audit._trained[self._world.folder.path] = weakref.ref(self._state.modules[-1])
+        super()._shut_down()
 
     def _close_unasked(self) -> None:
         try:
@@ -277,6 +312,7 @@ class Audit(StepAudit):
                     raise StoppedError(finding) from None
 
     def _note_optimizer(self, optimizer: Optimizer) -> None:
+        self._has_stepped = True
         if self._watching and self._stage == "update" and not self._depth:
             self._stepped_in_update.append(optimizer)
 
@@ -359,6 +395,9 @@ class Audit(StepAudit):
         Only the random state is taken from that run, since any seed is as right as another.
         """
         world, state = self._world, self._state
+        for name in state.extra:
+            if isinstance(state.extra[name], DataLoader) and original["extra"].get(name):
+                state.extra[name].state_dict()  # An earlier release started it by this.
         state.set_rng_state(original["chance"])
         small_state = state.small_state()
         differs = mine = first_difference(small_state, original)
@@ -369,20 +408,31 @@ class Audit(StepAudit):
 
     def _resume_point(self) -> Path | None:
         world, settings = self._world, self._settings
+        earlier = None if restart.is_ordered(settings) else Audit._trained.get(world.folder.path)
+        preflight.refuse(
+            world, SECOND_MODEL, when=earlier and earlier() is not self._state.modules[-1]
+        )
         if settings.report_only and not restart.is_ordered(settings):
             return restart.newest(world)
         return restart.choose(world, settings)
 
     def _checkpoint_if_due(self, step: int) -> None:
-        if self._proof or not self._may_go_on("a checkpoint", "between steps"):
+        if not self._may_go_on("a checkpoint", "between steps"):
             return
         with self._auditing():
+            if self._proof:
+                if self._proof.has_checkpoint_at(step):
+                    self._stepper.tally_state()
+                return
+            if self._state.trains_what_a_restart_lacks():
+                raise SetupError(JOINED_LATE)
             self._watch()
             if self._stepper.manager.checkpoint_is_due(step):
                 self._stepper.small_state = self._state.small_state()
                 self._stepper.tally_state()
                 self._vote_on_shared_values(self._stepper.small_state)
                 self._stepper.manager.save()
+            self._stepper.note_state_between_steps()
 
     def _conclude(self) -> None:
         if self._proof:

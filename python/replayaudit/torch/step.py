@@ -7,6 +7,7 @@ So a wrong gradient is never applied, and a wrong update is never saved or train
 """
 
 import contextlib
+import itertools
 import logging
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
@@ -67,6 +68,7 @@ from replayaudit.torch.replay.updates import Ballot, UpdateInquest
 from replayaudit.torch.replay.verify import Proof, Verifier
 from replayaudit.torch.replay.witness import CallWitnessPool, Witness
 from replayaudit.torch.settings import TorchSettings
+from replayaudit.torch.stopping import run_argument
 
 NO_MEMORY_TO_RESTART = (
     "it ran out of memory as the first step after the restart was run a second time, to get DDP's "
@@ -154,6 +156,8 @@ class Stepper:
         self._run: Run | None = None
         #: The fingerprints of `state.tensors()` as the newest step began.
         self._began: list[Fingerprint] = []
+        #: The same as the last step left them, if they were taken before its commit.
+        self._left: list[Fingerprint] = []
         self._update: Update | None = None
         self._unfinished = Unfinished(world, self._runner)
         step_log.plans = self._runner.plans.found
@@ -161,6 +165,25 @@ class Stepper:
         self._watching = contextlib.ExitStack()
         self._has_updated, self._sampled_bytes, self._key = False, 0, world.folder.key()
         self._told_of_wavering = False
+
+    def begin_loop(self, resumed: bool) -> None:
+        """Deals with what the script has done to the state since the first tally."""
+        world, was = self._world, dict(zip(self._lasting, self.state_fingerprints, strict=False))
+        tensors = self._state.tensors()
+        now = resolved(self.held.peek(list(map(local, tensors.values()))))
+        changed = [n for n, each in zip(tensors, now, strict=True) if was.get(n) != each]
+        if resumed:
+            refuse(world, preflight.SECOND_RESUME, when=was.keys() & changed)
+        elif world.tally.take(changed=bool(changed))["changed"]:
+            self.state_fingerprints, world.lineage.state = [], ""
+            self.tally_state()
+            self.step_log.began = world.lineage.state
+
+    def note_state_between_steps(self) -> None:
+        """The script may change the state before the next gradient, and so before the commit."""
+        own = list(map(local, self._state.tensors().values())) if self._update else []
+        spares = sum(each.nbytes for each in own) <= self._settings.max_spare_bytes
+        self._left = self.held.hold(own, spares=spares)
 
     def begin_micro_batch(self, function: Callable[..., Any] | None, call: Any) -> None:
         """The caller then runs `function` with the arguments in `call`."""
@@ -337,6 +360,7 @@ class Stepper:
     def close(self) -> None:
         """Lets the job go on without the audit."""
         self._watching.close()
+        self.step_log.write_the_rest()
         self._runner.close()
         self._numbers.close()
         self.held.release()
@@ -350,7 +374,7 @@ class Stepper:
         return self.current.repeatable and not self._gradients.strays
 
     def advice(self, convicted: dict[str, Chip]) -> str:
-        return advice(self._world, self._settings.run, self.step_log.previous, convicted)
+        return advice(self._world, run_argument(self._settings), self.step_log.previous, convicted)
 
     def _begin_attempt(self) -> None:
         """Looks at the state once more, since the script has run since it was loaded."""
@@ -475,13 +499,14 @@ class Stepper:
         if check.sampler:
             self._sampled_bytes = check.sampler.offered_bytes
             dispute = self._witness.cross_check(check.sampler.kept, draw(world.lineage.digest))
+        lasting = (each for name, each in self._lasting.items() if not name.startswith("extra."))
         compared = self.state_fingerprints if voted is None else voted
         sums, state = self._count(
             alarms=bool(check.failed() or changed),
             disputes=bool(dispute),
             abstained=self._witness.abstained_at == world.step,
             replicas=replicas.vote(compared) if compared else 0,
-            numbers=self._numbers.term(self._lasting.values()),
+            numbers=self._numbers.term(itertools.chain(lasting, self.shared.alike_tensors())),
             copies=self._copies.term() if voted is None else 0,
             wavered=(wavered := Rehashing.wavered and not self._told_of_wavering),
             **exchange_fields(check.exchange, wrong_sums),
@@ -598,6 +623,9 @@ class Stepper:
         if self._update:  # It has overwritten the committed state.
             return False
         if not self.rescue and self._path().name == step_log.previous:  # It failed, for good.
+            return False
+        moved = rescue and resolved(self._left) not in ([], self.state_fingerprints)
+        if rescue and world.tally.take(moved=moved)["moved"]:  # A restart would do that again.
             return False
         if rescue and (not self._is_intact() or self.shared.vote(self.small_state)[0]):
             return False

@@ -14,6 +14,7 @@ import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, ClassVar, ParamSpec, TypeVar, cast
+from weakref import WeakKeyDictionary
 
 import torch
 from torch import nn
@@ -93,6 +94,8 @@ class StepAudit:
 
     #: The audits that this process has begun, and not finished.
     active: ClassVar[list["StepAudit"]] = []
+    #: The grade with which its audits have left each module that they trained.
+    _grades: ClassVar[WeakKeyDictionary[nn.Module, Grade]] = WeakKeyDictionary()
 
     def __init__(
         self,
@@ -395,6 +398,7 @@ class StepAudit:
         if not world.lineage.step:
             sources = *weights_from, *weights.sources_of(self._state.modules)
             weights.inherit(world, self._settings, sources)
+            self._inherit_from_earlier_audits()
         parts = world, self._state, self._settings, self._level, self._inner_mode
         since = StepLog(checkpoint, world.lineage.state, chip, self._setup)
         since.found_buckets = buckets.are_recorded(world)
@@ -406,6 +410,13 @@ class StepAudit:
             each.register_step_pre_hook(self._stepping)
             each.register_step_post_hook(self._stepped)
         self._stage = "between steps"
+
+    def _inherit_from_earlier_audits(self) -> None:
+        """A script may train one model in several phases, each a run of its own."""
+        lineage = self._world.lineage
+        mine = min(StepAudit._grades.get(each, lineage.grade) for each in self._state.modules)
+        worst = self._world.side_channel.all_reduce(bytes([mine]), min)[0]
+        lineage.grade = min(lineage.grade, cast(Grade, worst))
 
     def _vote_on_shared_values(
         self, small_state: Mapping[str, Any], framework: Mapping[str, Any] | None = None
@@ -427,6 +438,9 @@ class StepAudit:
             self._watching = True
 
     def _unwatch(self) -> None:
+        for each in self._state.modules if self._watching and self._steps_run else ():
+            if not self._state.trained.isdisjoint(map(id, each.parameters(recurse=False))):
+                StepAudit._grades[each] = self.lineage.grade
         self._watching = False
         if hasattr(self, "_stepper"):
             self._stepper.close()

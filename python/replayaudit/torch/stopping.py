@@ -28,9 +28,7 @@ def explain(stop: StoppedError, world: World, settings: TorchSettings) -> str:
     step, alarm = world.last_alarm
     relevant = step >= world.step and (world.chip.name in accused or not accused)
     alarm = world.side_channel.all_reduce(alarm.encode() if relevant else b"", max).decode()
-    run = shlex.quote(str(settings.folder))
-    if settings.service:
-        run += f" --service {settings.service}"
+    run = run_argument(settings)
 
     what = "proof" if settings.verify else "job"
     lines, first = [f"replayaudit stopped the {what} at step {world.step}."], "deal with that"
@@ -57,6 +55,12 @@ def explain(stop: StoppedError, world: World, settings: TorchSettings) -> str:
                 f"{prove * (RACY not in world.lineage.screening.unseen)}set {ACCEPT_DOUBTFUL}=1."
             )
     return "\n".join(lines)
+
+
+def run_argument(settings: TorchSettings) -> str:
+    """What a command needs to find this run, from any working folder."""
+    service = f" --service {settings.service}" if settings.service else ""
+    return shlex.quote(str(settings.folder.absolute())) + service
 
 
 def hide_traceback(stop: StoppedError) -> None:

@@ -21,7 +21,7 @@ from torch.nn.parallel import DistributedDataParallel
 from replayaudit.group.world import World
 from replayaudit.record.files import write_file
 from replayaudit.torch import internals
-from replayaudit.torch.checkpoint.state import State, ddp_wrappers
+from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.preflight import STATIC_GRAPH, SetupError, refusing_io_errors
 
 _NAME = "ddp-buckets.json"
@@ -29,7 +29,7 @@ _NAME = "ddp-buckets.json"
 
 def note(state: State) -> None:
     """Keeps `State.buckets` up to date. Call it after each gradient."""
-    wrappers = ddp_wrappers(state.models)
+    wrappers = state.ddps
     if any(each.static_graph for each in wrappers):  # It was turned on after the preflight.
         raise SetupError(STATIC_GRAPH)
     takes_a_pass = not any(map(internals.learns_from_each_pass, wrappers))
@@ -42,13 +42,13 @@ def note(state: State) -> None:
 
 def has_a_newcomer(state: State) -> bool:
     """Whether a DDP has just trained for the first time. A rerun would have other buckets."""
-    pairs = zip(ddp_wrappers(state.models), state.buckets, strict=False)
+    pairs = zip(state.ddps, state.buckets, strict=False)
     return any(was is None and _has_trained(ddp) for ddp, was in pairs)
 
 
 def record(world: World, state: State, reruns_repeat: bool) -> None:
     """Saves the order of the buckets, if that is known and a restart should use it."""
-    wrappers = ddp_wrappers(state.models)
+    wrappers = state.ddps
     if reruns_repeat and any(map(internals.learns_from_each_pass, wrappers)):
         return
     if any(orders := list(map(_order_of, wrappers))) and world.rank == 0:
@@ -76,7 +76,7 @@ def restore(world: World, state: State, only_if_recorded: bool, heeds_record: bo
     orders = json.loads(world.side_channel.all_reduce(text) or b"[]")
     if only_if_recorded and not orders:
         return
-    wrappers = ddp_wrappers(state.models)
+    wrappers = state.ddps
     orders += [[]] * len(wrappers)
     for index, (ddp, order) in enumerate(zip(wrappers, orders, strict=False)):
         weights = list(ddp.parameters())
@@ -118,7 +118,9 @@ def _by_arrival(ddp: DistributedDataParallel) -> list[torch.nn.Parameter]:
 
 
 def _has_trained(ddp: DistributedDataParallel) -> bool:
-    return internals.has_reduced(ddp) or any(each.grad is not None for each in ddp.parameters())
+    """Passes under `no_sync` do not count."""
+    summed = ddp.require_forward_param_sync and any(w.grad is not None for w in ddp.parameters())
+    return internals.has_reduced(ddp) or summed
 
 
 def _warm_up(ddp: DistributedDataParallel, weights: list[torch.nn.Parameter]) -> None:

@@ -11,7 +11,7 @@ in each one that it holds:
 - its *helpers*, which are the other objects that it holds, such as a loss scaler.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from types import FunctionType, MethodType, ModuleType
 from typing import Any
 
@@ -48,6 +48,21 @@ class Optimizers:
         # PyTorch's own classes keep only caches in their attributes.
         self._custom = [not type(each).__module__.startswith("torch.") for each in self.all]
         self._first_numbers = {name: _numbers(vars(each)) for name, each in self._helpers().items()}
+        self._first_masters = {id(each): each for each in self.masters().values()}
+        self._first_group_counts = [len(_groups(each)) for each in self.all]
+
+    def joined(self, others: Callable[[], dict[str, Tensor]]) -> dict[str, str]:
+        """For each master that has joined since the start, its name among the `others`.
+
+        That is "" if a restart could not add it: it is none of those, or has no group of its own.
+        """
+        late = {n: t for n, t in self.masters().items() if id(t) not in self._first_masters}
+        if not late:
+            return {}
+        pairs = zip(self.all, self._first_group_counts, strict=True)
+        added = {id(t) for each, n in pairs for g in _groups(each)[n:] for t in g["params"]}
+        homes = {id(each): name for name, each in others().items() if id(each) in added}
+        return {name: homes.get(id(each), "") for name, each in late.items()}
 
     def trained(self) -> list[Tensor]:
         """The tensors in all `param_groups`."""
@@ -151,15 +166,15 @@ class Optimizers:
                 later = map(self._weights.get, names[len(group["params"]) :])
                 group["params"] += [w for w in later if w is not None and id(w) not in held]
 
-    def set_layout(self, layout: dict[str, Any]) -> None:
+    def set_layout(self, layout: dict[str, Any], joined: dict[str, Tensor]) -> None:
         """Makes the tensors that `layout` described, so that their values can be loaded."""
         # The job may have added groups as it trained. An older checkpoint does not list them.
-        self._saved_groups = layout.get("groups", [])
+        self._saved_groups, weights = layout.get("groups", []), self._weights | joined
         for optimizer, groups in zip(self.all, self._saved_groups, strict=False):
             for names in groups[len(_groups(optimizer)) :]:
-                if not self._weights.keys() >= set(names):
+                if not weights.keys() >= set(names):
                     raise ValueError("its optimizer has a group whose tensors this job lacks")
-                pairs = [(name, self._weights[name]) for name in names]
+                pairs = [(name, weights[name]) for name in names]
                 is_named = "param_names" in _groups(optimizer)[0]
                 optimizer.add_param_group({"params": pairs if is_named else [w for _, w in pairs]})
         known, first = self._weights | self.masters(), next(iter(self._weights.values()))

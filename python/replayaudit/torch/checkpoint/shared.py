@@ -10,7 +10,7 @@ taken to be each rank's own once the ranks differ on it in a way that a fault do
 
 import json
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from statistics import mode
 from typing import Any
 
@@ -24,6 +24,7 @@ from replayaudit.evidence_pb2 import CaseFile, Chip, Grade, Point, Work
 from replayaudit.group.world import World
 from replayaudit.replay.inquest import MAX_SUSPECTS, Finding
 from replayaudit.replay.witnesses import RELAYS
+from replayaudit.torch.check.fingerprint import local
 from replayaudit.torch.checkpoint.state import State, fingerprint_of, leaves_of
 
 #: In place of a value's fingerprint, if the ranks do not all have the same.
@@ -54,6 +55,14 @@ class SharedValues:
         for name, value in leaves_of("settings", self._state.settings()):
             key = f"{name} in an earlier step"
             self._used[key] = draw(self._used.get(key, 0), _steady_fingerprint(value))
+
+    def alike_tensors(self) -> Iterator[Tensor]:
+        """Those of `extra` that all ranks update alike: shared ones, and averages of weights."""
+        state = self._state
+        yield from state.extra_tensors(lambda each: _said(each) is True)
+        shapes = {local(each).shape for each in state.parameters.values() if each.numel() > 1}
+        undeclared = state.extra_tensors(lambda each: _said(each) is None)
+        yield from (each for each in undeclared if local(each).shape in shapes)
 
     def check(
         self, small_state: Mapping[str, Any], framework: Mapping[str, Any] | None = None

@@ -5,6 +5,7 @@ are fingerprinted and saved where they lie. `State.small_state` is a copy of eve
 """
 
 import copy
+import gc
 import random
 import sys
 from collections import Counter
@@ -29,9 +30,11 @@ from replayaudit.torch.check.fingerprint import (
     tensors_in,
 )
 from replayaudit.torch.checkpoint import layouts
+from replayaudit.torch.checkpoint.extra import ExtraStates
 from replayaudit.torch.checkpoint.optimizers import Optimizers
 from replayaudit.torch.internals import (
     WRAPPED,
+    all_ddps,
     buffers_of,
     non_persistent,
     parameters_of,
@@ -69,6 +72,9 @@ class State:
         self, models: Sequence[nn.Module], optimizers: Sequence[Any], extra: Mapping[str, Any]
     ) -> None:
         self.models, self.extra = models, extra
+        self.extra_states = ExtraStates(extra)
+        #: Those that sum the model's gradients.
+        self.ddps = ddp_wrappers(models)
         #: Each module with the prefix of its tensors' names. Walking the model at every step would
         #: be slow.
         self._modules = _named_modules(models)
@@ -83,6 +89,7 @@ class State:
             raise ValueError("sparse weights are not supported; keep them dense, with a mask")
         self._frozen_at_first = [n for n, each in self.parameters.items() if not each.requires_grad]
         self._loaded_modes: dict[str, bool] = {}
+        self._loaded_broadcasts: list[bool] = []
         #: For each DDP: None until it has trained, and then the order of its buckets, or [] if that
         #: is not known. Is empty if a checkpoint does not say. See buckets.py.
         self.buckets: list[list[int] | None] = []
@@ -108,6 +115,20 @@ class State:
             if type(module).get_extra_state is not nn.Module.get_extra_state
         ]
         self.tensors(), self.buffers()  # so that what cannot be reached is refused now
+
+    def find_other_ddps(self) -> None:
+        """For a job that gave the bare model, or that has no wrapper to give."""
+        places = {id(each): place for place, each in enumerate(self.parameters.values())}
+
+        def places_in(ddp: DistributedDataParallel) -> list[int]:
+            return [places[id(each)] for each in ddp.parameters() if id(each) in places]
+
+        def others() -> list[DistributedDataParallel]:
+            return [d for d in all_ddps(self.modules) if d not in self.ddps and places_in(d)]
+
+        if others():
+            gc.collect()  # All ranks must find the same, so none that is garbage.
+            self.ddps += sorted(others(), key=places_in)
 
     def tensors(self) -> dict[str, Tensor]:
         """Weights and optimizer state, under the names that distributed checkpoints use."""
@@ -190,12 +211,16 @@ class State:
         """The objects that hold this state: modules, optimizers and the values of `extra`."""
         return [*self.modules, *self._optimizers.all, *self.extra.values()]
 
-    def extra_tensors(self) -> list[Tensor]:
-        """The tensors that `extra` saves.
+    def extra_tensors(self, wanted: Callable[[Any], bool] = lambda _: True) -> list[Tensor]:
+        """The tensors that the `wanted` objects of `extra` save.
 
         A scaler has none, and asking it would wait for the device.
         """
-        saved = [e.state_dict() for e in self.extra.values() if not isinstance(e, GradScaler)]
+        saved = [
+            self.extra_states.get(n)
+            for n, e in self.extra.items()
+            if wanted(e) and not isinstance(e, GradScaler)
+        ]
         return list(tensors_in(tree_leaves(saved)))
 
     def stateful_modules(self) -> list[nn.Module]:
@@ -260,14 +285,14 @@ class State:
             },
             "pending": self.pending,
             "modules": [each.get_extra_state() for each in self._stateful],
-            "extra": {name: each.state_dict() for name, each in self.extra.items()},
+            "extra": {name: self.extra_states.get(name) for name in self.extra},
         }
 
     def set_small_state(self, small_state: dict[str, Any]) -> None:
         if small_state["extra"].keys() != self.extra.keys():
             raise ValueError(f"it was written with `extra` for {sorted(small_state['extra'])}")
-        for name, each in self.extra.items():
-            each.load_state_dict(small_state["extra"][name])
+        for name in self.extra:
+            self.extra_states.set(name, small_state["extra"][name])
         self._optimizers.set_settings(small_state["settings"])
         self._optimizers.set_numbers(small_state["numbers"])
         self._optimizers.set_helper_states(small_state.get("helpers", {}))
@@ -312,6 +337,9 @@ class State:
             "groups": self.groups(),
             "unfrozen": unfrozen,
             "buckets": list(self.buckets),
+            # After a pass without a sum, DDP's next one does not broadcast the buffers.
+            "broadcasts": [each.require_forward_param_sync for each in self.ddps],
+            "joined": self._optimizers.joined(self._extra_weights),
             # A script that finds them unfrozen after a restart may skip its own `train` or `eval`.
             "modes": self._modes() if unfrozen else {},
         }
@@ -325,13 +353,25 @@ class State:
             self.parameters[name].requires_grad_(True)
         self.buckets = layout.get("buckets", [])
         self._loaded_modes = layout.get("modes", {})
-        self._optimizers.set_layout(layout["optimizers"])
+        self._loaded_broadcasts = layout.get("broadcasts", [])
+        others = self._extra_weights()
+        joined = {name: others[home] for name, home in layout.get("joined", {}).items() if home}
+        self._optimizers.set_layout(layout["optimizers"], joined)
+
+    def trains_what_a_restart_lacks(self) -> bool:
+        return not all(self._optimizers.joined(self._extra_weights).values())
+
+    def _extra_weights(self) -> dict[str, Tensor]:
+        modules = ((key, each) for key, each in self.extra.items() if isinstance(each, nn.Module))
+        return dict(pair for key, each in modules for pair in each.named_parameters(str(key)))
 
     def restore_modes(self) -> None:
         """Call it as a restart's loop begins, since the script's set-up may call `train`."""
         modes, self._loaded_modes = self._loaded_modes, {}
         for prefix, module in self._modules:
             module.training = modes.get(prefix, module.training)
+        for ddp, broadcasts in zip(self.ddps, self._loaded_broadcasts, strict=False):
+            ddp.require_forward_param_sync = broadcasts
 
     def _modes(self) -> dict[str, bool]:
         """By prefix, unless the modules that share one differ."""

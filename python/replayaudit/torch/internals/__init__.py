@@ -784,3 +784,19 @@ def group_timeouts_s(but: str) -> Iterator[float]:
 def uncoalesced_parts(tensor: Tensor) -> list[Tensor]:
     """A sparse COO tensor's indices and values. The public methods need it coalesced."""
     return [tensor._indices(), tensor._values()]
+
+
+#: The method by which a `DataLoader` makes a new iterator.
+MAKES_ITERATOR = "_get_iterator"
+
+
+def all_ddps(modules: Sequence[nn.Module]) -> list[DistributedDataParallel]:
+    """Those of this process. `replicate` would make its own only in the first forward pass."""
+    if composable := sys.modules.get("torch.distributed._composable.replicate"):
+        for each in (each for each in modules if isinstance(each, composable.DDP)):
+            if not (state := composable.replicate.state(each)).has_initialized:
+                state.lazy_init()
+    kinds = [DistributedDataParallel]
+    for kind in kinds:
+        kinds += kind.__subclasses__()
+    return [each for each in gc.get_referrers(*kinds) if type(each) in kinds]

@@ -16,6 +16,7 @@ from replayaudit.evidence_pb2 import Claim, Grade
 from replayaudit.group import rendezvous
 from replayaudit.manager import StoppedError
 from replayaudit.replay.inquest import Finding, reasons_in
+from replayaudit.torch.check.fingerprint import Fingerprint
 from replayaudit.torch.check.held import Recheck
 from replayaudit.torch.check.outliers import Outliers
 from replayaudit.torch.preflight import refuse
@@ -37,6 +38,8 @@ DEFAULT_SHARE = 0.01
 MAX_REPAIR_RUNS = 5
 #: After this many samples in a row that the script spoilt, replicas stop replaying each other.
 MAX_UNREPEATABLE = 2
+#: How often a verifier runs a step again before it dissents from that step's claim.
+VERIFIERS_RERUNS = 3
 WRONG_SUM = "a collective gave a wrong result for a sum that is known, and hides whose it is"
 MISPRINTED = "a chip keeps getting wrong fingerprints of right values, as a second hash has shown"
 LEFT_A_TRACE = (
@@ -160,6 +163,8 @@ class GradientAudit:
         self._prepaid = (self._prepaid and not self._is_drawn(step)) or (outlier and not due)
         self.sampled = self._owed = due or outlier
         self.passed = False
+        if gradient.is_skipped and not run.sums["changed"]:
+            return run, False
         for runs in range(1, MAX_REPAIR_RUNS + 1):
             finding, redo = self._examine(gradient, run, changed, repairs)
             if reruns:
@@ -198,6 +203,12 @@ class GradientAudit:
                 return run, True
         self._response.manager.rescue(last_chance=True)
         raise StoppedError(finding)
+
+    def claims_of_reruns(self, gradient: Gradient) -> list[list[Fingerprint]]:
+        """For a verifier: the values that this chip gets in a few more runs of its own batch."""
+        with gradient.aside():
+            runs = [self._runner.retry(gradient, {}) for _ in range(VERIFIERS_RERUNS)]
+        return [each.about_me.portable().values for each in runs if not each.sums["short"]]
 
     def passes_sample(self, gradient: Gradient, run: Run) -> bool:
         """For a verifier: samples the step, and its update too, but sends the service no case."""

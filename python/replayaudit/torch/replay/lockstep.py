@@ -14,7 +14,7 @@ from replayaudit.group.world import World
 from replayaudit.job import PeerLostError
 from replayaudit.torch import internals
 from replayaudit.torch.check.exchange import Exchange
-from replayaudit.torch.checkpoint.state import State, ddp_wrappers
+from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.record.collectives import OPERATORS
 from replayaudit.torch.record.overrides import Overrides
 
@@ -89,7 +89,7 @@ class Lockstep:
     def _recover(self) -> None:
         for module in self._state.modules:
             internals.reset_fsdp(module)
-        for ddp in ddp_wrappers(self._state.models):  # A reset makes it broadcast its buckets anew.
+        for ddp in self._state.ddps:  # A reset makes it broadcast its buckets anew.
             if self._world.tally.take(halfway=internals.is_halfway(ddp))["halfway"]:
                 internals.reset_ddp(ddp)
 

@@ -17,9 +17,12 @@ from replayaudit.torch.preflight import refuse
 from replayaudit.torch.replay import private_files
 
 #: The files in it besides the checkpoint: the command's list, a sign that a job has begun to use
-#: the folder, one that it has reported its copy, and what it has withdrawn instead.
-OWN_FILES = "order", "taken", "proved", "dissent", "refuted"
-ORDER, TAKEN, PROVED, DISSENT, REFUTED = OWN_FILES
+#: the folder, one that it has reported its copy, what it has withdrawn instead, and its wish for
+#: another start.
+OWN_FILES = "order", "taken", "proved", "dissent", "refuted", "retry"
+ORDER, TAKEN, PROVED, DISSENT, REFUTED, RETRY = OWN_FILES
+#: In the command's list, this comes before a clean copy that the proof must not begin at.
+PASSED_OVER = "!"
 
 _SUFFIX = re.compile(r"-verified(?:-(\d+))?$")
 
@@ -45,7 +48,9 @@ class ProofFolder:
         own, *names = world.side_channel.all_reduce(" ".join(names).encode()).decode().split()
         self.path = world.folder.path / own
         #: The copies that the proof may begin at, by the names of their originals.
-        self.starts = {original_of(name): name for name in names}
+        self.starts = {original_of(name): name for name in names if name[0] != PASSED_OVER}
+        #: The originals of the clean copies from which an earlier try has found a difference.
+        self.passed_over = {original_of(name[1:]) for name in names if name[0] == PASSED_OVER}
         self._written = False
         private_files.share(self.path)
 
@@ -80,6 +85,15 @@ class ProofFolder:
             if self._is_ordered:  # As with a dissent, its command passes this on.
                 with contextlib.suppress(OSError), open(self.path / REFUTED, "a") as listed:
                     print(f"{at.attempt}-{at.step}", file=listed)
+
+    def note_retry(self, found: int, start: str) -> None:
+        """Asks the command to begin before the copy `start`, or if that is "", at a restart.
+
+        `found` is a hash of the difference, or 0 if that start is known to be inexact.
+        """
+        if self._is_ordered:
+            with contextlib.suppress(OSError):
+                write_file(self.path / RETRY, f"{found} {start}".encode())
 
     def abandon(self) -> None:
         """Deletes it after a failure, unless the command that made it will."""

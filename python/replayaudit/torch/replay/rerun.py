@@ -16,7 +16,7 @@ from replayaudit.torch import internals
 from replayaudit.torch.check.fingerprint import Fingerprint, combine, local, packed, resolve
 from replayaudit.torch.check.held import Held
 from replayaudit.torch.checkpoint.layouts import plain_parts
-from replayaudit.torch.checkpoint.state import State, ddp_wrappers, fingerprints_of, leaves_of
+from replayaudit.torch.checkpoint.state import State, fingerprints_of, leaves_of
 from replayaudit.torch.record import parcel
 from replayaudit.torch.replay.batch import Batch
 from replayaudit.torch.replay.leaves import Leaves
@@ -94,6 +94,8 @@ class Gradient:
         #: False if the job gave no function to run again, or if on any rank the first run changed
         #: state that `rewind` does not put back.
         self.repeatable = True
+        #: Whether the script has skipped the step, so that a sample of it would show nothing.
+        self.is_skipped = False
         self.leaves = Leaves(state.parameters.values(), state.modules)
         #: As each stretch of the function's own work began and ended, in the first run.
         self._starts, self._ends = list[Marks](), list[Marks]()
@@ -246,7 +248,7 @@ class Gradient:
 
         DDP rounds a gradient in its bucket differently from any other. See checkpoint/buckets.py.
         """
-        wrappers = (ddp for ddp in ddp_wrappers(self._state.models) if ddp.gradient_as_bucket_view)
+        wrappers = (ddp for ddp in self._state.ddps if ddp.gradient_as_bucket_view)
         viewed = {id(weight) for ddp in wrappers for weight in ddp.parameters()}
         for place, weight in enumerate(self._state.parameters.values() if viewed else ()):
             before = self._gradients[place]
@@ -425,7 +427,7 @@ class Gradient:
 
     def _way_back(self) -> Callable[[], None]:
         state, results = self._state, self.results
-        in_buckets = any(each.gradient_as_bucket_view for each in ddp_wrappers(state.models))
+        in_buckets = any(each.gradient_as_bucket_view for each in state.ddps)
         gradients = [
             # Only a gradient whose memory the next run will use again needs a copy.
             (
@@ -473,7 +475,7 @@ class Gradient:
         marks["optimizers"] = fingerprints_of([state.settings(), state.counters()])
         for name, each in state.extra.items():
             if not isinstance(each, GradScaler):  # Asking it would wait for the device.
-                values = [value for _, value in leaves_of("", each.state_dict())]
+                values = [value for _, value in leaves_of("", state.extra_states.get(name))]
                 tensors = [local(value) for value in values if isinstance(value, Tensor)]
                 others = fingerprints_of([v for v in values if not isinstance(v, Tensor)])
                 marks[f"extra.{name}"] = self._held.peek(tensors) + others

@@ -28,7 +28,7 @@ from replayaudit.torch.check.fingerprint import (
 from replayaudit.torch.check.levels import Level
 from replayaudit.torch.check.plans import Plans
 from replayaudit.torch.check.recomputation import Recomputation
-from replayaudit.torch.checkpoint.state import State, ddp_wrappers
+from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.group import patience_s
 from replayaudit.torch.preflight import refusing_io_errors
 from replayaudit.torch.record.claim import StepClaim
@@ -118,7 +118,7 @@ class Runner:
         self._lockstep = Lockstep(world, state, self.overrides) if report_only else None
         self.pairing, self.recomputation = Pairing(world, state), Recomputation()
         # DDP gives every replica rank 0's buffers, whichever batch that rank has.
-        shared = any(each.broadcast_buffers for each in ddp_wrappers(state.models))
+        shared = any(each.broadcast_buffers for each in state.ddps)
         self._attributes = Attributes(state.modules, buffers_travel=not shared)
         self._recorder: Recorder | None = None
         self._rounds = 0
@@ -130,8 +130,8 @@ class Runner:
         self._hooks: dict[int, Any] = {}
         self._unhooked = _weights_that_autograd_sees(state)
         tables = (each for each in state.modules if hasattr(each, "num_embeddings"))
-        self._lookups = {id(getattr(each, "weight", None)) for each in tables}
-        heads = {id(each.weight) for each in state.modules if isinstance(each, nn.Linear)}
+        self._lookups = set(map(_id_of_weight, tables))
+        heads = {_id_of_weight(each) for each in state.modules if isinstance(each, nn.Linear)}
         tied = heads & self._lookups
         self._lookups -= tied
         self._tied = {number_for(n) for n, (w, _) in self._unhooked.items() if id(w) in tied}
@@ -272,7 +272,7 @@ class Runner:
 
         Not in DDP's first step, after which its buckets add in another order.
         """
-        new_buckets = self._is_first_step and ddp_wrappers(self._state.models)
+        new_buckets = self._is_first_step and self._state.ddps
         return not (self.forward_only or self.lacks_hooks or new_buckets or self.plans.vary)
 
     def is_joined_by(self, leaves: Sequence[Tensor]) -> bool:
@@ -477,6 +477,11 @@ def _note_summand(summands: list[Fingerprint], gradient: Tensor | None) -> None:
     if type(gradient) is Tensor and gradient.layout is torch.strided:
         with internals.unwatched():
             summands.append(fingerprint(gradient))
+
+
+def _id_of_weight(module: nn.Module) -> int:
+    """Reading the attribute would run a parametrization, which may change buffers."""
+    return id(internals.parameters_of(module).get("weight"))
 
 
 def _weights_that_autograd_sees(state: State) -> dict[str, tuple[Tensor, Callable[[], Any]]]:

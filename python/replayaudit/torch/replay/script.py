@@ -142,7 +142,7 @@ class Snapshot:
         for weight in state.parameters.values():
             if not weight.requires_grad and type(weight) is nn.Parameter:  # such as a codebook
                 self._keep_tensor(weight, any_size=False)
-        for module in state.modules:
+        for module in (*state.modules, *(d for d in state.ddps if id(d) not in self._model)):
             self._keep_module(module)
         self._open_containers()
         for value in self._required.values():  # The run may have put others in their place.

@@ -6,6 +6,7 @@ files are in the run's folder, as trails/CHECKPOINT/RANK.json. verify.py reads t
 
 import base64
 import logging
+import shlex
 from collections.abc import Container, Iterator
 from dataclasses import dataclass, field, fields, replace
 from pathlib import Path
@@ -28,6 +29,8 @@ FRAMEWORK = "the framework"
 NO_PROOF = "no proof can pass, since the job's backward pass is not deterministic"
 #: The longest chain of logs that is followed, in case damage has made it a loop.
 MAX_LINKS = 100_000
+#: On shared storage, a folder that another host has just made may not show at once.
+_TRIES = 3
 
 log = logging.getLogger("replayaudit")
 
@@ -76,6 +79,8 @@ class StepLog:
     found_buckets: bool | None = None
     #: How the library added each kind of sum (check/plans.py). Older logs have none.
     plans: dict[str, str] = field(default_factory=dict)
+    #: The earlier logs that could not be written yet. Every later proof needs them.
+    unwritten: dict[Path, bytes] = field(default_factory=dict)
 
     def add(self, entry: Entry) -> None:
         last = next(filter(None, (each.recomputation for each in reversed(self.entries))), None)
@@ -96,12 +101,21 @@ class StepLog:
             plans=self.plans,
             serials=[chip.serial for chip in world.roster.chips] if world.rank == 0 else [],
         )
-        folder = world.folder.path / "trails" / name
-        try:
-            folder.mkdir(parents=True, exist_ok=True)
-            write_file(folder / f"{world.rank}.json", text)
-        except OSError as error:
-            log.warning("%s can never be verified: %s", name, error)
+        self.unwritten[world.folder.path / "trails" / name / f"{world.rank}.json"] = text
+        self.write_the_rest()
+
+    def write_the_rest(self) -> None:
+        for tries_left in reversed(range(_TRIES)):
+            try:
+                for path, text in list(self.unwritten.items()):
+                    path.parent.mkdir(parents=True, exist_ok=True)
+                    write_file(path, text)
+                    del self.unwritten[path]
+            except OSError as error:
+                if not tries_left:
+                    log.warning(
+                        "no later step can be verified until %s is written: %s", path, error
+                    )
 
     @classmethod
     def read(cls, folder: Path, name: str, rank: int) -> "StepLog":
@@ -162,7 +176,8 @@ def advice(world: World, run: str, newest: str, convicted: dict[str, Chip]) -> s
     missed = f"It touched {span}, where the alarms may have missed an error"
     if RACY in world.lineage.screening.unseen:
         return f"{missed}. But {NO_PROOF}."
-    which = f" --checkpoint {world.folder.path / touched[0]}" * (FRAMEWORK not in step_log.setup)
+    path = shlex.quote(str(world.folder.path / touched[0]))
+    which = f" --checkpoint {path}" * (FRAMEWORK not in step_log.setup)
     return (
         f"{missed}. To prove them, run on other machines: "
         f"replayaudit verify {run}{which} -- YOUR TORCHRUN COMMAND"

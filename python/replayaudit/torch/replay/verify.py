@@ -68,6 +68,9 @@ class Proof:
             not step_log.previous.startswith(f"attempt-{entry.attempt}-")
             for step_log, entry in self._steps[:1]
         )
+        again = (each for each in self.step_logs if each.previous in folder.passed_over)
+        #: The last step that an earlier proof covers. It is beyond `first_step` in a second try.
+        self.proved = max((e.lineage.step - len(e.entries) for e in again), default=self.first_step)
         #: The checkpoints on the way that hold something which this verifier did not have there.
         self.refuted: list[Point] = []
         #: Whether `start` may lack the position in the data, or the random state that follows it.
@@ -94,6 +97,15 @@ class Proof:
         listed = world.side_channel.all_reduce(mine.SerializeToString() * suspect, _first_suspects)
         details = Dissent.FromString(listed)
         details.result = f"{world.tally.take(result=draw(world.rank, result))['result']:016x}"
+        # One rank may hold a part of a framework's checkpoint for all.
+        is_shared = of_checkpoint and FRAMEWORK in self.step_logs[-1].setup
+        if is_shared or len({chip.host for chip in details.suspects}) > 1:
+            self._ask_for_another_start(step, draw(details.result, step))
+        if self.folder.passed_over:
+            preflight.refuse(
+                world, f"{reason}. But a proof covers that step", when=step <= self.proved
+            )
+            since = max(since, self.proved + 1)
         first, last = (Point(attempt=self.at(each)[1].attempt, step=each) for each in (since, step))
         if of_checkpoint:  # A restart may have saved it before any step of its own.
             details.of_checkpoint, last.attempt = True, self.lineage.attempt
@@ -144,7 +156,28 @@ class Proof:
             f"{found}. But {lacks}, so this proof cannot tell whether a chip erred. Remove that "
             "copy, so that the proof begins earlier"
         )
+        if world.tally.take(lacks=bool(lacks))["lacks"]:
+            self.ask_for_an_earlier_start()
         preflight.refuse(world, reason if lacks else "")
+
+    def ask_for_an_earlier_start(self, found: int = 0) -> None:
+        """Has the command try again without the copy that this proof began at."""
+        if start := self.folder.starts.get(self.step_logs[0].previous):
+            self.folder.note_retry(found, start)
+
+    def _ask_for_another_start(self, step: int, found: int) -> None:
+        """A job may have other bits after it loads a checkpoint. So load only where the run did.
+
+        That excuses nothing. If the next try succeeds, it gives back what this one withdraws.
+        """
+        if len({self.at(each)[1].attempt for each in range(self.first_step + 1, step + 1)}) > 1:
+            self.folder.note_retry(found, "")
+        elif not self.begins_at_a_restart:
+            self.ask_for_an_earlier_start(found)
+
+    def has_checkpoint_at(self, step: int) -> bool:
+        """If so the run committed that step at once, and not as the next gradient began."""
+        return any(each.lineage.step == step for each in self.step_logs)
 
     def at(self, step: int) -> tuple[StepLog, Entry]:
         """The original run's record of a step."""
@@ -205,9 +238,9 @@ class Verifier:
     """Compares each step with the step log. All ranks make the same calls.
 
     The verifier's own alarms do not stop it. Another state, or another value in a claim, is a
-    dissent, whatever may explain it: that withdraws what follows the step, until a proof gives it
-    back. It never does more, however many verifiers agree, since none can show that it had the
-    run's inputs.
+    dissent, unless the verifier's own reruns contradict it. That withdraws what follows the step,
+    until a proof gives it back. It never does more, however many verifiers agree, since none can
+    show that it had the run's inputs.
 
     The last step is also sampled, since two chips with the same defect would agree.
     """
@@ -231,6 +264,8 @@ class Verifier:
 
     def compare_checkpoint(self, small_state: SmallState) -> None:
         """Is called between steps. A wrong value in `extra` may change only later steps."""
+        if self._proof.first_step < self._world.lineage.step <= self._proof.proved:
+            return
         for each in self._proof.step_logs:
             if (step := each.lineage.step) == self._world.lineage.step:
                 differs = each.small_state not in (0, whole_fingerprint(small_state))
@@ -254,6 +289,11 @@ class Verifier:
         computed = differs and kind not in (Kind.SENT, Kind.RECEIVED)
         self._other_value = computed and step_log.chip.serial not in self._named
         self._claim = own.digest()
+        if gradient.repeatable and self._world.tally.take(value=self._other_value)["value"]:
+            again = self._samples.claims_of_reruns(gradient)
+            wavers = any(each != again[0] for each in again) or (differs and logged.values in again)
+            reason = f"this verifier does not repeat its own step {gradient.step}; use other hosts"
+            preflight.refuse(self._world, reason, when=wavers)
         if gradient.step == self._proof.lineage.step:
             self._sample_failed = not self._samples.passes_sample(gradient, run)
 
