@@ -2,14 +2,14 @@
 
 import sys
 
-from tests.support.framework_jobs import EXAMPLES, Job, edited
+from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
 
 SCRIPT = EXAMPLES / "lightning_fit.py"
 #: It has two epochs of two steps, and notes where it began.
 SAVES_LAST = {
     "max_epochs=4": "max_epochs=2, limit_train_batches=4,\n"
-    "    callbacks=lightning.pytorch.callbacks.ModelCheckpoint(save_last=True)",
-    "shuffle=True)": "shuffle=True), ckpt_path=os.environ.get('ASKS')",
+    "    callbacks=lightning.pytorch.callbacks.ModelCheckpoint(save_last=True, save_top_k=-1)",
+    "shuffle=True)": "shuffle=True), ckpt_path=os.environ.get('ASKS'), weights_only=False",
     "    def training_step": """    def on_train_start(self):
         open(f"{sys.argv[1]}/began", "w").write(f"{self.global_step} {self.trainer.ckpt_path}")
 
@@ -39,3 +39,92 @@ def test_a_report_only_job_that_dies_in_a_save_goes_on_untainted(tmp_path, servi
     assert job.train(out)[0].error == ""
     assert (out / "began").read_text() == f"2 {out}/checkpoints/last.ckpt"
     assert set(job.grades.values()) == {"screened"}
+
+
+def test_a_script_gets_the_experiment_that_it_names(tmp_path, service):
+    job, out = Job(tmp_path, service, edited(SCRIPT, tmp_path, SAVES_LAST), ranks=1), tmp_path / "o"
+    job.train(out, audited=False)
+    job.train(out)
+    job.train(out, REPLAYAUDIT_RESUME="from-scratch")
+    unaudited, earlier = (f"{out}/lightning_logs/version_{n}/checkpoints/last.ckpt" for n in "01")
+    assert "was not audited" in job.train(out, ASKS=unaudited)[0].error
+    job.script.write_text(job.script.read_text().replace("max_epochs=2", "max_epochs=3"))
+    assert job.train(out, ASKS=earlier)[0].error == ""
+    assert (out / "began").read_text() == f"4 {earlier}"
+
+
+def prove(job, out, step, **env):
+    [target] = out.glob(f"lightning_logs/**/*step={step}.ckpt")
+    endings = job.train(out, REPLAYAUDIT_VERIFY=str(target), REPLAYAUDIT_HOST="v{rank}", **env)
+    return endings[0].error or job.grades[target.name]
+
+
+def test_a_job_with_loader_workers_and_a_path_among_its_settings_is_proved(tmp_path, service):
+    path = "self.save_hyperparameters({'data': __import__('pathlib').Path('data')})"
+    edits = {"batch_size=2": "batch_size=2, num_workers=1, multiprocessing_context='fork'"}
+    edits |= SAVES_LAST | {"super().__init__()": f"super().__init__(), {path}"}
+    job, out = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits)), tmp_path / "out"
+    assert job.train(out)[0].error == ""
+    assert [prove(job, out, step) for step in (2, 4)] == ["clean", "clean"]
+
+
+def test_a_run_that_begins_from_anothers_clean_copy_is_proved(tmp_path, service):
+    base = Job(tmp_path, service, edited(SCRIPT, tmp_path, SAVES_LAST))
+    base.train(tmp_path / "base")
+    assert prove(base, tmp_path / "base", 2) == "clean"
+    heir = Job(tmp_path, service, base.script)
+    [copy] = map(str, tmp_path.glob("base/replayaudit/*-verified/*.ckpt"))
+    assert heir.train(tmp_path / "heir", ASKS=copy)[0].error == ""
+    assert prove(heir, tmp_path / "heir", 4, ASKS=copy) == "clean"
+
+
+def test_a_job_that_searches_for_its_learning_rate_is_proved(tmp_path, service):
+    search = "__import__('lightning.pytorch.tuner').pytorch.tuner.Tuner(trainer).lr_find("
+    search += "model, DataLoader(TEXT.unfold(0, 16, 3)), num_training=2, update_attr=False)\n"
+    script = edited(SCRIPT, tmp_path, SAVES_LAST | {"trainer.fit(": search + "trainer.fit("})
+    job, out = Job(tmp_path, service, script, ranks=2), tmp_path / "out"
+    assert job.train(out)[0].error == ""
+    assert prove(job, out, 4) == "clean"
+
+
+#: Slurm warns one rank, within step 3. In place of `scontrol`, that ends the job.
+WARNED = """
+import signal
+from lightning.pytorch.plugins.environments import SLURMEnvironment
+from lightning.pytorch.trainer.connectors import signal_connector
+
+class Warned(lightning.Callback):
+    def on_train_batch_start(self, trainer, module, batch, index):
+        if (trainer.global_step, trainer.global_rank, index) == (2, 1, 0):
+            signal.raise_signal(signal.SIGUSR1)
+        if trainer.global_step == 3 and not trainer.ckpt_path:
+            sys.exit(0)
+
+signal_connector.call = lambda command: open(sys.argv[1] + "/requeued", "w").close()
+os.environ |= {"SLURM_JOB_ID": "7", "SLURM_NTASKS": "2", "SLURM_NTASKS_PER_NODE": "2"}
+os.environ |= {"SLURM_PROCID": os.environ["RANK"], "SLURM_LOCALID": os.environ["RANK"]}
+os.environ["SLURM_NODEID"] = "0"
+lightning.seed_everything"""
+
+
+def test_a_job_that_slurm_requeues_saves_between_steps_and_goes_on_from_there(tmp_path, service):
+    edits = {
+        "lightning.seed_everything": WARNED,
+        "    max_epochs": "plugins=SLURMEnvironment(), max_epochs",
+    }
+    edits["trainer.fit("] = "trainer.callbacks.append(Warned())\ntrainer.fit("
+    script, out = edited(SCRIPT, tmp_path, SAVES_LAST | edits), tmp_path / "out"
+    (job := Job(tmp_path, service, script, ranks=2)).train(out)
+    assert (out / "requeued").exists() and job.grades["hpc_ckpt_1.ckpt"] == "screened"
+    assert job.train(out, SLURM_RESTART_COUNT="1")[0].error == ""
+    assert (out / "began").read_text() == f"3 {out}/hpc_ckpt_1.ckpt"
+    job.train(out, REPLAYAUDIT_VERIFY=str(out / "hpc_ckpt_1.ckpt"), REPLAYAUDIT_HOST="v{rank}")
+    assert job.grades["hpc_ckpt_1.ckpt"] == "clean"
+
+
+def test_weights_alone_are_saved_only_once_their_update_is_checked(tmp_path, service):
+    edits = SAVES_LAST | {"save_last=True, save_top_k=-1": "save_weights_only=True"}
+    job, out = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits)), tmp_path / "out"
+    [ending, *_] = job.train(out, faults=[fault(4, "h0", output="any", buffer=".*sqrt.*")])
+    assert ending.error.startswith("StoppedError")
+    assert [each.name for each in out.rglob("*.ckpt")] == ["epoch=0-step=2.ckpt"]

@@ -109,3 +109,12 @@ def test_a_restart_takes_nothing_that_it_cannot_read_for_absent(tmp_path, servic
         assert "Input/output error" in str(begins_at(job, 3)), pattern
     job.prepare = None
     assert begins_at(job, 3) == 2
+
+
+def test_a_job_that_has_only_a_standing_agents_spool_waits_for_certificates(tmp_path, service):
+    (spool := tmp_path / "standing").mkdir()
+    (spool / "agent.lock").touch()
+    (spool / "agent.service").write_text(service.address)
+    job = Job(tmp_path, service, SCRIPT, ranks=1)
+    assert begins_at(job, 12, "one-name", REPLAYAUDIT_SPOOL=str(spool), REPLAYAUDIT_SERVICE="") == 0
+    assert len(list(tmp_path.glob("out/**/*.distcp"))) == 6

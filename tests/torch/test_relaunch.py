@@ -1,6 +1,9 @@
 """torchrun's restart of a job is told from its retry of another job of the same default name."""
 
 from replayaudit.torch.checkpoint import relaunch
+from tests.support.framework_jobs import Job
+from tests.torch.test_framework import SCRIPT
+from tests.torch.test_restarts import begins_at
 
 
 def test_the_retry_of_a_new_experiment_that_failed_early_is_no_restart(tmp_path, monkeypatch):
@@ -16,3 +19,28 @@ def test_the_retry_of_a_new_experiment_that_failed_early_is_no_restart(tmp_path,
     assert relaunch.objection(tmp_path) == ""
     start("second", 1)  # Its first try ended before `fit`.
     assert "like a new experiment" in relaunch.objection(tmp_path)
+
+
+def test_a_job_that_keeps_one_of_its_agents_is_a_restart(tmp_path):
+    """Rank 0's machine is new, and a new member raises no count."""
+    relaunch.note_start(tmp_path, {"a": 0, "b": 0})
+    assert relaunch.objection(tmp_path, {"c": 0, "b": 0}) == ""
+    assert "like a new experiment" in relaunch.objection(tmp_path, {"a": 0, "b": 0})
+    assert "like a new experiment" in relaunch.objection(tmp_path, {"c": 0, "d": 1})
+
+
+def test_a_retry_obeys_an_order_again_only_until_its_job_has_saved(tmp_path, service):
+    job = Job(tmp_path, service, SCRIPT, ranks=1)
+    job.env["REPLAYAUDIT_RESUME"] = "from-scratch"
+
+    def start(agent, count, steps):
+        job.env["TORCHELASTIC_ERROR_FILE"] = f"{tmp_path}/{agent}/attempt_{count}/0/error.json"
+        return begins_at(job, steps, TORCHELASTIC_RESTART_COUNT=str(count))
+
+    assert [start("a", 0, 2), start("a", 1, 3), start("b", 0, 1), start("b", 1, 1)] == [0, 2, 0, 0]
+
+
+def test_a_supervised_job_does_not_go_back_to_the_path_that_it_began_from(tmp_path, service):
+    assert begins_at(job := Job(tmp_path, service, SCRIPT, ranks=1), 4) == 0
+    job.env["REPLAYAUDIT_RESUME"] = str(tmp_path / "out/step-2")
+    assert begins_at(job, 5, REPLAYAUDIT_OFFERED=str(tmp_path / "out/step-4")) == 4

@@ -105,7 +105,9 @@ def test_a_restart_does_not_outrun_the_evidence_even_if_the_script_names_a_path(
     begins_at(job, 7)
     fail_a_sample(job.root / "out" / "replayaudit", passed=3, failed=7)
     assert begins_at(job, 3) == 2
-    job.prepare = partial(ask_for, job.root / "out" / "step-6")  # the newest, by its lineage
+    job.prepare = partial(ask_for, job.root / "out" / "step-6")
+    assert "step-6 is withdrawn" in begins_at(job, 3)
+    job.prepare = partial(ask_for, job.root / "out" / "step-6", None)  # the newest, by its lineage
     assert begins_at(job, 3) == 2
     job.prepare = partial(ask_for, job.root / "out" / "step-4")
     assert "step-4 is withdrawn" in begins_at(job, 5)

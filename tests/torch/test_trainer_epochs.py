@@ -5,10 +5,11 @@ import json
 import pytest
 
 from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
+from tests.torch.test_trainer import use_mixtral_with_a_buffer
 
 EDITS = {
     "import sys": "import json\nimport sys",
-    "max_steps=STEPS": "max_steps=5, eval_strategy='epoch', **json.loads(sys.argv[2])",
+    "max_steps=STEPS": "eval_strategy='epoch', **{'max_steps': 5} | json.loads(sys.argv[2])",
     "    save_steps=3,\n    save_total_limit=1,\n": "",
     "train_dataset=texts": "train_dataset=texts[:24], eval_dataset=texts[:6]",
 }
@@ -37,3 +38,104 @@ def test_a_job_that_evaluates_and_saves_by_epochs_is_proved(job):
 def test_a_rescue_in_an_epochs_first_step_is_proved(job):
     assert train(job, {}, faults=[fault(3)]) == "StoppedError: replays went against h1/cpu1"
     assert prove(job, {}, 2) == "clean"
+
+
+def with_lines(job, lines):
+    job.script.write_text(job.script.read_text().replace("trainer.train()", lines))
+
+
+def test_a_proof_has_the_callbacks_counts_and_the_evaluations_that_the_run_had(job):
+    """No evaluation improves enough. The save of step 2 comes before that epoch's evaluation."""
+    with_lines(
+        job,
+        """trainer.add_callback(__import__("transformers").EarlyStoppingCallback(9, 9.0))
+trainer.train()""",
+    )
+    given = {"save_steps": 1, "metric_for_best_model": "loss", "max_steps": 8}
+    assert train(job, given) == ""
+    assert train(job, given, REPLAYAUDIT_RESUME=str(job.root / "out/checkpoint-7")) == ""
+    assert [prove(job, given, step) for step in (2, 5, 6, 8)] == ["clean"] * 4
+
+
+#: What SIGTERM leads to, here in step 3 and on one rank alone.
+PREEMPTED = """
+class Preempted(__import__("transformers").TrainerCallback):
+    def on_optimizer_step(self, args, state, control, **_):
+        if (state.global_step, args.process_index) == (2, 1) and args.run_name == "preempted":
+            [jit] = (each for each in trainer.callback_handler.callbacks if "JIT" in repr(each))
+            jit.jit_manager.is_checkpoint_requested = True
+
+trainer.add_callback(Preempted())
+trainer.train()"""
+
+
+def test_a_preempted_job_loses_no_step_and_its_checkpoint_is_proved(job):
+    with_lines(job, PREEMPTED)
+    given = {"enable_jit_checkpoint": True}
+    assert train(job, given | {"run_name": "preempted"}) == ""
+    assert job.service.offer(job.run) == str(job.root / "out/checkpoint-3")
+    assert prove(job, given, 3) == "clean"
+    assert train(job, given) == train(job, given, "plain", audited=False) == ""
+    ends = {(job.root / each / "model.safetensors").read_bytes() for each in ("out", "plain")}
+    assert len(ends) == 1
+
+
+def test_the_last_checkpoint_is_swapped_only_if_the_script_looked_for_the_last(job):
+    with_lines(
+        job,
+        """from transformers.trainer_utils import get_last_checkpoint
+trainer.train(arguments.resume_from_checkpoint or get_last_checkpoint(sys.argv[1]))""",
+    )
+    job.ranks, given = 1, {"save_steps": 2}
+    assert train(job, given) == ""
+    (job.root / "out/checkpoint-5/scheduler.pt").write_bytes(b"torn")
+    named = {"resume_from_checkpoint": str(job.root / "out/checkpoint-5")}
+    assert "scheduler.pt has changed" in train(job, given | named)
+    assert train(job, given) == ""
+
+
+def test_a_mixture_of_experts_restarts_from_its_clean_copy(job):
+    job.prepare, job.ranks, given = use_mixtral_with_a_buffer, 2, {"save_steps": 3}
+    assert (train(job, given), prove(job, given, 3)) == ("", "clean")
+    [copy] = job.root.glob("out/replayaudit/*-verified/checkpoint-3")
+    assert train(job, given, REPLAYAUDIT_RESUME=str(copy)) == ""
+
+
+def test_a_verifier_does_not_hold_an_earlier_phase_against_the_run(job):
+    phase = "TrainingArguments(sys.argv[1], max_steps=1, save_strategy='no', use_cpu=True)"
+    with_lines(job, f"Trainer(trainer.model, {phase}, None, texts).train()\ntrainer.train()")
+    job.ranks, given = 2, {"max_steps": 1}
+    assert train(job, given) == ""
+    assert "not the first training" in prove(job, given, 1)
+    assert job.service.offer(job.run)
+
+
+#: Its first evaluation is the best.
+WORSENS = """trainer.evaluate = lambda **_: {"eval_loss": float(trainer.state.global_step)}
+arguments.load_best_model_at_end = True
+trainer.train()"""
+
+
+def test_a_rescue_does_not_become_the_best_model(job):
+    with_lines(job, WORSENS)
+    given = {"metric_for_best_model": "loss", "max_steps": 3}
+    assert train(job, given, faults=[fault(3)], REPLAYAUDIT_ON_ERROR="repair") == ""
+    weights = [
+        (job.root / f"out/{each}/model.safetensors").read_bytes()
+        for each in (".", "checkpoint-3", "checkpoint-2")
+    ]
+    assert weights[0] == weights[1] != weights[2]
+
+
+def test_a_best_model_of_the_run_before_is_checked_too(job):
+    with_lines(job, WORSENS)
+    job.ranks, given = (
+        1,
+        {"metric_for_best_model": "loss", "save_strategy": "epoch", "max_steps": 7},
+    )
+    assert train(job, given) == ""
+    job.env["REPLAYAUDIT_RESUME"] = str(job.root / "out/checkpoint-7")
+    assert train(job, given | {"max_steps": 8}, "sound") == ""
+    best = job.root / "out/checkpoint-6/model.safetensors"
+    best.write_bytes(best.read_bytes()[:-2] + b"?!")
+    assert "has changed since it was audited" in train(job, given | {"max_steps": 8}, "rotten")

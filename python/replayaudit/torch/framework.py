@@ -15,7 +15,7 @@ from typing import Any, ClassVar
 
 import torch
 
-from replayaudit.evidence_pb2 import Grade, Lineage
+from replayaudit.evidence_pb2 import Grade, Lineage, Point
 from replayaudit.group import rendezvous
 from replayaudit.job import PeerLostError
 from replayaudit.manager import StoppedError
@@ -26,7 +26,7 @@ from replayaudit.record.folder import led_to
 from replayaudit.torch.check.fingerprint import local
 from replayaudit.torch.checkpoint import exports, failures, foreign, ownership, relaunch, restart
 from replayaudit.torch.checkpoint.foreign import Framework, Pending
-from replayaudit.torch.checkpoint.keeping import Keeper
+from replayaudit.torch.checkpoint.keeping import Keeper, hash_origin
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import SetupError, refuse
 from replayaudit.torch.replay import private_files, step_log
@@ -37,6 +37,12 @@ _SECOND_FIT = (
     "this process has trained before, and its next model would be replaced by a checkpoint of that "
     "training. Give each model an output folder of its own, and set neither REPLAYAUDIT_RESUME nor "
     "REPLAYAUDIT_FOLDER. To go on with the same model, have the script ask for its checkpoint"
+)
+#: A key of `StepLog.setup` if the process had trained in the same folder before step 0.
+_LATER_PHASE = "a later phase"
+_EARLIER_PHASE = (
+    "the run is not the first training in its script, and a verifier can follow only that. Give "
+    "the earlier phase a job of its own, and have this script load its weights"
 )
 #: In a run's folder: an empty file for each restart that `note_inexact_start` was told of. Its
 #: name has the suffix if nothing was lacking.
@@ -73,7 +79,7 @@ class FrameworkAudit(StepAudit):
     ) -> None:
         self._framework, self._rescuing = framework, False
         self._taken_before = FrameworkAudit._taken
-        self._has_chosen = False
+        self._has_chosen, self._first_step = False, 0
         self._told_to_resume = "resume" in options or "REPLAYAUDIT_RESUME" in os.environ
         #: Whether a person has named the checkpoint that the job resumes from.
         self._was_given = False
@@ -94,13 +100,48 @@ class FrameworkAudit(StepAudit):
         if self.verifying:
             unable = "" if private_files.is_on() else "start a verifier with `replayaudit verify`"
             self.refuse(unable if framework.verifiable else "this framework cannot be verified")
-            for name in "key", "attempts", "batches", "trails":  # They may be hidden, or wiped.
+            for name in "key", "attempts", "launches", "batches", "trails":  # They may be hidden.
                 private_files.share(self._world.folder.path / name, writable=False)
 
     @property
     def verifying(self) -> bool:
         """Whether this job is run by `replayaudit verify`, and so must write no checkpoint."""
         return self._joined and bool(self._settings.verify)
+
+    @property
+    def target(self) -> Path | None:
+        """The checkpoint that this job is to prove, if it is a verifier."""
+        return Path(self._settings.verify) if self.verifying else None
+
+    @property
+    def run_was_restarted_here(self) -> bool:
+        """Whether this is a verifier whose next step was the first of one of the run's jobs."""
+        proof, step = self._proof, self._first_step + self._steps_run + 1
+        if not proof or step > proof.lineage.step:
+            return False
+        attempt = proof.at(step)[1].attempt
+        if step > proof.first_step + 1:
+            before = proof.at(step - 1)[1].attempt
+        else:
+            before = int((proof.step_logs[0].previous or "attempt-0").split("-")[1])
+        if before == attempt:
+            return False
+        # A repair begins an attempt too, but no launch.
+        return self._world.folder.launches(attempt, Point())[-1].first_attempt > before
+
+    def any_rank(self, flag: bool) -> bool:
+        """Lets the ranks agree on a signal before any acts on it. All ranks must call it together.
+
+        Args:
+            flag: Whether this rank has had the signal.
+
+        Returns:
+            Whether any has. Once the audit has failed it is this rank's own `flag`.
+        """
+        if not self.failure:
+            with self._auditing():
+                return bool(self._world.side_channel.all_reduce(b"y" * flag, max))
+        return flag
 
     @property
     def newest_good(self) -> Path | None:
@@ -120,7 +161,9 @@ class FrameworkAudit(StepAudit):
             with self._auditing():
                 refuse(self._world, reason)
 
-    def resume_point(self, asked: Path | str | None = None, newest: bool = True) -> Path | None:
+    def resume_point(
+        self, asked: Path | str | None = None, newest: bool | None = True
+    ) -> Path | None:
         """Chooses the checkpoint that the framework must load, and checks its files for damage.
 
         Call it on every rank, before `start`. With `report_only` the script's own choice stands.
@@ -128,7 +171,9 @@ class FrameworkAudit(StepAudit):
         Args:
             asked: The checkpoint that the script would load, if any.
             newest: Whether `asked` is merely the newest one, and not the user's explicit choice. If
-                so, or if `asked` is None, the service's recommendation replaces it.
+                so, or if `asked` is None, the service's recommendation replaces it. Give None if
+                the script may mean either. It then stands for the newest only if it is the run's
+                newest save, or the one that the run began from.
 
         Returns:
             The checkpoint's path, or None to start from step 0.
@@ -193,8 +238,12 @@ class FrameworkAudit(StepAudit):
             world, path, name = self._world, self._resumed, ""
             self._inspect(model, optimizer, extra)
             self._setup[step_log.FRAMEWORK] = type(self._framework).__name__
+            if world.folder.path in self._taken_before and not step:
+                self._setup[_LATER_PHASE] = "yes"
             if self.verifying:
                 self._proof = self._copy.begin(path, step, self._setup)
+                is_later = _LATER_PHASE in self._proof.step_logs[0].setup and not step
+                refuse(world, _EARLIER_PHASE, when=is_later and _LATER_PHASE not in self._setup)
                 self._proof.lost_position = self._framework.lost_position
             unseen = f"the framework has resumed after step {step} without the audit. {restart.HOW}"
             refuse(world, unseen, when=bool(step and not path and not self.report_only))
@@ -211,7 +260,7 @@ class FrameworkAudit(StepAudit):
                 world.lineage.grade = Grade.tainted
             self._first_step = step
             if self._framework.guessed_folder and world.rank == 0 and not self._proof:
-                relaunch.note_start(world.folder.path)
+                relaunch.note_start(world.folder.path, self._agents)
             # A script may resume from a checkpoint, and take only its weights.
             self._start(name, [*weights_from, path] if path and not name else weights_from)
             self._stepper.rescue = self._rescue
@@ -220,7 +269,7 @@ class FrameworkAudit(StepAudit):
             if path and not name and world.lineage.grade != Grade.tainted and not self._proof:
                 self._keeper.certify_origin(path)
             if self._proof:
-                if not (path or step) and not self._proof.step_logs[0].previous:
+                if not step and not self._proof.step_logs[0].previous:
                     differs = world.lineage.state != self._proof.step_logs[0].began
                     self._proof.compare_starts(world, "the weights" * differs, suspect=False)
                 refuse(world, self._proof.gap(world.lineage.state))
@@ -355,6 +404,18 @@ class FrameworkAudit(StepAudit):
         with self._auditing():
             self._certify(wait=self._rescuing)
 
+    def check_update(self) -> None:
+        """Verifies the last update, before weights alone are saved. Call it on every rank.
+
+        Raises:
+            StoppedError: On every rank, if it was wrong.
+        """
+        is_due = self._stage in ("between steps", "begun") and self._watching
+        if is_due and not (self.failure or self.has_matched):
+            with self._auditing():
+                self._stepper.small_state = self._state.small_state()
+                self._stepper.tally_state()
+
     def make_room(self, path: Path | str) -> None:
         """Moves a good checkpoint aside, before something that gets no grade is written over it.
 
@@ -434,15 +495,24 @@ class FrameworkAudit(StepAudit):
             self._certify(wait=True)
             if not foreign.has_manifest(world, path):
                 # What was written before the audit began is taken as given.
-                untainted = foreign.earlier_grade(world, path) != Grade.tainted
-                given = untainted and self._keeper.origin()
-                return "" if given else f"{path} was not audited as part of this run"
+                if foreign.earlier_grade(world, path) == Grade.tainted or not self._keeper.origin():
+                    return f"{path} was not audited as part of this run"
+                try:
+                    hash_origin(world, path)
+                    marked = restart.taints(world, self._settings, path) and self.report_only
+                except SetupError as error:
+                    return str(error)
+                return f"the run that wrote {path} does not trust it" if marked else ""
             if foreign.find_damage(world, path):
                 return f"{path} does not hold the state that the ranks verified"
             saved, job = checkpoint.read_lineage(foreign.sidecar_folder(path)), world.lineage
             forgotten = len(job.ancestors) == rendezvous.MAX_ANCESTORS
             if not (led_to(saved, job) or (forgotten and saved.attempt < job.ancestors[0].attempt)):
                 return f"{path} is of an attempt that this job does not go on from"
+            # The job's own state is in any doubt that this is in.
+            foreign.as_rank_0_sees(
+                world, lambda: restart.objection(world, self._settings, path, insists=True)
+            )
         return ""
 
     def end_step(self) -> None:
@@ -474,6 +544,8 @@ class FrameworkAudit(StepAudit):
             raise SystemExit(0)  # Skip the rest of the script, which may publish a model.
 
     def _unwatch(self) -> None:
+        if isinstance(self.failure, StoppedError) and self._joined and not self.report_only:
+            self._keeper.has_stopped = True
         # As in `finish`. After any other failure, the writer's peers may be gone.
         for pending in self._pending if isinstance(self.failure, StoppedError) else ():
             with contextlib.suppress(Exception):  # `_certify` reports it.
@@ -497,15 +569,18 @@ class FrameworkAudit(StepAudit):
             with self._auditing():
                 raise SetupError(problem)
 
-    def _choose(self, asked: Path | None, newest: bool) -> Path | None:
+    def _choose(self, asked: Path | None, newest: bool | None) -> Path | None:
         settings = self._settings
         if self.verifying:
             target = Path(settings.verify).resolve()
             self._proof_folder = folder_for(self._world, target)
             self._copy = CopyToProve(self._world, target, self._proof_folder, self._framework)
+            if not self._copy.start:
+                self._copy.begin_at_origin(self._keeper)
             return self._copy.start
         world, ordered = self._world, restart.is_ordered(settings)
         guarded, folder = not (ordered or settings.report_only), settings.folder.resolve()
+        self._agents = relaunch.agents_of(world) if self._framework.guessed_folder else {}
         if guarded and not asked:
             again = folder in self._taken_before and world.rank == 0
             refuse(world, _SECOND_FIT if again and restart.has_checkpoints(world) else "")
@@ -521,9 +596,9 @@ class FrameworkAudit(StepAudit):
             guessed = guarded and self._framework.guessed_folder
             other = restart.other_experiment(world, homes, unasked, guessed)
             if guessed and path and not self._told_to_resume and self._framework.looks_new():
-                other = other or relaunch.objection(world.folder.path)
+                other = other or relaunch.objection(world.folder.path, self._agents)
         refuse(world, other)
-        self._was_given = ordered or (path == asked and not newest)
+        self._was_given = ordered or (path == asked and newest is False)
         if path and ordered:
             refuse(world, _SECOND_FIT if path != asked and path in self._taken_before else "")
         elif guarded and not path:
@@ -580,8 +655,8 @@ class FrameworkAudit(StepAudit):
         A new run may do that, and the checkpoint is then taken on trust. In a run that has begun,
         such a checkpoint may be one that failed the audit, so it is refused.
         """
-        world, known = self._world, False
-        if world.rank == 0:
+        world, known = self._world, self.verifying  # A verifier loads no other than the origin.
+        if world.rank == 0 and not known:
             if not world.folder.has_begun():
                 world.folder.note_origin(step, path)
             origin = self._keeper.origin()

@@ -9,6 +9,7 @@ then wraps the framework's methods so that they drive a `FrameworkAudit`. To wri
 from titan.py, which is the simplest.
 """
 
+import contextlib
 import functools
 import importlib
 import importlib.metadata
@@ -17,6 +18,7 @@ import logging
 import os
 import re
 from collections import ChainMap
+from collections.abc import Iterator
 from pathlib import Path
 from types import ModuleType
 from typing import Any, NamedTuple
@@ -37,6 +39,8 @@ log = logging.getLogger("replayaudit")
 
 #: The options of each call of `install`.
 _given: list[dict[str, Any]] = []
+#: The trials that are running. See `unaudited`.
+_trials: list[None] = []
 
 
 class Adapter(NamedTuple):
@@ -100,7 +104,7 @@ def install(**options: Any) -> None:
             complain(f"{found} lacks something that the audit needs ({error}). {advice}")
 
     def refuse_unaudited(*_: Any) -> None:
-        if not StepAudit.active:
+        if not (StepAudit.active or _trials):
             supported = ", ".join(sorted({each.distribution for each in ADAPTERS.values()}))
             complain(
                 f"an optimizer stepped outside the training loops that replayaudit knows "
@@ -111,6 +115,16 @@ def install(**options: Any) -> None:
     hook = register_optimizer_step_pre_hook(refuse_unaudited)
     for name, adapter in ADAPTERS.items():
         after_import(name, functools.partial(adapt, adapter))
+
+
+@contextlib.contextmanager
+def unaudited() -> Iterator[None]:
+    """Lets a framework take trial steps, which it undoes before it trains."""
+    _trials.append(None)
+    try:
+        yield
+    finally:
+        _trials.pop()
 
 
 def with_defaults(options: dict[str, Any], output: Path | str) -> dict[str, Any]:

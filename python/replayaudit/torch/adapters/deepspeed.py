@@ -12,6 +12,7 @@ import inspect
 from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import torch
 from torch import nn
@@ -26,6 +27,7 @@ from replayaudit.torch.checkpoint.weights import sources_of
 from replayaudit.torch.framework import FrameworkAudit
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import SetupError
+from replayaudit.torch.settings import is_report_only
 
 _WRAPPED = ("forward", "step", "load_checkpoint", "save_checkpoint")
 #: The engine does not know where the script will save, so a run is known by the folder that it
@@ -55,8 +57,7 @@ def install(**options: Any) -> None:
         if engine.basic_optimizer:  # or it only infers, as a reference model does
             adapter = AuditedEngine(engine, options)
             for name in _WRAPPED:
-                wrapper = functools.partial(getattr(adapter, name), getattr(engine, name))
-                setattr(engine, name, wrapper)
+                setattr(engine, name, functools.partial(adapter.call, name, getattr(engine, name)))
 
     base.__init__ = audited
 
@@ -147,19 +148,26 @@ class AuditedEngine(Framework):
             held += engine.module.buffers()
         return {"held": held}
 
-    def forward(self, forward: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
-        if torch.is_grad_enabled():
+    def call(self, name: str, original: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+        """Calls the wrapper of that name, unless a report-only job has to do without the audit."""
+        if name == "load_checkpoint" and not self._started:
+            return self.load_checkpoint(original, *args, **kwargs)
+        if name != "forward" or torch.is_grad_enabled():
             self._start()
-            if not self._in_step:
-                self.audit.begin_step()
-                self._in_step = True
-            self.audit.begin_gradient(args, kwargs)
+            if hasattr(self, "_masters"):
+                return getattr(self, name)(original, *args, **kwargs)
+        return original(*args, **kwargs)
+
+    def forward(self, forward: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
+        if not self._in_step:
+            self.audit.begin_step()
+            self._in_step = True
+        self.audit.begin_gradient(args, kwargs)
         return forward(*args, **kwargs)
 
     def step(self, step: Callable[..., None], *args: Any, **kwargs: Any) -> None:
         if not self._engine.is_gradient_accumulation_boundary():
             return step(*args, **kwargs)
-        self._start()
         self.audit.end_gradient()
         step(*args, **kwargs)
         self._in_step = False
@@ -173,25 +181,31 @@ class AuditedEngine(Framework):
         self, load: Callable[..., Any], load_dir: Any, tag: Any = None, *args: Any, **kwargs: Any
     ) -> Any:
         if self._started:
-            raise SetupError("load the checkpoint once, before the first step")
+            self.audit.refuse("load the checkpoint once, before the first step")
+            return load(load_dir, tag, *args, **kwargs)
         self._make_audit(load_dir)
         self.audit.refuse(url_among(load_dir=load_dir))
         if not adapters.chosen_folder(self._options):
             self._home = Path(load_dir).resolve()
             mixed = (self._folder / _SAVED_ELSEWHERE).exists() and not self.audit.verifying
             self.audit.refuse(_WHICH_RUN.format(load_dir, self._folder) if mixed else "")
-        latest = Path(load_dir) / "latest"
+        universal = self._engine.load_universal_checkpoint()
+        latest = Path(load_dir) / ("latest_universal" if universal else "latest")
         newest = latest.read_text().strip() if latest.is_file() else None
         asked = newest if tag is None else str(tag)
-        path = self.audit.resume_point(asked and Path(load_dir) / asked, asked == newest)
-        loaded = load(str(path.parent), path.name, *args, **kwargs) if path else (None, None)
+        path = self.audit.resume_point(asked and Path(load_dir) / asked, tag is None)
+        self.audit.refuse(f"load_universal needs {latest}" * (universal and not (asked or path)))
+        loaded: Any = None, None
+        if path:  # What the run itself has saved is in the ordinary format.
+            universal = universal and not any(path.glob("*zero_pp_rank_*_optim_states.pt"))
+            with mock.patch.object(self._engine, "load_universal_checkpoint", lambda: universal):
+                loaded = load(str(path.parent), path.name, *args, **kwargs)
         self._start()
         return loaded
 
     def save_checkpoint(
         self, save: Callable[..., Any], save_dir: Any, tag: Any = None, *args: Any, **kwargs: Any
     ) -> Any:
-        self._start()
         name = f"global_step{self._engine.global_steps}" if tag is None else str(tag)
         self._client_state = dict(args[0] if args else kwargs.get("client_state", {}))
         elsewhere = self._home and Path(save_dir).resolve() != self._home
@@ -238,7 +252,11 @@ class AuditedEngine(Framework):
         if not self._started:
             self._started, engine = True, self._engine
             if not hasattr(self, "audit"):
+                if is_report_only(self._options) and not adapters.chosen_folder(self._options):
+                    return  # Its first update says that it is unaudited.
                 self._make_audit(self._given_folder())
+            if self._unsupported():
+                return
             model, self._masters = engine.module, _Masters(engine)
             if engine.zero_optimization_partition_weights():  # Only the shards stay in memory.
                 shards = [nn.Parameter(each.ds_tensor, False) for each in model.parameters()]
@@ -262,6 +280,8 @@ class AuditedEngine(Framework):
         parallel = engine.pipeline_parallelism or engine.has_moe_layers or engine.mpu
         if offloads or parallel or not engine.zero_optimization():
             return "DeepSpeed can be audited only under plain ZeRO 1 to 3, without offloading"
+        if not hasattr(engine.optimizer, "averaged_gradients"):
+            return "ZeRO 1 cannot be audited with grad_accum_dtype fp32; use ZeRO 2"
         if engine.checkpoint_engine.is_decoupled() or not engine.managed_gradient_accumulation():
             return "DeepSpeed must count the micro-batches itself, and write checkpoints at once"
         return ""

@@ -11,13 +11,14 @@ import weakref
 from collections import OrderedDict
 from collections.abc import Callable, Collection, Iterator, Mapping
 from dataclasses import dataclass
-from pathlib import Path
+from pathlib import Path, PosixPath
 from typing import Any
 from unittest import mock
 
 import torch
 
 from replayaudit.paths import url_among
+from replayaudit.record.files import same_place
 from replayaudit.torch import adapters
 from replayaudit.torch.adapters import lightning_plateaus, lightning_random, lightning_scores
 from replayaudit.torch.checkpoint import foreign
@@ -28,6 +29,7 @@ from replayaudit.torch.checkpoint.state import fingerprint_of
 from replayaudit.torch.framework import FrameworkAudit
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import SetupError
+from replayaudit.torch.replay import private_files
 from replayaudit.torch.settings import is_report_only
 
 #: A metric's count of updates, and the value that is logged for the step.
@@ -38,6 +40,10 @@ _HOOKS_RNG = "hook's rng"
 _LAST = re.compile(r"(^|/)last(-v\d+)?\.ckpt$")
 #: The attribute in which a trainer keeps the audit of its last `fit`, once that is over.
 _LAST_AUDIT = "_replayaudit_last_audit"
+#: What hyperparameters may hold besides plain values.
+_CLASSES = (PosixPath,)
+#: How the name of the checkpoint begins that Lightning saves before Slurm requeues its job.
+_ON_REQUEUE = "hpc_ckpt_"
 _STRATEGIES = ("SingleDeviceStrategy", "DDPStrategy")
 
 
@@ -61,6 +67,11 @@ def install(**options: Any) -> None:
             if is_report_only(options):
                 return fit(trainer, *args, **kwargs)  # Its first update says that it is unaudited.
             raise SetupError(problem)
+        # That marks a search of the `Tuner`'s.
+        if any(getattr(each, "_early_exit", False) for each in trainer.callbacks):
+            save = functools.partial(_save_in_each_view, strategy, strategy.save_checkpoint)
+            with adapters.unaudited(), mock.patch.object(strategy, "save_checkpoint", save):
+                return fit(trainer, *args, **kwargs)
         adapter = AuditedFit(trainer, options)
         try:
             with adapter.wrapping():
@@ -110,7 +121,8 @@ class AuditedFit(Framework):
         self._trainer = trainer
         self._options = adapters.with_defaults(options, trainer.default_root_dir)
         self.guessed_folder = not adapters.chosen_folder(options)
-        self._asked_for_newest, self._asked_to_resume = True, False
+        self._asked_for_newest: bool | None = True
+        self._asked_to_resume = False
         self._in_step = self._updating = False
         #: What a restart's generators must hold when its loop begins.
         self._random_states: dict[str, torch.Tensor] = {}
@@ -135,6 +147,8 @@ class AuditedFit(Framework):
         #: Checkpoints that Lightning has asked to delete, and that are still needed.
         self._spared: list[str] = []
         self._pending: foreign.Pending | None = None
+        #: Whether Slurm has sent this rank its warning, and what then saves and requeues the job.
+        self._is_warned, self._requeue = False, trainer._signal_connector._slurm_sigusr_handler_fn
 
     @contextlib.contextmanager
     def wrapping(self) -> Iterator[None]:
@@ -154,6 +168,7 @@ class AuditedFit(Framework):
             (trainer, "save_checkpoint", self._save),
             (trainer.strategy, "remove_checkpoint", self._remove),
             (trainer._logger_connector, "log_metrics", self._log),
+            (trainer._signal_connector, "_slurm_sigusr_handler_fn", self._defer),
         ]
         with contextlib.ExitStack() as self._stack:
             for owner, name, wrapper in wrappers:
@@ -179,7 +194,7 @@ class AuditedFit(Framework):
         }
 
     def read(self, path: Path, rank: int) -> Mapping[str, Any]:
-        found = _training_state(saved := read_torch(path))
+        found = _training_state(saved := read_torch(path, _CLASSES))
         for key in lightning_random.KEYS.values():
             found.pop(key, None)
         if "rng" in found:
@@ -281,7 +296,11 @@ class AuditedFit(Framework):
         return _saves_at_a_url(trainer)  # The module may have added callbacks since `fit` began.
 
     def _select(self, select: Callable[..., Any], stage: Any, asked: Any, **kwargs: Any) -> Any:
-        self._asked_for_newest = asked in (None, "last", "hpc") or bool(_LAST.search(str(asked)))
+        self._asked_for_newest = asked in (None, "last", "hpc")
+        if _LAST.search(str(asked)):  # In another folder, it may be another experiment's.
+            homes = (getattr(each, "dirpath", "") for each in self._trainer.checkpoint_callbacks)
+            is_own = any(each and same_place(each, Path(asked).parent) for each in homes)
+            self._asked_for_newest = is_own or None
         self._asked_to_resume = bool(asked)
         return select(stage, asked, **kwargs)
 
@@ -291,6 +310,8 @@ class AuditedFit(Framework):
         Lightning's process group is up by now, and it has not loaded anything.
         """
         trainer = self._trainer
+        if asked and Path(asked).name.startswith(_ON_REQUEUE):  # Its loader may begin again.
+            self._options = {"check_data": False} | self._options
         self.audit = FrameworkAudit(self, trainer.strategy.root_device, **self._options)
         self._stack.callback(self.audit.close)
         self.audit.refuse(self._unsupported())
@@ -353,15 +374,18 @@ class AuditedFit(Framework):
         before_iterator = loop._load_combined_loader_states
 
         def restore_first() -> None:
-            lightning_random.restore(self._random_states, device)
+            if not reloads:
+                lightning_random.restore(self._random_states, device)
+            data = importlib.import_module("lightning.fabric.utilities.data")
+            for each in loop._combined_loader.flattened:  # Its workers will fetch ahead at once.
+                if getattr(each, "num_workers", 0):
+                    data._set_sampler_epoch(each, loop.epoch_progress.current.processed)
             before_iterator()
 
-        if self._trainer.reload_dataloaders_every_n_epochs:
+        if reloads := self._trainer.reload_dataloaders_every_n_epochs:
             lightning_random.restore(self._random_states, device)
+        with mock.patch.object(loop, "_load_combined_loader_states", restore_first):
             set_up()
-        else:
-            with mock.patch.object(loop, "_load_combined_loader_states", restore_first):
-                set_up()
         if not self._has_iterator:
             self._random_states = lightning_random.current(device)
 
@@ -386,9 +410,26 @@ class AuditedFit(Framework):
 
     def _advance(self, advance: Callable[..., None], *args: Any) -> None:
         if not self._in_step:
+            self._requeue_if_warned()
             self._end_proof()
             self.audit.begin_step()
         advance(*args)
+
+    def _defer(self, requeue: Callable[..., None], *args: Any) -> None:
+        """Another rank may be in one of the audit's collectives, where it handles no signal."""
+        if self.audit.failure:
+            return requeue(*args)
+        self._is_warned = True
+
+    def _requeue_if_warned(self) -> None:
+        trainer, target = self._trainer, self.audit.target
+        slurm = trainer._accelerator_connector.cluster_environment
+        if target:
+            if target.name.startswith(_ON_REQUEUE):
+                trainer.save_checkpoint(target)  # A verifier only compares, and only at its step.
+        elif getattr(slurm, "auto_requeue", False) and self.audit.any_rank(self._is_warned):
+            self._requeue(slurm.requeue_signal, None)
+            self._is_warned = False
 
     def _make_closure(
         self, make: Callable[..., Any], kwargs: dict[str, Any], optimizer: Any, index: int
@@ -470,6 +511,7 @@ class AuditedFit(Framework):
         self._trainer.strategy.barrier()
         self._spared = [each for each in self._spared if each != str(path)]
         if weights_only:  # No job can resume from those, so they get no grade.
+            self.audit.check_update()
             self.audit.make_room(path)
         with contextlib.nullcontext() if weights_only else self.audit.saving(path) as pending:
             if not self.audit.verifying:
@@ -503,7 +545,7 @@ class AuditedFit(Framework):
             self._pending.expect_too({"rng": mine}, self._trainer.global_rank)
             if self._trainer.is_global_zero:
                 renamed = {_HOOKS_RNG if key == "rng" else key: state[key] for key in state}
-                self._pending.expect_too(renamed, 0)
+                self._pending.expect_too(renamed, 0, _CLASSES)
                 if lost := self._lost_weight(state["state_dict"], self._pending.expected):
                     self._pending.problem = f"{lost} has changed, and the module does not save it"
         return saved | ({} if weights_only else states)
@@ -524,6 +566,17 @@ class AuditedFit(Framework):
         if metrics and self._trainer.training:
             metrics = metrics | self.audit.metrics()
         log(metrics, *args, **kw)
+
+
+def _save_in_each_view(
+    strategy: Any, save: Callable[..., None], state: Any, path: Any, **options: Any
+) -> None:
+    """A search loads again what rank 0 has saved, which a verifier's other hosts cannot see."""
+    save(state, path, **options)
+    if private_files.is_on():
+        strategy.barrier()
+        if not Path(path).exists():
+            strategy.checkpoint_io.save_checkpoint(state, path, **options)
 
 
 def _saves_at_a_url(trainer: Any) -> str:

@@ -180,7 +180,7 @@ class AuditedLoop(Framework):
             return load(**call)
         again = self._started or self._loaded_step is not None
         self.audit.refuse("load a checkpoint only once, before the first step" * again)
-        path = self.audit.resume_point(call["checkpoint_dir"])
+        path = self.audit.resume_point(call["checkpoint_dir"], newest=None)
         self.audit.refuse("" if path else "to start again, the script must not load a checkpoint")
         # By default all jobs in one working directory are one run, which may be a mistake.
         guessed = not adapters.chosen_folder(self._options)

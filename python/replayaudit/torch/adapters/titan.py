@@ -161,15 +161,15 @@ class AuditedTitan(Framework):
         If it finds none, it loads `initial_load_path`: all of it, or only the weights.
         """
         checkpointer, asked = self._checkpointer, self._config.checkpointer.load_step
-        newest = checkpointer._find_load_step()
-        asked = newest if asked == -1 else asked
+        newest = asked == -1
+        asked = checkpointer._find_load_step() if newest else asked
         initial = checkpointer.initial_load_path
         whole = (
             Path(initial).resolve()
             if initial and not checkpointer.initial_load_model_only
             else None
         )
-        path = self.audit.resume_point(self._path(asked) if asked >= 0 else whole, asked == newest)
+        path = self.audit.resume_point(self._path(asked) if asked >= 0 else whole, newest)
         if not (path or whole):
             assets = checkpointer.initial_load_in_hf and self._config.hf_assets_path
             self._weights_from = [initial or assets] if initial or assets else []

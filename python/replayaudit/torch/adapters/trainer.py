@@ -6,6 +6,7 @@ import functools
 import importlib
 import json
 import logging
+import os
 import random
 import shutil
 from collections.abc import Callable, Iterator, Mapping
@@ -25,8 +26,9 @@ from transformers.trainer_callback import ExportableState
 
 from replayaudit.paths import url_among
 from replayaudit.torch import adapters
-from replayaudit.torch.adapters import trainer_exports
+from replayaudit.torch.adapters import trainer_exports, trainer_preemption
 from replayaudit.torch.check.fingerprint import local
+from replayaudit.torch.checkpoint import ownership
 from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.checkpoint.formats import read_distributed, read_torch
 from replayaudit.torch.checkpoint.state import fingerprint_of, first_difference
@@ -50,6 +52,10 @@ _WRAPPER = "base_model.model."
 #: The weight of a PEFT cartridge, which is saved as one tensor with its frozen rows.
 _JOINED = ".trainable_embedding"
 
+_find_last: Callable[[Any], str | None] = trainer_utils.get_last_checkpoint
+#: What that has given the script. By such a path a script asks for the newest, and names nothing.
+_found_last = set[str | None]()
+
 
 def install(**options: Any) -> None:
     """Audits every later call of `Trainer.train`. `options` go to `FrameworkAudit`."""
@@ -62,7 +68,12 @@ def install(**options: Any) -> None:
         with adapter.wrapping():
             return train(trainer, adapter.resume_point(resume_from_checkpoint), *args, **kwargs)
 
-    base.train = audited
+    @functools.wraps(_find_last)
+    def find_last(folder: Any) -> Any:
+        _found_last.add(found := _find_last(folder))
+        return found
+
+    base.train, trainer_utils.get_last_checkpoint = audited, find_last
 
 
 class AuditedTrainer(Framework):
@@ -95,6 +106,9 @@ class AuditedTrainer(Framework):
         self.audit = FrameworkAudit(self, self._args.device, **options)
         self._started = self._in_step = self._replayed = False
         self._loss_before: Any = None
+        self._preemption = trainer_preemption.Preemption(trainer, self.audit)
+        #: For a verifier: each callback that `Trainer` does not restore, and its state at a start.
+        self._fresh: list[tuple[Any, dict[str, Any]]] = []
         #: The fingerprints, as this job began, of the weights that a checkpoint may lack.
         self._at_start: dict[str, int] = {}
         # What it writes in the trainer is undone both before and after each rerun of a micro-batch.
@@ -113,19 +127,20 @@ class AuditedTrainer(Framework):
             for name in _WRAPPED:
                 wrapper = functools.partial(getattr(self, name), getattr(trainer, name))
                 stack.enter_context(mock.patch.object(trainer, name, wrapper))
+            stack.enter_context(self._preemption.deferring())
             yield
 
     def resume_point(self, asked: Any) -> str | None:
         self.audit.refuse(self._unsupported())
-        last = self.existing()
-        asked = last if asked is True else asked
-        newest = bool(asked and last and Path(asked).resolve() == Path(last).resolve())
-        path = self.audit.resume_point(asked or None, newest)
+        last, newest = self.existing(), asked is True
+        if asked and last and not newest:
+            newest = str(asked) in _found_last and Path(asked).resolve() == last.resolve()
+        path = self.audit.resume_point(last if newest else asked or None, newest)
         return str(path) if path else None
 
     def existing(self) -> Path | None:
         output = Path(self._args.output_dir)
-        last = trainer_utils.get_last_checkpoint(output) if output.is_dir() else None  # type: ignore[no-untyped-call]
+        last = _find_last(output) if output.is_dir() else None
         return Path(last) if last else None
 
     def contents(self) -> Mapping[str, Any]:
@@ -299,7 +314,9 @@ class AuditedTrainer(Framework):
         if self.audit.report_only or hasattr(model, "peft_config") or self._trainer.is_fsdp_enabled:
             return
         if self._as_saved(self._weights()).keys() - model.state_dict().keys():
-            saved = type(model).from_pretrained(path, config=model.config, dtype=model.dtype)
+            given = {"config": model.config, "dtype": model.dtype}  # A clean copy lacks them.
+            given["generation_config"] = getattr(model, "generation_config", None)
+            saved = type(model).from_pretrained(path, **given)
             model.load_state_dict(saved.state_dict(), strict=False)
 
     def _start(self) -> None:
@@ -314,11 +331,34 @@ class AuditedTrainer(Framework):
         trainer = self._trainer
         if not self._started:
             self._start()
+            if self.audit.verifying:
+                self._go_on_as_the_run_did(kwargs)
             self.audit.begin_step()
         if trainer.state.global_step < trainer.state.max_steps:
             run_epoch(*args, **kwargs)
         else:  # `Trainer` itself would go one step past its end, when resumed from there.
             trainer.control.should_training_stop = True
+
+    def _go_on_as_the_run_did(self, call: dict[str, Any]) -> None:
+        """Gives a verifier what `Trainer` loses as it resumes, unless the run lost it too."""
+        trainer, state, path = self._trainer, self._trainer.state, call["resume_from_checkpoint"]
+        if not self._args.restore_callback_states_from_checkpoint:
+            own = (c for c in trainer.callback_handler.callbacks if isinstance(c, ExportableState))
+            self._fresh = [(c, copy.deepcopy(c.state().get("attributes", {}))) for c in own]
+        if not path or self.audit.run_was_restarted_here:
+            return
+        for each, _ in self._fresh:
+            if isinstance(saved := state.stateful_callbacks.get(type(each).__name__), dict):
+                vars(each).update(copy.deepcopy(saved.get("attributes", {})))
+        logged = (
+            k for each in state.log_history if each["step"] == state.global_step for k in each
+        )
+        is_due = self._args.eval_strategy == "epoch" and not state.epoch % 1
+        if is_due and not any(key.startswith("eval_") for key in logged):
+            trainer._load_rng_state(path)
+            metrics = trainer._evaluate(None, call["ignore_keys_for_eval"])
+            trainer._determine_best_metric(metrics, None)
+            call["resume_from_checkpoint"] = None  # It would load the random state again.
 
     def training_step(self, step: Callable[..., Any], model: Any, *args: Any, **kwargs: Any) -> Any:
         trainer, audit, accelerator = self._trainer, self.audit, self._trainer.accelerator
@@ -327,6 +367,8 @@ class AuditedTrainer(Framework):
         if not self._in_step:
             self._in_step, self._replayed = True, False
             self._loss_before = trainer._tr_loss.clone()
+            for each, fresh in self._fresh if audit.run_was_restarted_here else ():
+                vars(each).update(copy.deepcopy(fresh))
 
         def micro_batch(*args: Any, **kwargs: Any) -> Any:
             if not audit.replaying:
@@ -368,10 +410,13 @@ class AuditedTrainer(Framework):
     def _maybe_log_save_evaluate(
         self, after: Callable[..., None], *args: Any, **kwargs: Any
     ) -> None:
-        if self._in_step:
+        if ends_step := self._in_step:
             self._in_step = False
             self.audit.end_step()
-        after(*args, **kwargs)
+        if not self._preemption.has_saved:  # The epoch that it cut short has not ended.
+            after(*args, **kwargs)
+            if not ends_step or self._trainer.state.epoch % 1:  # Or the epoch's own call follows.
+                self._preemption.save_if_signalled()
         self.audit.begin_step()
 
     def _save_checkpoint(self, save: Callable[..., None], model: Any, trial: Any) -> None:
@@ -379,9 +424,10 @@ class AuditedTrainer(Framework):
         path = Path(self._trainer._get_output_dir(trial), name).resolve()
         if self._in_step and path == self.audit.newest_good:
             return  # On SIGTERM, Trainer saves the last finished step. That is there already.
-        with self.audit.saving(path):
+        with self.audit.saving(path) as pending:
             if not self.audit.verifying:
-                save(model, trial)
+                with _hiding_rescues(path if pending.rescue else None):
+                    save(model, trial)
 
     def log(self, log: Callable[..., None], logs: Any, *args: Any, **kwargs: Any) -> None:
         if "loss" in logs and not self.audit.replaying:
@@ -406,6 +452,19 @@ class AuditedTrainer(Framework):
     def _delete_unless_protected(self, path: str, *args: Any, **kwargs: Any) -> None:
         if not self.audit.protects(path):
             shutil.rmtree(path, *args, **kwargs)
+
+
+def _hiding_rescues(new: Path | None) -> contextlib.AbstractContextManager[Any]:
+    """`Trainer` takes any checkpoint of its best step for its best model, even a rescue."""
+
+    def exists(name: Any) -> bool:
+        with contextlib.suppress(OSError, ValueError):
+            if (path := Path(name).resolve()) == new or ownership.manifest_of(path).get("rescue"):
+                return False
+        return os.path.exists(name)
+
+    paths = SimpleNamespace(**vars(os.path) | {"exists": exists})
+    return mock.patch("transformers.trainer.os", SimpleNamespace(**vars(os) | {"path": paths}))
 
 
 def _has_own_adapter(model: Any) -> bool:

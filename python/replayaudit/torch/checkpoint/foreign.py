@@ -355,7 +355,7 @@ def certify(world: World, pending: Pending, read: Reader, device: torch.device) 
     listing = {file.name: [file.size_bytes, file.digest] for file in files}
     facts = {"files": listing, "ranks": world.group.size, "problem": problem, "run": run_of(world)}
     facts |= {"folder": str(world.folder.path), "nth": pending.nth, "found": found}
-    text = checkpoint.manifest_text(world.lineage, **facts)
+    text = checkpoint.manifest_text(world.lineage, rescue=pending.rescue, **facts)
     if world.rank == 0:
         with contextlib.suppress(OSError):  # A failure shows when it is read back.
             sidecar_folder(path).mkdir(exist_ok=True)

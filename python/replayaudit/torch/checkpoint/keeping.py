@@ -54,8 +54,9 @@ class Keeper:
     def __init__(self, world: World, settings: TorchSettings) -> None:
         self._world, self._honour_pin = world, settings.honour_pin
         self._report_only = settings.report_only
-        # Waiting for certificates would fill the disk if none came, and that would stop training.
-        self._waits = settings.has_service and not settings.report_only
+        self._has_service = settings.has_service
+        #: Whether the state may be wrong, so that even this job's saves without a grade must stay.
+        self.has_stopped = False
         #: The newest good checkpoint, and the one to go back to if the next sample fails.
         self._good: list[_Good] = []
         #: When this job moved each copy aside.
@@ -131,7 +132,9 @@ class Keeper:
         moved_at = self._moved_at.get(path, (world.first_attempt, 0))
         if feedback and moved and _point(feedback.certified) < moved_at:
             feedback.ClearField("certified")  # It may be pinned by the name that it had.
-        waits = self._waits or saved.attempt < world.first_attempt
+        # Waiting for certificates would fill the disk if none came, and that would stop training.
+        expected = bool(self._has_service or world.spool.agents_service())
+        waits = (expected and not self._report_only) or saved.attempt < world.first_attempt
         return world.folder.needs(path, saved, world.lineage, feedback, waits)
 
     def make_room(self, path: Path, together: bool) -> None:
@@ -262,7 +265,7 @@ class Keeper:
     def _is_unknown(self, path: Path) -> bool:
         """Whether it holds files from before this job that no manifest accounts for."""
         with contextlib.suppress(ValueError):
-            if self._predates(path, self._world.first_attempt):
+            if self._predates(path, 0 if self.has_stopped else self._world.first_attempt):
                 return not (ownership.is_audited(path) and all(ownership.written(path).values()))
         return False
 

@@ -1,14 +1,17 @@
 """Tells a scheduler's restart of a job from a new experiment that has the same output folder.
 
 A count of restarts is not enough: a new experiment that fails, or that we refuse, is restarted too.
-So the run's folder notes the scheduler's name for the job that last got in.
+So the run's folder notes the scheduler's name for the job that last got in. Each of torchrun's
+agents has its own count, which a new member does not raise. So the agents are noted too.
 """
 
 import contextlib
 import json
 import os
+from collections.abc import Mapping
 from pathlib import Path
 
+from replayaudit.group.world import World
 from replayaudit.record.files import write_file
 
 #: Each scheduler's variable for its count of restarts, and the one for its name of the job.
@@ -16,22 +19,36 @@ _SCHEDULERS = {
     "TORCHELASTIC_RESTART_COUNT": "TORCHELASTIC_RUN_ID",
     "SLURM_RESTART_COUNT": "SLURM_JOB_ID",
 }
-_NAME = "scheduled-as.json"
+_NAME, _ORDER = "scheduled-as.json", "ordered.json"
 
 
-def note_start(folder: Path) -> None:
+def agents_of(world: World) -> dict[str, int]:
+    """The count of restarts that each of the job's torchrun agents has. All ranks call it."""
+
+    def union(parts: list[bytes]) -> bytes:
+        return json.dumps({k: v for each in parts for k, v in json.loads(each).items()}).encode()
+
+    count = int(os.environ.get("TORCHELASTIC_RESTART_COUNT") or 0)
+    mine = {_agent(): count} if _agent() else {}
+    return dict(json.loads(world.side_channel.all_reduce(json.dumps(mine).encode(), union)))
+
+
+def note_start(folder: Path, agents: Mapping[str, int] = {}) -> None:
     """Notes that this job has got into the run."""
     with contextlib.suppress(OSError):  # Its restart is then refused.
-        _write(folder, _now())
+        _write(folder, _now() | {agent: ("", count) for agent, count in agents.items()})
 
 
-def objection(folder: Path) -> str:
+def objection(folder: Path, agents: Mapping[str, int] = {}) -> str:
     """Why a job that looks new must not go on with the run in `folder`, or ""."""
     noted: dict[str, tuple[str, int]] = {}
     with contextlib.suppress(FileNotFoundError, ValueError):
         noted = json.loads((folder / _NAME).read_bytes())
     same = {key: now for key, now in _now().items() if key in noted and now[0] == noted[key][0]}
     if any(count > noted[key][1] for key, (_, count) in same.items()):
+        return ""
+    before = {key: count for key, (_, count) in noted.items() if key not in _SCHEDULERS}
+    if _have_restarted(agents, before):
         return ""
     # Jobs may share a name, as with a fixed --rdzv-id. This one's retry must not get in either.
     if shared := {key for key, (name, _) in same.items() if name}:
@@ -43,6 +60,25 @@ def objection(folder: Path) -> str:
     )
 
 
+def first_use_of(order: str, folder: Path, agents: Mapping[str, int], last_attempt: int) -> int:
+    """The run's last attempt before this job got the order, which its retries get again."""
+    slurm, noted = _now()["SLURM_RESTART_COUNT"], {}
+    with contextlib.suppress(FileNotFoundError, ValueError):
+        noted = json.loads((folder / _ORDER).read_bytes())
+    if noted.get("order") == order:
+        is_requeued = noted["slurm"][0] == slurm[0] and noted["slurm"][1] < slurm[1]
+        if is_requeued or _have_restarted(agents, noted["agents"]):
+            last_attempt = noted["after"]
+    with contextlib.suppress(OSError):  # A retry then obeys it again.
+        noted = {"order": order, "slurm": slurm, "agents": agents, "after": last_attempt}
+        write_file(folder / _ORDER, json.dumps(noted).encode())
+    return last_attempt
+
+
+def _have_restarted(agents: Mapping[str, int], before: Mapping[str, int]) -> bool:
+    return bool(agents.keys() & before.keys()) and agents != before
+
+
 def _now() -> dict[str, tuple[str, int]]:
     pairs = _SCHEDULERS.items()
     return {key: (_name_in(name), int(os.environ.get(key) or 0)) for key, name in pairs}
@@ -51,8 +87,12 @@ def _now() -> dict[str, tuple[str, int]]:
 def _name_in(variable: str) -> str:
     """By default torchrun calls every job "none", but each launch has its own folder of logs."""
     if (name := os.environ.get(variable, "")) == "none":
-        return os.environ.get("TORCHELASTIC_ERROR_FILE", "").rpartition("/attempt_")[0] or name
+        return _agent() or name
     return name
+
+
+def _agent() -> str:
+    return os.environ.get("TORCHELASTIC_ERROR_FILE", "").rpartition("/attempt_")[0]
 
 
 def _write(folder: Path, jobs: dict[str, tuple[str, int]]) -> None:

@@ -1,7 +1,8 @@
 """Chooses the checkpoint to resume from, and checks that the data loader resumed with it.
 
-Every PyTorch job goes through `choose`, which keeps two rules. A job begins at step 0 only in a
-folder without checkpoints, or by a person's order. And it takes from the service only an answer
+Every PyTorch job goes through `choose`, which keeps three rules. A job begins at step 0 only in a
+folder without checkpoints, or by a person's order. A checkpoint that is named is loaded or refused,
+as `objection` says, and never swapped for another. And a job takes from the service only an answer
 that is up to date, and that the run's own folder does not contradict.
 """
 
@@ -25,7 +26,7 @@ from replayaudit.record.spool import find_command
 from replayaudit.settings import ACCEPT_DOUBTFUL, FROM_SCRATCH, OFFERED, OFFERED_BY
 from replayaudit.torch.check.fingerprint import combine
 from replayaudit.torch.check.levels import level_of
-from replayaudit.torch.checkpoint import foreign, keeping, ownership
+from replayaudit.torch.checkpoint import foreign, keeping, ownership, relaunch
 from replayaudit.torch.checkpoint.state import resolved
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.replay.proof_folder import original_of
@@ -54,19 +55,30 @@ def choose(
     world: World,
     settings: TorchSettings,
     asked: Path | None = None,
-    newest: bool = True,
+    newest: bool | None = True,
     origin: Path | None = None,
 ) -> Path | None:
     """The checkpoint to resume from, or None for step 0. All ranks call it.
 
-    `asked` is the one that a framework's script would load, and `newest` says that the script only
-    wants the newest. `origin` is the one that the run began from, which only rank 0 need know.
+    `asked` and `newest` are as in `FrameworkAudit.resume_point`. `origin` is the one that the run
+    began from, which only rank 0 need know.
 
     Raises SetupError if the run has checkpoints and none can be trusted.
     """
+    if is_ordered(settings) and _is_spent(world, settings):
+        path, problem = foreign.as_rank_0_sees(
+            world, lambda: _look_up(world, settings, None, True, origin)
+        )
+        refuse(world, problem, when=not settings.report_only)
+        if path:
+            return Path(path)
     if is_ordered(settings):
-        given = _given(settings)
-        return None if given == FROM_SCRATCH else where_saved(Path(given))
+        if _given(settings) == FROM_SCRATCH:
+            return None
+        given = where_saved(Path(_given(settings)))
+        problem = foreign.as_rank_0_sees(world, lambda: objection(world, settings, given, True))
+        refuse(world, problem, when=not settings.report_only)
+        return given
     if settings.report_only:
         return asked and Path(foreign.as_rank_0_sees(world, lambda: _last_whole(world, asked)))
     path, problem = foreign.as_rank_0_sees(
@@ -74,6 +86,20 @@ def choose(
     )
     refuse(world, problem)
     return Path(path) if path else None
+
+
+def _is_spent(world: World, settings: TorchSettings) -> bool:
+    """Whether a scheduler retries a job that has obeyed its order, and has saved since."""
+    agents = relaunch.agents_of(world)
+
+    def look() -> bool:
+        saved = (each[0] for each in _points(world) if not _failure_note(world, each).exists())
+        last = max(saved, default=0)
+        if OFFERED in os.environ:  # The order is in the script, and `supervise` has a newer one.
+            return bool(last)
+        return last > relaunch.first_use_of(_given(settings), world.folder.path, agents, last)
+
+    return foreign.as_rank_0_sees(world, look)
 
 
 def note_failed(world: World, lineage: Lineage, path: Path | None, again: bool = False) -> None:
@@ -255,18 +281,28 @@ def _given(settings: TorchSettings) -> str:
 
 
 def _look_up(
-    world: World, settings: TorchSettings, asked: Path | None, newest: bool, origin: Path | None
+    world: World,
+    settings: TorchSettings,
+    asked: Path | None,
+    newest: bool | None,
+    origin: Path | None,
 ) -> tuple[str, str]:
     """Rank 0's part of `choose`. Returns the path, and why the job must not start or ""."""
     supervised, own = OFFERED in os.environ, asked and _own_lineage(world, asked)
-    if asked and not (newest or supervised or (own and _is_newest(world, own))):
-        return str(asked), _objection(world, settings, asked, own) if own else ""
+    if asked and newest is None and own:
+        newest = _is_newest(world, own)
+    elif asked and newest is None:
+        began_there = asked in (world.folder.origin() or ())
+        newest = began_there or _has_failed(world, asked) or not asked.exists()
+    if asked and not (newest or supervised):
+        return str(asked), objection(world, settings, asked)
     if not (last := _last_untainted(world)):
         if asked and _has_failed(world, asked):
             asked = own = None
         if own and not origin:
             return "", f"{asked} is tainted, and none is older. {HOW}"
-        return str(origin or asked or ""), ""
+        first = origin or asked
+        return (str(first), objection(world, settings, first)) if first else ("", "")
     if not (_given(settings) or supervised):
         return "", f"the path to resume from is empty, but the run has checkpoints. {HOW}"
     if asked and not own and asked != origin and asked.exists():
@@ -275,9 +311,10 @@ def _look_up(
 
 
 def _own_lineage(world: World, path: Path) -> Lineage | None:
-    """The lineage of a framework's checkpoint, if this run has audited it."""
+    """A checkpoint's lineage, if this run has audited it."""
     with contextlib.suppress(ValueError):
-        if (manifest := ownership.manifest_of(path)).get("run") == foreign.run_of(world):
+        manifest, in_place = ownership.manifest_of(path), path.parent == world.folder.path
+        if manifest and (in_place or manifest.get("run") == foreign.run_of(world)):
             return ownership.lineage_in(manifest)
     return None
 
@@ -291,39 +328,86 @@ def _points(world: World) -> list[tuple[int, int]]:
 
 
 def _is_newest(world: World, lineage: Lineage) -> bool:
-    """Whether a checkpoint was written last, or is the furthest on."""
+    """Whether a checkpoint was written last, or is the furthest on and of the same training."""
     points = _points(world)
-    last = all(point <= (lineage.attempt, lineage.step) for point in points)
-    return last or all(step <= lineage.step for _, step in points)
+    if all(point <= (lineage.attempt, lineage.step) for point in points):
+        return True
+    with contextlib.suppress(ValueError):
+        name = world.folder.checkpoint_path(*points[-1]).name
+        if _first_of(StepLog.read(world.folder.path, name, 0).lineage) == _first_of(lineage):
+            return all(step <= lineage.step for _, step in points)
+    return False
 
 
-def _objection(world: World, settings: TorchSettings, path: Path, lineage: Lineage) -> str:
-    """Says why a script may not go on from an older checkpoint that it names, or gives "".
+def _first_of(lineage: Lineage) -> int:
+    attempts = lineage.attempt, *(each.attempt for each in lineage.ancestors)
+    return lineage.first_attempt or min(filter(None, attempts))
 
-    A checkpoint's own manifest cannot say what was found out after it was written.
+
+def objection(world: World, settings: TorchSettings, path: Path, insists: bool = False) -> str:
+    """Says why a job may not load a checkpoint that the service did not choose, or gives "".
+
+    A person who `insists` is only warned of what the run holds against it. It is for rank 0.
+    `taints` deals with what another run does.
     """
-    point = lineage.attempt, lineage.step
-    if lineage.grade == Grade.tainted:
-        return f"{path} is tainted. {HOW}"
+    try:
+        manifest = ownership.manifest_of(path)
+    except ValueError:  # Loading it will say so.
+        return ""
+    if not manifest:
+        return ""
+    lineage = ownership.lineage_in(manifest)
+    is_own, grade = _own_lineage(world, path), Grade.Name(lineage.grade)
+    if settings.accept != "best" and is_own and lineage.grade < Grade.Value(settings.accept):
+        return (
+            f"{path} is only {grade}, and this job accepts only {settings.accept}. Set "
+            "REPLAYAUDIT_RESUME to the copy that `replayaudit verify` makes of it, or set "
+            "REPLAYAUDIT_ACCEPT=best"
+        )
+    if is_own and (mark := _held_against(world, settings, path, lineage, insists)):
+        if not insists:
+            return mark
+        log.warning("replayaudit: THE JOB GOES ON AS IT WAS TOLD, but %s", mark)
+    if lineage.grade != Grade.clean:
+        log.warning("replayaudit: going on, unproved, from %s, which is %s", path, grade)
+    return ""
+
+
+def _held_against(
+    world: World, settings: TorchSettings, path: Path, lineage: Lineage, insists: bool
+) -> str:
+    """A checkpoint's own manifest cannot say what was found out after it was written."""
+    point, is_clean = (lineage.attempt, lineage.step), lineage.grade == Grade.clean
+    another = ". Set REPLAYAUDIT_RESUME to the path that `replayaudit resume --accept best` gives"
     ways_on = "Prove it on other machines with `replayaudit verify`, or"
     ways_on = "You can" if RACY in lineage.screening.unseen else ways_on
-    ways_on += f" set {ACCEPT_DOUBTFUL}=1 to go on from it at your own risk"
-    heeds_doubts = lineage.grade != Grade.clean and not settings.accept_doubtful
-    if heeds_doubts and any(map(world.folder.is_withdrawn, marks.points_of(lineage))):
-        return f"{path} is withdrawn, since a sample or a proof failed. {ways_on}"
-    asked, listed = _run(world, settings, "checkpoints", "--json", "--limit", "100000"), []
-    if asked is not None and asked.returncode != _UNKNOWN_RUN:
-        if asked.returncode not in (0, 1) or not asked.stdout:
-            return f"cannot tell whether {path} is still sound: {asked.stderr.strip()} {HOW}"
+    ways_on = f". {ways_on} set {ACCEPT_DOUBTFUL}=1 to go on from it at your own risk"
+    if insists:
+        another = ways_on = ""
+    if lineage.grade == Grade.tainted:
+        return f"{path} is tainted{another}"
+    heeds_doubts = insists or not settings.accept_doubtful
+    points = () if is_clean else marks.points_of(lineage)
+    if heeds_doubts and any(map(world.folder.is_withdrawn, points)):
+        return f"{path} is withdrawn, since a sample or a proof failed{ways_on}"
+    # An order is the way on while the service is away, so it must not wait for long.
+    query = "checkpoints", "--json", "--limit", "100000"
+    asked, listed, unknown = _run(world, settings, *query, wait_s=2 if insists else 30), [], ""
+    if asked is not None and asked.returncode in (0, 1) and asked.stdout:
         listed = json.loads(asked.stdout).get("checkpoints", [])
+    elif asked is not None and asked.returncode != _UNKNOWN_RUN:
+        unknown = f"cannot tell whether {path} is still sound: {asked.stderr.strip()}"
+        if not insists:
+            return f"{unknown} {HOW}"
     doubt, mark = marks.noted_doubt(world.folder, lineage, listed), "doubtful"
     for each in (each for each in listed if (each.get("attempt"), each.get("step")) == point):
-        bad = each.get("disputed") or each.get("grade") == "tainted"
-        if bad and (lineage.grade != Grade.clean or each.get("grade") == "clean"):
-            return f"{path} cannot be trusted: {each.get('problem')}. {HOW}"
+        if is_clean and each.get("grade") != "clean":  # That is its original.
+            continue
+        if each.get("disputed") or each.get("grade") == "tainted":
+            return f"{path} cannot be trusted: {each.get('problem')}{another}"
         if each.get("doubt"):
             doubt, mark = each["doubt"], "withdrawn" if each.get("withdrawn") else "doubtful"
-    return f"{path} is {mark}: {doubt}. {ways_on}" if heeds_doubts and doubt else ""
+    return f"{path} is {mark}: {doubt}{ways_on}" if heeds_doubts and doubt else unknown
 
 
 def _last_untainted(world: World) -> StepLog | None:
@@ -371,10 +455,10 @@ def _ask(world: World, settings: TorchSettings, grades: tuple[str, ...]) -> tupl
 
 
 def _run(
-    world: World, settings: TorchSettings, *arguments: str
+    world: World, settings: TorchSettings, *arguments: str, wait_s: int = 30
 ) -> subprocess.CompletedProcess[str] | None:
     """Runs a command that asks the service about this run. None if the job knows of no service."""
-    command = [find_command(), *arguments, str(settings.folder), "--timeout", "30s"]
+    command = [find_command(), *arguments, str(settings.folder), "--timeout", f"{wait_s}s"]
     if settings.service or not settings.embedded:
         service = settings.service or world.spool.agents_service() or os.environ.get(OFFERED_BY)
         if not service:

@@ -18,7 +18,7 @@ from replayaudit.group.world import World
 from replayaudit.manager import StoppedError
 from replayaudit.record import checkpoint
 from replayaudit.replay.inquest import Finding
-from replayaudit.torch.checkpoint import foreign, ownership
+from replayaudit.torch.checkpoint import foreign, keeping, ownership
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.replay import private_files
 from replayaudit.torch.replay.proof_folder import OWN_FILES, ProofFolder
@@ -65,12 +65,30 @@ class CopyToProve:
             # A single file sorts before the folder of its notes.
             self.start = min(each for each in proved.iterdir() if each.name not in OWN_FILES)
 
+    def begin_at_origin(self, keeper: keeping.Keeper) -> None:
+        """Has a first proof load what the run began from: a clean copy, or weights alone."""
+
+        def look() -> str:
+            with private_files.real_files():
+                origin = keeper.origin()
+            return str(origin[1]) if origin and origin[0] == self._proof.first_step else ""
+
+        world = self._world
+        if origin := foreign.as_rank_0_sees(world, look):
+            audited = foreign.as_rank_0_sees(world, lambda: ownership.is_audited(Path(origin)))
+            is_clean = audited and foreign.earlier_grade(world, Path(origin)) == Grade.clean
+            if is_clean or not self._proof.first_step:  # weights.py judges weights alone.
+                self.start = Path(origin)
+                keeping.hash_origin(world, self.start)
+
     def begin(self, loaded: Path | None, step: int, setup: dict[str, str]) -> Proof:
         """Returns the proof, once the job is known to begin at a proved checkpoint or at step 0."""
         self._proof = proof = Proof(self._world, self._proof.folder, setup)
         elsewhere = (loaded, step) != (self.start, proof.first_step) or bool(step and not loaded)
         reason = "a proof must begin at step 0 or at a proved checkpoint, and this job does not"
         refuse(self._world, reason, when=elsewhere)
+        if step and not proof.step_logs[0].previous:
+            proof.had_no_buckets = not proof.step_logs[0].found_buckets
         return proof
 
     def compare(

@@ -1,0 +1,78 @@
+"""What a DeepSpeed script gets from `load_checkpoint`."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.support.framework_jobs import EXAMPLES, Job, edited
+
+#: It saves after each of two steps, and notes where it began.
+EDITS = {
+    "import sys": "import os\nimport sys",
+    "load_checkpoint(output)": "load_checkpoint(**{'load_dir': output} | json.loads(asks))",
+    "torch.manual_seed": "asks = os.environ.get('ASKS', '{}')\ntorch.manual_seed",
+    "batches = ": "output.with_name('began').write_text(str(engine.global_steps))\nbatches = ",
+    "% 6": "% 2",
+    "2 * STEPS": "4",
+}
+
+
+def job_with(root, service, edits, ranks=1):
+    script = edited(EXAMPLES / "deepspeed_zero.py", root, EDITS | edits)
+    return Job(root, service, script, ranks=ranks)
+
+
+def begins_at(job, output, **asks):
+    error = job.train(job.root / output, 1, ASKS=json.dumps(asks))[0].error
+    return error or int((job.root / "began").read_text())
+
+
+def prove(job, output, step, **asks):
+    target = job.root / output / f"global_step{step}"
+    order = {"REPLAYAUDIT_VERIFY": str(target), "REPLAYAUDIT_HOST": "v{rank}"}
+    error = job.train(target.parent, 1, ASKS=json.dumps(asks), **order)[0].error
+    return error or job.grades[target.name]
+
+
+def test_a_tag_that_is_named_is_loaded_even_if_latest_names_it_too(tmp_path, service):
+    assert begins_at(job := job_with(tmp_path, service, {}), "out") == 0
+    (tmp_path / "out/latest").write_text("global_step1")
+    assert begins_at(job, "out", tag="global_step1") == 1
+
+
+def test_a_job_begins_from_a_universal_checkpoint_and_restarts_from_its_own(tmp_path, service):
+    switch = {"config = {": "config = {'checkpoint': {'load_universal': output.name == 'new'},"}
+    (job := job_with(tmp_path, service, switch)).train(tmp_path / "old", 1, audited=False)
+    convert = [sys.executable, "-m", "deepspeed.checkpoint.ds_to_universal"]
+    convert += "--input_folder", "old/global_step1", "--output_folder", "new/universal"
+    convert += "--inject_missing_state", "--num_extract_workers=1", "--num_merge_workers=1"
+    subprocess.run(convert, cwd=tmp_path, check=True)
+    assert [begins_at(job, "new"), begins_at(job, "new")] == [1, 2]
+
+
+def test_a_run_that_took_only_a_clean_copys_weights_is_proved(tmp_path, service):
+    base = job_with(tmp_path, service, {'.get("losses", [])': '.get("none", [])'}, ranks=2)
+    assert (begins_at(base, "base"), prove(base, "base", 2)) == (0, "clean")
+    heir, copy = Job(tmp_path, service, base.script, ranks=2), Path(service.offer(base.run))
+    heir.env["REPLAYAUDIT_FOLDER"] = str(tmp_path / "heir/audit")
+    asks = {"load_dir": str(copy.parent), "tag": copy.name, "load_module_only": True}
+    assert (begins_at(heir, "heir", **asks), prove(heir, "heir", 2, **asks)) == (0, "clean")
+
+
+@pytest.mark.parametrize(
+    ("stage", "edits"),
+    [
+        (1, {"losses = (engine": "losses = (None and engine"}),
+        (1, {"if engine.global_rank == 0": "if engine.load_checkpoint(output, 'global_step1')"}),
+        (0, {}),
+        (1, {"config = {": "config = {'data_types': {'grad_accum_dtype': 'fp32'},"}),
+    ],
+    ids=["no load", "a load at the end", "ZeRO 0", "float32 sums"],
+)
+def test_a_report_only_job_that_cannot_be_audited_trains(tmp_path, service, stage, edits):
+    job = job_with(tmp_path, service, edits)
+    assert job.train(tmp_path / "out", stage, REPLAYAUDIT_REPORT_ONLY="1")[0].error == ""
+    assert len(json.loads((tmp_path / "out/losses.json").read_text())) == 4
