@@ -41,6 +41,7 @@ def test_a_retry_obeys_an_order_again_only_until_its_job_has_saved(tmp_path, ser
 
 
 def test_a_supervised_job_does_not_go_back_to_the_path_that_it_began_from(tmp_path, service):
-    assert begins_at(job := Job(tmp_path, service, SCRIPT, ranks=1), 4) == 0
+    job = Job(tmp_path, service, SCRIPT, ranks=1)
+    assert begins_at(job, 4) == 0
     job.env["REPLAYAUDIT_RESUME"] = str(tmp_path / "out/step-2")
     assert begins_at(job, 5, REPLAYAUDIT_OFFERED=str(tmp_path / "out/step-4")) == 4
