@@ -13,3 +13,5 @@ We rejected a look at the run's folder, which nodes may not see, and a count of 
 **Test.** `TestALiftTrustsNoStepOfTheHaltWheneverItsReportsCome` and `TestAJobGoesOnThroughALiftOnlyWithoutTheChip`. `TestWhatAnOperatorWentBackPastAtAHaltIsNotOfferedAgain` demanded that an attempt of the halt be recommended. It now demands the opposite, and that a later restart is.
 
 **Cost.** Two fields in each report's record. The lift's time is the median of the nodes' clocks, and two hosts must place themselves before it, so one wrong clock changes nothing. Several that are behind can put a prompt restart in doubt, until the operator trusts it. If all are ahead, they hide as many seconds of a halt, if the reports are late too.
+
+**Still open.** If all evidence of a job from the halt is lost, and the operator resumes from its checkpoint by path after the lift, nothing shows when those steps were trained.

@@ -20,7 +20,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-// idleServers returns two leaders of one ledger that do nothing in the background, so a test decides what each has read.
+// idleServers returns two leaders of one ledger that read each other's entries only for a barrier.
 func idleServers(t *testing.T) (both [2]*server) {
 	t.Parallel()
 	log := slog.New(slog.DiscardHandler)
@@ -34,6 +34,7 @@ func idleServers(t *testing.T) (both [2]*server) {
 		s.followed.Store(&followed{caughtUp: true, replaced: make(chan struct{})})
 		s.setLeader(ledger.Peer{Name: l.Status().Name})
 		fixture.Must(t, s.catchUp(t.Context()))
+		go s.catchUpOnDemand(t.Context())
 		both[i] = s
 	}
 	return both
@@ -67,7 +68,6 @@ func (s *server) mustJudge(t *testing.T, host string, evidence ...*pb.Evidence) 
 func TestAWatchSendsAllThatWasAcknowledgedBeforeItCallsItselfFresh(t *testing.T) {
 	nodes := idleServers(t)
 	nodes[0].mustJudge(t, "", fixture.Inquest("run", 30, 2)...)
-	go nodes[1].catchUpOnDemand(t.Context())
 	web := httptest.NewServer(connect.NewServerStreamHandlerSimple(apiconnect.AuditWatchProcedure, nodes[1].Watch))
 	t.Cleanup(web.Close)
 	events, err := apiconnect.NewAuditClient(web.Client(), web.URL).Watch(t.Context(), &api.WatchRequest{Run: "run"})
@@ -139,5 +139,16 @@ func TestAHostThatNeverCallsIsNamedOnlyByHostsThatShareARunWithIt(t *testing.T) 
 	}
 	if standing(reports[0]) != 1 {
 		t.Error("it passes a check")
+	}
+}
+
+func TestANewLeaderReadsOfARepairBeforeItJudges(t *testing.T) {
+	nodes := idleServers(t)
+	nodes[0].mustJudge(t, "", fixture.Inquest("run", 30, 2)...)
+	repair := &api.Repair{Machine: "h2", Verdicts: []string{nodes[0].machines.standingVerdicts()[0].Id}, Time: timestamppb.Now()}
+	fixture.Must(t, nodes[1].repairs.append(t.Context(), ledger.Head{}, []*api.Repair{repair}))
+	nodes[0].setLeader(nodes[0].leader.Load().Peer)
+	if nodes[0].mustJudge(t, "", fixture.Inquest("run", 70, 2)...); len(nodes[0].record("h2", "", false).Verdicts) != 2 {
+		t.Error("the chip's next error names nobody")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -25,6 +26,8 @@ type leader struct {
 	ledger.Peer
 	here  bool // this node is the leader
 	since time.Time
+	// upToDate says that this node, as the leader, has read all that was acknowledged before it led.
+	upToDate atomic.Bool
 	// client is nil if the leader is this node, or if there is none.
 	client apiconnect.AuditClient
 	// ctx is cancelled when this node learns of another leader.

@@ -97,12 +97,8 @@ func (s *server) look(folder string, deadline time.Time) identity.FolderState {
 	if s.NoFileChecks || time.Now().After(deadline) {
 		return identity.FolderState{}
 	}
-	select {
-	case seen := <-s.looks.DoChan(folder, func() (any, error) { return identity.Look(folder), nil }):
-		return seen.Val.(identity.FolderState)
-	case <-time.After(time.Until(deadline)):
-		return identity.FolderState{}
-	}
+	seen, _ := s.looks.await(folder, deadline, func() any { return identity.Look(folder) }).(identity.FolderState)
+	return seen
 }
 
 // newestLaunch returns the attempt of a run's newest start and the first one of its training, if that can matter. The
@@ -126,20 +122,15 @@ func (s *server) notedLaunch(r *run) (attempt, trainingBegan uint32) {
 		return 0, 0
 	}
 	folder := r.describe().Folder
-	read := func() (any, error) {
+	read := func() any {
 		var noted [2]uint32
 		if label, _ := identity.ReadLabel(folder); label.Run == r.name {
 			noted[0], noted[1], _ = notes.ReadNewestLaunch(folder)
 		}
-		return noted, nil
+		return noted
 	}
-	select {
-	case seen := <-s.launchLooks.DoChan(r.name, read):
-		noted := seen.Val.([2]uint32)
-		return noted[0], noted[1]
-	case <-time.After(lookTimeout):
-		return 0, 0
-	}
+	noted, _ := s.launchLooks.await(r.name, time.Now().Add(lookTimeout), read).([2]uint32)
+	return noted[0], noted[1]
 }
 
 // describe returns what tells a run from others of the same name.

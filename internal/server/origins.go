@@ -289,12 +289,8 @@ func (s *server) heedOrigins(r *run, found []*api.OriginNotes) (listed []*pb.Ori
 func (rd *reading) read(o *pb.Origin) *notes.Folder {
 	id := o.Folder + "\x00" + o.Key
 	if _, asked := rd.folders[id]; !asked && !rd.NoFileChecks && time.Now().Before(rd.deadline) && rd.size < notes.MaxSize {
-		select {
-		case seen := <-rd.noteLooks.DoChan(id, func() (any, error) { return notes.Read(o.Folder, o.Key), nil }):
-			rd.folders[id] = seen.Val.(*notes.Folder)
-			rd.size += rd.folders[id].Size()
-		case <-time.After(time.Until(rd.deadline)):
-		}
+		rd.folders[id], _ = rd.noteLooks.await(id, rd.deadline, func() any { return notes.Read(o.Folder, o.Key) }).(*notes.Folder)
+		rd.size += rd.folders[id].Size()
 	}
 	return rd.folders[id]
 }

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/replayaudit/replayaudit/internal/fixture"
 	"github.com/replayaudit/replayaudit/internal/judge"
@@ -34,6 +35,11 @@ func TestStorageThatHangsPutsNoOtherRunInDoubt(t *testing.T) {
 			if mark.Doubted != (r.name == "/hung") {
 				t.Errorf("the heir of %s has the mark %v", r.name, mark)
 			}
+		}
+		s.inherit(runs...)
+		asked := time.Now()
+		if s.inherit(runs...); time.Since(asked) > 0 {
+			t.Error("every answer waits for the storage that hangs")
 		}
 	})
 }

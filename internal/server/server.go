@@ -14,7 +14,6 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/singleflight"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/replayaudit/replayaudit/internal/api"
@@ -60,9 +59,9 @@ type server struct {
 	hookSenders []*hookSender
 	repairs     stream[*api.Repair]
 	revocations revocations
-	looks       singleflight.Group // shares concurrent looks at a run's folder
-	noteLooks   singleflight.Group // likewise at its notes
-	launchLooks singleflight.Group // and at its newest start
+	looks       looks // shares concurrent looks at a run's folder
+	noteLooks   looks // likewise at its notes
+	launchLooks looks // and at its newest start
 	forwards    forwardLimiter
 	decoder     decoder
 

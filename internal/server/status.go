@@ -189,6 +189,8 @@ func (r *run) status(fleet *machines) *api.RunStatus {
 func (s *server) addResume(ctx context.Context, r *run, status *api.RunStatus) {
 	request := &api.NewestCleanRequest{}
 	request.NotedAttempt, request.NotedTraining = s.newestLaunch(r)
+	ctx, cancel := context.WithTimeout(ctx, maxUnfinished*checkTimeout) // for all of its searches together
+	defer cancel()
 	t := judge.Tolerance{FirstAttempt: r.presentTraining(ctx, request)}
 	clean := r.newest(ctx, t, pb.Grade_clean, request)
 	unproved := r.unprovedAfter(ctx, clean, t)

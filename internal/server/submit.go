@@ -48,6 +48,12 @@ func (s *server) submitHere(ctx context.Context, request *api.SubmitRequest) (*a
 	if !l.here {
 		return nil, unavailable("this node no longer judges")
 	}
+	if !l.upToDate.Load() { // Appends are fenced only on the run's own stream, and a repair is in another.
+		if stale, err := s.barrier(ctx); stale {
+			return nil, cmp.Or(err, unavailable("this node cannot judge yet: %s", s.problem()))
+		}
+		l.upToDate.Store(true)
+	}
 
 	r := s.findRun(request.Run)
 	if r != nil && len(request.Records) > 0 {
