@@ -6,7 +6,7 @@
 
 **Cause.** For its own checkpoint, a run asked only its present service.
 
-**Fix.** The folder notes each attempt's service. If the present one is another, and does not know that attempt, the job asks the former, and refuses on a mark or without an answer. Restarts under the same service are untouched.
+**Fix.** The folder notes each attempt's service. If the present one is another, and does not know that attempt, the job asks the former, and refuses on a mark or without an answer. Restarts under the same service are untouched. The first version also refused if neither answered. The drills then failed, since each of their hosts reaches one service by its own address. So that case is taken for an outage, with a warning.
 
 **Test.** `tests/exact/test_reopening.py::test_a_run_under_a_new_service_heeds_the_one_that_it_had`
 

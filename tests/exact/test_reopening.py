@@ -107,12 +107,23 @@ def test_a_run_under_a_new_service_heeds_the_one_that_it_had(
     path = folder.checkpoint_path(1, 1)
     entry = {"attempt": 1, "step": 1, "state": "", "path": str(path), "grade": "clean"}
     ledgers = {"old:1,old:2": [entry], "new:1": []}
-    monkeypatch.setattr(marks, "_listed", lambda _, service: ledgers[service])
+
+    def listed(_run: str, service: str, _timeout: str) -> list[dict[str, Any]]:
+        if service not in ledgers:
+            raise OSError("no answer")
+        return ledgers[service]
+
+    monkeypatch.setattr(marks, "_listed", listed)
     assert not marks.taints(path, folder, "new:1")
     ledgers["old:1,old:2"] = [entry | mark]
     with pytest.raises(ValueError, match="marked"):
         marks.taints(path, folder, "new:1")
     ledgers = {"new:1": [entry]}  # The ledger was taken along, and the old service is gone.
+    assert not marks.taints(path, folder, "new:1")
+    ledgers = {"new:1": []}
+    with pytest.raises(ValueError, match="reported to old:1"):
+        marks.taints(path, folder, "new:1")
+    ledgers = {}  # It may be one service, which each host reaches by a proxy of its own.
     assert not marks.taints(path, folder, "new:1")
 
 

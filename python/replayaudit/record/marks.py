@@ -4,6 +4,7 @@ A manifest cannot say what was found out after it was written. That is in the ot
 in its part of the ledger. The new run's service is told where to look for what is found out later.
 """
 
+import contextlib
 import json
 import logging
 import subprocess
@@ -15,9 +16,10 @@ from replayaudit.evidence_pb2 import Grade, Launch, Lineage, Origin
 from replayaudit.record import checkpoint
 from replayaudit.record.files import is_there, read_if_there, same_place
 from replayaudit.record.folder import RunFolder, add_origins
-from replayaudit.record.spool import find_command, nodes_of
+from replayaudit.record.spool import ATTEMPTS_TIMEOUT, find_command, nodes_of
 from replayaudit.settings import ACCEPT_DOUBTFUL
 
+_TIMEOUT = "30s"
 _UNKNOWN_RUN = 4  # an exit code of the command
 #: The command bounds its own waits, to less than this. But the storage may hang under it.
 _COMMAND_LIMIT_S = 15 * 60
@@ -116,16 +118,24 @@ def _look_up(notes: Path, own: RunFolder, service: str) -> tuple[str, Launch]:
 def _former_services_mark(own: RunFolder, notes: Path, lineage: Lineage, service: str) -> str:
     """A dispute or a halt that only the service which had a checkpoint's attempt knows of.
 
-    The run's folder has notes of the doubts about unproved steps.
+    The run's folder has notes of the doubts about unproved steps. Other addresses may lead to the
+    same service, so a job is held up only if its own is known to lack that attempt.
     """
     former = own.service_of(lineage.attempt)
     if not former or nodes_of(former) & nodes_of(service or str(own.path)):
         return ""
-    if any(each.get("attempt") == lineage.attempt for each in _listed(str(own.path), service)):
-        return ""  # The ledger was taken along, or only the addresses are new.
+    is_new = False
+    with contextlib.suppress(OSError):
+        known = _listed(str(own.path), service, ATTEMPTS_TIMEOUT)
+        if any(each.get("attempt") == lineage.attempt for each in known):
+            return ""  # The ledger was taken along, or only the addresses are new.
+        is_new = True
     try:
-        listed = _listed(str(own.path), former)
+        listed = _listed(str(own.path), former, _TIMEOUT if is_new else ATTEMPTS_TIMEOUT)
     except OSError as error:
+        if not is_new:  # As in any outage, a job may go on from the path that it is given.
+            log.warning("replayaudit: no service can say whether %s is still sound", notes)
+            return ""
         advice = "whose ledger `replayaudit ledger backup` and `restore` can bring along"
         raise OSError(f"it was reported to {former}, {advice}: {error}") from error
     final = (c for c in listed if c.get("disputed") or c.get("grade") in ("clean", "tainted"))
@@ -186,12 +196,12 @@ def _folder_of(notes: Path, manifest: dict[str, Any], own: RunFolder) -> RunFold
     return None
 
 
-def _listed(run: str, service: str) -> list[dict[str, Any]]:
+def _listed(run: str, service: str, timeout: str = _TIMEOUT) -> list[dict[str, Any]]:
     """The run's checkpoints, if the service knows any. Raises OSError if it does not say."""
     if not service:
         return []
     command = [find_command(), "checkpoints", run, "--service", service, "--json"]
-    command += "--limit", "100000", "--timeout", "30s"
+    command += "--limit", "100000", "--timeout", timeout
     try:
         asked = subprocess.run(command, capture_output=True, text=True, timeout=_COMMAND_LIMIT_S)
     except subprocess.TimeoutExpired as error:
