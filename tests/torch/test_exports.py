@@ -2,8 +2,8 @@
 
 import shutil
 
-from tests.support.framework_jobs import fault
-from tests.torch.test_weights import error, runs  # noqa: F401
+from tests.support.framework_jobs import Job, fault
+from tests.torch.test_weights import OWN_LOOP, error, runs  # noqa: F401
 
 
 def test_a_final_model_brings_its_runs_taint(runs, tmp_path):  # noqa: F811
@@ -32,3 +32,20 @@ def test_its_heir_is_proved_once_the_checkpoint_with_those_weights_is(runs, tmp_
     assert "which are not proved" in prove(second, "b")
     assert prove(first, "a") == prove(second, "b") == ""
     assert second.service.offer(second.run).endswith("-verified/checkpoint-3")
+
+
+def test_a_loops_model_that_no_checkpoint_holds_is_usable_and_unproved(runs, tmp_path):  # noqa: F811
+    first, second = runs
+    first.ranks = 1
+    error(first, "a", audited=False)
+    step = """audit.gradient(lambda x: model(x, labels=x).loss.backward())(torch.eye(4).long())
+    optimizer.step(), optimizer.zero_grad()
+model.save_pretrained(sys.argv[1] + "-model")"""
+    loop = Job(tmp_path, first.service, tmp_path / "loop.py", ranks=1)
+    loop.script.write_text(OWN_LOOP.replace("steps(0)", "steps(1)").replace("pass", step))
+    assert error(loop, "c", audited=False, BASE=str(tmp_path / "a")) == ""
+    second.env["BASE"], target = str(tmp_path / "c-model"), str(tmp_path / "b/checkpoint-3")
+    assert (error(second, "b"), second.service.offer(second.run)) == ("", target)
+    order = {"REPLAYAUDIT_VERIFY": target, "REPLAYAUDIT_HOST": "v{rank}"}
+    shutil.rmtree(error(second, "b", **order).partition("as given, delete ")[2])
+    assert error(second, "b", **order) == ""

@@ -6,7 +6,6 @@ that they can be certified. adapters/ has the ready-made users. See docs/framewo
 
 import contextlib
 import copy
-import functools
 import logging
 import os
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -24,7 +23,7 @@ from replayaudit.record import checkpoint
 from replayaudit.record.files import same_place, write_file
 from replayaudit.record.folder import led_to
 from replayaudit.torch.check.fingerprint import local
-from replayaudit.torch.checkpoint import exports, failures, foreign, ownership, relaunch, restart
+from replayaudit.torch.checkpoint import failures, foreign, ownership, relaunch, restart
 from replayaudit.torch.checkpoint.foreign import Framework, Pending
 from replayaudit.torch.checkpoint.keeping import Keeper, hash_origin
 from replayaudit.torch.internals import unwatched
@@ -399,7 +398,7 @@ class FrameworkAudit(StepAudit):
             yield pending
             return
         self._pending.append(pending)
-        with self._stepper.held.reading():
+        with self._stepper.held.reading(), self._exports.paused():
             yield pending
         with self._auditing():
             self._certify(wait=self._rescuing)
@@ -441,18 +440,15 @@ class FrameworkAudit(StepAudit):
         if not self._joined or self._world.rank == 0:
             foreign.forget(path)
 
-    def weights_noter(self) -> Callable[[Path | str], None]:
-        """Lets a job inherit this one's grade with weights that were saved outside `saving`.
+    def note_weights(self, path: Path | str) -> None:
+        """Leaves the job's lineage with weights that it has saved outside `saving`.
 
-        Returns:
-            A function that leaves the present lineage with the weights at a path. Only rank 0 need
-            call it. It keeps neither the audit nor the model alive.
+        A job that begins from them inherits their grade. Only rank 0 need call it.
+
+        Args:
+            path: Where the framework has written them: a folder or a single file.
         """
-        if self._stage == "not started" or self.verifying or self._world.rank:
-            return lambda _: None
-        lineage = copy.deepcopy(self.lineage)
-        lineage.grade = Grade.tainted if self.failure else min(lineage.grade, Grade.screened)
-        return functools.partial(exports.note, lineage, self._world.folder)
+        self._exports.note(path)
 
     def protects(self, path: Path | str) -> bool:
         """Says whether a checkpoint must be kept. Call it before the framework deletes an old one.

@@ -35,7 +35,7 @@ from replayaudit.torch import internals, preflight, stopping
 from replayaudit.torch.check import known_answers
 from replayaudit.torch.check.coverage import Coverage
 from replayaudit.torch.check.levels import level_of
-from replayaudit.torch.checkpoint import buckets, restart, weights
+from replayaudit.torch.checkpoint import buckets, exports, restart, weights
 from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.group import GlooGroup, patience_s
 from replayaudit.torch.replay import private_files
@@ -117,6 +117,7 @@ class StepAudit:
         self.report_only, self._inner_mode = is_report_only(options), inner_mode
         self.failure: Exception | None = None
         self._proof: Proof | None = None
+        self._exports = exports.Exports()
         self._proof_folder: ProofFolder | None = None
         self._service: EmbeddedService | None = None
         self._joined = self._watching = self._finished = False
@@ -406,6 +407,8 @@ class StepAudit:
         self._position = restart.DataPosition(world, self._settings, checkpoint)
         self._stepper.tally_state()
         since.began = world.lineage.state
+        self._exports = exports.Exports(None if self._proof else world)
+        self._exports.follow(self._state.modules)
         for each in self._state.optimizers:
             each.register_step_pre_hook(self._stepping)
             each.register_step_post_hook(self._stepped)
@@ -486,6 +489,7 @@ class StepAudit:
         if self.failure:
             return
         self.failure = error if isinstance(error, Exception) else RuntimeError(repr(error))
+        self._exports.is_spoiled = self.report_only or isinstance(error, StoppedError)
         self._unwatch()
         if self._proof_folder:
             self._proof_folder.abandon()

@@ -29,7 +29,7 @@ from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.settings import is_report_only
 
-_WRAPPED = ("forward", "step", "load_checkpoint", "save_checkpoint")
+_WRAPPED = ("forward", "step", "load_checkpoint", "save_checkpoint", "save_16bit_model")
 #: The engine does not know where the script will save, so a run is known by the folder that it
 #: loads. This file in the audit's folder says that a job saved in another. The next job that loads
 #: from there may then be a restart, or another experiment.
@@ -220,6 +220,13 @@ class AuditedEngine(Framework):
                     pending.problem = f"{min(lost)[0]} has changed, and the script does not save it"
                 pending.expect_too(more, self._engine.global_rank, _classes())
             return self.audit.verifying or save(save_dir, tag, *args, **kwargs)
+
+    def save_16bit_model(
+        self, save: Callable[..., Any], save_dir: Any, *args: Any, **kwargs: Any
+    ) -> Any:
+        saved = save(save_dir, *args, **kwargs)
+        self.audit.note_weights(save_dir)
+        return saved
 
     def _frozen(self) -> dict[str, int]:
         """Fingerprints ZeRO 3's shards that have no master weights, and so may be left out."""

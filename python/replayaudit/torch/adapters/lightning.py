@@ -87,7 +87,7 @@ def install(**options: Any) -> None:
             ended.audit.make_room(filepath)
         save(trainer, filepath, *args, **kwargs)
         if ended:
-            ended.audit.weights_noter()(filepath)
+            ended.audit.note_weights(filepath)
 
     @functools.wraps(load)
     def load_weights(kind: Any, path: Any, *args: Any, **kwargs: Any) -> Any:
@@ -518,7 +518,7 @@ class AuditedFit(Framework):
                 with mock.patch.object(self, "_pending", pending):
                     save(path, weights_only, **kw)
         if weights_only:
-            self.audit.weights_noter()(path)
+            self.audit.note_weights(path)
 
     def _link(self, link: Callable[..., None], trainer: Any, target: str, path: str) -> None:
         """With `save_last="link"`, Lightning deletes whatever has the link's name."""

@@ -234,7 +234,7 @@ class AuditedTitan(Framework):
             self.finish()
             self.audit.make_room(self._path(step))
             saved = save(step, last_step)
-            self.audit.weights_noter()(self._path(step))
+            self.audit.note_weights(self._path(step))
             return saved
         with self.audit.saving(self._path(step)) as pending:
             saved = not self.audit.verifying and save(step, last_step)

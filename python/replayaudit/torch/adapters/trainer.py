@@ -26,7 +26,7 @@ from transformers.trainer_callback import ExportableState
 
 from replayaudit.paths import url_among
 from replayaudit.torch import adapters
-from replayaudit.torch.adapters import trainer_exports, trainer_preemption
+from replayaudit.torch.adapters import trainer_preemption
 from replayaudit.torch.check.fingerprint import local
 from replayaudit.torch.checkpoint import ownership
 from replayaudit.torch.checkpoint.foreign import Framework
@@ -120,7 +120,6 @@ class AuditedTrainer(Framework):
         # `Trainer` deletes old checkpoints with shutil.rmtree, in these two modules.
         sparing = SimpleNamespace(**vars(shutil) | {"rmtree": self._delete_unless_protected})
         with contextlib.ExitStack() as stack:
-            stack.enter_context(trainer_exports.noted_after(trainer.model, self.audit))
             stack.callback(self.audit.close)
             for module in transformers.trainer, trainer_utils:
                 stack.enter_context(mock.patch.object(module, "shutil", sparing))

@@ -5,33 +5,85 @@ get a note of their lineage, and are matched by their digests with that run's ch
 """
 
 import contextlib
+import copy
+import functools
 import logging
-from collections.abc import Iterator
+import weakref
+from collections.abc import Iterable, Iterator
 from pathlib import Path
+from typing import Any
 
-from replayaudit.evidence_pb2 import Grade, Lineage
+from torch import nn
+
+from replayaudit.evidence_pb2 import Grade
+from replayaudit.group.world import World
 from replayaudit.record import checkpoint
 from replayaudit.record.files import write_file
-from replayaudit.record.folder import RunFolder
 from replayaudit.torch.checkpoint import ownership
 from replayaudit.torch.replay.proof_folder import finished_copies
 
 #: A folder that holds the note, which has the form of a manifest.
 NOTE = "replayaudit-weights"
-_SUFFIXES = ".safetensors", ".distcp"
+_WEIGHTS = "*.safetensors", "*.distcp", "pytorch_model.bin"
 
 
-def note(lineage: Lineage, folder: RunFolder, path: Path | str) -> None:
-    """Says which state the weights at `path` were taken from."""
-    try:
-        if digests := sorted(_digests(Path(path))):
-            facts = {"run": folder.key().hex(), "folder": str(folder.path), "problem": ""}
-            text = checkpoint.manifest_text(lineage, weights=digests, **facts)
-            notes = ownership.sidecar_folder(Path(path)) / NOTE
-            notes.mkdir(parents=True, exist_ok=True)
-            write_file(notes / checkpoint.MANIFEST, text)
-    except OSError as error:
-        logging.getLogger("replayaudit").error("%s has no note of its run: %s", path, error)
+class Exports:
+    """Notes one job's lineage. It outlasts the audit, and keeps no model alive."""
+
+    def __init__(self, world: World | None = None) -> None:
+        self._world = world
+        #: Whether the weights may hold an error that the lineage does not show.
+        self.is_spoiled = False
+        self._is_paused = False
+
+    @contextlib.contextmanager
+    def paused(self) -> Iterator[None]:
+        """Wraps the writing of a checkpoint, which gets a manifest instead."""
+        self._is_paused = True
+        try:
+            yield
+        finally:
+            self._is_paused = False
+
+    def follow(self, modules: Iterable[nn.Module]) -> None:
+        """Has `save_pretrained` leave the note. Each part does, in case an adapter is merged."""
+        for each in modules:
+            if owners := [kind for kind in type(each).__mro__ if "save_pretrained" in vars(kind)]:
+                _followed[each] = self
+                _wrap(owners[0])
+
+    def note(self, path: Path | str) -> None:
+        """Says which state the weights at `path` were taken from. Only rank 0 need call it."""
+        if not (world := self._world) or world.rank or self._is_paused:
+            return
+        lineage, path = copy.deepcopy(world.lineage), Path(path)
+        lineage.grade = Grade.tainted if self.is_spoiled else min(lineage.grade, Grade.screened)
+        facts = {"run": world.key.hex(), "folder": str(world.folder.path), "problem": ""}
+        try:
+            if not ownership.is_audited(path) and (digests := _digests(path)):
+                text = checkpoint.manifest_text(lineage, weights=sorted(digests), **facts)
+                (notes := ownership.sidecar_folder(path) / NOTE).mkdir(parents=True, exist_ok=True)
+                write_file(notes / checkpoint.MANIFEST, text)
+        except OSError as error:
+            logging.getLogger("replayaudit").error("%s has no note of its run: %s", path, error)
+
+
+_followed = weakref.WeakKeyDictionary[nn.Module, Exports]()
+
+
+@functools.cache
+def _wrap(kind: Any) -> None:
+    save = kind.save_pretrained
+
+    @functools.wraps(save)
+    def noted(model: nn.Module, *args: Any, **kwargs: Any) -> Any:
+        result, folder = save(model, *args, **kwargs), (*args, kwargs.get("save_directory"))[0]
+        if (exports := _followed.get(model)) and isinstance(folder, Path | str):
+            for name in "", *getattr(model, "peft_config", ()):  # An adapter may have a subfolder.
+                exports.note(Path(folder, name))
+        return result
+
+    kind.save_pretrained = noted
 
 
 def record_of(path: Path) -> Path | None:
@@ -70,7 +122,7 @@ def twin_of(path: Path, record: Path) -> Path | None:
 def weights_in(path: Path) -> list[Path]:
     if not path.is_dir():
         return [path] if path.is_file() else []
-    return [each for each in path.iterdir() if each.suffix in _SUFFIXES]
+    return [each for each in path.iterdir() if any(map(each.match, _WEIGHTS))]
 
 
 def _digests(path: Path) -> set[str]:
@@ -79,6 +131,6 @@ def _digests(path: Path) -> set[str]:
 
 def _checkpoints_of(folders: set[Path]) -> Iterator[Path]:
     for folder in sorted(each for each in folders if (each / "run.json").exists()):
-        for copy in finished_copies(folder).values():
-            yield from (each for each in (folder / copy).iterdir() if each.suffix != ".audit")
+        for name in finished_copies(folder).values():
+            yield from (each for each in (folder / name).iterdir() if each.suffix != ".audit")
         yield from (each for each in folder.parent.iterdir() if each.match("checkpoint-*"))
