@@ -216,6 +216,28 @@ func (v verifier) isLast(ctx context.Context, offered *api.CheckpointStatus) err
 			return exitError{exitFinding, fmt.Errorf("%s is clean, but the run went on to step %d of attempt %d, which has no certificate yet", describeStep(offered), p.Step, p.Attempt)}
 		}
 	}
+	return v.savedNothingAfter(ctx, offered, all.Checkpoints)
+}
+
+// savedNothingAfter looks for a save of the run's last step that can get no grade, as one of weights alone.
+func (v verifier) savedNothingAfter(ctx context.Context, offered *api.CheckpointStatus, all []*api.CheckpointStatus) error {
+	status, err := ask(ctx, v.q, apiconnect.AuditClient.Status, &api.StatusRequest{Run: v.run})
+	if err != nil || len(status.Runs) == 0 {
+		return cmp.Or(err, error(errMayBeNewer))
+	}
+	last := status.Runs[0]
+	if last.Attempt < offered.Attempt || last.Step <= offered.Step {
+		return nil
+	}
+	for _, c := range all {
+		if stem, numbered := strings.CutSuffix(c.Path, fmt.Sprint(c.Step)); numbered {
+			path := fmt.Sprint(stem, last.Step)
+			if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+				return exitError{exitFinding, cmp.Or(err, fmt.Errorf("%s is clean, but the run went on to %s, which cannot be proved; have the job end with a whole checkpoint", describeStep(offered), path))}
+			}
+		}
+	}
+	fmt.Fprintf(v.q.err, "Steps %d to %d have no checkpoint, and are not proved.\n", offered.Step+1, last.Step)
 	return nil
 }
 

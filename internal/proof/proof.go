@@ -112,8 +112,12 @@ func (r Run) FirstToProve(target *api.CheckpointStatus) *api.CheckpointStatus {
 		if from.Step == 0 || slices.ContainsFunc(usable, since) {
 			return target
 		}
-		// After a repair there may be none.
-		if i := slices.IndexFunc(r.Checkpoints, func(c *api.CheckpointStatus) bool { return there(c) && c.Available }); i >= 0 {
+		// After a repair there may be none. A loop's needs only its step logs, so it may have been pruned.
+		own := fmt.Sprintf("attempt-%d-step-%d", from.Attempt, from.Step)
+		provable := func(c *api.CheckpointStatus) bool {
+			return there(c) && (c.Available || c.Removed && c.Grade != pb.Grade_tainted && filepath.Base(c.Path) == own)
+		}
+		if i := slices.IndexFunc(r.Checkpoints, provable); i >= 0 {
 			target = r.Checkpoints[i]
 		}
 		attempt = from.Attempt

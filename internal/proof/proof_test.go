@@ -252,3 +252,13 @@ func TestADissentThatCannotBeReadIsKept(t *testing.T) {
 	}
 	expectFolders(t, r, name{1, 4, 1})
 }
+
+func TestALoopsRestartIsProvedFirstEvenIfItsCheckpointWasPruned(t *testing.T) {
+	for path, wanted := range map[string]uint32{"/run/attempt-1-step-4": 4, "/out/checkpoint-4": 9} {
+		newest := &api.CheckpointStatus{Attempt: 2, Step: 9, Available: true, ResumedFrom: &pb.Point{Attempt: 1, Step: 4}}
+		gone := &api.CheckpointStatus{Attempt: 1, Step: 4, Grade: pb.Grade_screened, Removed: true, Path: path}
+		if got := (Run{Checkpoints: []*api.CheckpointStatus{newest, gone}}).FirstToProve(newest); got.Step != wanted {
+			t.Errorf("with %s pruned, step %d comes first", path, got.Step)
+		}
+	}
+}
