@@ -14,3 +14,4 @@
 
 - **A tally inside `optimizer.step()`.** Every step would wait for the device once more, and ranks that step in turn, or not all, would hang.
 - **A checkpoint as the generator is freed.** It would hold whatever the script did after its loop, which no proof repeats.
+- **Comparing the ranks however they left.** The first fix did, and an independent review showed that Ctrl-C in the middle of one rank's update made it the lone suspect. After an error, or with ranks at different places, only a failed check or a vote on completed updates now counts.

@@ -42,6 +42,7 @@ def test_the_audit_keeps_pytorchs_private_names_in_one_module():
     ours = {node.attr for node in attributes if ast.unparse(node.value) == "self"}
     # These are Python's.
     ours |= {"_asdict", "_current_frames", "_DummyThread", "_exit", "_getframe", "_replace"}
+    ours |= {"_register_atexit", "_thread"}
     for module, nodes in NODES.items():
         if {"internals", "adapters", "estimate", "standin", "evidence_pb2"} & {*module.split(".")}:
             continue

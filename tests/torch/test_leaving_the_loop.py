@@ -75,6 +75,31 @@ def test_weights_that_one_rank_changes_after_the_loop_make_no_suspect(tmp_path, 
     assert (got.error, got.listed_suspects) == ("", set())
 
 
+def is_interrupted(me, where):
+    """Rank 1 has not finished the update of step 3, and the others have."""
+    model, leaving.BRIEF_WAIT_S = DDP(mlp()), 60
+    optimizer = torch.optim.AdamW(model.parameters(), foreach=False)
+
+    def interrupt(here):
+        if NOW["step"] == 3 and here == (where if me.rank == 1 else "after"):
+            raise KeyboardInterrupt
+
+    override("aten::sqrt", before=lambda *_: interrupt("within"))
+    with contextlib.suppress(KeyboardInterrupt):
+        for rows in me.steps(model, optimizer, 9):
+            me.gradient(lambda rows: model(rows).square().mean().backward(), rows)
+            interrupt("before")
+            optimizer.step()
+            optimizer.zero_grad()
+            interrupt("after")
+
+
+@pytest.mark.parametrize("where", ["before", "within"])
+def test_an_interrupt_that_finds_one_update_unfinished_makes_no_suspect(tmp_path, where):
+    got = run(tmp_path, is_interrupted, where)
+    assert (got.error, got.listed_suspects, got.recommended) == ("", set(), 2)
+
+
 def test_finish_writes_the_checkpoint_of_the_last_step(tmp_path):
     assert run(tmp_path, leaves, "finish", False).recommended == 4
 

@@ -218,7 +218,7 @@ class Audit(StepAudit):
             StoppedError: If that update was wrong.
         """
         self._report_end_at_exit()
-        was_in_loop, self._turn = self._turn is not None, None
+        was_in_loop, self._turn = self._turn is not None and self._stage != "gradient", None
         try:
             if was_in_loop and self._watching and not self._proof and self._stepper.has_open_update:
                 self._verify_last_update()
@@ -298,9 +298,9 @@ class Audit(StepAudit):
                     raise RuntimeError("another thread has ended the loop")
                 if not world.side_channel.all_reach(f"left/{world.step}", wait_s):
                     raise RuntimeError("the other ranks have not left the loop")
-                stepper.tally_last_update()
+                in_order = stepper.tally_last_update(by_error, in_a_step=bool(self._depth))
                 self._unwatch()
-                world.leave() if by_error else self._shut_down()
+                self._shut_down() if in_order else world.leave()
             except StoppedError:
                 raise
             except Exception as error:  # The script may have taken its model or its groups apart.

@@ -336,16 +336,34 @@ class Stepper:
     def has_open_update(self) -> bool:
         return self._update is not None
 
-    def tally_last_update(self) -> None:
-        """Commits it after the script has left its loop, and may have changed the state since."""
+    def tally_last_update(self, by_error: bool, in_a_step: bool) -> bool:
+        """Checks it after the script has left its loop, and may have changed the state since.
+
+        An error or a signal may have caught the ranks at different places, even `in_a_step` of an
+        optimizer. Then only what each has completed counts. Returns whether all left in order.
+        """
         assert self._update
         self.end_update()
-        tensors, ballot = list(map(local, self._state.tensors().values())), self._update.ballot
-        outputs = ballot.outputs if ballot and len(ballot.outputs) == len(tensors) else []
-        held = all(internals.is_copy_on_write(each) for each in tensors if each.numel())
-        sums = self._world.tally.take(moved=not held, lacking=not outputs)
-        voted = [] if sums["lacking"] else resolved(outputs)
-        self._commit(self._update, rechecks=True, voted=voted if sums["moved"] else None)
+        update, tally = self._update, self._world.tally
+        tensors = list(map(local, self._state.tensors().values()))
+        outputs = update.ballot.outputs if update.ballot else []
+        progress = draw(len(update.to_step))
+        sums = tally.take(
+            by_error=by_error,
+            in_a_step=in_a_step,
+            progress=progress,
+            moved=not all(internals.is_copy_on_write(each) for each in tensors if each.numel()),
+            lacking=len(outputs) != len(tensors),
+        )
+        abreast = tally.unanimous(sums["progress"], progress) and not sums["in_a_step"]
+        voted = resolved(outputs) if abreast and not sums["lacking"] else []
+        if abreast and not sums["by_error"]:
+            self._commit(update, rechecks=True, voted=voted if sums["moved"] else None)
+            return True
+        vote = self._replicas.vote(voted) if voted else 0
+        if any(tally.take(alarms=bool(self.suspect_own_update()), replicas=vote).values()):
+            self._commit(update, rechecks=True, voted=voted)
+        return False
 
     def suspect_own_update(self) -> Finding | None:
         """For an update that gets no tally: a finding, if this rank's own check failed."""
