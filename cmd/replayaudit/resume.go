@@ -29,8 +29,8 @@ A doubtful checkpoint is unproved too, so without --accept that flag implies --a
 A checkpoint of step 0 is recommended only if there is no other, not even an unproved or doubtful one.
 Its grade and other explanations go to standard error. If this machine can see the files, it reads them once more,
 also those that the service takes for lost.
-Of a checkpoint over 1 GiB it reads only the manifest, and checks the others' sizes: the ranks hash them as they load it, and
-mark it if it has rotted, so that it is passed over from then on.
+With --quick it reads only the manifest of one over 1 GiB, and checks the others' sizes: an audited job hashes them as it
+loads it, and marks it if it has rotted, so that it is passed over from then on.
 
 Exit codes:
   0  a path was printed
@@ -42,6 +42,9 @@ Exit codes:
 	// A lesser grade saves the wait for a proof, which takes as long as the unproved steps did. Off, as every screen
 	// misses some errors. Give it to go on after a crash. See journal/only-clean-is-recommended.md.
 	accept, acceptDoubtful := acceptFlag(cmd, "clean"), acceptDoubtfulFlag(cmd)
+	// Saves one read of a large checkpoint. Off, as the caller may load it without the audit, and so without a check. Jobs
+	// give it. Gain not measured. See journal/bug-resume-does-not-hash-a-large-checkpoint.md.
+	quick := cmd.Flags().Bool("quick", false, "leave the hashing of a large checkpoint to the audited job that loads it")
 	addQuery(cmd, func(ctx context.Context, q *query, args []string) error {
 		grade, err := accept()
 		if err != nil {
@@ -54,7 +57,7 @@ Exit codes:
 		if doubtful && cmd.Flags().Changed("accept-doubtful") && !cmd.Flags().Changed("accept") {
 			grade = client.Best
 		}
-		answer, verified, err := q.resume(ctx, args[0], grade, doubtful)
+		answer, verified, err := q.resume(ctx, args[0], grade, doubtful, *quick)
 		if err != nil {
 			return err
 		}
@@ -95,15 +98,15 @@ Exit codes:
 }
 
 // resume asks where a run should resume, and holds the answer against the run's folder.
-func (q *query) resume(ctx context.Context, run string, accept pb.Grade, doubtful bool) (answer *api.NewestCleanResponse, verified bool, err error) {
+func (q *query) resume(ctx context.Context, run string, accept pb.Grade, doubtful, quick bool) (answer *api.NewestCleanResponse, verified bool, err error) {
 	if q.folder != "" {
-		return q.resumeIn(ctx, q.folder, run, accept, doubtful)
+		return q.resumeIn(ctx, q.folder, run, accept, doubtful, quick)
 	}
 	folder, unsure := q.folderOf(ctx, run)
 	if unsure != nil && !exitsWith(unsure, exitStale) {
 		return nil, false, unsure
 	}
-	answer, verified, err = q.resumeIn(ctx, folder, run, accept, doubtful)
+	answer, verified, err = q.resumeIn(ctx, folder, run, accept, doubtful, quick)
 	if unsure == nil || answer.GetStale() || exitsWith(err, exitUnreachable) {
 		return answer, verified, err
 	}
@@ -111,11 +114,11 @@ func (q *query) resume(ctx context.Context, run string, accept pb.Grade, doubtfu
 	if folder, unsure = q.folderOf(ctx, run); unsure != nil && folder == "" {
 		return nil, false, unsure
 	}
-	return q.resumeIn(ctx, folder, run, accept, doubtful)
+	return q.resumeIn(ctx, folder, run, accept, doubtful, quick)
 }
 
-func (q *query) resumeIn(ctx context.Context, folder, run string, accept pb.Grade, doubtful bool) (answer *api.NewestCleanResponse, verified bool, err error) {
-	answer, verified, err = client.Resume(run, accept, client.HeedingFolder(folder, doubtful, func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
+func (q *query) resumeIn(ctx context.Context, folder, run string, accept pb.Grade, doubtful, quick bool) (answer *api.NewestCleanResponse, verified bool, err error) {
+	answer, verified, err = client.ResumeHashing(!quick, run, accept, client.HeedingFolder(folder, doubtful, func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
 		return ask(ctx, q, apiconnect.AuditClient.NewestClean, request)
 	}))
 	if exitsWith(err, exitUnknownRun) {

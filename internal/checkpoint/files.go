@@ -1,6 +1,7 @@
 // Package checkpoint checks whether a certified checkpoint's files are still there and intact.
 //
-// files.go compares the files with their certificate once. monitor.go repeats that cheaply, by hashing again
+// files.go compares the files with their certificate once, and whole.go does so at any size.
+// monitor.go repeats that cheaply, by hashing again
 // only when a file's metadata has changed or enough time has passed.
 package checkpoint
 
@@ -12,6 +13,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -169,13 +171,14 @@ func markedDamaged(c *pb.Checkpoint) error {
 	return fmt.Errorf("the job could not load it, and wrote in %s: %q", DamageMarker, reason)
 }
 
-// hashFiles goes on past a file that it cannot read, since another may show damage.
-func hashFiles(c *pb.Checkpoint) (unread error) {
+func hashFiles(c *pb.Checkpoint) error {
 	tooLarge := totalBytes(c) > MaxHashedBytes
-	for _, f := range c.Files {
-		if tooLarge && f.Name != manifest {
-			continue
-		}
+	return hashEach(c, slices.DeleteFunc(slices.Clone(c.Files), func(f *pb.File) bool { return tooLarge && f.Name != manifest }))
+}
+
+// hashEach goes on past a file that it cannot read, since another may show damage.
+func hashEach(c *pb.Checkpoint, files []*pb.File) (unread error) {
+	for _, f := range files {
 		digest, err := Digest(locate(c.Path, f.Name))
 		if err != nil {
 			if unread = explain(c, f.Name, err); !errors.Is(unread, ErrUnseen) {

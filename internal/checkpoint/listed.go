@@ -26,8 +26,9 @@ type listing struct {
 	// A framework's manifest has each file's size and digest.
 	Files map[string][2]any `json:"files"`
 	// The audit's own has one shard for each rank, and the size of those and their metadata together.
-	Ranks     int   `json:"ranks"`
-	SizeBytes int64 `json:"size_bytes"`
+	Ranks     int    `json:"ranks"`
+	SizeBytes int64  `json:"size_bytes"`
+	Digests   uint64 `json:"digests"`
 }
 
 // readListing returns an empty one unless the manifest is as certified. If it is not, hashFiles says so.
@@ -54,7 +55,7 @@ func (l listing) uncertified(c *pb.Checkpoint) []string {
 	if l.SizeBytes > 0 && l.Ranks <= maxRanks {
 		names = []string{".metadata"}
 		for rank := range l.Ranks {
-			names = append(names, fmt.Sprintf("__%d_0.distcp", rank))
+			names = append(names, shardName(rank))
 		}
 	}
 	if len(names) < len(c.Files) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/checkpoint"
@@ -46,15 +47,22 @@ const maxRechecks = 256
 // calls lost, since they may be back.
 func Resume(run string, accept pb.Grade, ask func(*api.NewestCleanRequest) (*api.NewestCleanResponse, error),
 ) (answer *api.NewestCleanResponse, verified bool, err error) {
+	return ResumeHashing(false, run, accept, ask)
+}
+
+// ResumeHashing is Resume, but with whole it hashes even a large checkpoint. That is for a caller who may not check
+// the files as it loads them.
+func ResumeHashing(whole bool, run string, accept pb.Grade, ask func(*api.NewestCleanRequest) (*api.NewestCleanResponse, error),
+) (answer *api.NewestCleanResponse, verified bool, err error) {
 	if accept != Best {
-		return resumeAt(run, accept, ask)
+		return resumeAt(whole, run, accept, ask)
 	}
 	// A checkpoint of step 0 has no step that could have lowered its grade, so that says nothing of the run's.
 	// Like a withdrawn one, it is a last resort.
 	var resort *api.NewestCleanResponse
 	var resortVerified bool
 	for _, grade := range []pb.Grade{pb.Grade_clean, pb.Grade_screened, pb.Grade_sampled} {
-		if answer, verified, err = resumeAt(run, grade, ask); err != nil || answer.Stale || answer.Available && answer.Step > 0 && !answer.Withdrawn {
+		if answer, verified, err = resumeAt(whole, run, grade, ask); err != nil || answer.Stale || answer.Available && answer.Step > 0 && !answer.Withdrawn {
 			return answer, verified, err
 		}
 		if answer.Available && (resort == nil || resort.Step == 0 && answer.Step > 0) {
@@ -67,9 +75,13 @@ func Resume(run string, accept pb.Grade, ask func(*api.NewestCleanRequest) (*api
 	return answer, verified, nil
 }
 
-func resumeAt(run string, accept pb.Grade, ask func(*api.NewestCleanRequest) (*api.NewestCleanResponse, error),
+func resumeAt(whole bool, run string, accept pb.Grade, ask func(*api.NewestCleanRequest) (*api.NewestCleanResponse, error),
 ) (answer *api.NewestCleanResponse, verified bool, err error) {
 	request := &api.NewestCleanRequest{Run: run, Accept: accept, WithFiles: true}
+	verify := checkpoint.Verify
+	if whole {
+		verify = checkpoint.VerifyWhole
+	}
 	for rechecks := 0; ; {
 		if answer, err = ask(request); err != nil {
 			return nil, false, err
@@ -82,11 +94,13 @@ func resumeAt(run string, accept pb.Grade, ask func(*api.NewestCleanRequest) (*a
 		if answer.Files = nil; !answer.Available {
 			return answer, false, nil
 		}
-		problem := checkpoint.Verify(files)
+		problem := verify(files)
 		switch unseen := errors.Is(problem, checkpoint.ErrUnseen); {
 		case problem == nil:
-			answer.Problem, answer.Unhashed = "", !checkpoint.FullyHashed(files)
+			answer.Problem, answer.Unhashed = "", !whole && !checkpoint.FullyHashed(files)
 			return answer, true, nil
+		case errors.Is(problem, syscall.EIO) && answer.Problem == "": // It may pass, so an older one is no answer either.
+			return nil, false, fmt.Errorf("%s may be damaged, since %w. Try again, or move it away to get an older one", answer.Path, problem)
 		case unseen && answer.Vanished && identity.Look(filepath.Dir(answer.Path)).Missing:
 			answer.Available, answer.Problem = false, "the run's folder is missing, both here and on the service's node"
 			return answer, false, nil

@@ -230,7 +230,9 @@ def test_a_large_checkpoint_that_has_lost_a_file_is_not_offered(tmp_path, servic
     next(tmp_path.glob("out/step-6/*.distcp")).unlink()
     next(tmp_path.glob("out/step-4/*.distcp")).write_bytes(b"torn")
     assert offer(job) == str(tmp_path / "out" / "step-2")
-    assert "not all hashed" in service.resume(job.run).stderr
+    rotten = next(tmp_path.glob("out/step-2/*.distcp"))
+    rotten.write_bytes(bytes(rotten.stat().st_size))
+    assert f"{rotten.name} has changed" in service.resume(job.run).stderr
 
 
 def test_a_certificate_spells_its_path_as_verify_does(tmp_path, service):

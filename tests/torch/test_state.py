@@ -286,7 +286,10 @@ def test_a_job_that_finds_rot_falls_back_by_itself_and_the_service_learns_of_it(
     newest = tmp_path / "run" / "attempt-1-step-6"
     flip(newest / "__2_0.distcp", 9000)
     (tmp_path / "run" / "attempt-1-step-4" / "__0_0.distcp").unlink()
-    assert service.command("resume", "rot", "--accept", "screened").stdout.strip() == str(newest)
+    resume = "resume", "rot", "--accept", "screened"
+    assert service.command(*resume).stdout.strip() == str(tmp_path / "run" / "attempt-1-step-2")
+    assert "not all hashed" in (quick := service.command(*resume, "--quick")).stderr
+    assert quick.stdout.strip() == str(newest)
 
     assert on_ranks(3, audited, tmp_path, service.address) == [(2, unbroken)] * 3
     listed = json.loads(service.command("checkpoints", "rot", "--json").stdout)["checkpoints"]

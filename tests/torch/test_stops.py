@@ -57,7 +57,7 @@ def test_the_last_lines_name_the_chip_and_their_commands_work(tmp_path, job):
     assert "at step 5" in last and "Faulty chip: h1/cpu1" in last and "replace host h1" in last
     assert re.search(r"aten\.\w*mm", last)
     resume = suggested(last, "resume")
-    assert run(tmp_path, *resume, **DOUBTFUL).stdout.endswith("-4\n")
+    assert run(tmp_path, *resume, "--accept-doubtful").stdout.endswith("-4\n")
 
     verdicts = run(tmp_path, BINARY, "verdicts", resume[-1]).stdout
     exported = run(tmp_path, *suggested(verdicts, "export"), "--out", "chip.zip")

@@ -442,7 +442,7 @@ def _ask(world: World, settings: TorchSettings, grades: tuple[str, ...]) -> tupl
     """Returns the path on offer and "", or "" and why there is none. Logs if it is unproved."""
     said, doubtful = "", f"--accept-doubtful={bool(settings.accept_doubtful)}"
     for grade in grades:
-        asked = _run(world, settings, "resume", "--accept", grade, doubtful)
+        asked = _run(world, settings, "resume", "--quick", "--accept", grade, doubtful)
         if asked is None:
             return "", f"the run in {settings.folder} has checkpoints, but no service is set. {HOW}"
         said = asked.stderr.strip()
