@@ -14,4 +14,6 @@ We rejected a look at the run's folder, which nodes may not see, and a count of 
 
 **Cost.** Two fields in each report's record. The lift's time is the median of the nodes' clocks, and two hosts must place themselves before it, so one wrong clock changes nothing. Several that are behind can put a prompt restart in doubt, until the operator trusts it. If all are ahead, they hide as many seconds of a halt, if the reports are late too.
 
-**Still open.** If all evidence of a job from the halt is lost, and the operator resumes from its checkpoint by path after the lift, nothing shows when those steps were trained.
+**A second review** moved the job to other hosts after the lift, while the halt's own reports were still stuck. So records also say what their job started from, and when the run's folder shows that attempt to have begun.
+
+**Still open.** If two such starts in a row are both unheard, nothing places the first until its reports come.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/version"
 )
 
 func init() {
@@ -47,6 +48,11 @@ Exit codes:
 		}
 		request := &api.LiftHaltRequest{Run: args[0], Halt: status.Runs[0].HaltId, Note: *note}
 		if *trust != "" {
+			if hello, err := ask(ctx, q, apiconnect.AuditClient.Hello, &api.HelloRequest{}); err != nil {
+				return err
+			} else if hello.LedgerRules < version.Rules { // That node would not refuse it by itself.
+				return exitError{exitUsage, fmt.Errorf("node %s runs an older release; upgrade every node before you give --trust", hello.Node)}
+			}
 			if request.Trusted, err = asCertified(ctx, q, args[0], *trust); err != nil {
 				return err
 			}

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -34,7 +35,25 @@ func (h *halts) lacksHaltedChips(r *pb.Report) bool {
 }
 
 // newReach returns what a record adds to the halt's doubt, or nil.
-func (h *halts) newReach(ev *pb.Evidence) *pb.HaltReach {
+func (j *Judge) newReach(ev *pb.Evidence) *pb.HaltReach {
+	return cmp.Or(j.halts.ownReach(ev), j.resumedReach(ev))
+}
+
+// resumedReach is for a job that goes on from an attempt of the halt, whose own reports have not come.
+func (j *Judge) resumedReach(ev *pb.Evidence) *pb.HaltReach {
+	h, from := &j.halts, pointOf(ev.ResumedFrom)
+	if !h.wasLiftedAfter(ev.ResumedBeganS) || h.reachIsFinal || from.compare(pointOf(h.doubt.UpTo)) <= 0 || from.attempt >= ev.GetReport().GetLineage().GetAttempt() {
+		return nil
+	}
+	_, heard := slices.BinarySearchFunc(j.checkpoints.all, from.attempt, func(c *Checkpoint, attempt uint32) int { return cmp.Compare(c.Attempt, attempt) })
+	if heard && from.attempt > h.doubt.UpTo.Attempt { // Its hosts have placed it after the lift, whatever the storage's clock says.
+		return nil
+	}
+	return &pb.HaltReach{UpTo: &pb.Point{Attempt: from.attempt, Step: from.step}}
+}
+
+// ownReach is for the steps of a report's own worker.
+func (h *halts) ownReach(ev *pb.Evidence) *pb.HaltReach {
 	r := ev.GetReport()
 	if r == nil || !h.stands && !h.beganBeforeLift(ev) {
 		return nil
@@ -53,14 +72,15 @@ func (h *halts) newReach(ev *pb.Evidence) *pb.HaltReach {
 	return &pb.HaltReach{UpTo: &pb.Point{Attempt: at.attempt, Step: at.step}, Final: final}
 }
 
-// hold keeps a report that adds to the doubt. One that does not fit comes again, because it is not settled.
-func (h *halts) hold(ev *pb.Evidence) {
+// holdHaltReach keeps a report that adds to the doubt. One that does not fit comes again, because it is not settled.
+func (j *Judge) holdHaltReach(ev *pb.Evidence) {
+	h := &j.halts
 	if r := ev.GetReport(); r != nil && h.wasLiftedAfter(ev.BeganS) {
 		if hosts, _ := h.early.get(r.Lineage.Attempt); len(hosts) < 2 && !slices.Contains(hosts, ev.Sender.Host) {
 			h.early.put(r.Lineage.Attempt, append(hosts, ev.Sender.Host))
 		}
 	}
-	if h.newReach(ev) != nil && len(h.held) < maxUnmatchedReports {
+	if j.newReach(ev) != nil && len(h.held) < maxUnmatchedReports {
 		h.held = append(h.held, ev)
 	}
 }
@@ -69,10 +89,10 @@ func (h *halts) hold(ev *pb.Evidence) {
 // from after it, since one entry then answers the others.
 func (j *Judge) proposeHaltReach(p *proposal) {
 	h := &j.halts
-	h.held = slices.DeleteFunc(h.held, func(ev *pb.Evidence) bool { return h.newReach(ev) == nil })
+	h.held = slices.DeleteFunc(h.held, func(ev *pb.Evidence) bool { return j.newReach(ev) == nil })
 	var best *pb.HaltReach
 	for _, ev := range h.held {
-		if reach := h.newReach(ev); best == nil || !reach.Final && (best.Final || pointOf(reach.UpTo).compare(pointOf(best.UpTo)) > 0) {
+		if reach := j.newReach(ev); best == nil || !reach.Final && (best.Final || pointOf(reach.UpTo).compare(pointOf(best.UpTo)) > 0) {
 			best = reach
 		}
 	}

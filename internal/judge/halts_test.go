@@ -44,7 +44,7 @@ func stamped(beganS, writtenS float64, records []*pb.Evidence) []*pb.Evidence {
 }
 
 func TestALiftTrustsNoStepOfTheHaltWheneverItsReportsCome(t *testing.T) {
-	for _, reported := range []string{"in time", "by a heartbeat", "late", "never"} {
+	for _, reported := range []string{"in time", "by a heartbeat", "late", "never", "by the next job"} {
 		t.Run(reported, func(t *testing.T) {
 			s := halted(t)
 			job := s.chainFrom("1/49")
@@ -64,7 +64,11 @@ func TestALiftTrustsNoStepOfTheHaltWheneverItsReportsCome(t *testing.T) {
 			}
 			beganS := map[bool]float64{true: 1, false: liftS + 1}[reported == "never"]
 			job.train(3, 3)
-			s.send(stamped(beganS, liftS+2, job.checkpoint())...)
+			after := stamped(beganS, liftS+2, job.checkpoint())
+			if reported == "by the next job" {
+				after[0].ResumedFrom, after[0].ResumedBeganS = parsePoint("2/50"), 1
+			}
+			s.send(after...)
 			s.expectOffer("1/49")
 
 			job = s.chainFrom("1/49")

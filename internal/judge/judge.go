@@ -100,7 +100,7 @@ func (j *Judge) take(ev *pb.Evidence) {
 	j.updateProgress(ev)
 	j.doubts.hold(ev)
 	j.launches.hold(ev.Launch)
-	j.halts.hold(ev)
+	j.holdHaltReach(ev)
 	switch {
 	case j.recorded(ev):
 	case ev.GetReport() != nil:
@@ -114,7 +114,7 @@ func (j *Judge) take(ev *pb.Evidence) {
 // delete it. Otherwise the agent must send it again later.
 func (j *Judge) Settled(ev *pb.Evidence) bool {
 	return len(j.checkpoints.disputesDue) == 0 && j.recorded(ev) &&
-		(j.isSingleHostReport(ev) || !slices.ContainsFunc(doubtsIn(ev), j.doubts.isNew) && !j.launches.isNew(ev.Launch) && j.halts.newReach(ev) == nil)
+		(j.isSingleHostReport(ev) || !slices.ContainsFunc(doubtsIn(ev), j.doubts.isNew) && !j.launches.isNew(ev.Launch) && j.newReach(ev) == nil)
 }
 
 // recorded reports whether a record would tell the ledger nothing new.

@@ -240,8 +240,12 @@ type Evidence struct {
 	Launch *Launch `protobuf:"bytes,43,opt,name=launch,proto3" json:"launch,omitempty"`
 	// When its worker began, and when it wrote this, in seconds since 1970 by the host's clock. However late
 	// the record is, they show what came before a halt was lifted, or before another run's case.
-	BeganS        float64 `protobuf:"fixed64,50,opt,name=began_s,json=beganS,proto3" json:"began_s,omitempty"`
-	WrittenS      float64 `protobuf:"fixed64,51,opt,name=written_s,json=writtenS,proto3" json:"written_s,omitempty"`
+	BeganS   float64 `protobuf:"fixed64,50,opt,name=began_s,json=beganS,proto3" json:"began_s,omitempty"`
+	WrittenS float64 `protobuf:"fixed64,51,opt,name=written_s,json=writtenS,proto3" json:"written_s,omitempty"`
+	// The state that the job last started from, and when that state's attempt began, if the run's folder shows it.
+	// That attempt's own records may never come.
+	ResumedFrom   *Point  `protobuf:"bytes,52,opt,name=resumed_from,json=resumedFrom,proto3" json:"resumed_from,omitempty"`
+	ResumedBeganS float64 `protobuf:"fixed64,53,opt,name=resumed_began_s,json=resumedBeganS,proto3" json:"resumed_began_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,6 +373,20 @@ func (x *Evidence) GetBeganS() float64 {
 func (x *Evidence) GetWrittenS() float64 {
 	if x != nil {
 		return x.WrittenS
+	}
+	return 0
+}
+
+func (x *Evidence) GetResumedFrom() *Point {
+	if x != nil {
+		return x.ResumedFrom
+	}
+	return nil
+}
+
+func (x *Evidence) GetResumedBeganS() float64 {
+	if x != nil {
+		return x.ResumedBeganS
 	}
 	return 0
 }
@@ -1940,7 +1958,7 @@ var File_replayaudit_evidence_proto protoreflect.FileDescriptor
 
 const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x1areplayaudit/evidence.proto\x12\vreplayaudit\"\xd5\x03\n" +
+	"\x1areplayaudit/evidence.proto\x12\vreplayaudit\"\xb4\x04\n" +
 	"\bEvidence\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12)\n" +
 	"\x06sender\x18\x02 \x01(\v2\x11.replayaudit.ChipR\x06sender\x12*\n" +
@@ -1956,7 +1974,9 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\x06format\x18* \x01(\rR\x06format\x12+\n" +
 	"\x06launch\x18+ \x01(\v2\x13.replayaudit.LaunchR\x06launch\x12\x17\n" +
 	"\abegan_s\x182 \x01(\x01R\x06beganS\x12\x1b\n" +
-	"\twritten_s\x183 \x01(\x01R\bwrittenSB\x06\n" +
+	"\twritten_s\x183 \x01(\x01R\bwrittenS\x125\n" +
+	"\fresumed_from\x184 \x01(\v2\x12.replayaudit.PointR\vresumedFrom\x12&\n" +
+	"\x0fresumed_began_s\x185 \x01(\x01R\rresumedBeganSB\x06\n" +
 	"\x04bodyJ\x04\b)\x10*\"\xa3\x02\n" +
 	"\x06Launch\x12#\n" +
 	"\rfirst_attempt\x18\x01 \x01(\rR\ffirstAttempt\x12\x14\n" +
@@ -2156,52 +2176,53 @@ var file_replayaudit_evidence_proto_depIdxs = []int32{
 	14, // 3: replayaudit.Evidence.report:type_name -> replayaudit.Report
 	6,  // 4: replayaudit.Evidence.membership:type_name -> replayaudit.Membership
 	4,  // 5: replayaudit.Evidence.launch:type_name -> replayaudit.Launch
-	5,  // 6: replayaudit.Launch.origin:type_name -> replayaudit.Origin
-	4,  // 7: replayaudit.Launch.earlier:type_name -> replayaudit.Launch
-	4,  // 8: replayaudit.Launch.starts:type_name -> replayaudit.Launch
-	5,  // 9: replayaudit.Launch.further_origins:type_name -> replayaudit.Origin
-	15, // 10: replayaudit.Origin.lineage:type_name -> replayaudit.Lineage
-	17, // 11: replayaudit.Origin.at:type_name -> replayaudit.Point
-	5,  // 12: replayaudit.Origin.earlier:type_name -> replayaudit.Origin
-	1,  // 13: replayaudit.Work.kind:type_name -> replayaudit.Work.Kind
-	8,  // 14: replayaudit.Claim.work:type_name -> replayaudit.Work
-	7,  // 15: replayaudit.Claim.chip:type_name -> replayaudit.Chip
-	2,  // 16: replayaudit.Claim.checks:type_name -> replayaudit.Claim.Checks
-	8,  // 17: replayaudit.CaseFile.work:type_name -> replayaudit.Work
-	9,  // 18: replayaudit.CaseFile.claims:type_name -> replayaudit.Claim
-	7,  // 19: replayaudit.CaseFile.suspects:type_name -> replayaudit.Chip
-	13, // 20: replayaudit.CaseFile.links:type_name -> replayaudit.Link
-	11, // 21: replayaudit.CaseFile.doubts:type_name -> replayaudit.Doubt
-	7,  // 22: replayaudit.Doubt.chip:type_name -> replayaudit.Chip
-	17, // 23: replayaudit.Doubt.at:type_name -> replayaudit.Point
-	17, // 24: replayaudit.Doubt.last_passed_sample:type_name -> replayaudit.Point
-	12, // 25: replayaudit.Doubt.dissent:type_name -> replayaudit.Dissent
-	17, // 26: replayaudit.Dissent.since:type_name -> replayaudit.Point
-	7,  // 27: replayaudit.Dissent.suspects:type_name -> replayaudit.Chip
-	7,  // 28: replayaudit.Dissent.verifiers:type_name -> replayaudit.Chip
-	17, // 29: replayaudit.Link.at:type_name -> replayaudit.Point
-	7,  // 30: replayaudit.Link.sender:type_name -> replayaudit.Chip
-	7,  // 31: replayaudit.Link.receiver:type_name -> replayaudit.Chip
-	17, // 32: replayaudit.Link.receiver_chosen:type_name -> replayaudit.Point
-	17, // 33: replayaudit.Link.sender_chosen:type_name -> replayaudit.Point
-	15, // 34: replayaudit.Report.lineage:type_name -> replayaudit.Lineage
-	18, // 35: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
-	7,  // 36: replayaudit.Report.named:type_name -> replayaudit.Chip
-	17, // 37: replayaudit.Report.dissent:type_name -> replayaudit.Point
-	12, // 38: replayaudit.Report.dissent_details:type_name -> replayaudit.Dissent
-	11, // 39: replayaudit.Report.failed_sample:type_name -> replayaudit.Doubt
-	0,  // 40: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
-	17, // 41: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
-	17, // 42: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
-	16, // 43: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
-	17, // 44: replayaudit.Lineage.last_passed_sample:type_name -> replayaudit.Point
-	19, // 45: replayaudit.Checkpoint.files:type_name -> replayaudit.File
-	17, // 46: replayaudit.Feedback.certified:type_name -> replayaudit.Point
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	17, // 6: replayaudit.Evidence.resumed_from:type_name -> replayaudit.Point
+	5,  // 7: replayaudit.Launch.origin:type_name -> replayaudit.Origin
+	4,  // 8: replayaudit.Launch.earlier:type_name -> replayaudit.Launch
+	4,  // 9: replayaudit.Launch.starts:type_name -> replayaudit.Launch
+	5,  // 10: replayaudit.Launch.further_origins:type_name -> replayaudit.Origin
+	15, // 11: replayaudit.Origin.lineage:type_name -> replayaudit.Lineage
+	17, // 12: replayaudit.Origin.at:type_name -> replayaudit.Point
+	5,  // 13: replayaudit.Origin.earlier:type_name -> replayaudit.Origin
+	1,  // 14: replayaudit.Work.kind:type_name -> replayaudit.Work.Kind
+	8,  // 15: replayaudit.Claim.work:type_name -> replayaudit.Work
+	7,  // 16: replayaudit.Claim.chip:type_name -> replayaudit.Chip
+	2,  // 17: replayaudit.Claim.checks:type_name -> replayaudit.Claim.Checks
+	8,  // 18: replayaudit.CaseFile.work:type_name -> replayaudit.Work
+	9,  // 19: replayaudit.CaseFile.claims:type_name -> replayaudit.Claim
+	7,  // 20: replayaudit.CaseFile.suspects:type_name -> replayaudit.Chip
+	13, // 21: replayaudit.CaseFile.links:type_name -> replayaudit.Link
+	11, // 22: replayaudit.CaseFile.doubts:type_name -> replayaudit.Doubt
+	7,  // 23: replayaudit.Doubt.chip:type_name -> replayaudit.Chip
+	17, // 24: replayaudit.Doubt.at:type_name -> replayaudit.Point
+	17, // 25: replayaudit.Doubt.last_passed_sample:type_name -> replayaudit.Point
+	12, // 26: replayaudit.Doubt.dissent:type_name -> replayaudit.Dissent
+	17, // 27: replayaudit.Dissent.since:type_name -> replayaudit.Point
+	7,  // 28: replayaudit.Dissent.suspects:type_name -> replayaudit.Chip
+	7,  // 29: replayaudit.Dissent.verifiers:type_name -> replayaudit.Chip
+	17, // 30: replayaudit.Link.at:type_name -> replayaudit.Point
+	7,  // 31: replayaudit.Link.sender:type_name -> replayaudit.Chip
+	7,  // 32: replayaudit.Link.receiver:type_name -> replayaudit.Chip
+	17, // 33: replayaudit.Link.receiver_chosen:type_name -> replayaudit.Point
+	17, // 34: replayaudit.Link.sender_chosen:type_name -> replayaudit.Point
+	15, // 35: replayaudit.Report.lineage:type_name -> replayaudit.Lineage
+	18, // 36: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
+	7,  // 37: replayaudit.Report.named:type_name -> replayaudit.Chip
+	17, // 38: replayaudit.Report.dissent:type_name -> replayaudit.Point
+	12, // 39: replayaudit.Report.dissent_details:type_name -> replayaudit.Dissent
+	11, // 40: replayaudit.Report.failed_sample:type_name -> replayaudit.Doubt
+	0,  // 41: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
+	17, // 42: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
+	17, // 43: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
+	16, // 44: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
+	17, // 45: replayaudit.Lineage.last_passed_sample:type_name -> replayaudit.Point
+	19, // 46: replayaudit.Checkpoint.files:type_name -> replayaudit.File
+	17, // 47: replayaudit.Feedback.certified:type_name -> replayaudit.Point
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_evidence_proto_init() }

@@ -19,6 +19,10 @@ def test_reports_say_when_their_steps_were_trained(tmp_path):
     reports = [each for each in Run(tmp_path, workers_per_host=1).evidence if each.report.hosts]
     assert reports
     assert all(before_s <= each.began_s <= each.written_s <= time.time() for each in reports)
+    again = Run(tmp_path, workers_per_host=1, resume=tmp_path / "r" / "attempt-1-step-4")
+    last = again.evidence[-1]
+    assert (last.resumed_from.attempt, last.resumed_from.step) == (1, 4)
+    assert 0 < last.resumed_began_s < last.began_s
 
 
 def test_a_case_file_says_that_its_job_is_not_deterministic(tmp_path):

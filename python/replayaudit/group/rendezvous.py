@@ -150,6 +150,9 @@ def begin_attempt(world: World, trains: bool = True) -> None:
     def describe_launch() -> None:
         nonlocal launch
         world.spool.note_attempt(attempt)
+        if lineage.attempt and not world.first_attempt:
+            resumed = Point(attempt=lineage.attempt, step=lineage.step)
+            world.spool.note_resumed(resumed, world.folder.began_s(lineage.attempt))
         launch = launch or _launch_of(replace(world, first_attempt=first_attempt), attempt)
         if lineage.attempt and not lineage.step:
             launch = _with_first_weights(world, launch, attempt)

@@ -244,6 +244,13 @@ class RunFolder:
             _write_checked(stamp, self._stamp())
         return attempt
 
+    def began_s(self, attempt: int) -> float:
+        """When an attempt began, or 0 if that was not in this folder."""
+        try:
+            return (self._attempts / str(attempt)).stat().st_mtime
+        except FileNotFoundError:
+            return 0.0
+
     def take_in(self, path: Path) -> str:
         """Notes that a job goes on from a checkpoint. Returns why it must not, or "".
 

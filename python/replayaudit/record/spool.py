@@ -36,6 +36,7 @@ from replayaudit.evidence_pb2 import (
     Grade,
     Launch,
     Membership,
+    Point,
     Report,
 )
 from replayaudit.record import formats
@@ -113,7 +114,8 @@ class Spool:
         self._waiting: deque[tuple[Evidence, int]] = deque()
         self._retry_at_s = 0.0
         self._dropped = 0
-        self._began_s = time.time()
+        #: What every record says of when its steps were trained.
+        self._times = Evidence(began_s=time.time())
         self._asks_attempt = True
         self._own_attempt = folder / "claims" / f"{run}.attempt"
         #: Whether the service gave no fresh answer to `newest_attempt`.
@@ -286,6 +288,11 @@ class Spool:
         except (OSError, ValueError):
             return 0
 
+    def note_resumed(self, at: Point, began_s: float) -> None:
+        """Takes the state that the job starts from, and when that state's attempt began."""
+        own_s = self._times.began_s
+        self._times = Evidence(began_s=own_s, resumed_from=at, resumed_began_s=began_s)
+
     def note_attempt(self, attempt: int) -> None:
         with contextlib.suppress(OSError):
             write_file(self._own_attempt, str(attempt).encode(), sync=False)
@@ -382,7 +389,8 @@ class Spool:
 
         With `keep` the record is synced, and waits in memory if it cannot be written.
         """
-        evidence.began_s, evidence.written_s = self._began_s, time.time()
+        evidence.MergeFrom(self._times)
+        evidence.written_s = time.time()
         with self._lock:
             try:
                 return self._store(self._folder, evidence, max_records, keep)
