@@ -139,3 +139,19 @@ def test_a_best_model_of_the_run_before_is_checked_too(job):
     best = job.root / "out/checkpoint-6/model.safetensors"
     best.write_bytes(best.read_bytes()[:-2] + b"?!")
     assert "has changed since it was audited" in train(job, given | {"max_steps": 8}, "rotten")
+
+
+SHRINKS = """
+class Shrinks(__import__("transformers").TrainerCallback):
+    def on_step_begin(self, args, state, control, model, **_):
+        with torch.no_grad():
+            model.model.norm.weight.mul_(0.9)
+
+trainer.add_callback(Shrinks())
+trainer.train()"""
+
+
+def test_a_proof_passes_a_save_that_a_change_of_the_weights_follows(job):
+    with_lines(job, SHRINKS)
+    job.ranks, given = 2, {"max_steps": 2, "save_steps": 1}
+    assert (train(job, given), prove(job, given, 2)) == ("", "clean")

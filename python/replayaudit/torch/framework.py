@@ -310,6 +310,7 @@ class FrameworkAudit(StepAudit):
             if lacks and not inexact:
                 if not self._proof.begins_at_a_restart:
                     reason = f"{lacks}. Remove that copy, so that the proof begins earlier"
+                    self._proof.ask_for_an_earlier_start()
                 elif exact:  # An older version left no note, and most steps have only one save.
                     reason = f"{lacks}. Remove that copy, and verify the save that the run was "
                     reason += "restarted from"
@@ -378,6 +379,8 @@ class FrameworkAudit(StepAudit):
                         self.has_matched = self._copy.compare(pending, self._framework, device)
                 if self.has_matched and not self._framework.proves_to_step_end:
                     self.finish()
+            elif self._proof and self._proof.has_checkpoint_at(self._first_step + self._steps_run):
+                self.check_update()
             yield pending
             return
         # A framework may save as it handles an error. That checkpoint gets no certificate.
