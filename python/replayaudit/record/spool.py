@@ -140,7 +140,7 @@ class Spool:
         run, membership = folder.identify(settings.run)
         spool = cls(settings.spool, run, chip, settings.service, membership)
         spool._asks_attempt = not own_service
-        spool._share_agents_credential()
+        spool.share_agents_credential()
         try:
             spool.overflow_to(folder.overflow_spool(chip.host))
         except OSError as error:
@@ -297,7 +297,7 @@ class Spool:
         with contextlib.suppress(OSError):
             write_file(self._own_attempt, str(attempt).encode(), sync=False)
 
-    def _share_agents_credential(self) -> None:
+    def share_agents_credential(self) -> None:
         """Gives a job that has no credential that of its service's agent, if it may read that.
 
         The commands by which it asks about repairs and checkpoints take it from the environment.
