@@ -15,6 +15,7 @@ from tests.support.service import spooled
 FINE_TUNES = {
     "max_steps=STEPS": "max_steps=3",
     "import sys": "import os\nimport sys",
+    "TEXT.unfold": 'TEXT.roll(int(os.environ.get("SHIFT", 0))).unfold',
     "Trainer(LlamaForCausalLM(config),": "Trainer(model,",
     "trainer = ": """base = os.environ.get("BASE")
 model = LlamaForCausalLM.from_pretrained(base) if base else LlamaForCausalLM(config)
@@ -71,7 +72,7 @@ def test_unproved_weights_are_not_proved_and_a_later_doubt_follows_them(runs, tm
     assert "which are not proved" in error(second, "b", **order)
 
     order["REPLAYAUDIT_VERIFY"] = second.env["BASE"]
-    assert "are withdrawn" in error(first, "a", faults=[fault(2)], **order)
+    assert "are withdrawn" in error(first, "a", SHIFT="1", **order)
     listed = json.loads(second.service.command("checkpoints", second.run, "--json").stdout)
     assert "which that run no longer trusts" in listed["checkpoints"][0]["doubt"]
     third = Job(tmp_path, first.service, first.script)
@@ -98,7 +99,7 @@ def test_a_later_doubt_follows_each_of_several_sources(runs, tmp_path):
     assert launch.origin.run and len(launch.further_origins) == 1, "a restart tells of both again"
 
     order = {"REPLAYAUDIT_VERIFY": second.env["BASE"], "REPLAYAUDIT_HOST": "v{rank}"}
-    assert "are withdrawn" in error(first, "a", faults=[fault(2)], **order)
+    assert "are withdrawn" in error(first, "a", SHIFT="1", **order)
     listed = json.loads(second.service.command("checkpoints", second.run, "--json").stdout)
     assert "which that run no longer trusts" in listed["checkpoints"][0]["doubt"]
 

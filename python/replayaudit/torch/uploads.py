@@ -16,8 +16,8 @@ from typing import Any
 
 from replayaudit.torch.imports import after_import
 
-#: The run's default folder, and the checkpoints that the audit has moved aside.
-_BESIDE = ("replayaudit", "replayaudit-previous", "replayaudit-unfinished-*")
+#: The run's default folder, a model's note of it, and the checkpoints that were moved aside.
+_BESIDE = ("replayaudit", "replayaudit-weights", "replayaudit-previous", "replayaudit-unfinished-*")
 #: The entries that a run's folder and a spool have before any other, whatever their own names.
 _SIGNS = ({"attempts", "open-claims"}, {"outbox", "claims"})
 #: What is private in those, in case the script keeps its own files there too.
