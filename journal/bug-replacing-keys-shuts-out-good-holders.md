@@ -11,7 +11,7 @@
 | how it showed | cause | now |
 |---|---|---|
 | A cut-off node refused a new key, and agents stayed with it | one node's denial was final | the others are asked, until a majority denies |
-| A `revoke --keep` that came late or twice undid a later revocation | only the last entry was checked for a repeat | a repeat of any earlier entry, note included, is refused |
+| A `revoke --keep` that came late or twice undid a later revocation | only the last entry was checked for a repeat | a repeat of any earlier entry, note included, is refused. That alone missed a request that was never recorded, so a request also says how many entries it follows |
 | A second change of the nodes' shared key stopped the service | the advice to restart with the key to keep works only once | it advises a credential of another name |
 | The operator kept a key of a second authority | `credentials` made one in silence, and `revoke` did not check | both refuse |
 | Replacing one's own key exited with 2 | the node hung up before it answered | the command asks again with the kept key |

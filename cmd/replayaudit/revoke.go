@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -50,11 +51,11 @@ Exit codes:
 		} else if kept != nil {
 			request.Keep = kept.Fingerprint()
 		}
-		answer, err := ask(ctx, q, apiconnect.AuditClient.Revoke, request)
+		answer, err := revoke(ctx, q, request)
 		if err != nil && kept != nil && ownCredential != nil && kept.Identity == ownCredential.Identity {
 			// If it was recorded, the nodes have hung up on the old key.
 			if q.service, err = client.NewAs(kept, strings.Join(q.service.Addresses(), ",")); err == nil {
-				answer, err = ask(ctx, q, apiconnect.AuditClient.Revoke, request)
+				answer, err = revoke(ctx, q, request)
 			}
 		}
 		if err != nil {
@@ -67,6 +68,19 @@ Exit codes:
 			}
 		}, findingIf(len(answer.Unconfirmed) > 0))
 	})
+}
+
+// revoke sends a request that holds only until the next revocation of its holder.
+func revoke(ctx context.Context, q *query, request *api.RevokeRequest) (*api.RevokeResponse, error) {
+	if request.Follows == nil {
+		all, err := ask(ctx, q, apiconnect.AuditClient.Revocations, &api.RevocationsRequest{})
+		if err != nil {
+			return nil, err
+		}
+		earlier := slices.DeleteFunc(all.Revocations, func(r *api.Revocation) bool { return r.Holder != request.Holder })
+		request.Follows = new(uint32(len(earlier)))
+	}
+	return ask(ctx, q, apiconnect.AuditClient.Revoke, request)
 }
 
 // neverStale makes a RevokeResponse, which has no stale field, printable as an answer.

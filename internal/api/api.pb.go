@@ -3007,7 +3007,10 @@ type RevokeRequest struct {
 	// The SHA-256, in hexadecimal, of the one certificate that stays good. It replaces any earlier one.
 	Keep string `protobuf:"bytes,2,opt,name=keep,proto3" json:"keep,omitempty"`
 	// Why, in at most 1,024 bytes.
-	Note          string `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
+	Note string `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
+	// How many revocations of this holder the caller has seen. If there are more by now it is refused, so that a
+	// request which was held up cannot undo a later one.
+	Follows       *uint32 `protobuf:"varint,4,opt,name=follows,proto3,oneof" json:"follows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3061,6 +3064,13 @@ func (x *RevokeRequest) GetNote() string {
 		return x.Note
 	}
 	return ""
+}
+
+func (x *RevokeRequest) GetFollows() uint32 {
+	if x != nil && x.Follows != nil {
+		return *x.Follows
+	}
+	return 0
 }
 
 type RevokeResponse struct {
@@ -4744,11 +4754,14 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x04note\x18\x03 \x01(\tR\x04note\x12\x1a\n" +
 	"\boperator\x18\x04 \x01(\tR\boperator\x12.\n" +
 	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x18\n" +
-	"\atrusted\x18\x06 \x01(\tR\atrusted\"O\n" +
+	"\atrusted\x18\x06 \x01(\tR\atrusted\"z\n" +
 	"\rRevokeRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x12\n" +
 	"\x04keep\x18\x02 \x01(\tR\x04keep\x12\x12\n" +
-	"\x04note\x18\x03 \x01(\tR\x04note\"2\n" +
+	"\x04note\x18\x03 \x01(\tR\x04note\x12\x1d\n" +
+	"\afollows\x18\x04 \x01(\rH\x00R\afollows\x88\x01\x01B\n" +
+	"\n" +
+	"\b_follows\"2\n" +
 	"\x0eRevokeResponse\x12 \n" +
 	"\vunconfirmed\x18\x01 \x03(\tR\vunconfirmed\"\x98\x01\n" +
 	"\n" +
@@ -5099,6 +5112,7 @@ func file_replayaudit_api_proto_init() {
 	if File_replayaudit_api_proto != nil {
 		return
 	}
+	file_replayaudit_api_proto_msgTypes[33].OneofWrappers = []any{}
 	file_replayaudit_api_proto_msgTypes[50].OneofWrappers = []any{
 		(*WatchResponse_Verdict)(nil),
 		(*WatchResponse_Checkpoint)(nil),

@@ -72,7 +72,7 @@ func serveOnce(ctx context.Context, folder string, log *slog.Logger, tell func(p
 		return err
 	}
 	defer lock.Close()
-	held, err := awaitLease(ctx, dirOf(folder), holderOf(lock), tell)
+	held, err := awaitLease(ctx, dirOf(folder), holderOf(lock), func(p progress) { tell(p); p.write(folder) })
 	if err != nil {
 		return err
 	}

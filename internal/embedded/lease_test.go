@@ -30,6 +30,9 @@ func TestALeaseThatBeatsIsNeverTaken(t *testing.T) {
 		defer cancel()
 		var told progress
 		fixture.Must(t, serve(ctx, folder, nil, func(p progress) { told = p }))
+		if beside := (&Access{folder: folder}).progress(nil); beside != told {
+			t.Errorf("a command that waits behind it knows only %v", beside)
+		}
 		if err := job.check(); err != nil || told.Beat != 0 || !strings.Contains(told.Text, "runs on gpu7") {
 			t.Errorf("the job's lease gives %v, and the other was told %v", err, told)
 		}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"net/http"
-	"os"
 	"strconv"
 	"strings"
 	"sync"
@@ -32,7 +31,7 @@ const (
 // A member is one run of etcd under one raft ID. It is never restarted.
 type member struct {
 	etcd          *etcd.Node
-	files         *os.File // the directory that etcd was started in
+	files         *openFiles
 	net           peerNet
 	firstRevision Revision // keeps revisions growing across cold starts, which renumber etcd's
 	caughtUp      atomic.Bool
@@ -68,11 +67,10 @@ func (e *epochs) begin(r roster) Revision {
 
 // serve runs etcd on the disk that admission has just written, and returns why it stopped.
 func (l *Ledger) serve(ctx context.Context, r roster) error {
-	files, err := os.Open(l.disk.path(currentDir))
+	files, err := noteOpenFiles(l.disk.path(currentDir), l.cfg.PeerListen == "")
 	if err != nil {
 		return err
 	}
-	defer files.Close()
 	node, err := etcd.Start(etcd.Config{
 		Name: l.cfg.Name, Dir: l.disk.path(currentDir), URL: l.PeerURL(l.cfg.self()), Adapt: l.net.forRaft,
 		HeartbeatMs: heartbeatMs, ElectionTicks: electionTicks, MaxWriteBytes: MaxAppendBytes, Log: l.disk.log,

@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"sync"
+
+	"github.com/replayaudit/replayaudit/internal/ledger/etcd"
 )
 
 // The lock on a node's directory may hold only on one machine, and stops no person. etcd would go on in files that
@@ -16,7 +19,7 @@ var errReplaced = errors.New("its files were deleted, moved or replaced while it
 
 // confirm returns an error unless what member m has read or written so far will be found by the next start.
 func (l *Ledger) confirm(m *member) error {
-	err := l.disk.checkCurrent(m.files)
+	err := m.files.check()
 	if errors.Is(err, errReplaced) {
 		return m.fail(err)
 	}
@@ -26,14 +29,39 @@ func (l *Ledger) confirm(m *member) error {
 	return nil
 }
 
-// checkCurrent returns nil if the open directory is still the current copy.
-func (d *disk) checkCurrent(opened *os.File) error {
-	now, err := os.Stat(d.path(currentDir))
-	ours, unknown := opened.Stat()
-	if errors.Is(err, fs.ErrNotExist) || err == nil && unknown == nil && !os.SameFile(now, ours) {
+// openFiles are those that a member writes to. etcd keeps them open, so no others can get their identities.
+type openFiles struct {
+	dir string
+	// database is nil in a cluster, where a snapshot from the leader may replace it.
+	database fs.FileInfo
+
+	mu  sync.Mutex
+	log fs.FileInfo // the newest segment that has been seen
+}
+
+func noteOpenFiles(dir string, alone bool) (f *openFiles, err error) {
+	f = &openFiles{dir: dir}
+	if f.log, err = etcd.NewestSegment(dir); err == nil && alone {
+		f.database, err = os.Stat(etcd.DatabasePath(dir))
+	}
+	return f, err
+}
+
+// check returns nil if they are still in their places.
+func (f *openFiles) check() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	now, err := noteOpenFiles(f.dir, f.database != nil)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err == nil && now.log.Name() > f.log.Name() { // etcd has begun another.
+		f.log = now.log
+	}
+	if err != nil || !os.SameFile(now.log, f.log) || f.database != nil && !os.SameFile(now.database, f.database) {
 		return errReplaced
 	}
-	return cmp.Or(err, unknown)
+	return nil
 }
 
 func (d *disk) checkLease() error {

@@ -36,11 +36,28 @@ func expectNoAnswers(t *testing.T, l *Ledger, head Head) {
 }
 
 func TestANodeWhoseFilesWereReplacedAcknowledgesNothing(t *testing.T) {
+	for _, part := range []string{".", "member/wal", "member/snap"} {
+		t.Run(part, func(t *testing.T) {
+			l, head := alone(t, nil)
+			files, moved := l.disk.path(currentDir, part), filepath.Join(l.cfg.Dir, "moved")
+			must(errors.Join(os.Rename(files, moved), os.CopyFS(files, os.DirFS(moved))))
+			expectNoAnswers(t, l, head)
+			eventually(t, "it says why", func() bool { return l.Status().Failure == errReplaced.Error() })
+		})
+	}
+}
+
+func TestANewSegmentOfTheLogIsNoReplacement(t *testing.T) {
 	l, head := alone(t, nil)
-	current, moved := l.disk.path(currentDir), filepath.Join(l.cfg.Dir, "moved")
-	must(errors.Join(os.Rename(current, moved), os.CopyFS(current, os.DirFS(moved))))
-	expectNoAnswers(t, l, head)
-	eventually(t, "it says why", func() bool { return l.Status().Failure == errReplaced.Error() })
+	for range 5 {
+		data := make([]byte, MaxAppendBytes/2)
+		eventually(t, "an entry is written", func() bool {
+			_, err := l.Append(t.Context(), "s", head, data)
+			return err == nil || errors.Is(err, ErrConflict)
+		})
+		head = head.Next("s", data)
+	}
+	must(l.confirm(l.runningMember()))
 }
 
 func TestANodeWithoutItsLeaseAcknowledgesNothing(t *testing.T) {

@@ -85,7 +85,7 @@ func (s *server) Revoke(ctx context.Context, request *api.RevokeRequest) (*api.R
 	after := s.revocations.end()
 	entry := &api.Revocation{Holder: request.Holder, Keep: request.Keep, Note: request.Note, Operator: caller.Name, Time: timestamppb.Now()}
 	if !s.revocations.endsWith(entry) {
-		if err := s.revocations.checkNotReplaced(entry); err != nil {
+		if err := s.revocations.checkNotReplaced(request); err != nil {
 			return nil, invalid(err)
 		}
 		if err := s.revocations.append(ctx, after, []*api.Revocation{entry}); err != nil {
@@ -136,19 +136,21 @@ func (s *server) shutsNodesOut(ctx context.Context, nodes []ledger.Peer, holder 
 func (r *revocations) endsWith(entry *api.Revocation) bool {
 	for _, last := range slices.Backward(r.list()) {
 		if last.Holder == entry.Holder {
-			return last.Keep == entry.Keep
+			return last.Keep == entry.Keep && last.Note == entry.Note
 		}
 	}
 	return false
 }
 
-// checkNotReplaced refuses an entry that repeats one which another has since replaced. It may be a request that was
-// held up, or sent twice, and would undo the later one.
-func (r *revocations) checkNotReplaced(entry *api.Revocation) error {
-	if slices.ContainsFunc(r.list(), func(old *api.Revocation) bool {
-		return old.Holder == entry.Holder && old.Keep == entry.Keep && old.Note == entry.Note
-	}) {
-		return fmt.Errorf("that was recorded before, and a later revocation of %s has replaced it; to record it again, give another note", entry.Holder)
+// checkNotReplaced refuses a request that is older than its holder's last entry. It was held up, or sent twice, and
+// would undo that. If it does not say what it follows, only a repeat of an earlier entry shows.
+func (r *revocations) checkNotReplaced(request *api.RevokeRequest) error {
+	earlier := slices.DeleteFunc(slices.Clone(r.list()), func(old *api.Revocation) bool { return old.Holder != request.Holder })
+	if request.Follows != nil && int(*request.Follows) != len(earlier) {
+		return fmt.Errorf("another revocation of %s was recorded meanwhile; 'replayaudit revoke' lists it", request.Holder)
+	}
+	if slices.ContainsFunc(earlier, func(old *api.Revocation) bool { return old.Keep == request.Keep && old.Note == request.Note }) {
+		return fmt.Errorf("that was recorded before, and a later revocation of %s has replaced it; to record it again, give another note", request.Holder)
 	}
 	return nil
 }
