@@ -17,3 +17,5 @@
 **Tests.** cmd/replayaudit/dashboard_truth_test.go, in Chromium.
 
 **Cost.** One more call with each listing of hosts.
+
+**What the fix broke.** It also put the folder into the `verify` command, which had it already, and so broke a path with a space. An independent review found that.

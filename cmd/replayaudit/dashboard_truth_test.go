@@ -78,7 +78,8 @@ func TestTheCommandsOfAFoldersDashboardWorkAsCopied(t *testing.T) {
 	t.Parallel()
 	p, folder := openBrowser(t), filepath.Join(t.TempDir(), "Ana's run")
 	job := fixture.NewJob(t, "run", folder)
-	for _, each := range job.Own(fixture.Inquest("run", 5, 2)...) {
+	reports := fixture.Reports("run", 4, pb.Grade_screened, fixture.Checkpoint(t, folder, 4))
+	for _, each := range job.Own(append(reports, fixture.Inquest("run", 5, 2)...)...) {
 		fixture.Spool(t, filepath.Join(folder, "service", "spools", each.Sender.Host), each)
 	}
 	cmd := command("dashboard", folder)
@@ -101,6 +102,7 @@ func TestTheCommandsOfAFoldersDashboardWorkAsCopied(t *testing.T) {
 	}
 	p.shows("verdict", "Host h2")
 	runCopied("verdict", "on host h2 computed")
+	p.shows("resume", "replayaudit verify '"+strings.ReplaceAll(folder, "'", `'\''`)+"' --checkpoint")
 	p.eval(`location.hash = "host=h2"`)
 	p.shows("fleet", "replayaudit repair")
 	runCopied("fleet", "h2")

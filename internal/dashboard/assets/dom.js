@@ -43,8 +43,6 @@ export const service = { folder: "", labels: new Map() };
 export const runWord = (run) => quote(service.folder || run.run);
 /** The end of a command that takes no run. */
 export const serviceFlag = () => service.folder && ` --service ${quote(service.folder)}`;
-/** The `verify` command that the service gave, which calls the run by its name. */
-export const verifyCommand = (text) => command(service.folder ? text.replace(/ verify \S+/, () => ` verify ${runWord()}`) : text);
 
 /** A shell command with a button that copies it. */
 export function command(text) {

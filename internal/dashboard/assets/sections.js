@@ -1,7 +1,7 @@
 // The sections of a run's page. Each function turns answers of the API into one section. A colour always
 // comes with a sign and a word, so that the page can be read without colour.
 
-import { age, at, command, count, h, hostLink, number, runWord, some, verdictLink, verifyCommand } from "./dom.js";
+import { age, at, command, count, h, hostLink, number, runWord, some, verdictLink } from "./dom.js";
 
 const CASES_SHOWN = 50;
 
@@ -79,7 +79,7 @@ export const doubtful = (d) => d && [
     `from ${at(d.oldest)} to ${at(d.newest)}, and not recommended. `,
     d.withdrawn > 0 && `${number(d.withdrawn)} withdrawn. `, `Of the newest: ${d.newest.doubt}. `,
     noProof(d) || "A PyTorch job can prove its steps on other machines:"),
-  noProof(d) ? null : verifyCommand(d.verify_command),
+  noProof(d) ? null : command(d.verify_command),
   h("p", noProof(d) ? "You can" : "Or", " go on at your own risk, with ", h("code", "--accept-doubtful"), " or ", h("code", "REPLAYAUDIT_ACCEPT_DOUBTFUL=1"), "."),
 ];
 
@@ -93,7 +93,7 @@ function unproved(run) {
       c.screening && `${(100 * c.screening.coverage * (c.screening.arithmetic ?? 0)).toFixed(1)}% of the matrix products were checked, to a relative error of ${+c.screening.tolerance.toPrecision(2)}. `,
       h("code", c.path)),
     c.screening?.unseen.length > 0 && h("p", `Its checks do not see: ${c.screening.unseen.join("; ")}.`),
-    verify ? [h("p", "A PyTorch job can prove it on other machines:"), verifyCommand(verify)] : null,
+    verify ? [h("p", "A PyTorch job can prove it on other machines:"), command(verify)] : null,
     h("p", "To go on from it unproved:"),
     command(`replayaudit resume ${runWord(run)} --accept ${c.grade}`),
   ];
