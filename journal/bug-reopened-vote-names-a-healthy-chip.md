@@ -10,4 +10,4 @@
 
 **Test.** `tests/exact/test_reopening.py::test_a_job_with_another_optimizer_reopens_no_vote`
 
-**Cost.** A vote that an earlier release left open is not reopened.
+**Cost.** Claims of earlier releases have the old inputs. The first fix never reopened them, which a review found. They are now reopened, unless the chip passed its checks in a job of two hosts.

@@ -83,9 +83,9 @@ func TestEachServicesAgentShipsOnlyItsOwnPartOfASecondSpool(t *testing.T) {
 	earlier, _ := settling(t)
 	later, taken := settling(t)
 	second := earlier.Spool
-	earlier.Shared, earlier.Label = true, "a"
+	earlier.Shared, earlier.Label = true, "a-d"
 	later.Shared, later.Label, later.Spool = true, "b", second
-	for _, name := range []string{"0.to-a", "1.to-b", "2.to-agent", "3"} {
+	for _, name := range []string{"0.to-c-a", "1.to-b", "2.to-agent", "3"} {
 		overflow(t, t.TempDir(), second, name)
 	}
 	if untilIdle(t, earlier); fixture.Count(second, "outbox") != 2 {

@@ -10,6 +10,7 @@ import pytest
 from replayaudit import Chip, Claim, PeerLostError, RunFolder, Settings
 from replayaudit.evidence_pb2 import Feedback, Grade
 from replayaudit.exact import Audit
+from replayaudit.exact.world import ExactWorld
 from replayaudit.group import admission
 from replayaudit.record import marks
 from replayaudit.standin.worker import FINISHED, STOPPED
@@ -127,11 +128,20 @@ def test_a_run_under_a_new_service_heeds_the_one_that_it_had(
     assert not marks.taints(path, folder, "new:1")
 
 
-def test_a_job_with_another_optimizer_reopens_no_vote(tmp_path: Path) -> None:
-    def die(line: dict[str, Any]) -> None:
-        if line["kind"] == "replayed":
-            raise PeerLostError("as if the job had been killed")
+def die(line: dict[str, Any]) -> None:
+    if line["kind"] == "replayed":
+        raise PeerLostError("as if the job had been killed")
 
+
+def test_a_vote_that_an_earlier_release_left_open_is_reopened(tmp_path: Path) -> None:
+    with pytest.MonkeyPatch.context() as patch:
+        work = ExactWorld.update_work
+        patch.setattr(ExactWorld, "update_work", lambda it, total: work(it, total, settings=False))
+        Run(tmp_path, fault("optimizer_state"), on_worker_loss="resume_recommended", watch=die)
+    assert Run(tmp_path, settle=True, fleet="spares").convicted == {"h2w1"}
+
+
+def test_a_job_with_another_optimizer_reopens_no_vote(tmp_path: Path) -> None:
     job: dict[str, Any] = {"hosts": 2, "workers_per_host": 1, "audit": "replay", "replay_share": 1}
     wrong = fault("optimizer_state", ["h0w0"], steps=[5])
     Run(tmp_path, wrong, on_worker_loss="resume_recommended", watch=die, features=[], **job)

@@ -86,9 +86,16 @@ def test_retention_goes_on_once_the_service_has_dealt_with_a_miss(folder: RunFol
     folder.note_miss(Point(attempt=1, step=5), "chip")
     folder.note_convicted(["chip"])
     restarted = RunFolder(folder.path)
-    for early in certifying(folder, 4, "chip"), certifying(folder, 6):
+    for early in certifying(folder, 6), certifying(folder, 4, "chip"):
         assert kept(restarted, early) == [1, 2, 3, 4, 5, 6]
     assert kept(restarted, certifying(folder, 6, "chip")) == [5, 6]
+
+
+def test_a_repair_before_the_next_certificate_does_not_stop_retention(folder: RunFolder) -> None:
+    folder.note_miss(Point(attempt=1, step=5), "chip")
+    folder.note_convicted(["chip"])
+    assert kept(folder, certifying(folder, 4, "chip")) == [1, 2, 3, 4, 5, 6]
+    assert kept(folder, certifying(folder, 6)) == [5, 6]
 
 
 def test_the_checkpoint_that_an_open_case_needs_is_kept(folder: RunFolder) -> None:

@@ -5,8 +5,10 @@ a message between two ranks; a rank's *copy* of the total; and the update. It al
 holds the vote on a checkpoint's shard.
 """
 
+import copy
 from collections.abc import Callable, Sequence, Set
 from dataclasses import replace
+from itertools import compress
 
 import numpy as np
 
@@ -112,9 +114,10 @@ class ExactInquest(Inquest):
         self._own_gradient(gradient)
         self._own_hops()
 
-    def examine_update(self, mine: Claim, reopened: Sequence[Claim]) -> None:
+    def examine_update(self, mine: Claim, total_checksum: int, reopened: Sequence[Claim]) -> None:
         """Holds the replicas' vote on the next state, and sets `reference`."""
         self._vote_again(mine, self._world.roster.interleaved, reopened)
+        self._vote_on_older_claims(mine, total_checksum, reopened)
         panel, majority = self._panel(mine)
         differs = mine.work == majority.work and mine.fingerprint != majority.fingerprint
         self._update_was_wrong = differs or mine.checks == Claim.failed
@@ -176,6 +179,22 @@ class ExactInquest(Inquest):
         holder = world.roster.rank_of[witness.chip.serial]
         raw = world.side_channel.fetch(holder, f"gradient/{world.step}/{world.rank}")
         return np.frombuffer(raw, sent.dtype), int(witness.result, 16)
+
+    def _vote_on_older_claims(self, mine: Claim, checksum: int, reopened: Sequence[Claim]) -> None:
+        """Finishes votes of earlier releases, whose claims do not say what settings their job had.
+
+        Those may have changed. So it leaves out a chip that only differed from one other host, as
+        that may have been the healthy one.
+        """
+        world, older = self._world, copy.deepcopy(mine)
+
+        def was_wrong(claim: Claim) -> bool:
+            return claim.checks == Claim.failed or world.folder.host_count(claim.work.attempt) > 2
+
+        if votes := [claim for claim in reopened if claim.work.kind == Work.update]:
+            older.work.CopyFrom(world.update_work(checksum, settings=False))
+            wrong = world.from_storage(lambda: bytes(map(was_wrong, votes)))
+            self._vote_again(older, world.roster.interleaved, list(compress(votes, wrong)))
 
     def _replay_gradients(self, ranks: Set[int]) -> None:
         """Has witnesses compute those of these ranks' gradients that they have not yet."""

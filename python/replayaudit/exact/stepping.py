@@ -12,7 +12,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from replayaudit.digest import digest, draw
-from replayaudit.evidence_pb2 import Chip, Claim, Grade, Work
+from replayaudit.evidence_pb2 import Chip, Claim, Grade
 from replayaudit.exact import saving
 from replayaudit.exact.disputes import ExactInquest, own_alarm, with_sum_checked
 from replayaudit.exact.world import ExactWorld
@@ -282,7 +282,7 @@ class Stepper:
         """
         world, mine, reference = self.world, digest(*state.values()), 0
         if inquest:
-            inquest.examine_update(self._update_claim(mine, given, draft.update), reopened)
+            inquest.examine_update(self._update_claim(mine, given, draft.update), given, reopened)
             reference = inquest.reference
         world.offer(f"next/{world.step}", state)
         voted = world.side_channel.all_reduce(mine * (world.rank == reference))
@@ -343,11 +343,9 @@ class Stepper:
         """This replica's claim for the update. `state` is a digest of the next state's bytes.
 
         So a replica does not differ merely because it took a sketch wrongly. One that read a
-        damaged state does differ, even if its result came out right. The job's settings count
-        among the inputs, since a job with others may reopen the case.
+        damaged state does differ, even if its result came out right.
         """
-        settings = self.world.job.assignment(self.world.step, 0)
-        work = self.world.work(Work.update, digest(self.world.lineage.state, checksum, settings))
+        work = self.world.update_work(checksum)
         fingerprint = digest(state, update.damage) if update.damage else state
         return self.world.claim(work, Outcome(fingerprint, 0, update.outcome.checks))
 

@@ -34,6 +34,11 @@ class ExactWorld(World):
             Work.gradient if part is None else Work.micro_batch, inputs, rank, part or 0
         )
 
+    def update_work(self, total_checksum: int, settings: bool = True) -> Work:
+        """This step's update. The job's `settings` count, as another job may reopen its case."""
+        more = [self.job.assignment(self.step, 0)] if settings else []
+        return self.work(Work.update, digest(self.lineage.state, total_checksum, *more))
+
     def offer(self, name: str, arrays: Mapping[str, Array]) -> None:
         """Posts arrays on the side channel, for other ranks to `take`."""
         for index, array in enumerate(arrays.values()):

@@ -101,6 +101,7 @@ def _look_up(world: World, settings: Settings) -> tuple[list[str], str]:
     if verdicts and os.environ.get("REPLAYAUDIT_CREDENTIAL"):
         verdicts = [v for v in verdicts if v["host"] in hosts]
     standing = {v["serial"] for v in verdicts if not v["repaired"]}
+    world.folder.note_named(standing)
     cut_short = machines and machines[-1]["state"] == "named" and answer["matched"] > len(machines)
     if answer.get("stale", True) or cut_short:
         remark = ". The service did not confirm this, so a recent repair would not be known here"

@@ -776,6 +776,13 @@ class RunFolder:
         with contextlib.suppress(OSError):  # `prune` tries again, before it deletes anything.
             self._write_misses()
 
+    def note_named(self, serials: Collection[str]) -> None:
+        """Notes that the service has heard of these chips' misses. A repair would hide that."""
+        for note in files_in(self.path / "misses", "*.miss"):
+            at, _, chip = note.stem.rpartition("-")
+            if any(chip == digest(each).hex() for each in serials):
+                note.rename(note.with_stem(f"{at}-named"))
+
     def prune(
         self, keep: int, feedback: Feedback | None, lineage: Lineage, good_step: int | None = None
     ) -> None:
@@ -838,14 +845,15 @@ class RunFolder:
     def _awaits_halt(self, feedback: Feedback) -> bool:
         """Whether the feedback may be from before a `note_miss` reached the service.
 
-        It is not, once it names the chip, if that was convicted, and certifies a later step. During
-        a halt it certifies none.
+        It is not if it certifies a later step, and the service has named the chip, in case that was
+        convicted. During a halt it certifies none.
         """
         self._write_misses()
+        self.note_named(feedback.named)
         newest, held = (feedback.certified.attempt, feedback.certified.step), False
         for note in files_in(self.path / "misses", "[0-9]*-[0-9]*-*.miss"):
             attempt, step, chip = note.stem.split("-")
-            unnamed = {digest(each).hex() for each in self.convicted().difference(feedback.named)}
+            unnamed = {digest(each).hex() for each in self.convicted()}
             if newest >= (int(attempt), int(step)) and chip not in unnamed:
                 note.unlink(missing_ok=True)
             elif not held:

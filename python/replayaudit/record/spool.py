@@ -66,6 +66,8 @@ NODES_TIMEOUT = "1s"
 #: The same for a restart's question about attempts. `status` waits a second for a silent node.
 ATTEMPTS_TIMEOUT = "3s"
 COMMAND_TIMEOUT_S = 30
+#: With more, a record's name could be too long for a file.
+_MAX_LABELLED_NODES = 9
 
 log = logging.getLogger("replayaudit")
 
@@ -97,8 +99,9 @@ class Spool:
     ) -> None:
         self._membership = membership
         self._folder, self.run, self._chip, self._service = folder, run, chip, service
+        nodes = sorted(digest(each).hex()[:8] for each in nodes_of(service))[:_MAX_LABELLED_NODES]
         #: Stands for the service in a second spool; see internal/agent/labels.go.
-        self._label = digest(*sorted(nodes_of(service))).hex()[:16] if service else "agent"
+        self._label = "-".join(nodes) if service else "agent"
         self._claim_log = folder / "claims" / f"{run}.{chip.name.replace('/', '_')}.log"
         self._open_log: io.FileIO | None = None
         self._last_progress: Path | None = None
