@@ -8,7 +8,7 @@
 
 **Test.** `tests/torch/test_unlike_inputs.py`.
 
-**Cost.** Each step lists the threads four times, and a ballot reads each weight's layout. A script that writes its batch in place gets a suspect for a one-off in a product that reads that batch. The digest of a majority's work is unchanged, so saved votes still reopen.
+**Cost.** Each step lists the threads four times, and a ballot reads each weight's layout. A script that has another thread, and writes its batch in place, gets a suspect for a one-off in a product that reads that batch. The digest of a majority's work is unchanged, so saved votes still reopen.
 
 ## Every way to a name
 

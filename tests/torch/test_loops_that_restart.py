@@ -207,14 +207,16 @@ def test_only_the_script_starts_a_stateful_loader_and_resuming_it_draws_no_numbe
     assert state.small_state()["extra"] == {"loader": {"done": 4}}
 
 
-def has_two_phases(me, same):
+def has_two_phases(me, same, second="second"):
     override("aten::mm", after=lambda r: NOW == {"step": 2, "strikes": 0} and flip(r))
-    me.train(model := mlp(), count=3)
-    me.options["folder"] = me.options["folder"].with_name("second")
+    me.train(model := mlp(), count=4)
+    me.options["folder"] = me.options["folder"].with_name(second)
     me.train(model if same else mlp(), count=1)
-    assert NOW["strikes"] and me.audit.lineage.grade == (Grade.tainted if same else Grade.screened)
+    assert me.audit.lineage.grade == (Grade.tainted if same else Grade.screened)
 
 
 @pytest.mark.parametrize("same", [True, False])
 def test_a_second_phase_is_tainted_if_the_first_has_tainted_its_model(tmp_path, same):
     assert run(tmp_path, has_two_phases, same, ranks=1, report_only=True).error == ""
+    restarted = run(tmp_path, has_two_phases, same, "third", ranks=1, report_only=True)
+    assert (restarted.error, restarted.strikes) == ("", 0)

@@ -75,6 +75,18 @@ def test_a_wrong_product_is_named_though_a_thread_writes_another_argument(tmp_pa
     assert run(tmp_path, writes_in_a_product, "labels", True).named == {"h1"}
 
 
+def scales_its_batch_in_place(me):
+    override(
+        "aten::addmm", after=lambda r: me.rank == 1 and NOW == {"step": 3, "strikes": 0} and flip(r)
+    )
+    model = DDP(mlp())
+    me.train(model, lambda rows: model(rows.mul_(0.5)).square().mean().backward(), count=3)
+
+
+def test_a_wrong_product_is_named_though_the_function_itself_writes_its_batch(tmp_path):
+    assert run(tmp_path, scales_its_batch_in_place).named == {"h1"}
+
+
 def notes_bare_threads(*_):
     noted, (begun, free) = [OtherThreads() for _ in range(3)], (threading.Event() for _ in "ab")
     with noted[0].noting():

@@ -441,7 +441,7 @@ class StepAudit:
             self._watching = True
 
     def _unwatch(self) -> None:
-        for each in self._state.modules if self._watching and self._steps_run else ():
+        for each in self._state.modules if hasattr(self, "_stepper") and self.lineage.step else ():
             if not self._state.trained.isdisjoint(map(id, each.parameters(recurse=False))):
                 StepAudit._grades[each] = self.lineage.grade
         self._watching = False

@@ -26,7 +26,7 @@ from replayaudit.torch.check.fingerprint import (
     is_wrapper,
     local,
 )
-from replayaudit.torch.internals import is_plain, lacks_memory, unwatched
+from replayaudit.torch.internals import is_plain, lacks_memory, unwatched, version_of
 
 _PLAIN = (
     *(NoneType, EllipsisType, int, float, complex, str, bytes, range, slice, Enum, PurePath),
@@ -45,6 +45,7 @@ class Batch:
         self._audited = audited
         self._outline: list[object] = []
         self._kept: list[tuple[Any, Any]] = []  # each array, and a copy of its values
+        self._versions: dict[int, int] = {}
         self._call = _rebuild(call, self._keep, self._outline, {})
 
     def fingerprints(self) -> list[Fingerprint]:
@@ -63,8 +64,10 @@ class Batch:
         """Whether an array differs from its copy."""
         return any(_differs(*each) for each in self._kept)
 
-    def changed_tensors(self) -> list[Tensor]:
-        return [now for now, was in self._kept if isinstance(now, Tensor) and _differs(now, was)]
+    def changed_tensors(self, by_operators: bool) -> list[Tensor]:
+        """Without `by_operators`, only those that none of this process's has written."""
+        changed = (now for now, was in self._kept if isinstance(now, Tensor) and _differs(now, was))
+        return [t for t in changed if by_operators or version_of(t) == self._versions[id(t)]]
 
     def now(self) -> "Batch":
         """A new copy, with the values that the last run left in the arrays."""
@@ -117,6 +120,7 @@ class Batch:
             with unwatched():
                 values = local(leaf).detach().clone()
             self._kept.append((alias, values))
+            self._versions[id(alias)] = version_of(alias)
             self._outline += values.dtype, values.shape
         elif isinstance(leaf, np.ndarray) and not leaf.dtype.hasobject:
             self._kept.append((alias, leaf.copy()))

@@ -151,8 +151,9 @@ class Gradient:
         moved = [
             w for w, *both in zip(weights, self.began, now, strict=False) if both[0] != both[1]
         ]
-        moved += (each for batch in self._batches for each in batch.changed_tensors())
-        if self.threads.writer:
+        threaded = bool(self.threads.writer)  # Otherwise an operator's write is the function's own.
+        moved += (each for batch in self._batches for each in batch.changed_tensors(threaded))
+        if threaded:
             moved += weights if self.changed_weights else ()  # It may have written them back.
             moved += self._reach().shared_tensors()
             moved += (
