@@ -63,8 +63,10 @@ def _look_around(target: Path) -> tuple[Path, list[Path] | None]:
     if not logs or logs[-1].previous in starts:
         return folder, None
     # The proof begins at step 0, so there must be nothing to resume from.
-    began = (folder / "key").stat().st_mtime
-    return folder, [each for each in target.parent.iterdir() if _mtime(each) <= began]
+    # The run touches its other notes as it goes, but never the attempts' files.
+    attempts = (each for each in (folder / "attempts").iterdir() if each.name.isdigit())
+    began = min(each.stat().st_mtime for each in (folder / "key", *attempts))
+    return folder, [each for each in target.parent.iterdir() if _mtime(each) < began]
 
 
 def _mtime(path: Path) -> float:

@@ -1,0 +1,25 @@
+"""What a framework's verifier may see beside the checkpoint that it proves."""
+
+import os
+from types import SimpleNamespace
+
+from replayaudit.evidence_pb2 import Lineage
+from replayaudit.record import checkpoint
+from replayaudit.record.folder import RunFolder
+from replayaudit.record.upkeep import Upkeep
+from replayaudit.torch.checkpoint import foreign
+from replayaudit.torch.replay import isolation
+
+
+def test_a_proof_from_step_0_sees_only_what_is_older_than_the_run(tmp_path, monkeypatch):
+    folder, target = RunFolder(tmp_path / "run"), tmp_path / "out/checkpoint-4"
+    folder.key(), folder.new_attempt(), target.mkdir(parents=True)
+    (notes := foreign.sidecar_folder(target)).mkdir(exist_ok=True)
+    manifest = checkpoint.manifest_text(Lineage(attempt=1, step=4), folder=str(folder.path))
+    (notes / checkpoint.MANIFEST).write_bytes(manifest)
+    (config := target.with_name("config.json")).touch()
+    for time_s, path in enumerate([config, folder.path / "attempts/1", target, notes]):
+        os.utime(path, (time_s, time_s))
+    Upkeep(folder.path).refresh()
+    monkeypatch.setattr(isolation, "unproved", lambda *_: [("", SimpleNamespace(previous=""))])
+    assert isolation._look_around(target) == (folder.path, [config])
