@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"encoding/binary"
 	"io"
 	"net/http"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/fixture"
 	"github.com/replayaudit/replayaudit/internal/identity"
+	"github.com/replayaudit/replayaudit/internal/judge"
 	"github.com/replayaudit/replayaudit/internal/ledger"
 	"github.com/replayaudit/replayaudit/internal/pb"
 	"github.com/replayaudit/replayaudit/internal/server"
@@ -178,4 +180,22 @@ func TestNoMachineIsClearedInARunThatIsNotKnown(t *testing.T) {
 	if _, err := alone(t).Machine(t.Context(), &api.MachineRequest{Machine: "h2", Run: "misspelt"}); connect.CodeOf(err) != connect.CodeNotFound {
 		t.Error(err)
 	}
+}
+
+func TestKnownBugASuspectsNewHostNamePassesACheck(t *testing.T) {
+	n, chip := alone(t), fixture.Chip("run", 2)
+	n.submit(suspicion(7, 2)...)
+	id, reports := judge.IDOf("renamed", chip.Serial), fixture.Reports("run", 15, pb.Grade_screened, nil)
+	reports[0].GetReport().Lineage.Attempt = 2
+	reports[0].Launch = &pb.Launch{FirstAttempt: 2, Chips: binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, id.Serial), id.Host)}
+	n.submit(reports...)
+	isSuspect := func(machine string) bool {
+		record, err := n.Machine(t.Context(), &api.MachineRequest{Machine: machine})
+		fixture.Must(t, err)
+		return record.LoneSuspect
+	}
+	if !isSuspect(chip.Serial) {
+		t.Fatal("its serial passes too")
+	}
+	fixture.StillOpen(t, !isSuspect("renamed"))
 }
