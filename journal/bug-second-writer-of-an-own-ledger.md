@@ -9,7 +9,7 @@
 **Fix.** Three rules.
 
 - The service holds a lease that names its machine (`internal/embedded/lease.go`). Another machine takes over only after it has seen the beat stand still for 15 s. A process with the same kernel and mount, whose locks are shown to work, takes over at once.
-- A successor deletes the old lease before it reads the ledger, and the ledger looks for its lease, the end of its log and a lone node's database after each read and write (`internal/ledger/writer.go`). So a holder that was only paused acknowledges and settles nothing that its successor lacks. Reads are checked too, as the server settles evidence by what it reads back. The check of the files also covers `serve`, a person's `rm`, and a command of an earlier release, which knows no lease. Such a node stays unready until it is restarted.
+- A successor deletes the old lease before it reads the ledger, and the ledger looks for its lease, the end of its log and a lone node's database after each read and write (`internal/ledger/writer.go`). So a holder that was only paused acknowledges and settles nothing that its successor lacks. Reads are checked too, as the server settles evidence by what it reads back. The check of the files also covers `serve`, a person's `rm`, and a command of an earlier release, which knows no lease. A node whose files were replaced stays unready until it is restarted. One whose files are only away goes on once they are back.
 - A job that would have its own service is refused on storage without locks.
 
 The first version looked only for the directory. A second review lost a verdict by replacing the files within it, and found that a service which awaited its lease did not tell the commands beside it.

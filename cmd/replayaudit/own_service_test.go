@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"os"
@@ -134,4 +135,21 @@ func TestAnOwnServiceIsAskedIfTheSharedOneDoesNotKnowTheRun(t *testing.T) {
 	if resume() == nil {
 		t.Error("it is asked though the run has left it")
 	}
+}
+
+func TestAnOwnServiceOutlivesAnAbsenceOfItsFolder(t *testing.T) {
+	folder := finishedJob(t)
+	dir, job := filepath.Join(folder, "service"), command("embedded", folder)
+	_, err1 := job.StdinPipe()
+	log, err2 := job.StderrPipe()
+	fixture.Must(t, errors.Join(err1, err2, job.Start()))
+	defer kill(job)
+	address := func() string { text, _ := os.ReadFile(filepath.Join(dir, "address")); return string(text) }
+	fixture.Eventually(t, "the job serves", func() bool { return address() != "" })
+	first := address()
+	fixture.Must(t, os.Rename(dir, dir+".away"))
+	for lines := bufio.NewScanner(log); lines.Scan() && !strings.Contains(lines.Text(), "folder is away"); {
+	}
+	fixture.Must(t, os.Rename(dir+".away", dir))
+	fixture.Eventually(t, "it serves again", func() bool { return address() != "" && address() != first })
 }

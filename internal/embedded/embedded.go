@@ -54,14 +54,19 @@ func Serve(ctx context.Context, folder string, log *slog.Logger) error {
 
 // serve also gives its progress to tell, since a full disk may not take the file that has it.
 func serve(ctx context.Context, folder string, log *slog.Logger, tell func(progress)) error {
-	for {
-		err := serveOnce(ctx, folder, log, tell)
+	for waitsFor := ""; ; pause(ctx) {
+		err, reason := serveOnce(ctx, folder, log, tell), "its folder is away"
 		if ctx.Err() != nil {
 			return nil
-		} else if !errors.Is(err, errLeaseLost) {
+		} else if errors.Is(err, errLeaseLost) {
+			reason = err.Error()
+		} else if waitsFor == "" || !notes.IsAbsent(err) {
 			return err
 		}
-		log.Warn("waiting to run the service again", "reason", err)
+		if reason != waitsFor {
+			waitsFor = reason
+			log.Warn("waiting to run the service again", "reason", reason)
+		}
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 // have been deleted, so a node looks for its files after each read or write, before anybody hears of the result.
 
 // errReplaced is final. To start again could take the files from their new writer, or begin an empty ledger.
-var errReplaced = errors.New("its files were deleted, moved or replaced while it ran; see that nothing else uses its folder, and restart it")
+var errReplaced = errors.New("its files were replaced while it ran; see that nothing else uses its folder, and restart it")
 
 // confirm returns an error unless what member m has read or written so far will be found by the next start.
 func (l *Ledger) confirm(m *member) error {
@@ -52,13 +52,13 @@ func (f *openFiles) check() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	now, err := noteOpenFiles(f.dir, f.database != nil)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	if err != nil { // Their storage may only be away.
+		return fmt.Errorf("its files cannot be found: %w", err)
 	}
-	if err == nil && now.log.Name() > f.log.Name() { // etcd has begun another.
+	if now.log.Name() > f.log.Name() { // etcd has begun another.
 		f.log = now.log
 	}
-	if err != nil || !os.SameFile(now.log, f.log) || f.database != nil && !os.SameFile(now.database, f.database) {
+	if !os.SameFile(now.log, f.log) || f.database != nil && !os.SameFile(now.database, f.database) {
 		return errReplaced
 	}
 	return nil

@@ -71,3 +71,12 @@ func TestANodeWithoutItsLeaseAcknowledgesNothing(t *testing.T) {
 	lost.Store(true)
 	expectNoAnswers(t, l, head)
 }
+
+func TestANodeWhoseFilesAreAwayGoesOnOnceTheyAreBack(t *testing.T) {
+	l, head := alone(t, nil)
+	database := l.disk.path(currentDir, "member/snap/db")
+	must(os.Rename(database, database+".away"))
+	expectNoAnswers(t, l, head)
+	must(os.Rename(database+".away", database))
+	eventually(t, "it answers", func() bool { _, err := l.Barrier(t.Context()); return err == nil })
+}
