@@ -4,7 +4,7 @@
 
 **Cause.** Every number that reached a tensor of `extra` was compared between hosts. And a forward pass without a backward leaves the root's weights gathered, so the audit took those for the model's.
 
-**Fix.** Only tensors of `extra` that are declared shared, or have a weight's shape as an average does, count. `Audit` reshards the model first.
+**Fix.** Only tensors of `extra` that are declared shared, or have a weight's shape as an average does, count. `Audit` reshards the model first. An optimizer that was made of the gathered weights never trains them, and is refused: resharding alone freed their memory, and crashed the audit.
 
 **Test.** `tests/torch/test_loops_that_restart.py`.
 

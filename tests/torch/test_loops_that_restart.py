@@ -123,16 +123,20 @@ def test_an_evaluation_on_an_uneven_split_stops_no_job(tmp_path):
     assert run(tmp_path, evaluates_unevenly).error == ""
 
 
-def evaluates_first(me):
+def evaluates_first(me, has_optimizer=True):
     model = fully_shard(mlp(), mesh=torch.distributed.init_device_mesh("cpu", (me.size,)))
     optimizer = torch.optim.SGD(model.parameters())
     with torch.no_grad():
         model(batch(9, 0))
-    me.train(model, count=2, optimizers=[optimizer])
+    me.train(model, count=2, optimizers=[optimizer] * has_optimizer)
 
 
 def test_a_sharded_model_may_be_evaluated_before_the_audit_is_made(tmp_path):
     assert run(tmp_path, evaluates_first, ranks=2).error == ""
+
+
+def test_an_optimizer_of_the_weights_that_an_evaluation_gathered_is_refused(tmp_path):
+    assert "model.reshard()" in run(tmp_path, evaluates_first, False, ranks=2).error
 
 
 def cannot_write_a_step_log_at_first(me):

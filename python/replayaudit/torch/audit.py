@@ -278,7 +278,7 @@ class Audit(StepAudit):
 
     def _shut_down(self) -> None:
         if not self.failure:
-            Audit._trained[self._world.folder.path] = weakref.ref(self._state.modules[-1])
+            self._trained[self._world.folder.path] = weakref.ref(self._state.modules[-1])
         super()._shut_down()
 
     def _close_unasked(self) -> None:
@@ -408,7 +408,7 @@ class Audit(StepAudit):
 
     def _resume_point(self) -> Path | None:
         world, settings = self._world, self._settings
-        earlier = None if restart.is_ordered(settings) else Audit._trained.get(world.folder.path)
+        earlier = None if restart.is_ordered(settings) else self._trained.get(world.folder.path)
         preflight.refuse(
             world, SECOND_MODEL, when=earlier and earlier() is not self._state.modules[-1]
         )

@@ -99,6 +99,11 @@ def unsupported(state: State) -> str:
         )
     if any(isinstance(each, FullyShardedDataParallel) for each in modules):
         return "the first FSDP is not supported; use torch.distributed.fsdp.fully_shard"
+    if _trains_gathered_weights(state):
+        return (
+            "the optimizer holds the weights that FSDP2 had gathered for a forward pass, and would "
+            "never train them. Make it before that pass, or call `model.reshard()` first"
+        )
     if any(map(internals.has_communication_hooks, modules)):
         return "DDP's communication hooks compute on other threads, in no fixed order; remove them"
     if any(isinstance(each, DistributedDataParallel) and each.static_graph for each in modules):
@@ -115,6 +120,12 @@ def unsupported(state: State) -> str:
             "which cannot be told from a fault; upgrade PyTorch"
         )
     return ""
+
+
+def _trains_gathered_weights(state: State) -> bool:
+    groups = (group for module in state.modules for group in internals.fsdp_groups(module))
+    gathered = (internals.gathered(each) for group in groups for each in group.fsdp_params)
+    return not state.trained.isdisjoint(map(id, gathered))
 
 
 def holds_back_gradients(state: State) -> bool:

@@ -417,7 +417,7 @@ class StepAudit:
     def _inherit_from_earlier_audits(self) -> None:
         """A script may train one model in several phases, each a run of its own."""
         lineage = self._world.lineage
-        mine = min(StepAudit._grades.get(each, lineage.grade) for each in self._state.modules)
+        mine = min(self._grades.get(each, lineage.grade) for each in self._state.modules)
         worst = self._world.side_channel.all_reduce(bytes([mine]), min)[0]
         lineage.grade = min(lineage.grade, cast(Grade, worst))
 
@@ -443,7 +443,7 @@ class StepAudit:
     def _unwatch(self) -> None:
         for each in self._state.modules if hasattr(self, "_stepper") and self.lineage.step else ():
             if not self._state.trained.isdisjoint(map(id, each.parameters(recurse=False))):
-                StepAudit._grades[each] = self.lineage.grade
+                self._grades[each] = self.lineage.grade
         self._watching = False
         if hasattr(self, "_stepper"):
             self._stepper.close()
