@@ -391,8 +391,9 @@ def test_new_hosts_without_the_service_reuse_no_attempt_of_a_rolled_back_folder(
     assert again > lost
 
 
-def test_hosts_that_return_to_a_rolled_back_folder_reuse_no_attempt(tmp_path):
-    _, lost, again = attempts_around_a_rollback(tmp_path, "old", "new", "old")
+@pytest.mark.parametrize("between", ["new", "old"])
+def test_hosts_that_return_to_a_rolled_back_folder_reuse_no_attempt(tmp_path, between):
+    _, lost, again = attempts_around_a_rollback(tmp_path, "old", between, "old")
     assert again > lost
 
 

@@ -86,13 +86,14 @@ def job(rank, coordinator, root, flaw, verify, by_rank):
         inner_mode=lambda *now: flip if now == when else contextlib.nullcontext(),
     )
     audited = audit.gradient(forward_backward)
+    ending = SetupError if flaw == "sine" else StoppedError
     try:
         for done in audit.steps(4):
             audited(torch.randn(8, 8), done + 1)
             dist.all_reduce(model.total.copy_(model.weight.grad.sum(0)))
             optimizer.step()
             optimizer.zero_grad()
-    except (SetupError, StoppedError) as stop:
+    except ending as stop:
         return str(stop)
     except SystemExit:
         pass
