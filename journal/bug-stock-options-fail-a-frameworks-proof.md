@@ -11,6 +11,7 @@
 | `EarlyStoppingCallback` | A verifier restores the callbacks, and resets them wherever the run was restarted |
 | A save before an epoch's evaluation | A verifier makes up that evaluation |
 | A callback that changes weights after a save | A verifier commits the step at that save, as the run did |
+| `eval_on_start` | A verifier skips it at a copy, unless the run was restarted there |
 | A mixture of experts | It is loaded with the model's own `generation_config` |
 | Lightning with loader workers | A restart sets the samplers' epoch before the workers fetch |
 | A `Path` among hyperparameters | It may be read back |

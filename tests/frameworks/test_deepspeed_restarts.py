@@ -15,6 +15,7 @@ EDITS = {
     "load_checkpoint(output)": "load_checkpoint(**{'load_dir': output} | json.loads(asks))",
     "torch.manual_seed": "asks = os.environ.get('ASKS', '{}')\ntorch.manual_seed",
     "batches = ": "output.with_name('began').write_text(str(engine.global_steps))\nbatches = ",
+    '"warmup_num_steps"': '"warmup_min_lr": 1e-3, "warmup_num_steps"',
     "% 6": "% 2",
     "2 * STEPS": "4",
 }

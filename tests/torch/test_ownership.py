@@ -2,6 +2,7 @@
 
 import errno
 import json
+import os
 from functools import partial
 from pathlib import Path
 
@@ -92,13 +93,13 @@ def test_a_report_only_job_goes_on_from_the_folder_that_a_failed_save_moved(tmp_
 def fail_to_read(pattern):
     def failing(read):
         def wrapped(path):
-            if path.match(pattern):
+            if Path(path).match(pattern):
                 raise OSError(errno.EIO, "Input/output error", str(path))
             return read(path)
 
         return wrapped
 
-    Path.read_bytes, Path.iterdir = failing(Path.read_bytes), failing(Path.iterdir)
+    Path.read_bytes, os.listdir = failing(Path.read_bytes), failing(os.listdir)
 
 
 def test_a_restart_takes_nothing_that_it_cannot_read_for_absent(tmp_path, service):

@@ -155,3 +155,20 @@ def test_a_proof_passes_a_save_that_a_change_of_the_weights_follows(job):
     with_lines(job, SHRINKS)
     job.ranks, given = 2, {"max_steps": 2, "save_steps": 1}
     assert (train(job, given), prove(job, given, 2)) == ("", "clean")
+
+
+def test_a_run_that_was_given_more_steps_is_proved_in_two_parts(job):
+    """A report-only job's retention waits for no certificate."""
+    job.ranks, usual = 2, {"save_steps": 1, "save_total_limit": 1}
+    short, long = usual | {"max_steps": 3}, usual | {"max_steps": 8}
+    job.env |= {"REPLAYAUDIT_REPORT_ONLY": "1", "REPLAYAUDIT_REPLAY_SHARE": "1"}
+    assert train(job, short) == ""
+    assert train(job, long, REPLAYAUDIT_RESUME=str(job.root / "out/checkpoint-3")) == ""
+    assert "checkpoint of step 3, with max_steps=3" in prove(job, long, 8)
+    assert prove(job, short, 3) == prove(job, long, 8) == "clean"
+
+
+def test_a_second_proof_does_not_evaluate_on_its_start(job):
+    job.ranks, given = 2, {"eval_on_start": True, "save_steps": 3, "max_steps": 4}
+    assert train(job, given) == ""
+    assert prove(job, given, 3) == prove(job, given, 4) == "clean"

@@ -78,7 +78,7 @@ class FrameworkAudit(StepAudit):
     ) -> None:
         self._framework, self._rescuing = framework, False
         self._taken_before = FrameworkAudit._taken
-        self._has_chosen, self._first_step = False, 0
+        self._has_chosen = False
         self._told_to_resume = "resume" in options or "REPLAYAUDIT_RESUME" in os.environ
         #: Whether a person has named the checkpoint that the job resumes from.
         self._was_given = False
@@ -115,8 +115,8 @@ class FrameworkAudit(StepAudit):
     @property
     def run_was_restarted_here(self) -> bool:
         """Whether this is a verifier whose next step was the first of one of the run's jobs."""
-        proof, step = self._proof, self._first_step + self._steps_run + 1
-        if not proof or step > proof.lineage.step:
+        proof = self._copy.proof if self.verifying else None
+        if not proof or (step := proof.first_step + self._steps_run + 1) > proof.lineage.step:
             return False
         attempt = proof.at(step)[1].attempt
         if step > proof.first_step + 1:
@@ -243,7 +243,10 @@ class FrameworkAudit(StepAudit):
                 self._proof = self._copy.begin(path, step, self._setup)
                 is_later = _LATER_PHASE in self._proof.step_logs[0].setup and not step
                 refuse(world, _EARLIER_PHASE, when=is_later and _LATER_PHASE not in self._setup)
+                refuse(world, self._copy.other_length(self._framework.length))
                 self._proof.lost_position = self._framework.lost_position
+            elif self._framework.length:
+                self._setup[foreign.LENGTH] = self._keeper.length = self._framework.length
             unseen = f"the framework has resumed after step {step} without the audit. {restart.HOW}"
             refuse(world, unseen, when=bool(step and not path and not self.report_only))
             tainted = path and not self._proof and restart.taints(world, self._settings, path)

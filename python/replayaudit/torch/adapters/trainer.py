@@ -47,6 +47,8 @@ _WRAPPED = (
     "log",
     "_finalize_training",
 )
+#: How the names begin of the schedules that depend on the total of steps.
+_DECAYS = "linear", "cosine", "polynomial", "warmup_stable_decay"
 #: What stands before each weight's name in an adapter's file.
 _WRAPPER = "base_model.model."
 #: The weight of a PEFT cartridge, which is saved as one tensor with its frozen rows.
@@ -135,6 +137,8 @@ class AuditedTrainer(Framework):
         if asked and last and not newest:
             newest = str(asked) in _found_last and Path(asked).resolve() == last.resolve()
         path = self.audit.resume_point(last if newest else asked or None, newest)
+        if path and self.audit.verifying and not self.audit.run_was_restarted_here:
+            self._args.eval_on_start = False
         return str(path) if path else None
 
     def existing(self) -> Path | None:
@@ -324,6 +328,9 @@ class AuditedTrainer(Framework):
             if isinstance(each, FSDPModule):  # An evaluation may have left its weights gathered.
                 each.reshard()
         self._at_start = self._fingerprints()
+        decays = self._args.lr_scheduler_type.startswith(_DECAYS) or 0 < self._args.warmup_steps < 1
+        if decays and trainer._created_lr_scheduler:
+            self.length = f"max_steps={trainer.state.max_steps}"
         self.audit.start(trainer.model_wrapped, trainer.optimizer, trainer.state.global_step)
 
     def _run_epoch(self, run_epoch: Callable[..., None], *args: Any, **kwargs: Any) -> None:

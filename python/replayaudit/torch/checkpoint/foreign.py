@@ -24,7 +24,7 @@ from torch import Tensor
 from replayaudit.evidence_pb2 import Checkpoint, File, Grade, Lineage
 from replayaudit.group.world import World
 from replayaudit.record import checkpoint, reporting
-from replayaudit.record.files import sync_folder, write_file
+from replayaudit.record.files import is_there, sync_folder, write_file
 from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, local
 from replayaudit.torch.checkpoint import copies, exports, ownership
 from replayaudit.torch.checkpoint.objects import (
@@ -45,6 +45,8 @@ T = TypeVar("T")
 #: Gives what a checkpoint's files hold for a rank. See `Framework.read`.
 Reader = Callable[[Path, int], Mapping[str, Any]]
 
+#: The key of `Framework.length` in `StepLog.setup`.
+LENGTH = "the length"
 #: In place of the digest of a file that is not there.
 _MISSING = "missing"
 _OTHER_VALUE = "is not that of rank"
@@ -73,6 +75,8 @@ class Framework(abc.ABC):
     #: Whether the audit's folder is only a default. A job is then refused if it `saves_in` other
     #: places than the run in that folder.
     guessed_folder = False
+    #: The job's length, such as "max_steps=100", if its schedule is known to depend on that.
+    length = ""
     #: Patterns for the files that `read` reads, if a checkpoint is a folder. A clean copy has only
     #: these.
     compared_files: tuple[str, ...] = ()
@@ -243,7 +247,7 @@ def run_of(world: World) -> str:
 
 def is_sound(path: Path) -> bool:
     """Whether it has a manifest, and is not known to be tainted or damaged. Raises ValueError."""
-    if not ownership.is_audited(path) or (sidecar_folder(path) / checkpoint.DAMAGED).exists():
+    if not ownership.is_audited(path) or is_there(sidecar_folder(path) / checkpoint.DAMAGED):
         return False
     manifest = ownership.manifest_of(path)
     return bool(manifest) and _grade_in(manifest) != Grade.tainted
@@ -510,7 +514,7 @@ def _fingerprint_as(expected: Expected, found: Any, device: torch.device) -> int
 def _name_in_use(path: Path) -> str:
     file = sidecar_folder(path) / checkpoint.MANIFEST
     problem = f"the audit needs the name {file}. Have the script give its own file another name"
-    return problem if file.exists() and not ownership.is_audited(path) else ""
+    return problem if is_there(file) and not ownership.is_audited(path) else ""
 
 
 def _left_alone(pending: Pending) -> list[str]:

@@ -29,6 +29,8 @@ from replayaudit.record import checkpoint, reporting
 from replayaudit.record.files import same_place, sync_folder, write_file
 from replayaudit.torch.checkpoint import foreign, ownership
 from replayaudit.torch.preflight import refuse
+from replayaudit.torch.replay.proof_folder import finished_copies
+from replayaudit.torch.replay.step_log import StepLog
 from replayaudit.torch.settings import TorchSettings
 
 #: internal/checkpoint knows this name too.
@@ -57,6 +59,8 @@ class Keeper:
         self._has_service = settings.has_service
         #: Whether the state may be wrong, so that even this job's saves without a grade must stay.
         self.has_stopped = False
+        #: This job's `Framework.length`.
+        self.length = ""
         #: The newest good checkpoint, and the one to go back to if the next sample fails.
         self._good: list[_Good] = []
         #: When this job moved each copy aside.
@@ -127,6 +131,8 @@ class Keeper:
                 return True
             if foreign.is_sound(path):
                 saved = ownership.lineage_in(manifest)
+        if self._honour_pin and self._ends_another_schedule(saved):
+            return True
         feedback = world.spool.feedback() if self._honour_pin else None
         moved = path.parent.parent.name == PREVIOUS
         moved_at = self._moved_at.get(path, (world.first_attempt, 0))
@@ -261,6 +267,15 @@ class Keeper:
         if not world.folder.can_be_certified(aside.lineage):
             del aside.checkpoint.files[:]
         return aside
+
+    def _ends_another_schedule(self, saved: Lineage) -> bool:
+        """Whether the run's length changed here. Later proofs then need this one's clean copy."""
+        world = self._world
+        if not (self.length and _point(saved) in map(_point, world.lineage.ancestors)):
+            return False
+        name = world.folder.checkpoint_path(*_point(saved)).name
+        had = StepLog.read(world.folder.path, name, 0).setup.get(foreign.LENGTH, self.length)
+        return had != self.length and name not in finished_copies(world.folder.path)
 
     def _is_unknown(self, path: Path) -> bool:
         """Whether it holds files from before this job that no manifest accounts for."""

@@ -19,7 +19,7 @@ from replayaudit.evidence_pb2 import Grade, Lineage
 from replayaudit.group import admission
 from replayaudit.group.world import World
 from replayaudit.record import checkpoint, marks
-from replayaudit.record.files import write_file
+from replayaudit.record.files import files_in, is_there, write_file
 from replayaudit.record.folder import where_saved
 from replayaudit.record.screening import RACY
 from replayaudit.record.spool import find_command
@@ -93,7 +93,7 @@ def _is_spent(world: World, settings: TorchSettings) -> bool:
     agents = relaunch.agents_of(world)
 
     def look() -> bool:
-        saved = (each[0] for each in _points(world) if not _failure_note(world, each).exists())
+        saved = (each[0] for each in _points(world) if not is_there(_failure_note(world, each)))
         last = max(saved, default=0)
         if OFFERED in os.environ:  # The order is in the script, and `supervise` has a newer one.
             return bool(last)
@@ -140,23 +140,15 @@ def _last_whole(world: World, asked: Path) -> str:
     """A folder's place, if it was moved aside for a save that was never finished."""
     copies = {}
     if asked.is_dir() and _has_failed(world, asked) and not ownership.is_audited(asked):
-        for folder in _listing(asked.parent / keeping.PREVIOUS, "step-*"):
+        for folder in files_in(asked.parent / keeping.PREVIOUS, "step-*"):
             if own := _own_lineage(world, folder / asked.name):
                 copies[own.attempt, own.step] = folder / asked.name
-    saved = (each for each in _points(world) if not _failure_note(world, each).exists())
+    saved = (each for each in _points(world) if not is_there(_failure_note(world, each)))
     return str(copies.get(max(saved, default=(0, 0)), asked))
 
 
-def _listing(folder: Path, pattern: str) -> list[Path]:
-    """Unlike `glob`, it raises OSError if the folder is there and cannot be read."""
-    try:
-        return [each for each in folder.iterdir() if each.match(pattern)]
-    except FileNotFoundError:
-        return []
-
-
 def _has_failed(world: World, path: Path) -> bool:
-    notes = _listing(world.folder.path / "failed-saves", "attempt-*")
+    notes = files_in(world.folder.path / "failed-saves", "attempt-*")
     return any(each.read_bytes() == os.fsencode(path.resolve()) for each in notes)
 
 
@@ -229,7 +221,7 @@ def make_way(world: World, path: Path) -> bool:
     """
     own, notes = _own_lineage(world, path), foreign.sidecar_folder(path)
     if foreign.is_sound(path):
-        worthless = own is not None and _failure_note(world, (own.attempt, own.step)).exists()
+        worthless = own is not None and is_there(_failure_note(world, (own.attempt, own.step)))
     elif own and own.grade == Grade.tainted:
         worthless = OFFERED in os.environ
     else:
@@ -293,7 +285,7 @@ def _look_up(
         newest = _is_newest(world, own)
     elif asked and newest is None:
         began_there = asked in (world.folder.origin() or ())
-        newest = began_there or _has_failed(world, asked) or not asked.exists()
+        newest = began_there or _has_failed(world, asked) or not is_there(asked)
     if asked and not (newest or supervised):
         return str(asked), objection(world, settings, asked)
     if not (last := _last_untainted(world)):
@@ -305,7 +297,7 @@ def _look_up(
         return (str(first), objection(world, settings, first)) if first else ("", "")
     if not (_given(settings) or supervised):
         return "", f"the path to resume from is empty, but the run has checkpoints. {HOW}"
-    if asked and not own and asked != origin and asked.exists():
+    if asked and not own and asked != origin and is_there(asked):
         log.warning("replayaudit: %s IS PASSED OVER, since this run has not graded it", asked)
     return _ask(world, settings, _acceptable(settings, last))
 
@@ -322,7 +314,7 @@ def _own_lineage(world: World, path: Path) -> Lineage | None:
 def _points(world: World) -> list[tuple[int, int]]:
     """The attempt and step of each checkpoint after step 0 that the run has begun to write."""
     folder = world.folder.path
-    names = {p.name for each in (folder, folder / "trails") for p in _listing(each, "attempt-*")}
+    names = {p.name for each in (folder, folder / "trails") for p in files_in(each, "attempt-*")}
     found = filter(None, (re.fullmatch(r"attempt-(\d+)-step-([1-9]\d*)", name) for name in names))
     return sorted((int(name[1]), int(name[2])) for name in found)
 
@@ -414,7 +406,7 @@ def _last_untainted(world: World) -> StepLog | None:
     """Rank 0's step log for the newest checkpoint after step 0 that is not known to be tainted."""
     folder = world.folder
     for point in reversed(_points(world)):
-        if _failure_note(world, point).exists():
+        if is_there(_failure_note(world, point)):
             continue
         try:
             step_log = StepLog.read(folder.path, folder.checkpoint_path(*point).name, 0)

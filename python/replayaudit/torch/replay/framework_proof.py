@@ -8,6 +8,7 @@ import copy
 import shutil
 from dataclasses import replace
 from fnmatch import fnmatch
+from itertools import groupby
 from pathlib import Path
 
 import torch
@@ -43,7 +44,7 @@ class CopyToProve:
     def __init__(
         self, world: World, target: Path, folder: ProofFolder, framework: foreign.Framework
     ) -> None:
-        self._world, self._proof, problem = world, Proof(world, folder, {}), ""
+        self._world, self.proof, problem = world, Proof(world, folder, {}), ""
         self._path = path = folder.path / target.name
         try:
             if world.rank == 0:
@@ -60,7 +61,7 @@ class CopyToProve:
         self._nth = checkpoint.read_manifest(foreign.sidecar_folder(path)).get("nth", 1)
         #: The checkpoint that the framework must load, or None to start at step 0.
         self.start = None
-        if proved := self._proof.start:
+        if proved := self.proof.start:
             private_files.share(proved, writable=False)
             # A single file sorts before the folder of its notes.
             self.start = min(each for each in proved.iterdir() if each.name not in OWN_FILES)
@@ -71,25 +72,37 @@ class CopyToProve:
         def look() -> str:
             with private_files.real_files():
                 origin = keeper.origin()
-            return str(origin[1]) if origin and origin[0] == self._proof.first_step else ""
+            return str(origin[1]) if origin and origin[0] == self.proof.first_step else ""
 
         world = self._world
         if origin := foreign.as_rank_0_sees(world, look):
             audited = foreign.as_rank_0_sees(world, lambda: ownership.is_audited(Path(origin)))
             is_clean = audited and foreign.earlier_grade(world, Path(origin)) == Grade.clean
-            if is_clean or not self._proof.first_step:  # weights.py judges weights alone.
+            if is_clean or not self.proof.first_step:  # weights.py judges weights alone.
                 self.start = Path(origin)
                 keeping.hash_origin(world, self.start)
 
     def begin(self, loaded: Path | None, step: int, setup: dict[str, str]) -> Proof:
         """Returns the proof, once the job is known to begin at a proved checkpoint or at step 0."""
-        self._proof = proof = Proof(self._world, self._proof.folder, setup)
+        self.proof = proof = Proof(self._world, self.proof.folder, setup)
         elsewhere = (loaded, step) != (self.start, proof.first_step) or bool(step and not loaded)
         reason = "a proof must begin at step 0 or at a proved checkpoint, and this job does not"
         refuse(self._world, reason, when=elsewhere)
         if step and not proof.step_logs[0].previous:
             proof.had_no_buckets = not proof.step_logs[0].found_buckets
         return proof
+
+    def other_length(self, length: str) -> str:
+        """Objects if any step was taken by a job of another length, and so on another schedule."""
+        logs = (each for each in self.proof.step_logs if each.entries)
+        stretches = groupby(logs, lambda each: each.setup.get(foreign.LENGTH, length))
+        ends = [(had, list(stretch)[-1].lineage.step) for had, stretch in stretches]
+        if not length or all(had == length for had, _ in ends):
+            return ""
+        return (
+            f"the schedule depends on the job's length, and not all of these steps had {length}. "
+            f"First verify the checkpoint of step {ends[0][1]}, with {ends[0][0]}"
+        )
 
     def compare(
         self, now: foreign.Pending, framework: foreign.Framework, device: torch.device
@@ -99,7 +112,7 @@ class CopyToProve:
         Returns False if it differs, but is of a later save of this step. Otherwise a difference
         raises StoppedError.
         """
-        world, lineage = self._world, copy.deepcopy(self._proof.lineage)
+        world, lineage = self._world, copy.deepcopy(self.proof.lineage)
         lineage.grade, read = Grade.clean, framework.read
         lineage.ClearField("screening")
         pending = replace(now, path=self._path, lineage=lineage, rescue=False, nth=self._nth)
@@ -108,11 +121,11 @@ class CopyToProve:
         result, early = draw(repr(now.expected)), now.nth < self._nth
         if early and world.side_channel.all_reduce(b"y" * bool(problem)):
             return False
-        self._proof.compare_ends(world, problem, result)
+        self.proof.compare_ends(world, problem, result)
         differs, unknown = foreign.unproved_part(world, pending, framework, device)
         if early and world.side_channel.all_reduce(b"y" * bool(differs or unknown)):
             return False
-        self._proof.compare_ends(world, differs, result)
+        self.proof.compare_ends(world, differs, result)
         if unknown:
             reason = f"all steps match, but the copy also holds {unknown}, which nothing proves"
             raise StoppedError(Finding(unresolved=reason))
@@ -123,10 +136,10 @@ class CopyToProve:
         """Certifies the copy `clean`, once `compare` has said yes."""
         if self._world.rank == 0:
             framework.leave_notes(self._path)
-        self._proof.folder.note_writing()
+        self.proof.folder.note_writing()
         if not foreign.certify(self._world, self._matched, framework.read, device):
             raise StoppedError(Finding(unresolved="all steps match, but hosts differ on the files"))
-        self._proof.folder.note_proved(self._matched.lineage)
+        self.proof.folder.note_proved(self._matched.lineage)
 
 
 def _keep_only_compared(path: Path, framework: foreign.Framework) -> str:
