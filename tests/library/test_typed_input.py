@@ -113,7 +113,7 @@ def test_a_variable_that_nothing_reads_is_mentioned(monkeypatch, caplog):
 def test_every_variable_that_the_library_reads_is_known_to_the_check():
     sources = (Path(__file__).parents[2] / "python").rglob("*.py")
     read = {n for each in sources for n in re.findall(r'"REPLAYAUDIT_(\w+)"', each.read_text())}
-    assert read - set(VARIABLES) == {"OFFERED", "OFFERED_BY", "MAY_MOUNT"}  # set by the product
+    assert read - set(VARIABLES) == {"OFFERED", "OFFERED_BY", "OFFERED_LATER", "MAY_MOUNT"}
 
 
 @pytest.mark.parametrize("value", ["/runs/a\r", "/runs/a ", '"/runs/a"', "~/runs/a"])
