@@ -109,7 +109,7 @@ def train(
     **options: Any,
 ) -> Ending:
     """Trains on four hosts. `faults`, and the micro-batches from step 4 on, are by rank."""
-    (tmp / "r").mkdir(parents=True)
+    (tmp / "r").mkdir(parents=True, exist_ok=True)
     (tmp / "r" / "key").write_bytes(bytes(16))  # It decides which steps are sampled.
 
     def work(group: Any) -> Ending:

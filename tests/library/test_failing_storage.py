@@ -86,6 +86,39 @@ def test_a_job_does_not_start_without_its_runs_notes(tmp_path: Path, name: str) 
         train(tmp_path, {})
 
 
+@pytest.mark.parametrize("name", ["suspect-hosts", "convicted", "repairs", "inherited"])
+def test_a_damaged_note_stops_a_start_until_it_is_deleted(tmp_path: Path, name: str) -> None:
+    note = RunFolder(tmp_path / "r").path / name
+    note.write_bytes(bytes(20))
+    with pytest.raises(OSError, match=f"{name} is damaged.*delete it"):
+        train(tmp_path, {})
+    note.unlink()
+    assert train(tmp_path, {}).lineage.grade == Grade.clean
+
+
+@pytest.mark.parametrize("bytes_left", [0, 18])
+def test_a_damaged_list_of_convictions_is_neither_empty_nor_overwritten(
+    folder: RunFolder, bytes_left: int
+) -> None:
+    folder.note_convicted(["first"])
+    os.truncate(folder.path / "convicted", bytes_left)
+    folder.note_convicted(["second"])
+    with pytest.raises(OSError, match="convicted is damaged"):
+        folder.convicted()
+
+
+def test_damage_stops_nothing_where_the_worst_can_be_assumed(folder: RunFolder) -> None:
+    folder.note_launch(1, ["chip"])
+    folder.note_passed_sample(1, Point(attempt=1, step=3))
+    for name in "launches/1.chips", "launches/1.sample", "attempts/stamp", "ended":
+        (folder.path / name).write_bytes(bytes(20))
+    (launch,) = folder.launches(1, Point())
+    assert launch.may_have_had("another") and launch.last_passed_sample == (0, 0)
+    assert folder.new_attempt(confirmed=True) > 2  # The folder may be a restored one.
+    folder.note_end(b"group", b"why")
+    assert folder.end_of(b"group") == b"why"
+
+
 def full(*_: Any) -> None:
     raise OSError(errno.ENOSPC, "full")
 

@@ -38,6 +38,7 @@ A method that cannot read what it needs raises OSError, unless it says what it a
 """
 
 import contextlib
+import errno
 import hashlib
 import hmac
 import itertools
@@ -226,7 +227,7 @@ class RunFolder:
         caller has `confirmed` that nothing is newer than `after` and the folder.
         """
         stamp = self._attempts / "stamp"
-        if (noted := _read_checked(stamp)) not in (b"", self._stamp()):
+        if (noted := _read_checked(stamp, if_damaged=b"another")) not in (b"", self._stamp()):
             after = max(after, _clock())
             log.warning("%s is a copy, or was restored: its attempts skip ahead", self.path)
         elif not confirmed and self.has_begun():
@@ -405,7 +406,9 @@ class RunFolder:
     def _start_of(self, attempt: int) -> Inherited:
         noted = self._attempts / f"{attempt}.one-host"
         dated = noted if is_there(noted) else self._attempts / str(attempt)
-        began_s = float(_read_checked(noted) or dated.stat().st_mtime)  # Older notes are empty.
+        # Older notes are empty. A damaged one counts as before any repair, which widens a doubt.
+        said = read_if_there(noted) and _read_checked(noted, if_damaged=b"1")
+        began_s = float(said or dated.stat().st_mtime)
         return Inherited(first_attempt=attempt, chips=self.chip_ids([attempt]), began_s=began_s)
 
     def note_inherited(self, inherited: Inherited) -> None:
@@ -431,7 +434,7 @@ class RunFolder:
         first = max(noted, default=0)
         if not first or lineage.grade == Grade.clean or self.former_run(first):
             return None
-        began_s = float(_read_checked(self._launches / f"{first}.heir") or 0)
+        began_s = float(_read_checked(self._launches / f"{first}.heir", if_damaged=b"") or 0)
         return Inherited(first_attempt=first, chips=self.chip_ids([first]), began_s=began_s)
 
     def origins_of(self, lineage: Lineage) -> list[Origin]:
@@ -462,8 +465,9 @@ class RunFolder:
         try:
             firsts = sorted({1, *self._first_attempts()})
             for first, following in zip(firsts, [*firsts[1:], last_attempt + 1], strict=True):
-                serials = _read_checked(self._launches / f"{first}.chips")
-                noted = Point.FromString(_read_checked(self._launches / f"{first}.sample"))
+                serials = _read_checked(self._launches / f"{first}.chips", if_damaged=b"")
+                sample = _read_checked(self._launches / f"{first}.sample", if_damaged=b"")
+                noted = Point.FromString(sample)
                 own = [p for p in (noted, passed) if serials and first <= p.attempt < following]
                 last = max(((p.attempt, p.step) for p in own), default=(0, 0))
                 launches.append(Launch(first, serials, last))
@@ -483,7 +487,7 @@ class RunFolder:
     def end_of(self, group: bytes) -> bytes:
         """What `note_end` was given for this group, or b"" if that is not known yet."""
         with contextlib.suppress(OSError):  # The caller goes on waiting, and asks again.
-            if (noted := _read_checked(self.path / "ended")).startswith(group):
+            if (noted := _read_checked(self.path / "ended", if_damaged=b"")).startswith(group):
                 return noted.removeprefix(group)
         return b""
 
@@ -693,7 +697,8 @@ class RunFolder:
 
     def accused_links(self) -> list[Link]:
         """Empty if the file is damaged. A faulty chip is then singled out later."""
-        return list(CaseFile.FromString(_read_checked(self.path / "accused-links")).links)
+        noted = _read_checked(self.path / "accused-links", if_damaged=b"")
+        return list(CaseFile.FromString(noted).links)
 
     def checkpoint_path(self, attempt: int, step: int) -> Path:
         return self.path / f"attempt-{attempt}-step-{step}"
@@ -1042,10 +1047,21 @@ def _write_checked(path: Path, body: bytes) -> None:
     write_file(path, digest(body) + body)
 
 
-def _read_checked(path: Path) -> bytes:
-    """Empty if the file is missing or damaged."""
-    raw = read_if_there(path)
-    return raw[16:] if raw[:16] == digest(raw[16:]) else b""
+def _read_checked(path: Path, if_damaged: bytes | None = None) -> bytes:
+    """Empty if there is no such file. Damage raises OSError, unless `if_damaged` is safe to use."""
+    try:
+        raw = path.read_bytes()
+    except ABSENT:
+        return b""
+    if raw[:16] == digest(raw[16:]):
+        return raw[16:]
+    if if_damaged is None:
+        raise OSError(
+            errno.EBADMSG,
+            f"{path} is damaged. Restore it from a backup. Or delete it, and the run forgets what "
+            "it said: first see that `replayaudit check` passes for each of the job's hosts",
+        )
+    return if_damaged
 
 
 def led_to(earlier: Point | Lineage, job: Lineage) -> bool:
