@@ -15,3 +15,5 @@
 **The same at a lower bound.** The index keeps 1,024 cases, and spoils the step of an open one that it must evict. A pending certificate had every open case in its ancestry recorded. Above 512 open cases the rest now wait with their agents, as does a late alarm that would hold nothing more back. `TestThousandsOfOpenCasesThatEndHarmlessTaintNothing` shows it. Late alarms in over 1,024 different attempts, or over 32,768 unanswered ones, still taint.
 
 `TestALongRunGetsTheTrueAnswersInAnyOrderOfArrival` delivers runs of up to 3,000 attempts and cases in several orders, with failovers, and compares the answers with the truth.
+
+**Still open.** `TestKnownBugTooManyOpenAlarmsTaintASoundRun` shows the two bounds that are left.

@@ -11,3 +11,5 @@
 **Test.** `tests/exact/test_restarts.py::test_hosts_that_return_to_a_rolled_back_folder_reuse_no_attempt`
 
 **Cost.** A restart without the service takes three seconds more, and gets a large attempt number.
+
+**Still open.** `test_a_job_that_can_never_ask_reuses_no_attempt_of_a_rolled_back_folder` is an expected failure.

@@ -10,4 +10,6 @@
 
 **Test.** `TestOnlyTheLaunchesWithAFaultyChipAreInDoubtAmongThousands`, in a random order. The test of the old bound now tries the new one.
 
-**Cost.** About 100 bytes for each chip, once, in place of 16 for each chip and launch. Launches are joined past 16,384, and a chip's rows past 64. Past 524,288 different chips in one run, those seen first are forgotten.
+**Cost.** About 100 bytes for each chip, once, in place of 16 for each chip and launch. Launches are joined past 16,384, and a chip's rows past 64.
+
+**Still open.** Past 524,288 different chips the oldest are forgotten, as `TestKnownBugANamingMissesTheOldestOfTooManyChips` shows.

@@ -12,4 +12,4 @@
 
 **Cost.** With TLS, a look at each run whenever a node reads new entries.
 
-**Still open.** A host that has never called in any run with those two cannot be told from a stranger's victim.
+**Still open.** A host that has never called in any run with those two cannot be told from a stranger's victim. `TestKnownBugANamedHostThatNeverCalledPassesACheckUnderTLS` shows it.

@@ -11,3 +11,5 @@
 **Test.** `tests/exact/test_reopening.py::test_a_run_under_a_new_service_heeds_the_one_that_it_had`
 
 **Cost.** The old service must answer once more, or its ledger be taken along. A ledger that is lost and begun anew at the same addresses is still not noticed, nor is the shared service of an earlier release's attempt.
+
+**Still open.** `test_a_dispute_outlasts_a_lost_ledger_or_an_outage_of_both_services` is an expected failure.

@@ -10,4 +10,4 @@
 
 **Test.** `TestADeadHostsSecondSpoolNeedsOnlyItsCredential` in `internal/agent`
 
-**Cost.** One more tag in a record's name. If both the disk and every copy of the credential are lost, nothing can show who wrote a record.
+**Cost.** One more tag in a record's name. If both the disk and every copy of the credential are lost, nothing can show who wrote a record. `TestKnownBugASecondSpoolIsStrandedWithoutItsHostsDiskAndCredential` shows that.

@@ -67,6 +67,19 @@ func TestADeadHostsSecondSpoolNeedsOnlyItsCredential(t *testing.T) {
 	}
 }
 
+func TestKnownBugASecondSpoolIsStrandedWithoutItsHostsDiskAndCredential(t *testing.T) {
+	config, taken := settling(t)
+	config.Key = []byte("lost")
+	untilIdle(t, config)
+	second := t.TempDir()
+	overflow(t, config.Spool, second, "0")
+	config.Spool, config.Shared, config.Key = second, true, []byte("issued again")
+	if untilIdle(t, config); taken.Load() == 0 && fixture.Count(second, "set-aside") != 1 {
+		t.Fatal("the record is gone")
+	}
+	fixture.StillOpen(t, taken.Load() == 0)
+}
+
 func TestASecondSpoolOutlastsItsHostsCredential(t *testing.T) {
 	config, taken := settling(t)
 	config.Key = []byte("old")

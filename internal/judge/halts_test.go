@@ -140,12 +140,19 @@ func TestNoChipOfARacyJobIsNamedAheadOfItsReports(t *testing.T) {
 }
 
 func TestOneSlowClockPutsNoRestartBeforeTheLift(t *testing.T) {
+	if got := offerAfterRestart(t, 1); got != "2/50" {
+		t.Errorf("%s is offered", got)
+	}
+}
+
+// offerAfterRestart has a job restart after a lift and save 2/50, on three hosts of which some have slow clocks.
+func offerAfterRestart(t *testing.T, slow int) string {
 	s := halted(t)
 	s.trust("/saved/1-49")
 	job := s.chainFrom("1/49")
 	job.train(2, 2)
 	reports := stamped(liftS+1, liftS+2, job.checkpoint())
-	stamped(1, 2, reports[2:])
+	stamped(1, 2, reports[3-slow:])
 	s.send(reports...)
-	s.expectOffer("2/50")
+	return s.offer()
 }

@@ -83,14 +83,16 @@ func (c *chain) checkpoint() []*pb.Evidence {
 	return reported(r, "h0", "h1", "h2")
 }
 
+func (s *session) offer() string {
+	for c := range s.judge.Resumable(pb.Grade_clean) {
+		return fmt.Sprint(c.Attempt, "/", c.Step)
+	}
+	return "nothing"
+}
+
 func (s *session) expectOffer(want string) {
 	s.Helper()
-	got := "nothing"
-	for c := range s.judge.Resumable(pb.Grade_clean) {
-		got = fmt.Sprint(c.Attempt, "/", c.Step)
-		break
-	}
-	if got != want {
+	if got := s.offer(); got != want {
 		s.Errorf("%s is offered, want %s", got, want)
 	}
 }

@@ -59,9 +59,8 @@ func TestAWitnessThatTheWorkersHadConvictedCountsInNeitherOrder(t *testing.T) {
 }
 
 func TestKnownBugOrderMattersIfTheWorkersDidNotKnowOfTheNaming(t *testing.T) {
-	if inOrder, reversed := namedInEitherOrder(t, false); inOrder == reversed {
-		t.Error("the bug is gone: delete this test, and its line in the README's known issues")
-	}
+	inOrder, reversed := namedInEitherOrder(t, false)
+	stillOpen(t, inOrder != reversed)
 }
 
 func TestARepairOverridesTheWorkersWordOnAWitness(t *testing.T) {

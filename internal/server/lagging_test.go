@@ -142,6 +142,20 @@ func TestAHostThatNeverCallsIsNamedOnlyByHostsThatShareARunWithIt(t *testing.T) 
 	}
 }
 
+func TestKnownBugANamedHostThatNeverCalledPassesACheckUnderTLS(t *testing.T) {
+	s, job := idleServers(t)[0], fixture.NewJob(t, "run", t.TempDir())
+	s.Credential = &credential.Credential{}
+	for _, e := range job.Own(fixture.MissedError("run", 30, 2)...) {
+		s.mustJudge(t, e.Sender.Host, e)
+	}
+	s.admitVouchedHosts()
+	record := s.record("h2", "", false)
+	fixture.StillOpen(t, !record.Named && len(record.Verdicts) == 0) // So a repair has nothing to answer.
+	if s.mustJudge(t, "h2", job.Own(fixture.Reports("run", 10, pb.Grade_clean, nil)...)[2]); !s.record("h2", "", false).Named {
+		t.Error("it passes even after it has called")
+	}
+}
+
 func TestANewLeaderReadsOfARepairBeforeItJudges(t *testing.T) {
 	nodes := idleServers(t)
 	nodes[0].mustJudge(t, "", fixture.Inquest("run", 30, 2)...)

@@ -1,6 +1,7 @@
 """What a start does with the cases and convictions that earlier jobs left in its folder."""
 
 import shutil
+from collections.abc import Callable
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -8,10 +9,10 @@ from typing import Any
 import pytest
 
 from replayaudit import Chip, Claim, PeerLostError, RunFolder, Settings
-from replayaudit.evidence_pb2 import Feedback, Grade
+from replayaudit.evidence_pb2 import Feedback, Grade, Lineage
 from replayaudit.exact import Audit
 from replayaudit.exact.world import ExactWorld
-from replayaudit.group import admission
+from replayaudit.group import admission, rendezvous
 from replayaudit.record import marks
 from replayaudit.standin.worker import FINISHED, STOPPED
 from tests.exact.own_trainer import Trainer, train
@@ -67,6 +68,19 @@ def test_a_case_from_before_a_repair_does_not_bar_the_chip(
     assert run.record.codes == {FINISHED} and not RunFolder(tmp_path / "r").convicted()
 
 
+def test_a_moved_run_does_not_hear_a_case_from_before_a_repair(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """To the service it is a new run, whose case would name the repaired chip again."""
+    cut_short(tmp_path / "old", "activation")
+    serve(monkeypatch, repaired(tmp_path / "old/r"))
+    monkeypatch.setattr(marks, "_listed", lambda *_: [])
+    (tmp_path / "old/r").rename(tmp_path / "r")
+    run = Run(tmp_path, resume=tmp_path / "r/attempt-1-step-4")
+    assert run.record.codes == {FINISHED}
+    assert not run.case_files and not run.record.of("replay_started")
+
+
 def test_only_a_repair_clears_a_chip_that_the_run_has_convicted(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -97,35 +111,72 @@ def test_no_run_goes_on_from_anothers_attempt_whose_number_it_has_used(tmp_path:
     assert "Go on in a new folder" in heir.take_in(path)
 
 
-@pytest.mark.parametrize("mark", [{"disputed": True, "problem": "marked"}, {"doubt": "marked"}])
-def test_a_run_under_a_new_service_heeds_the_one_that_it_had(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, mark: dict[str, Any]
-) -> None:
+Refusal = Callable[[str, dict[str, list[dict[str, Any]]]], str]
+OLD, DISPUTED = "old:1,old:2", {"disputed": True, "problem": "marked"}
+
+
+@pytest.fixture
+def refusal(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Refusal:
+    """Why a job under a service may not go on from a checkpoint that was reported to OLD, or "".
+
+    It is also given what each service that answers lists about that checkpoint.
+    """
     folder = RunFolder(tmp_path)
     folder.identify("run")
-    folder.note_shared_service("old:1,old:2")
+    folder.note_shared_service(OLD)
     write_checkpoints(folder, folder.new_attempt(), [Grade.clean])
     path = folder.checkpoint_path(1, 1)
     entry = {"attempt": 1, "step": 1, "state": "", "path": str(path), "grade": "clean"}
-    ledgers = {"old:1,old:2": [entry], "new:1": []}
 
-    def listed(_run: str, service: str, _timeout: str) -> list[dict[str, Any]]:
-        if service not in ledgers:
-            raise OSError("no answer")
-        return ledgers[service]
+    def ask(own: str, ledgers: dict[str, list[dict[str, Any]]]) -> str:
+        def listed(_run: str, service: str, _timeout: str) -> list[dict[str, Any]]:
+            if service not in ledgers:
+                raise OSError("no answer")
+            return [entry | mark for mark in ledgers[service]]
 
-    monkeypatch.setattr(marks, "_listed", listed)
-    assert not marks.taints(path, folder, "new:1")
-    ledgers["old:1,old:2"] = [entry | mark]
-    with pytest.raises(ValueError, match="marked"):
-        marks.taints(path, folder, "new:1")
-    ledgers = {"new:1": [entry]}  # The ledger was taken along, and the old service is gone.
-    assert not marks.taints(path, folder, "new:1")
-    ledgers = {"new:1": []}
-    with pytest.raises(ValueError, match="reported to old:1"):
-        marks.taints(path, folder, "new:1")
-    ledgers = {}  # It may be one service, which each host reaches by a proxy of its own.
-    assert not marks.taints(path, folder, "new:1")
+        monkeypatch.setattr(marks, "_listed", listed)
+        try:
+            return "tainted" if marks.taints(path, folder, own) else ""
+        except ValueError as error:
+            return str(error)
+
+    return ask
+
+
+@pytest.mark.parametrize("mark", [DISPUTED, {"doubt": "marked"}])
+def test_a_run_under_a_new_service_heeds_the_one_that_it_had(
+    refusal: Refusal, mark: dict[str, Any]
+) -> None:
+    assert not refusal("new:1", {OLD: [{}], "new:1": []})
+    assert "marked" in refusal("new:1", {OLD: [mark], "new:1": []})
+    # The ledger was taken along, and the old service is gone.
+    assert not refusal("new:1", {"new:1": [{}]})
+    assert "reported to old:1" in refusal("new:1", {"new:1": []})
+    # It may be one service, which each host reaches by a proxy of its own.
+    assert not refusal("new:1", {})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the ledger has the dispute")
+@pytest.mark.parametrize(("service", "ledgers"), [(OLD, {OLD: []}), ("new:1", {})])
+def test_a_dispute_outlasts_a_lost_ledger_or_an_outage_of_both_services(
+    refusal: Refusal, service: str, ledgers: dict[str, list[dict[str, Any]]]
+) -> None:
+    if not refusal("new:1", {OLD: [DISPUTED], "new:1": []}):
+        pytest.fail("the dispute does not count even while its service answers")
+    assert refusal(service, ledgers)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it goes by the snapshot's hosts")
+def test_a_job_that_can_never_ask_reuses_no_attempt_of_a_rolled_back_folder(tmp_path: Path) -> None:
+    folder = RunFolder(tmp_path)
+    folder.note_launch(first := folder.new_attempt(), ["chip"])
+    lost = folder.new_attempt(confirmed=True)  # on other hosts
+    (tmp_path / "attempts" / str(lost)).unlink()
+    spool = SimpleNamespace(newest_attempt=lambda _: 0, was_cut_off=True, may_ask=lambda: False)
+    world: Any = SimpleNamespace(
+        folder=RunFolder(tmp_path), spool=spool, lineage=Lineage(attempt=first), data_order=""
+    )
+    assert rendezvous.reserve_attempt(world, on_hosts=first) > lost
 
 
 def die(line: dict[str, Any]) -> None:

@@ -1,0 +1,127 @@
+package judge
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// stillOpen marks an expected failure. It stands in for fixture.StillOpen, whose package imports this one.
+func stillOpen(t *testing.T, shows bool) {
+	t.Helper()
+	if !shows {
+		t.Error("the bug is gone: make the test require that, and delete its line in the README's known issues")
+	}
+}
+
+func TestKnownBugALateReportOfAHaltIsTrustedWithoutARightClock(t *testing.T) {
+	for name, clockS := range map[string]float64{"all clocks are ahead": liftS + 1, "older workers give no time": 0} {
+		t.Run(name, func(t *testing.T) {
+			s := halted(t)
+			job := s.chainFrom("1/49")
+			job.train(2, 2)
+			during := stamped(clockS, clockS, job.checkpoint())
+			s.trust("/saved/1-49")
+			s.send(during...)
+			stillOpen(t, s.offer() == "2/50")
+		})
+	}
+}
+
+func TestKnownBugTwoSlowClocksPutARestartBeforeTheLift(t *testing.T) {
+	stillOpen(t, offerAfterRestart(t, 2) == "1/49")
+}
+
+func TestKnownBugTwoUnheardStartsHideTheStepsOfAHalt(t *testing.T) {
+	s := halted(t)
+	job := s.chainFrom("1/49")
+	job.train(2, 2)
+	during := stamped(1, liftS-1, job.checkpoint())
+	s.trust("/saved/1-49")
+	job.train(3, 4)
+	heard := stamped(liftS+3, liftS+4, job.checkpoint())
+	for _, ev := range heard {
+		ev.ResumedFrom, ev.ResumedBeganS = parsePoint("3/51"), liftS+1
+	}
+	s.send(heard...)
+	stillOpen(t, s.offer() == "4/52")
+	s.send(during...)
+	s.expectOffer("1/49")
+}
+
+func TestKnownBugAConvictionInsideAGapOfTheAncestryTaintsNothing(t *testing.T) {
+	s := newSession(t)
+	s.certify(parsePoint("1/10"))
+	job := s.chainFrom("1/10")
+	lost := job.train(2, 200)
+	s.send(inquest(50, 59, wrongChip)...)
+	s.send(job.checkpoint()...)
+	stillOpen(t, s.offer() == "200/209")
+	s.send(lost...)
+	s.expectOffer("1/10")
+}
+
+func TestKnownBugTooManyOpenAlarmsTaintASoundRun(t *testing.T) {
+	t.Parallel()
+	t.Run("unanswered", func(t *testing.T) {
+		const steps = maxHeldWeight + maxCases // The first ones are recorded, and not held.
+		s := newSession(t)
+		s.falseAlarms(steps, func(i uint32) point { return point{1, 1 + i} })
+		stillOpen(t, s.certify(&pb.Point{Attempt: 1, Step: steps}) == pb.Grade_tainted)
+	})
+	t.Run("late", func(t *testing.T) {
+		const attempts = maxCases + 1
+		s := newSession(t)
+		job := s.chainFrom("1/1")
+		s.send(job.train(2, 1+attempts)...)
+		s.send(job.checkpoint()...)
+		s.expectOffer("1026/1026")
+		s.falseAlarms(attempts, func(i uint32) point { return point{2 + i, 2 + i} })
+		stillOpen(t, s.offer() == "nothing")
+	})
+}
+
+// falseAlarms raises some alarms, and only then shows that all were harmless.
+func (s *session) falseAlarms(count uint32, at func(uint32) point) {
+	var alarms, files []*pb.Evidence
+	for i := range count {
+		records := inquest(at(i).attempt, at(i).step, wrongChecker)
+		alarms, files = append(alarms, records[0]), append(files, records[3:5]...)
+	}
+	s.send(alarms...)
+	s.send(files...)
+	for tries := 0; len(s.spooled) > 0; tries++ {
+		if s.resend(); tries == 50 {
+			s.Fatalf("%d records are held", len(s.spooled))
+		}
+	}
+}
+
+func TestKnownBugANamingMissesTheOldestOfTooManyChips(t *testing.T) {
+	t.Parallel()
+	ls, chips := newLaunches(), uint64(0)
+	for i, count := range []int{1, maxLaunchChips, maxLaunchChips} {
+		l := &pb.Launch{FirstAttempt: uint32(1 + i)}
+		for range count {
+			chips++
+			l.Chips = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(l.Chips, chips), chips)
+		}
+		ls.apply(&pb.Entry{Launch: l})
+	}
+	castsDoubt := func(serial uint64) bool {
+		ls.faultyAt = func(id ChipID, _ time.Time) string {
+			if id.Serial == serial {
+				return "faulty"
+			}
+			return ""
+		}
+		ls.lookAgain()
+		return len(ls.inDoubt()) > 0
+	}
+	if !castsDoubt(2) {
+		t.Fatal("a chip within the bound is forgotten too")
+	}
+	stillOpen(t, !castsDoubt(1))
+}
