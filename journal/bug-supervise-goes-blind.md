@@ -12,3 +12,5 @@ A job that shows nowhere is left alone, since it may be in a scheduler's queue. 
 **Test.** `TestASupervisorThatCannotSeeItsJobStopsItAndSaysWhy` and `TestASupervisorFindsTheRunInAFrameworksOutputFolder` in cmd/replayaudit/supervise_sight_test.go.
 
 **Cost.** Until its job shows, it asks for the status of all runs every 2 s.
+
+**What the fix broke.** An independent review found that an outage of the service counted towards `--grace`, so a healthy job was stopped as the service came back. Only answered polls count now: `TestAnOutageDoesNotUseUpTheTimeThatEvidenceHasToArrive`.

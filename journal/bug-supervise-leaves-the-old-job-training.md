@@ -12,3 +12,5 @@ Waiting for the process group would miss a worker that outlasts torchrun's own 3
 **Test.** `TestNoWorkerOutlivesItsSupervisorEvenInASessionOfItsOwn` and `TestWorkersGetTheirGraceThoughTheirShellDiesAndAgentsLiveOn` in cmd/replayaudit/supervise_sight_test.go.
 
 **Cost.** One more process. A daemon that the job's command starts now ends with it, and a process that SIGKILL cannot end holds up the restart. Remote workers are still the command's affair.
+
+**What the fix missed.** An independent review crashed the keeper, whose exit code passed for the job's. It now says that nothing is left before it exits: `TestNoSecondJobIsStartedAfterTheKeeperHasCrashed`.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/replayaudit/replayaudit/internal/fixture"
 	"github.com/replayaudit/replayaudit/internal/pb"
@@ -250,4 +252,32 @@ func TestASupervisorStopsAJobWhoseEveryCheckpointTwoVerifiersRefute(t *testing.T
 	c.dissent(1, "a")
 	s.await("supervise.log", "two verifiers agree")
 	s.callsAPerson("nowhere to resume from")
+}
+
+func TestAnOutageDoesNotUseUpTheTimeThatEvidenceHasToArrive(t *testing.T) {
+	t.Parallel()
+	const grace = 5 * time.Second
+	c := startCluster(t, 1)
+	s := c.supervised(fmt.Sprint("--hosts h0 --need 1 --folder . --grace ", grace), worker)
+	fixture.Must(t, s.Start())
+	s.await("worker", "\n")
+	c.signal(0, syscall.SIGSTOP)
+	training, longAgo := filepath.Join(c.dir, "training"), time.Now().Add(-time.Hour)
+	fixture.Must(t, errors.Join(os.WriteFile(training, []byte("1"), 0o666), os.Chtimes(training, longAgo, longAgo)))
+	time.Sleep(grace)
+	back := time.Now()
+	c.signal(0, syscall.SIGCONT)
+	if s.callsAPerson("none of its evidence has reached"); time.Since(back) < grace-time.Second {
+		t.Errorf("the job was stopped %v after the service came back", time.Since(back))
+	}
+}
+
+func TestNoSecondJobIsStartedAfterTheKeeperHasCrashed(t *testing.T) {
+	t.Parallel()
+	s := startCluster(t, 1).supervised("--hosts h0 --need 1", "printf x >>starts; kill -ABRT $PPID; "+worker)
+	fixture.Must(t, s.Start())
+	s.await("supervise.log", "the job may be running still")
+	if s.await("worker", "\n"); s.read("starts") != "x" {
+		t.Error("it was started again")
+	}
 }

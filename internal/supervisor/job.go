@@ -23,14 +23,15 @@ func (c Config) launch(s start) (*job, error) {
 	if _, err := exec.LookPath(c.Command[0]); err != nil {
 		return nil, fmt.Errorf("cannot start the job: %w", err)
 	}
-	keepers, ours, err := os.Pipe()
+	ends, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
 	}
+	keepers, ours := os.NewFile(uintptr(ends[0]), "leash"), os.NewFile(uintptr(ends[1]), "leash")
 	defer keepers.Close()
 	// That path still leads to this program after an upgrade has replaced its file.
 	keeper := exec.Command("/proc/self/exe", append([]string{KeeperCommand, "--grace", c.Grace.String(), "--"}, c.Command...)...)
-	keeper.Args[0], keeper.ExtraFiles = os.Args[0], []*os.File{keepers}
+	keeper.Args[0], keeper.Stdin = os.Args[0], keepers
 	j := &job{cmd: keeper, leash: ours, ended: make(chan struct{})}
 	j.cmd.Env = append(os.Environ(), "REPLAYAUDIT_RUN="+c.Run, "REPLAYAUDIT_HOSTS="+strings.Join(s.hosts, ","), "REPLAYAUDIT_RESUME="+s.resume)
 	if c.Begin != "" && s.step == 0 {
@@ -73,12 +74,11 @@ func (j *job) await(most time.Duration) {
 	}
 }
 
-// stop has the keeper end all that is left of the job, and returns how the command ended.
-func (j *job) stop() error {
-	_ = j.leash.Close()
+// stop has the keeper end all that is left of the job. It reports false if the keeper died before it had.
+func (j *job) stop() bool {
+	defer j.leash.Close()
+	_ = syscall.Shutdown(int(j.leash.Fd()), syscall.SHUT_WR)
 	<-j.ended
-	return j.failure
+	n, _ := j.leash.Read(make([]byte, 1))
+	return n == 1
 }
-
-// isLoose reports whether the keeper was killed, so that the job may be running still.
-func (j *job) isLoose() bool { return !j.cmd.ProcessState.Exited() }

@@ -17,8 +17,6 @@ import (
 const (
 	// KeeperCommand is the hidden subcommand that calls Keep.
 	KeeperCommand = "keep-job"
-	// leash is the keeper's end of a pipe. The supervisor closes the other to stop the job, or by dying.
-	leash = 3
 
 	lookPeriod  = 100 * time.Millisecond
 	looksPerLog = 300
@@ -28,22 +26,24 @@ const (
 // its process does, since that adopts the job's orphans: torchrun's workers have sessions of their own, so
 // nothing else leads to them once torchrun has died.
 //
-// When the command ends, ctx is done or the leash closes, what is left gets SIGTERM, and after grace SIGKILL.
+// Its standard input is the leash, a socket that the supervisor closes to stop the job, or by dying. Then, or when
+// the command ends or ctx is done, what is left gets SIGTERM, and after grace SIGKILL. A byte on the leash says
+// that nothing is left.
 func Keep(ctx context.Context, command []string, grace time.Duration) (code int, err error) {
 	OutliveTheLog()
 	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
 		return 0, err
 	}
-	syscall.CloseOnExec(leash)
 	cmd := exec.Command(command[0], command[1:]...)
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = os.Stdout, os.Stderr, &syscall.SysProcAttr{Setpgid: true}
 	if err := cmd.Start(); err != nil {
+		sayEnded()
 		return 0, err
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go func() {
-		_, _ = io.Copy(io.Discard, os.NewFile(leash, "leash"))
+		_, _ = io.Copy(io.Discard, os.Stdin)
 		stop()
 	}()
 	ending, childless := make(chan syscall.WaitStatus, 1), make(chan struct{})
@@ -54,11 +54,15 @@ func Keep(ctx context.Context, command []string, grace time.Duration) (code int,
 	<-ctx.Done()
 	endAll(cmd.Process.Pid, grace, childless)
 	status := <-ending
+	sayEnded()
 	if status.Signaled() {
 		return 128 + int(status.Signal()), nil
 	}
 	return status.ExitStatus(), nil
 }
+
+// sayEnded fails only if the supervisor has died.
+func sayEnded() { _, _ = os.Stdin.Write([]byte{0}) }
 
 // OutliveTheLog makes a write to a closed pipe fail, where it would end the process. Children do not inherit that.
 func OutliveTheLog() { signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) }

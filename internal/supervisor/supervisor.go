@@ -167,10 +167,10 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 			j.await(c.Grace) // It may be writing a rescue checkpoint.
 		}
 	}
-	failure, reason := j.stop(), a.reason
-	if j.isLoose() {
-		return false, fmt.Errorf("'replayaudit %s' ended with %w, so the job may be running still; stop it before you start again", KeeperCommand, failure)
+	if !j.stop() {
+		return false, fmt.Errorf("'replayaudit %s' ended with %w, so the job may be running still; stop it before you start again", KeeperCommand, j.failure)
 	}
+	failure, reason := j.failure, a.reason
 	c.Log.Info("the job has ended", "error", failure)
 	if a.err != nil {
 		return false, a.err

@@ -32,7 +32,8 @@ type alarm struct {
 // watch follows a running job until it must stop, or ctx is done. before is the run's status from just before the
 // job was started.
 func (c Config) watch(ctx context.Context, s start, before *api.RunStatus) (a alarm, raised bool) {
-	sawAt, lookedAt, knowsHosts := time.Now(), time.Now(), false
+	lookedAt, knowsHosts := time.Now(), false
+	var blind time.Duration // It counts only polls, so that a wait for the service adds nothing.
 	var unseen error
 	for sleep(ctx, pollPeriod) {
 		now, err := c.status(ctx)
@@ -53,8 +54,8 @@ func (c Config) watch(ctx context.Context, s start, before *api.RunStatus) (a al
 			err = unseen
 		}
 		if err == nil {
-			sawAt = time.Now()
-		} else if time.Since(sawAt) > c.Grace {
+			blind = 0
+		} else if blind += pollPeriod; blind > c.Grace {
 			a.err = fmt.Errorf("the job was stopped, since it cannot be watched: %w", err)
 		}
 		if a.reason != "" || a.err != nil {
