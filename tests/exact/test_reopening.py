@@ -1,6 +1,8 @@
 """What a start does with the cases and convictions that earlier jobs left in its folder."""
 
+import os
 import shutil
+import subprocess
 from collections.abc import Callable
 from pathlib import Path
 from types import SimpleNamespace
@@ -32,6 +34,7 @@ def repaired(folder: Path) -> dict[str, Any]:
     run = RunFolder(folder)
     (serial,) = run.convicted() | {claim.chip.serial for claim in run.open_claims()}
     verdict = {"id": "v", "host": "h2", "serial": serial, "repaired": True}
+    verdict["run_full_name"] = run.full_name()
     machine = {"state": "repaired", "verdicts": [verdict], "suspicions": []}
     return {"stale": False, "machines": [machine]}
 
@@ -86,6 +89,18 @@ def test_only_a_repair_clears_a_chip_that_the_run_has_convicted(
 ) -> None:
     assert Run(tmp_path, fault("activation")).convicted == {"h2w1"}
     for answer, code in ({"stale": False}, STOPPED), (repaired(tmp_path / "r"), FINISHED):
+        serve(monkeypatch, answer)
+        assert Run(tmp_path, resume=tmp_path / "r/attempt-1-step-4").record.codes == {code}
+
+
+def test_under_tls_a_runs_own_verdict_is_repaired_under_any_host_name(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    assert Run(tmp_path, fault("activation")).convicted == {"h2w1"}
+    monkeypatch.setenv("REPLAYAUDIT_CREDENTIAL", str(tmp_path))
+    for whose, code in ({"run_full_name": "another"}, STOPPED), ({}, FINISHED):
+        answer = repaired(tmp_path / "r")
+        answer["machines"][0]["verdicts"][0].update(whose, host="its former host")
         serve(monkeypatch, answer)
         assert Run(tmp_path, resume=tmp_path / "r/attempt-1-step-4").record.codes == {code}
 
@@ -154,6 +169,37 @@ def test_a_run_under_a_new_service_heeds_the_one_that_it_had(
     assert "reported to old:1" in refusal("new:1", {"new:1": []})
     # It may be one service, which each host reaches by a proxy of its own.
     assert not refusal("new:1", {})
+
+
+def move_to_tls(tmp_path: Path, monkeypatch: pytest.MonkeyPatch, former_credential: str) -> None:
+    """Raises ValueError if a job may not go on under a new service, though the former is up."""
+    folder = RunFolder(tmp_path)
+    folder.identify("run")
+    folder.note_shared_service(OLD, plain=not former_credential)
+    write_checkpoints(folder, folder.new_attempt(), [Grade.clean])
+
+    def ask(command: list[str], env: Any = None, **_: Any) -> Any:
+        given = (env or os.environ).get("REPLAYAUDIT_CREDENTIAL", "")
+        assert given or not former_credential, "a service with TLS is asked without it"
+        fits = given == (former_credential if OLD in command else "new")
+        return SimpleNamespace(returncode=0 if fits else 2, stdout="{}", stderr="no answer")
+
+    monkeypatch.setenv("REPLAYAUDIT_CREDENTIAL", "new")
+    monkeypatch.setattr(subprocess, "run", ask)
+    assert not marks.taints(folder.checkpoint_path(1, 1), folder, "new:1")
+
+
+def test_a_run_moves_from_a_plain_service_to_one_with_tls(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    move_to_tls(tmp_path, monkeypatch, former_credential="")
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="a job has only one credential")
+def test_a_run_moves_to_another_authoritys_service(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    move_to_tls(tmp_path, monkeypatch, former_credential="old")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the ledger has the dispute")

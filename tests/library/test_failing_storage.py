@@ -11,7 +11,7 @@ from typing import Any
 import pytest
 
 from replayaudit import Chip, Claim, RunFolder, Settings
-from replayaudit.evidence_pb2 import Grade, Point
+from replayaudit.evidence_pb2 import Grade, Origin, Point
 from replayaudit.record import marks
 from replayaudit.record.files import write_file
 from replayaudit.record.spool import Spool
@@ -71,6 +71,18 @@ def test_retention_keeps_what_it_cannot_tell_of(folder: RunFolder, name: str) ->
     with unreadable(folder.path / name):
         assert 1 in kept(folder, certifying(folder, 4))
     assert kept(folder, certifying(folder, 4)) == [3, 4]
+
+
+def test_an_heirs_umask_does_not_hide_the_pins_from_their_run(
+    folder: RunFolder, tmp_path: Path
+) -> None:
+    folder.path.chmod(0o775)
+    before = os.umask(0o077)
+    try:
+        RunFolder(tmp_path / "heir").pin_origin(Origin(folder=str(folder.path)))
+    finally:
+        os.umask(before)
+    assert (folder.path / "begun-from").stat().st_mode & 0o777 == 0o775
 
 
 def test_unreadable_launches_clear_no_chip(folder: RunFolder) -> None:

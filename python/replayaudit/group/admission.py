@@ -86,7 +86,8 @@ def _look_up(world: World, settings: Settings) -> tuple[list[str], str]:
     own_service = _own_service(settings)
     service = own_service or shared_service(settings, world.spool)
     if service and not (own_service or same_place(service, settings.folder)):
-        world.folder.note_shared_service(service)
+        plain = not os.environ.get("REPLAYAUDIT_CREDENTIAL") and world.spool.may_ask()
+        world.folder.note_shared_service(service, plain)
     # `world.named` has what the hosts' agents last heard. Without a service, nothing could name a
     # chip that the job has convicted, or record its repair.
     known = _in_job(world, world.named | (world.folder.convicted() if service else set()))
@@ -99,7 +100,8 @@ def _look_up(world: World, settings: Settings) -> tuple[list[str], str]:
     verdicts = [v for each in machines for v in each["verdicts"]]
     # With TLS, another run's hosts may be hostile, and can give their chips any serial.
     if verdicts and os.environ.get("REPLAYAUDIT_CREDENTIAL"):
-        verdicts = [v for v in verdicts if v["host"] in hosts]
+        run = world.spool.run
+        verdicts = [v for v in verdicts if v["host"] in hosts or v.get("run_full_name") == run]
     standing = {v["serial"] for v in verdicts if not v["repaired"]}
     world.folder.note_named(standing)
     cut_short = machines and machines[-1]["state"] == "named" and answer["matched"] > len(machines)

@@ -137,7 +137,7 @@ class RunFolder:
             each.mkdir(parents=True, exist_ok=True)
         #: False for a verifier, which must leave no case for a restart to reopen.
         self.keeps_claims = True
-        self._shared_service = ""
+        self._shared_service, self._plain = "", False
         self.upkeep = Upkeep(self.path)
         self._unwritten_misses: set[Path] = set()
 
@@ -241,6 +241,8 @@ class RunFolder:
         self.upkeep.watch(self._attempts / str(attempt))
         if self._shared_service:  # internal/notes reads this too.
             write_file(self._attempts / f"{attempt}.shared", self._shared_service.encode())
+        if self._plain:
+            write_file(self._attempts / f"{attempt}.plain", b"", sync=False)
         if noted != self._stamp():
             _write_checked(stamp, self._stamp())
         return attempt
@@ -320,11 +322,15 @@ class RunFolder:
         first = min(_attempts_of(resumed)) or attempt
         write_file(self._launches / "newest", b"%d %d" % (attempt, first))
 
-    def note_shared_service(self, addresses: str = _UNKNOWN_SERVICE) -> None:
+    def note_shared_service(self, addresses: str = _UNKNOWN_SERVICE, plain: bool = False) -> None:
         """Such a service may hold doubts that the folder lacks. internal/notes reads this."""
         if not is_there(note := self._launches / "shared-service"):
             write_file(note, b"")
-        self._shared_service = addresses
+        self._shared_service, self._plain = addresses, plain
+
+    def had_plain_service(self, attempt: int) -> bool:
+        """Whether an attempt's shared service is known to have had no TLS."""
+        return is_there(self._attempts / f"{attempt}.plain")
 
     def service_of(self, attempt: int) -> str:
         """The addresses of an attempt's service, this folder for the run's own, or else ""."""
@@ -348,8 +354,7 @@ class RunFolder:
                 pin = copy.parent / "begun-from" / copy.name
                 try:
                     if not (pin.exists() or same_place(copy.parent, self.path)):
-                        pin.parent.mkdir(exist_ok=True)
-                        write_file(pin, os.fsencode(self.path))
+                        self._leave_pin(pin)
                 except OSError as error:
                     log.warning("this run needs %s, and cannot pin it there: %s", copy, error)
 
@@ -360,12 +365,18 @@ class RunFolder:
             origin.folder, "begun-from", f"{name}.{digest(os.fsencode(self.path)).hex()}.pin"
         )
         try:
-            pin.parent.mkdir(exist_ok=True)
-            write_file(pin, os.fsencode(self.path))
+            self._leave_pin(pin)
         except OSError as error:
             log.warning(
                 "the run in %s may delete what this one begins from: %s", origin.folder, error
             )
+
+    def _leave_pin(self, pin: Path) -> None:
+        """The other run may be another user's, and prunes nothing unless it can list its pins."""
+        with contextlib.suppress(OSError):  # It is there already, or the storage has no modes.
+            pin.parent.mkdir()
+            shutil.copymode(pin.parent.parent, pin.parent)
+        write_file(pin, os.fsencode(self.path))
 
     def chip_ids(self, attempts: Iterable[int]) -> bytes:
         """The chips of the launches that had these attempts."""

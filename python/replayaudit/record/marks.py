@@ -7,6 +7,7 @@ in its part of the ledger. The new run's service is told where to look for what 
 import contextlib
 import json
 import logging
+import os
 import subprocess
 from pathlib import Path
 from typing import Any
@@ -20,6 +21,7 @@ from replayaudit.record.spool import ATTEMPTS_TIMEOUT, find_command, nodes_of
 from replayaudit.settings import ACCEPT_DOUBTFUL
 
 _TIMEOUT = "30s"
+_CREDENTIAL = "REPLAYAUDIT_CREDENTIAL"
 _UNKNOWN_RUN = 4  # an exit code of the command
 #: The command bounds its own waits, to less than this. But the storage may hang under it.
 _COMMAND_LIMIT_S = 15 * 60
@@ -131,7 +133,10 @@ def _former_services_mark(own: RunFolder, notes: Path, lineage: Lineage, service
             return ""  # The ledger was taken along, or only the addresses are new.
         is_new = True
     try:
-        listed = _listed(str(own.path), former, _TIMEOUT if is_new else ATTEMPTS_TIMEOUT)
+        if is_new and os.environ.get(_CREDENTIAL) and own.had_plain_service(lineage.attempt):
+            listed = _listed_by_plain(str(own.path), former)
+        else:
+            listed = _listed(str(own.path), former, _TIMEOUT if is_new else ATTEMPTS_TIMEOUT)
     except OSError as error:
         if not is_new:  # As in any outage, a job may go on from the path that it is given.
             log.warning("replayaudit: no service can say whether %s is still sound", notes)
@@ -196,14 +201,25 @@ def _folder_of(notes: Path, manifest: dict[str, Any], own: RunFolder) -> RunFold
     return None
 
 
-def _listed(run: str, service: str, timeout: str = _TIMEOUT) -> list[dict[str, Any]]:
+def _listed_by_plain(run: str, service: str) -> list[dict[str, Any]]:
+    """Asks a service that had no TLS, for a job that has. It may have got TLS since."""
+    with contextlib.suppress(OSError):
+        return _listed(run, service, ATTEMPTS_TIMEOUT)
+    return _listed(run, service, env={**os.environ, _CREDENTIAL: ""})
+
+
+def _listed(
+    run: str, service: str, timeout: str = _TIMEOUT, env: dict[str, str] | None = None
+) -> list[dict[str, Any]]:
     """The run's checkpoints, if the service knows any. Raises OSError if it does not say."""
     if not service:
         return []
     command = [find_command(), "checkpoints", run, "--service", service, "--json"]
     command += "--limit", "100000", "--timeout", timeout
     try:
-        asked = subprocess.run(command, capture_output=True, text=True, timeout=_COMMAND_LIMIT_S)
+        asked = subprocess.run(
+            command, capture_output=True, text=True, timeout=_COMMAND_LIMIT_S, env=env
+        )
     except subprocess.TimeoutExpired as error:
         raise OSError(error) from None
     if asked.returncode == _UNKNOWN_RUN:
