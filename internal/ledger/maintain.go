@@ -34,6 +34,7 @@ func (l *Ledger) maintain(m *member) {
 	var leader report
 	for steady := false; m.ctx.Err() == nil; l.rest(m, steady) {
 		steady = false
+		l.leaveWithoutFiles(m)
 		r, head, err := m.readRoster(m.ctx)
 		if err != nil {
 			continue // damage has already stopped the member

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -104,7 +105,11 @@ func (l *Ledger) serve(ctx context.Context, r roster) error {
 		node.Stop()
 	}
 	node.HardStop()
-	return context.Cause(m.ctx)
+	if err = context.Cause(m.ctx); errors.Is(err, errAway) {
+		l.failed(err.Error())
+		return cmp.Or(files.await(ctx), errors.New("its files are back, and it is about to join again"))
+	}
+	return err
 }
 
 // fail stops the member, and returns err as an ErrUnavailable. The node then asks to be admitted again, and

@@ -2,11 +2,13 @@ package ledger
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"sync"
+	"syscall"
 
 	"github.com/replayaudit/replayaudit/internal/ledger/etcd"
 )
@@ -16,6 +18,9 @@ import (
 
 // errReplaced is final. To start again could take the files from their new writer, or begin an empty ledger.
 var errReplaced = errors.New("its files were replaced while it ran; see that nothing else uses its folder, and restart it")
+
+// errAway lasts until the files are back. If every node went on without them, they would begin an empty ledger.
+var errAway = errors.New("its files cannot be found; put them back, or restart it to copy the ledger from the other nodes")
 
 // confirm returns an error unless what member m has read or written so far will be found by the next start.
 func (l *Ledger) confirm(m *member) error {
@@ -27,6 +32,21 @@ func (l *Ledger) confirm(m *member) error {
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	return nil
+}
+
+// leaveWithoutFiles stops a member of a cluster whose files are gone. Raft's own messages do not pass confirm, so
+// it would go on leading, or counting towards a majority.
+func (l *Ledger) leaveWithoutFiles(m *member) {
+	if l.cfg.PeerListen == "" {
+		return
+	}
+	switch err := m.files.check(); {
+	case err == nil, errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE): // Those say nothing of the files.
+	case errors.Is(err, errReplaced):
+		m.fail(err)
+	default:
+		m.fail(fmt.Errorf("%w (%w)", errAway, errors.Unwrap(err)))
+	}
 }
 
 // openFiles are those that a member writes to. etcd keeps them open, so no others can get their identities.
@@ -62,6 +82,16 @@ func (f *openFiles) check() error {
 		return errReplaced
 	}
 	return nil
+}
+
+// await returns nil once they are back, unless others take their places or ctx ends.
+func (f *openFiles) await(ctx context.Context) error {
+	for ; ctx.Err() == nil; sleep(ctx, runningPoll) {
+		if err := f.check(); err == nil || errors.Is(err, errReplaced) {
+			return err
+		}
+	}
+	return ctx.Err()
 }
 
 func (d *disk) checkLease() error {

@@ -80,3 +80,27 @@ func TestANodeWhoseFilesAreAwayGoesOnOnceTheyAreBack(t *testing.T) {
 	must(os.Rename(database+".away", database))
 	eventually(t, "it answers", func() bool { _, err := l.Barrier(t.Context()); return err == nil })
 }
+
+func TestANodeLeavesItsClusterWhileItsLogIsAway(t *testing.T) {
+	c := startCluster(t, 3)
+	roles := c.roles()
+	hideLog := func(n *node) (putBack func()) {
+		segments, err := filepath.Glob(filepath.Join(n.Dir, currentDir, "member/wal/*.wal"))
+		must(err)
+		must(os.Rename(segments[0], segments[0]+".away"))
+		n.awaitReason(errAway.Error())
+		return func() { must(os.Rename(segments[0]+".away", segments[0])) }
+	}
+	roles[0].write("a")
+	first := hideLog(roles[0])
+	roles[1].write("b")
+	leader, follower := roles[1], roles[2]
+	if c.roles()[0] == follower {
+		leader, follower = follower, leader
+	}
+	second := hideLog(follower)
+	leader.awaitReason("without a leader")
+	first()
+	second()
+	c.expect("a b", roles...)
+}
