@@ -84,10 +84,9 @@ func (s *server) Revoke(ctx context.Context, request *api.RevokeRequest) (*api.R
 	}
 	after := s.revocations.end()
 	entry := &api.Revocation{Holder: request.Holder, Keep: request.Keep, Note: request.Note, Operator: caller.Name, Time: timestamppb.Now()}
-	if !s.revocations.endsWith(entry) {
-		if err := s.revocations.checkNotReplaced(request); err != nil {
-			return nil, invalid(err)
-		}
+	if isNew, err := isNewRevocation(request, s.revocations.list()); err != nil {
+		return nil, invalid(err)
+	} else if isNew {
 		if err := s.revocations.append(ctx, after, []*api.Revocation{entry}); err != nil {
 			return nil, unavailable("the revocation may not have been recorded; try again: %s", client.Message(err))
 		}
@@ -132,27 +131,24 @@ func (s *server) shutsNodesOut(ctx context.Context, nodes []ledger.Peer, holder 
 	return refused.Load() > 1 || refused.Load() == 1 && keep == ""
 }
 
-// endsWith reports whether an entry only repeats the last one about its holder.
-func (r *revocations) endsWith(entry *api.Revocation) bool {
-	for _, last := range slices.Backward(r.list()) {
-		if last.Holder == entry.Holder {
-			return last.Keep == entry.Keep && last.Note == entry.Note
-		}
+// isNewRevocation reports whether a request is to be recorded. A command that is given again is, though it changes
+// nothing, so that no request from before it fits any more. A second copy of one request is not.
+//
+// It refuses a request that is older than its holder's last entry. That was held up, or sent twice, and would undo
+// the entry. If it does not say what it follows, only a repeat of an earlier entry shows.
+func isNewRevocation(request *api.RevokeRequest, all []*api.Revocation) (bool, error) {
+	earlier := slices.DeleteFunc(slices.Clone(all), func(old *api.Revocation) bool { return old.Holder != request.Holder })
+	repeats := func(old *api.Revocation) bool { return old.Keep == request.Keep && old.Note == request.Note }
+	fits := request.Follows != nil && int(*request.Follows) == len(earlier)
+	switch {
+	case len(earlier) > 0 && repeats(earlier[len(earlier)-1]):
+		return fits, nil
+	case request.Follows != nil && !fits:
+		return false, fmt.Errorf("another revocation of %s was recorded meanwhile; 'replayaudit revoke' lists it", request.Holder)
+	case slices.ContainsFunc(earlier, repeats):
+		return false, fmt.Errorf("that was recorded before, and a later revocation of %s has replaced it; to record it again, give another note", request.Holder)
 	}
-	return false
-}
-
-// checkNotReplaced refuses a request that is older than its holder's last entry. It was held up, or sent twice, and
-// would undo that. If it does not say what it follows, only a repeat of an earlier entry shows.
-func (r *revocations) checkNotReplaced(request *api.RevokeRequest) error {
-	earlier := slices.DeleteFunc(slices.Clone(r.list()), func(old *api.Revocation) bool { return old.Holder != request.Holder })
-	if request.Follows != nil && int(*request.Follows) != len(earlier) {
-		return fmt.Errorf("another revocation of %s was recorded meanwhile; 'replayaudit revoke' lists it", request.Holder)
-	}
-	if slices.ContainsFunc(earlier, func(old *api.Revocation) bool { return old.Keep == request.Keep && old.Note == request.Note }) {
-		return fmt.Errorf("that was recorded before, and a later revocation of %s has replaced it; to record it again, give another note", request.Holder)
-	}
-	return nil
+	return true, nil
 }
 
 // nodesBehind has every node catch up with the ledger, and returns those that did not say so in time.
