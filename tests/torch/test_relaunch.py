@@ -45,3 +45,12 @@ def test_a_supervised_job_does_not_go_back_to_the_path_that_it_began_from(tmp_pa
     assert begins_at(job, 4) == 0
     job.env["REPLAYAUDIT_RESUME"] = str(tmp_path / "out/step-2")
     assert begins_at(job, 5, REPLAYAUDIT_OFFERED=str(tmp_path / "out/step-4")) == 4
+
+
+def test_a_retry_after_a_save_that_was_cut_short_does_not_undo_a_rollback(tmp_path, service):
+    job = Job(tmp_path, service, SCRIPT, ranks=1)
+    assert begins_at(job, 4) == 0
+    job.env |= {"REPLAYAUDIT_RESUME": str(tmp_path / "out/step-2"), "SLURM_JOB_ID": "7"}
+    assert begins_at(job, 3) == 2
+    (tmp_path / "out/replayaudit/attempt-2-step-4").mkdir()
+    assert begins_at(job, 3, SLURM_RESTART_COUNT="1") == 2

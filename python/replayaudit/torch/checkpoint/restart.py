@@ -65,13 +65,8 @@ def choose(
 
     Raises SetupError if the run has checkpoints and none can be trusted.
     """
-    if is_ordered(settings) and _is_spent(world, settings):
-        path, problem = foreign.as_rank_0_sees(
-            world, lambda: _look_up(world, settings, None, True, origin)
-        )
-        refuse(world, problem, when=not settings.report_only)
-        if path:
-            return Path(path)
+    if is_ordered(settings) and (since := _saved_since_the_order(world, settings, origin)):
+        return since
     if is_ordered(settings):
         if _given(settings) == FROM_SCRATCH:
             return None
@@ -88,18 +83,28 @@ def choose(
     return Path(path) if path else None
 
 
-def _is_spent(world: World, settings: TorchSettings) -> bool:
-    """Whether a scheduler retries a job that has obeyed its order, and has saved since."""
+def _saved_since_the_order(
+    world: World, settings: TorchSettings, origin: Path | None
+) -> Path | None:
+    """Where a scheduler's retry goes on, if its job has obeyed its order and has saved since."""
     agents = relaunch.agents_of(world)
 
-    def look() -> bool:
-        saved = (each[0] for each in _points(world) if not is_there(_failure_note(world, each)))
-        last = max(saved, default=0)
+    def look() -> tuple[str, str]:
+        points = _points(world)
+        before = max((attempt for attempt, _ in points), default=0)
+        before = relaunch.first_use_of(_given(settings), world.folder.path, agents, before)
         if OFFERED in os.environ:  # The order is in the script, and `supervise` has a newer one.
-            return bool(last)
-        return last > relaunch.first_use_of(_given(settings), world.folder.path, agents, last)
+            before = 0
+        if all(each[0] <= before or is_there(_failure_note(world, each)) for each in points):
+            return "", ""
+        path, problem = _look_up(world, settings, None, True, origin)
+        # If those saves were cut short, the service offers the training that the order has left.
+        offered = _own_lineage(world, Path(path)) if path else None
+        return path if offered and offered.attempt > before else "", problem
 
-    return foreign.as_rank_0_sees(world, look)
+    path, problem = foreign.as_rank_0_sees(world, look)
+    refuse(world, problem, when=not settings.report_only)
+    return Path(path) if path else None
 
 
 def note_failed(world: World, lineage: Lineage, path: Path | None, again: bool = False) -> None:
