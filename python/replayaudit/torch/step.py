@@ -43,6 +43,7 @@ from replayaudit.torch.check.levels import Level
 from replayaudit.torch.check.placements import PlacedCopies
 from replayaudit.torch.check.update import UpdateCheck
 from replayaudit.torch.checkpoint import buckets, saving
+from replayaudit.torch.checkpoint.exports import Exports
 from replayaudit.torch.checkpoint.failures import Failures
 from replayaudit.torch.checkpoint.objects import whole_fingerprint
 from replayaudit.torch.checkpoint.shared import SharedValues
@@ -159,6 +160,7 @@ class Stepper:
         #: The same as the last step left them, if they were taken before its commit.
         self._left: list[Fingerprint] = []
         self._update: Update | None = None
+        self.exports = Exports()
         self._unfinished = Unfinished(world, self._runner)
         step_log.plans = self._runner.plans.found
         #: Is open while a gradient or an update is being watched.
@@ -372,6 +374,7 @@ class Stepper:
             update.check.resolve()
         if not (update and (update.check.failed() or update.check.changed())):
             return None
+        self.exports.doubt_update()
         note = f"{world.chip.name}: its last update failed a check, too late for an inquest"
         return Finding(spoiled=True, unresolved=note, suspects={world.chip.name})
 
@@ -495,6 +498,8 @@ class Stepper:
             self._update.saved = fingerprints_of(state.persistent_buffers())
         self.held.hold(list(self._carried().values()))
         self._watching.enter_context(self._update.threads.noting())
+        self._watching.enter_context(self._update.threads.noting_handlers())
+        self.exports.begin_update(grade)
         self._watching.enter_context(
             self._runner.watching(step, "update", check.on_call, check.run)
         )
@@ -544,6 +549,8 @@ class Stepper:
         moot = sums["replicas"] or world.lineage.grade == Grade.tainted
         sums["replicas"] += self._copies.differ(0 if moot else sums["copies"])
         reasons = reasons_in(sums | {"exchange": bool(failed)})
+        if reasons:
+            self.exports.doubt_update()
         inquest = UpdateInquest(
             self._witness, self._state, replicas, self._response, self._numbers, self._copies
         )
@@ -578,6 +585,7 @@ class Stepper:
             self.manager.sample_passed()
         self._has_updated |= state != world.lineage.state
         world.advance(state, update.grade, state)
+        self.exports.end_update()
         attempt, reached = world.lineage.attempt, self._reached(update)
         self.step_log.add(replace(update.entry, attempt=attempt, reached=reached))
         world.spool.note(f"{attempt} {world.lineage.step} {world.rank} {reached:016x}\n")

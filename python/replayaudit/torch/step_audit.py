@@ -407,7 +407,7 @@ class StepAudit:
         self._position = restart.DataPosition(world, self._settings, checkpoint)
         self._stepper.tally_state()
         since.began = world.lineage.state
-        self._exports = exports.Exports(None if self._proof else world)
+        self._exports = self._stepper.exports = exports.Exports(None if self._proof else world)
         self._exports.follow(self._state.modules)
         for each in self._state.optimizers:
             each.register_step_pre_hook(self._stepping)

@@ -15,7 +15,7 @@ from typing import Any
 
 from torch import nn
 
-from replayaudit.evidence_pb2 import Grade
+from replayaudit.evidence_pb2 import Grade, Lineage
 from replayaudit.group.world import World
 from replayaudit.record import checkpoint
 from replayaudit.record.files import write_file
@@ -35,6 +35,24 @@ class Exports:
         #: Whether the weights may hold an error that the lineage does not show.
         self.is_spoiled = False
         self._is_paused = False
+        #: The grade of the step whose update is not verified yet, and the notes written since.
+        self._open: Grade | None = None
+        self._unverified: dict[Path, tuple[Lineage, list[str]]] = {}
+
+    def begin_update(self, grade: Grade) -> None:
+        self._open = grade
+
+    def doubt_update(self) -> None:
+        """Taints what was saved of it. Neither a repair nor a later proof reaches those files."""
+        for path, (lineage, digests) in self._unverified.items():
+            lineage.grade = Grade.tainted
+            with _logging_failure(path):
+                if (ownership.sidecar_folder(path) / NOTE).exists():
+                    self._write(path, lineage, digests)
+
+    def end_update(self) -> None:
+        self._open = None
+        self._unverified.clear()
 
     @contextlib.contextmanager
     def paused(self) -> Iterator[None]:
@@ -58,14 +76,28 @@ class Exports:
             return
         lineage, path = copy.deepcopy(world.lineage), Path(path)
         lineage.grade = Grade.tainted if self.is_spoiled else min(lineage.grade, Grade.screened)
-        facts = {"run": world.key.hex(), "folder": str(world.folder.path), "problem": ""}
-        try:
-            if not ownership.is_audited(path) and (digests := _digests(path)):
-                text = checkpoint.manifest_text(lineage, weights=sorted(digests), **facts)
-                (notes := ownership.sidecar_folder(path) / NOTE).mkdir(parents=True, exist_ok=True)
-                write_file(notes / checkpoint.MANIFEST, text)
-        except OSError as error:
-            logging.getLogger("replayaudit").error("%s has no note of its run: %s", path, error)
+        if self._open is not None:
+            lineage.step, lineage.grade = world.step, min(lineage.grade, self._open)
+        with _logging_failure(path):
+            if not ownership.is_audited(path) and (digests := sorted(_digests(path))):
+                self._write(path, lineage, digests)
+                if self._open is not None:
+                    self._unverified[path.absolute()] = lineage, digests
+
+    def _write(self, path: Path, lineage: Lineage, digests: list[str]) -> None:
+        assert self._world
+        facts = {"run": self._world.key.hex(), "folder": str(self._world.folder.path)}
+        text = checkpoint.manifest_text(lineage, weights=digests, problem="", **facts)
+        (notes := ownership.sidecar_folder(path) / NOTE).mkdir(parents=True, exist_ok=True)
+        write_file(notes / checkpoint.MANIFEST, text)
+
+
+@contextlib.contextmanager
+def _logging_failure(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        logging.getLogger("replayaudit").error("cannot note the lineage of %s: %s", path, error)
 
 
 _followed = weakref.WeakKeyDictionary[nn.Module, Exports]()

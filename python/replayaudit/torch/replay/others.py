@@ -11,6 +11,7 @@ from typing import Any
 
 #: The key that stands for a closure's variable in its cell.
 CELL = "cell_contents"
+_SIGNALS = signal.valid_signals()
 
 
 @dataclass(slots=True)
@@ -44,7 +45,7 @@ class Theirs:
 
 def handlers() -> dict[int, Callable[..., object]]:
     """The script's handlers of signals."""
-    found = {number: signal.getsignal(number) for number in signal.valid_signals()}
+    found = {number: signal.getsignal(number) for number in _SIGNALS}
     return {n: f for n, f in found.items() if callable(f) and f is not signal.default_int_handler}
 
 
@@ -57,18 +58,28 @@ def handlers_interrupt() -> bool:
 def putting_off_signals() -> Iterator[None]:
     """The handler of a signal that arrives within it runs as it ends."""
     arrived: dict[int, Callable[[], object]] = {}
+    try:
+        with handling_by(partial(_note, arrived)):
+            yield
+    finally:
+        for handle in arrived.values():
+            handle()
+
+
+@contextlib.contextmanager
+def handling_by(stand_in: Callable[..., object]) -> Iterator[None]:
+    """Calls it in place of each handler, with that handler and its arguments."""
     real = handlers() if handlers_interrupt() else {}
-    stand_ins = {number: partial(_note, arrived, each) for number, each in real.items()}
+    stand_ins = {number: partial(stand_in, each) for number, each in real.items()}
     try:
         for number, each in stand_ins.items():
             signal.signal(number, each)
         yield
     finally:
         for number, each in stand_ins.items():
-            if signal.getsignal(number) is each:
+            # Another thread may end the audit, and cannot set handlers.
+            if signal.getsignal(number) is each and handlers_interrupt():
                 signal.signal(number, real[number])
-        for handle in arrived.values():
-            handle()
 
 
 def _note(

@@ -14,13 +14,14 @@ from types import FrameType
 from typing import Any
 
 from replayaudit.torch import internals
+from replayaudit.torch.replay.others import handling_by
 from replayaudit.torch.replay.outside import LOGS
 
 OTHER_THREAD = (
-    "its update differs, but its thread {} was running, and a write by that looks the same. If it "
+    "its update differs, but its {} was running, and a write by that looks the same. If it "
     "comes back on another host, look for it in the software"
 )
-_UNNAMED = "without a name"
+_UNNAMED = "thread without a name"
 #: The modules whose threads run none of the script's code that could reach the state.
 _HARMLESS = (
     *("replayaudit.", "multiprocessing.queues.", "shutil.", *LOGS),
@@ -30,7 +31,7 @@ _HARMLESS = (
 
 class OtherThreads:
     def __init__(self) -> None:
-        #: The name of the first thread that could have written, or "".
+        #: The first thread or handler that could have written, or "".
         self.writer = ""
 
     @contextlib.contextmanager
@@ -48,6 +49,15 @@ class OtherThreads:
             yield
         self._note_bare_threads()
 
+    def noting_handlers(self) -> contextlib.AbstractContextManager[None]:
+        """Notes a signal's handler if it runs. That may be inside a call, where nothing sees it."""
+
+        def handle(handler: Callable[..., object], number: int, frame: FrameType | None) -> None:
+            self.writer = self.writer or f"handler of signal {number}"
+            handler(number, frame)
+
+        return handling_by(handle)
+
     def _note_bare_threads(self) -> None:
         """Those that run Python, and that `_thread` or native code has started."""
         for key, stack in other_stacks().items():
@@ -64,7 +74,7 @@ class OtherThreads:
 
     def _note(self, thread: threading.Thread) -> None:
         if not self.writer and not _is_harmless(thread):
-            self.writer = thread.name or _UNNAMED
+            self.writer = f"thread {thread.name}" if thread.name else _UNNAMED
 
 
 def other_stacks() -> dict[int, list[FrameType]]:

@@ -132,7 +132,7 @@ class UpdateInquest:
     ) -> Finding:
         """`never_agreed` says that this was the job's first update.
 
-        `thread` is the name of another that could have written to the state during it, or "".
+        `thread` names another, or a handler, that could have written to the state during it, or "".
         """
         world, calls, failed = self._world, CallInquest(self._witness, reasons[0]), check.failed()
         calls.by_sample = "disputes" in reasons and "alarms" not in reasons
