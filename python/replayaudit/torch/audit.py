@@ -117,10 +117,10 @@ class Audit(StepAudit):
             if isinstance(each, FSDPModule):  # An evaluation leaves the root's weights gathered.
                 each.reshard()
         devices = (local(weight).device for each in as_list(model) for weight in each.parameters())
-        super().__init__(next(devices, torch.device("cpu")), folder=folder, **options)
-        self._first_step = 0
         #: While the loop's body runs: the steps done before it.
         self._turn: int | None = None
+        super().__init__(next(devices, torch.device("cpu")), folder=folder, **options)
+        self._first_step = 0
         #: Whether any optimizer has stepped in this turn.
         self._has_stepped = False
         #: Where the loop runs. A loader's worker that is forked has a copy of it.
