@@ -1,0 +1,9 @@
+# `supervise` gives its verifier other arguments
+
+**How it showed.** An independent review of the operator's tools passed `--resume "$REPLAYAUDIT_RESUME"` to a Lightning script that saves its arguments as hyperparameters. The proof withdrew the healthy run, and made a host a suspect.
+
+**Cause.** A verifier's command gets `verify-only` in that variable, and a proof compares hyperparameters.
+
+**Still open.** No fix was tried. That value [keeps a verifier without its order from training](bug-supervised-verifier-trains-a-second-job.md), and an empty one would still differ from a restarted job's path. The launcher reads the variable itself, so the argument can be left out.
+
+**Test.** `tests/frameworks/test_lightning_arguments.py`, which is expected to fail.
