@@ -80,6 +80,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [An independent review of the service's rules](independent-review-of-the-services-rules.md), and of data that an earlier release stored |
 | | [An independent review of reruns, time-outs and restarts](independent-review-of-reruns-and-restarts.md) |
 | | [An independent review of the tests that the seven rules changed](independent-review-of-the-changed-tests.md) |
+| | [An independent review of the tests changed since 25607662](independent-review-of-the-tests-changed-since-25607662.md) |
 | | [Independent reviews of the fixes after release 0.3](independent-review-of-the-fixes.md), and [of the later ones](independent-review-of-the-later-fixes.md) |
 | | [An independent check of the promises](independent-check-of-the-promises-after-the-rules.md), and a hook that drained a healthy host |
 | | [Testers try to break the system](testers-try-to-break-the-system.md) |
