@@ -355,7 +355,8 @@ def test_but_a_fault_in_the_first_step_after_such_a_copy_still_withdraws(tmp_pat
     job.train(output := tmp_path / "out")
     job.env["REPLAYAUDIT_HOST"] = "v{rank}"
     assert job.train(output, REPLAYAUDIT_VERIFY=str(output / "step=3.ckpt"))[0].error == ""
-    endings = job.train(output, faults=[fault(4)], REPLAYAUDIT_VERIFY=str(output / "step=6.ckpt"))
+    faults = [fault(4, on_recompute="identical")]
+    endings = job.train(output, faults=faults, REPLAYAUDIT_VERIFY=str(output / "step=6.ckpt"))
     assert "Checkpoints from step 4 are withdrawn" in endings[0].error
 
 
@@ -840,11 +841,12 @@ def test_a_fault_after_a_shifted_generator_is_refused_until_the_proof_begins_ear
     edits = WITHIN_AN_EPOCH["a stateful loader"][2] | DRAWS_NOTHING
     verify = after_a_first_proof(tmp_path, service, "every_n_train_steps=2", 2, edits)
     assert "was saved within an epoch" in verify()
-    error = verify(faults=[fault(3, bits=[22])])
+    faults = [fault(3, bits=[22], on_recompute="identical")]
+    error = verify(faults=faults)
     assert error.startswith("SetupError") and "step 3 differs" in error
     assert "was saved within an epoch" in error
     shutil.rmtree(tmp_path / "out/replayaudit/attempt-1-step-2-verified")
-    assert "from step 3 are withdrawn" in verify(faults=[fault(3, bits=[22])])
+    assert "from step 3 are withdrawn" in verify(faults=faults)
 
 
 @pytest.mark.parametrize("at_epoch_end", [True, False])
