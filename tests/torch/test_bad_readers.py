@@ -1,13 +1,16 @@
 """What one host cannot read, or reads wrongly, is neither damaged nor absent."""
 
 import errno
+from pathlib import Path
 
 import pytest
 
 from replayaudit.record.checkpoint import DAMAGED, DamageError
-from replayaudit.torch.checkpoint import shards
+from replayaudit.torch.checkpoint import ownership, shards
 from replayaudit.torch.replay.proof_folder import finished_copies
+from tests.support.framework_jobs import Job
 from tests.torch.small_jobs import DDP, mlp, run
+from tests.torch.test_restarts import begins_at
 
 
 def reads_with(me, error=None, where=""):
@@ -46,3 +49,16 @@ def test_a_clean_copy_that_cannot_be_read_is_not_taken_for_none(tmp_path):
     (copy := tmp_path / "attempt-1-step-2-verified").symlink_to(copy)
     with pytest.raises(OSError, match=copy.name):
         finished_copies(tmp_path)
+
+
+def misread_every_file():
+    ownership.digest_of = lambda _: "misread"
+
+
+def test_a_frameworks_one_host_that_misreads_all_files_marks_none_as_damaged(tmp_path, service):
+    job = Job(tmp_path, service, Path(__file__).with_name("own_framework.py"), ranks=1)
+    assert begins_at(job, 5) == 0
+    job.prepare = misread_every_file
+    assert "may be misreading" in begins_at(job, 5)
+    job.prepare = None
+    assert not list(tmp_path.rglob(DAMAGED)) and begins_at(job, 5) == 4

@@ -24,6 +24,7 @@ from replayaudit.record.files import same_place, write_file
 from replayaudit.record.folder import led_to
 from replayaudit.torch.check.fingerprint import local
 from replayaudit.torch.checkpoint import failures, foreign, ownership, relaunch, restart
+from replayaudit.torch.checkpoint.fallback import first_undamaged
 from replayaudit.torch.checkpoint.foreign import Framework, Pending
 from replayaudit.torch.checkpoint.keeping import Keeper, hash_origin
 from replayaudit.torch.internals import unwatched
@@ -186,18 +187,14 @@ class FrameworkAudit(StepAudit):
         if not self._may_go_on("resume_point", "not started"):
             return asked
         with self._auditing():
-            world, path = self._world, self._choose(asked, newest)
-            while (
-                path
-                and foreign.has_manifest(self._world, path)
-                and (damage := foreign.find_damage(world, path))
-            ):
-                older = self._choose(asked, newest)
-                refuse(world, damage if older in (path, None) else "")
-                if world.rank == 0:
-                    log.warning("%s. Falling back to %s", damage, older)
-                path = older
-            self._resumed = path
+            world = self._world
+
+            def damage_in(path: Path) -> str:
+                return foreign.find_damage(world, path) if foreign.has_manifest(world, path) else ""
+
+            self._resumed = first_undamaged(
+                world, lambda: self._choose(asked, newest), damage_in, foreign.sidecar_folder
+            )
         return self._resumed
 
     def start(

@@ -23,11 +23,11 @@ from torch import Tensor
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Checkpoint, File, Lineage
 from replayaudit.group.world import World
-from replayaudit.job import PeerLostError
 from replayaudit.record import checkpoint, reporting
 from replayaudit.record.files import sync_folder, write_file
 from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, local
 from replayaudit.torch.checkpoint import copies, failures, formats, metadata, shards
+from replayaudit.torch.checkpoint.fallback import first_undamaged
 from replayaudit.torch.checkpoint.metadata import Slots
 from replayaudit.torch.checkpoint.shards import Record
 from replayaudit.torch.checkpoint.state import TRIES, SmallState, State, resolved
@@ -40,10 +40,6 @@ MAX_WRONG_FILES = 8
 #: What reading a wrong file, or one of another job, can raise.
 _UNREADABLE = (OSError, RuntimeError, ValueError, LookupError, EOFError, pickle.UnpicklingError)
 _MOST_GPUS = 128
-_LONE_READER = (
-    "The job's one host found a newer checkpoint damaged too, so it may be misreading them. Try "
-    "another host, or move the damaged ones out of the folder"
-)
 
 log = logging.getLogger("replayaudit")
 
@@ -122,30 +118,11 @@ def resume(world: World, state: State, choose: Callable[[], Path | None]) -> Pat
     asked again. Raises SetupError if that gives the same path, or if the job does not fit the
     checkpoint.
     """
-    path, passed_over = choose(), 0
-    with contextlib.ExitStack() as take_back:
-        while path and (damage := _find_damage(world, path)):
-            if world.roster.host_count == 1:  # Its word counts only if it reads the next one well.
-                take_back.callback(_unmark, world, path)
-                refuse(world, f"{damage}. {_LONE_READER}", when=passed_over)
-            older = choose()
-            refuse(world, damage if older in (path, None) else "")
-            if world.rank == 0:
-                log.warning("%s. Falling back to %s", damage, older)
-            path, passed_over = older, passed_over + 1
-        take_back.pop_all()
+    path = first_undamaged(world, choose, lambda each: _find_damage(world, each))
     if path:
         world.lineage, problem = _load(world, state, path)
         refuse(world, problem or (world.folder.take_in(path) if world.rank == 0 else ""))
     return path
-
-
-def _unmark(world: World, path: Path) -> None:
-    if world.rank == 0:
-        with _warn_if_unwritable(path, []):
-            (path / checkpoint.DAMAGED).unlink(missing_ok=True)
-    with contextlib.suppress(PeerLostError):  # A launcher kills all ranks once one has failed.
-        world.side_channel.barrier()
 
 
 def load(world: World, state: State, path: Path) -> tuple[Lineage, str]:
