@@ -28,6 +28,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Are the files still there?](are-the-files-still-there.md) |
 | | [Evidence that comes late, or never](late-and-missing-evidence.md) |
 | | [Only a clean checkpoint is recommended](only-clean-is-recommended.md) |
+| | [Independent reviews for 0.4.0.dev4](independent-reviews-for-0.4.0.dev4.md), and [what its fixes cost](what-the-fixes-of-0.4.0.dev4-cost.md) |
 | | [The work that did not land](the-work-that-did-not-land.md), and why CI refused it |
 | | [Facts, and one function for a checkpoint's standing](facts-and-standing.md) |
 | | [What a naming says of earlier checkpoints](doubting-earlier-steps.md) |
@@ -91,6 +92,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 
 One file for each: how it showed, its cause, the fix, the test and the cost. [The README](../README.md#known-issues) lists those that are open.
 
+- [A DDP job restarted with other bits if the audit had the bare model, or within an accumulation](bug-ddp-restarts-with-other-bits.md)
 - [A DDP job that made a backward pass before its `Audit` crashed at every restart](bug-a-dry-run-crashes-every-restart.md)
 - [A DDP job whose steps cannot be run again restarted with other bits](bug-job-without-reruns-restarts-with-other-bits.md)
 - [A DDP whose gradients were dropped counted as not yet trained](bug-a-ddp-with-dropped-gradients-looks-untrained.md)
@@ -122,10 +124,13 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A blind agent hid a deleted checkpoint](bug-blind-agent-hides-a-loss.md)
 - [A brief outage hid the proved checkpoint](bug-brief-outage-hides-the-proved-checkpoint.md)
 - [A caller with no credential could exhaust a node's memory](bug-no-credential-needed-to-exhaust-a-nodes-memory.md)
+- [A case from before a repair barred the repaired chip](bug-old-case-bars-a-repaired-chip.md)
+- [A change of weights before the gradient was counted to the step before](bug-a-change-before-the-gradient-counts-to-the-step-before.md)
 - [A changed frozen weight that a Lightning module's `state_dict` leaves out was not missed](bug-a-weight-that-state-dict-leaves-out.md)
 - [A changed hook heard of no standing verdict](bug-changed-hook-hears-of-no-standing-verdict.md)
 - [A checkpoint could make the unpickler follow any pointer](bug-the-unpicklers-allow-list-is-not-memory-safe.md)
 - [A checkpoint of a folder with the same key destroyed earlier training](bug-a-folder-with-the-same-key-destroys-earlier-training.md)
+- [A checkpoint that the script named was swapped for another](bug-a-named-checkpoint-is-swapped.md)
 - [A checkpoint that verifiers had refuted stayed on offer](bug-refuted-checkpoint-stays-on-offer.md)
 - [A checkpoint that was put back stayed lost](bug-restored-checkpoint-stays-lost.md)
 - [A checkpoint with an adapter was certified though it lacked trained weights](bug-an-adapters-checkpoint-lacks-trained-weights.md)
@@ -149,6 +154,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A failed first save blocks every restart](bug-failed-first-checkpoint-blocks-restarts.md)
 - [A failed sample left the corrupt rescue checkpoint on offer](bug-failed-sample-leaves-corrupt-rescue-on-offer.md)
 - [A failed sample whose case was still open left no note in the folder](bug-an-open-failed-sample-leaves-no-note.md)
+- [A failed start added an error at exit](bug-a-failed-start-adds-an-error-at-exit.md)
 - [A failover forgot a member](bug-failover-forgets-a-member.md)
 - [A fault hides in a first run that never repeats](bug-fault-hides-in-a-first-run-that-never-repeats.md)
 - [A fault in a compiled kernel that only one stage has named nobody](bug-a-fault-in-one-stages-compiled-kernel-names-nobody.md)
@@ -161,8 +167,11 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A flip after a product's rounding was missed on a CPU](bug-fault-tests-that-the-screen-cannot-pass.md)
 - [A flip in the audit's copy of the state gave a corrupt `clean` checkpoint](bug-a-state-is-adopted-unchecked.md)
 - [A folder that was rolled back in place reused an attempt's number (narrowed, and still open)](bug-folder-rolled-back-in-place-reuses-an-attempt.md)
+- [A folder's failed attempt tainted the training that it then took in](bug-heirs-old-attempt-taints-its-training.md)
 - [A follower with a larger quota hid a full ledger](bug-larger-quota-hides-a-full-ledger.md)
+- [A framework's job on one misreading host marked every checkpoint as damaged](bug-a-lone-reader-condemns-a-frameworks-checkpoints.md)
 - [A framework's proof gave back a checkpoint that it passed without comparing](bug-frameworks-proof-gives-back-what-it-passes.md)
+- [A framework's proof gives back only its target](bug-a-frameworks-proof-gives-back-only-its-target.md)
 - [A framework's restart took a read error for absence](bug-a-frameworks-restart-takes-a-read-error-for-absence.md)
 - [A frozen network that was built in `on_fit_start` tainted a healthy Lightning job](bug-a-late-frozen-network-taints.md)
 - [A full folder killed rank 0 of a job that repairs, and left the others waiting](bug-full-folder-ends-a-job-that-repairs.md)
@@ -172,6 +181,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A function that reads its summed gradient had other bits after a restart](bug-a-restart-keeps-a-run-with-other-buckets.md)
 - [A further optimizer whose state began as zeros passed for a saved one](bug-zeros-pass-for-a-saved-optimizer.md)
 - [A fused optimizer dropped the fingerprints of gradients that it had yet to read](bug-a-fused-optimizer-drops-gradients-fingerprints.md)
+- [A group that was added for weights outside the model made every later checkpoint unusable](bug-an-added-group-makes-checkpoints-unusable.md)
 - [A grown cluster became two ledgers after a disk swap](bug-grown-cluster-splits-after-a-disk-swap.md)
 - [A hangup or a closed log left the job unwatched](bug-supervise-dies-and-leaves-its-job.md)
 - [A healthy pipeline was suspected on an older PyTorch](bug-healthy-pipeline-is-suspected-on-old-pytorch.md)
@@ -182,7 +192,10 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A host that had filled the ledger could not be revoked](bug-a-full-ledger-refuses-a-revocation.md)
 - [A host's certificate can make a node read without end](bug-a-certificate-makes-a-node-read-without-end.md)
 - [A job could hang as its audit ended during a background save](bug-a-job-hangs-as-it-ends-during-a-background-save.md)
+- [A job crashed on storage without hard links](bug-storage-without-hard-links.md)
 - [A job that had ended was shown as silent](bug-last-report-is-lost-after-a-backlog.md)
+- [A job trained on a chip that its reopened case had convicted](bug-job-trains-on-a-chip-that-its-reopened-case-convicts.md)
+- [A job without a credential could never ask the service](bug-job-without-a-credential-cannot-ask.md)
 - [A job's evidence went to the previous job's service](bug-evidence-goes-to-another-jobs-service.md)
 - [A job's own service could answer before it had read the evidence that waited](bug-own-service-answers-before-reading-its-spools.md)
 - [A job's own service hung commands and restarts](bug-own-service-hangs-commands-and-restarts.md)
@@ -192,6 +205,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A kill in the first checkpoint's read-back blocked every restart](bug-kill-in-the-first-read-back-blocks-restarts.md)
 - [A kill while a checkpoint was moved aside blocked restarts](bug-kill-while-moving-aside-blocks-restarts.md)
 - [A killed `verify` never passed on what its job had refuted, or given back](bug-a-killed-verify-keeps-what-it-refuted.md)
+- [A label in an optimizer's group excuses a faulty chip](bug-a-label-in-a-group-excuses-a-faulty-chip.md)
 - [A large checkpoint that had lost its files was recommended](bug-large-rotten-checkpoint-is-recommended.md)
 - [A late alarm made `resume` give step 0](bug-late-alarm-gives-step-0.md)
 - [A late repair cleared a newer suspicion](bug-late-repair-clears-a-newer-suspicion.md)
@@ -211,36 +225,49 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A moment that changed just before its call left a wrong weight in the rescue checkpoint](bug-a-moment-that-rots-before-its-call-is-rescued.md)
 - [A moved checkpoint was taken for a second job](bug-a-moved-checkpoint-is-taken-for-a-second-job.md)
 - [A moved run was in doubt again, though its doubt was proved](bug-a-moved-run-is-in-doubt-again.md)
+- [A named CPU trains again under another rank](bug-named-cpu-trains-under-another-rank.md)
 - [A named chip's earlier error was recommended](bug-named-chips-earlier-error-is-recommended.md)
 - [A named witness hid another chip's error](bug-named-witness-hides-another-chips-error.md)
+- [A new leader could judge before it had read of a repair](bug-new-leader-misses-a-repair.md)
 - [A new run lost the mark on another run's checkpoint](bug-new-run-loses-another-runs-mark.md)
 - [A node that may not read a checkpoint called it lost](bug-node-that-may-not-read-calls-checkpoints-lost.md)
 - [A node that outlived an override answered from what was lost](bug-a-node-outlives-an-override.md)
 - [A node that sees no folders missed a doubt about a run's origin](bug-a-node-that-sees-no-folders-misses-an-origins-note.md)
 - [A node that was behind served revoked credentials, and took an override from one](bug-revoked-credential-is-served-by-a-node-that-is-behind.md)
 - [A node whose stream head had rotted skipped a verdict, and answered as if current](bug-a-rotten-head-skips-a-verdict.md)
+- [A node without its files stayed in its cluster](bug-a-node-without-files-stays-in-its-cluster.md)
 - [A note in the spool gave the agent's key away](bug-a-spools-note-gives-the-agents-key-away.md)
+- [A note with a bad checksum read as empty](bug-a-damaged-note-reads-as-empty.md)
 - [A one-machine run could not begin from another's checkpoint](bug-a-one-machine-run-cannot-begin-from-another.md)
 - [A one-off error outside products goes unseen](bug-one-off-outside-products-goes-unseen.md)
+- [A preempted job could not restart, or hung](bug-a-preempted-job-cannot-restart.md)
 - [A product that only one rank computes stopped a healthy job](bug-one-ranks-extra-product-stops-a-healthy-job.md)
 - [A product that resized its `out` had no checksum](bug-a-product-that-resizes-its-out-has-no-checksum.md)
 - [A proof cleared another save of the same step and name](bug-a-proof-clears-another-save-of-the-same-name.md)
 - [A proof from the other save of a restart's step withdrew a healthy Lightning run](bug-proof-from-the-other-save-of-a-restart.md)
 - [A proof of an earlier checkpoint gave back a refuted one](bug-earlier-proof-gives-back-a-refuted-checkpoint.md)
+- [A proof under a run's own service answered no note under a shared one](bug-former-services-proof-answers-no-note.md)
+- [A purge of old files stranded a run](bug-purge-strands-a-run.md)
 - [A query by root locked the owner out of a run](bug-a-query-by-root-locks-the-owner-out-of-a-run.md)
 - [A rank with other settings, or a thread's write, got a healthy chip named](bug-a-rank-with-other-settings-is-named.md)
 - [A rare augmentation got a healthy chip named](bug-rare-augmentation-gets-a-healthy-chip-named.md)
+- [A reopened vote named a healthy chip](bug-reopened-vote-names-a-healthy-chip.md)
 - [A repair counted a step twice in a library's object](bug-repair-counts-twice-in-a-library.md)
 - [A repair crashed on a total that was read-only](bug-repair-crashes-on-a-read-only-total.md)
 - [A repair kept a gradient that came from damaged weights](bug-repair-keeps-a-gradient-from-damaged-weights.md)
 - [A repair trained on the wrong product that a cache had kept](bug-a-repair-trains-on-a-cached-wrong-product.md)
 - [A repaired chip could not be a witness](bug-repaired-chip-cannot-witness.md)
 - [A repaired chip hid a bad network path](bug-repaired-chip-hides-a-bad-path.md)
+- [A repaired chip that was named again stopped no job](bug-chip-that-is-named-again-stops-no-job.md)
 - [A repeated `ledger add` said that the node was not running](bug-adding-a-node-twice-fails.md)
+- [A repeated `revoke` let a late `--keep` in](bug-a-repeated-revoke-lets-a-late-keep-in.md)
 - [A replaced machine answered for its successor, and a verdict was lost](bug-replaced-machine-answers-for-its-successor.md)
+- [A replaced worker needed a checkpoint that retention had deleted](bug-replaced-worker-needs-a-deleted-checkpoint.md)
 - [A report-only job died in a replay](bug-report-only-job-dies-in-a-replay.md)
 - [A report-only job sometimes waited for a group that was closed](bug-report-only-job-waits-for-a-closed-group.md)
+- [A report-only loop was stopped for skipping a batch](bug-report-only-stops-a-loop-that-skips-a-batch.md)
 - [A rerun got a batch that had not yet arrived](bug-a-rerun-gets-a-batch-that-had-not-arrived.md)
+- [A rescue became the best model](bug-a-rescue-becomes-the-best-model.md)
 - [A rescue checkpoint had the phase of the step that failed](bug-a-rescue-has-the-failed-steps-phase.md)
 - [A rescue deleted the checkpoint that the run began from](bug-rescue-deletes-the-checkpoint-that-the-run-began-from.md)
 - [A restart and a repair applied a gradient that the script never computes](bug-a-rerun-replaces-a-step-that-it-does-not-repeat.md)
@@ -260,18 +287,23 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A restore shut out the nodes whose keys were newer than the backup](bug-a-restore-shuts-out-newer-keys.md)
 - [A restored folder reused an attempt's number](bug-restored-folder-reuses-an-attempt.md)
 - [A retry after running out of memory stopped a healthy job](bug-retry-after-out-of-memory-stops-a-healthy-job.md)
+- [A retry obeyed its order again](bug-a-retry-obeys-its-order-again.md)
 - [A revoked node is still believed when another dials it](bug-a-revoked-node-is-still-believed-when-dialled.md)
 - [A revoked node went on leading](bug-revoked-node-goes-on-leading.md)
 - [A ring that keeps a receive posted was stopped, or hung in a sample](bug-a-ring-with-a-receive-posted-is-stopped-or-hangs.md)
 - [A rotten list of members split the cluster](bug-a-rotten-member-list-splits-the-cluster.md)
 - [A run could begin from a rotten checkpoint, and certify it](bug-a-rotten-origin-is-certified.md)
+- [A run could not move to a service with TLS](bug-move-to-a-tls-service-is-refused.md)
+- [A run from the export of a wrong update was `screened`](bug-export-of-a-wrong-update-is-screened.md)
 - [A run that began from a tainted PEFT adapter was certified clean](bug-a-peft-adapter-drops-its-taint.md)
 - [A run that began from a tainted checkpoint's weights was recommended](bug-initial-load-drops-taint.md)
 - [A run that changed its service lost what the other one knew](bug-a-change-of-service-loses-what-the-other-knew.md)
 - [A run that has saved nothing trains over unaudited checkpoints](bug-begun-run-trains-over-unaudited-checkpoints.md)
 - [A run that took weights forgot when one host had trained them](bug-weights-forget-when-one-host-trained-them.md)
+- [A run that was given more steps was withdrawn for good](bug-an-extended-run-is-withdrawn.md)
 - [A run that was moved lost an origin that the service had never heard of](bug-a-moved-run-loses-an-unheard-origin.md)
 - [A run that was refused after one move was accepted after two](bug-a-second-move-loses-the-mark.md)
+- [A run under another service forgot its halts and disputes](bug-new-service-forgets-halts-and-disputes.md)
 - [A run with weights of two runs heard of only one](bug-only-one-of-several-sources-counts.md)
 - [A run's checkpoint of step 0 hid a doubt about its weights](bug-step-0-hides-a-doubt-about-its-weights.md)
 - [A run's former own service hid what its shared one knew](bug-a-former-own-service-hides-a-doubt.md)
@@ -287,20 +319,26 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A script that sets `fp32_precision` crashed the convicted rank](bug-a-backends-precision-crashes-the-convicted-rank.md)
 - [A script's exports were deleted with an old checkpoint](bug-a-scripts-exports-are-pruned.md)
 - [A script's second model was replaced by its first](bug-second-fit-takes-the-first-ones-weights.md)
+- [A script's second phase cannot be proved](bug-a-second-phase-cannot-be-proved.md)
 - [A second Lightning experiment went on from the first one's weights](bug-lightning-resumes-another-experiment.md)
 - [A second attempt from step 0 lost the origin of its weights](bug-a-second-attempt-at-step-0-loses-its-origin.md)
 - [A second chip's miss was lifted with the first](bug-second-miss-is-lifted-with-the-first.md)
+- [A second model in one script got the first one's weights](bug-a-second-model-gets-the-first-ones-weights.md)
 - [A second network that joined in late stopped a healthy job](bug-a-second-network-that-joins-late-stops-a-job.md)
+- [A second phase of one script forgot the first one's taint](bug-a-second-phase-forgets-the-first-ones-taint.md)
 - [A second proof said `clean`, but its copy was unusable](bug-second-proof-says-clean-but-is-unusable.md)
 - [A second spool was never shipped if the disk was full at the start](bug-second-spool-is-never-shipped.md)
 - [A second spool went to the earlier job's service](bug-second-spool-goes-to-the-earlier-jobs-service.md)
 - [A set of objects now and then tainted a healthy checkpoint](bug-a-set-of-objects-taints-now-and-then.md)
+- [A signal handler's write got a healthy chip named](bug-a-handlers-write-names-a-healthy-chip.md)
 - [A slower verifier destroyed the clean copy](bug-slower-verifier-destroys-the-clean-copy.md)
 - [A small error in a sum was never seen](bug-small-error-in-a-sum-is-never-seen.md)
 - [A sparse, nested or quantized batch crashed the job](bug-an-unusual-batch-crashes-the-job.md)
 - [A standing agent never saw a PyTorch job's evidence](bug-standing-agent-never-sees-a-pytorch-jobs-spool.md)
 - [A start at step 0 destroyed a framework's earlier checkpoints](bug-starting-again-destroys-a-frameworks-checkpoints.md)
 - [A start at step 0 trained over what lay behind a bad save](bug-step-0-trains-over-what-lies-behind-a-bad-save.md)
+- [A start on too few hosts closed an open case for good](bug-too-few-hosts-close-an-open-case.md)
+- [A stateful loader inside another object is started early](bug-a-nested-loader-is-started-early.md)
 - [A step that was redone without enough memory had other bits](bug-step-is-redone-without-enough-memory.md)
 - [A step's second checkpoint was compared with its first](bug-second-save-of-a-step-is-compared-with-the-first.md)
 - [A stopped job's corrupt rescue checkpoint was recommended](bug-job-is-stopped-and-its-corrupt-rescue-is-recommended.md)
@@ -314,8 +352,10 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A test raced with its own timer](bug-a-test-raced-with-its-own-timer.md)
 - [A thousand restarts put a sound run in doubt](bug-many-restarts-put-a-run-in-doubt.md)
 - [A thread that drew from `random` tainted a healthy Lightning job](bug-a-threads-draw-taints-a-lightning-job.md)
+- [A verifier cannot use a spool that only its script names](bug-verifier-cannot-use-the-scripts-spool.md)
 - [A verifier could delete the run's files if the spool's folder held them](bug-verifier-writes-through-a-spool-that-holds-the-run.md)
 - [A verifier ended a healthy run's checkpoints for good](bug-verifier-ends-a-healthy-runs-checkpoints.md)
+- [A verifier from step 0 saw the run's checkpoints](bug-a-verifier-sees-the-runs-checkpoints.md)
 - [A verifier on one host got no certificate, and blocked the next try](bug-verifier-on-one-host-gets-no-certificate.md)
 - [A verifier overwrote the script's own files](bug-verifier-overwrites-the-scripts-own-files.md)
 - [A verifier that was started by hand left no note of its dissent](bug-hand-started-verifier-leaves-no-note.md)
@@ -343,9 +383,11 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [After an outage, a run recommended what descended from another run's refuted checkpoint](bug-an-outage-cuts-a-run-off-from-its-origin.md)
 - [An agent forgot the named chips](bug-agent-forgets-the-named-chips.md)
 - [An agent that a verifier had started reported sound checkpoints as lost](bug-verifiers-agent-reports-sound-checkpoints-lost.md)
+- [An answer that lacked the verdict cleared a convicted chip](bug-service-without-the-verdict-clears-a-convicted-chip.md)
 - [An empty NumPy array tainted a Lightning checkpoint](bug-an-empty-array-taints-a-checkpoint.md)
 - [An empty mount point made every checkpoint count as deleted](bug-empty-mount-point-loses-every-checkpoint.md)
 - [An error in a second network was taken for harmless](bug-an-error-in-a-second-network-is-excused.md)
+- [An evaluation stopped a healthy FSDP2 job](bug-an-uneven-evaluation-makes-a-suspect.md)
 - [An exact run that began through a symbolic link skipped the other run's marks](bug-an-exact-run-through-a-link-skips-marks.md)
 - [An exact trainer that is given no path begins at step 0 beside its checkpoints](bug-exact-trainer-starts-over-without-a-path.md)
 - [An inquest left a healthy job's gradients in buckets that DDP had given up](bug-inquest-leaves-gradients-in-old-buckets.md)
@@ -359,15 +401,18 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [An unfinished collective hid every wrong message of its step](bug-an-unfinished-collective-hides-wrong-messages.md)
 - [Another folder's checkpoint destroyed earlier training](bug-another-folders-checkpoint-destroys-earlier-training.md)
 - [Another tool's `manifest.json` tainted a run](bug-another-tools-manifest-taints-a-run.md)
+- [Another user's run stopped retention](bug-another-users-heir-stops-retention.md)
 - [Any host could stall a node with the origins of its own runs](bug-origins-can-stall-a-node.md)
 - [Any user of the machine controlled a job's own service](bug-another-user-controls-a-jobs-own-service.md)
 - [At the quota, `status` and `checkpoints` were not stale](bug-status-is-fresh-at-the-quota.md)
 - [Checkpoints kept an order of buckets that no longer fitted](bug-a-stale-order-of-buckets.md)
 - [Commands exited with 0 for what they had not understood](bug-commands-succeed-without-understanding.md)
 - [Commands took what they could not read, or a stale answer, for nothing](bug-unreadable-is-taken-for-absent-by-commands.md)
+- [DeepSpeed restarts without its random state](bug-deepspeed-restarts-without-its-random-state.md)
 - [FSDP2 over tensor parallelism was refused on PyTorch 2.11](bug-fsdp2-over-tensor-parallelism-is-refused-on-pytorch-2-11.md)
 - [Failed saves pushed out the second good checkpoint](bug-failed-saves-push-out-good-checkpoints.md)
 - [Faults from before its repair got a healthy chip named](bug-old-faults-name-a-repaired-chip.md)
+- [Full spools hid the service's feedback](bug-full-spools-hide-the-feedback.md)
 - [Generating kernels for witnesses could end a healthy job](bug-generating-kernels-ends-a-healthy-job.md)
 - [Gloo aborts a job that has ended well](bug-gloo-aborts-a-job-at-its-exit.md)
 - [Healthy Trainer jobs with some adapters had no usable checkpoint](bug-healthy-jobs-with-adapters-have-no-checkpoint.md)
@@ -376,6 +421,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Lightning deleted the newest certified checkpoint to make a link](bug-lightning-link-deletes-last.md)
 - [Lightning experiments that differ only in `version_N` look like a restart](bug-lightning-versions-look-like-a-restart.md)
 - [Lightning resumed from a withdrawn `last.ckpt`](bug-lightning-resumes-from-withdrawn-last-ckpt.md)
+- [Lightning saved a wrong update as weights, and deleted the good ones](bug-lightning-saves-a-wrong-update-as-weights.md)
 - [Lightning's hooks tainted every checkpoint of a healthy job](bug-lightning-hooks-taint-every-checkpoint.md)
 - [Logging a step's time made every chip a suspect](bug-logging-a-step-time-makes-every-chip-a-suspect.md)
 - [Megatron's asynchronous save lost all training](bug-megatron-async-save-loses-all-training.md)
@@ -386,12 +432,14 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [NumPy arrays, and what a Lightning hook saves, were not read back](bug-arrays-and-hook-state-not-read-back.md)
 - [Odd sums crashed a healthy job](bug-odd-sums-crash-a-healthy-job.md)
 - [Old disks could start without nodes that were added again](bug-old-disks-start-without-nodes-added-again.md)
+- [Old hosts confirmed a folder that was rolled back](bug-hosts-confirm-a-rolled-back-folder.md)
 - [On Python 3.11.2 every sharded checkpoint of a framework was tainted](bug-debians-python-taints-sharded-checkpoints.md)
 - [On a GPU, a healthy job's products failed their checksums](bug-healthy-products-fail-their-checksums-on-a-gpu.md)
 - [On a GPU, two streams could lose a term of a sum's check](bug-two-streams-lose-a-term-of-a-sums-check.md)
 - [On one host, retention deleted the only good checkpoint](bug-one-host-prune-deletes-the-only-good-checkpoint.md)
 - [Once a run was moved, nothing that was found there reached the runs that had begun from it](bug-a-moved-origin-is-refuted-unheard.md)
 - [One agent's backlog tainted a sound run](bug-backlog-taints-a-sound-run.md)
+- [One failed write of a step log ended all proofs](bug-one-failed-write-ends-all-proofs.md)
 - [One fast clock made a repaired chip immune](bug-fast-clock-makes-a-chip-immune.md)
 - [One flipped bit between two nodes damaged the ledger on every disk](bug-damaged-proposal-ruins-every-disk.md)
 - [One full disk blocked the cold start](bug-one-full-disk-blocks-the-cold-start.md)
@@ -418,13 +466,20 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Retention broke an archived checkpoint through its link](bug-retention-follows-a-link.md)
 - [Retention deleted a pin after a restart by another path](bug-retention-deletes-a-pin-after-a-restart-by-another-path.md)
 - [Retention deleted checkpoints during a halt that it had not heard of](bug-retention-deletes-during-a-halt.md)
+- [Retention deleted what an open case or another run needed](bug-retention-deletes-what-a-case-or-an-heir-needs.md)
 - [Retention stopped when a job repaired every step](bug-retention-stops-under-repair.md)
 - [Revoking the credential that the nodes share stops the cluster](bug-revoking-the-charts-node-credential-stops-the-cluster.md)
 - [Saving under one name overwrote the pinned checkpoint](bug-one-name-overwrites-the-pinned-checkpoint.md)
+- [Settling an old case brought back abandoned training](bug-settling-brings-back-earlier-training.md)
 - [Slow storage kept a job from restarting](bug-slow-storage-makes-resume-stale.md)
+- [Some loads escaped the check of grade and doubts](bug-loads-escape-the-check-of-grade-and-doubts.md)
 - [Steps that one host trained alone became `clean`](bug-one-hosts-steps-become-clean.md)
+- [Stock options kept a framework's healthy run from being proved](bug-stock-options-fail-a-frameworks-proof.md)
 - [Sums after the optimizer's step kept their buffers](bug-sums-after-the-step-keep-their-buffers.md)
 - [The PyTorch audit costs more than 5% (open)](bug-the-pytorch-audit-costs-more-than-5-percent.md)
+- [The `verify` command in a job's log did not work](bug-the-logged-verify-command-fails.md)
+- [The audit ended report-only DeepSpeed jobs](bug-the-audit-ends-a-report-only-deepspeed-job.md)
+- [The audit's own reading changed the job](bug-the-audits-own-reading-changes-the-job.md)
 - [The backup of an emptied ledger replaced a damaged one that had the verdicts](bug-a-damaged-backup-is-replaced.md)
 - [The backup of an emptied ledger replaced the good one](bug-backup-of-an-emptied-ledger-replaces-the-good-one.md)
 - [The best model was loaded from a tainted checkpoint](bug-best-model-is-loaded-from-a-tainted-checkpoint.md)
@@ -435,6 +490,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [The note of a failed save condemned later files of that name](bug-a-failed-saves-note-condemns-later-files.md)
 - [The rehearsal crashed on PyTorch 2.11](bug-rehearsal-crashes-on-pytorch-2-11.md)
 - [The runbook shipped a second spool unchecked](bug-runbook-ships-a-second-spool-unchecked.md)
+- [The side channel stopped accepting, or accepted another's callers](bug-side-channel-stops-accepting.md)
 - [The stand-in's workers waited an hour for a dead coordinator](bug-rendezvous-waits-for-dead-coordinator.md)
 - [The wrong result of a sum was blamed on the script](bug-wrong-result-of-a-sum-is-blamed-on-the-script.md)
 - [Three damaged messages name nobody after a damaged probe (open)](bug-three-damaged-messages-name-nobody-after-a-probe.md)
@@ -446,12 +502,15 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Two kinds of note about suspects had one name](bug-two-notes-of-suspects-share-a-name.md)
 - [Two kinds of right sum look wrong, and stop a healthy job](bug-sums-that-look-wrong-stop-a-healthy-job.md)
 - [Under `supervise`, torchrun's own restart went back to the launch](bug-supervise-with-max-restarts-goes-back-to-step-0.md)
+- [Weights that were set between `Audit(...)` and the loop made suspects, or undid training](bug-weights-that-are-set-before-the-loop.md)
 - [Who was named depended on the order in which evidence arrived](bug-storm-loses-a-case.md)
 - [Who was named depended on when a witness's own naming arrived (narrowed, and still open)](bug-a-late-naming-lets-a-barred-witness-count.md)
 - [With TLS, a named host whose agent was down passed `check`](bug-named-host-without-an-agent-passes-check.md)
+- [With TLS, a run refused its repaired chip in another host](bug-repaired-chip-in-another-host-is-refused.md)
 - [With `--insecure` beyond loopback, a web page could reach a node](bug-an-insecure-node-accepts-any-host-name.md)
 - [With `REPLAYAUDIT_SERVICE` set, commands did not find a run that has its own service](bug-variable-hides-a-runs-own-service.md)
 - [With an empty host name, nothing was certified and nothing said so](bug-an-empty-host-name-silently-certifies-nothing.md)
+- [With standing agents a framework deleted what awaited a certificate](bug-standing-agents-let-a-framework-delete-what-awaits-a-certificate.md)
 - [Without a quorum the Slurm prolog passed a named host](bug-the-prolog-passes-a-named-host.md)
 - [Workers still barred a repaired chip as a witness](bug-workers-bar-a-repaired-witness.md)
 - [`Audit(verify=...)` got no private view of the files](bug-verify-as-an-option-gets-no-view.md)
@@ -469,8 +528,11 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`lift-halt` said that it trusted one checkpoint, and trusted another](bug-lift-halt-says-it-trusts-another.md)
 - [`push_to_hub` published the run's secret, its ledger and real training inputs](bug-push-to-hub-publishes-the-runs-secret.md)
 - [`resume` gave step 0 for a job with convolutions](bug-resume-gives-step-0-for-a-convolutional-job.md)
+- [`resume` gave step 0 in place of a lone checkpoint that the service lacked](bug-step-0-in-place-of-a-lone-checkpoint.md)
 - [`resume` gave the training that was given up](bug-resume-gives-the-training-that-was-given-up.md)
+- [`resume` recommended a large checkpoint that had rotted](bug-resume-does-not-hash-a-large-checkpoint.md)
 - [`status` missed records that were set aside in a second spool](bug-status-misses-records-set-aside-in-a-second-spool.md)
+- [`supervise --verify` passed a corrupt final model](bug-verify-passes-a-last-save-without-a-grade.md)
 - [`supervise --verify` succeeded without a clean last checkpoint](bug-supervise-succeeds-without-a-clean-last-checkpoint.md)
 - [`supervise --verify` tainted a healthy run and dropped a healthy host](bug-supervise-rolls-back-a-healthy-run.md)
 - [`supervise` began at step 0 while the storage was away](bug-supervise-starts-over-without-its-storage.md)
@@ -481,6 +543,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`supervise` could not see its run, and did not say so](bug-supervise-goes-blind.md)
 - [`supervise` dropped the checkpoint that a run was to begin from](bug-supervise-drops-the-checkpoint-to-begin-from.md)
 - [`supervise` exited with 0 though the run was halted, or its last save was tainted](bug-supervise-succeeds-with-a-halt-or-a-tainted-save.md)
+- [`supervise` gives its verifier other arguments](bug-supervise-gives-its-verifier-other-arguments.md)
 - [`supervise` gives up on a job that saves under one name](bug-supervise-gives-up-on-a-job-that-advances.md)
 - [`supervise` kept a chip that another run had named](bug-supervise-keeps-a-chip-that-another-run-named.md)
 - [`supervise` kept a lone suspect with spares idle](bug-supervise-keeps-a-lone-suspect.md)
@@ -491,18 +554,23 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`supervise` trained on though two verifiers agreed against the run](bug-supervise-trains-on-though-two-verifiers-agree.md)
 - [`supervise` trained over a run whose checkpoints were all withdrawn](bug-supervise-restarts-a-withdrawn-run-from-step-0.md)
 - [`torch.compile` crashed the job](bug-torch-compile-crashes-the-job.md)
+- [`verify --follow` crossed a restart whose checkpoint was pruned](bug-follow-crosses-a-pruned-restart.md)
 - [`verify --follow` deleted the clean copies of earlier training](bug-follow-deletes-earlier-training.md)
 - [`verify --follow` deleted the clean copy that another run began from](bug-follow-deletes-another-runs-origin.md)
 - [`verify --follow` deleted the only usable clean copy](bug-follow-deletes-the-only-usable-clean-copy.md)
 - [`verify --follow` hung once the job's own service ended](bug-follow-hangs-once-the-jobs-own-service-ends.md)
 - [`verify --follow` never got past a restart](bug-follow-never-gets-past-a-restart.md)
+- [`verify --follow` proves nothing beside `save_last=True`](bug-follow-proves-nothing-beside-save-last.md)
 - [`verify` called a checkpoint the newest on a stale answer](bug-verify-takes-a-stale-answer.md)
 - [`verify` deleted files that were not its own, and took unreadable ones for none](bug-proofs-delete-what-they-did-not-write.md)
 - [`verify` failed if the output path had two dots](bug-verify-fails-if-the-output-path-has-two-dots.md)
+- [`verify` hides an input that the run wrote again](bug-verify-hides-the-scripts-inputs.md)
 - [`verify` named a healthy chip after a file was edited](bug-verify-names-a-healthy-chip.md)
 - [`verify` proved the training that had been given up](bug-verify-proves-abandoned-training.md)
+- [`verify` took its own start, or its own error, for a fault of the run](bug-verify-takes-every-difference-for-a-fault.md)
 - [`verify` withdraws a healthy run whose second DDP joins just after a proved checkpoint](bug-a-late-second-ddp-fails-its-proof.md)
 - [`verify` withdrew a `Trainer` run that evaluates by epochs](bug-verify-withdraws-a-trainer-that-evaluates-by-epochs.md)
+- [`~` in an option became a local folder](bug-tilde-becomes-a-local-folder.md)
 
 ## Replaced
 

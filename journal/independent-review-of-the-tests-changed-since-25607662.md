@@ -18,6 +18,7 @@ A model that wrote none of the changes read the diff of the tests, fixtures, dri
 | `test_restarts.py` of PyTorch | A named, withdrawn checkpoint is refused | It demanded the bug. The fallback is still tested |
 | `test_stops.py` | A flag in place of a variable | It demanded the bug. The variable has a test of its own |
 | `test_weights.py` | The verifier dissents for other data, and not a one-off | Forced by the fix. Same assertions |
+| Two proofs in `test_lightning.py` | The verifier's fault repeats | Both demanded that its one-off withdraw a sound run. Same steps, bits and assertions. Only read |
 | `test_structure.py`, `test_typed_input.py` | Longer lists of allowed names | They are Python's own, or set by the product |
 | Three mutants | Planted again in moved code | All were run, and are caught |
 | The ledger's harness, moved helpers, new signatures | Mechanical | As strict |
@@ -30,6 +31,6 @@ A model that wrote none of the changes read the diff of the tests, fixtures, dri
 | New tests of the command, agent, server, ledger and embedded service, 3 to 30 times each under the race detector, together on 3 cores | No failure |
 | 69 new Python cases, 8 times each, four processes on 3 cores | No failure |
 | 43 cases of frameworks and proofs, with every step sampled, since their keys are random | No failure |
-| `test_deepspeed_restarts.py` got `warmup_min_lr` after it was written, with no recorded reason | **Not settled.** A run without it did not end within the 200 s that it was given. It may hide a failure when the first learning rate is 0 |
+| `test_deepspeed_restarts.py` got `warmup_min_lr` after it was written, with no recorded reason | The review's run without it did not end in time. A later one passed all 7 cases, so it hides no failure |
 
 The other new tests, and all that came after b23368fd, were only read.

@@ -77,3 +77,12 @@ def test_a_report_only_job_that_cannot_be_audited_trains(tmp_path, service, stag
     job = job_with(tmp_path, service, edits)
     assert job.train(tmp_path / "out", stage, REPLAYAUDIT_REPORT_ONLY="1")[0].error == ""
     assert len(json.loads((tmp_path / "out/losses.json").read_text())) == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DeepSpeed saves no random state")
+def test_a_job_with_dropout_restarts_bit_for_bit(tmp_path, service):
+    job = job_with(tmp_path, service, {"vocab_size=128,": "vocab_size=128, attention_dropout=0.5,"})
+    begins_at(job, "out")
+    unbroken = (tmp_path / "out/losses.json").read_text()
+    begins_at(job, "out", tag="global_step1")
+    assert (tmp_path / "out/losses.json").read_text() == unbroken

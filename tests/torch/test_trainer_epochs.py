@@ -101,11 +101,16 @@ def test_a_mixture_of_experts_restarts_from_its_clean_copy(job):
     assert train(job, given, REPLAYAUDIT_RESUME=str(copy)) == ""
 
 
-def test_a_verifier_does_not_hold_an_earlier_phase_against_the_run(job):
+def after_an_earlier_phase(job):
     phase = "TrainingArguments(sys.argv[1], max_steps=1, save_strategy='no', use_cpu=True)"
     with_lines(job, f"Trainer(trainer.model, {phase}, None, texts).train()\ntrainer.train()")
     job.ranks, given = 2, {"max_steps": 1}
     assert train(job, given) == ""
+    return given
+
+
+def test_a_verifier_does_not_hold_an_earlier_phase_against_the_run(job):
+    given = after_an_earlier_phase(job)
     assert "not the first training" in prove(job, given, 1)
     assert job.service.offer(job.run)
 
@@ -172,3 +177,19 @@ def test_a_second_proof_does_not_evaluate_on_its_start(job):
     job.ranks, given = 2, {"eval_on_start": True, "save_steps": 3, "max_steps": 4}
     assert train(job, given) == ""
     assert prove(job, given, 3) == prove(job, given, 4) == "clean"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a verifier follows the first phase")
+def test_a_scripts_second_phase_is_proved(job):
+    given = after_an_earlier_phase(job)
+    assert prove(job, given, 1) == "clean"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a proof compares only its target")
+def test_a_proof_gives_back_the_sound_checkpoints_on_its_way(job):
+    job.ranks, given = 2, {"max_steps": 2, "save_steps": 1}
+    train(job, given)
+    prove(job, given | {"seed": 1}, 2)
+    prove(job, given, 2)
+    listed = json.loads(job.service.command("checkpoints", job.run, "--json").stdout)
+    assert [each["withdrawn"] for each in listed["checkpoints"] if each["step"] == 1] == [False]

@@ -103,3 +103,19 @@ def notes_bare_threads(*_):
 
 def test_a_thread_that_threading_did_not_start_is_noted():
     assert on_ranks(1, notes_bare_threads) == [[False, True, True]]
+
+
+def wrong_update_with_labels(me):
+    def strike(result):
+        if (me.rank, NOW["step"], NOW["strikes"]) == (1, 3, 0):
+            flip(result, 22)
+
+    override("aten::sqrt", after=strike)
+    model = DDP(mlp())
+    group = {"params": model.parameters(), "name": f"rank {me.rank}"}
+    me.train(model, optimizers=[torch.optim.AdamW([group])])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any key of a group may be read")
+def test_a_label_in_each_ranks_group_excuses_no_faulty_chip(tmp_path):
+    assert run(tmp_path, wrong_update_with_labels).named == {"h1"}
