@@ -17,7 +17,7 @@ Every wave found regressions. The fixes for the last two rows have had no review
 
 ## Not explained
 
-An exact job hung in 2 of 68 runs of one check on a busy machine. In the one that we caught, rank 0 had gone, and the others were dialling it in the check's own code. That check does not hold its ports, so we suspect a taken one.
+An exact job hung in 2 of about 70 runs of one check on a busy machine. In the one that we caught, rank 0 had gone, and the others were dialling it in the check's own code. That check does not hold its ports, so we suspect a taken one.
 
 ## Leads that nobody has tried
 
