@@ -1,7 +1,9 @@
 """The audit's own process group."""
 
 import os
+import socket
 import time
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -56,3 +58,44 @@ def fail_in_a_ring(rank, coordinator, root, forks):
 @pytest.mark.parametrize("forks", [False, True])
 def test_so_does_one_whose_neighbours_have_left_or_that_has_forked(tmp_path, forks):
     assert max(on_ranks(6, fail_in_a_ring, tmp_path, forks)) < DEADLINE_S / 2
+
+
+def connection():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        return socket.create_connection(server.getsockname()), server.accept()[0]
+
+
+def close_beside_a_thread(rank, coordinator, root):
+    """Other threads close sockets after the group has listed all descriptors."""
+    start_rank(rank, coordinator, root, 2)
+    group = GlooGroup(DEADLINE_S)
+    live = [connection() for _ in range(4)]
+    closing, dup = [socket.socket() for _ in range(64)], os.dup
+    with mock.patch("os.dup", lambda fd: [each.close() for each in closing] and dup(fd)):
+        group.close()
+    for near, far in live:
+        near.sendall(b"a")
+        assert far.recv(1) == b"a"
+    dist.barrier()
+
+
+def test_closing_it_ends_no_other_connection_whose_copy_takes_a_freed_number(tmp_path):
+    on_ranks(2, close_beside_a_thread, tmp_path)
+
+
+def hand_over_meanwhile(rank, coordinator, root):
+    """Another thread closes its end of a pipe that a child has inherited, as a data loader does."""
+    start_rank(rank, coordinator, root, 2)
+    group, (mine, childs) = GlooGroup(DEADLINE_S), socket.socketpair()
+    if not os.fork():
+        mine.close()
+        os._exit(childs.send(childs.recv(1)))
+    with mock.patch("replayaudit.torch.group.internals.unwatched") as unwatched:
+        unwatched.return_value.__enter__.side_effect = childs.close
+        group.close()
+    mine.sendall(b"a")
+    return childs.fileno(), mine.recv(1)
+
+
+def test_nor_a_pipe_that_is_being_handed_to_a_child(tmp_path):
+    assert on_ranks(2, hand_over_meanwhile, tmp_path) == [(-1, b"a")] * 2

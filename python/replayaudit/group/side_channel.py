@@ -173,12 +173,12 @@ class SideChannel:
         with self._changed:
             self._closed = True
             self._changed.notify_all()
-            sockets = [*self._served, *(s for s, _ in self._dialled.values())]
-            with contextlib.suppress(OSError):
-                self._listener.shutdown(socket.SHUT_RDWR)  # `_accept` then closes it.
-        for each in sockets:
-            with contextlib.suppress(OSError):
-                each.shutdown(socket.SHUT_RDWR)
+            dialled = [each for each, _ in self._dialled.values()]
+            # Only its own thread closes a socket. That could else read from a reused descriptor.
+            for each in (self._listener, *self._served, *dialled):
+                with contextlib.suppress(OSError):
+                    each.shutdown(socket.SHUT_RDWR)
+        for each in dialled:
             each.close()
 
     def _ask(self, rank: int, request: bytes) -> bytes:
@@ -210,7 +210,6 @@ class SideChannel:
             raise
 
     def _accept(self) -> None:
-        """Only this thread closes the listener. It could else accept on a reused descriptor."""
         while not self._closed:
             try:
                 peer, _ = self._listener.accept()
@@ -225,7 +224,7 @@ class SideChannel:
     def _serve(self, peer: socket.socket) -> None:
         with self._changed:
             self._served.add(peer)
-        with peer, contextlib.suppress(OSError):
+        try:
             # so that an unauthenticated client cannot tie up a thread
             peer.settimeout(self._deadline_s)
             connection = Connection(peer, self._secret, self.address, dialled=False)
@@ -234,8 +233,11 @@ class SideChannel:
                 peer.settimeout(None)
                 value = self._await(key.rstrip(b"\0").decode(errors="replace"))
                 connection.send(value[start:] if stop < 0 else value[start:stop])
-        with self._changed:
-            self._served.discard(peer)
+        except OSError:
+            pass
+        finally:
+            with self._changed, peer:
+                self._served.discard(peer)
 
     def _await(self, key: str) -> memoryview:
         def posted() -> bool:

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import socket
+import stat
 from collections.abc import Iterable, Iterator, Sequence
 from datetime import timedelta
 from typing import Any
@@ -106,28 +107,36 @@ class GlooGroup:
 
 @contextlib.contextmanager
 def _shutting_down_closed_sockets() -> Iterator[None]:
-    """Ends the connections that are closed inside it. A forked data loader would keep them up."""
-    copies = []
-    with contextlib.suppress(OSError):
-        fds = map(int, os.listdir("/proc/self/fd"))
-        for fd in [fd for fd in fds if _target(fd).startswith("socket:")]:
+    """Ends the connections that are closed inside it. A forked data loader would keep them up.
+
+    Other threads open and close descriptors meanwhile, so a socket goes by its inode.
+    """
+    with contextlib.ExitStack() as closing:
+        copies = {}
+        for fd in _sockets():
             with contextlib.suppress(OSError):
-                copies.append((fd, os.dup(fd)))
-    try:
-        yield
-    finally:
-        for fd, copy in copies:
-            if _target(fd) != _target(copy):
-                with contextlib.suppress(OSError), socket.socket(fileno=os.dup(copy)) as closed:
-                    closed.shutdown(socket.SHUT_RDWR)
-            os.close(copy)
+                closing.callback(os.close, copy := os.dup(fd))
+                copies[copy] = os.fstat(copy).st_ino
+        try:
+            yield
+        finally:
+            still_open = {inode for fd, inode in _sockets().items() if fd not in copies}
+            for copy in (copy for copy, inode in copies.items() if inode not in still_open):
+                with contextlib.suppress(OSError):
+                    closing.callback((closed := socket.socket(fileno=copy)).detach)
+                    if closed.family != socket.AF_UNIX and closed.getpeername():
+                        closed.shutdown(socket.SHUT_RDWR)
 
 
-def _target(fd: int) -> str:
-    try:
-        return os.readlink(f"/proc/self/fd/{fd}")
-    except OSError:
-        return ""
+def _sockets() -> dict[int, int]:
+    """The inode of each descriptor that is a socket."""
+    found = {}
+    with contextlib.suppress(OSError):
+        for fd in map(int, os.listdir("/proc/self/fd")):
+            with contextlib.suppress(OSError):
+                if stat.S_ISSOCK((status := os.fstat(fd)).st_mode):
+                    found[fd] = status.st_ino
+    return found
 
 
 def _wait(works: Iterable[Any]) -> None:
