@@ -9,10 +9,8 @@ import torch
 from replayaudit.evidence_pb2 import Lineage
 from replayaudit.record import checkpoint
 from replayaudit.record.folder import RunFolder
-from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.replay import isolation
 from replayaudit.torch.settings import this_chip
-from tests.torch.test_loops_that_restart import StatefulLoader
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the serial has the global rank")
@@ -39,19 +37,3 @@ def test_a_verifier_sees_an_input_that_the_run_wrote_again(tmp_path, monkeypatch
     os.utime(config, (later_s, later_s))
     monkeypatch.setattr(isolation, "unproved", lambda *_: [("", SimpleNamespace(previous=""))])
     assert config in isolation._look_around(target)[1]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only `extra` itself is looked at")
-def test_only_the_script_starts_a_loader_inside_another_object():
-    class Data:
-        loader = StatefulLoader(range(8))
-
-        def state_dict(self):
-            return {"loader": self.loader.state_dict()}
-
-        def load_state_dict(self, state):
-            self.loader.load_state_dict(state["loader"])
-
-    model = torch.nn.Linear(2, 2)
-    State([model], [torch.optim.SGD(model.parameters())], {"data": Data()}).small_state()
-    assert Data.loader.batches is None

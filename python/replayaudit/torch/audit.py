@@ -20,7 +20,6 @@ import torch
 from torch.distributed.fsdp import FSDPModule
 from torch.optim import Optimizer
 from torch.optim.optimizer import register_optimizer_step_pre_hook
-from torch.utils.data import DataLoader
 
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Grade
@@ -396,8 +395,9 @@ class Audit(StepAudit):
         """
         world, state = self._world, self._state
         for name in state.extra:
-            if isinstance(state.extra[name], DataLoader) and original["extra"].get(name):
-                state.extra[name].state_dict()  # An earlier release started it by this.
+            own, then = state.extra_states.get(name), original["extra"].get(name)
+            if first_difference({name: own}, {name: then}):
+                state.extra[name].state_dict()  # An earlier release started its loader by this.
         state.set_rng_state(original["chance"])
         small_state = state.small_state()
         differs = mine = first_difference(small_state, original)

@@ -2,9 +2,14 @@
 
 A stateful loader's `state_dict` makes its iterator if it has none. That would shuffle the data
 before the script has set its epoch. So until the script starts it, its state is what it was given.
+An object may reach its loader in any way, so while it is asked, the loaders' classes are wrapped.
 """
 
-from collections.abc import Callable, Mapping
+import contextlib
+import copy
+import threading
+from collections.abc import Callable, Iterator, Mapping
+from functools import partial
 from typing import Any, NoReturn
 
 import torch
@@ -19,31 +24,87 @@ class _UnstartedError(Exception):
 
 class ExtraStates:
     def __init__(self, extra: Mapping[str, Any]) -> None:
-        self._extra, self._given = extra, dict[str, Any]()
+        self._extra = extra
+        #: By its id, each loader that was found unstarted, and the state that it was given.
+        self._given: dict[int, tuple[Any, Any]] = {}
 
     def get(self, name: str) -> Any:
-        try:
-            return _state_of(self._extra[name])
-        except _UnstartedError:
-            return self._given.get(name, {})
+        with _wrapping("state_dict", self._state_of):
+            try:
+                return _method(self._extra[name], "state_dict")()
+            except KeyError as error:
+                if all(state for _, state in self._given.values()):
+                    raise
+                raise ValueError(
+                    f"extra[{name!r}] looks for {error} in the state of a loader, which is empty "
+                    "until the script starts it. Pass that state on as it is"
+                ) from error
 
     def set(self, name: str, state: Any) -> None:
-        holder = self._extra[name]
-        if _is_unstarted(holder) and not state:
+        with _wrapping("load_state_dict", self._give):
+            _method(self._extra[name], "load_state_dict")(state)
+
+    def _state_of(self, loader: Any, ask: Callable[[], Any], *_: Any) -> Any:
+        try:
+            return _without_starting(loader, ask)
+        except _UnstartedError:
+            return copy.copy(self._given.setdefault(id(loader), (loader, {}))[1])
+
+    def _give(self, loader: Any, load: Callable[[], Any], state: Any, *_: Any) -> None:
+        if _is_unstarted(loader) and not state:
             return
-        holder.load_state_dict(state)
-        if _is_unstarted(holder):
-            self._given[name] = state
-            vars(holder)[MAKES_ITERATOR] = _resuming(holder)
+        load()
+        if _is_unstarted(loader):
+            self._given[id(loader)] = loader, state
+            vars(loader)[MAKES_ITERATOR] = _resuming(loader)
 
 
-def _state_of(holder: Any) -> Any:
-    if not issubclass(type(holder), DataLoader):
-        return holder.state_dict()
-    space, before = vars(holder), dict(vars(holder))
+def _method(holder: Any, name: str) -> Any:
+    """A holder may have taken over a loader's method, which must then be looked up anew."""
+    method = getattr(holder, name)
+    owner = getattr(method, "__self__", None)
+    is_a_loaders = issubclass(type(owner), DataLoader) and method.__name__ == name
+    return getattr(owner, name) if is_a_loaders else method
+
+
+@contextlib.contextmanager
+def _wrapping(name: str, wrapper: Callable[..., Any]) -> Iterator[None]:
+    """Passes this thread's calls of any loader's method to `wrapper(loader, call, *arguments)`."""
+    thread, within = threading.get_ident(), set[int]()
+
+    def wrap(kind: Any) -> Callable[..., Any]:
+        own = vars(kind).get(name)
+
+        def method(loader: Any, *args: Any, **kwargs: Any) -> Any:
+            bound = own.__get__(loader) if own else getattr(super(kind, loader), name)
+            if id(loader) in within or threading.get_ident() != thread:
+                return bound(*args, **kwargs)
+            within.add(id(loader))
+            try:
+                return wrapper(loader, partial(bound, *args, **kwargs), *args, *kwargs.values())
+            finally:
+                within.remove(id(loader))
+
+        undo.callback(partial(setattr, kind, name, own) if own else partial(delattr, kind, name))
+        return method
+
+    with contextlib.ExitStack() as undo:
+        for kind in {each for each in _subclasses(DataLoader) if hasattr(each, name)}:
+            setattr(kind, name, wrap(kind))
+        yield
+
+
+def _subclasses(kind: type[Any]) -> Iterator[type[Any]]:
+    for each in kind.__subclasses__():
+        yield each
+        yield from _subclasses(each)
+
+
+def _without_starting(loader: Any, ask: Callable[[], Any]) -> Any:
+    space, before = vars(loader), dict(vars(loader))
     space[MAKES_ITERATOR] = _refuse_to_start
     try:
-        return holder.state_dict()
+        return ask()
     except _UnstartedError:
         for key in space.keys() - before.keys():
             del space[key]
@@ -59,10 +120,9 @@ def _refuse_to_start() -> NoReturn:
     raise _UnstartedError
 
 
-def _is_unstarted(holder: Any) -> bool:
+def _is_unstarted(loader: Any) -> bool:
     try:
-        if issubclass(type(holder), DataLoader):
-            _state_of(holder)
+        _without_starting(loader, loader.state_dict)
     except _UnstartedError:
         return True
     return False
