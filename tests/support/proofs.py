@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import tempfile
 import uuid
 from pathlib import Path
 from subprocess import PIPE, Popen
@@ -12,6 +13,8 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from tests.support.service import BINARY
 
 NAMED = {"StoppedError: replays went against h1/cpu1"}
+#: A command that only passes a request on to this process, which starts ranks much faster.
+RELAY = "sh", "-c", 'echo "$REPLAYAUDIT_VERIFY" >&2; read code <"$0"; exit "$code"'
 
 
 class AttentionFlip(TorchDispatchMode):
@@ -83,14 +86,10 @@ def prove_refuse_and_resume(job, errors, good, bad, flip_step, verifiers=("w",),
 
 @contextlib.contextmanager
 def following(job, errors):
-    """Runs `verify --follow`. Yields a function that runs the job that it asks for.
-
-    Its command only passes the request on to this process, which starts ranks much faster.
-    """
-    relay = 'echo "$REPLAYAUDIT_VERIFY" >&2; read code <"$0"; exit "$code"'
+    """Runs `verify --follow`. Yields a function that runs the job that it asks for."""
     os.mkfifo(codes := job.root / uuid.uuid4().hex)
     command = [BINARY, "verify", job.run, "--follow", "--service", job.service.address]
-    with Popen([*command, "--", "sh", "-c", relay, codes], stderr=PIPE, text=True) as follower:
+    with Popen([*command, "--", *RELAY, codes], stderr=PIPE, text=True) as follower:
 
         def verify(path, hosts):
             assert next(line for line in follower.stderr if " " not in line) == f"{path}\n"
@@ -102,3 +101,23 @@ def following(job, errors):
             yield verify
         finally:
             follower.kill()
+
+
+def verify_by_command(service, run, path, job):
+    """Runs `verify`, and `job(target)` for each try. Returns their errors, with "" for a proof."""
+    command = [BINARY, "verify", run, "--service", service.address, "--checkpoint", path, "--"]
+    ends, said = [], []
+    with tempfile.TemporaryDirectory() as folder:
+        os.mkfifo(codes := Path(folder, "codes"))
+        with Popen([*command, *RELAY, codes], stdout=PIPE, stderr=PIPE, text=True) as verify:
+            try:
+                for line in verify.stderr:
+                    said.append(line)
+                    if " " not in line:
+                        ends.append(job(line.strip()))
+                        codes.write_text(f"{int(bool(ends[-1]))}\n")
+                verify.wait()
+            finally:
+                verify.kill()
+    assert ends and (verify.returncode == 0) == (not ends[-1]), (ends, said)
+    return ends

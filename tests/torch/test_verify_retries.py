@@ -4,7 +4,6 @@ import contextlib
 import json
 import os
 import shutil
-import subprocess
 
 import pytest
 import torch
@@ -13,8 +12,8 @@ from torch import nn
 
 from replayaudit.torch import Audit, SetupError, StoppedError, Variables
 from tests.support.faulty_chip import RANKS, Chip, join
+from tests.support.proofs import verify_by_command
 from tests.support.ranks import on_ranks
-from tests.support.service import BINARY
 from tests.torch.test_verify import FlipOnce
 
 
@@ -83,26 +82,18 @@ class Run:
         self.root, self.service, self.traits = root, service, traits
         assert on_ranks(RANKS, script, root, traits, fault) == ["finished"] * RANKS
         service.catch_up(root / "spools")
-        os.mkfifo(root / "codes")
 
     def verify(self, step, attempt=1):
         """Runs the command, and each job that it asks for. Returns how those ended."""
-        target, ends = str(self.root / f"run/attempt-{attempt}-step-{step}"), []
-        command = [BINARY, "verify", self.root.name, "--service", self.service.address]
-        relay = (
-            "sh",
-            "-c",
-            'echo "$REPLAYAUDIT_VERIFY" >&2; read c <"$0"; exit $c',
-            self.root / "codes",
-        )
-        command += ["--checkpoint", target, "--", *relay]
-        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as verify:
-            for order in (line.strip() for line in verify.stderr if " " not in line):
-                ends.append(on_ranks(RANKS, script, self.root, self.traits, "", order)[0])
-                self.service.catch_up(self.root / "spools")
-                (self.root / "codes").write_text(f"{int(ends[-1] != 'proved')}\n")
-        assert (verify.returncode == 0) == (ends[-1] == "proved"), ends
-        return ends
+
+        def job(order):
+            end = on_ranks(RANKS, script, self.root, self.traits, "", order)[0]
+            self.service.catch_up(self.root / "spools")
+            return "" if end == "proved" else end
+
+        target = self.root / f"run/attempt-{attempt}-step-{step}"
+        ends = verify_by_command(self.service, self.root.name, target, job)
+        return [end or "proved" for end in ends]
 
     def outcome(self):
         """The steps that are clean, and those that are withdrawn."""

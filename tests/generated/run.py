@@ -1,0 +1,94 @@
+"""Starts a generated job and its verifiers, and asks the service what has become of it."""
+
+import json
+import multiprocessing
+import os
+import re
+import uuid
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import torch
+
+from tests.generated.options import Options
+from tests.support.framework_jobs import Job
+from tests.support.proofs import verify_by_command
+from tests.support.service import Service
+
+
+@dataclass
+class Launch:
+    error: str  #: "" if the script ran to its end, and "killed" if it was
+    bits: dict[int, list[str]]  #: each rank's weights, after each step that all have taken
+
+    def first_difference(self, other: "Launch") -> int:
+        return next((step for step, bits in self.bits.items() if bits != other.bits.get(step)), 0)
+
+
+class Run:
+    def __init__(self, root: Path, service: Service, options: Options) -> None:
+        self.output, self.options, self._launches = root / "out", options, 0
+        self.output.mkdir(parents=True)
+        script = Path(__file__).with_name("scripts") / f"{options['kind']}_job.py"
+        self._job = Job(root, service, script, ranks=options["ranks"])
+
+    def launch(self, audited: bool = True, flip_step: int = 0, **env: str) -> Launch:
+        self._launches += 1
+        (logs := self._job.root / f"launch-{self._launches}").mkdir()
+        self._job.prepare = partial(_prepare, logs)
+        if audited and self.options["kind"] == "loop":
+            audited, flip_step, env = False, 0, env | {"AUDIT_AND_FLIP_AT": str(flip_step)}
+        arguments = self.output, json.dumps(self.options)
+        env |= {"TORCHELASTIC_RUN_ID": uuid.uuid4().hex}
+        try:
+            error = self._job.train(*arguments, audited=audited, flip_step=flip_step, **env)[
+                0
+            ].error
+        except (AssertionError, EOFError, ConnectionError) as crash:
+            error = f"crashed: {str(crash)[-1500:]}"
+            if (spools := self._job.root / "spools").exists():
+                self._job.service.catch_up(spools)
+        said = [each.read_text(errors="replace") for each in sorted(logs.iterdir())]
+        ranks = [dict(re.findall(r"^STEP (\d+) (\w+)$", each, re.M)) for each in said]
+        steps = (step for step in ranks[0] if all(step in each for each in ranks))
+        bits = {int(step): [each[step] for each in ranks] for step in steps}
+        return Launch("killed" if "\nKILLED\n" in said[-1] else error, bits)
+
+    def verify(self, path: str) -> list[str]:
+        """How each try of `replayaudit verify` ended. The last is "" if it succeeded."""
+
+        def job(target: str) -> str:
+            return self.launch(REPLAYAUDIT_VERIFY=target, REPLAYAUDIT_HOST="v{rank}").error
+
+        return verify_by_command(self._job.service, self._job.run, path, job)
+
+    def checkpoints(self) -> list[dict[str, Any]]:
+        """Those after step 0, oldest first."""
+        said = self._job.service.command("checkpoints", self._job.run, "--json").stdout
+        return [each for each in json.loads(said).get("checkpoints", [])[::-1] if each.get("step")]
+
+    def saves(self) -> dict[int, str]:
+        """By step, the path of the newest one that the job itself wrote."""
+        own = (each for each in self.checkpoints() if each["grade"] == "screened")
+        return {each["step"]: each["path"] for each in own if each.get("available")}
+
+    def copies(self) -> dict[int, str]:
+        return {c["step"]: c["path"] for c in self.checkpoints() if c["grade"] == "clean"}
+
+    def withdrawn(self) -> set[int]:
+        return {each["step"] for each in self.checkpoints() if each.get("withdrawn")}
+
+    def suspects(self) -> list[str]:
+        """It also asserts that no case is open, and nothing tainted."""
+        named = [chip for chip, _ in self._job.named]
+        return named + self._job.service.dissent_suspects(self._job.run)
+
+
+def _prepare(logs: Path) -> None:
+    log = os.open(logs / os.environ["RANK"], os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+    for stream in 1, 2:
+        os.dup2(log, stream)
+    multiprocessing.set_start_method("fork", force=True)  # as in a process that torchrun starts
+    torch.use_deterministic_algorithms(True)
