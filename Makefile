@@ -104,6 +104,11 @@ titan-compiled: torch .venv-frameworks/.installed
 test-frameworks: torch .venv-frameworks/.installed
 	PYTHONPATH=$(CURDIR)/.venv-frameworks $(MAY_MOUNT) $(PYTEST) -n $(call workers,6) tests/frameworks $(ARGS)
 
+# 100 jobs with drawn options, each killed, proved and given a fault; see tests/README.md. About 20 minutes on 8 cores.
+.PHONY: generated-jobs
+generated-jobs: deepspeed-compiled
+	PYTHONPATH=$(CURDIR)/.venv-frameworks $(MAY_MOUNT) .venv/bin/python -m tests.generated $(ARGS)
+
 # The PyTorch tests on the oldest PyTorch and NumPy that pyproject.toml accepts. Pipelines are refused there.
 build/oldest/.installed: | .venv/.locked
 	.venv/bin/python -m pip install -q --disable-pip-version-check --upgrade --target $(@D) 'torch==2.11.0' 'numpy==2.0.*'
