@@ -112,31 +112,30 @@ def _shutting_down_closed_sockets() -> Iterator[None]:
     Other threads open and close descriptors meanwhile, so a socket goes by its inode.
     """
     with contextlib.ExitStack() as closing:
-        copies = {}
-        for fd in _sockets():
+        fds, copies = set(), set()
+        with contextlib.suppress(OSError):
+            fds = set(filter(_socket_at, map(int, os.listdir("/proc/self/fd"))))
+        for fd in sorted(fds):
             with contextlib.suppress(OSError):
                 closing.callback(os.close, copy := os.dup(fd))
-                copies[copy] = os.fstat(copy).st_ino
+                copies.add(copy)
         try:
             yield
         finally:
-            still_open = {inode for fd, inode in _sockets().items() if fd not in copies}
-            for copy in (copy for copy, inode in copies.items() if inode not in still_open):
+            still_open = set(map(_socket_at, fds - copies))
+            for copy in (each for each in copies if _socket_at(each) not in still_open):
                 with contextlib.suppress(OSError):
                     closing.callback((closed := socket.socket(fileno=copy)).detach)
                     if closed.family != socket.AF_UNIX and closed.getpeername():
                         closed.shutdown(socket.SHUT_RDWR)
 
 
-def _sockets() -> dict[int, int]:
-    """The inode of each descriptor that is a socket."""
-    found = {}
+def _socket_at(fd: int) -> int | None:
+    """Its inode."""
     with contextlib.suppress(OSError):
-        for fd in map(int, os.listdir("/proc/self/fd")):
-            with contextlib.suppress(OSError):
-                if stat.S_ISSOCK((status := os.fstat(fd)).st_mode):
-                    found[fd] = status.st_ino
-    return found
+        if stat.S_ISSOCK((status := os.fstat(fd)).st_mode):
+            return status.st_ino
+    return None
 
 
 def _wait(works: Iterable[Any]) -> None:
