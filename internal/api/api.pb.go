@@ -775,10 +775,12 @@ func (x *OriginNotes) GetNoted() []*NotedDoubt {
 // NotedDoubt puts the steps that follow `after` in doubt, up to the end of an attempt. Its case may
 // still be waiting in the hosts' spools.
 type NotedDoubt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	After         *pb.Point              `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
-	LastAttempt   uint32                 `protobuf:"varint,2,opt,name=last_attempt,json=lastAttempt,proto3" json:"last_attempt,omitempty"`
-	Withdrawn     bool                   `protobuf:"varint,3,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	After       *pb.Point              `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	LastAttempt uint32                 `protobuf:"varint,2,opt,name=last_attempt,json=lastAttempt,proto3" json:"last_attempt,omitempty"`
+	Withdrawn   bool                   `protobuf:"varint,3,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	// States that the run's former service certified as clean. The doubt does not pass through them.
+	Proved        []*pb.Point `protobuf:"bytes,4,rep,name=proved,proto3" json:"proved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -832,6 +834,13 @@ func (x *NotedDoubt) GetWithdrawn() bool {
 		return x.Withdrawn
 	}
 	return false
+}
+
+func (x *NotedDoubt) GetProved() []*pb.Point {
+	if x != nil {
+		return x.Proved
+	}
+	return nil
 }
 
 // The checkpoint with the highest (attempt, step) that has the grade asked for and usable files.
@@ -1976,7 +1985,10 @@ type MachineResponse struct {
 	// One of `suspicions` has no repair. It is not named for that, but is best left out.
 	LoneSuspect bool `protobuf:"varint,6,opt,name=lone_suspect,json=loneSuspect,proto3" json:"lone_suspect,omitempty"`
 	// The cases in which its host is the lone suspect, oldest first; at most 1,000.
-	Suspicions    []*Suspicion `protobuf:"bytes,7,rep,name=suspicions,proto3" json:"suspicions,omitempty"`
+	Suspicions []*Suspicion `protobuf:"bytes,7,rep,name=suspicions,proto3" json:"suspicions,omitempty"`
+	// With TLS: one of `verdicts` has no repair, but is of a run that this host is not known to be a member of.
+	// Either its agent is down, or strangers accuse it. That sets `named` only if the request gives the run.
+	Accused       bool `protobuf:"varint,20,opt,name=accused,proto3" json:"accused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2058,6 +2070,13 @@ func (x *MachineResponse) GetSuspicions() []*Suspicion {
 		return x.Suspicions
 	}
 	return nil
+}
+
+func (x *MachineResponse) GetAccused() bool {
+	if x != nil {
+		return x.Accused
+	}
+	return false
 }
 
 type MachinesRequest struct {
@@ -4551,12 +4570,13 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\vOriginNotes\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x121\n" +
-	"\x05noted\x18\x03 \x03(\v2\x1b.replayaudit.api.NotedDoubtR\x05noted\"w\n" +
+	"\x05noted\x18\x03 \x03(\v2\x1b.replayaudit.api.NotedDoubtR\x05noted\"\xa3\x01\n" +
 	"\n" +
 	"NotedDoubt\x12(\n" +
 	"\x05after\x18\x01 \x01(\v2\x12.replayaudit.PointR\x05after\x12!\n" +
 	"\flast_attempt\x18\x02 \x01(\rR\vlastAttempt\x12\x1c\n" +
-	"\twithdrawn\x18\x03 \x01(\bR\twithdrawn\"\x94\x06\n" +
+	"\twithdrawn\x18\x03 \x01(\bR\twithdrawn\x12*\n" +
+	"\x06proved\x18\x04 \x03(\v2\x12.replayaudit.PointR\x06proved\"\x94\x06\n" +
 	"\x13NewestCleanResponse\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12(\n" +
@@ -4660,7 +4680,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x0eMachineRequest\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x1b\n" +
-	"\thost_only\x18\x03 \x01(\bR\bhostOnly\"\x9b\x02\n" +
+	"\thost_only\x18\x03 \x01(\bR\bhostOnly\"\xb5\x02\n" +
 	"\x0fMachineResponse\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\x12\x14\n" +
 	"\x05named\x18\x02 \x01(\bR\x05named\x124\n" +
@@ -4670,7 +4690,8 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\flone_suspect\x18\x06 \x01(\bR\vloneSuspect\x12:\n" +
 	"\n" +
 	"suspicions\x18\a \x03(\v2\x1a.replayaudit.api.SuspicionR\n" +
-	"suspicions\"%\n" +
+	"suspicions\x12\x18\n" +
+	"\aaccused\x18\x14 \x01(\bR\aaccused\"%\n" +
 	"\x0fMachinesRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\"\x7f\n" +
 	"\x10MachinesResponse\x12\x14\n" +
@@ -4985,126 +5006,127 @@ var file_replayaudit_api_proto_goTypes = []any{
 	(*pb.Activity)(nil),           // 66: replayaudit.Activity
 }
 var file_replayaudit_api_proto_depIdxs = []int32{
-	7,  // 0: replayaudit.api.SubmitRequest.checked:type_name -> replayaudit.api.FileCheck
-	53, // 1: replayaudit.api.SubmitRequest.membership:type_name -> replayaudit.Membership
-	6,  // 2: replayaudit.api.SubmitResponse.receipts:type_name -> replayaudit.api.Receipt
-	54, // 3: replayaudit.api.SubmitResponse.feedback:type_name -> replayaudit.Feedback
-	55, // 4: replayaudit.api.SubmitResponse.check:type_name -> replayaudit.Checkpoint
-	0,  // 5: replayaudit.api.Receipt.outcome:type_name -> replayaudit.api.Receipt.Outcome
-	56, // 6: replayaudit.api.NewestCleanRequest.accept:type_name -> replayaudit.Grade
-	7,  // 7: replayaudit.api.NewestCleanRequest.unusable:type_name -> replayaudit.api.FileCheck
-	10, // 8: replayaudit.api.NewestCleanRequest.noted:type_name -> replayaudit.api.NotedDoubt
-	9,  // 9: replayaudit.api.NewestCleanRequest.origin_notes:type_name -> replayaudit.api.OriginNotes
-	10, // 10: replayaudit.api.OriginNotes.noted:type_name -> replayaudit.api.NotedDoubt
-	57, // 11: replayaudit.api.NotedDoubt.after:type_name -> replayaudit.Point
-	56, // 12: replayaudit.api.NewestCleanResponse.grade:type_name -> replayaudit.Grade
-	13, // 13: replayaudit.api.NewestCleanResponse.lost:type_name -> replayaudit.api.CheckpointStatus
-	58, // 14: replayaudit.api.NewestCleanResponse.files:type_name -> replayaudit.File
-	59, // 15: replayaudit.api.NewestCleanResponse.time:type_name -> google.protobuf.Timestamp
-	60, // 16: replayaudit.api.NewestCleanResponse.screening:type_name -> replayaudit.Screening
-	13, // 17: replayaudit.api.NewestCleanResponse.rival:type_name -> replayaudit.api.CheckpointStatus
-	14, // 18: replayaudit.api.NewestCleanResponse.doubtful:type_name -> replayaudit.api.Doubtful
-	61, // 19: replayaudit.api.NewestCleanResponse.origins:type_name -> replayaudit.Origin
-	12, // 20: replayaudit.api.NewestCleanResponse.unproved:type_name -> replayaudit.api.Unproved
-	13, // 21: replayaudit.api.Unproved.checkpoint:type_name -> replayaudit.api.CheckpointStatus
-	56, // 22: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
-	59, // 23: replayaudit.api.CheckpointStatus.time:type_name -> google.protobuf.Timestamp
-	57, // 24: replayaudit.api.CheckpointStatus.resumed_from:type_name -> replayaudit.Point
-	60, // 25: replayaudit.api.CheckpointStatus.screening:type_name -> replayaudit.Screening
-	13, // 26: replayaudit.api.Doubtful.oldest:type_name -> replayaudit.api.CheckpointStatus
-	13, // 27: replayaudit.api.Doubtful.newest:type_name -> replayaudit.api.CheckpointStatus
-	62, // 28: replayaudit.api.Doubtful.suspects:type_name -> replayaudit.Chip
-	17, // 29: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
-	14, // 30: replayaudit.api.VerdictsResponse.doubtful:type_name -> replayaudit.api.Doubtful
-	18, // 31: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
-	63, // 32: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
-	64, // 33: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
-	59, // 34: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
-	13, // 35: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
-	14, // 36: replayaudit.api.CheckpointsResponse.doubtful:type_name -> replayaudit.api.Doubtful
-	17, // 37: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
-	32, // 38: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
-	26, // 39: replayaudit.api.MachineResponse.suspicions:type_name -> replayaudit.api.Suspicion
-	25, // 40: replayaudit.api.MachinesResponse.machines:type_name -> replayaudit.api.MachineHistory
-	1,  // 41: replayaudit.api.MachineHistory.state:type_name -> replayaudit.api.MachineHistory.State
-	59, // 42: replayaudit.api.MachineHistory.since:type_name -> google.protobuf.Timestamp
-	17, // 43: replayaudit.api.MachineHistory.verdicts:type_name -> replayaudit.api.Verdict
-	32, // 44: replayaudit.api.MachineHistory.repairs:type_name -> replayaudit.api.Repair
-	26, // 45: replayaudit.api.MachineHistory.suspicions:type_name -> replayaudit.api.Suspicion
-	63, // 46: replayaudit.api.Suspicion.work:type_name -> replayaudit.Work
-	59, // 47: replayaudit.api.Suspicion.time:type_name -> google.protobuf.Timestamp
-	32, // 48: replayaudit.api.Suspicion.repair:type_name -> replayaudit.api.Repair
-	17, // 49: replayaudit.api.VerdictResponse.verdict:type_name -> replayaudit.api.Verdict
-	65, // 50: replayaudit.api.VerdictResponse.claims:type_name -> replayaudit.Claim
-	14, // 51: replayaudit.api.VerdictResponse.doubtful:type_name -> replayaudit.api.Doubtful
-	59, // 52: replayaudit.api.HelloResponse.time:type_name -> google.protobuf.Timestamp
-	59, // 53: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
-	59, // 54: replayaudit.api.LiftHaltRequest.replaces:type_name -> google.protobuf.Timestamp
-	59, // 55: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
-	59, // 56: replayaudit.api.Revocation.time:type_name -> google.protobuf.Timestamp
-	37, // 57: replayaudit.api.RevocationsResponse.revocations:type_name -> replayaudit.api.Revocation
-	59, // 58: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
-	66, // 59: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
-	45, // 60: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
-	48, // 61: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
-	49, // 62: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
-	13, // 63: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
-	12, // 64: replayaudit.api.RunStatus.unproved:type_name -> replayaudit.api.Unproved
-	13, // 65: replayaudit.api.RunStatus.rival:type_name -> replayaudit.api.CheckpointStatus
-	50, // 66: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
-	50, // 67: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
-	34, // 68: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
-	57, // 69: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
-	13, // 70: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
-	56, // 71: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
-	13, // 72: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
-	66, // 73: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
-	14, // 74: replayaudit.api.RunStatus.doubtful:type_name -> replayaudit.api.Doubtful
-	62, // 75: replayaudit.api.RunStatus.training_on_named:type_name -> replayaudit.Chip
-	63, // 76: replayaudit.api.Case.work:type_name -> replayaudit.Work
-	62, // 77: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
-	17, // 78: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
-	13, // 79: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
-	50, // 80: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
-	13, // 81: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
-	66, // 82: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
-	2,  // 83: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
-	8,  // 84: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
-	15, // 85: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
-	19, // 86: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
-	21, // 87: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
-	23, // 88: replayaudit.api.Audit.Machines:input_type -> replayaudit.api.MachinesRequest
-	27, // 89: replayaudit.api.Audit.Verdict:input_type -> replayaudit.api.VerdictRequest
-	29, // 90: replayaudit.api.Audit.Hello:input_type -> replayaudit.api.HelloRequest
-	31, // 91: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
-	33, // 92: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
-	41, // 93: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
-	35, // 94: replayaudit.api.Audit.Revoke:input_type -> replayaudit.api.RevokeRequest
-	38, // 95: replayaudit.api.Audit.Revocations:input_type -> replayaudit.api.RevocationsRequest
-	43, // 96: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
-	46, // 97: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
-	51, // 98: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
-	5,  // 99: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
-	11, // 100: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
-	16, // 101: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
-	20, // 102: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
-	22, // 103: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
-	24, // 104: replayaudit.api.Audit.Machines:output_type -> replayaudit.api.MachinesResponse
-	28, // 105: replayaudit.api.Audit.Verdict:output_type -> replayaudit.api.VerdictResponse
-	30, // 106: replayaudit.api.Audit.Hello:output_type -> replayaudit.api.HelloResponse
-	22, // 107: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
-	34, // 108: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
-	42, // 109: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
-	36, // 110: replayaudit.api.Audit.Revoke:output_type -> replayaudit.api.RevokeResponse
-	39, // 111: replayaudit.api.Audit.Revocations:output_type -> replayaudit.api.RevocationsResponse
-	44, // 112: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
-	47, // 113: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
-	52, // 114: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
-	99, // [99:115] is the sub-list for method output_type
-	83, // [83:99] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	7,   // 0: replayaudit.api.SubmitRequest.checked:type_name -> replayaudit.api.FileCheck
+	53,  // 1: replayaudit.api.SubmitRequest.membership:type_name -> replayaudit.Membership
+	6,   // 2: replayaudit.api.SubmitResponse.receipts:type_name -> replayaudit.api.Receipt
+	54,  // 3: replayaudit.api.SubmitResponse.feedback:type_name -> replayaudit.Feedback
+	55,  // 4: replayaudit.api.SubmitResponse.check:type_name -> replayaudit.Checkpoint
+	0,   // 5: replayaudit.api.Receipt.outcome:type_name -> replayaudit.api.Receipt.Outcome
+	56,  // 6: replayaudit.api.NewestCleanRequest.accept:type_name -> replayaudit.Grade
+	7,   // 7: replayaudit.api.NewestCleanRequest.unusable:type_name -> replayaudit.api.FileCheck
+	10,  // 8: replayaudit.api.NewestCleanRequest.noted:type_name -> replayaudit.api.NotedDoubt
+	9,   // 9: replayaudit.api.NewestCleanRequest.origin_notes:type_name -> replayaudit.api.OriginNotes
+	10,  // 10: replayaudit.api.OriginNotes.noted:type_name -> replayaudit.api.NotedDoubt
+	57,  // 11: replayaudit.api.NotedDoubt.after:type_name -> replayaudit.Point
+	57,  // 12: replayaudit.api.NotedDoubt.proved:type_name -> replayaudit.Point
+	56,  // 13: replayaudit.api.NewestCleanResponse.grade:type_name -> replayaudit.Grade
+	13,  // 14: replayaudit.api.NewestCleanResponse.lost:type_name -> replayaudit.api.CheckpointStatus
+	58,  // 15: replayaudit.api.NewestCleanResponse.files:type_name -> replayaudit.File
+	59,  // 16: replayaudit.api.NewestCleanResponse.time:type_name -> google.protobuf.Timestamp
+	60,  // 17: replayaudit.api.NewestCleanResponse.screening:type_name -> replayaudit.Screening
+	13,  // 18: replayaudit.api.NewestCleanResponse.rival:type_name -> replayaudit.api.CheckpointStatus
+	14,  // 19: replayaudit.api.NewestCleanResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	61,  // 20: replayaudit.api.NewestCleanResponse.origins:type_name -> replayaudit.Origin
+	12,  // 21: replayaudit.api.NewestCleanResponse.unproved:type_name -> replayaudit.api.Unproved
+	13,  // 22: replayaudit.api.Unproved.checkpoint:type_name -> replayaudit.api.CheckpointStatus
+	56,  // 23: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
+	59,  // 24: replayaudit.api.CheckpointStatus.time:type_name -> google.protobuf.Timestamp
+	57,  // 25: replayaudit.api.CheckpointStatus.resumed_from:type_name -> replayaudit.Point
+	60,  // 26: replayaudit.api.CheckpointStatus.screening:type_name -> replayaudit.Screening
+	13,  // 27: replayaudit.api.Doubtful.oldest:type_name -> replayaudit.api.CheckpointStatus
+	13,  // 28: replayaudit.api.Doubtful.newest:type_name -> replayaudit.api.CheckpointStatus
+	62,  // 29: replayaudit.api.Doubtful.suspects:type_name -> replayaudit.Chip
+	17,  // 30: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
+	14,  // 31: replayaudit.api.VerdictsResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	18,  // 32: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
+	63,  // 33: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
+	64,  // 34: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
+	59,  // 35: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
+	13,  // 36: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
+	14,  // 37: replayaudit.api.CheckpointsResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	17,  // 38: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
+	32,  // 39: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
+	26,  // 40: replayaudit.api.MachineResponse.suspicions:type_name -> replayaudit.api.Suspicion
+	25,  // 41: replayaudit.api.MachinesResponse.machines:type_name -> replayaudit.api.MachineHistory
+	1,   // 42: replayaudit.api.MachineHistory.state:type_name -> replayaudit.api.MachineHistory.State
+	59,  // 43: replayaudit.api.MachineHistory.since:type_name -> google.protobuf.Timestamp
+	17,  // 44: replayaudit.api.MachineHistory.verdicts:type_name -> replayaudit.api.Verdict
+	32,  // 45: replayaudit.api.MachineHistory.repairs:type_name -> replayaudit.api.Repair
+	26,  // 46: replayaudit.api.MachineHistory.suspicions:type_name -> replayaudit.api.Suspicion
+	63,  // 47: replayaudit.api.Suspicion.work:type_name -> replayaudit.Work
+	59,  // 48: replayaudit.api.Suspicion.time:type_name -> google.protobuf.Timestamp
+	32,  // 49: replayaudit.api.Suspicion.repair:type_name -> replayaudit.api.Repair
+	17,  // 50: replayaudit.api.VerdictResponse.verdict:type_name -> replayaudit.api.Verdict
+	65,  // 51: replayaudit.api.VerdictResponse.claims:type_name -> replayaudit.Claim
+	14,  // 52: replayaudit.api.VerdictResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	59,  // 53: replayaudit.api.HelloResponse.time:type_name -> google.protobuf.Timestamp
+	59,  // 54: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
+	59,  // 55: replayaudit.api.LiftHaltRequest.replaces:type_name -> google.protobuf.Timestamp
+	59,  // 56: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
+	59,  // 57: replayaudit.api.Revocation.time:type_name -> google.protobuf.Timestamp
+	37,  // 58: replayaudit.api.RevocationsResponse.revocations:type_name -> replayaudit.api.Revocation
+	59,  // 59: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
+	66,  // 60: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
+	45,  // 61: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
+	48,  // 62: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
+	49,  // 63: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
+	13,  // 64: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
+	12,  // 65: replayaudit.api.RunStatus.unproved:type_name -> replayaudit.api.Unproved
+	13,  // 66: replayaudit.api.RunStatus.rival:type_name -> replayaudit.api.CheckpointStatus
+	50,  // 67: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
+	50,  // 68: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
+	34,  // 69: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
+	57,  // 70: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
+	13,  // 71: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
+	56,  // 72: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
+	13,  // 73: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
+	66,  // 74: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
+	14,  // 75: replayaudit.api.RunStatus.doubtful:type_name -> replayaudit.api.Doubtful
+	62,  // 76: replayaudit.api.RunStatus.training_on_named:type_name -> replayaudit.Chip
+	63,  // 77: replayaudit.api.Case.work:type_name -> replayaudit.Work
+	62,  // 78: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
+	17,  // 79: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
+	13,  // 80: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
+	50,  // 81: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
+	13,  // 82: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
+	66,  // 83: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
+	2,   // 84: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
+	8,   // 85: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
+	15,  // 86: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
+	19,  // 87: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
+	21,  // 88: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
+	23,  // 89: replayaudit.api.Audit.Machines:input_type -> replayaudit.api.MachinesRequest
+	27,  // 90: replayaudit.api.Audit.Verdict:input_type -> replayaudit.api.VerdictRequest
+	29,  // 91: replayaudit.api.Audit.Hello:input_type -> replayaudit.api.HelloRequest
+	31,  // 92: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
+	33,  // 93: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
+	41,  // 94: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
+	35,  // 95: replayaudit.api.Audit.Revoke:input_type -> replayaudit.api.RevokeRequest
+	38,  // 96: replayaudit.api.Audit.Revocations:input_type -> replayaudit.api.RevocationsRequest
+	43,  // 97: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
+	46,  // 98: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
+	51,  // 99: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
+	5,   // 100: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
+	11,  // 101: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
+	16,  // 102: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
+	20,  // 103: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
+	22,  // 104: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
+	24,  // 105: replayaudit.api.Audit.Machines:output_type -> replayaudit.api.MachinesResponse
+	28,  // 106: replayaudit.api.Audit.Verdict:output_type -> replayaudit.api.VerdictResponse
+	30,  // 107: replayaudit.api.Audit.Hello:output_type -> replayaudit.api.HelloResponse
+	22,  // 108: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
+	34,  // 109: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
+	42,  // 110: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
+	36,  // 111: replayaudit.api.Audit.Revoke:output_type -> replayaudit.api.RevokeResponse
+	39,  // 112: replayaudit.api.Audit.Revocations:output_type -> replayaudit.api.RevocationsResponse
+	44,  // 113: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
+	47,  // 114: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
+	52,  // 115: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
+	100, // [100:116] is the sub-list for method output_type
+	84,  // [84:100] is the sub-list for method input_type
+	84,  // [84:84] is the sub-list for extension type_name
+	84,  // [84:84] is the sub-list for extension extendee
+	0,   // [0:84] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_api_proto_init() }

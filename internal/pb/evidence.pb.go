@@ -246,8 +246,11 @@ type Evidence struct {
 	// That attempt's own records may never come.
 	ResumedFrom   *Point  `protobuf:"bytes,52,opt,name=resumed_from,json=resumedFrom,proto3" json:"resumed_from,omitempty"`
 	ResumedBeganS float64 `protobuf:"fixed64,53,opt,name=resumed_began_s,json=resumedBeganS,proto3" json:"resumed_began_s,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With a launch: the memberships of the runs that this folder was before it was moved, copied or
+	// renamed; at most 32. They never go into the ledger.
+	FormerMemberships []*Membership `protobuf:"bytes,54,rep,name=former_memberships,json=formerMemberships,proto3" json:"former_memberships,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Evidence) Reset() {
@@ -391,6 +394,13 @@ func (x *Evidence) GetResumedBeganS() float64 {
 	return 0
 }
 
+func (x *Evidence) GetFormerMemberships() []*Membership {
+	if x != nil {
+		return x.FormerMemberships
+	}
+	return nil
+}
+
 type isEvidence_Body interface {
 	isEvidence_Body()
 }
@@ -527,7 +537,9 @@ type Origin struct {
 	Folder string `protobuf:"bytes,4,opt,name=folder,proto3" json:"folder,omitempty"`
 	Key    string `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
 	// In that case, the origin that the former run had, if the service may never have heard of it. It has no `earlier`.
-	Earlier       *Origin `protobuf:"bytes,6,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	Earlier *Origin `protobuf:"bytes,6,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	// Set by the judge: whether the record proved membership of that run too. Earlier releases left it unset.
+	SameMembers   *bool `protobuf:"varint,7,opt,name=same_members,json=sameMembers,proto3,oneof" json:"same_members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -602,6 +614,13 @@ func (x *Origin) GetEarlier() *Origin {
 		return x.Earlier
 	}
 	return nil
+}
+
+func (x *Origin) GetSameMembers() bool {
+	if x != nil && x.SameMembers != nil {
+		return *x.SameMembers
+	}
+	return false
 }
 
 // Membership shows that a host takes part in a run. The run's ID is the first 12 bytes, in
@@ -1465,7 +1484,9 @@ type Lineage struct {
 	// The last step that was sampled, and in which no replay differed.
 	LastPassedSample *Point `protobuf:"bytes,60,opt,name=last_passed_sample,json=lastPassedSample,proto3" json:"last_passed_sample,omitempty"`
 	// The oldest ancestor's attempt, once `ancestors` is full.
-	FirstAttempt  uint32 `protobuf:"varint,70,opt,name=first_attempt,json=firstAttempt,proto3" json:"first_attempt,omitempty"`
+	FirstAttempt uint32 `protobuf:"varint,70,opt,name=first_attempt,json=firstAttempt,proto3" json:"first_attempt,omitempty"`
+	// The lifted halts that the job has heard of; at most the last 8.
+	Lifts         []*HeardLift `protobuf:"bytes,71,rep,name=lifts,proto3" json:"lifts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1591,6 +1612,68 @@ func (x *Lineage) GetFirstAttempt() uint32 {
 	return 0
 }
 
+func (x *Lineage) GetLifts() []*HeardLift {
+	if x != nil {
+		return x.Lifts
+	}
+	return nil
+}
+
+// HeardLift orders a lineage's steps and the lift of a halt, with no clock.
+type HeardLift struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The halt's id.
+	Halt string `protobuf:"bytes,1,opt,name=halt,proto3" json:"halt,omitempty"`
+	// The last step that may have been trained during the halt.
+	At            *Point `protobuf:"bytes,2,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeardLift) Reset() {
+	*x = HeardLift{}
+	mi := &file_replayaudit_evidence_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeardLift) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeardLift) ProtoMessage() {}
+
+func (x *HeardLift) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_evidence_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeardLift.ProtoReflect.Descriptor instead.
+func (*HeardLift) Descriptor() ([]byte, []int) {
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *HeardLift) GetHalt() string {
+	if x != nil {
+		return x.Halt
+	}
+	return ""
+}
+
+func (x *HeardLift) GetAt() *Point {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
 // Screening is what the floating-point checks of the gradients measured: the worst of any chip,
 // between any two checkpoints of a lineage.
 type Screening struct {
@@ -1610,7 +1693,7 @@ type Screening struct {
 
 func (x *Screening) Reset() {
 	*x = Screening{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[13]
+	mi := &file_replayaudit_evidence_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1705,7 @@ func (x *Screening) String() string {
 func (*Screening) ProtoMessage() {}
 
 func (x *Screening) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[13]
+	mi := &file_replayaudit_evidence_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1718,7 @@ func (x *Screening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Screening.ProtoReflect.Descriptor instead.
 func (*Screening) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{13}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Screening) GetCoverage() float64 {
@@ -1678,7 +1761,7 @@ type Point struct {
 
 func (x *Point) Reset() {
 	*x = Point{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[14]
+	mi := &file_replayaudit_evidence_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1773,7 @@ func (x *Point) String() string {
 func (*Point) ProtoMessage() {}
 
 func (x *Point) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[14]
+	mi := &file_replayaudit_evidence_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1786,7 @@ func (x *Point) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Point.ProtoReflect.Descriptor instead.
 func (*Point) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{14}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Point) GetAttempt() uint32 {
@@ -1735,7 +1818,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[15]
+	mi := &file_replayaudit_evidence_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1830,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[15]
+	mi := &file_replayaudit_evidence_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1843,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{15}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Checkpoint) GetPath() string {
@@ -1809,7 +1892,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[16]
+	mi := &file_replayaudit_evidence_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1904,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[16]
+	mi := &file_replayaudit_evidence_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1917,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{16}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *File) GetName() string {
@@ -1891,14 +1974,17 @@ type Feedback struct {
 	Named []string `protobuf:"bytes,3,rep,name=named,proto3" json:"named,omitempty"`
 	// The newest attempt that the service has heard of. A new one must have a higher number, even if
 	// the run's folder has forgotten it.
-	Attempt       uint32 `protobuf:"varint,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Attempt uint32 `protobuf:"varint,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// The id of the run's newest halt, once it is lifted, and the serials of the chips that it was for.
+	LiftedHalt    string   `protobuf:"bytes,20,opt,name=lifted_halt,json=liftedHalt,proto3" json:"lifted_halt,omitempty"`
+	HaltedFor     []string `protobuf:"bytes,21,rep,name=halted_for,json=haltedFor,proto3" json:"halted_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Feedback) Reset() {
 	*x = Feedback{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[17]
+	mi := &file_replayaudit_evidence_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +1996,7 @@ func (x *Feedback) String() string {
 func (*Feedback) ProtoMessage() {}
 
 func (x *Feedback) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[17]
+	mi := &file_replayaudit_evidence_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +2009,7 @@ func (x *Feedback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feedback.ProtoReflect.Descriptor instead.
 func (*Feedback) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{17}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Feedback) GetPinned() []string {
@@ -1954,11 +2040,25 @@ func (x *Feedback) GetAttempt() uint32 {
 	return 0
 }
 
+func (x *Feedback) GetLiftedHalt() string {
+	if x != nil {
+		return x.LiftedHalt
+	}
+	return ""
+}
+
+func (x *Feedback) GetHaltedFor() []string {
+	if x != nil {
+		return x.HaltedFor
+	}
+	return nil
+}
+
 var File_replayaudit_evidence_proto protoreflect.FileDescriptor
 
 const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x1areplayaudit/evidence.proto\x12\vreplayaudit\"\xb4\x04\n" +
+	"\x1areplayaudit/evidence.proto\x12\vreplayaudit\"\xfc\x04\n" +
 	"\bEvidence\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12)\n" +
 	"\x06sender\x18\x02 \x01(\v2\x11.replayaudit.ChipR\x06sender\x12*\n" +
@@ -1976,7 +2076,8 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\abegan_s\x182 \x01(\x01R\x06beganS\x12\x1b\n" +
 	"\twritten_s\x183 \x01(\x01R\bwrittenS\x125\n" +
 	"\fresumed_from\x184 \x01(\v2\x12.replayaudit.PointR\vresumedFrom\x12&\n" +
-	"\x0fresumed_began_s\x185 \x01(\x01R\rresumedBeganSB\x06\n" +
+	"\x0fresumed_began_s\x185 \x01(\x01R\rresumedBeganS\x12F\n" +
+	"\x12former_memberships\x186 \x03(\v2\x17.replayaudit.MembershipR\x11formerMembershipsB\x06\n" +
 	"\x04bodyJ\x04\b)\x10*\"\xa3\x02\n" +
 	"\x06Launch\x12#\n" +
 	"\rfirst_attempt\x18\x01 \x01(\rR\ffirstAttempt\x12\x14\n" +
@@ -1985,14 +2086,16 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\x06origin\x18\x04 \x01(\v2\x13.replayaudit.OriginR\x06origin\x12-\n" +
 	"\aearlier\x18\x05 \x01(\v2\x13.replayaudit.LaunchR\aearlier\x12+\n" +
 	"\x06starts\x18\x06 \x03(\v2\x13.replayaudit.LaunchR\x06starts\x12<\n" +
-	"\x0ffurther_origins\x18\a \x03(\v2\x13.replayaudit.OriginR\x0efurtherOrigins\"\xc7\x01\n" +
+	"\x0ffurther_origins\x18\a \x03(\v2\x13.replayaudit.OriginR\x0efurtherOrigins\"\x80\x02\n" +
 	"\x06Origin\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12.\n" +
 	"\alineage\x18\x02 \x01(\v2\x14.replayaudit.LineageR\alineage\x12\"\n" +
 	"\x02at\x18\x03 \x01(\v2\x12.replayaudit.PointR\x02at\x12\x16\n" +
 	"\x06folder\x18\x04 \x01(\tR\x06folder\x12\x10\n" +
 	"\x03key\x18\x05 \x01(\tR\x03key\x12-\n" +
-	"\aearlier\x18\x06 \x01(\v2\x13.replayaudit.OriginR\aearlier\":\n" +
+	"\aearlier\x18\x06 \x01(\v2\x13.replayaudit.OriginR\aearlier\x12&\n" +
+	"\fsame_members\x18\a \x01(\bH\x00R\vsameMembers\x88\x01\x01B\x0f\n" +
+	"\r_same_members\":\n" +
 	"\n" +
 	"Membership\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x14\n" +
@@ -2078,7 +2181,7 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\x05named\x18< \x03(\v2\x11.replayaudit.ChipR\x05named\x12,\n" +
 	"\adissent\x18= \x01(\v2\x12.replayaudit.PointR\adissent\x12=\n" +
 	"\x0fdissent_details\x18> \x01(\v2\x14.replayaudit.DissentR\x0edissentDetails\x127\n" +
-	"\rfailed_sample\x18F \x01(\v2\x12.replayaudit.DoubtR\ffailedSample\"\x83\x04\n" +
+	"\rfailed_sample\x18F \x01(\v2\x12.replayaudit.DoubtR\ffailedSample\"\xb1\x04\n" +
 	"\aLineage\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x14\n" +
@@ -2093,7 +2196,11 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	" \x01(\bR\x10notDeterministic\x124\n" +
 	"\tscreening\x18\v \x01(\v2\x16.replayaudit.ScreeningR\tscreening\x12@\n" +
 	"\x12last_passed_sample\x18< \x01(\v2\x12.replayaudit.PointR\x10lastPassedSample\x12#\n" +
-	"\rfirst_attempt\x18F \x01(\rR\ffirstAttemptJ\x04\b\x14\x10\x15\"}\n" +
+	"\rfirst_attempt\x18F \x01(\rR\ffirstAttempt\x12,\n" +
+	"\x05lifts\x18G \x03(\v2\x16.replayaudit.HeardLiftR\x05liftsJ\x04\b\x14\x10\x15\"C\n" +
+	"\tHeardLift\x12\x12\n" +
+	"\x04halt\x18\x01 \x01(\tR\x04halt\x12\"\n" +
+	"\x02at\x18\x02 \x01(\v2\x12.replayaudit.PointR\x02at\"}\n" +
 	"\tScreening\x12\x1a\n" +
 	"\bcoverage\x18\x01 \x01(\x01R\bcoverage\x12\x1c\n" +
 	"\ttolerance\x18\x02 \x01(\x01R\ttolerance\x12\x1e\n" +
@@ -2119,12 +2226,16 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"writerHost\x12\x1f\n" +
 	"\vreader_host\x18\x05 \x01(\tR\n" +
 	"readerHost\x12\x18\n" +
-	"\amatches\x18\x06 \x01(\bR\amatches\"\x84\x01\n" +
+	"\amatches\x18\x06 \x01(\bR\amatches\"\xc4\x01\n" +
 	"\bFeedback\x12\x16\n" +
 	"\x06pinned\x18\x01 \x03(\tR\x06pinned\x120\n" +
 	"\tcertified\x18\x02 \x01(\v2\x12.replayaudit.PointR\tcertified\x12\x14\n" +
 	"\x05named\x18\x03 \x03(\tR\x05named\x12\x18\n" +
-	"\aattempt\x18\x04 \x01(\rR\aattempt*G\n" +
+	"\aattempt\x18\x04 \x01(\rR\aattempt\x12\x1f\n" +
+	"\vlifted_halt\x18\x14 \x01(\tR\n" +
+	"liftedHalt\x12\x1d\n" +
+	"\n" +
+	"halted_for\x18\x15 \x03(\tR\thaltedFor*G\n" +
 	"\x05Grade\x12\v\n" +
 	"\apending\x10\x00\x12\v\n" +
 	"\atainted\x10\x01\x12\v\n" +
@@ -2145,7 +2256,7 @@ func file_replayaudit_evidence_proto_rawDescGZIP() []byte {
 }
 
 var file_replayaudit_evidence_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_replayaudit_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_replayaudit_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_replayaudit_evidence_proto_goTypes = []any{
 	(Grade)(0),         // 0: replayaudit.Grade
 	(Work_Kind)(0),     // 1: replayaudit.Work.Kind
@@ -2163,11 +2274,12 @@ var file_replayaudit_evidence_proto_goTypes = []any{
 	(*Link)(nil),       // 13: replayaudit.Link
 	(*Report)(nil),     // 14: replayaudit.Report
 	(*Lineage)(nil),    // 15: replayaudit.Lineage
-	(*Screening)(nil),  // 16: replayaudit.Screening
-	(*Point)(nil),      // 17: replayaudit.Point
-	(*Checkpoint)(nil), // 18: replayaudit.Checkpoint
-	(*File)(nil),       // 19: replayaudit.File
-	(*Feedback)(nil),   // 20: replayaudit.Feedback
+	(*HeardLift)(nil),  // 16: replayaudit.HeardLift
+	(*Screening)(nil),  // 17: replayaudit.Screening
+	(*Point)(nil),      // 18: replayaudit.Point
+	(*Checkpoint)(nil), // 19: replayaudit.Checkpoint
+	(*File)(nil),       // 20: replayaudit.File
+	(*Feedback)(nil),   // 21: replayaudit.Feedback
 }
 var file_replayaudit_evidence_proto_depIdxs = []int32{
 	7,  // 0: replayaudit.Evidence.sender:type_name -> replayaudit.Chip
@@ -2176,53 +2288,56 @@ var file_replayaudit_evidence_proto_depIdxs = []int32{
 	14, // 3: replayaudit.Evidence.report:type_name -> replayaudit.Report
 	6,  // 4: replayaudit.Evidence.membership:type_name -> replayaudit.Membership
 	4,  // 5: replayaudit.Evidence.launch:type_name -> replayaudit.Launch
-	17, // 6: replayaudit.Evidence.resumed_from:type_name -> replayaudit.Point
-	5,  // 7: replayaudit.Launch.origin:type_name -> replayaudit.Origin
-	4,  // 8: replayaudit.Launch.earlier:type_name -> replayaudit.Launch
-	4,  // 9: replayaudit.Launch.starts:type_name -> replayaudit.Launch
-	5,  // 10: replayaudit.Launch.further_origins:type_name -> replayaudit.Origin
-	15, // 11: replayaudit.Origin.lineage:type_name -> replayaudit.Lineage
-	17, // 12: replayaudit.Origin.at:type_name -> replayaudit.Point
-	5,  // 13: replayaudit.Origin.earlier:type_name -> replayaudit.Origin
-	1,  // 14: replayaudit.Work.kind:type_name -> replayaudit.Work.Kind
-	8,  // 15: replayaudit.Claim.work:type_name -> replayaudit.Work
-	7,  // 16: replayaudit.Claim.chip:type_name -> replayaudit.Chip
-	2,  // 17: replayaudit.Claim.checks:type_name -> replayaudit.Claim.Checks
-	8,  // 18: replayaudit.CaseFile.work:type_name -> replayaudit.Work
-	9,  // 19: replayaudit.CaseFile.claims:type_name -> replayaudit.Claim
-	7,  // 20: replayaudit.CaseFile.suspects:type_name -> replayaudit.Chip
-	13, // 21: replayaudit.CaseFile.links:type_name -> replayaudit.Link
-	11, // 22: replayaudit.CaseFile.doubts:type_name -> replayaudit.Doubt
-	7,  // 23: replayaudit.Doubt.chip:type_name -> replayaudit.Chip
-	17, // 24: replayaudit.Doubt.at:type_name -> replayaudit.Point
-	17, // 25: replayaudit.Doubt.last_passed_sample:type_name -> replayaudit.Point
-	12, // 26: replayaudit.Doubt.dissent:type_name -> replayaudit.Dissent
-	17, // 27: replayaudit.Dissent.since:type_name -> replayaudit.Point
-	7,  // 28: replayaudit.Dissent.suspects:type_name -> replayaudit.Chip
-	7,  // 29: replayaudit.Dissent.verifiers:type_name -> replayaudit.Chip
-	17, // 30: replayaudit.Link.at:type_name -> replayaudit.Point
-	7,  // 31: replayaudit.Link.sender:type_name -> replayaudit.Chip
-	7,  // 32: replayaudit.Link.receiver:type_name -> replayaudit.Chip
-	17, // 33: replayaudit.Link.receiver_chosen:type_name -> replayaudit.Point
-	17, // 34: replayaudit.Link.sender_chosen:type_name -> replayaudit.Point
-	15, // 35: replayaudit.Report.lineage:type_name -> replayaudit.Lineage
-	18, // 36: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
-	7,  // 37: replayaudit.Report.named:type_name -> replayaudit.Chip
-	17, // 38: replayaudit.Report.dissent:type_name -> replayaudit.Point
-	12, // 39: replayaudit.Report.dissent_details:type_name -> replayaudit.Dissent
-	11, // 40: replayaudit.Report.failed_sample:type_name -> replayaudit.Doubt
-	0,  // 41: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
-	17, // 42: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
-	17, // 43: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
-	16, // 44: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
-	17, // 45: replayaudit.Lineage.last_passed_sample:type_name -> replayaudit.Point
-	19, // 46: replayaudit.Checkpoint.files:type_name -> replayaudit.File
-	17, // 47: replayaudit.Feedback.certified:type_name -> replayaudit.Point
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	18, // 6: replayaudit.Evidence.resumed_from:type_name -> replayaudit.Point
+	6,  // 7: replayaudit.Evidence.former_memberships:type_name -> replayaudit.Membership
+	5,  // 8: replayaudit.Launch.origin:type_name -> replayaudit.Origin
+	4,  // 9: replayaudit.Launch.earlier:type_name -> replayaudit.Launch
+	4,  // 10: replayaudit.Launch.starts:type_name -> replayaudit.Launch
+	5,  // 11: replayaudit.Launch.further_origins:type_name -> replayaudit.Origin
+	15, // 12: replayaudit.Origin.lineage:type_name -> replayaudit.Lineage
+	18, // 13: replayaudit.Origin.at:type_name -> replayaudit.Point
+	5,  // 14: replayaudit.Origin.earlier:type_name -> replayaudit.Origin
+	1,  // 15: replayaudit.Work.kind:type_name -> replayaudit.Work.Kind
+	8,  // 16: replayaudit.Claim.work:type_name -> replayaudit.Work
+	7,  // 17: replayaudit.Claim.chip:type_name -> replayaudit.Chip
+	2,  // 18: replayaudit.Claim.checks:type_name -> replayaudit.Claim.Checks
+	8,  // 19: replayaudit.CaseFile.work:type_name -> replayaudit.Work
+	9,  // 20: replayaudit.CaseFile.claims:type_name -> replayaudit.Claim
+	7,  // 21: replayaudit.CaseFile.suspects:type_name -> replayaudit.Chip
+	13, // 22: replayaudit.CaseFile.links:type_name -> replayaudit.Link
+	11, // 23: replayaudit.CaseFile.doubts:type_name -> replayaudit.Doubt
+	7,  // 24: replayaudit.Doubt.chip:type_name -> replayaudit.Chip
+	18, // 25: replayaudit.Doubt.at:type_name -> replayaudit.Point
+	18, // 26: replayaudit.Doubt.last_passed_sample:type_name -> replayaudit.Point
+	12, // 27: replayaudit.Doubt.dissent:type_name -> replayaudit.Dissent
+	18, // 28: replayaudit.Dissent.since:type_name -> replayaudit.Point
+	7,  // 29: replayaudit.Dissent.suspects:type_name -> replayaudit.Chip
+	7,  // 30: replayaudit.Dissent.verifiers:type_name -> replayaudit.Chip
+	18, // 31: replayaudit.Link.at:type_name -> replayaudit.Point
+	7,  // 32: replayaudit.Link.sender:type_name -> replayaudit.Chip
+	7,  // 33: replayaudit.Link.receiver:type_name -> replayaudit.Chip
+	18, // 34: replayaudit.Link.receiver_chosen:type_name -> replayaudit.Point
+	18, // 35: replayaudit.Link.sender_chosen:type_name -> replayaudit.Point
+	15, // 36: replayaudit.Report.lineage:type_name -> replayaudit.Lineage
+	19, // 37: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
+	7,  // 38: replayaudit.Report.named:type_name -> replayaudit.Chip
+	18, // 39: replayaudit.Report.dissent:type_name -> replayaudit.Point
+	12, // 40: replayaudit.Report.dissent_details:type_name -> replayaudit.Dissent
+	11, // 41: replayaudit.Report.failed_sample:type_name -> replayaudit.Doubt
+	0,  // 42: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
+	18, // 43: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
+	18, // 44: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
+	17, // 45: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
+	18, // 46: replayaudit.Lineage.last_passed_sample:type_name -> replayaudit.Point
+	16, // 47: replayaudit.Lineage.lifts:type_name -> replayaudit.HeardLift
+	18, // 48: replayaudit.HeardLift.at:type_name -> replayaudit.Point
+	20, // 49: replayaudit.Checkpoint.files:type_name -> replayaudit.File
+	18, // 50: replayaudit.Feedback.certified:type_name -> replayaudit.Point
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_evidence_proto_init() }
@@ -2235,13 +2350,14 @@ func file_replayaudit_evidence_proto_init() {
 		(*Evidence_CaseFile)(nil),
 		(*Evidence_Report)(nil),
 	}
+	file_replayaudit_evidence_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replayaudit_evidence_proto_rawDesc), len(file_replayaudit_evidence_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

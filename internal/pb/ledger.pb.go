@@ -164,10 +164,12 @@ type Entry struct {
 	Launch *Launch `protobuf:"bytes,72,opt,name=launch,proto3" json:"launch,omitempty"`
 	// Likewise: more steps that the newest halt puts in doubt.
 	HaltReach *HaltReach `protobuf:"bytes,73,opt,name=halt_reach,json=haltReach,proto3" json:"halt_reach,omitempty"`
-	// With a Verdict: when its evidence was first written, as in Evidence. 0 if that does not say.
+	// With a Verdict, a Case or a Summary: when its evidence was first written, as in Evidence. 0 if that does not say.
 	WrittenS float64 `protobuf:"fixed64,74,opt,name=written_s,json=writtenS,proto3" json:"written_s,omitempty"`
 	// With a Case: the time of the latest repair that came before it, if a clock put that after `time`.
-	AfterRepair   *timestamppb.Timestamp `protobuf:"bytes,75,opt,name=after_repair,json=afterRepair,proto3" json:"after_repair,omitempty"`
+	AfterRepair *timestamppb.Timestamp `protobuf:"bytes,75,opt,name=after_repair,json=afterRepair,proto3" json:"after_repair,omitempty"`
+	// With the Facts, repeated: a suspected chip's serial, and another host that itself says it has that chip.
+	MovedSuspect  *Chip `protobuf:"bytes,76,opt,name=moved_suspect,json=movedSuspect,proto3" json:"moved_suspect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,6 +382,13 @@ func (x *Entry) GetWrittenS() float64 {
 func (x *Entry) GetAfterRepair() *timestamppb.Timestamp {
 	if x != nil {
 		return x.AfterRepair
+	}
+	return nil
+}
+
+func (x *Entry) GetMovedSuspect() *Chip {
+	if x != nil {
+		return x.MovedSuspect
 	}
 	return nil
 }
@@ -994,7 +1003,7 @@ func (x *Case) GetNotDeterministic() bool {
 }
 
 // Summary gives the outcomes of many cases without their claims. It takes the place of Case
-// entries in a run that has many cases and nobody new to name.
+// entries in a run that has many cases and nobody new to name. An open one is an alarm that the judge has no room for.
 type Summary struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cases         []*Case                `protobuf:"bytes,1,rep,name=cases,proto3" json:"cases,omitempty"`
@@ -1652,8 +1661,10 @@ type HaltLifted struct {
 	Reason string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The checkpoint that the operator trusts, if any: its path, and the last step of each attempt that led to it.
 	// A later entry about the same halt replaces these.
-	Trusted       string   `protobuf:"bytes,7,opt,name=trusted,proto3" json:"trusted,omitempty"`
-	TrustedSteps  []*Point `protobuf:"bytes,8,rep,name=trusted_steps,json=trustedSteps,proto3" json:"trusted_steps,omitempty"`
+	Trusted      string   `protobuf:"bytes,7,opt,name=trusted,proto3" json:"trusted,omitempty"`
+	TrustedSteps []*Point `protobuf:"bytes,8,rep,name=trusted_steps,json=trustedSteps,proto3" json:"trusted_steps,omitempty"`
+	// Jobs are told of this lift, so a step is in doubt unless its job had heard of it. Earlier releases told none.
+	Announced     bool `protobuf:"varint,9,opt,name=announced,proto3" json:"announced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1744,6 +1755,13 @@ func (x *HaltLifted) GetTrustedSteps() []*Point {
 	return nil
 }
 
+func (x *HaltLifted) GetAnnounced() bool {
+	if x != nil {
+		return x.Announced
+	}
+	return false
+}
+
 // Facts describes the run. It is written at the first report, and when the job is found not to be
 // deterministic.
 type Facts struct {
@@ -1811,7 +1829,7 @@ var File_replayaudit_ledger_proto protoreflect.FileDescriptor
 
 const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18replayaudit/ledger.proto\x12\vreplayaudit\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\"\xfa\a\n" +
+	"\x18replayaudit/ledger.proto\x12\vreplayaudit\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\"\xb2\b\n" +
 	"\x05Entry\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x120\n" +
 	"\averdict\x18\x02 \x01(\v2\x14.replayaudit.VerdictH\x00R\averdict\x12'\n" +
@@ -1835,7 +1853,8 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\n" +
 	"halt_reach\x18I \x01(\v2\x16.replayaudit.HaltReachR\thaltReach\x12\x1b\n" +
 	"\twritten_s\x18J \x01(\x01R\bwrittenS\x12=\n" +
-	"\fafter_repair\x18K \x01(\v2\x1a.google.protobuf.TimestampR\vafterRepairB\x06\n" +
+	"\fafter_repair\x18K \x01(\v2\x1a.google.protobuf.TimestampR\vafterRepair\x126\n" +
+	"\rmoved_suspect\x18L \x01(\v2\x11.replayaudit.ChipR\fmovedSuspectB\x06\n" +
 	"\x04body\"\x1f\n" +
 	"\x05Rules\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\"J\n" +
@@ -1945,7 +1964,7 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\x04Halt\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12*\n" +
 	"\x06claims\x18\x02 \x03(\v2\x12.replayaudit.ClaimR\x06claims\x12.\n" +
-	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\x95\x02\n" +
+	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xb3\x02\n" +
 	"\n" +
 	"HaltLifted\x12\x12\n" +
 	"\x04halt\x18\x01 \x01(\tR\x04halt\x12(\n" +
@@ -1955,7 +1974,8 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x18\n" +
 	"\atrusted\x18\a \x01(\tR\atrusted\x127\n" +
-	"\rtrusted_steps\x18\b \x03(\v2\x12.replayaudit.PointR\ftrustedSteps\"o\n" +
+	"\rtrusted_steps\x18\b \x03(\v2\x12.replayaudit.PointR\ftrustedSteps\x12\x1c\n" +
+	"\tannounced\x18\t \x01(\bR\tannounced\"o\n" +
 	"\x05Facts\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x14\n" +
 	"\x05chips\x18\x02 \x01(\rR\x05chips\x12:\n" +
@@ -1998,11 +2018,11 @@ var file_replayaudit_ledger_proto_goTypes = []any{
 	(*Doubt)(nil),                 // 19: replayaudit.Doubt
 	(*Report)(nil),                // 20: replayaudit.Report
 	(*Launch)(nil),                // 21: replayaudit.Launch
-	(*Point)(nil),                 // 22: replayaudit.Point
-	(*Claim)(nil),                 // 23: replayaudit.Claim
-	(*Link)(nil),                  // 24: replayaudit.Link
-	(*Work)(nil),                  // 25: replayaudit.Work
-	(*Chip)(nil),                  // 26: replayaudit.Chip
+	(*Chip)(nil),                  // 22: replayaudit.Chip
+	(*Point)(nil),                 // 23: replayaudit.Point
+	(*Claim)(nil),                 // 24: replayaudit.Claim
+	(*Link)(nil),                  // 25: replayaudit.Link
+	(*Work)(nil),                  // 26: replayaudit.Work
 	(Grade)(0),                    // 27: replayaudit.Grade
 	(*File)(nil),                  // 28: replayaudit.File
 	(*Screening)(nil),             // 29: replayaudit.Screening
@@ -2027,43 +2047,44 @@ var file_replayaudit_ledger_proto_depIdxs = []int32{
 	21, // 16: replayaudit.Entry.launch:type_name -> replayaudit.Launch
 	4,  // 17: replayaudit.Entry.halt_reach:type_name -> replayaudit.HaltReach
 	18, // 18: replayaudit.Entry.after_repair:type_name -> google.protobuf.Timestamp
-	22, // 19: replayaudit.HaltReach.up_to:type_name -> replayaudit.Point
-	7,  // 20: replayaudit.Verdict.witnesses:type_name -> replayaudit.Witness
-	23, // 21: replayaudit.Verdict.claims:type_name -> replayaudit.Claim
-	18, // 22: replayaudit.Verdict.time:type_name -> google.protobuf.Timestamp
-	24, // 23: replayaudit.Verdict.links:type_name -> replayaudit.Link
-	22, // 24: replayaudit.Repaired.after:type_name -> replayaudit.Point
-	25, // 25: replayaudit.Case.work:type_name -> replayaudit.Work
-	0,  // 26: replayaudit.Case.outcome:type_name -> replayaudit.Case.Outcome
-	23, // 27: replayaudit.Case.heard:type_name -> replayaudit.Claim
-	23, // 28: replayaudit.Case.unheard:type_name -> replayaudit.Claim
-	26, // 29: replayaudit.Case.suspects:type_name -> replayaudit.Chip
-	18, // 30: replayaudit.Case.time:type_name -> google.protobuf.Timestamp
-	24, // 31: replayaudit.Case.links:type_name -> replayaudit.Link
-	8,  // 32: replayaudit.Summary.cases:type_name -> replayaudit.Case
-	27, // 33: replayaudit.Certificate.grade:type_name -> replayaudit.Grade
-	28, // 34: replayaudit.Certificate.files:type_name -> replayaudit.File
-	22, // 35: replayaudit.Certificate.ancestors:type_name -> replayaudit.Point
-	27, // 36: replayaudit.Certificate.earned:type_name -> replayaudit.Grade
-	18, // 37: replayaudit.Certificate.time:type_name -> google.protobuf.Timestamp
-	29, // 38: replayaudit.Certificate.screening:type_name -> replayaudit.Screening
-	22, // 39: replayaudit.Certificate.last_passed_sample:type_name -> replayaudit.Point
-	26, // 40: replayaudit.Certificate.named:type_name -> replayaudit.Chip
-	22, // 41: replayaudit.Taint.first_bad:type_name -> replayaudit.Point
-	27, // 42: replayaudit.Dispute.grade:type_name -> replayaudit.Grade
-	1,  // 43: replayaudit.Activity.state:type_name -> replayaudit.Activity.State
-	18, // 44: replayaudit.Activity.since:type_name -> google.protobuf.Timestamp
-	22, // 45: replayaudit.Overwrite.by:type_name -> replayaudit.Point
-	23, // 46: replayaudit.Halt.claims:type_name -> replayaudit.Claim
-	18, // 47: replayaudit.Halt.time:type_name -> google.protobuf.Timestamp
-	22, // 48: replayaudit.HaltLifted.after:type_name -> replayaudit.Point
-	18, // 49: replayaudit.HaltLifted.time:type_name -> google.protobuf.Timestamp
-	22, // 50: replayaudit.HaltLifted.trusted_steps:type_name -> replayaudit.Point
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	22, // 19: replayaudit.Entry.moved_suspect:type_name -> replayaudit.Chip
+	23, // 20: replayaudit.HaltReach.up_to:type_name -> replayaudit.Point
+	7,  // 21: replayaudit.Verdict.witnesses:type_name -> replayaudit.Witness
+	24, // 22: replayaudit.Verdict.claims:type_name -> replayaudit.Claim
+	18, // 23: replayaudit.Verdict.time:type_name -> google.protobuf.Timestamp
+	25, // 24: replayaudit.Verdict.links:type_name -> replayaudit.Link
+	23, // 25: replayaudit.Repaired.after:type_name -> replayaudit.Point
+	26, // 26: replayaudit.Case.work:type_name -> replayaudit.Work
+	0,  // 27: replayaudit.Case.outcome:type_name -> replayaudit.Case.Outcome
+	24, // 28: replayaudit.Case.heard:type_name -> replayaudit.Claim
+	24, // 29: replayaudit.Case.unheard:type_name -> replayaudit.Claim
+	22, // 30: replayaudit.Case.suspects:type_name -> replayaudit.Chip
+	18, // 31: replayaudit.Case.time:type_name -> google.protobuf.Timestamp
+	25, // 32: replayaudit.Case.links:type_name -> replayaudit.Link
+	8,  // 33: replayaudit.Summary.cases:type_name -> replayaudit.Case
+	27, // 34: replayaudit.Certificate.grade:type_name -> replayaudit.Grade
+	28, // 35: replayaudit.Certificate.files:type_name -> replayaudit.File
+	23, // 36: replayaudit.Certificate.ancestors:type_name -> replayaudit.Point
+	27, // 37: replayaudit.Certificate.earned:type_name -> replayaudit.Grade
+	18, // 38: replayaudit.Certificate.time:type_name -> google.protobuf.Timestamp
+	29, // 39: replayaudit.Certificate.screening:type_name -> replayaudit.Screening
+	23, // 40: replayaudit.Certificate.last_passed_sample:type_name -> replayaudit.Point
+	22, // 41: replayaudit.Certificate.named:type_name -> replayaudit.Chip
+	23, // 42: replayaudit.Taint.first_bad:type_name -> replayaudit.Point
+	27, // 43: replayaudit.Dispute.grade:type_name -> replayaudit.Grade
+	1,  // 44: replayaudit.Activity.state:type_name -> replayaudit.Activity.State
+	18, // 45: replayaudit.Activity.since:type_name -> google.protobuf.Timestamp
+	23, // 46: replayaudit.Overwrite.by:type_name -> replayaudit.Point
+	24, // 47: replayaudit.Halt.claims:type_name -> replayaudit.Claim
+	18, // 48: replayaudit.Halt.time:type_name -> google.protobuf.Timestamp
+	23, // 49: replayaudit.HaltLifted.after:type_name -> replayaudit.Point
+	18, // 50: replayaudit.HaltLifted.time:type_name -> google.protobuf.Timestamp
+	23, // 51: replayaudit.HaltLifted.trusted_steps:type_name -> replayaudit.Point
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_ledger_proto_init() }

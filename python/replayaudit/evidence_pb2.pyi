@@ -21,7 +21,7 @@ screened: Grade
 clean: Grade
 
 class Evidence(_message.Message):
-    __slots__ = ("run", "sender", "claim", "case_file", "report", "dropped", "relayed_for", "membership", "format", "launch", "began_s", "written_s", "resumed_from", "resumed_began_s")
+    __slots__ = ("run", "sender", "claim", "case_file", "report", "dropped", "relayed_for", "membership", "format", "launch", "began_s", "written_s", "resumed_from", "resumed_began_s", "former_memberships")
     RUN_FIELD_NUMBER: _ClassVar[int]
     SENDER_FIELD_NUMBER: _ClassVar[int]
     CLAIM_FIELD_NUMBER: _ClassVar[int]
@@ -36,6 +36,7 @@ class Evidence(_message.Message):
     WRITTEN_S_FIELD_NUMBER: _ClassVar[int]
     RESUMED_FROM_FIELD_NUMBER: _ClassVar[int]
     RESUMED_BEGAN_S_FIELD_NUMBER: _ClassVar[int]
+    FORMER_MEMBERSHIPS_FIELD_NUMBER: _ClassVar[int]
     run: str
     sender: Chip
     claim: Claim
@@ -50,7 +51,8 @@ class Evidence(_message.Message):
     written_s: float
     resumed_from: Point
     resumed_began_s: float
-    def __init__(self, run: _Optional[str] = ..., sender: _Optional[_Union[Chip, _Mapping]] = ..., claim: _Optional[_Union[Claim, _Mapping]] = ..., case_file: _Optional[_Union[CaseFile, _Mapping]] = ..., report: _Optional[_Union[Report, _Mapping]] = ..., dropped: _Optional[int] = ..., relayed_for: _Optional[_Iterable[str]] = ..., membership: _Optional[_Union[Membership, _Mapping]] = ..., format: _Optional[int] = ..., launch: _Optional[_Union[Launch, _Mapping]] = ..., began_s: _Optional[float] = ..., written_s: _Optional[float] = ..., resumed_from: _Optional[_Union[Point, _Mapping]] = ..., resumed_began_s: _Optional[float] = ...) -> None: ...
+    former_memberships: _containers.RepeatedCompositeFieldContainer[Membership]
+    def __init__(self, run: _Optional[str] = ..., sender: _Optional[_Union[Chip, _Mapping]] = ..., claim: _Optional[_Union[Claim, _Mapping]] = ..., case_file: _Optional[_Union[CaseFile, _Mapping]] = ..., report: _Optional[_Union[Report, _Mapping]] = ..., dropped: _Optional[int] = ..., relayed_for: _Optional[_Iterable[str]] = ..., membership: _Optional[_Union[Membership, _Mapping]] = ..., format: _Optional[int] = ..., launch: _Optional[_Union[Launch, _Mapping]] = ..., began_s: _Optional[float] = ..., written_s: _Optional[float] = ..., resumed_from: _Optional[_Union[Point, _Mapping]] = ..., resumed_began_s: _Optional[float] = ..., former_memberships: _Optional[_Iterable[_Union[Membership, _Mapping]]] = ...) -> None: ...
 
 class Launch(_message.Message):
     __slots__ = ("first_attempt", "chips", "began_s", "origin", "earlier", "starts", "further_origins")
@@ -71,20 +73,22 @@ class Launch(_message.Message):
     def __init__(self, first_attempt: _Optional[int] = ..., chips: _Optional[bytes] = ..., began_s: _Optional[float] = ..., origin: _Optional[_Union[Origin, _Mapping]] = ..., earlier: _Optional[_Union[Launch, _Mapping]] = ..., starts: _Optional[_Iterable[_Union[Launch, _Mapping]]] = ..., further_origins: _Optional[_Iterable[_Union[Origin, _Mapping]]] = ...) -> None: ...
 
 class Origin(_message.Message):
-    __slots__ = ("run", "lineage", "at", "folder", "key", "earlier")
+    __slots__ = ("run", "lineage", "at", "folder", "key", "earlier", "same_members")
     RUN_FIELD_NUMBER: _ClassVar[int]
     LINEAGE_FIELD_NUMBER: _ClassVar[int]
     AT_FIELD_NUMBER: _ClassVar[int]
     FOLDER_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     EARLIER_FIELD_NUMBER: _ClassVar[int]
+    SAME_MEMBERS_FIELD_NUMBER: _ClassVar[int]
     run: str
     lineage: Lineage
     at: Point
     folder: str
     key: str
     earlier: Origin
-    def __init__(self, run: _Optional[str] = ..., lineage: _Optional[_Union[Lineage, _Mapping]] = ..., at: _Optional[_Union[Point, _Mapping]] = ..., folder: _Optional[str] = ..., key: _Optional[str] = ..., earlier: _Optional[_Union[Origin, _Mapping]] = ...) -> None: ...
+    same_members: bool
+    def __init__(self, run: _Optional[str] = ..., lineage: _Optional[_Union[Lineage, _Mapping]] = ..., at: _Optional[_Union[Point, _Mapping]] = ..., folder: _Optional[str] = ..., key: _Optional[str] = ..., earlier: _Optional[_Union[Origin, _Mapping]] = ..., same_members: _Optional[bool] = ...) -> None: ...
 
 class Membership(_message.Message):
     __slots__ = ("folder", "token")
@@ -265,7 +269,7 @@ class Report(_message.Message):
     def __init__(self, lineage: _Optional[_Union[Lineage, _Mapping]] = ..., hosts: _Optional[int] = ..., chips: _Optional[int] = ..., chips_counted: _Optional[int] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., ended: _Optional[bool] = ..., named: _Optional[_Iterable[_Union[Chip, _Mapping]]] = ..., dissent: _Optional[_Union[Point, _Mapping]] = ..., dissent_details: _Optional[_Union[Dissent, _Mapping]] = ..., failed_sample: _Optional[_Union[Doubt, _Mapping]] = ...) -> None: ...
 
 class Lineage(_message.Message):
-    __slots__ = ("attempt", "step", "state", "digest", "grade", "ancestors", "first_bad", "replay_share", "convicted", "not_deterministic", "screening", "last_passed_sample", "first_attempt")
+    __slots__ = ("attempt", "step", "state", "digest", "grade", "ancestors", "first_bad", "replay_share", "convicted", "not_deterministic", "screening", "last_passed_sample", "first_attempt", "lifts")
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     STEP_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
@@ -279,6 +283,7 @@ class Lineage(_message.Message):
     SCREENING_FIELD_NUMBER: _ClassVar[int]
     LAST_PASSED_SAMPLE_FIELD_NUMBER: _ClassVar[int]
     FIRST_ATTEMPT_FIELD_NUMBER: _ClassVar[int]
+    LIFTS_FIELD_NUMBER: _ClassVar[int]
     attempt: int
     step: int
     state: str
@@ -292,7 +297,16 @@ class Lineage(_message.Message):
     screening: Screening
     last_passed_sample: Point
     first_attempt: int
-    def __init__(self, attempt: _Optional[int] = ..., step: _Optional[int] = ..., state: _Optional[str] = ..., digest: _Optional[str] = ..., grade: _Optional[_Union[Grade, str]] = ..., ancestors: _Optional[_Iterable[_Union[Point, _Mapping]]] = ..., first_bad: _Optional[_Union[Point, _Mapping]] = ..., replay_share: _Optional[float] = ..., convicted: _Optional[_Iterable[str]] = ..., not_deterministic: _Optional[bool] = ..., screening: _Optional[_Union[Screening, _Mapping]] = ..., last_passed_sample: _Optional[_Union[Point, _Mapping]] = ..., first_attempt: _Optional[int] = ...) -> None: ...
+    lifts: _containers.RepeatedCompositeFieldContainer[HeardLift]
+    def __init__(self, attempt: _Optional[int] = ..., step: _Optional[int] = ..., state: _Optional[str] = ..., digest: _Optional[str] = ..., grade: _Optional[_Union[Grade, str]] = ..., ancestors: _Optional[_Iterable[_Union[Point, _Mapping]]] = ..., first_bad: _Optional[_Union[Point, _Mapping]] = ..., replay_share: _Optional[float] = ..., convicted: _Optional[_Iterable[str]] = ..., not_deterministic: _Optional[bool] = ..., screening: _Optional[_Union[Screening, _Mapping]] = ..., last_passed_sample: _Optional[_Union[Point, _Mapping]] = ..., first_attempt: _Optional[int] = ..., lifts: _Optional[_Iterable[_Union[HeardLift, _Mapping]]] = ...) -> None: ...
+
+class HeardLift(_message.Message):
+    __slots__ = ("halt", "at")
+    HALT_FIELD_NUMBER: _ClassVar[int]
+    AT_FIELD_NUMBER: _ClassVar[int]
+    halt: str
+    at: Point
+    def __init__(self, halt: _Optional[str] = ..., at: _Optional[_Union[Point, _Mapping]] = ...) -> None: ...
 
 class Screening(_message.Message):
     __slots__ = ("coverage", "tolerance", "arithmetic", "unseen")
@@ -343,13 +357,17 @@ class File(_message.Message):
     def __init__(self, name: _Optional[str] = ..., size_bytes: _Optional[int] = ..., digest: _Optional[str] = ..., writer_host: _Optional[str] = ..., reader_host: _Optional[str] = ..., matches: _Optional[bool] = ...) -> None: ...
 
 class Feedback(_message.Message):
-    __slots__ = ("pinned", "certified", "named", "attempt")
+    __slots__ = ("pinned", "certified", "named", "attempt", "lifted_halt", "halted_for")
     PINNED_FIELD_NUMBER: _ClassVar[int]
     CERTIFIED_FIELD_NUMBER: _ClassVar[int]
     NAMED_FIELD_NUMBER: _ClassVar[int]
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
+    LIFTED_HALT_FIELD_NUMBER: _ClassVar[int]
+    HALTED_FOR_FIELD_NUMBER: _ClassVar[int]
     pinned: _containers.RepeatedScalarFieldContainer[str]
     certified: Point
     named: _containers.RepeatedScalarFieldContainer[str]
     attempt: int
-    def __init__(self, pinned: _Optional[_Iterable[str]] = ..., certified: _Optional[_Union[Point, _Mapping]] = ..., named: _Optional[_Iterable[str]] = ..., attempt: _Optional[int] = ...) -> None: ...
+    lifted_halt: str
+    halted_for: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, pinned: _Optional[_Iterable[str]] = ..., certified: _Optional[_Union[Point, _Mapping]] = ..., named: _Optional[_Iterable[str]] = ..., attempt: _Optional[int] = ..., lifted_halt: _Optional[str] = ..., halted_for: _Optional[_Iterable[str]] = ...) -> None: ...
