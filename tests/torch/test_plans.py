@@ -215,13 +215,7 @@ def with_few_reordered(me, hosts, places):
     "places",
     [
         pytest.param(slice(-8, None), id="the last eight"),
-        pytest.param(
-            slice(3160, None),
-            id="past the length that is tried",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the sum that is tried is shorter"
-            ),
-        ),
+        pytest.param(slice(3160, None), id="past the last power of two"),
     ],
 )
 def test_a_proof_whose_plan_differs_in_a_few_elements_withdraws_nothing(tmp_path, places):

@@ -61,13 +61,15 @@ class Plans:
         """
         world, sums, lessons = self._world, exchange.sums, self.lessons
         kinds = self._noted_by_whole_groups(sums.untried())
+        whole = self._noted_by_whole_groups(lengths := sums.untried_lengths())
+        lessons.lengths |= lengths
         with unwatched():
-            trials = {kind: _try(kind, sums.device) for kind in sorted(kinds, key=str)}
+            trials = {kind: _try(kind, sums.device) for kind in sorted(kinds | whole, key=str)}
         reordered = self._union(sums.families_that_look_reordered())
         sums.try_known_sums(kinds, reordered)
         if world.tally.take(wrong=sums.got_a_known_sum_wrong())["wrong"]:
             return
-        lessons.twinless |= self._union(k.family for k, (_, ok) in trials.items() if not ok)
+        lessons.twinless |= self._union(each.family for each in kinds if not trials[each][1])
         if run_again and reordered - lessons.twinless:
             run_again()  # It learns from its own twins.
         else:

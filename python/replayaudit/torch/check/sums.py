@@ -30,6 +30,8 @@ _BUCKETS = 4096
 _CHUNK_ROWS = 128
 #: Another order of addition changes at least so many elements of a result, and this share of them.
 _REORDERED_ELEMENTS, _REORDERED_SHARE = 16, 1 / 256
+#: The most lengths of one family that are tried as they are.
+_OWN_LENGTHS = 16
 
 
 class Kind(NamedTuple):
@@ -74,6 +76,8 @@ class Lessons:
     """What plans.py has found out about the job's sums. All of its exchanges share one."""
 
     tried: set[Kind] = field(default_factory=set)
+    #: Those that were tried at their own length.
+    lengths: set[Kind] = field(default_factory=set)
     #: The families whose twins cannot cancel.
     twinless: set[str] = field(default_factory=set)
 
@@ -115,6 +119,18 @@ class Sums:
 
     def untried(self) -> set[Kind]:
         return {each.rounded() for each in self._kinds if each.has_an_order} - self.lessons.tried
+
+    def untried_lengths(self) -> set[Kind]:
+        """A library may treat the end of a sum otherwise, so a few are tried as they are."""
+        tried, found = self.lessons.lengths, set[Kind]()
+        longer = (k for k in self._kinds if k.has_an_order and k.length > k.rounded().length)
+        if new := sorted(each for each in longer if each not in tried):
+            counts = Counter(each.family for each in tried)
+            for each in new:
+                counts[each.family] += 1
+                if counts[each.family] <= _OWN_LENGTHS:
+                    found.add(each)
+        return found
 
     def families_that_look_reordered(self) -> set[str]:
         """Those whose twins fail in a large share of their elements, and only in untried kinds."""

@@ -462,7 +462,7 @@ def exchange_fields(exchange: Exchange, wrong_sums: list[Fingerprint]) -> dict[s
         "unanswered": exchange.unanswered,
         "in flight": exchange.is_incomplete(),
         "misfit": exchange.misfit(),
-        "untried": bool(exchange.sums.untried()),
+        "untried": bool(exchange.sums.untried() or exchange.sums.untried_lengths()),
     }
 
 
