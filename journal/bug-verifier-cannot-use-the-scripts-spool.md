@@ -1,9 +1,11 @@
-# A verifier cannot use a spool that only its script names
+# A verifier could not use a spool that only its script names
 
-**How it showed.** An independent review of the operator's tools ran `verify` for a script with `Audit(spool=...)` and standing agents. The healthy checkpoint got no certificate. On new hosts the verifier is now refused at its start, for a read-only spool.
+**How it showed.** An independent review of the operator's tools ran `verify` for a script with `Audit(spool=...)` and standing agents. The healthy checkpoint got no certificate.
 
-**Cause.** The private view is made before the script runs, and only the spool in `REPLAYAUDIT_SPOOL`, or the default, can be written there.
+**Cause.** The private view is made before the script runs, and only the spool in `REPLAYAUDIT_SPOOL`, or the default, could be written there.
 
-**Still open.** No fix was tried. The command would have to learn of the spool before the job starts. Give it that spool in `REPLAYAUDIT_SPOOL`.
+**Fix.** Each start notes its spool in the run's folder, with a wildcard for the host's name. The view keeps every folder real that fits, has an `outbox`, and does not hold the run.
 
-**Test.** `TestKnownBugAVerifierCannotWriteInASpoolThatOnlyItsScriptNames` in `cmd/replayaudit/verify_known_bugs_test.go`. It fails once the bug is gone.
+**Test.** `TestAVerifierWritesInASpoolThatOnlyItsScriptNames`, and `test_a_run_notes_a_pattern_for_its_hosts_spools`.
+
+**Cost.** One file, `scripts-spool`. A run of an older version still needs the variable.

@@ -48,7 +48,7 @@ func init() {
 	}
 	enter.Flags().StringVar(&places.Run, "run", "", "the run's folder")
 	enter.Flags().StringVar(&places.Output, "output", "", "the folder that holds the checkpoint")
-	enter.Flags().StringVar(&places.Proof, "proof", "", "the proof's folder")
+	enter.Flags().StringArrayVar(&places.Proofs, "proof", nil, "a folder that the proof may take")
 	root.AddCommand(enter)
 
 	cmd := &cobra.Command{
@@ -64,6 +64,7 @@ beside the original as PATH-verified, which is certified clean, and this command
 that step on are withdrawn until a proof gives them back, and the chip that differs is a suspect. Nobody
 is named, since the verifier may be the one that erred, or may have been given another job.
 If the place where the proof began may explain the difference, COMMAND is run again from another.
+It is also run for each checkpoint on the way that is still withdrawn, though its steps have matched.
 
 COMMAND runs in a private view of the files, where what it writes is lost. If it starts workers on other
 machines, it must pass REPLAYAUDIT_VERIFY and REPLAYAUDIT_RESUME on to them.
@@ -113,6 +114,7 @@ Exit codes:
 		if err != nil {
 			return err
 		}
+		v.giveBack(ctx, proved, proved.Step)
 		return v.print(proved)
 	})
 }
@@ -132,10 +134,8 @@ type verifier struct {
 	supervised bool
 	// What the earlier tries of the proof that is under way have found, and the copies that they began at.
 	found, passedOver []string
+	givingBack        bool
 }
-
-// mostRetries lets a proof pass over each copy that a follower keeps, and then turn to a restart.
-const mostRetries = keptCopies + 1
 
 // follow proves the newest checkpoint again and again. After a failure it moves every rank to another host, as
 // the difference may be its own, and waits longer each time. Once ended is closed it returns as soon as the
@@ -180,6 +180,9 @@ func (v verifier) proveAndPrune(ctx context.Context, target *api.CheckpointStatu
 		target = run.FirstToProve(target)
 	}
 	proved, err := v.prove(ctx, target.Path)
+	if err == nil {
+		v.giveBack(ctx, proved, proved.Step)
+	}
 	run, pruning := v.look(ctx)
 	if pruning == nil {
 		pruning = run.Prune(keep)
@@ -342,16 +345,12 @@ func (v verifier) prove(ctx context.Context, path string) (*api.CheckpointStatus
 	failed := v.runJob(ctx, run.Folder, target.Path, folder)
 	err = v.withdraw(ctx, folder, target) // A command may hide its workers' exit codes.
 	if next, again := v.afterDifference(folder); again && cmp.Or(err, ctx.Err()) == nil {
-		if len(next.passedOver) > len(v.passedOver) {
-			fmt.Fprintln(v.q.err, "The copy that this proof began at may explain that. Trying an earlier start.")
-			return next.prove(ctx, path)
+		if proved, err := v.retry(ctx, next, run, target); proved != nil || err != nil {
+			return proved, err
 		}
-		if first := run.FirstToProve(target); first != target {
-			fmt.Fprintf(v.q.err, "The run restarted from %s, which may explain that. Proving it first.\n", describeStep(first))
-			if _, err = next.prove(ctx, first.Path); err == nil {
-				return next.prove(ctx, path)
-			}
-		}
+	}
+	if sound, dissents := folder.Matched(); dissents && len(v.found) > 0 {
+		v.giveBack(ctx, target, sound) // An earlier try may have withdrawn from an earlier step.
 	}
 	if failed != nil {
 		err = errors.Join(failed, err)
@@ -385,22 +384,6 @@ func (v verifier) prove(ctx context.Context, path string) (*api.CheckpointStatus
 		}
 	}
 	return nil, exitError{exitFinding, fmt.Errorf("the job ended, but the copy of %s %s", target.Path, problem)}
-}
-
-// afterDifference returns the verifier for another try, if the job has asked for one. A fault gives the same
-// difference from every start, so it costs one more try. A start that is known to be inexact counts as none.
-func (v verifier) afterDifference(folder *proof.Folder) (_ verifier, again bool) {
-	found, start, asked := folder.Retry()
-	if !asked || slices.Contains(v.found, found) || slices.Contains(v.passedOver, start) {
-		return v, false
-	}
-	if found != proof.Inexact {
-		v.found = append(slices.Clone(v.found), found)
-	}
-	if start != "" {
-		v.passedOver = append(slices.Clone(v.passedOver), start)
-	}
-	return v, len(v.found) <= mostRetries
 }
 
 // withdraw has restarts heed the note of a job's dissent until the service has heard of it.

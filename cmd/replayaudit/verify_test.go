@@ -85,3 +85,22 @@ func TestAFollowerFirstProvesTheCheckpointOfARestart(t *testing.T) {
 		t.Errorf("it asked only for %v", asked)
 	}
 }
+
+func TestAVerifierWritesInASpoolThatOnlyItsScriptNames(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	folder := filepath.Dir(c.screenBetweenSamples()[50])
+	arrives := func(spool, noted string) bool {
+		record := filepath.Join(spool, "outbox", "record")
+		fixture.Must(t, cmp.Or(os.MkdirAll(filepath.Dir(record), 0o700), os.WriteFile(filepath.Join(folder, "scripts-spool"), []byte(noted), 0o666)))
+		_ = command("verify", "run", c.service[1:], "--wait=0s", "--", "touch", record).Run() // It proves nothing.
+		return os.Remove(record) == nil
+	}
+	spool := filepath.Join(c.dir, "spool-of-h1")
+	if !arrives(spool, filepath.Join(c.dir, "spool-of-*")) {
+		t.Error("what it writes in the noted spool is lost")
+	}
+	if arrives(spool, "") || arrives(folder, folder) {
+		t.Error("it can write in a spool that is not noted, or that holds the run")
+	}
+}

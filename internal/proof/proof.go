@@ -124,6 +124,30 @@ func (r Run) FirstToProve(target *api.CheckpointStatus) *api.CheckpointStatus {
 	}
 }
 
+// WithdrawnBefore returns the checkpoints on disk that led to heir since a step, and are withdrawn, newest first.
+func (r Run) WithdrawnBefore(heir *api.CheckpointStatus, since uint32) []*api.CheckpointStatus {
+	usable := r.Usable()
+	return slices.DeleteFunc(slices.Clone(r.Checkpoints), func(c *api.CheckpointStatus) bool {
+		isItsCopy := func(other *api.CheckpointStatus) bool { return other.Attempt == c.Attempt && other.Step == c.Step }
+		if !c.Withdrawn || c.Step <= since || !r.ledTo(name{int(c.Attempt), int(c.Step), 1}, heir) || slices.ContainsFunc(usable, isItsCopy) {
+			return true
+		}
+		_, err := os.Stat(c.Path)
+		newest := slices.IndexFunc(r.Checkpoints, func(other *api.CheckpointStatus) bool { return other.Path == c.Path })
+		return err != nil || r.Checkpoints[newest] != c
+	})
+}
+
+// ProvedBefore returns the step of the last clean copy that led to heir, and is of an earlier step.
+func (r Run) ProvedBefore(heir *api.CheckpointStatus) (step uint32) {
+	for _, c := range r.Usable() {
+		if c.Step < heir.Step && r.ledTo(nameOf(c), heir) {
+			step = max(step, c.Step)
+		}
+	}
+	return step
+}
+
 func (r Run) path(n name, file string) string { return filepath.Join(r.Folder, n.String(), file) }
 
 func (r Run) has(n name, file string) bool {
@@ -206,6 +230,13 @@ func (f *Folder) Holds(c *api.CheckpointStatus) bool { return nameOf(c) == f.nam
 func (f *Folder) Retry() (found, start string, asked bool) {
 	text, _ := f.run.read(f.name, retry) // Without it, the job's dissent or refusal stands.
 	return strings.Cut(string(text), " ")
+}
+
+// Matched reports whether the job has dissented, and if so the last step that it does not withdraw.
+func (f *Folder) Matched() (step uint32, dissents bool) {
+	text, _ := f.run.read(f.name, dissent)
+	_, err := fmt.Sscanf(string(text), "%d-%d-", new(int), &step)
+	return step, err == nil
 }
 
 // Withdraw notes the job's dissent in the run's folder, where a restart sees it even if the service has not heard

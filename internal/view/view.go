@@ -27,8 +27,8 @@ const source = "replayaudit-view"
 type Places struct {
 	// Run is the run's folder, and Output the one that holds the checkpoint to prove.
 	Run, Output string
-	// Proof is the folder for the proof, if there is one yet.
-	Proof string
+	// Proofs are the folders that the proof may take, if there is one yet.
+	Proofs []string
 }
 
 // Inside reports whether this process is in a view.
@@ -50,10 +50,8 @@ func MayMount(attr *syscall.SysProcAttr) {
 // Exec replaces this process with the command, in a new view. It returns only if it fails.
 func Exec(p Places, command []string) error {
 	for _, spool := range existing(spools(p.Run)) {
-		for _, folder := range existing([]string{p.Run, p.Output, "."}) {
-			if strings.HasPrefix(folder+"/", strings.TrimSuffix(spool, "/")+"/") {
-				return fmt.Errorf("a verifier writes in the spool, which holds %s; give REPLAYAUDIT_SPOOL a folder of its own", folder)
-			}
+		if folder := p.within(spool); folder != "" {
+			return fmt.Errorf("a verifier writes in the spool, which holds %s; give REPLAYAUDIT_SPOOL a folder of its own", folder)
 		}
 	}
 	runtime.LockOSThread() // The namespace is this thread's alone, and the command inherits it.
@@ -83,7 +81,7 @@ func enter(p Places, command []string) error {
 		return err
 	}
 	trees := map[string]int{}
-	for _, path := range existing(slices.Concat(spools(p.Run), channels(command), []string{p.Proof})) {
+	for _, path := range existing(slices.Concat(spools(p.Run), p.scriptsSpools(), channels(command), p.Proofs)) {
 		if trees[path], err = unix.OpenTree(unix.AT_FDCWD, path, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC); err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
@@ -136,6 +134,26 @@ func spools(run string) []string {
 	own := cmp.Or(os.Getenv("REPLAYAUDIT_SPOOL"), fmt.Sprintf("/var/tmp/replayaudit-%d", os.Getuid()))
 	_ = os.MkdirAll(own, 0o700) // If that fails, the worker says so.
 	return []string{own, filepath.Join(run, "spools"), filepath.Join(run, "service", "spools")}
+}
+
+// scriptsSpools returns this host's spools that fit the pattern which the run has noted, if its script names one.
+func (p Places) scriptsSpools() (found []string) {
+	pattern, _ := os.ReadFile(filepath.Join(p.Run, "scripts-spool")) // Without it the worker says what to do.
+	outboxes, _ := filepath.Glob(filepath.Join("/", string(pattern), "outbox"))
+	for _, outbox := range outboxes {
+		found = append(found, filepath.Dir(outbox))
+	}
+	return slices.DeleteFunc(existing(found), func(spool string) bool { return p.within(spool) != "" })
+}
+
+// within returns one of the run's folders, or the working folder, if that lies in a spool.
+func (p Places) within(spool string) string {
+	for _, folder := range existing([]string{p.Run, p.Output, "."}) {
+		if strings.HasPrefix(folder+"/", strings.TrimSuffix(spool, "/")+"/") {
+			return folder
+		}
+	}
+	return ""
 }
 
 // channels returns the sockets and pipes that the command or its environment names, such as an ssh agent's.

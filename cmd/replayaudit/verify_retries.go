@@ -1,0 +1,73 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/proof"
+)
+
+// mostRetries lets a proof pass over each copy that a follower keeps, and then turn to a restart.
+const mostRetries = keptCopies + 1
+
+// afterDifference returns the verifier for another try, if the job has asked for one. A fault gives the same
+// difference from every start, so it costs one more try. A start that is known to be inexact counts as none.
+func (v verifier) afterDifference(folder *proof.Folder) (_ verifier, again bool) {
+	found, start, asked := folder.Retry()
+	if !asked || slices.Contains(v.found, found) || slices.Contains(v.passedOver, start) {
+		return v, false
+	}
+	if found != proof.Inexact {
+		v.found = append(slices.Clone(v.found), found)
+	}
+	if start != "" {
+		v.passedOver = append(slices.Clone(v.passedOver), start)
+	}
+	return v, len(v.found) <= mostRetries
+}
+
+// retry has next prove the target from another start. It returns nothing if there is none.
+func (v verifier) retry(ctx context.Context, next verifier, run proof.Run, target *api.CheckpointStatus) (*api.CheckpointStatus, error) {
+	earlier, isInexact := len(next.passedOver) > len(v.passedOver), len(next.found) == len(v.found)
+	if earlier {
+		fmt.Fprintln(v.q.err, "The copy that this proof began at may explain that. Trying an earlier start.")
+	}
+	// If a start is known to be inexact, the run's own restarts will have been so too.
+	if first := run.FirstToProve(target); first != target && (isInexact || !earlier) {
+		fmt.Fprintf(v.q.err, "The run restarted from %s, which may explain that. Proving it first.\n", describeStep(first))
+		if _, err := next.prove(ctx, first.Path); err != nil {
+			return nil, err
+		}
+	} else if !earlier {
+		return nil, nil
+	}
+	return next.prove(ctx, target.Path)
+}
+
+// giveBack proves the checkpoints that led to another, up to a step that has matched, while any is withdrawn. The
+// newest comes first, since a loop's proof speaks for all that it passes. A framework's compares only its target.
+func (v verifier) giveBack(ctx context.Context, heir *api.CheckpointStatus, matched uint32) {
+	run, err := v.look(ctx)
+	if err != nil || v.givingBack {
+		return
+	}
+	v.found, v.passedOver, v.givingBack = nil, nil, true
+	since := run.ProvedBefore(heir)
+	for tried := map[string]bool{}; err == nil; {
+		left := slices.DeleteFunc(run.WithdrawnBefore(heir, since), func(c *api.CheckpointStatus) bool { return c.Step > matched || tried[c.Path] })
+		if len(left) == 0 {
+			return
+		}
+		if len(tried) > 0 {
+			slices.Reverse(left)
+		}
+		tried[left[0].Path] = true
+		fmt.Fprintf(v.q.err, "The checkpoint at %s is withdrawn, though its steps match. Proving it too.\n", describeStep(left[0]))
+		if _, err = v.prove(ctx, left[0].Path); err == nil {
+			run, err = v.look(ctx)
+		}
+	}
+	fmt.Fprintln(v.q.err, err)
+}
