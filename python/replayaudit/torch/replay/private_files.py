@@ -1,7 +1,8 @@
 """Keeps a verifier in a private view of the files, so that its script cannot change the run's.
 
 internal/view describes and makes that view. `replayaudit verify` starts its command in one, but a
-view does not cross `srun` or `ssh`. So a worker that finds itself outside one enters its own.
+view does not cross `srun` or `ssh`. Beyond those, _replayaudit_verifier.py makes one as Python
+starts. A worker that still finds itself outside one, as a hand-started one does, enters its own.
 """
 
 import contextlib
@@ -12,9 +13,10 @@ import sys
 from collections.abc import Collection, Iterator
 from pathlib import Path
 
+from _replayaudit_verifier import for_leave_to_mount, is_in_a_view
 from replayaudit.record.spool import find_command
 
-_CLONE_FS, _CLONE_NEWNS, _CAP_SYS_ADMIN = 0x200, 0x20000, 21
+_CLONE_FS, _CLONE_NEWNS = 0x200, 0x20000
 _OPEN_TREE, _MOVE_MOUNT, _MOUNT_SETATTR = 428, 429, 442
 _AT_FDCWD, _AT_EMPTY_PATH, _AT_RECURSIVE = -100, 0x1000, 0x8000
 _OPEN_TREE_CLONE, _MOVE_MOUNT_F_EMPTY_PATH = 1, 4
@@ -31,7 +33,7 @@ def is_on() -> bool:
 def inherited() -> bool:
     """Whether this process was started in a view, which it then cannot leave."""
     with real_files(), contextlib.suppress(OSError):
-        return "\nreplayaudit-view " in Path("/proc/thread-self/mounts").read_text()
+        return is_in_a_view()
     return False
 
 
@@ -45,9 +47,7 @@ def is_lost(path: Path) -> bool:
 
 def get_leave_to_mount() -> None:
     """May start this process again, in a user namespace. One with threads cannot enter that."""
-    held = Path("/proc/self/status").read_text().partition("CapEff:")[2].split()[0]
-    if not int(held, 16) >> _CAP_SYS_ADMIN & 1 and "REPLAYAUDIT_MAY_MOUNT" not in os.environ:
-        command = ["unshare", "--map-current-user", "--keep-caps", "--mount"]
+    if (command := for_leave_to_mount()) and "REPLAYAUDIT_MAY_MOUNT" not in os.environ:
         command += [sys.executable, *sys.orig_argv[1:]]
         os.execvpe(command[0], command, os.environ | {"REPLAYAUDIT_MAY_MOUNT": "1"})
 
@@ -80,7 +80,7 @@ def leave() -> None:
 
 
 def show_only(output: Path, shown: Collection[Path]) -> None:
-    """Covers a folder with one in memory, through which only these of its entries show."""
+    """Covers a folder with one in memory, through which only these entries show, by name."""
     here = Path.cwd()
     links = {each: each.readlink() for each in shown if each.is_symlink()}
     trees = {each: (_clone(each), each.is_dir()) for each in shown if each not in links}
@@ -88,7 +88,7 @@ def show_only(output: Path, shown: Collection[Path]) -> None:
     for link, target in links.items():
         link.symlink_to(target)
     for path, (tree, is_folder) in trees.items():
-        _attach(tree, path, is_folder)
+        _attach(tree, output / path.name, is_folder)
     os.chdir(here)
 
 

@@ -1,0 +1,64 @@
+"""Puts a verifier on another machine into its private view of the files, as Python starts.
+
+The view that `replayaudit verify` makes does not cross `srun`, `ssh` or a container's daemon, and a
+script may write before it imports the library, or never import it. So _replayaudit_verifier.pth
+calls `enter` in each Python that has a verifier's variables. Other packages may not be on the path
+by then, which is why this module stands alone.
+"""
+
+import contextlib
+import json
+import os
+import shutil
+import sys
+from pathlib import Path
+
+_CAP_SYS_ADMIN = 21
+
+
+def enter() -> None:
+    """Starts this process again in a view, unless it is in one. If it cannot, the process ends."""
+    try:
+        if is_in_a_view():
+            return
+        problem = "Have its command pass REPLAYAUDIT_VERIFY on to every worker"
+        if order := os.environ.get("REPLAYAUDIT_VERIFY"):
+            target = Path(order).resolve()
+            run = _run_of(target)
+            orders = (each.parent for each in run.glob("attempt-*-verified*/order"))
+            places = [f"--proof={each}" for each in orders if not (each / "taken").exists()]
+            places += [f"--run={run}", f"--output={target.parent}"]
+            program = shutil.which("replayaudit", path=Path(sys.executable).parent) or "replayaudit"
+            command = [*for_leave_to_mount(), program, "private-view", *places, "--"]
+            os.execvp(command[0], [*command, sys.executable, *sys.orig_argv[1:]])
+    except Exception as error:  # Python would only print it, and go on.
+        problem = f"It cannot get its private view of the files: {error}"
+    refusal = "replayaudit: this job was started as a verifier, and must not train"
+    print(f"{refusal}. {problem}", file=sys.stderr, flush=True)
+    os._exit(1)
+
+
+def is_in_a_view() -> bool:
+    return b"\nreplayaudit-view " in Path("/proc/thread-self/mounts").read_bytes()
+
+
+def for_leave_to_mount() -> list[str]:
+    """What must stand before a command that mounts, if this process may not."""
+    held = Path("/proc/self/status").read_text().partition("CapEff:")[2].split()[0]
+    may_mount = int(held, 16) >> _CAP_SYS_ADMIN & 1
+    return [] if may_mount else ["unshare", "--map-current-user", "--keep-caps", "--mount"]
+
+
+def saves_named_as(target: Path) -> list[Path]:
+    """The checkpoints that were moved aside from that path, and then the one that is there now."""
+    moved = (each / target.name for each in target.parent.glob("replayaudit-previous/step-*"))
+    return [*filter(Path.exists, moved), target]
+
+
+def _run_of(target: Path) -> Path:
+    """A framework's manifest names the run's folder. A loop's checkpoint lies in it."""
+    for each in reversed(saves_named_as(target)):
+        for notes in each, Path(f"{each}.audit"):
+            with contextlib.suppress(OSError, ValueError, KeyError):
+                return Path(json.loads((notes / "manifest.json").read_bytes())["folder"])
+    return target.parent
