@@ -1,4 +1,4 @@
-"""Whatever differs between a run and its proof, `verify` withdraws, and accuses nobody."""
+"""Whatever differs between a run and its proof, `verify` at most withdraws, and accuses nobody."""
 
 import contextlib
 import os
@@ -86,14 +86,13 @@ def job(rank, coordinator, root, flaw, verify, by_rank):
         inner_mode=lambda *now: flip if now == when else contextlib.nullcontext(),
     )
     audited = audit.gradient(forward_backward)
-    ending = SetupError if flaw == "sine" else StoppedError
     try:
         for done in audit.steps(4):
             audited(torch.randn(8, 8), done + 1)
             dist.all_reduce(model.total.copy_(model.weight.grad.sum(0)))
             optimizer.step()
             optimizer.zero_grad()
-    except ending as stop:
+    except (SetupError, StoppedError) as stop:
         return str(stop)
     except SystemExit:
         pass
@@ -110,14 +109,14 @@ def accusations(root):
 
 def test_nothing_on_the_verifiers_side_is_held_against_a_sound_run(tmp_path):
     assert run(tmp_path) == ""
-    assert "Verify again" in run(tmp_path, (1, "train"), verify=2)
+    assert "does not repeat its own step 1" in run(tmp_path, (1, "train"), verify=2)
     assert "written wrongly" in run(tmp_path, "file", verify=2)
     assert run(tmp_path, verify=2) == ""
-    assert "does not repeat its own step 4" in run(tmp_path, "sine", verify=4)
+    for flaw in "sine", (4, "train"), (4, "update"):
+        assert "does not repeat its own step 4" in run(tmp_path, flaw, verify=4), flaw
     assert not list(tmp_path.glob("run/withdrawn/*"))
-    for flaw in "option", "view", "operand", "table", "kernel", (4, "train"):
+    for flaw in "option", "view", "operand", "table", "kernel":
         assert "are withdrawn" in run(tmp_path, flaw, verify=4), flaw
-    assert "all steps match, but not" in run(tmp_path, (4, "update"), verify=4)
     assert run(tmp_path, verify=4) == ""
     assert not accusations(tmp_path)
 

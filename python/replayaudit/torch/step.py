@@ -56,6 +56,7 @@ from replayaudit.torch.checkpoint.state import (
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.record.claim import Entry as Kind
 from replayaudit.torch.record.evidence import Sampler
+from replayaudit.torch.replay import arguments, for_verifiers
 from replayaudit.torch.replay.disputes import CallInquest
 from replayaudit.torch.replay.gradients import DEFAULT_SHARE, GradientAudit
 from replayaudit.torch.replay.replicas import Replicas
@@ -167,6 +168,12 @@ class Stepper:
         self._watching = contextlib.ExitStack()
         self._has_updated, self._sampled_bytes, self._key = False, 0, world.folder.key()
         self._told_of_wavering = False
+
+    def note_plan(self, plan: arguments.Plan) -> None:
+        """Is called before the first step."""
+        self.step_log.arguments = arguments.Arguments.of(plan, self._state.optimizers)
+        if self._verifier:
+            self._verifier.note_plan(plan, self.step_log.arguments)
 
     def begin_loop(self, resumed: bool) -> None:
         """Deals with what the script has done to the state since the first tally."""
@@ -283,6 +290,9 @@ class Stepper:
         update = self._update
         if update and id(optimizer) not in update.to_step:
             raise RuntimeError("step each optimizer at most once after each audited gradient")
+        if update:
+            rates = draw(update.entry.rates, arguments.rates_of(optimizer))
+            update.entry = replace(update.entry, rates=rates)
         if update and self._replicas.can_name and Ballot.fits(self._state) and not has_closure:
             update.ballot = Ballot(self._state, self.held, optimizer)
             update.check.twice = bool(update.check.sampler)
@@ -406,6 +416,8 @@ class Stepper:
         # A script's own code for resuming may load the newest checkpoint, which may be tainted.
         replaced = world.step > 1 and 2 * sum(changed) > len(changed)
         refuse(world, preflight.SECOND_RESUME, when=replaced)
+        if world.rank == 0 and not (self._verifier or self._settings.embedded):
+            for_verifiers.note_spool(world.folder.path, self._settings.spool, world.chip.host)
         if claims := [each for each in self._left_open if each.work.kind == Work.micro_batch]:
             inquest = CallInquest(self._witness, "reopened")
             inquest.examine_saved_cases(claims)
@@ -555,7 +567,8 @@ class Stepper:
             self._witness, self._state, replicas, self._response, self._numbers, self._copies
         )
         if self._verifier:
-            self._verifier.commit(self._reached(update), reasons, self._runner.plans.found)
+            got = self._reached(update), update.entry.rates
+            self._verifier.commit(*got, reasons, self._runner.plans.found)
         elif open_votes := self.manager.take_open_claims():
             self._response.to(inquest.reopen(open_votes, update.ballot), repairable=True)
         if reasons and not self._verifier:

@@ -14,28 +14,29 @@ from pathlib import Path
 import torch
 
 from replayaudit.digest import draw
-from replayaudit.evidence_pb2 import Grade, Lineage
+from replayaudit.evidence_pb2 import Grade
 from replayaudit.group.world import World
 from replayaudit.manager import StoppedError
 from replayaudit.record import checkpoint
 from replayaudit.replay.inquest import Finding
 from replayaudit.torch.checkpoint import foreign, keeping, ownership
 from replayaudit.torch.preflight import refuse
-from replayaudit.torch.replay import private_files
+from replayaudit.torch.replay import isolation, private_files
 from replayaudit.torch.replay.proof_folder import OWN_FILES, ProofFolder
 from replayaudit.torch.replay.verify import Proof
 
 
 def folder_for(world: World, target: Path) -> ProofFolder:
     """Takes a folder for the proof of a framework's checkpoint. All ranks call it."""
-    lineage, problem = Lineage(), ""
+    name, problem = "", ""
     try:
         with private_files.real_files():
-            lineage = checkpoint.read_lineage(foreign.sidecar_folder(target))
-    except ValueError as error:
+            name = isolation.to_prove(target).name if world.rank == 0 else ""
+    except (ValueError, OSError) as error:
         problem = str(error)
     refuse(world, problem)
-    return ProofFolder(world, world.folder.checkpoint_path(lineage.attempt, lineage.step))
+    name = world.side_channel.all_reduce(name.encode()).decode()
+    return ProofFolder(world, world.folder.path / name)
 
 
 class CopyToProve:
@@ -49,10 +50,7 @@ class CopyToProve:
         try:
             if world.rank == 0:
                 with private_files.real_files():
-                    notes = foreign.sidecar_folder(target)
-                    shutil.copytree(notes, path.with_name(notes.name))
-                    if notes != target:  # It is a single file.
-                        shutil.copyfile(target, path)
+                    _copy(target, folder)
         except OSError as error:
             problem = f"cannot copy {target}: {error}"
         refuse(world, problem)
@@ -140,6 +138,30 @@ class CopyToProve:
         if not foreign.certify(self._world, self._matched, framework.read, device):
             raise StoppedError(Finding(unresolved="all steps match, but hosts differ on the files"))
         self.proof.folder.note_proved(self._matched.lineage)
+
+
+def _copy(target: Path, folder: ProofFolder) -> None:
+    """The run may move the checkpoint aside at any time, but only once."""
+
+    def place() -> Path:
+        places = isolation.saves_of(target).items()
+        return next((path for name, path in places if name.name == folder.target.name), target)
+
+    def copy_from(source: Path) -> None:
+        notes = foreign.sidecar_folder(source)
+        shutil.rmtree(folder.path / notes.name, ignore_errors=True)
+        shutil.copytree(notes, folder.path / notes.name)
+        if notes != source:  # It is a single file.
+            shutil.copyfile(source, folder.path / source.name)
+
+    source = place()
+    try:
+        copy_from(source)
+    except OSError:
+        if place() == source:
+            raise
+    if (moved := place()) != source:
+        copy_from(moved)
 
 
 def _keep_only_compared(path: Path, framework: foreign.Framework) -> str:

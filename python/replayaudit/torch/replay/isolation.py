@@ -1,19 +1,21 @@
 """Sets a verifier apart from its run, before its script can write anything."""
 
+import contextlib
 import os
 import re
 from pathlib import Path
 
+from _replayaudit_verifier import saves_named_as
 from replayaudit.paths import refuse_urls
 from replayaudit.record import checkpoint
-from replayaudit.torch.checkpoint import foreign
+from replayaudit.record.folder import RunFolder
+from replayaudit.torch.checkpoint import foreign, ownership
 from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.replay import private_files
-from replayaudit.torch.replay.proof_folder import clean_copies
+from replayaudit.torch.replay.arguments import VERIFY_ONLY
+from replayaudit.torch.replay.for_verifiers import INPUTS
+from replayaudit.torch.replay.proof_folder import ORDER, clean_copies, ordered_for
 from replayaudit.torch.replay.step_log import unproved
-
-#: What `replayaudit verify` puts in REPLAYAUDIT_RESUME, in case only that variable gets through.
-VERIFY_ONLY = "verify-only"
 
 
 def isolate(given: Path | str | None = None, may_restart: bool = False) -> str:
@@ -34,7 +36,7 @@ def isolate(given: Path | str | None = None, may_restart: bool = False) -> str:
         os.environ["REPLAYAUDIT_RESUME"] = ""  # The script may take it for a path.
     refuse_urls(verify=order)
     target = Path(order).resolve()
-    is_own = bool(re.fullmatch(r"attempt-\d+-step-\d+", target.name))
+    is_own = is_of_a_loop(target)
     if private_files.is_on() or (is_own and private_files.inherited()):
         return order
     try:
@@ -51,13 +53,43 @@ def isolate(given: Path | str | None = None, may_restart: bool = False) -> str:
     return order
 
 
+def is_of_a_loop(target: Path) -> bool:
+    return bool(re.fullmatch(r"attempt-\d+-step-\d+", target.name))
+
+
+def saves_of(target: Path) -> dict[Path, Path]:
+    """The checkpoints that have lain at a path, by their names in the audit's folder."""
+    found: dict[Path, Path] = {}
+    for each in saves_named_as(target):
+        with contextlib.suppress(ValueError):
+            found.setdefault(_name_in_its_run(each), each)
+    return found
+
+
+def to_prove(target: Path) -> Path:
+    """The name in the audit's folder of a framework's checkpoint. Raises ValueError.
+
+    The run may have moved it aside for a later save, since the command gave its order.
+    """
+    names = (each for each in saves_of(target) if RunFolder(each.parent).being_verified())
+    ordered = filter(ordered_for, names)
+    return max(ordered, key=_order_time, default=None) or _name_in_its_run(target)
+
+
+def _order_time(name: Path) -> float:
+    return _mtime((ordered_for(name) or name) / ORDER)
+
+
+def _name_in_its_run(path: Path) -> Path:
+    if "folder" not in (manifest := checkpoint.read_manifest(foreign.sidecar_folder(path))):
+        raise ValueError("an older version wrote it, or a job that needs no launcher")
+    lineage = ownership.lineage_in(manifest)
+    return Path(manifest["folder"], f"attempt-{lineage.attempt}-step-{lineage.step}")
+
+
 def _look_around(target: Path) -> tuple[Path, list[Path] | None]:
     """For a framework's checkpoint: the audit's folder, and all that may show beside it."""
-    notes = foreign.sidecar_folder(target)
-    if "folder" not in (manifest := checkpoint.read_manifest(notes)):
-        raise ValueError("an older version wrote it, or a job that needs no launcher")
-    folder, lineage = Path(manifest["folder"]), checkpoint.read_lineage(notes)
-    name = f"attempt-{lineage.attempt}-step-{lineage.step}"
+    folder, name = (named := to_prove(target)).parent, named.name
     starts = clean_copies(folder / name)
     logs = [step_log for _, step_log in unproved(folder, name, 0, starts)]
     if not logs or logs[-1].previous in starts:
@@ -66,7 +98,9 @@ def _look_around(target: Path) -> tuple[Path, list[Path] | None]:
     # The run touches its other notes as it goes, but never the attempts' files.
     attempts = (each for each in (folder / "attempts").iterdir() if each.name.isdigit())
     began = min(each.stat().st_mtime for each in (folder / "key", *attempts))
-    return folder, [each for each in target.parent.iterdir() if _mtime(each) < began]
+    older = (each for each in target.parent.iterdir() if _mtime(each) < began)
+    shown = {each.name: each for each in (*folder.glob(f"{INPUTS}/*"), *older)}
+    return folder, list(shown.values())
 
 
 def _mtime(path: Path) -> float:

@@ -113,7 +113,7 @@ def clean_copies(target: Path) -> dict[str, str]:
     A verifier that no command has started has no word from the service, and takes all that proofs
     have finished. Their files are checked as they are loaded.
     """
-    if ordered := _ordered(target):
+    if ordered := ordered_for(target):
         return {original_of(n): n for n in reversed((ordered / ORDER).read_text().split())}
     return finished_copies(target.parent)
 
@@ -142,14 +142,14 @@ def _copies_of(target: Path) -> list[Path]:
     return [each for each in _copies_in(target.parent) if original_of(each.name) == target.name]
 
 
-def _ordered(target: Path) -> Path | None:
+def ordered_for(target: Path) -> Path | None:
     """The folder that a command has made for this proof, if any."""
     waiting = (c for c in _copies_of(target) if _has(c, ORDER) and not _has(c, TAKEN))
     return max(waiting, key=_number, default=None)
 
 
 def _take(target: Path) -> Path:
-    if not (path := _ordered(target)) and not private_files.inherited():
+    if not (path := ordered_for(target)) and not private_files.inherited():
         number = max(map(_number, _copies_of(target)), default=0) + 1
         path = target.with_name(f"{target.name}-verified-{number}".removesuffix("-1"))
         path.mkdir()

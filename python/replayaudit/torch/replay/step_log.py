@@ -22,6 +22,7 @@ from replayaudit.record.files import write_file
 from replayaudit.record.screening import RACY
 from replayaudit.torch.check.recomputation import Recomputation
 from replayaudit.torch.record.claim import StepClaim
+from replayaudit.torch.replay.arguments import Arguments
 from replayaudit.torch.replay.proof_folder import finished_copies, original_of
 
 #: A key of `StepLog.setup` if a framework writes the checkpoints, under names of its own.
@@ -48,6 +49,8 @@ class Entry:
     attempt: int = 0
     #: The fingerprint of the state after the update.
     reached: int = 0
+    #: A hash of the learning rates that the update had, or 0 if that is not known.
+    rates: int = 0
 
     @classmethod
     def of(cls, batch: int, claim: StepClaim, recomputation: Recomputation) -> "Entry":
@@ -79,6 +82,9 @@ class StepLog:
     found_buckets: bool | None = None
     #: How the library added each kind of sum (check/plans.py). Older logs have none.
     plans: dict[str, str] = field(default_factory=dict)
+    arguments: Arguments = field(default_factory=Arguments)
+    #: How many audits its process had made before: in other folders, and before step 0 in its own.
+    earlier_phases: list[int] = field(default_factory=lambda: [0, 0])
     #: The earlier logs that could not be written yet. Every later proof needs them.
     unwritten: dict[Path, bytes] = field(default_factory=dict)
 
@@ -99,6 +105,8 @@ class StepLog:
             small_state=small_state,
             found_buckets=self.found_buckets,
             plans=self.plans,
+            earlier_phases=self.earlier_phases,
+            arguments=vars(self.arguments),
             serials=[chip.serial for chip in world.roster.chips] if world.rank == 0 else [],
         )
         self.unwritten[world.folder.path / "trails" / name / f"{world.rank}.json"] = text
@@ -132,16 +140,29 @@ class StepLog:
             raise ValueError(
                 f"the step log for {name} is of an older version; verify with that one"
             )
-        names = [each.name for each in fields(Entry)]  # An older version wrote more.
-        entries = [Entry(*(each[name] for name in names)) for each in kept["entries"]]
+        names = [each.name for each in fields(Entry)]  # An older version wrote others.
+        entries = [Entry(*(each.get(name, 0) for name in names)) for each in kept["entries"]]
         lineage = json_format.ParseDict(kept["lineage"], Lineage())
         chip = Chip(**kept["chip"])
         # If the job resumed from a proved copy that is gone by now, a proof can begin earlier.
         start = original_of(kept["previous"]), kept["began"]
         small_state, found = kept.get("small_state", 0), kept.get("found_buckets")
         setup, serials = kept["setup"], kept["serials"]
-        plans = kept.get("plans", {})
-        return cls(*start, chip, setup, entries, lineage, small_state, serials, found, plans)
+        arguments = Arguments(**kept.get("arguments", {}))
+        plans, phases = kept.get("plans", {}), kept.get("earlier_phases", [0, 0])
+        return cls(
+            *start,
+            chip,
+            setup,
+            entries,
+            lineage,
+            small_state,
+            serials,
+            found,
+            plans,
+            arguments,
+            phases,
+        )
 
 
 def unproved(

@@ -4,7 +4,7 @@ The job's own script is started on other machines, from the last proved checkpoi
 match the original run's step log bit for bit. If all do, the checkpoint becomes `clean`.
 """
 
-from collections.abc import Container
+from collections.abc import Callable, Container
 from dataclasses import replace
 from pathlib import Path
 from typing import NoReturn
@@ -22,14 +22,18 @@ from replayaudit.torch.check.recomputation import Recomputation
 from replayaudit.torch.checkpoint.objects import whole_fingerprint
 from replayaudit.torch.checkpoint.state import SmallState
 from replayaudit.torch.record.claim import Entry as Kind
+from replayaudit.torch.replay import phases
+from replayaudit.torch.replay.arguments import Arguments, Plan, follow_total, others
 from replayaudit.torch.replay.gradients import GradientAudit
 from replayaudit.torch.replay.proof_folder import ProofFolder, finished_copies, original_of
 from replayaudit.torch.replay.rerun import Gradient
-from replayaudit.torch.replay.runner import Run
+from replayaudit.torch.replay.runner import Run, exchange_failed
 from replayaudit.torch.replay.step_log import FRAMEWORK, NO_PROOF, Entry, StepLog, unproved
 
 #: The most that a dissent lists. internal/judge has the same limit.
 MAX_SUSPECTS = 64
+_EARLIER_PHASE = "an earlier phase, which this verifier has trained again unchecked"
+_ERRED = "this verifier does not repeat its own step {}; use other hosts"
 
 
 class Proof:
@@ -77,6 +81,10 @@ class Proof:
         self.lost_position = False
         #: What else `start` lacks that an unbroken job had, or "".
         self.lacks = ""
+        #: The verifier's own.
+        self.arguments = Arguments()
+        #: Whether its own checks have failed in the newest step.
+        self.verifier_erred = False
 
     def dissent(
         self,
@@ -87,11 +95,14 @@ class Proof:
         suspect: bool,
         result: int = 0,
         of_checkpoint: bool = False,
+        run_had: str = "",
     ) -> NoReturn:
         """Has all that steps `since` to `step` led to withdrawn, and raises StoppedError.
 
         All ranks call it. `suspect` says that the chip that had this rank in `step` is one, and
         `result` is what this rank got instead. `of_checkpoint` says that the target itself differs.
+        If the `run_had` other arguments that would cause the difference, and that does not point at
+        one host, it refuses instead.
         """
         mine = Dissent(suspects=[self.at(step)[0].chip], verifiers=[world.chip])
         listed = world.side_channel.all_reduce(mine.SerializeToString() * suspect, _first_suspects)
@@ -99,8 +110,15 @@ class Proof:
         details.result = f"{world.tally.take(result=draw(world.rank, result))['result']:016x}"
         # One rank may hold a part of a framework's checkpoint for all.
         is_shared = of_checkpoint and FRAMEWORK in self.step_logs[-1].setup
-        if is_shared or len({chip.host for chip in details.suspects}) > 1:
+        hosts, theirs = len({chip.host for chip in details.suspects}), self.at(step)[0].arguments
+        if is_shared or hosts > 1:
             self._ask_for_another_start(step, draw(details.result, step))
+        if is_shared or hosts != 1:
+            way_on = self._way_on(lambda each: each.arguments, "arguments")
+            other = (
+                f"{reason.partition(':')[0]}. But the run had {run_had}, so nothing is withdrawn"
+            )
+            preflight.refuse(world, f"{other}. {way_on}", when=run_had)
         if self.folder.passed_over:
             preflight.refuse(
                 world, f"{reason}. But a proof covers that step", when=step <= self.proved
@@ -114,6 +132,8 @@ class Proof:
         self.folder.note_dissent(first, last, self.lineage.attempt)
         reporting.report_dissent(replace(world, lineage=self.lineage), last, details)
         advice = "are withdrawn until a proof gives them back. Verify again, on yet other hosts"
+        if words := theirs.other_words(self.arguments):
+            advice += f", and as the run was started: it had {words}"
         reason = f"{reason}. Checkpoints from step {since} {advice}"
         raise StoppedError(Finding(unresolved=reason, suspects={c.name for c in details.suspects}))
 
@@ -125,7 +145,9 @@ class Proof:
                 "is not seeded, or it or its files have changed, or a chip erred at start-up, then "
                 "or now"
             )
-            self.dissent(world, reason, 1, 1, suspect, result)
+            run_had = self.other_settings(1) or self.at(1)[0].arguments.other_words(self.arguments)
+            run_had = run_had or _EARLIER_PHASE * phases.were_trained_again()
+            self.dissent(world, reason, 1, 1, suspect, result, run_had=run_had)
 
     def compare_ends(self, world: World, differs: str, result: int) -> None:
         """Dissents if any rank says what the target holds that it has not got.
@@ -135,9 +157,11 @@ class Proof:
         """
         if what := world.side_channel.all_reduce(differs.encode(), max).decode():
             reason = f"all steps match, but not the checkpoint: {what}"
+            preflight.refuse(world, _ERRED.format(self.lineage.step), when=self.verifier_erred)
             self.refuse_if_inexact(world, reason)
             steps = self.first_step + 1, self.lineage.step
-            self.dissent(world, reason, *steps, bool(differs), result, of_checkpoint=True)
+            run_had = self.other_settings(self.lineage.step)
+            self.dissent(world, reason, *steps, bool(differs), result, True, run_had)
         for each in self.refuted:
             self.folder.note_refuted(each)
             details = Dissent(of_checkpoint=True)
@@ -174,6 +198,40 @@ class Proof:
             self.folder.note_retry(found, "")
         elif not self.begins_at_a_restart:
             self.ask_for_an_earlier_start(found)
+
+    def other_settings(self, step: int) -> str:
+        """The options and the schedule that the run had in a step, where this verifier's differ."""
+        theirs, mine = self.at(step)[0].arguments, self.arguments
+        return others(theirs.options | theirs.schedule, mine.options | mine.schedule)
+
+    def cause_in_arguments(self, step: int, other_rates: bool, other_values: bool) -> str:
+        """What the run had, unlike this verifier, that would make a step differ in those ways.
+
+        Nobody knows what a word of the command line does. So once a step has matched without it, it
+        explains nothing.
+        """
+        theirs, mine = self.at(step)[0].arguments, self.arguments
+        found = [others(theirs.options, mine.options)]
+        if step > self.first_step + 1:
+            before = self.at(step - 1)[0].arguments
+            is_first = before.words != theirs.words
+        else:
+            before, is_first = theirs, step == 1 or self.begins_at_a_restart
+        for each in (theirs, before) if other_rates else ():  # A step sets the next one's rates.
+            found.append(others(each.length | each.schedule, mine.length | mine.schedule))
+        if is_first and (other_rates or other_values):
+            found.append(theirs.other_words(mine))
+        return next(filter(None, found), "")
+
+    def _way_on(self, had: Callable[[StepLog], object], what: str) -> str:
+        """Says what to verify first, if the run has not `had` the same all the way."""
+        logs = [each for each in self.step_logs if each.entries] or self.step_logs
+        if change := next((each for each in logs if had(each) != had(logs[0])), None):
+            return (
+                f"First verify the checkpoint of step {change.lineage.step - len(change.entries)} "
+                f"with the {what} that the run had until then, and the rest with its later {what}"
+            )
+        return f"Verify it with the run's own {what}"
 
     def has_checkpoint_at(self, step: int) -> bool:
         """If so the run committed that step at once, and not as the next gradient began."""
@@ -212,7 +270,7 @@ class Proof:
             if world.chip.host == step_log.chip.host or world.chip.serial == step_log.chip.serial:
                 return f"its host computed rank {world.rank} before; give that rank to another host"
             if differs := preflight.difference(setup, step_log.setup, "the original run"):
-                return differs
+                return f"{differs}. {self._way_on(lambda each: each.setup, 'script and set-up')}"
         return "it has been named; leave it out" if world.chip.serial in world.named else ""
 
 
@@ -238,9 +296,9 @@ class Verifier:
     """Compares each step with the step log. All ranks make the same calls.
 
     The verifier's own alarms do not stop it. Another state, or another value in a claim, is a
-    dissent, unless the verifier's own reruns contradict it. That withdraws what follows the step,
-    until a proof gives it back. It never does more, however many verifiers agree, since none can
-    show that it had the run's inputs.
+    dissent, unless the verifier's own reruns or checks of that step show that it erred itself. A
+    dissent withdraws what follows the step, until a proof gives it back. It never does more,
+    however many verifiers agree, since none can show that it had the run's inputs.
 
     The last step is also sampled, since two chips with the same defect would agree.
     """
@@ -255,6 +313,12 @@ class Verifier:
         self._suspect_since = 0
         self._other_batch = False
         self._named = world.named.union(proof.lineage.convicted)
+        self._plan = Plan()
+        #: Whether its checks have failed in a step that matched, and so say nothing of a result.
+        self._cries_wolf = False
+
+    def note_plan(self, plan: Plan, arguments: Arguments) -> None:
+        self._plan, self._proof.arguments = plan, arguments
 
     def recomputation(self) -> Recomputation:
         """What the original run had learned by this step, so that the same kernels run."""
@@ -276,6 +340,8 @@ class Verifier:
 
     def check(self, gradient: Gradient, run: Run) -> None:
         (step_log, entry), own = self._proof.at(gradient.step), run.about_me.portable()
+        follow_total(self._plan, step_log.arguments)
+        self._wrong_sum, self._rotted = exchange_failed(run.sums), bool(run.sums["changed"])
         logged = replace(own, values=entry.values())
         # The first step after a start may have other entries, such as those that fill a cache.
         differs = len(own.values) == len(logged.values) and own.values != logged.values
@@ -292,12 +358,11 @@ class Verifier:
         if gradient.repeatable and self._world.tally.take(value=self._other_value)["value"]:
             again = self._samples.claims_of_reruns(gradient)
             wavers = any(each != again[0] for each in again) or (differs and logged.values in again)
-            reason = f"this verifier does not repeat its own step {gradient.step}; use other hosts"
-            preflight.refuse(self._world, reason, when=wavers)
+            preflight.refuse(self._world, _ERRED.format(gradient.step), when=wavers)
         if gradient.step == self._proof.lineage.step:
             self._sample_failed = not self._samples.passes_sample(gradient, run)
 
-    def commit(self, reached: int, alarms: list[str], found: dict[str, str]) -> None:
+    def commit(self, reached: int, rates: int, alarms: list[str], found: dict[str, str]) -> None:
         """Raises StoppedError unless every rank has reached the logged state.
 
         `alarms` are the keys of REASONS that this verifier's update has raised, and `found` are the
@@ -308,11 +373,20 @@ class Verifier:
         signs = self._signs | {"state": reached != entry.reached}
         other_plan = plans.difference(found, step_log.plans, "the original run")
         sums = world.tally.take(
-            **signs, value=self._other_value, data=self._other_batch, plan=bool(other_plan)
+            **signs,
+            value=self._other_value,
+            data=self._other_batch,
+            plan=bool(other_plan),
+            rates=entry.rates not in (0, rates),
         )
         if sums["plan"]:
             preflight.refuse(world, other_plan)
+        # A wrong sum or update comes too late to explain a value that a rank computed by itself.
+        erred = self._wrong_sum or any(each != "disputes" for each in alarms)
+        erred = (self._rotted or (erred and not sums["value"])) and not self._cries_wolf
+        proof.verifier_erred, self._cries_wolf = erred, self._cries_wolf or erred
         if sums["state"] or sums["value"]:
+            preflight.refuse(world, _ERRED.format(step), when=erred)
             preflight.refuse(world, plans.slight_difference(found, step_log.plans))
             reason = f"step {step} differs from the original run"
             # A later step may also depend on what a restart loses of its epoch, such as a mean.
@@ -323,7 +397,8 @@ class Verifier:
                 why += ". The job restarted here; first verify the checkpoint that it resumed from"
             suspect = next(mine for name, mine in signs.items() if sums[name])
             since, result = self._suspect_since or step, draw(reached, self._claim)
-            proof.dissent(world, f"{reason}: {why}", since, step, suspect, result)
+            run_had = proof.cause_in_arguments(step, bool(sums["rates"]), bool(sums["value"]))
+            proof.dissent(world, f"{reason}: {why}", since, step, suspect, result, run_had=run_had)
         if self._sample_failed or "disputes" in alarms:
             what = "all steps match, but these chips fail a sample, and may share a defect with"
             proof.dissent(world, f"{what} the original's", proof.first_step + 1, step, False)
