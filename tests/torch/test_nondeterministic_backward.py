@@ -2,22 +2,30 @@
 
 import contextlib
 import logging
-import os
 
 import pytest
 import torch
+import torch.distributed as dist
 from torch import nn
 from torch.utils.checkpoint import checkpoint
 
 from replayaudit.torch import Audit, SetupError, StoppedError
 from tests.support import faulty_chip
 from tests.support.ranks import on_ranks
-from tests.torch.small_jobs import DDP, NOW, batch, mlp, run
+from tests.torch.small_jobs import DDP, NOW, Outside, batch, flip, mlp, override, run
+
+CALLS = Outside(made=0)
+
+
+def noise():
+    """Differs in every call and on every rank, so no two runs of a race agree by chance."""
+    CALLS["made"] += 1
+    return 2**-20 * (CALLS["made"] * dist.get_world_size() + dist.get_rank())
 
 
 @torch.library.custom_op("tests::racy", mutates_args=())
 def racy(x: torch.Tensor) -> torch.Tensor:
-    return x * (1 + 2**-20 * os.urandom(1)[0])
+    return x * (1 + noise())
 
 
 class Attention(torch.autograd.Function):
@@ -114,8 +122,7 @@ def test_the_service_does_not_advise_its_proof(tmp_path, service, fault):
 
 @torch.library.custom_op("tests::racy_if", mutates_args=())
 def racy_if(x: torch.Tensor, races: bool) -> torch.Tensor:
-    noise = torch.frombuffer(bytearray(os.urandom(x.numel())), dtype=torch.uint8).view(x.shape)
-    return x * (1 + 2**-20 * noise * races)
+    return x * (1 + noise() * races)
 
 
 class RaceInSomeBatches(torch.autograd.Function):
@@ -160,10 +167,38 @@ class LateRace(torch.autograd.Function):
 
 @torch.library.custom_op("tests::racy_later", mutates_args=())
 def racy_later(x: torch.Tensor) -> torch.Tensor:
-    return x * (1 + 2**-20 * os.urandom(1)[0] * (NOW["step"] >= 3))
+    return x * (1 + noise() * (NOW["step"] >= 3))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sample has passed before it")
 def test_a_race_that_first_shows_after_a_sample_has_passed_stops_no_job(tmp_path):
     got = run(tmp_path, with_a_late_race, replay_share=1)
     assert (got.error, len(got.states), got.listed_suspects) == ("", 4, set())
+
+
+def with_a_race_in_one_batch(me):
+    model, only = DDP(mlp()), batch(0, 1)
+
+    def gradient(rows):
+        RaceInSomeBatches.apply(model(rows), torch.equal(rows, only)).square().mean().backward()
+
+    me.train(model, gradient, count=3)
+
+
+def test_nor_does_one_that_the_first_sample_sees_in_one_hosts_batch(tmp_path):
+    got = run(tmp_path, with_a_race_in_one_batch)
+    assert (got.error, len(got.states), got.listed_suspects) == ("", 3, set())
+
+
+def with_erratic_chips(me, erratic, onset):
+    def strike(result):
+        if me.rank in erratic and NOW["step"] >= onset:
+            flip(result, place=(NOW["strikes"] * 2 + me.rank) % result.numel())
+
+    override("aten::gelu_backward", after=strike)
+    me.train(DDP(mlp()), count=3)
+
+
+@pytest.mark.parametrize(("erratic", "onset"), [({1}, 1), ({1}, 2), ({1, 2}, 2), ({1, 2, 3}, 2)])
+def test_a_call_that_any_chip_repeats_is_no_race(tmp_path, erratic, onset):
+    got = run(tmp_path, with_erratic_chips, erratic, onset, ranks=4, replay_share=1)
+    assert got.error and len(got.states) == onset - 1 and "h0" not in got.named

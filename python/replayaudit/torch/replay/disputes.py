@@ -45,6 +45,8 @@ READS_PAST = (
     "is probably healthy. Make the last dimension of its tensors a multiple of 16, or do not "
     "compile that code"
 )
+#: The most calls, and the most chips, that are tried to show a race.
+_PANEL_FOR_A_RACE = 8
 
 log = logging.getLogger("replayaudit")
 
@@ -92,6 +94,22 @@ class CallInquest(Inquest):
     def anyone(self, mine: object) -> bool:
         """Whether any rank passes a true value."""
         return bool(self._world.tally.take(anyone=bool(mine))["anyone"])
+
+    def is_a_race(self, evidence: Evidence | None) -> bool:
+        """Whether each rank's call gives several results on every chip of a panel that can run it.
+
+        That takes three hosts, since two faulty chips would look the same.
+        """
+        world, witness = self._world, self.witness
+        offers = world.chip in self.gather(evidence)[:_PANEL_FOR_A_RACE] and evidence
+        mine = [witness.claim(witness.offer(offers), offers.result)] if offers else []
+        on_panel = world.rank in world.roster.interleaved[:_PANEL_FOR_A_RACE]
+        for claim in (claims := self._witness_pool.collect(mine)):
+            results = witness.results_of_many_tries(claim.work) if on_panel else set()
+            hosts = {chip.host for chip in self.gather(len(results) > 1)}
+            if self.anyone(len(results) == 1) or len(hosts) < 3:
+                return False
+        return bool(claims)
 
     def examine_calls(
         self, evidence: Sequence[Evidence], replay: bool = False, by_sample: bool = False

@@ -471,7 +471,7 @@ class StepInquest:
             if calls.anyone(trace.differing):
                 if self._call_is_the_scripts(trace, witness):
                     self._blame_the_script(trace)
-                else:
+                elif not self._blames_a_race(trace):
                     calls.examine_calls(list(filter(None, [trace.differing])), by_sample=by_sample)
                 return
             # If only a summand differs, the gradients were right, and the script is not the cause.
@@ -527,6 +527,14 @@ class StepInquest:
     def _blame_the_script(self, trace: Trace) -> None:
         self.unrepeatable = self._where or "an unknown place"
         self.only_backward = self._on_most_replicas(trace.differs_backward)
+
+    def _blames_a_race(self, trace: Trace) -> bool:
+        """One in the backward pass does not explain a call that differs in the forward pass."""
+        forward = self._calls.anyone(trace.differing and not trace.differs_backward)
+        if self._calls.is_a_race(None if forward and trace.differs_backward else trace.differing):
+            self.unrepeatable, self.only_backward = self._where, not forward
+            return True
+        return False
 
     def _width(self) -> int:
         """The number of ranks in a replica. One chip's error may reach them all."""

@@ -27,6 +27,7 @@ MAX_KEPT_BYTES = 1 << 30
 
 #: Bytes that repeat to make floats which are 0, about 3,000, huge, and NaN.
 _SURROUNDINGS = 0x00, 0x45, 0x7E, 0xFF
+_TRIES_OF_A_RACE = 16
 _CRASHES = RuntimeError, IndexError, AttributeError, KeyError, TypeError, ValueError
 
 log = logging.getLogger("replayaudit")
@@ -92,6 +93,13 @@ class Witness:
         """What this chip gets if it makes the call of its own claim again."""
         again = self.replay(claim.work, "replay" if claim.replay else "train")
         return again and again[0]
+
+    def results_of_many_tries(self, work: Work) -> set[int]:
+        """There are none where `replay` would abstain."""
+        with contextlib.suppress(*_CRASHES):
+            if (call := self.fetch(work)).work() == number_of(work):
+                return {call.copy().replay()[0] for _ in range(_TRIES_OF_A_RACE)}
+        return set()
 
     def reads_past_its_inputs(self, call: Call) -> bool:
         """Whether a compiled kernel's result depends on the memory around its inputs.
