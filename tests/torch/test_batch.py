@@ -1,4 +1,4 @@
-"""All of a batch is fingerprinted and kept for another run, or else it is refused."""
+"""All of a batch is fingerprinted and kept for another run, or else there is none."""
 
 from collections import UserDict, namedtuple
 from dataclasses import dataclass
@@ -7,8 +7,10 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 import torch
+from torch.nn.attention.flex_attention import create_block_mask
 
 from replayaudit.torch.replay.batch import Batch
+from tests.torch.small_jobs import DDP, NOW, flip, mlp, override, run
 
 
 @dataclass(frozen=True, slots=True)
@@ -66,12 +68,11 @@ def test_views_of_one_tensor_still_overlap_and_the_first_runs_edits_can_be_kept(
 
 
 @pytest.mark.parametrize("odd", [object(), iter([1]), {1}, np.array([{}]), torch.nn.Linear(1, 1)])
-def test_anything_else_is_refused(odd):
-    with pytest.raises(TypeError, match=type(odd).__name__):
-        keep([Frozen(odd)])
+def test_anything_else_is_noted_as_uncopied(odd):
+    assert keep([Frozen(odd)]).uncopied == type(odd).__name__
 
 
-def test_so_is_a_tensor_without_memory():
+def test_a_tensor_without_memory_is_refused():
     for odd in torch.empty(3, device="meta"), torch._efficientzerotensor(3):
         with pytest.raises(TypeError, match="no memory"):
             keep([odd])
@@ -87,3 +88,27 @@ def test_a_witness_gets_a_batch_that_contains_itself_and_has_a_class_for_a_key()
     mine["all"], theirs["all"], tensors = mine, theirs, []
     got = keep(mine).unpack(keep(theirs).pack(tensors), tensors)
     assert got["all"] is got and got[Frozen].tolist() == [2]
+
+
+def with_odd_arguments(me, faulty):
+    """A second run of a step would find its iterator empty."""
+    model, mask = DDP(mlp()), create_block_mask(lambda b, h, q, k: q >= k, 1, 1, 8, 8, "cpu")
+    optimizer = torch.optim.SGD(model.parameters(), 0.5)
+
+    def strike(result):
+        if faulty and (me.rank, NOW["step"], NOW["strikes"]) == (1, 3, 0):
+            flip(result)
+
+    override("aten::addmm", after=strike)
+    for rows in me.steps(model, optimizer, 4):
+        me.gradient(lambda it, _: model(next(it)).square().mean().backward(), iter([rows]), mask)
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+def test_a_job_with_a_block_mask_or_an_iterator_keeps_its_bits_and_its_alarms(tmp_path):
+    plain = run(tmp_path, with_odd_arguments, False, audited=False)
+    stopped = run(tmp_path, with_odd_arguments, True)
+    assert (stopped.named, stopped.states) == ({"h1"}, {at: plain.states[at] for at in (1, 2)})
+    got = run(tmp_path / "sound", with_odd_arguments, False, replay_share=1)
+    assert (got.error, got.states, got.recommended) == ("", plain.states, 4)

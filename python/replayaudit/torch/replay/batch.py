@@ -1,6 +1,6 @@
 """Fingerprints and copies the arguments of the job's gradient function, so that it can be rerun.
 
-An argument that cannot be copied is refused, since a repair would then train on other data.
+An argument that cannot be copied ends the job's reruns, since a repair would train on other data.
 """
 
 import copy
@@ -46,6 +46,8 @@ class Batch:
         self._outline: list[object] = []
         self._kept: list[tuple[Any, Any]] = []  # each array, and a copy of its values
         self._versions: dict[int, int] = {}
+        #: The type of an argument that is passed on as it is, or "".
+        self.uncopied = ""
         self._call = _rebuild(call, self._keep, self._outline, {})
 
     def fingerprints(self) -> list[Fingerprint]:
@@ -128,10 +130,8 @@ class Batch:
         elif isinstance(leaf, torch.device):
             self._outline.append(leaf.type)
         elif not any(leaf is each for each in self._audited()):
-            raise TypeError(
-                f"the audit cannot fingerprint or copy an argument of type {type(leaf).__name__}. "
-                "Pass tensors, arrays and plain values, in lists, tuples, dicts or dataclasses"
-            )
+            self.uncopied = type(leaf).__name__
+            self._outline.append(self.uncopied)
         return alias
 
 

@@ -181,6 +181,11 @@ class Gradient:
         changes, self._changes_since = self._changes_since(), list
         self.fingerprints += batch.fingerprints()
         self.repeatable &= function is not None
+        if batch.uncopied:
+            self.obstacle = self.obstacle or (
+                f"takes an argument of type {batch.uncopied}, where only tensors, arrays and plain "
+                "values, in lists, tuples, dicts or dataclasses, can be copied"
+            )
         if function and not self._script:
             self._before = Snapshot(self._state, function, self._theirs)
             if self.sampled or self._wary:
