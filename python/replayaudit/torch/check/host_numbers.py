@@ -203,7 +203,9 @@ class HostNumbers:
         self.uncompared |= bool(found.alone)
         for key, split in found.splits.items():
             part = parts[key]
-            if not (part.is_stock or split.by_one_host):
+            # Two hosts that have differed from the start, whatever their shapes, are no majority.
+            is_tie = self._world.roster.host_count < 3 and part.name in self._by_shape - self._seen
+            if not part.is_stock and (is_tie or not split.by_one_host):
                 self._own.add(part.name)
                 continue
             if not (part.is_stock or part.name in self._seen):
