@@ -116,6 +116,5 @@ def wrong_update_with_labels(me):
     me.train(model, optimizers=[torch.optim.AdamW([group])])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any key of a group may be read")
 def test_a_label_in_each_ranks_group_excuses_no_faulty_chip(tmp_path):
     assert run(tmp_path, wrong_update_with_labels).named == {"h1"}

@@ -54,7 +54,7 @@ class Ballot:
         # A gradient scaler passes these two to a fused optimizer.
         scaling = [getattr(optimizer, name, None) for name in ("grad_scale", "found_inf")]
         self.inputs = self._of_state() + held.hold(list(map(local, state.gradients())), voted=True)
-        self.inputs += fingerprints_of([state.settings(), state.counters(), scaling])
+        self.inputs += fingerprints_of([[self._settings()], state.counters(), scaling])
         self.outputs: list[Fingerprint] = []
         # A held fingerprint is of what the last update left. A vote on that would blame the chip's
         # arithmetic for a stray write since then, so the state is read once more.
@@ -89,8 +89,15 @@ class Ballot:
             {
                 key: (str(key), isinstance(value, torch.Tensor) or value)
                 for key, value in group.items()
-                if key != "params"
             }
+            for group in self._settings()
+        ]
+
+    def _settings(self) -> list[dict[object, object]]:
+        """Each group's, but for labels, which PyTorch's own optimizers do not read."""
+        known = self._optimizer.defaults
+        return [
+            {k: v for k, v in group.items() if k in known or not (k == "params" or type(v) is str)}
             for group in self._optimizer.param_groups
         ]
 
