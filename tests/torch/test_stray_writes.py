@@ -3,12 +3,18 @@
 The job must stop before it trains on that, with the host as its lone suspect, and name nobody.
 """
 
+import os
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 import torch
 
-from replayaudit.standin.torch_memory import bits
+from replayaudit.standin.torch_memory import bits, tensors_in
+from replayaudit.torch.replay.threads import OtherThreads
+from tests.support.ranks import on_ranks
 from tests.torch.small_jobs import DDP, NOW, Outside, flip, mlp, override, run
 from tests.torch.test_whole_updates import sharded
 
@@ -84,7 +90,7 @@ def threaded_update(me, target, thread, fault=None):
     model = sharded(layers) if target.startswith("sharded") else DDP(layers)
     optimizer = torch.optim.AdamW(model.parameters(), foreach=False)
     pool = ThreadPoolExecutor(1)
-    if thread == "waiting":
+    if thread in ("waiting", "busy"):
         pool.submit(int).result()
 
     def write(tensor):
@@ -98,6 +104,8 @@ def threaded_update(me, target, thread, fault=None):
         if me.rank != 1 or NOW["step"] < STEP or seen["done"]:
             return
         seen["done"] = fault != "for good"
+        if thread == "busy":
+            pool.submit(int).result()
         if fault:
             return flip(result)
         pool.submit(write, seen["tensors"][target.split()[-1]]).result()
@@ -131,6 +139,63 @@ def test_a_sampled_call_that_stays_wrong_is_named_despite_a_thread(tmp_path):
     assert got.named == {"h1"}
 
 
+@pytest.mark.parametrize("layout", ["replicas", "sharded"])
+def test_a_one_off_in_the_update_of_a_script_with_idle_threads_is_named(tmp_path, layout):
+    assert run(tmp_path, threaded_update, layout, "waiting", "once").named == {"h1"}
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a thread's write looks the same")
-def test_a_one_off_in_the_update_of_a_script_with_threads_is_named(tmp_path):
-    assert run(tmp_path, threaded_update, "replicas", "waiting", "once").named == {"h1"}
+def test_so_is_one_beside_a_thread_that_runs_meanwhile(tmp_path):
+    assert run(tmp_path, threaded_update, "replicas", "busy", "once").named == {"h1"}
+
+
+def written_beside_the_update(me, wrap, when):
+    """The thread is idle in every update, but writes a weight just outside one."""
+    model, pool = wrap(layers := mlp()), ThreadPoolExecutor(1)
+    optimizer = torch.optim.AdamW(model.parameters(), foreach=False)
+    pool.submit(int).result()
+
+    def at(place):
+        if (me.rank, NOW["step"], NOW["strikes"], place) == (1, STEP, 0, when):
+            pool.submit(flip, tensors_in([layers[0].weight])[0]).result()
+
+    def gradient(rows):
+        model(rows).square().mean().backward()
+        at("before")
+
+    for rows in me.steps(model, optimizer, STEP + 1):
+        me.gradient(gradient, rows)
+        optimizer.step()
+        at("after")
+        optimizer.zero_grad()
+
+
+@pytest.mark.parametrize(("wrap", "when"), [(DDP, "before"), (DDP, "after"), (sharded, "after")])
+def test_a_thread_that_writes_just_outside_the_update_names_nobody(tmp_path, wrap, when):
+    got = run(tmp_path, written_beside_the_update, wrap, when)
+    assert (got.strikes, got.named) == (1, set())
+    # A script may change its shard after the step, as in clipping it. No replica says otherwise.
+    assert got.listed_suspects == ({"h1"} if wrap is DDP else set())
+
+
+def notes_a_waiting_thread(_rank, _coordinator, wait, on_cpu):
+    """The thread is asleep in the kernel before and after."""
+    read = os.pipe()[0]
+    target = threading.Event().wait if wait == "event" else lambda: os.read(read, 1)
+    thread = threading.Thread(target=target, daemon=True)
+    thread.start()
+    clock, was = time.pthread_getcpuclockid(thread.ident), None
+    state = Path(f"/proc/self/task/{thread.native_id}/stat")
+    while ") S " not in state.read_text() or was != (was := time.clock_gettime_ns(clock)):
+        time.sleep(0.1)
+    with (threads := OtherThreads()).noting(but_idle=on_cpu):
+        pass
+    return bool(threads.writer)
+
+
+@pytest.mark.parametrize(
+    ("wait", "on_cpu", "counts"),
+    [("event", True, False), ("event", False, True), ("a read into memory", True, True)],
+)
+def test_a_thread_counts_if_something_may_be_writing_for_it(wait, on_cpu, counts):
+    assert on_ranks(1, notes_a_waiting_thread, wait, on_cpu) == [counts]

@@ -509,7 +509,7 @@ class Stepper:
         if FRAMEWORK in self.step_log.setup:
             self._update.saved = fingerprints_of(state.persistent_buffers())
         self.held.hold(list(self._carried().values()))
-        self._watching.enter_context(self._update.threads.noting())
+        self._watching.enter_context(self._update.threads.noting(state.device.type == "cpu"))
         self._watching.enter_context(self._update.threads.noting_handlers())
         self.exports.begin_update(grade)
         self._watching.enter_context(

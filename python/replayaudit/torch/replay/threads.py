@@ -9,7 +9,9 @@ import contextlib
 import gc
 import sys
 import threading
+import time
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from types import FrameType
 from typing import Any
 
@@ -27,6 +29,7 @@ _HARMLESS = (
     *("replayaudit.", "multiprocessing.queues.", "shutil.", *LOGS),
     *("torch._inductor.", "torch.utils.data."),
 )
+_WAITS = {("threading", "wait"), ("concurrent.futures.thread", "_worker"), ("selectors", "select")}
 
 
 class OtherThreads:
@@ -35,19 +38,28 @@ class OtherThreads:
         self.writer = ""
 
     @contextlib.contextmanager
-    def noting(self) -> Iterator[None]:
-        """Notes the threads that are running now, and those that start meanwhile."""
-        for each in threading.enumerate():
-            if each is not threading.current_thread():
-                self._note(each)
+    def noting(self, but_idle: bool = False) -> Iterator[None]:
+        """Notes the threads that are running now, and those that start meanwhile.
+
+        `but_idle` is for a CPU. On a GPU, a kernel that an idle thread has queued may yet write.
+        """
+        me = threading.current_thread()
+        others = [each for each in threading.enumerate() if each is not me]
+        idle = _idle_among([each for each in others if but_idle and not _is_harmless(each)])
+        for each in (each for each in others if each not in idle):
+            self._note(each)
         self._note_bare_threads()
-        with (
-            _hearing(threading.Thread, "start", self._note),
-            _hearing(_thread, "start_new_thread", self._note_bare),
-            _hearing(_thread, "start_new", self._note_bare),
-        ):
-            yield
-        self._note_bare_threads()
+        try:
+            with (
+                _hearing(threading.Thread, "start", self._note),
+                _hearing(_thread, "start_new_thread", self._note_bare),
+                _hearing(_thread, "start_new", self._note_bare),
+            ):
+                yield
+            self._note_bare_threads()
+        finally:
+            for each in (each for each, was in idle.items() if _cpu_time_ns(each) != was):
+                self.writer = self.writer or _label(each)
 
     def noting_handlers(self) -> contextlib.AbstractContextManager[None]:
         """Notes a signal's handler if it runs. That may be inside a call, where nothing sees it."""
@@ -74,7 +86,35 @@ class OtherThreads:
 
     def _note(self, thread: threading.Thread) -> None:
         if not self.writer and not _is_harmless(thread):
-            self.writer = f"thread {thread.name}" if thread.name else _UNNAMED
+            self.writer = _label(thread)
+
+
+def _label(thread: threading.Thread) -> str:
+    return f"thread {thread.name}" if thread.name else _UNNAMED
+
+
+def _idle_among(threads: list[threading.Thread]) -> dict[threading.Thread, int]:
+    """Those that wait for work or sleep, with their clocks. They write nothing until those move.
+
+    One that waits elsewhere, as in a collective or a read, has others writing for it.
+    """
+    clocks = {each: clock for each in threads if (clock := _cpu_time_ns(each))}
+    stacks, idle = other_stacks() if clocks else {}, {}
+    for each, clock in clocks.items():
+        with contextlib.suppress(KeyError, OSError):
+            frame = stacks[each.ident or 0][0]
+            waits = (frame.f_globals["__name__"], frame.f_code.co_name) in _WAITS
+            if waits or "nanosleep" in Path(f"/proc/self/task/{each.native_id}/wchan").read_text():
+                idle[each] = clock
+    return idle
+
+
+def _cpu_time_ns(thread: threading.Thread) -> int | None:
+    """`pthread_getcpuclockid` may crash if the thread has ended, so this makes Linux's number."""
+    with contextlib.suppress(OSError):
+        if sys.platform == "linux" and thread.native_id:
+            return time.clock_gettime_ns(~thread.native_id << 3 | 6)
+    return None
 
 
 def other_stacks() -> dict[int, list[FrameType]]:
