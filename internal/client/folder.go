@@ -12,7 +12,7 @@ import (
 )
 
 // What a run's own folder says, which the service may not have heard yet or may have lost.
-// python/replayaudit/record/folder.py writes it.
+// python/replayaudit/record/folder/ writes it.
 
 // HasCheckpoints reports whether a run's folder holds checkpoints of the audit's own from after step 0.
 func HasCheckpoints(folder string) (bool, error) {

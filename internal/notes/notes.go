@@ -1,5 +1,5 @@
 // Package notes reads what jobs and verifiers note in a run's folder, for those who cannot rely on its ledger:
-// the ledger may not have heard yet, or be another service's. python/replayaudit/record/folder.py writes them,
+// the ledger may not have heard yet, or be another service's. python/replayaudit/record/folder/ writes them,
 // but for the one in distrust.go.
 package notes
 

@@ -34,7 +34,8 @@ def public_objects() -> Iterator[Any]:
             is_code = inspect.isclass(each) or inspect.isfunction(each)
             if is_code and "_pb2" not in each.__module__:  # Messages are described in proto/.
                 yield each
-                for name, member in vars(each).items() if inspect.isclass(each) else ():
+                needed = {n: getattr(each, n) for n in PARTLY_PUBLIC.get(each.__name__, ())}
+                for name, member in (needed | vars(each)).items() if inspect.isclass(each) else ():
                     listed = name in PARTLY_PUBLIC.get(each.__name__, [name])
                     member = getattr(member, "fget", getattr(member, "__func__", member))
                     if listed and inspect.isfunction(member) and not name.startswith("_"):

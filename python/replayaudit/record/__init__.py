@@ -2,7 +2,7 @@
 
 1. spool.py: the queue on each host's own disk, from which an agent sends evidence to the service.
 2. reporting.py: the reports on progress and checkpoints that go into it.
-3. folder.py: the run's shared folder, including which old checkpoints to delete.
+3. folder/: the run's shared folder, including which old checkpoints to delete.
 4. checkpoint.py: the manifest of every checkpoint, and the files of an exact job's.
 5. files.py and formats.py: atomic writes, and the version numbers of these formats.
 """

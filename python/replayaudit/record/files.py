@@ -10,6 +10,8 @@ import fnmatch
 import os
 from pathlib import Path
 
+from replayaudit.digest import digest
+
 ABSENT = FileNotFoundError, NotADirectoryError
 #: How a file system says that it lacks an operation.
 UNSUPPORTED = errno.ENOTSUP, errno.ENOSYS, errno.EINVAL, errno.ENOLCK
@@ -60,6 +62,27 @@ def write_file(
         draft.unlink(missing_ok=True)
     if sync:
         sync_folder(path.parent)
+
+
+def write_checked(path: Path, body: bytes) -> None:
+    write_file(path, digest(body) + body)
+
+
+def read_checked(path: Path, if_damaged: bytes | None = None) -> bytes:
+    """Empty if there is no such file. Damage raises OSError, unless `if_damaged` is safe to use."""
+    try:
+        raw = path.read_bytes()
+    except ABSENT:
+        return b""
+    if raw[:16] == digest(raw[16:]):
+        return raw[16:]
+    if if_damaged is None:
+        raise OSError(
+            errno.EBADMSG,
+            f"{path} is damaged. Restore it from a backup. Or delete it, and the run forgets what "
+            "it said: first see that `replayaudit check` passes for each of the job's hosts",
+        )
+    return if_damaged
 
 
 def _move_to_new(draft: Path, path: Path) -> None:

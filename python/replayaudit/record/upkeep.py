@@ -11,7 +11,7 @@ from pathlib import Path
 
 from replayaudit.record.files import files_in, is_there, write_file
 
-#: See record/folder.py. `training` and the attempts' own files are left out: their times are read.
+#: See record/folder/. `training` and the attempts' own files are left out: their times are read.
 _NOTES = (
     *("key", "secret", "run.json", "convicted", "repairs", "repaired-after", "suspect-hosts"),
     *("repaired-suspects", "accused-links", "saves-in", "scheduled-as.json", "origin"),

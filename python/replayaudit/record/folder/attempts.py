@@ -1,0 +1,242 @@
+"""The folder's record of a run's attempts and launches: their numbers, chips and services."""
+
+import contextlib
+import logging
+import os
+import re
+import time
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+
+from replayaudit.evidence_pb2 import (
+    Lineage,
+    Point,
+)
+from replayaudit.record.checkpoint import (
+    read_lineage,
+    read_manifest,
+)
+from replayaudit.record.files import (
+    files_in,
+    is_there,
+    read_checked,
+    write_checked,
+    write_file,
+)
+from replayaudit.record.folder.lineages import CHIP_ID_BYTES, attempts_of, split_ids
+from replayaudit.record.upkeep import Upkeep
+
+_UNKNOWN_SERVICE = "?"
+#: The start of 2026. No run begins more than one attempt a second for long, so the seconds since
+#: then are a number that none has reached.
+CLOCK_ATTEMPTS_FROM_S = 1_767_225_600
+
+log = logging.getLogger("replayaudit")
+
+
+@dataclass(frozen=True, slots=True)
+class Launch:
+    """One start of the job on a set of chips. It lasts until the next one's `first_attempt`."""
+
+    first_attempt: int
+    serials: bytes  #: each between two NULs; empty if the record is lost
+    last_passed_sample: tuple[int, int]  #: its attempt and step; (0, 0) if none is known
+
+    def may_have_had(self, serial: str) -> bool:
+        return not self.serials or f"\0{serial}\0".encode() in self.serials
+
+
+class Attempts:
+    def __init__(self, path: Path | str) -> None:
+        self.path = Path(path).resolve()
+        self._attempts, self._open = self.path / "attempts", self.path / "open-claims"
+        self._spools, self._launches = self.path / "spools", self.path / "launches"
+        for each in (self._attempts, self._open, self._spools, self._launches):
+            each.mkdir(parents=True, exist_ok=True)
+        self._shared_service, self._plain = "", False
+        self.upkeep = Upkeep(self.path)
+
+    def new_attempt(self, data_order: str = "", after: int = 0, confirmed: bool = False) -> int:
+        """Reserves and returns a number that no attempt of this run has had.
+
+        It is also greater than `after`, the newest attempt known from elsewhere, since the folder
+        may be new or restored from a backup. What came after a backup may be known nowhere within
+        reach, so the first attempt in a copy of the folder takes its number from the clock. A
+        folder that was rolled back in place looks as it did, so the clock is also used unless the
+        caller has `confirmed` that nothing is newer than `after` and the folder.
+        """
+        stamp = self._attempts / "stamp"
+        if (noted := read_checked(stamp, if_damaged=b"another")) not in (b"", self._stamp()):
+            after = max(after, _clock())
+            log.warning("%s is a copy, or was restored: its attempts skip ahead", self.path)
+        elif not confirmed and self.has_begun():
+            after = max(after, _clock())
+            log.warning("nobody can confirm that %s is current: its attempts skip ahead", self.path)
+        attempt = max([after, *self._taken(), *(each for each, _ in self.checkpoints())]) + 1
+        try:
+            write_file(self._attempts / str(attempt), data_order.encode(), replace=False)
+        except FileExistsError:
+            return self.new_attempt(data_order, after, confirmed=True)
+        self.upkeep.watch(self._attempts / str(attempt))
+        if self._shared_service:  # internal/notes reads this too.
+            write_file(self._attempts / f"{attempt}.shared", self._shared_service.encode())
+        if self._plain:
+            write_file(self._attempts / f"{attempt}.plain", b"", sync=False)
+        if noted != self._stamp():
+            write_checked(stamp, self._stamp())
+        return attempt
+
+    def began_s(self, attempt: int) -> float:
+        """When an attempt began, or 0 if that was not in this folder."""
+        try:
+            return (self._attempts / str(attempt)).stat().st_mtime
+        except FileNotFoundError:
+            return 0.0
+
+    def last_launch(self) -> int:
+        return max(self._first_attempts(), default=0)
+
+    def has_begun(self) -> bool:
+        return bool(self._taken())
+
+    def predates(self, path: Path) -> bool:
+        """Whether this is, or holds, a file that was written before the run's first attempt."""
+        with contextlib.suppress(FileNotFoundError):
+            firsts = [(self._attempts / str(min(taken))).stat()] if (taken := self._taken()) else []
+            files = (each.stat() for each in (path, *files_in(path)) if each.is_file())
+            return not path.is_symlink() and any(
+                file.st_mtime_ns < first.st_mtime_ns for file in files for first in firsts
+            )
+        return False
+
+    def note_one_host(self, attempt: int) -> None:
+        """Records that an attempt runs on one host, which can earn no more than `screened`."""
+        if not self._had_one_host(attempt):
+            write_checked(self._attempts / f"{attempt}.one-host", b"%f" % time.time())
+
+    def always_on_one_host(self) -> bool:
+        """Once a run has had several hosts, the service ignores any later job on just one."""
+        return all(map(self._had_one_host, self._taken()))
+
+    def note_launch(self, first_attempt: int, serials: Iterable[str], ids: bytes = b"") -> None:
+        """`ids` are as in the `Launch` that the service is sent."""
+        write_checked(self._launches / f"{first_attempt}.ids", ids)
+        write_checked(self._launches / f"{first_attempt}.chips", joined(serials))
+
+    def note_newest_launch(self, attempt: int, resumed: Lineage) -> None:
+        """Tells `resume` which training goes on, until a checkpoint of this launch shows that."""
+        first = min(attempts_of(resumed)) or attempt
+        write_file(self._launches / "newest", b"%d %d" % (attempt, first))
+
+    def note_shared_service(self, addresses: str = _UNKNOWN_SERVICE, plain: bool = False) -> None:
+        """Such a service may hold doubts that the folder lacks. internal/notes reads this."""
+        if not is_there(note := self._launches / "shared-service"):
+            write_file(note, b"")
+        self._shared_service, self._plain = addresses, plain
+
+    def had_plain_service(self, attempt: int) -> bool:
+        """Whether an attempt's shared service is known to have had no TLS."""
+        return is_there(self._attempts / f"{attempt}.plain")
+
+    def service_of(self, attempt: int) -> str:
+        """The addresses of an attempt's service, this folder for the run's own, or else ""."""
+        if is_there(note := self._attempts / f"{attempt}.shared"):
+            return note.read_text(errors="replace").removeprefix(_UNKNOWN_SERVICE)
+        return str(self.path) if self.had_other_service(attempt, shared=True) else ""
+
+    def had_other_service(self, attempt: int, shared: bool) -> bool:
+        """Whether an attempt had the run's own service, if this one is `shared`, or the reverse."""
+        had_shared = is_there(self._attempts / f"{attempt}.shared")
+        return had_shared != shared and is_there(self.path / "service" / "spools")
+
+    def chip_ids(self, attempts: Iterable[int]) -> bytes:
+        """The chips of the launches that had these attempts."""
+        known = self._first_attempts()
+        firsts = {max((n for n in known if n <= attempt), default=0) for attempt in attempts}
+        ids = (split_ids(read_checked(self._launches / f"{first}.ids")) for first in firsts)
+        return b"".join(sorted(set().union(*ids)))
+
+    def host_count(self, attempt: int) -> int:
+        """How many hosts the launch of an attempt had, or 0 if that is not known."""
+        return len({chip[CHIP_ID_BYTES // 2 :] for chip in split_ids(self.chip_ids([attempt]))})
+
+    def note_passed_sample(self, first_attempt: int, sample: Point) -> None:
+        """Without this record, a failed sample only withdraws more checkpoints."""
+        with contextlib.suppress(OSError):
+            write_checked(self._launches / f"{first_attempt}.sample", sample.SerializeToString())
+
+    def launches(self, last_attempt: int, passed: Point) -> list[Launch]:
+        """The launches up to an attempt, oldest first. `passed` counts even without its record.
+
+        If they cannot be read, any chip may have been there from the start, and passed no sample.
+        """
+        launches = []
+        try:
+            firsts = sorted({1, *self._first_attempts()})
+            for first, following in zip(firsts, [*firsts[1:], last_attempt + 1], strict=True):
+                serials = read_checked(self._launches / f"{first}.chips", if_damaged=b"")
+                sample = read_checked(self._launches / f"{first}.sample", if_damaged=b"")
+                noted = Point.FromString(sample)
+                own = [p for p in (noted, passed) if serials and first <= p.attempt < following]
+                last = max(((p.attempt, p.step) for p in own), default=(0, 0))
+                launches.append(Launch(first, serials, last))
+        except OSError as error:
+            log.warning("cannot tell when a chip joined, so all steps count as its: %s", error)
+            launches = [Launch(1, b"", (0, 0))]
+        return [launch for launch in launches if launch.first_attempt <= last_attempt]
+
+    def data_order(self, attempt: int) -> str:
+        return (self._attempts / str(attempt)).read_text()
+
+    def data_orders(self, first_attempt: int) -> set[str]:
+        return {self.data_order(attempt) for attempt in self._taken() if attempt >= first_attempt}
+
+    def checkpoint_path(self, attempt: int, step: int) -> Path:
+        return self.path / f"attempt-{attempt}-step-{step}"
+
+    def checkpoints(self) -> list[tuple[int, int]]:
+        """The attempt and step of each, oldest first."""
+        names = (re.fullmatch(r"attempt-(\d+)-step-(\d+)", name) for name in os.listdir(self.path))
+        return sorted((int(name[1]), int(name[2])) for name in names if name)
+
+    def _unheard_by_a_shared_service(self) -> set[int]:
+        """The attempts that had the run's own service, if the newest has a shared one."""
+        taken = self._taken()
+        if not self.had_other_service(max(taken, default=0), shared=False):
+            return set()
+        return {each for each in taken if self.had_other_service(each, shared=True)}
+
+    def _had_one_host(self, attempt: int) -> bool:
+        return is_there(self._attempts / f"{attempt}.one-host")
+
+    def _stamp(self) -> bytes:
+        """When the first attempt's file came to be here. No copy can keep that time."""
+        taken = self._taken()
+        return b"%d" % (self._attempts / str(min(taken))).stat().st_ctime_ns if taken else b""
+
+    def _taken(self) -> list[int]:
+        return [int(name) for name in os.listdir(self._attempts) if name.isdigit()]
+
+    def _first_attempts(self, note: str = "chips") -> set[int]:
+        """Those of the launches that have such a note."""
+        return {int(path.stem) for path in files_in(self._launches, f"*.{note}")}
+
+
+def written_on_one_host(path: Path) -> bool:
+    """An earlier release's manifest does not say, but the folder that it lies in does."""
+    noted = path.parent / "attempts" / f"{read_lineage(path).attempt}.one-host"
+    return bool(read_manifest(path).get("hosts", 1 if is_there(noted) else 0) == 1)
+
+
+def _clock() -> int:
+    """Waits a second first, so that no two calls in turn return the same number.
+
+    However wrong the clock is, the number leaves room for later attempts in a claim's 32 bits.
+    """
+    time.sleep(1)
+    return (int(time.time()) - CLOCK_ATTEMPTS_FROM_S) % 2**31
+
+
+def joined(serials: Iterable[str]) -> bytes:
+    return "\0".join(["", *serials, ""]).encode()

@@ -1,0 +1,144 @@
+"""What a run's inquests leave behind: open claims, convicted chips, suspects, and their repairs."""
+
+import contextlib
+import json
+import logging
+from collections.abc import Collection, Mapping, Sequence
+from pathlib import Path
+
+from google.protobuf.message import DecodeError
+
+from replayaudit.digest import digest
+from replayaudit.evidence_pb2 import (
+    CaseFile,
+    Claim,
+    Link,
+    Work,
+)
+from replayaudit.record import formats
+from replayaudit.record.files import (
+    ABSENT,
+    files_in,
+    read_checked,
+    write_checked,
+    write_file,
+)
+from replayaudit.record.folder.attempts import Attempts, joined
+
+MAX_OPEN_CLAIMS = 1024
+
+log = logging.getLogger("replayaudit")
+
+
+class Cases(Attempts):
+    #: False for a verifier, which must leave no case for a restart to reopen.
+    keeps_claims = True
+
+    def convicted(self) -> set[str]:
+        """The serials of the chips that the run has convicted, unless known to be repaired."""
+        return set(filter(None, read_checked(self.path / "convicted").decode().split("\0")))
+
+    def note_convicted(self, serials: Collection[str]) -> None:
+        try:
+            self._set_convicted(self.convicted().union(serials))
+        except OSError as error:
+            log.warning("only the service knows which chips a restart must avoid: %s", error)
+
+    def note_repaired(self, verdicts: Mapping[str, str]) -> None:
+        """Takes the serial of each repaired chip, by verdict. What came before no longer counts."""
+        known = self._repairs()
+        if new := {serial for verdict, serial in verdicts.items() if verdict not in known}:
+            links = self.accused_links()
+            rest = [x for x in links if new.isdisjoint((x.sender.serial, x.receiver.serial))]
+            try:
+                self._set_convicted(self.convicted() - new)
+                if rest != links:
+                    self._write_links(rest)
+                after = self.repaired_after() | dict.fromkeys(new, max(self._taken(), default=0))
+                write_checked(self.path / "repaired-after", json.dumps(after).encode())
+                write_checked(self.path / "repairs", json.dumps({**known, **verdicts}).encode())
+            except OSError as error:
+                log.warning("cannot note which chips are repaired: %s", error)
+
+    def repaired(self) -> set[str]:
+        """The serials of the chips that were repaired, and that the run has not convicted since."""
+        return set(self._repairs().values()) - self.convicted()
+
+    def repaired_after(self) -> dict[str, int]:
+        """By a repaired chip's serial, the last attempt before the run heard of that."""
+        return dict(json.loads(read_checked(self.path / "repaired-after") or b"{}"))
+
+    def suspects(self) -> set[str]:
+        return set(filter(None, read_checked(self.path / "suspect-hosts").decode().split("\0")))
+
+    def note_suspect(self, host: str) -> None:
+        """A later attempt on this host is doubtful, even if the service never hears from it."""
+        with contextlib.suppress(OSError):
+            write_checked(self.path / "suspect-hosts", joined(self.suspects() | {host}))
+
+    def note_repaired_suspects(self, suspicions: Mapping[str, str]) -> None:
+        """Takes each repaired host, by suspicion. An old repair does not clear a new note."""
+        path = self.path / "repaired-suspects"
+        known = set(read_checked(path).decode().split("\0")) - {""}
+        if new := {host for each, host in suspicions.items() if each not in known}:
+            with contextlib.suppress(OSError):
+                write_checked(path, joined(known | suspicions.keys()))
+                write_checked(self.path / "suspect-hosts", joined(self.suspects() - new))
+
+    def keep_open(self, claim: Claim) -> None:
+        """Saves a disputed claim, so that its case can be decided even after a crash."""
+        try:
+            if self.keeps_claims:
+                write_file(self._claim_path(claim), claim.SerializeToString())
+        except OSError as error:
+            log.warning("this case cannot be reopened after a crash: %s", error)
+
+    def close_claim(self, claim: Claim) -> None:
+        """Deletes what `keep_open` saved, and the evidence that goes with it."""
+        for path in self.evidence_path(claim), self._claim_path(claim):
+            with contextlib.suppress(OSError):
+                path.unlink()
+
+    def evidence_path(self, claim: Claim) -> Path:
+        """Where a PyTorch job may keep the call that an open claim is about."""
+        return self._claim_path(claim).with_suffix(".call")
+
+    def convicted_call_path(self, work: Work) -> Path:
+        """Where a PyTorch job keeps a call that a chip was convicted for. `export` looks there."""
+        return self.path / "evidence" / f"{work.attempt}-{work.step}-{work.inputs}.call"
+
+    def open_claims(self) -> list[Claim]:
+        claims = []
+        for path in files_in(self._open, "*.claim")[::-1][:MAX_OPEN_CLAIMS]:
+            with contextlib.suppress(*ABSENT, DecodeError):
+                claim = Claim.FromString(path.read_bytes())
+                if self._claim_path(claim) == path:  # The name is a digest of the contents.
+                    claims.append(claim)
+        return claims
+
+    def keep_accused_links(self, links: Sequence[Link]) -> None:
+        """Saves the links that damaged a message, so that a restart does not forget them."""
+        try:
+            self._write_links(links)
+        except OSError as error:
+            log.warning("a restart will forget which links are accused: %s", error)
+
+    def accused_links(self) -> list[Link]:
+        """Empty if the file is damaged. A faulty chip is then singled out later."""
+        noted = read_checked(self.path / "accused-links", if_damaged=b"")
+        return list(CaseFile.FromString(noted).links)
+
+    def _repairs(self) -> dict[str, str]:
+        return dict(json.loads(read_checked(self.path / "repairs") or b"{}"))
+
+    def _write_links(self, links: Sequence[Link]) -> None:
+        write_checked(self.path / "accused-links", CaseFile(links=links).SerializeToString())
+
+    def _set_convicted(self, serials: set[str]) -> None:
+        if serials != self.convicted():
+            write_checked(self.path / "convicted", joined(serials))
+
+    def _claim_path(self, claim: Claim) -> Path:
+        """A claim of another format has another name, and so is never reopened."""
+        name = digest(formats.CLAIMS, claim.SerializeToString(deterministic=True)).hex()
+        return self._open / f"{claim.work.attempt:08d}-{name}.claim"

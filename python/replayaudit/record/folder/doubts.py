@@ -1,0 +1,100 @@
+"""The folder's notes of the steps that are withdrawn or doubtful. internal/notes reads them too."""
+
+import contextlib
+import logging
+import re
+from pathlib import Path
+
+from replayaudit.evidence_pb2 import (
+    Lineage,
+    Point,
+    Work,
+)
+from replayaudit.record.files import (
+    ABSENT,
+    files_in,
+    is_there,
+    write_file,
+)
+from replayaudit.record.folder.attempts import Attempts
+
+log = logging.getLogger("replayaudit")
+
+
+class Doubts(Attempts):
+    def note_withdrawn(self, after: Point, last_attempt: int, dissent: Point | None = None) -> str:
+        """Records that all checkpoints from a step to an attempt's end are withdrawn.
+
+        That is for a failed sample, or for a verifier's `dissent`. A restart may ask the service
+        before that has heard of it. internal/client reads this too. Returns the note's name.
+        """
+        name = f"{after.attempt}-{after.step}-{last_attempt}"
+        name += f"-at-{dissent.attempt}-{dissent.step}" if dissent else ""
+        self._withdraw(name)
+        return name
+
+    def note_open_sample(self, after: Point, sample: Work) -> None:
+        """Like `note_withdrawn`, for a sample that differs, until its case has noted its own."""
+        self._withdraw(f"{after.attempt}-{after.step}-{sample.attempt}-open-{sample.step}")
+
+    def forget_open_sample(self, sample: Work) -> None:
+        with contextlib.suppress(OSError):
+            for note in self.path.glob(f"withdrawn/*-{sample.attempt}-open-{sample.step}"):
+                note.unlink()
+
+    def note_refuted(self, at: Point) -> None:
+        """Only this checkpoint's own proof deletes the note. internal/notes reads it."""
+        self._withdraw(f"{at.attempt}-{at.step}", "refuted")
+
+    def forget_dissents(self, proved: Lineage) -> None:
+        """Deletes the notes of dissents about the steps that led to a proved checkpoint."""
+        reached = {each.attempt: each.step for each in proved.ancestors}
+        reached[proved.attempt] = proved.step
+        for note, name in (self._notes("withdrawn") | self._notes("dissents")).items():
+            at = re.search(r"-at-(\d+)-(\d+)$", name)
+            if at and int(at[2]) <= reached.get(int(at[1]), 0):
+                note.unlink(missing_ok=True)
+        (self.path / "refuted" / f"{proved.attempt}-{proved.step}").unlink(missing_ok=True)
+
+    def is_withdrawn(self, point: tuple[int, int], vetted: int = 0) -> bool:
+        """Whether `note_withdrawn` covers the checkpoint of this attempt and step."""
+        return self._is_noted("withdrawn", point, vetted)
+
+    def has_heard_dissent(self, point: tuple[int, int]) -> bool:
+        """Whether a verifier's dissent, that some service has heard of, covers a checkpoint."""
+        return self.is_refuted(point) or self._is_noted("dissents", point, 0)
+
+    def is_refuted(self, point: tuple[int, int]) -> bool:
+        return is_there(self.path / "refuted" / "{}-{}".format(*point))
+
+    def note_doubtful(self, first_attempt: int, last_attempt: int) -> None:
+        """Like `note_withdrawn`, for the attempts of a convicted chip or a lone suspect."""
+        try:
+            (folder := self.path / "doubtful").mkdir(exist_ok=True)
+            write_file(folder / f"{first_attempt}-0-{last_attempt}", b"")
+        except OSError as error:
+            log.warning("only the service will know which checkpoints are doubtful: %s", error)
+
+    def is_doubtful(self, point: tuple[int, int], vetted: int = 0) -> bool:
+        return self._is_noted("doubtful", point, vetted)
+
+    def _withdraw(self, name: str, kind: str = "withdrawn") -> None:
+        try:
+            (folder := self.path / kind).mkdir(exist_ok=True)
+            write_file(folder / name, b"")
+        except OSError as error:
+            log.warning("only the service will know which checkpoints are withdrawn: %s", error)
+
+    def _notes(self, kind: str) -> dict[Path, str]:
+        """With their names. A dissent's stays in its proof's folder if `verify` is killed."""
+        notes = {each: each.name for each in files_in(self.path / kind)}
+        for proof in files_in(self.path, "attempt-*-verified*") if kind == "withdrawn" else ():
+            with contextlib.suppress(*ABSENT, ValueError):
+                notes[proof / "dissent"] = (proof / "dissent").read_text()
+        return notes
+
+    def _is_noted(self, kind: str, point: tuple[int, int], vetted: int) -> bool:
+        names, form = self._notes(kind).values(), r"(\d+)-(\d+)-(\d+)(-at-|-open-|$)"
+        spans = filter(None, (re.match(form, name) for name in names))
+        counted = (s for s in spans if s[4] == "-at-" or int(s[3]) > vetted)
+        return any((int(s[1]), int(s[2])) < point and point[0] <= int(s[3]) for s in counted)

@@ -1,0 +1,218 @@
+"""Which run a folder is, which it was before, and whether a checkpoint is that run's."""
+
+import contextlib
+import hashlib
+import hmac
+import json
+import os
+import statistics
+import time
+from pathlib import Path
+
+from replayaudit.evidence_pb2 import (
+    Membership,
+)
+from replayaudit.record.checkpoint import (
+    read_lineage,
+    read_manifest,
+)
+from replayaudit.record.files import (
+    ABSENT,
+    files_in,
+    is_there,
+    read_checked,
+    read_if_there,
+    same_place,
+    write_checked,
+    write_file,
+)
+from replayaudit.record.folder.attempts import Attempts
+from replayaudit.record.folder.lineages import attempts_of
+
+_EMPTY_FOR_S = 10
+_ID_DIGITS = 24
+
+
+class Identity(Attempts):
+    def key(self) -> bytes:
+        """Reads the run's random key, making it on first use.
+
+        Returns:
+            16 bytes that seed the checks and the choice of samples. They are not secret.
+        """
+        return self._random_file("key", 16)
+
+    def secret(self) -> bytes:
+        """Reads the run's secret, making it on first use.
+
+        Returns:
+            32 bytes that prove membership of the run. Only the job's own user can read the file.
+        """
+        return self._random_file("secret", 32, mode=0o600)
+
+    def identify(self, name: str) -> tuple[str, Membership]:
+        """Returns the run's full name, NAME@ID, and the proof that this host is one of its members.
+
+        The ID comes from the name, the folder's path and its secret. So a folder that was deleted
+        and made again, or a copy of one, is another run. The folder gets a label with the full
+        name, from which commands can tell whose it is.
+
+        Raises ValueError if the run has begun, and the secret no longer fits that label.
+        """
+        label, folder, old = self.path / "run.json", str(self.path), {}
+        noted = read_if_there(label)
+        # The folder that this one was copied from may be another user's.
+        with contextlib.suppress(*ABSENT, PermissionError, ValueError, KeyError, TypeError):
+            old = json.loads(noted)
+            if self.path.samefile(old["folder"]):  # the same folder by another path
+                folder = old["folder"]
+        secret = self.secret()
+        run, token = _identity(name, folder, secret)
+        new = {"run": run, "folder": folder}
+        if isinstance(old, dict) and old.get("folder") == folder and self.has_begun():
+            earlier = str(old.get("run"))
+            if _identity(earlier.rpartition("@")[0], folder, secret)[0] != earlier:
+                raise ValueError(
+                    f"{self.path / 'secret'} was lost or damaged, and no longer gives the run "
+                    f"{earlier}. Restore it. Or note what `replayaudit resume {self.path}` prints, "
+                    f"delete {label}, and resume from that path as a new run"
+                )
+        if isinstance(old, dict) and old.get("run", run) != run and self.has_begun():
+            (former := self.path / "former-runs").mkdir(exist_ok=True)
+            # If that attempt has a name already, the run of this label never began.
+            with contextlib.suppress(FileExistsError):
+                last = str(max(self._taken()))
+                write_file(former / last, str(old["run"]).encode(), replace=False)
+                write_file(former / f"{last}.folder", os.fsencode(old.get("folder", "")))
+        if new != old:
+            write_file(label, json.dumps(new).encode())
+        return new["run"], Membership(folder=folder, token=token)
+
+    def former_run(self, attempt: int) -> str:
+        """The full name that the run had in an attempt, or "" if this folder still leads to it."""
+        if last := self._former_end(attempt):
+            return (self.path / "former-runs" / str(last)).read_text()
+        with contextlib.suppress(ValueError, KeyError, TypeError):
+            label = json.loads((self.path / "run.json").read_bytes())
+            return "" if same_place(label["folder"], self.path) else str(label["run"])
+        return ""
+
+    def original(self, attempt: int) -> Path | None:
+        """The folder that had an attempt, if this one is a copy of it and it is still there."""
+        with contextlib.suppress(*ABSENT, ValueError, KeyError, TypeError):
+            if last := self._former_end(attempt):
+                place = os.fsdecode((self.path / "former-runs" / f"{last}.folder").read_bytes())
+            else:
+                place = json.loads((self.path / "run.json").read_bytes())["folder"]
+            with contextlib.suppress(PermissionError):  # It is another user's.
+                key = Path(place, "key").read_bytes()
+                if key == self.key() and not same_place(place, self.path):
+                    return Path(place)
+        return None
+
+    def take_in(self, path: Path) -> str:
+        """Notes that a job goes on from a checkpoint. Returns why it must not, or "".
+
+        A lineage knows its attempts only by their numbers. Those of another folder's checkpoint
+        must not be taken for the ones of earlier training here. Retention would then delete that,
+        and the service would hand on its taints.
+        """
+        if same_place(path.parent, self.path) or not (theirs := self._other_source(path)):
+            return ""
+        noted = read_checked(self.path / "resumed-from")
+        has_trained = noted not in (b"", theirs) and any(step for _, step in self.checkpoints())
+        if has_trained or attempts_of(read_lineage(path)) & set(self._taken()):
+            return (
+                f"cannot resume from {path}: it is of another folder, and {self.path} holds other "
+                "training, whose attempts may have the same numbers. Go on in a new folder"
+            )
+        if noted != theirs:
+            write_checked(self.path / "resumed-from", theirs)
+        return ""
+
+    def wrote(self, path: Path) -> bool:
+        """Whether a checkpoint is of this folder's run, and was not only copied here.
+
+        The key does not show that, since a run that goes on from another's checkpoint gets its key.
+        """
+        key = read_manifest(path).get("key", self.key().hex())
+        in_place = (
+            same_place(path.parent, self.path) and read_lineage(path).attempt in self._taken()
+        )
+        # One in its place counts under any name, as after the run's label was deleted.
+        return (in_place and key == self.key().hex()) or not self._other_source(path)
+
+    def full_name(self) -> str:
+        """That of the run which `identify` last found here, or ""."""
+        return _name_in(self.path)
+
+    def vetted(self, attempt: int) -> int:
+        """The last attempt before the folder became the run that had `attempt`, or 0.
+
+        That run's jobs held what they loaded against the notes up to there, and against the former
+        run's proofs. So of those notes only a dissent, which may be newer, still counts for it.
+        """
+        return max((each for each in self._former_ends() if each < attempt), default=0)
+
+    def _other_source(self, path: Path) -> bytes:
+        """What tells the folder that wrote a checkpoint from this one, or b"" if nothing does.
+
+        An earlier release's manifest may not say. The folder that it lies in then counts.
+        """
+        manifest = read_manifest(path)
+        key = str(manifest.get("key", ""))
+        key = key or read_if_there(path.parent / "key").hex()
+        if key not in ("", self.key().hex()):
+            return key.encode()
+        # Folders can share a key: one may be a copy of the other, or have been given its key.
+        name, attempt = manifest.get("run_name"), read_lineage(path).attempt
+        name = name or _name_in(path.parent)
+        formerly = (self.former_run(last) for last in self._former_ends() if last >= attempt)
+        own = {self.full_name(), *formerly}
+        return str(name).encode() if name and name not in own else b""
+
+    def _former_ends(self) -> list[int]:
+        """The last attempt of each run that this folder was before."""
+        return [int(p.name) for p in files_in(self.path / "former-runs") if p.name.isdigit()]
+
+    def _former_end(self, attempt: int) -> int:
+        return min((each for each in self._former_ends() if each >= attempt), default=0)
+
+    def _random_file(self, name: str, size_bytes: int, mode: int = 0o666) -> bytes:
+        """Random bytes that stay with the folder, made by whoever asks first."""
+        path = self.path / name
+        if not is_there(path):
+            with contextlib.suppress(FileExistsError):
+                write_file(path, os.urandom(size_bytes), replace=False, mode=mode)
+        deadline_s = time.monotonic() + _EMPTY_FOR_S
+        while not (path.stat().st_size or self.has_begun()):  # See `write_file`.
+            if time.monotonic() > deadline_s:
+                raise ValueError(f"{path} is empty, as after a kill at the first start. Delete it")
+            time.sleep(0.05)
+        # Nothing checks these bytes later, and a rank with its own key would leave the others.
+        return statistics.mode(path.read_bytes() for _ in range(3))
+
+
+def _identity(name: str, folder: str, secret: bytes) -> tuple[str, bytes]:
+    """A run's full name, and its members' token."""
+    token = hmac.digest(secret, f"service\0{name}\0{folder}".encode(), "sha256")
+    run_id = hashlib.sha256(f"{name}\0{folder}\0".encode() + token).hexdigest()[:_ID_DIGITS]
+    return f"{name}@{run_id}", token
+
+
+def _name_in(folder: Path) -> str:
+    with contextlib.suppress(ValueError, KeyError, TypeError):
+        return str(json.loads(read_if_there(folder / "run.json"))["run"])
+    return ""
+
+
+def where_saved(path: Path) -> Path:
+    """Follows links to a checkpoint. For one that has left its run's folder, it stops there."""
+    target, way = path.resolve(), [path]
+    while way[-1].is_symlink() and len(way) <= 40:  # as many as Linux follows
+        way.append(way[-1].parent / way[-1].readlink())
+    if not is_there(target.parent / "run.json"):
+        for link in reversed(way[:-1]):
+            if link.name.startswith("attempt-") and is_there(link.parent / "run.json"):
+                return link.parent.resolve() / link.name
+    return target

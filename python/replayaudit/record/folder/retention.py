@@ -1,0 +1,244 @@
+"""Decides which checkpoints a run may still need, and deletes the others."""
+
+import contextlib
+import logging
+import os
+import shutil
+import threading
+from collections.abc import Collection
+from pathlib import Path
+
+from replayaudit.digest import digest
+from replayaudit.evidence_pb2 import (
+    Feedback,
+    Grade,
+    Lineage,
+    Point,
+)
+from replayaudit.record.checkpoint import (
+    FAILED,
+    MANIFEST,
+    MAX_SHARDS,
+    NewerFormatError,
+    looks_whole,
+    read_lineage,
+    read_manifest,
+)
+from replayaudit.record.files import (
+    ABSENT,
+    files_in,
+    is_there,
+    same_place,
+    write_file,
+)
+from replayaudit.record.folder.cases import Cases
+from replayaudit.record.folder.identity import Identity
+from replayaudit.record.folder.lineages import attempts_of, led_to
+
+log = logging.getLogger("replayaudit")
+
+
+class Retention(Identity, Cases):
+    def __init__(self, path: Path | str) -> None:
+        super().__init__(path)
+        self._unwritten_misses: set[Path] = set()
+
+    def being_verified(self) -> Path | None:
+        with contextlib.suppress(*ABSENT, ValueError):
+            return Path((self.path / "verifying").read_text())
+        return None
+
+    def needs(
+        self,
+        path: Path,
+        saved: Lineage,
+        job: Lineage,
+        feedback: Feedback | None,
+        waits: bool = True,
+    ) -> bool:
+        """Whether a checkpoint may still be needed. All retention, a framework's too, asks this.
+
+        `saved` is the checkpoint's lineage, and `job` that of the job that would delete it. Always
+        needed are the untainted ones that the job's own can never replace: those of another
+        lineage, and for a job on one host, those of larger jobs. So are those that another run
+        began from, until it has a clean one. With the service's `feedback`:
+
+        - those that it has pinned, and the one that is being verified;
+        - if the job `waits`, those that no certificate in its past has overtaken. Their own may be
+          on its way, or they are withdrawn and could be proved.
+
+        So is any of which the storage does not let it tell.
+        """
+        try:
+            return self._needs(path, saved, job, feedback, waits)
+        except OSError as error:
+            log.warning("keeping %s, as it may still be needed: %s", path, error)
+            return True
+
+    def _needs(
+        self, path: Path, saved: Lineage, job: Lineage, feedback: Feedback | None, waits: bool
+    ) -> bool:
+        pinned = [*feedback.pinned, self.being_verified()] if feedback is not None else []
+        if any(each and same_place(path, each) for each in pinned):
+            return True
+        if saved.grade == Grade.tainted:
+            return False
+        pins = f"{self.checkpoint_path(saved.attempt, saved.step).name}.*.pin"
+        if any(_heir_needs(saved, pin) for pin in files_in(self.path / "begun-from", pins)):
+            return True
+        if saved.step and attempts_of(job).isdisjoint(attempts_of(saved)):
+            return True
+        if self._had_one_host(job.attempt) and not self._had_one_host(saved.attempt):
+            return True
+        if feedback is None or not (waits and self.can_be_certified(saved)):
+            return False
+        newest = feedback.certified
+        older = (saved.attempt, saved.step) < (newest.attempt, newest.step)
+        return not (older and saved.step <= newest.step and led_to(newest, job))
+
+    def can_be_certified(self, saved: Lineage) -> bool:
+        """One host can earn only `screened`, and only in a run that has not had several."""
+        if not self._had_one_host(saved.attempt):
+            return saved.grade != Grade.tainted
+        earlier = (each for each in self._taken() if each < saved.attempt)
+        return saved.grade == Grade.screened and all(map(self._had_one_host, earlier))
+
+    def note_miss(self, at: Point, serial: str) -> None:
+        """Stops retention, as a replay differs from a chip's work that passed the exact self-check.
+
+        The service will halt the run, and its operator may then choose any checkpoint. But the
+        feedback may not say so for a long time.
+        """
+        name = f"{at.attempt}-{at.step}-{digest(serial).hex()}.miss"
+        self._unwritten_misses.add(self.path / "misses" / name)
+        with contextlib.suppress(OSError):  # `prune` tries again, before it deletes anything.
+            self._write_misses()
+
+    def note_named(self, serials: Collection[str]) -> None:
+        """Notes that the service has heard of these chips' misses. A repair would hide that."""
+        for note in files_in(self.path / "misses", "*.miss"):
+            at, _, chip = note.stem.rpartition("-")
+            if any(chip == digest(each).hex() for each in serials):
+                note.rename(note.with_stem(f"{at}-named"))
+
+    def prune(
+        self, keep: int, feedback: Feedback | None, lineage: Lineage, good_step: int | None = None
+    ) -> None:
+        """Deletes all but the newest `keep` checkpoints, and those that the run `needs`.
+
+        It keeps the newest that looks whole. With `feedback` it keeps two such that can be
+        certified, in case a pinned one is lost before the feedback says so. After a failed save,
+        `good_step` is that of the last one that succeeded, which is kept too. If the folder cannot
+        be read, it deletes nothing.
+        """
+        try:
+            if feedback is None or not self._awaits_halt(feedback):
+                for path in self._replaced(keep, feedback, lineage, good_step):
+                    _delete(path)
+        except OSError as error:
+            log.warning("keeping all checkpoints, as any may still be needed: %s", error)
+
+    def unrelated_checkpoints(self, lineage: Lineage) -> list[tuple[int, int]]:
+        """Untainted checkpoints that have no attempt in common with `lineage`.
+
+        They exist if a job was started from step 0, perhaps by mistake, in a folder with earlier
+        work.
+        """
+        attempts = attempts_of(lineage)
+
+        def unrelated(path: Path) -> bool:
+            try:
+                other = read_lineage(path)
+            except ValueError as error:  # without a manifest it was never finished
+                return not isinstance(error.__cause__, FileNotFoundError)
+            return other.grade != Grade.tainted and attempts.isdisjoint(attempts_of(other))
+
+        others = ((a, step) for a, step in self.checkpoints() if step > 0 and a not in attempts)
+        return [point for point in others if unrelated(self.checkpoint_path(*point))]
+
+    def _replaced(
+        self, keep: int, feedback: Feedback | None, job: Lineage, good_step: int | None
+    ) -> list[Path]:
+        found = {self.checkpoint_path(*p): self._lineage_at(p, job) for p in self.checkpoints()}
+        saved = {path: lineage for path, lineage in found.items() if lineage is not None}
+        whole = [path for path in saved if looks_whole(path)]
+        spared = {*list(saved)[-keep:], *whole[-1:]}
+        spared.update(path for path in saved if saved[path].step == good_step)
+        for work in (claim.work for claim in self.open_claims()):  # Its replay begins there.
+            before = (path for path in whole if saved[path].step == work.step - 1)
+            spared.update([path for path in before if saved[path].attempt <= work.attempt][-1:])
+        if feedback is not None:
+            spared.update([path for path in whole if self.can_be_certified(saved[path])][-2:])
+            if not any(same_place(Path(each).parent, self.path) for each in feedback.pinned):
+                feedback = Feedback(pinned=feedback.pinned)  # Its certificates are of other files.
+        others = (path for path in saved if path not in spared)
+        return [path for path in others if not self._needs(path, saved[path], job, feedback, True)]
+
+    def _write_misses(self) -> None:
+        for note in self._unwritten_misses:
+            note.parent.mkdir(exist_ok=True)
+            write_file(note, b"")
+        self._unwritten_misses.clear()
+
+    def _awaits_halt(self, feedback: Feedback) -> bool:
+        """Whether the feedback may be from before a `note_miss` reached the service.
+
+        It is not if it certifies a later step, and the service has named the chip, in case that was
+        convicted. During a halt it certifies none.
+        """
+        self._write_misses()
+        self.note_named(feedback.named)
+        newest, held = (feedback.certified.attempt, feedback.certified.step), False
+        for note in files_in(self.path / "misses", "[0-9]*-[0-9]*-*.miss"):
+            attempt, step, chip = note.stem.split("-")
+            unnamed = {digest(each).hex() for each in self.convicted()}
+            if newest >= (int(attempt), int(step)) and chip not in unnamed:
+                note.unlink(missing_ok=True)
+            elif not held:
+                held = True
+                log.warning("keeping all checkpoints, as the self-check missed an error: %s", note)
+        return held
+
+    def _lineage_at(self, point: tuple[int, int], job: Lineage) -> Lineage | None:
+        """A checkpoint's lineage, or what is safe to assume if its manifest is missing or damaged.
+
+        None unless it is known to be this run's to delete. A link is an operator's.
+        """
+        path = self.checkpoint_path(*point)
+        try:
+            if path.is_symlink() or not self.wrote(path):
+                return None
+            saved = read_lineage(path)
+        except ValueError as error:
+            saved = Lineage(grade=Grade.screened)
+            if isinstance(error.__cause__, FileNotFoundError):  # unfinished, so no lineage needs it
+                if point[0] in self._taken():
+                    saved.ancestors.add(attempt=job.attempt)
+            elif isinstance(error.__cause__, OSError) or isinstance(error, NewerFormatError):
+                return None
+        if is_there(path / FAILED):
+            saved.grade = Grade.tainted
+        saved.attempt, saved.step = point
+        return saved
+
+
+def _heir_needs(origin: Lineage, pin: Path) -> bool:
+    """Whether the run that left a pin is not known to have a clean checkpoint of its own since."""
+    with contextlib.suppress(OSError, ValueError):
+        theirs = files_in(Path(os.fsdecode(pin.read_bytes())), "attempt-*-step-*")
+        lineages = (read_lineage(path) for path in theirs if looks_whole(path))
+        return not any(each.grade == Grade.clean and each.step > origin.step for each in lineages)
+    return True
+
+
+def _delete(path: Path) -> None:
+    """Deletes a checkpoint. One with thousands of files is deleted in the background."""
+    remove = threading.Thread(target=shutil.rmtree, args=(path, True))
+    try:
+        large = read_manifest(path).get("ranks", 0) > MAX_SHARDS
+        (path / MANIFEST).unlink()  # first, since the service may be watching no other file
+    except (OSError, ValueError):
+        large = False
+    remove.start()
+    if not large:
+        remove.join()
