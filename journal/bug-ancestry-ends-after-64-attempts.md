@@ -14,4 +14,4 @@ We tried to copy whole lists, but 3,000 attempts times 4,096 checkpoints is too 
 
 **Cost.** One more entry for every 32 attempts without a checkpoint, and about 50 bytes of memory for each attempt, up to 131,072 attempts.
 
-**Still open.** If the reports that bridge a gap are lost for good, a step inside the gap that is convicted without the job's knowledge taints nothing after it. `TestKnownBugAConvictionInsideAGapOfTheAncestryTaintsNothing` shows it.
+**Mended later.** [A conviction inside a gap](bug-a-conviction-inside-a-gap-taints-nothing.md) tainted nothing after it.

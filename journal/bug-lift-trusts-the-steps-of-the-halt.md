@@ -16,4 +16,4 @@ We rejected a look at the run's folder, which nodes may not see, and a count of 
 
 **A second review** moved the job to other hosts after the lift, while the halt's own reports were still stuck. So records also say what their job started from, and when the run's folder shows that attempt to have begun.
 
-**Still open.** If two such starts in a row are both unheard, nothing places the first until its reports come. Workers of the earlier release give no times, so their late reports count as after the lift. `internal/judge/known_bugs_test.go` shows both, and what several wrong clocks do.
+**Since replaced.** Wrong clocks and two unheard starts defeated this. [The order is now causal](bug-clocks-place-the-steps-of-a-halt.md).

@@ -13,6 +13,7 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/notes"
 	"github.com/replayaudit/replayaudit/internal/version"
 )
 
@@ -73,6 +74,11 @@ Exit codes:
 		}
 		if status, err = ask(ctx, q, apiconnect.AuditClient.Status, &api.StatusRequest{Run: args[0]}); err != nil {
 			return err
+		}
+		for _, run := range status.Runs {
+			if err := notes.WriteLiftedHalt(run.Folder, run.FullName, lifted.Halt); err != nil {
+				fmt.Fprintf(os.Stderr, "The lift cannot be noted in the run's folder, so the job must be able to ask the service when it restarts: %v\n", err)
+			}
 		}
 		return q.print(status, func() { fmt.Fprintln(q.out, describeLiftedHalt(lifted)) }, nil)
 	})

@@ -39,7 +39,7 @@ func TestAnOperatorLiftsAHaltOnTheRecord(t *testing.T) {
 	c.certify("run", 30, pb.Grade_clean) // Its steps came before the halt, and nobody has trusted them.
 	c.certify("run", 60, pb.Grade_clean) // It descends from the wrong step.
 	expect(t, "resume run"+as("reader-bo"), 0, "step-10")
-	c.certifyAt(2, 25, pb.Grade_clean, &pb.Point{Attempt: 1, Step: 10})
+	c.certifyAfter([]*pb.HeardLift{{Halt: first.Halt, At: &pb.Point{Attempt: 1, Step: 10}}}, 2, 25, pb.Grade_clean, &pb.Point{Attempt: 1, Step: 10})
 	expect(t, "resume run"+as("reader-bo"), 0, "step-25")
 
 	// Another miss halts the run again, and a late copy of the first request does not lift that.
@@ -75,9 +75,16 @@ func TestWhatAnOperatorWentBackPastAtAHaltIsNotOfferedAgain(t *testing.T) {
 	expect(t, "resume run --accept-doubtful"+c.service, 0, "step-10")
 	c.certifyAt(3, 30, pb.Grade_clean, &pb.Point{Attempt: 1, Step: 10}) // Nobody has trusted its steps of the halt.
 	expect(t, "resume run"+c.service, 0, "step-10")
-	c.certifyAt(4, 35, pb.Grade_clean, &pb.Point{Attempt: 1, Step: 10})
+	c.certifyAfter(c.heardAt(1, 10), 4, 35, pb.Grade_clean, &pb.Point{Attempt: 1, Step: 10})
 	expect(t, "resume run"+c.service, 0, "step 35 of attempt 4")
 	expect(t, "ledger verify"+c.service, 0)
+}
+
+// heardAt is what a job notes if it stands at a point when it finds the note of lift-halt in its folder.
+func (c *cluster) heardAt(attempt, step uint32) []*pb.HeardLift {
+	halt, err := os.ReadFile(filepath.Join(c.job("run").Membership.Folder, "lifted-halt"))
+	fixture.Must(c.t, err)
+	return []*pb.HeardLift{{Halt: string(halt), At: &pb.Point{Attempt: attempt, Step: step}}}
 }
 
 // trusting returns the flag, with a space before it, for a checkpoint that certify has made.
@@ -104,7 +111,7 @@ func TestAHaltedRunRecommendsNothingUntilTheOperatorHasChosen(t *testing.T) {
 	expect(t, "lift-halt run --note back"+c.service, 0)
 	c.restartWith()
 	expect(t, "resume run"+c.service, exitFinding, "before the run was halted")
-	c.certifyAt(2, 20, pb.Grade_clean, &pb.Point{Attempt: 1, Step: 10})
+	c.certifyAfter(c.heardAt(1, 10), 2, 20, pb.Grade_clean, &pb.Point{Attempt: 1, Step: 10})
 	expect(t, "resume run"+c.service, exitFinding, "before the run was halted")
 	expect(t, "lift-halt run --note chosen"+c.trusting("run", 10)+c.service, 0)
 	expect(t, "resume run"+c.service, 0, "step 20 of attempt 2")
@@ -182,7 +189,7 @@ func TestAJobNeedNotRestartIfTheOperatorTrustsItsNewestCheckpoint(t *testing.T) 
 	c.drain()
 	expect(t, "lift-halt run --note sound --trust "+c.certifyAt(2, 30, pb.Grade_clean, from)+c.service, 0)
 	expect(t, "resume run"+c.service, 0, "step-20") // The halt has tainted the next one.
-	c.certifyAt(2, 40, pb.Grade_clean, from)
+	c.certifyAfter(c.heardAt(1, 10), 2, 40, pb.Grade_clean, from)
 	expect(t, "resume run"+c.service, 0, "step-40")
 }
 
@@ -194,7 +201,7 @@ func TestTheOperatorsChoiceAtAHaltOutlastsAStatesListOfAncestors(t *testing.T) {
 		expect(t, "lift-halt run --note back"+c.trusting("run", trusted)+c.service, 0)
 		for attempt := uint32(2); attempt <= 80; attempt++ {
 			if attempt%20 == 0 {
-				c.certifyAt(attempt, 100+attempt, pb.Grade_clean, ancestors[max(0, len(ancestors)-64):]...)
+				c.certifyAfter(c.heardAt(1, 40), attempt, 100+attempt, pb.Grade_clean, ancestors[max(0, len(ancestors)-64):]...)
 			}
 			ancestors = append(ancestors, &pb.Point{Attempt: attempt, Step: 100 + attempt})
 		}

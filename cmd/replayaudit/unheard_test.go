@@ -146,10 +146,15 @@ func TestNorIsOneWhoseLastSaveIsTainted(t *testing.T) {
 
 // certifyAt certifies a checkpoint of any attempt, and returns its path.
 func (c *cluster) certifyAt(attempt, step uint32, grade pb.Grade, ancestors ...*pb.Point) string {
+	return c.certifyAfter(nil, attempt, step, grade, ancestors...)
+}
+
+// certifyAfter is certifyAt for a job that has heard of some lifts.
+func (c *cluster) certifyAfter(lifts []*pb.HeardLift, attempt, step uint32, grade pb.Grade, ancestors ...*pb.Point) string {
 	saved := fixture.Checkpoint(c.t, c.dir, step)
 	reports := fixture.Reports("run", step, grade, saved)
 	lineage := reports[0].GetReport().Lineage
-	lineage.Attempt, lineage.Ancestors = attempt, ancestors
+	lineage.Attempt, lineage.Ancestors, lineage.Lifts = attempt, ancestors, lifts
 	c.write(reports...)
 	c.drain()
 	return saved.Path

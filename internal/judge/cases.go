@@ -136,13 +136,7 @@ func (j *Judge) review(b *bundle, hasBudget bool) (entries []*pb.Entry, summary 
 	if agreed != "" {
 		c.Outcome, c.Reason = pb.Case_unresolved, "a different result came to light after the hearing"
 	}
-	byTime := func(a, b record) int { return cmp.Compare(a.WrittenS, b.WrittenS) }
-	entries = j.decide(c, slices.MaxFunc(b.records, byTime).WrittenS)
-	for _, e := range entries {
-		if e.GetVerdict() != nil {
-			e.WrittenS = slices.MinFunc(b.records, byTime).WrittenS
-		}
-	}
+	entries = j.decide(c, slices.MaxFunc(b.records, byTimeWritten).WrittenS)
 	if c.Outcome == pb.Case_unresolved && len(old.GetClosedBy()) == 0 && note != "" {
 		c.Reason += " (the workers say: " + note + ")"
 	}
@@ -163,14 +157,20 @@ func (j *Judge) review(b *bundle, hasBudget bool) (entries []*pb.Entry, summary 
 		update.Outcome, update.Agreed, update.Reason, update.Contested = c.Outcome, c.Agreed, c.Reason, contested
 		entries = append(entries, &pb.Entry{Body: &pb.Entry_Case{Case: update}})
 	}
+	for _, e := range entries {
+		e.WrittenS = slices.MinFunc(b.records, byTimeWritten).WrittenS
+	}
 	return entries, summary
 }
+
+func byTimeWritten(a, b record) int { return cmp.Compare(a.WrittenS, b.WrittenS) }
 
 // proposeCases reviews the bundles that have changed, and proposes their verdicts, cases and summary.
 func (j *Judge) proposeCases(p *proposal) {
 	var summary []*pb.Case
 	var stillDue []*bundle
 	var named []*pb.Verdict
+	var writtenS float64
 	budget, enough := j.cases.budget, false
 	// A chip is named once, and the verdict tells the operator since when it has been faulty. So the
 	// earliest work is judged first, in whatever order the evidence arrived.
@@ -192,7 +192,7 @@ func (j *Judge) proposeCases(p *proposal) {
 			stillDue = append(stillDue, b)
 		}
 		if b.summary != nil {
-			summary = append(summary, b.summary)
+			summary, writtenS = append(summary, b.summary), cmp.Or(writtenS, b.records[0].WrittenS)
 		}
 		if len(entries) > 0 && j.cases.byWork[keyOfWork(b.work)] == nil {
 			budget--
@@ -214,7 +214,7 @@ func (j *Judge) proposeCases(p *proposal) {
 	reported := func(c *pb.Case) bool { return pointOf(c.Work).compare(j.Progress().point()) <= 0 }
 	if len(summary) == maxSummaryCases || slices.ContainsFunc(summary, reported) ||
 		len(summary) > 0 && j.inbox.weight > maxHeldWeight {
-		p.add(&pb.Entry{Body: &pb.Entry_Summary{Summary: &pb.Summary{Cases: summary}}})
+		p.add(&pb.Entry{Body: &pb.Entry_Summary{Summary: &pb.Summary{Cases: summary}}, WrittenS: writtenS})
 	}
 }
 

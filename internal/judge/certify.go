@@ -135,7 +135,7 @@ func (j *Judge) draft(ev *pb.Evidence, d digest, senders []string) *pb.Certifica
 	if first := cmp.Or(j.facts, j.reports.facts); c.Reason == "" && r.Hosts == 1 && first.GetHosts() > 1 {
 		c.Reason = "the run began on several hosts, so one host's word does not certify it"
 	}
-	if c.Reason == "" && j.halts.wasLiftedAfter(ev.WrittenS) && j.halts.beganBeforeLift(ev) && j.halts.precedes(pointOf(l)) { // as if it had come in time
+	if c.Reason == "" && j.halts.wouldHaveTainted(ev) {
 		c.Reason = j.halts.whyTainted()
 	}
 	if c.Reason != "" {

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -119,6 +120,10 @@ func disputeOf(c *Checkpoint, reason string) *pb.Entry {
 // a step can be spoiled, and it takes effect at once, before the Dispute entries are appended.
 func (j *Judge) disputeDescendants(e *pb.Entry) {
 	news := j.cases.justSpoiled
+	if h := j.history; len(news) > 0 && e.WrittenS > 0 {
+		first := slices.MinFunc(news, point.compare).attempt
+		h.datedFrom = min(cmp.Or(h.datedFrom, first), first)
+	}
 	if from := j.history.changedFrom; from != nil && len(j.cases.spoiled.values) > 0 {
 		news = append(slices.Clip(news), *from)
 	}
@@ -196,7 +201,7 @@ func (b *bundle) contested() bool {
 //
 // An alarm that arrives after the certificate may never get an outcome, so the checkpoint is withheld while
 // the case is open. The alarm may also prove harmless, so no Dispute is appended yet. Nor is one for another
-// run's dispute of an origin, or for a spoiled step before a gap that late reports may yet fill.
+// run's dispute of an origin, or for a spoiled step before or in a gap that late reports may yet fill.
 func (j *Judge) suspensions() func(*Checkpoint) string {
 	disputed := func(o origin) bool { return o.mark.Disputed }
 	hasGrounds := len(j.cases.openAlarms) > 0 || j.history.mayHaveGaps() || slices.ContainsFunc(j.launches.origins, disputed)
@@ -211,7 +216,7 @@ func (j *Judge) suspensions() func(*Checkpoint) string {
 
 func (j *Judge) suspensionsOfStates() func(descendant) string {
 	origins := j.markedOrigins(func(m Mark) bool { return m.Disputed })
-	alarms, spoiled := j.history.firstAmong(j.cases.openAlarms, unreported), j.firstSpoiled(possible)
+	alarms, spoiled := j.history.firstAmong(j.cases.openAlarms, unreported), j.history.firstInGaps(j.cases.spoiled.values)
 	return func(c descendant) string {
 		if dispute := origins(c); dispute != "" {
 			return dispute

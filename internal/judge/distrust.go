@@ -21,13 +21,15 @@ type Distrust struct {
 	Halt     *haltDoubt `json:"halt,omitempty"`
 	// History is the tree of attempts, if there are more than a lineage lists.
 	History [][]uint32 `json:"history,omitempty"`
+	// DatedFrom is as in history.
+	DatedFrom uint32 `json:"dated_from,omitempty"`
 }
 
 func nameOfState(at point, state string) string { return fmt.Sprintf("%s: %s", at, state) }
 
 // Distrust shares nothing with the judge. It is nil if there is none.
 func (j *Judge) Distrust() *Distrust {
-	d := &Distrust{Spoiled: map[uint32]uint32{}, Halt: j.halts.doubt.clone()}
+	d := &Distrust{Spoiled: map[uint32]uint32{}, Halt: j.halts.doubt.clone(), DatedFrom: j.history.datedFrom}
 	maps.Copy(d.Spoiled, j.cases.spoiled.values)
 	for attempt, step := range j.cases.openAlarms {
 		if _, spoiled := j.cases.spoiledBy(point{attempt, step}); !spoiled {
@@ -62,9 +64,10 @@ func (d *Distrust) MarkOn(l *pb.Lineage) Mark {
 	past := &history{}
 	if isCutShort(l) {
 		past = unpackHistory(d.History)
+		past.datedFrom = d.DatedFrom
 	}
 	switch {
-	case past.firstAmong(d.Spoiled, possible).of(l) != point{} || slices.Contains(d.Disputed, nameOfState(pointOf(l), l.State)):
+	case past.firstInGaps(d.Spoiled).of(l) != point{} || slices.Contains(d.Disputed, nameOfState(pointOf(l), l.State)):
 		return Mark{Disputed: true}
 	case d.Halt.reach(past)(l):
 		return haltedMark

@@ -1,7 +1,7 @@
 package judge
 
 import (
-	"cmp"
+	"errors"
 	"math"
 	"slices"
 
@@ -9,21 +9,65 @@ import (
 )
 
 // A job may train on during a halt, and nobody has trusted those steps either. Their reports may come long after the
-// lift. So each report says when its worker began and when it was written, and takes the halt's doubt as far as that
-// worker may have come before the lift. Two hosts must say that they began before it, since one may have a slow clock.
+// lift, or never. So a job notes in its lineage where it stood when it heard of the lift, and every descendant has that
+// note. All steps up to there are in doubt, and all those of a lineage without the note. No clock has a part in this.
 
-// wasLiftedAfter reports whether the newest halt was lifted after a time in a record. Earlier releases give none.
-func (h *halts) wasLiftedAfter(seconds float64) bool {
-	return h.doubt != nil && !h.stands && seconds > 0 && seconds < float64(h.liftedAt.UnixMicro())/1e6
+const maxHeardLifts = 8
+
+func validateLifts(l *pb.Lineage) error {
+	if len(l.Lifts) > maxHeardLifts {
+		return errors.New("a lineage lists too many lifted halts")
+	}
+	for _, lift := range l.Lifts {
+		if err := checkLength("a halt's id", lift.Halt); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// beganBeforeLift reports whether a report's worker did, and another host of its attempt bears that out.
-func (h *halts) beganBeforeLift(ev *pb.Evidence) bool {
-	if !h.wasLiftedAfter(ev.BeganS) {
-		return false
+// announced returns the id of the newest halt if it is lifted and jobs are told of that, or else "".
+func (h *halts) announced() string {
+	if n := len(h.lifted) - 1; n >= 0 && !h.stands && h.lifted[n].Announced {
+		return h.lifted[n].Halt
 	}
-	hosts, _ := h.early.get(ev.GetReport().Lineage.Attempt)
-	return len(hosts) > 1 || ev.GetReport().Hosts == 1
+	return ""
+}
+
+// Lifted returns what jobs must be told of the newest halt once it is lifted: its id, and the serials of its chips.
+func (j *Judge) Lifted() (halt string, serials []string) {
+	if halt = j.halts.announced(); halt != "" {
+		for _, miss := range j.halts.misses {
+			serials = append(serials, miss.Claims[0].Chip.Serial)
+		}
+	}
+	return halt, serials
+}
+
+// heardAt returns where a lineage stood when it heard of the newest lift.
+func (h *halts) heardAt(l *pb.Lineage) (at point, heard bool) {
+	i := slices.IndexFunc(l.Lifts, func(lift *pb.HeardLift) bool { return lift.Halt == h.announced() })
+	if i < 0 || h.announced() == "" {
+		return point{}, false
+	}
+	return pointOf(l.Lifts[i].At), true
+}
+
+// hasUnreportedSteps reports whether a lineage may have steps of a lifted halt that its doubt does not reach yet.
+func (h *halts) hasUnreportedSteps(l *pb.Lineage) bool {
+	at, heard := h.heardAt(l)
+	if !heard {
+		at = pointOf(l)
+	}
+	return h.announced() != "" && at.compare(pointOf(h.doubt.UpTo)) > 0
+}
+
+// wouldHaveTainted reports whether a late checkpoint says that it was written while the halt stood. Unless its job lacks
+// the faulty chips it is in doubt anyway, so a wrong clock can only decide whether an operator may still trust it.
+func (h *halts) wouldHaveTainted(ev *pb.Evidence) bool {
+	l := ev.GetReport().Lineage
+	_, heard := h.heardAt(l)
+	return h.announced() != "" && !heard && h.precedes(pointOf(l)) && ev.WrittenS > 0 && ev.WrittenS < float64(h.liftedAt.UnixMicro())/1e6
 }
 
 // lacksHaltedChips reports whether a job knows all chips that halted the run to be faulty, and trains on none of them.
@@ -34,70 +78,39 @@ func (h *halts) lacksHaltedChips(r *pb.Report) bool {
 	})
 }
 
-// newReach returns what a record adds to the halt's doubt, or nil.
+// newReach returns what a record adds to the halt's doubt, or nil. After the lift only a checkpoint needs an entry,
+// since any later lineage speaks for itself.
 func (j *Judge) newReach(ev *pb.Evidence) *pb.HaltReach {
-	return cmp.Or(j.halts.ownReach(ev), j.resumedReach(ev))
-}
-
-// resumedReach is for a job that goes on from an attempt of the halt, whose own reports have not come.
-func (j *Judge) resumedReach(ev *pb.Evidence) *pb.HaltReach {
-	h, from := &j.halts, pointOf(ev.ResumedFrom)
-	if !h.wasLiftedAfter(ev.ResumedBeganS) || h.reachIsFinal || from.compare(pointOf(h.doubt.UpTo)) <= 0 || from.attempt >= ev.GetReport().GetLineage().GetAttempt() {
+	h, r := &j.halts, ev.GetReport()
+	if r == nil || !h.stands && (h.announced() == "" || r.Checkpoint == nil) {
 		return nil
 	}
-	_, heard := slices.BinarySearchFunc(j.checkpoints.all, from.attempt, func(c *Checkpoint, attempt uint32) int { return cmp.Compare(c.Attempt, attempt) })
-	if heard && from.attempt > h.doubt.UpTo.Attempt { // Its hosts have placed it after the lift, whatever the storage's clock says.
-		return nil
-	}
-	return &pb.HaltReach{UpTo: &pb.Point{Attempt: from.attempt, Step: from.step}}
-}
-
-// ownReach is for the steps of a report's own worker.
-func (h *halts) ownReach(ev *pb.Evidence) *pb.HaltReach {
-	r := ev.GetReport()
-	if r == nil || !h.stands && !h.beganBeforeLift(ev) {
-		return nil
-	}
-	at, upTo := pointOf(r.Lineage), pointOf(h.doubt.UpTo)
-	final := !h.stands && !h.wasLiftedAfter(ev.WrittenS)
-	if at.compare(upTo) <= 0 || final && h.reachIsFinal {
-		return nil
-	}
-	if n := len(r.Lineage.Ancestors); n > 0 && h.lacksHaltedChips(r) { // Such a job need not restart.
+	at, heard := h.heardAt(r.Lineage)
+	if n := len(r.Lineage.Ancestors); !heard && n > 0 && h.lacksHaltedChips(r) { // Such a job need not restart.
 		at = pointOf(r.Lineage.Ancestors[n-1])
+	} else if !heard {
+		at = pointOf(r.Lineage)
 	}
-	if at.attempt > r.Lineage.Attempt || at.compare(upTo) <= 0 && !final {
+	if at.attempt > r.Lineage.Attempt || at.compare(pointOf(h.doubt.UpTo)) <= 0 {
 		return nil
 	}
-	return &pb.HaltReach{UpTo: &pb.Point{Attempt: at.attempt, Step: at.step}, Final: final}
+	return &pb.HaltReach{UpTo: &pb.Point{Attempt: at.attempt, Step: at.step}}
 }
 
 // holdHaltReach keeps a report that adds to the doubt. One that does not fit comes again, because it is not settled.
 func (j *Judge) holdHaltReach(ev *pb.Evidence) {
-	h := &j.halts
-	if r := ev.GetReport(); r != nil && h.wasLiftedAfter(ev.BeganS) {
-		if hosts, _ := h.early.get(r.Lineage.Attempt); len(hosts) < 2 && !slices.Contains(hosts, ev.Sender.Host) {
-			h.early.put(r.Lineage.Attempt, append(hosts, ev.Sender.Host))
-		}
-	}
-	if j.newReach(ev) != nil && len(h.held) < maxUnmatchedReports {
+	if h := &j.halts; j.newReach(ev) != nil && len(h.held) < maxUnmatchedReports {
 		h.held = append(h.held, ev)
 	}
 }
 
-// proposeHaltReach comes before the certificates. It takes the furthest report from before the lift, or else the first
-// from after it, since one entry then answers the others.
+// proposeHaltReach comes before the certificates. It takes the furthest report, since one entry then answers the others.
 func (j *Judge) proposeHaltReach(p *proposal) {
 	h := &j.halts
 	h.held = slices.DeleteFunc(h.held, func(ev *pb.Evidence) bool { return j.newReach(ev) == nil })
-	var best *pb.HaltReach
-	for _, ev := range h.held {
-		if reach := j.newReach(ev); best == nil || !reach.Final && (best.Final || pointOf(reach.UpTo).compare(pointOf(best.UpTo)) > 0) {
-			best = reach
-		}
-	}
-	if best != nil {
-		p.add(&pb.Entry{Body: &pb.Entry_Facts{Facts: j.facts}, HaltReach: best})
+	if len(h.held) > 0 {
+		byReach := func(a, b *pb.Evidence) int { return pointOf(j.newReach(a).UpTo).compare(pointOf(j.newReach(b).UpTo)) }
+		p.add(&pb.Entry{Body: &pb.Entry_Facts{Facts: j.facts}, HaltReach: j.newReach(slices.MaxFunc(h.held, byReach))})
 	}
 }
 
@@ -110,5 +123,5 @@ func (j *Judge) applyHaltReach(reach *pb.HaltReach) {
 		at.step = math.MaxUint32
 	}
 	at = later(at, pointOf(h.doubt.UpTo))
-	h.doubt.UpTo, h.reachIsFinal = &pb.Point{Attempt: at.attempt, Step: at.step}, h.reachIsFinal || reach.Final
+	h.doubt.UpTo = &pb.Point{Attempt: at.attempt, Step: at.step}
 }

@@ -29,10 +29,6 @@ type halts struct {
 	stands bool
 	// liftedAt is when it was first lifted.
 	liftedAt time.Time
-	// reachIsFinal says that a report from after the lift has shown how far the job had come by then.
-	reachIsFinal bool
-	// early has, for each attempt, up to two hosts that say that they began before the lift.
-	early *boundedMap[uint32, []string]
 	// held are reports that take the doubt further than the ledger has it.
 	held   []*pb.Evidence
 	lifted []*pb.HaltLifted
@@ -149,9 +145,9 @@ func (j *Judge) applyHalt(e *pb.Entry) {
 		}
 	}
 	if !h.stands {
-		h.misses, h.early = nil, newBoundedMap[uint32, []string](maxSpans)
+		h.misses = nil
 	}
-	h.left, h.misses, h.stands, h.reachIsFinal = left, append(h.misses, e.GetHalt()), true, false
+	h.left, h.misses, h.stands = left, append(h.misses, e.GetHalt()), true
 	for _, c := range e.GetHalt().Claims {
 		attempt = max(attempt, c.Work.GetAttempt())
 	}
@@ -199,7 +195,7 @@ func (j *Judge) LiftedHalts() []*pb.HaltLifted {
 // they trust, if any. With such a path the halt may have been lifted already, if it is the newest. It changes no
 // state: the caller appends the entry, fenced on the stream's head, and Applies it.
 func (j *Judge) LiftHalt(halt, note, operator, trusted string) (*pb.Entry, error) {
-	h, after, lifted := &j.halts, j.recordedUpTo, &pb.HaltLifted{Halt: halt, Note: note, Operator: operator, Trusted: trusted}
+	h, after, lifted := &j.halts, j.recordedUpTo, &pb.HaltLifted{Halt: halt, Note: note, Operator: operator, Trusted: trusted, Announced: true}
 	switch last := len(h.lifted) - 1; {
 	case h.stands && halt == j.HaltID():
 		lifted.Reason = h.reason()

@@ -36,48 +36,55 @@ func (s *session) trust(path string) {
 	s.failover()
 }
 
-func stamped(beganS, writtenS float64, records []*pb.Evidence) []*pb.Evidence {
+func stamped(writtenS float64, records []*pb.Evidence) []*pb.Evidence {
 	for _, ev := range records {
-		ev.BeganS, ev.WrittenS = beganS, writtenS
+		ev.WrittenS = writtenS
 	}
 	return records
 }
 
-func TestALiftTrustsNoStepOfTheHaltWheneverItsReportsCome(t *testing.T) {
-	for _, reported := range []string{"in time", "by a heartbeat", "late", "never", "by the next job"} {
-		t.Run(reported, func(t *testing.T) {
-			s := halted(t)
-			job := s.chainFrom("1/49")
-			job.train(2, 2)
-			during := stamped(1, liftS-1, job.checkpoint())
-			switch reported {
-			case "by a heartbeat":
-				during[0].GetReport().Checkpoint = nil
-				s.send(during[0])
-			case "in time":
-				s.send(during...)
-			}
-			if s.trust("/saved/1-49"); reported == "late" {
-				if last := s.send(during...); last[len(last)-1].GetCertificate().GetGrade() != pb.Grade_tainted {
-					t.Errorf("a checkpoint of the halt gives %v", last)
-				}
-			}
-			beganS := map[bool]float64{true: 1, false: liftS + 1}[reported == "never"]
-			job.train(3, 3)
-			after := stamped(beganS, liftS+2, job.checkpoint())
-			if reported == "by the next job" {
-				after[0].ResumedFrom, after[0].ResumedBeganS = parsePoint("2/50"), 1
-			}
-			s.send(after...)
-			s.expectOffer("1/49")
+// hear has the job learn of the lifted halt.
+func (c *chain) hear() *chain {
+	halt, _ := c.judge.Lifted()
+	c.lineage.Lifts = append(c.lineage.Lifts, &pb.HeardLift{Halt: halt, At: &pb.Point{Attempt: c.lineage.Attempt, Step: c.lineage.Step}})
+	return c
+}
 
-			job = s.chainFrom("1/49")
-			job.train(4, 4)
-			s.send(stamped(liftS+3, liftS+4, job.checkpoint())...)
-			if s.expectOffer("4/50"); len(s.spooled) > 0 {
-				t.Errorf("%d records are held", len(s.spooled))
-			}
-		})
+func TestALiftTrustsNoStepOfTheHaltWheneverItsReportsCome(t *testing.T) {
+	for _, reported := range []string{"in time", "by a heartbeat", "late", "never"} {
+		for clocks, writtenS := range map[string]float64{"right": liftS - 1, "fast": liftS + 1, "no": 0} {
+			t.Run(reported+" with "+clocks+" clocks", func(t *testing.T) {
+				s := halted(t)
+				job := s.chainFrom("1/49")
+				job.train(2, 2)
+				during := stamped(writtenS, job.checkpoint())
+				switch reported {
+				case "by a heartbeat":
+					during[0].GetReport().Checkpoint = nil
+					s.send(during[0])
+				case "in time":
+					s.send(during...)
+				}
+				if s.trust("/saved/1-49"); reported == "late" {
+					if last := s.send(during...); clocks == "right" && last[len(last)-1].GetCertificate().GetGrade() != pb.Grade_tainted {
+						t.Errorf("a checkpoint of the halt gives %v", last)
+					}
+				}
+				if s.expectOffer("1/49"); s.judge.MarksOn([]*pb.Lineage{job.lineage})[0] == (Mark{}) {
+					t.Error("another run may begin from it")
+				}
+				job.hear().train(3, 4) // Nothing comes of the first of these either.
+				s.send(stamped(liftS+2, job.checkpoint())...)
+				s.expectOffer("1/49")
+
+				job = s.chainFrom("1/49").hear()
+				job.train(5, 5)
+				s.send(stamped(liftS+4, job.checkpoint())...)
+				if s.expectOffer("5/50"); len(s.spooled) > 0 {
+					t.Errorf("%d records are held", len(s.spooled))
+				}
+			})
+		}
 	}
 }
 
@@ -88,7 +95,7 @@ func TestAJobGoesOnThroughALiftOnlyWithoutTheChip(t *testing.T) {
 		job := s.chainFrom("1/49")
 		job.train(2, 2)
 		job.lineage.Convicted = []string{chipNamed("h2w0").Serial}
-		reports := stamped(1, liftS+1, job.checkpoint())
+		reports := stamped(liftS+1, job.checkpoint())
 		for _, ev := range reports {
 			ev.GetReport().Named = named
 		}
@@ -139,20 +146,31 @@ func TestNoChipOfARacyJobIsNamedAheadOfItsReports(t *testing.T) {
 	}
 }
 
-func TestOneSlowClockPutsNoRestartBeforeTheLift(t *testing.T) {
-	if got := offerAfterRestart(t, 1); got != "2/50" {
-		t.Errorf("%s is offered", got)
-	}
-}
-
-// offerAfterRestart has a job restart after a lift and save 2/50, on three hosts of which some have slow clocks.
-func offerAfterRestart(t *testing.T, slow int) string {
+func TestSlowClocksPutNoRestartBeforeTheLift(t *testing.T) {
 	s := halted(t)
 	s.trust("/saved/1-49")
-	job := s.chainFrom("1/49")
+	job := s.chainFrom("1/49").hear()
 	job.train(2, 2)
-	reports := stamped(liftS+1, liftS+2, job.checkpoint())
-	stamped(1, 2, reports[3-slow:])
-	s.send(reports...)
-	return s.offer()
+	s.send(stamped(2, job.checkpoint())...)
+	s.expectOffer("2/50")
+}
+
+func TestToHaveHeardOfOneLiftSaysNothingOfTheNext(t *testing.T) {
+	s := halted(t)
+	s.trust("/saved/1-49")
+	job := s.chainFrom("1/49").hear()
+	s.send(miss("h3w0", 2, 51)...)
+	s.trust("/saved/1-49")
+	job.train(3, 3)
+	s.send(job.checkpoint()...)
+	s.expectOffer("1/49")
+}
+
+func TestALiftOfAnEarlierReleaseNeedsNoWordOfTheJobs(t *testing.T) {
+	s := halted(t)
+	s.trust("/saved/1-49")
+	s.ledger[len(s.ledger)-1].GetHaltLifted().Announced = false
+	s.failover()
+	s.certify(parsePoint("2/50"), parsePoint("1/49"))
+	s.expectOffer("2/50")
 }

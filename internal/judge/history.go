@@ -12,7 +12,7 @@ import (
 // about what led to a state walks that, by way of a tracer.
 //
 // Workers report often enough that the lists overlap. If those reports are lost, the tree has a gap, and any earlier
-// state of the same training may have led to what follows it.
+// state of the same training may have led to what follows it, until the job sends them again from its folder.
 
 // maxTracedAttempts bounds the tree. Past it, whatever a lineage does not list is a gap.
 const maxTracedAttempts = 1 << 17
@@ -48,6 +48,9 @@ type history struct {
 	training uint32
 	// looseEnds are the attempts at which a walk may find a gap.
 	looseEnds map[uint32]bool
+	// datedFrom is the first attempt with a case from workers that fill gaps, or 0. Those of earlier releases, whose
+	// records have no times, left a gap whenever they repaired many steps.
+	datedFrom uint32
 	// changedFrom is the oldest attempt whose descendants the entry being applied tells more about, or nil.
 	changedFrom *point
 }
@@ -292,5 +295,19 @@ func (h *history) firstAmong(steps map[uint32]uint32, atLeast certainty) *tracer
 			}
 		}
 		return found
+	})
+}
+
+// firstInGaps traces the oldest of some wrong steps that may have led to a state, even by way of unreported attempts.
+func (h *history) firstInGaps(steps map[uint32]uint32) *tracer[point] {
+	if h.datedFrom == 0 {
+		return h.firstAmong(steps, possible)
+	}
+	add := h.firstAmong(steps, unreported).add
+	return trace(h, func(found point, s stretch) point {
+		if s.certainty == unreported {
+			s.after = later(s.after, point{attempt: h.datedFrom})
+		}
+		return add(found, s)
 	})
 }

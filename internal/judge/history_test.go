@@ -122,7 +122,7 @@ func TestFindingsReachExactlyTheirDescendantsThroughManyAttempts(t *testing.T) {
 				s.certify(parsePoint("1/10"))
 				s.certify(parsePoint("1/100"))
 				find(s)
-				job := s.chainFrom(from)
+				job := s.chainFrom(from).hear()
 				late := job.train(2, 200)
 				s.send(job.checkpoint()...)
 				s.expectOffer("1/10") // Nothing shows yet what the job went on from.
@@ -150,4 +150,29 @@ func TestTheFirstBadStepDoesNotMove(t *testing.T) {
 			t.Errorf("at attempt %d, the first bad step is %v", attempts[1], s.judge.FirstBad())
 		}
 	}
+}
+
+func TestAConvictionInsideAGapHoldsBackWhatFollowsUntilTheGapIsFilled(t *testing.T) {
+	for step, offer := range map[uint32]string{59: "1/10", 60: "200/209"} { // The job threw the second away.
+		s := newSession(t)
+		s.certify(parsePoint("1/10"))
+		job := s.chainFrom("1/10")
+		lost := job.train(2, 200)
+		s.send(stamped(1, inquest(50, step, wrongChip))...)
+		s.send(job.checkpoint()...)
+		if s.expectOffer("1/10"); !s.markInFolder(job.lineage).Disputed {
+			t.Error("other runs find nothing against it")
+		}
+		s.send(lost...)
+		s.expectOffer(offer)
+	}
+}
+
+func TestTheGapsThatAnEarlierReleasesRepairsLeftWithdrawNothing(t *testing.T) {
+	s := newSession(t)
+	job := s.chainFrom("1/10")
+	job.train(2, 200)
+	s.send(inquest(50, 60, wrongChip)...)
+	s.send(job.checkpoint()...)
+	s.expectOffer("200/209")
 }

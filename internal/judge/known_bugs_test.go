@@ -16,53 +16,6 @@ func stillOpen(t *testing.T, shows bool) {
 	}
 }
 
-func TestKnownBugALateReportOfAHaltIsTrustedWithoutARightClock(t *testing.T) {
-	for name, clockS := range map[string]float64{"all clocks are ahead": liftS + 1, "older workers give no time": 0} {
-		t.Run(name, func(t *testing.T) {
-			s := halted(t)
-			job := s.chainFrom("1/49")
-			job.train(2, 2)
-			during := stamped(clockS, clockS, job.checkpoint())
-			s.trust("/saved/1-49")
-			s.send(during...)
-			stillOpen(t, s.offer() == "2/50")
-		})
-	}
-}
-
-func TestKnownBugTwoSlowClocksPutARestartBeforeTheLift(t *testing.T) {
-	stillOpen(t, offerAfterRestart(t, 2) == "1/49")
-}
-
-func TestKnownBugTwoUnheardStartsHideTheStepsOfAHalt(t *testing.T) {
-	s := halted(t)
-	job := s.chainFrom("1/49")
-	job.train(2, 2)
-	during := stamped(1, liftS-1, job.checkpoint())
-	s.trust("/saved/1-49")
-	job.train(3, 4)
-	heard := stamped(liftS+3, liftS+4, job.checkpoint())
-	for _, ev := range heard {
-		ev.ResumedFrom, ev.ResumedBeganS = parsePoint("3/51"), liftS+1
-	}
-	s.send(heard...)
-	stillOpen(t, s.offer() == "4/52")
-	s.send(during...)
-	s.expectOffer("1/49")
-}
-
-func TestKnownBugAConvictionInsideAGapOfTheAncestryTaintsNothing(t *testing.T) {
-	s := newSession(t)
-	s.certify(parsePoint("1/10"))
-	job := s.chainFrom("1/10")
-	lost := job.train(2, 200)
-	s.send(inquest(50, 59, wrongChip)...)
-	s.send(job.checkpoint()...)
-	stillOpen(t, s.offer() == "200/209")
-	s.send(lost...)
-	s.expectOffer("1/10")
-}
-
 func TestKnownBugTooManyOpenAlarmsTaintASoundRun(t *testing.T) {
 	t.Parallel()
 	t.Run("unanswered", func(t *testing.T) {

@@ -56,7 +56,7 @@ func ValidateOrigin(o *pb.Origin) error {
 	if o.Earlier.GetEarlier() != nil {
 		return errors.New("an origin may have only one earlier origin")
 	}
-	return cmp.Or(checkLength("an origin's run, key and state", o.Run, o.Key, o.Lineage.State), ValidateOrigin(o.Earlier))
+	return cmp.Or(checkLength("an origin's run, key and state", o.Run, o.Key, o.Lineage.State), validateLifts(o.Lineage), ValidateOrigin(o.Earlier))
 }
 
 // Essentials leaves out what no mark depends on, since a host could make that large.
@@ -69,6 +69,9 @@ func Essentials(o *pb.Origin) *pb.Origin {
 	kept := &pb.Lineage{Attempt: l.Attempt, Step: l.Step, State: l.State, Grade: l.Grade, FirstAttempt: l.FirstAttempt}
 	for _, p := range l.Ancestors {
 		kept.Ancestors = append(kept.Ancestors, plain(p))
+	}
+	for _, lift := range l.Lifts {
+		kept.Lifts = append(kept.Lifts, &pb.HeardLift{Halt: lift.Halt, At: plain(lift.At)})
 	}
 	return &pb.Origin{Run: o.Run, Lineage: kept, At: plain(o.At), Folder: o.Folder, Key: o.Key, Earlier: Essentials(o.Earlier)}
 }
@@ -129,6 +132,9 @@ func (j *Judge) markOn(l *pb.Lineage, spoiled *tracer[point], doubts func() *tra
 	// It is not certified, or no longer in memory.
 	if spoiled.of(l) != (point{}) {
 		return Mark{Disputed: true}
+	}
+	if j.halts.hasUnreportedSteps(l) {
+		return haltedMark
 	}
 	if l.Grade != pb.Grade_clean {
 		mark.Doubted = doubts().of(l).Reason != ""

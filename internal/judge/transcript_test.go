@@ -29,6 +29,7 @@ import (
 //	       [bad=ATTEMPT/STEP] the first bad step   [unsaved] without a checkpoint   [dissent=ATTEMPT/STEP [of-checkpoint]]
 //	       [failed=ATTEMPT/STEP passed=ATTEMPT/STEP]   with an open doubt about a sample of h2w0
 //	       [began=ATTEMPT on=(CHIP,…)]   with the first attempt and the chips of its launch
+//	       [heard=ATTEMPT/STEP]   where the job stood when it heard of the lift
 //	failover        a new node takes over from the ledger
 //	resend          the agents send what they still have
 //	named-elsewhere chip=
@@ -145,6 +146,9 @@ func (s *session) play(t *testing.T, d *datadriven.TestData) string {
 		r.Checkpoint.Files[0].ReaderHost, r.Checkpoint.Files[0].Matches = arg("reader", "h1"), !d.HasArg("torn")
 		if d.HasArg("bad") {
 			r.Lineage.Grade, r.Lineage.FirstBad = pb.Grade_tainted, parsePoint(arg("bad", ""))
+		}
+		if halt, _ := s.judge.Lifted(); d.HasArg("heard") {
+			r.Lineage.Lifts = []*pb.HeardLift{{Halt: halt, At: parsePoint(arg("heard", ""))}}
 		}
 		if d.HasArg("unsaved") {
 			r.Checkpoint = nil

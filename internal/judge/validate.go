@@ -147,7 +147,7 @@ func validateReport(r *pb.Report) error {
 	case len(r.Named) > maxNamedReported:
 		return fmt.Errorf("a report may list at most %d named chips", maxNamedReported)
 	}
-	if err := errors.Join(validateScreening(l.Screening), validateFailedSample(r), validateDissent(r)); err != nil {
+	if err := errors.Join(validateScreening(l.Screening), validateLifts(l), validateFailedSample(r), validateDissent(r)); err != nil {
 		return err
 	}
 	for _, chip := range r.Named {

@@ -238,14 +238,9 @@ type Evidence struct {
 	Format uint32 `protobuf:"varint,42,opt,name=format,proto3" json:"format,omitempty"`
 	// With a report of unproved steps: the chips that did them. Unlike the report, it may differ between hosts.
 	Launch *Launch `protobuf:"bytes,43,opt,name=launch,proto3" json:"launch,omitempty"`
-	// When its worker began, and when it wrote this, in seconds since 1970 by the host's clock. However late
-	// the record is, they show what came before a halt was lifted, or before another run's case.
-	BeganS   float64 `protobuf:"fixed64,50,opt,name=began_s,json=beganS,proto3" json:"began_s,omitempty"`
+	// When it was written, in seconds since 1970 by the host's clock. However late the record is, that
+	// shows whether it came before another run's case.
 	WrittenS float64 `protobuf:"fixed64,51,opt,name=written_s,json=writtenS,proto3" json:"written_s,omitempty"`
-	// The state that the job last started from, and when that state's attempt began, if the run's folder shows it.
-	// That attempt's own records may never come.
-	ResumedFrom   *Point  `protobuf:"bytes,52,opt,name=resumed_from,json=resumedFrom,proto3" json:"resumed_from,omitempty"`
-	ResumedBeganS float64 `protobuf:"fixed64,53,opt,name=resumed_began_s,json=resumedBeganS,proto3" json:"resumed_began_s,omitempty"`
 	// With a launch: the memberships of the runs that this folder was before it was moved, copied or
 	// renamed; at most 32. They never go into the ledger.
 	FormerMemberships []*Membership `protobuf:"bytes,54,rep,name=former_memberships,json=formerMemberships,proto3" json:"former_memberships,omitempty"`
@@ -366,30 +361,9 @@ func (x *Evidence) GetLaunch() *Launch {
 	return nil
 }
 
-func (x *Evidence) GetBeganS() float64 {
-	if x != nil {
-		return x.BeganS
-	}
-	return 0
-}
-
 func (x *Evidence) GetWrittenS() float64 {
 	if x != nil {
 		return x.WrittenS
-	}
-	return 0
-}
-
-func (x *Evidence) GetResumedFrom() *Point {
-	if x != nil {
-		return x.ResumedFrom
-	}
-	return nil
-}
-
-func (x *Evidence) GetResumedBeganS() float64 {
-	if x != nil {
-		return x.ResumedBeganS
 	}
 	return 0
 }
@@ -2058,7 +2032,7 @@ var File_replayaudit_evidence_proto protoreflect.FileDescriptor
 
 const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x1areplayaudit/evidence.proto\x12\vreplayaudit\"\xfc\x04\n" +
+	"\x1areplayaudit/evidence.proto\x12\vreplayaudit\"\x96\x04\n" +
 	"\bEvidence\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12)\n" +
 	"\x06sender\x18\x02 \x01(\v2\x11.replayaudit.ChipR\x06sender\x12*\n" +
@@ -2072,13 +2046,10 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"membership\x18( \x01(\v2\x17.replayaudit.MembershipR\n" +
 	"membership\x12\x16\n" +
 	"\x06format\x18* \x01(\rR\x06format\x12+\n" +
-	"\x06launch\x18+ \x01(\v2\x13.replayaudit.LaunchR\x06launch\x12\x17\n" +
-	"\abegan_s\x182 \x01(\x01R\x06beganS\x12\x1b\n" +
-	"\twritten_s\x183 \x01(\x01R\bwrittenS\x125\n" +
-	"\fresumed_from\x184 \x01(\v2\x12.replayaudit.PointR\vresumedFrom\x12&\n" +
-	"\x0fresumed_began_s\x185 \x01(\x01R\rresumedBeganS\x12F\n" +
+	"\x06launch\x18+ \x01(\v2\x13.replayaudit.LaunchR\x06launch\x12\x1b\n" +
+	"\twritten_s\x183 \x01(\x01R\bwrittenS\x12F\n" +
 	"\x12former_memberships\x186 \x03(\v2\x17.replayaudit.MembershipR\x11formerMembershipsB\x06\n" +
-	"\x04bodyJ\x04\b)\x10*\"\xa3\x02\n" +
+	"\x04bodyJ\x04\b)\x10*J\x04\b2\x103J\x04\b4\x105J\x04\b5\x106\"\xa3\x02\n" +
 	"\x06Launch\x12#\n" +
 	"\rfirst_attempt\x18\x01 \x01(\rR\ffirstAttempt\x12\x14\n" +
 	"\x05chips\x18\x02 \x01(\fR\x05chips\x12\x17\n" +
@@ -2288,56 +2259,55 @@ var file_replayaudit_evidence_proto_depIdxs = []int32{
 	14, // 3: replayaudit.Evidence.report:type_name -> replayaudit.Report
 	6,  // 4: replayaudit.Evidence.membership:type_name -> replayaudit.Membership
 	4,  // 5: replayaudit.Evidence.launch:type_name -> replayaudit.Launch
-	18, // 6: replayaudit.Evidence.resumed_from:type_name -> replayaudit.Point
-	6,  // 7: replayaudit.Evidence.former_memberships:type_name -> replayaudit.Membership
-	5,  // 8: replayaudit.Launch.origin:type_name -> replayaudit.Origin
-	4,  // 9: replayaudit.Launch.earlier:type_name -> replayaudit.Launch
-	4,  // 10: replayaudit.Launch.starts:type_name -> replayaudit.Launch
-	5,  // 11: replayaudit.Launch.further_origins:type_name -> replayaudit.Origin
-	15, // 12: replayaudit.Origin.lineage:type_name -> replayaudit.Lineage
-	18, // 13: replayaudit.Origin.at:type_name -> replayaudit.Point
-	5,  // 14: replayaudit.Origin.earlier:type_name -> replayaudit.Origin
-	1,  // 15: replayaudit.Work.kind:type_name -> replayaudit.Work.Kind
-	8,  // 16: replayaudit.Claim.work:type_name -> replayaudit.Work
-	7,  // 17: replayaudit.Claim.chip:type_name -> replayaudit.Chip
-	2,  // 18: replayaudit.Claim.checks:type_name -> replayaudit.Claim.Checks
-	8,  // 19: replayaudit.CaseFile.work:type_name -> replayaudit.Work
-	9,  // 20: replayaudit.CaseFile.claims:type_name -> replayaudit.Claim
-	7,  // 21: replayaudit.CaseFile.suspects:type_name -> replayaudit.Chip
-	13, // 22: replayaudit.CaseFile.links:type_name -> replayaudit.Link
-	11, // 23: replayaudit.CaseFile.doubts:type_name -> replayaudit.Doubt
-	7,  // 24: replayaudit.Doubt.chip:type_name -> replayaudit.Chip
-	18, // 25: replayaudit.Doubt.at:type_name -> replayaudit.Point
-	18, // 26: replayaudit.Doubt.last_passed_sample:type_name -> replayaudit.Point
-	12, // 27: replayaudit.Doubt.dissent:type_name -> replayaudit.Dissent
-	18, // 28: replayaudit.Dissent.since:type_name -> replayaudit.Point
-	7,  // 29: replayaudit.Dissent.suspects:type_name -> replayaudit.Chip
-	7,  // 30: replayaudit.Dissent.verifiers:type_name -> replayaudit.Chip
-	18, // 31: replayaudit.Link.at:type_name -> replayaudit.Point
-	7,  // 32: replayaudit.Link.sender:type_name -> replayaudit.Chip
-	7,  // 33: replayaudit.Link.receiver:type_name -> replayaudit.Chip
-	18, // 34: replayaudit.Link.receiver_chosen:type_name -> replayaudit.Point
-	18, // 35: replayaudit.Link.sender_chosen:type_name -> replayaudit.Point
-	15, // 36: replayaudit.Report.lineage:type_name -> replayaudit.Lineage
-	19, // 37: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
-	7,  // 38: replayaudit.Report.named:type_name -> replayaudit.Chip
-	18, // 39: replayaudit.Report.dissent:type_name -> replayaudit.Point
-	12, // 40: replayaudit.Report.dissent_details:type_name -> replayaudit.Dissent
-	11, // 41: replayaudit.Report.failed_sample:type_name -> replayaudit.Doubt
-	0,  // 42: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
-	18, // 43: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
-	18, // 44: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
-	17, // 45: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
-	18, // 46: replayaudit.Lineage.last_passed_sample:type_name -> replayaudit.Point
-	16, // 47: replayaudit.Lineage.lifts:type_name -> replayaudit.HeardLift
-	18, // 48: replayaudit.HeardLift.at:type_name -> replayaudit.Point
-	20, // 49: replayaudit.Checkpoint.files:type_name -> replayaudit.File
-	18, // 50: replayaudit.Feedback.certified:type_name -> replayaudit.Point
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	6,  // 6: replayaudit.Evidence.former_memberships:type_name -> replayaudit.Membership
+	5,  // 7: replayaudit.Launch.origin:type_name -> replayaudit.Origin
+	4,  // 8: replayaudit.Launch.earlier:type_name -> replayaudit.Launch
+	4,  // 9: replayaudit.Launch.starts:type_name -> replayaudit.Launch
+	5,  // 10: replayaudit.Launch.further_origins:type_name -> replayaudit.Origin
+	15, // 11: replayaudit.Origin.lineage:type_name -> replayaudit.Lineage
+	18, // 12: replayaudit.Origin.at:type_name -> replayaudit.Point
+	5,  // 13: replayaudit.Origin.earlier:type_name -> replayaudit.Origin
+	1,  // 14: replayaudit.Work.kind:type_name -> replayaudit.Work.Kind
+	8,  // 15: replayaudit.Claim.work:type_name -> replayaudit.Work
+	7,  // 16: replayaudit.Claim.chip:type_name -> replayaudit.Chip
+	2,  // 17: replayaudit.Claim.checks:type_name -> replayaudit.Claim.Checks
+	8,  // 18: replayaudit.CaseFile.work:type_name -> replayaudit.Work
+	9,  // 19: replayaudit.CaseFile.claims:type_name -> replayaudit.Claim
+	7,  // 20: replayaudit.CaseFile.suspects:type_name -> replayaudit.Chip
+	13, // 21: replayaudit.CaseFile.links:type_name -> replayaudit.Link
+	11, // 22: replayaudit.CaseFile.doubts:type_name -> replayaudit.Doubt
+	7,  // 23: replayaudit.Doubt.chip:type_name -> replayaudit.Chip
+	18, // 24: replayaudit.Doubt.at:type_name -> replayaudit.Point
+	18, // 25: replayaudit.Doubt.last_passed_sample:type_name -> replayaudit.Point
+	12, // 26: replayaudit.Doubt.dissent:type_name -> replayaudit.Dissent
+	18, // 27: replayaudit.Dissent.since:type_name -> replayaudit.Point
+	7,  // 28: replayaudit.Dissent.suspects:type_name -> replayaudit.Chip
+	7,  // 29: replayaudit.Dissent.verifiers:type_name -> replayaudit.Chip
+	18, // 30: replayaudit.Link.at:type_name -> replayaudit.Point
+	7,  // 31: replayaudit.Link.sender:type_name -> replayaudit.Chip
+	7,  // 32: replayaudit.Link.receiver:type_name -> replayaudit.Chip
+	18, // 33: replayaudit.Link.receiver_chosen:type_name -> replayaudit.Point
+	18, // 34: replayaudit.Link.sender_chosen:type_name -> replayaudit.Point
+	15, // 35: replayaudit.Report.lineage:type_name -> replayaudit.Lineage
+	19, // 36: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
+	7,  // 37: replayaudit.Report.named:type_name -> replayaudit.Chip
+	18, // 38: replayaudit.Report.dissent:type_name -> replayaudit.Point
+	12, // 39: replayaudit.Report.dissent_details:type_name -> replayaudit.Dissent
+	11, // 40: replayaudit.Report.failed_sample:type_name -> replayaudit.Doubt
+	0,  // 41: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
+	18, // 42: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
+	18, // 43: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
+	17, // 44: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
+	18, // 45: replayaudit.Lineage.last_passed_sample:type_name -> replayaudit.Point
+	16, // 46: replayaudit.Lineage.lifts:type_name -> replayaudit.HeardLift
+	18, // 47: replayaudit.HeardLift.at:type_name -> replayaudit.Point
+	20, // 48: replayaudit.Checkpoint.files:type_name -> replayaudit.File
+	18, // 49: replayaudit.Feedback.certified:type_name -> replayaudit.Point
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_evidence_proto_init() }

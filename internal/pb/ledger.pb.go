@@ -529,10 +529,8 @@ func (x *Rules) GetNumber() uint32 {
 
 // HaltReach says how far a job may have trained before a halt was lifted.
 type HaltReach struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	UpTo  *Point                 `protobuf:"bytes,1,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
-	// It is from a report that was written after the lift, so no later step came before that.
-	Final         bool `protobuf:"varint,2,opt,name=final,proto3" json:"final,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UpTo          *Point                 `protobuf:"bytes,1,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -572,13 +570,6 @@ func (x *HaltReach) GetUpTo() *Point {
 		return x.UpTo
 	}
 	return nil
-}
-
-func (x *HaltReach) GetFinal() bool {
-	if x != nil {
-		return x.Final
-	}
-	return false
 }
 
 // Verdict names a chip. A run names it again only after a Repaired entry.
@@ -1857,10 +1848,9 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\rmoved_suspect\x18L \x01(\v2\x11.replayaudit.ChipR\fmovedSuspectB\x06\n" +
 	"\x04body\"\x1f\n" +
 	"\x05Rules\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\rR\x06number\"J\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\":\n" +
 	"\tHaltReach\x12'\n" +
-	"\x05up_to\x18\x01 \x01(\v2\x12.replayaudit.PointR\x04upTo\x12\x14\n" +
-	"\x05final\x18\x02 \x01(\bR\x05final\"\xa3\x03\n" +
+	"\x05up_to\x18\x01 \x01(\v2\x12.replayaudit.PointR\x04upToJ\x04\b\x02\x10\x03\"\xa3\x03\n" +
 	"\aVerdict\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x18\n" +

@@ -21,7 +21,7 @@ screened: Grade
 clean: Grade
 
 class Evidence(_message.Message):
-    __slots__ = ("run", "sender", "claim", "case_file", "report", "dropped", "relayed_for", "membership", "format", "launch", "began_s", "written_s", "resumed_from", "resumed_began_s", "former_memberships")
+    __slots__ = ("run", "sender", "claim", "case_file", "report", "dropped", "relayed_for", "membership", "format", "launch", "written_s", "former_memberships")
     RUN_FIELD_NUMBER: _ClassVar[int]
     SENDER_FIELD_NUMBER: _ClassVar[int]
     CLAIM_FIELD_NUMBER: _ClassVar[int]
@@ -32,10 +32,7 @@ class Evidence(_message.Message):
     MEMBERSHIP_FIELD_NUMBER: _ClassVar[int]
     FORMAT_FIELD_NUMBER: _ClassVar[int]
     LAUNCH_FIELD_NUMBER: _ClassVar[int]
-    BEGAN_S_FIELD_NUMBER: _ClassVar[int]
     WRITTEN_S_FIELD_NUMBER: _ClassVar[int]
-    RESUMED_FROM_FIELD_NUMBER: _ClassVar[int]
-    RESUMED_BEGAN_S_FIELD_NUMBER: _ClassVar[int]
     FORMER_MEMBERSHIPS_FIELD_NUMBER: _ClassVar[int]
     run: str
     sender: Chip
@@ -47,12 +44,9 @@ class Evidence(_message.Message):
     membership: Membership
     format: int
     launch: Launch
-    began_s: float
     written_s: float
-    resumed_from: Point
-    resumed_began_s: float
     former_memberships: _containers.RepeatedCompositeFieldContainer[Membership]
-    def __init__(self, run: _Optional[str] = ..., sender: _Optional[_Union[Chip, _Mapping]] = ..., claim: _Optional[_Union[Claim, _Mapping]] = ..., case_file: _Optional[_Union[CaseFile, _Mapping]] = ..., report: _Optional[_Union[Report, _Mapping]] = ..., dropped: _Optional[int] = ..., relayed_for: _Optional[_Iterable[str]] = ..., membership: _Optional[_Union[Membership, _Mapping]] = ..., format: _Optional[int] = ..., launch: _Optional[_Union[Launch, _Mapping]] = ..., began_s: _Optional[float] = ..., written_s: _Optional[float] = ..., resumed_from: _Optional[_Union[Point, _Mapping]] = ..., resumed_began_s: _Optional[float] = ..., former_memberships: _Optional[_Iterable[_Union[Membership, _Mapping]]] = ...) -> None: ...
+    def __init__(self, run: _Optional[str] = ..., sender: _Optional[_Union[Chip, _Mapping]] = ..., claim: _Optional[_Union[Claim, _Mapping]] = ..., case_file: _Optional[_Union[CaseFile, _Mapping]] = ..., report: _Optional[_Union[Report, _Mapping]] = ..., dropped: _Optional[int] = ..., relayed_for: _Optional[_Iterable[str]] = ..., membership: _Optional[_Union[Membership, _Mapping]] = ..., format: _Optional[int] = ..., launch: _Optional[_Union[Launch, _Mapping]] = ..., written_s: _Optional[float] = ..., former_memberships: _Optional[_Iterable[_Union[Membership, _Mapping]]] = ...) -> None: ...
 
 class Launch(_message.Message):
     __slots__ = ("first_attempt", "chips", "began_s", "origin", "earlier", "starts", "further_origins")

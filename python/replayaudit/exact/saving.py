@@ -16,7 +16,7 @@ from replayaudit.evidence_pb2 import Checkpoint, Chip, File
 from replayaudit.exact.disputes import ExactInquest
 from replayaudit.exact.world import ExactWorld
 from replayaudit.job import Array
-from replayaudit.record import checkpoint, reporting
+from replayaudit.record import checkpoint, lifts, reporting
 
 #: How often one state is written again. After that the storage is the likely cause.
 MAX_REWRITES = 2
@@ -56,6 +56,7 @@ class Saver:
         if not self._span_hosts(ranks):
             return False
         writers = self._without_suspects(ranks)[: checkpoint.MAX_SHARDS]
+        lifts.hear(world, same_chips=True)
         wrong, exported, self.folder_is_writable = save(world, writers, rescue)
         if not wrong:
             return True

@@ -21,7 +21,7 @@ from replayaudit.group.side_channel import SideChannel
 from replayaudit.group.tally import Tally
 from replayaudit.group.world import Observer, StorageError, World
 from replayaudit.job import PeerLostError, Ranks
-from replayaudit.record import formats, reporting
+from replayaudit.record import formats, lifts, reporting
 from replayaudit.record.folder import RunFolder, add_origins, origins_in, split_ids
 from replayaudit.record.marks import points_of
 from replayaudit.record.spool import Spool
@@ -150,14 +150,12 @@ def begin_attempt(world: World, trains: bool = True) -> None:
     def describe_launch() -> None:
         nonlocal launch
         world.spool.note_attempt(attempt)
-        if lineage.attempt and not world.first_attempt:
-            resumed = Point(attempt=lineage.attempt, step=lineage.step)
-            world.spool.note_resumed(resumed, world.folder.began_s(lineage.attempt))
         launch = launch or _launch_of(replace(world, first_attempt=first_attempt), attempt)
         if lineage.attempt and not lineage.step:
             launch = _with_first_weights(world, launch, attempt)
 
     world.from_storage(describe_launch, world.rank in world.roster.reporters)
+    lifts.hear(world)
     world.first_attempt, world.launch = first_attempt, launch
     before = lineage.attempt or None
     if before:

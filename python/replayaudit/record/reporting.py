@@ -4,6 +4,7 @@ One rank of each host sends them. The service certifies a checkpoint only when s
 reported the same thing, so no single faulty host can get one certified.
 """
 
+import contextlib
 import threading
 import time
 
@@ -13,12 +14,14 @@ from replayaudit.group import admission
 from replayaudit.group.world import World
 from replayaudit.job import PeerLostError
 from replayaudit.record import checkpoint
+from replayaudit.record.files import files_in, write_file
 
 HOSTS_TO_CERTIFY = 3
 #: The service calls a run silent unless it hears from three hosts within 20 s.
 HEARTBEAT_HOSTS = 8
 HEARTBEAT_S = 2.0
 MAX_NAMED_REPORTED = 64
+_DIGEST_BYTES = 16
 
 
 def report_checkpoint(world: World, saved: Checkpoint) -> None:
@@ -41,6 +44,7 @@ def report_checkpoint(world: World, saved: Checkpoint) -> None:
     world.side_channel.barrier()
     if world.rank == 0 and world.folder.keeps_claims:
         world.folder.upkeep.refresh()
+        _repeat_ancestors(world)
         if not failed:
             world.folder.note_reported(world.lineage)
 
@@ -106,7 +110,32 @@ def report(world: World, chips_counted: int) -> None:
 def report_ancestors(world: World) -> None:
     """Has a few hosts tell the service of the attempts that later reports will no longer list."""
     if world.roster.reporters.get(world.rank, HEARTBEAT_HOSTS) < HEARTBEAT_HOSTS:
-        world.spool.report(_report(world, 0, None), lasting=True)
+        world.spool.report(mine := _report(world, 0, None), lasting=True)
+        if world.rank == 0:
+            with contextlib.suppress(OSError):  # It is needed only if all of those are lost.
+                note = world.folder.path / "attempts" / f"{world.lineage.attempt}.ancestors"
+                write_file(note, digest(body := mine.SerializeToString()), body, sync=False)
+
+
+def _repeat_ancestors(world: World) -> None:
+    """Sends those reports once more if the service hears the job, yet offers nothing recent.
+
+    They may have been lost, and it then cannot tell which convicted steps the job threw away.
+    """
+    lineage, spool = world.lineage, world.spool
+    if not (lineage.first_attempt and lineage.ancestors) or lineage.grade == Grade.tainted:
+        return
+    feedback = spool.feedback()
+    if not feedback.certified.attempt < lineage.ancestors[0].attempt <= feedback.attempt:
+        return
+    with contextlib.suppress(OSError):  # The next checkpoint tries again.
+        for note in files_in(world.folder.path / "attempts", "[1-9]*.ancestors"):
+            attempt = int(note.stem)
+            if attempt > feedback.certified.attempt and attempt not in spool.repeated_attempts:
+                raw = note.read_bytes()
+                if raw[:_DIGEST_BYTES] == digest(body := raw[_DIGEST_BYTES:]):
+                    spool.report(Report.FromString(body), lasting=True)
+                spool.repeated_attempts.add(attempt)
 
 
 def report_dissent(world: World, at: Point, details: Dissent) -> None:

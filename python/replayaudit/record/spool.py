@@ -36,7 +36,6 @@ from replayaudit.evidence_pb2 import (
     Grade,
     Launch,
     Membership,
-    Point,
     Report,
 )
 from replayaudit.record import formats
@@ -117,8 +116,10 @@ class Spool:
         self._waiting: deque[tuple[Evidence, int]] = deque()
         self._retry_at_s = 0.0
         self._dropped = 0
-        #: What every record says of when its steps were trained.
-        self._times = Evidence(began_s=time.time())
+        #: The id of the newest lifted halt in the service's answer to `newest_attempt`.
+        self.lifted_halt = ""
+        #: The attempts whose reports of their ancestors this worker has sent again.
+        self.repeated_attempts: set[int] = set()
         self._asks_attempt = True
         self._own_attempt = folder / "claims" / f"{run}.attempt"
         #: Whether the service gave no fresh answer to `newest_attempt`.
@@ -275,7 +276,9 @@ class Spool:
             with contextlib.suppress(OSError, ValueError, subprocess.TimeoutExpired):
                 done = subprocess.run(command, capture_output=True, timeout=COMMAND_TIMEOUT_S)
                 answer = json.loads(done.stdout)
-                attempts += [run.get("attempt", 0) for run in answer.get("runs", ())]
+                for run in answer.get("runs", ()):
+                    attempts.append(run.get("attempt", 0))
+                    self.lifted_halt = (run.get("lifted_halts") or [{}])[-1].get("halt", "")
                 self.was_cut_off = answer.get("stale", True)
         return max(attempts)
 
@@ -290,11 +293,6 @@ class Spool:
             return int(self._own_attempt.read_text())
         except (OSError, ValueError):
             return 0
-
-    def note_resumed(self, at: Point, began_s: float) -> None:
-        """Takes the state that the job starts from, and when that state's attempt began."""
-        own_s = self._times.began_s
-        self._times = Evidence(began_s=own_s, resumed_from=at, resumed_began_s=began_s)
 
     def note_attempt(self, attempt: int) -> None:
         with contextlib.suppress(OSError):
@@ -392,7 +390,6 @@ class Spool:
 
         With `keep` the record is synced, and waits in memory if it cannot be written.
         """
-        evidence.MergeFrom(self._times)
         evidence.written_s = time.time()
         with self._lock:
             try:
