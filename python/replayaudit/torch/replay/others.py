@@ -43,9 +43,26 @@ class Theirs:
         return any(w.has(owner, key) for w in self.writers if w.are_threads or not only_threads)
 
 
+@dataclass(eq=False)
+class _StandIn:
+    """A script that swaps its handlers may put one back after its time."""
+
+    call: Callable[..., object] | None
+    handler: Callable[..., object]
+
+    def __call__(self, *args: Any) -> object:
+        return self.call(self.handler, *args) if self.call else self.handler(*args)
+
+
+def _in_force(handler: Any) -> Any:
+    while isinstance(handler, _StandIn) and not handler.call:
+        handler = handler.handler
+    return handler
+
+
 def handlers() -> dict[int, Callable[..., object]]:
     """The script's handlers of signals."""
-    found = {number: signal.getsignal(number) for number in _SIGNALS}
+    found = {number: _in_force(signal.getsignal(number)) for number in _SIGNALS}
     return {n: f for n, f in found.items() if callable(f) and f is not signal.default_int_handler}
 
 
@@ -70,13 +87,14 @@ def putting_off_signals() -> Iterator[None]:
 def handling_by(stand_in: Callable[..., object]) -> Iterator[None]:
     """Calls it in place of each handler, with that handler and its arguments."""
     real = handlers() if handlers_interrupt() else {}
-    stand_ins = {number: partial(stand_in, each) for number, each in real.items()}
+    stand_ins = {number: _StandIn(stand_in, each) for number, each in real.items()}
     try:
         for number, each in stand_ins.items():
             signal.signal(number, each)
         yield
     finally:
         for number, each in stand_ins.items():
+            each.call = None
             # Another thread may end the audit, and cannot set handlers.
             if signal.getsignal(number) is each and handlers_interrupt():
                 signal.signal(number, real[number])
