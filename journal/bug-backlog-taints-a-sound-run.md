@@ -16,4 +16,4 @@
 
 `TestALongRunGetsTheTrueAnswersInAnyOrderOfArrival` delivers runs of up to 3,000 attempts and cases in several orders, with failovers, and compares the answers with the truth.
 
-**Still open.** `TestKnownBugTooManyOpenAlarmsTaintASoundRun` shows the two bounds that are left.
+**Mended later.** [The two bounds that were left](bug-too-many-open-alarms-taint-a-sound-run.md).

@@ -12,4 +12,4 @@
 
 **Cost.** About 100 bytes for each chip, once, in place of 16 for each chip and launch. Launches are joined past 16,384, and a chip's rows past 64.
 
-**Still open.** Past 524,288 different chips the oldest are forgotten, as `TestKnownBugANamingMissesTheOldestOfTooManyChips` shows.
+**Mended later.** Past 524,288 different chips [the oldest were forgotten](bug-a-run-forgets-its-oldest-chips.md).

@@ -1986,9 +1986,9 @@ type MachineResponse struct {
 	LoneSuspect bool `protobuf:"varint,6,opt,name=lone_suspect,json=loneSuspect,proto3" json:"lone_suspect,omitempty"`
 	// The cases in which its host is the lone suspect, oldest first; at most 1,000.
 	Suspicions []*Suspicion `protobuf:"bytes,7,rep,name=suspicions,proto3" json:"suspicions,omitempty"`
-	// With TLS: one of `verdicts` has no repair, but is of a run that this host is not known to be a member of.
-	// Either its agent is down, or strangers accuse it. That sets `named` only if the request gives the run.
-	Accused       bool `protobuf:"varint,20,opt,name=accused,proto3" json:"accused,omitempty"`
+	// With TLS: unrepaired verdicts of runs that this host is not known to be a member of; at most 100.
+	// Either its agent is down, or strangers accuse it. They set `named` only if the request gives their run.
+	Accusations   []*Verdict `protobuf:"bytes,20,rep,name=accusations,proto3" json:"accusations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2072,11 +2072,11 @@ func (x *MachineResponse) GetSuspicions() []*Suspicion {
 	return nil
 }
 
-func (x *MachineResponse) GetAccused() bool {
+func (x *MachineResponse) GetAccusations() []*Verdict {
 	if x != nil {
-		return x.Accused
+		return x.Accusations
 	}
-	return false
+	return nil
 }
 
 type MachinesRequest struct {
@@ -4680,7 +4680,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x0eMachineRequest\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x1b\n" +
-	"\thost_only\x18\x03 \x01(\bR\bhostOnly\"\xb5\x02\n" +
+	"\thost_only\x18\x03 \x01(\bR\bhostOnly\"\xd7\x02\n" +
 	"\x0fMachineResponse\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\x12\x14\n" +
 	"\x05named\x18\x02 \x01(\bR\x05named\x124\n" +
@@ -4690,8 +4690,8 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\flone_suspect\x18\x06 \x01(\bR\vloneSuspect\x12:\n" +
 	"\n" +
 	"suspicions\x18\a \x03(\v2\x1a.replayaudit.api.SuspicionR\n" +
-	"suspicions\x12\x18\n" +
-	"\aaccused\x18\x14 \x01(\bR\aaccused\"%\n" +
+	"suspicions\x12:\n" +
+	"\vaccusations\x18\x14 \x03(\v2\x18.replayaudit.api.VerdictR\vaccusations\"%\n" +
 	"\x0fMachinesRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\"\x7f\n" +
 	"\x10MachinesResponse\x12\x14\n" +
@@ -5047,86 +5047,87 @@ var file_replayaudit_api_proto_depIdxs = []int32{
 	17,  // 38: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
 	32,  // 39: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
 	26,  // 40: replayaudit.api.MachineResponse.suspicions:type_name -> replayaudit.api.Suspicion
-	25,  // 41: replayaudit.api.MachinesResponse.machines:type_name -> replayaudit.api.MachineHistory
-	1,   // 42: replayaudit.api.MachineHistory.state:type_name -> replayaudit.api.MachineHistory.State
-	59,  // 43: replayaudit.api.MachineHistory.since:type_name -> google.protobuf.Timestamp
-	17,  // 44: replayaudit.api.MachineHistory.verdicts:type_name -> replayaudit.api.Verdict
-	32,  // 45: replayaudit.api.MachineHistory.repairs:type_name -> replayaudit.api.Repair
-	26,  // 46: replayaudit.api.MachineHistory.suspicions:type_name -> replayaudit.api.Suspicion
-	63,  // 47: replayaudit.api.Suspicion.work:type_name -> replayaudit.Work
-	59,  // 48: replayaudit.api.Suspicion.time:type_name -> google.protobuf.Timestamp
-	32,  // 49: replayaudit.api.Suspicion.repair:type_name -> replayaudit.api.Repair
-	17,  // 50: replayaudit.api.VerdictResponse.verdict:type_name -> replayaudit.api.Verdict
-	65,  // 51: replayaudit.api.VerdictResponse.claims:type_name -> replayaudit.Claim
-	14,  // 52: replayaudit.api.VerdictResponse.doubtful:type_name -> replayaudit.api.Doubtful
-	59,  // 53: replayaudit.api.HelloResponse.time:type_name -> google.protobuf.Timestamp
-	59,  // 54: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
-	59,  // 55: replayaudit.api.LiftHaltRequest.replaces:type_name -> google.protobuf.Timestamp
-	59,  // 56: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
-	59,  // 57: replayaudit.api.Revocation.time:type_name -> google.protobuf.Timestamp
-	37,  // 58: replayaudit.api.RevocationsResponse.revocations:type_name -> replayaudit.api.Revocation
-	59,  // 59: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
-	66,  // 60: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
-	45,  // 61: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
-	48,  // 62: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
-	49,  // 63: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
-	13,  // 64: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
-	12,  // 65: replayaudit.api.RunStatus.unproved:type_name -> replayaudit.api.Unproved
-	13,  // 66: replayaudit.api.RunStatus.rival:type_name -> replayaudit.api.CheckpointStatus
-	50,  // 67: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
-	50,  // 68: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
-	34,  // 69: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
-	57,  // 70: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
-	13,  // 71: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
-	56,  // 72: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
-	13,  // 73: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
-	66,  // 74: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
-	14,  // 75: replayaudit.api.RunStatus.doubtful:type_name -> replayaudit.api.Doubtful
-	62,  // 76: replayaudit.api.RunStatus.training_on_named:type_name -> replayaudit.Chip
-	63,  // 77: replayaudit.api.Case.work:type_name -> replayaudit.Work
-	62,  // 78: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
-	17,  // 79: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
-	13,  // 80: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
-	50,  // 81: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
-	13,  // 82: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
-	66,  // 83: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
-	2,   // 84: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
-	8,   // 85: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
-	15,  // 86: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
-	19,  // 87: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
-	21,  // 88: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
-	23,  // 89: replayaudit.api.Audit.Machines:input_type -> replayaudit.api.MachinesRequest
-	27,  // 90: replayaudit.api.Audit.Verdict:input_type -> replayaudit.api.VerdictRequest
-	29,  // 91: replayaudit.api.Audit.Hello:input_type -> replayaudit.api.HelloRequest
-	31,  // 92: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
-	33,  // 93: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
-	41,  // 94: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
-	35,  // 95: replayaudit.api.Audit.Revoke:input_type -> replayaudit.api.RevokeRequest
-	38,  // 96: replayaudit.api.Audit.Revocations:input_type -> replayaudit.api.RevocationsRequest
-	43,  // 97: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
-	46,  // 98: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
-	51,  // 99: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
-	5,   // 100: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
-	11,  // 101: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
-	16,  // 102: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
-	20,  // 103: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
-	22,  // 104: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
-	24,  // 105: replayaudit.api.Audit.Machines:output_type -> replayaudit.api.MachinesResponse
-	28,  // 106: replayaudit.api.Audit.Verdict:output_type -> replayaudit.api.VerdictResponse
-	30,  // 107: replayaudit.api.Audit.Hello:output_type -> replayaudit.api.HelloResponse
-	22,  // 108: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
-	34,  // 109: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
-	42,  // 110: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
-	36,  // 111: replayaudit.api.Audit.Revoke:output_type -> replayaudit.api.RevokeResponse
-	39,  // 112: replayaudit.api.Audit.Revocations:output_type -> replayaudit.api.RevocationsResponse
-	44,  // 113: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
-	47,  // 114: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
-	52,  // 115: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
-	100, // [100:116] is the sub-list for method output_type
-	84,  // [84:100] is the sub-list for method input_type
-	84,  // [84:84] is the sub-list for extension type_name
-	84,  // [84:84] is the sub-list for extension extendee
-	0,   // [0:84] is the sub-list for field type_name
+	17,  // 41: replayaudit.api.MachineResponse.accusations:type_name -> replayaudit.api.Verdict
+	25,  // 42: replayaudit.api.MachinesResponse.machines:type_name -> replayaudit.api.MachineHistory
+	1,   // 43: replayaudit.api.MachineHistory.state:type_name -> replayaudit.api.MachineHistory.State
+	59,  // 44: replayaudit.api.MachineHistory.since:type_name -> google.protobuf.Timestamp
+	17,  // 45: replayaudit.api.MachineHistory.verdicts:type_name -> replayaudit.api.Verdict
+	32,  // 46: replayaudit.api.MachineHistory.repairs:type_name -> replayaudit.api.Repair
+	26,  // 47: replayaudit.api.MachineHistory.suspicions:type_name -> replayaudit.api.Suspicion
+	63,  // 48: replayaudit.api.Suspicion.work:type_name -> replayaudit.Work
+	59,  // 49: replayaudit.api.Suspicion.time:type_name -> google.protobuf.Timestamp
+	32,  // 50: replayaudit.api.Suspicion.repair:type_name -> replayaudit.api.Repair
+	17,  // 51: replayaudit.api.VerdictResponse.verdict:type_name -> replayaudit.api.Verdict
+	65,  // 52: replayaudit.api.VerdictResponse.claims:type_name -> replayaudit.Claim
+	14,  // 53: replayaudit.api.VerdictResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	59,  // 54: replayaudit.api.HelloResponse.time:type_name -> google.protobuf.Timestamp
+	59,  // 55: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
+	59,  // 56: replayaudit.api.LiftHaltRequest.replaces:type_name -> google.protobuf.Timestamp
+	59,  // 57: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
+	59,  // 58: replayaudit.api.Revocation.time:type_name -> google.protobuf.Timestamp
+	37,  // 59: replayaudit.api.RevocationsResponse.revocations:type_name -> replayaudit.api.Revocation
+	59,  // 60: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
+	66,  // 61: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
+	45,  // 62: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
+	48,  // 63: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
+	49,  // 64: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
+	13,  // 65: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
+	12,  // 66: replayaudit.api.RunStatus.unproved:type_name -> replayaudit.api.Unproved
+	13,  // 67: replayaudit.api.RunStatus.rival:type_name -> replayaudit.api.CheckpointStatus
+	50,  // 68: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
+	50,  // 69: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
+	34,  // 70: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
+	57,  // 71: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
+	13,  // 72: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
+	56,  // 73: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
+	13,  // 74: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
+	66,  // 75: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
+	14,  // 76: replayaudit.api.RunStatus.doubtful:type_name -> replayaudit.api.Doubtful
+	62,  // 77: replayaudit.api.RunStatus.training_on_named:type_name -> replayaudit.Chip
+	63,  // 78: replayaudit.api.Case.work:type_name -> replayaudit.Work
+	62,  // 79: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
+	17,  // 80: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
+	13,  // 81: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
+	50,  // 82: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
+	13,  // 83: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
+	66,  // 84: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
+	2,   // 85: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
+	8,   // 86: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
+	15,  // 87: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
+	19,  // 88: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
+	21,  // 89: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
+	23,  // 90: replayaudit.api.Audit.Machines:input_type -> replayaudit.api.MachinesRequest
+	27,  // 91: replayaudit.api.Audit.Verdict:input_type -> replayaudit.api.VerdictRequest
+	29,  // 92: replayaudit.api.Audit.Hello:input_type -> replayaudit.api.HelloRequest
+	31,  // 93: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
+	33,  // 94: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
+	41,  // 95: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
+	35,  // 96: replayaudit.api.Audit.Revoke:input_type -> replayaudit.api.RevokeRequest
+	38,  // 97: replayaudit.api.Audit.Revocations:input_type -> replayaudit.api.RevocationsRequest
+	43,  // 98: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
+	46,  // 99: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
+	51,  // 100: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
+	5,   // 101: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
+	11,  // 102: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
+	16,  // 103: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
+	20,  // 104: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
+	22,  // 105: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
+	24,  // 106: replayaudit.api.Audit.Machines:output_type -> replayaudit.api.MachinesResponse
+	28,  // 107: replayaudit.api.Audit.Verdict:output_type -> replayaudit.api.VerdictResponse
+	30,  // 108: replayaudit.api.Audit.Hello:output_type -> replayaudit.api.HelloResponse
+	22,  // 109: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
+	34,  // 110: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
+	42,  // 111: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
+	36,  // 112: replayaudit.api.Audit.Revoke:output_type -> replayaudit.api.RevokeResponse
+	39,  // 113: replayaudit.api.Audit.Revocations:output_type -> replayaudit.api.RevocationsResponse
+	44,  // 114: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
+	47,  // 115: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
+	52,  // 116: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
+	101, // [101:117] is the sub-list for method output_type
+	85,  // [85:101] is the sub-list for method input_type
+	85,  // [85:85] is the sub-list for extension type_name
+	85,  // [85:85] is the sub-list for extension extendee
+	0,   // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_api_proto_init() }

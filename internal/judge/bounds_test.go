@@ -111,14 +111,21 @@ func TestAlarmsThatDoNotFitAreNotPassed(t *testing.T) {
 	}
 }
 
-func TestAForgottenOpenCaseSpoilsItsStep(t *testing.T) {
-	s := newSession(t)
-	s.judge.cases.budget, s.judge.cases.budgetLimit = 2*maxCases, 2*maxCases
-	for attempt := uint32(1); attempt <= maxCases+1; attempt++ {
-		s.send(inquest(attempt, 5, wrongChip)[0])
-	}
-	if grade := s.certify(&pb.Point{Attempt: 1, Step: 5}); grade != pb.Grade_tainted || len(s.judge.Cases()) != maxCases {
-		t.Errorf("the checkpoint is %s, and %d cases are kept", grade, len(s.judge.Cases()))
+func TestAnOpenCaseWhoseClaimsAreForgottenHoldsItsStepUntilItEnds(t *testing.T) {
+	// The last case file finds another fingerprint harmless than the alarm had.
+	for claims, offer := range map[[2]string]string{
+		{wrongChip, wrongChip}: "nothing", {wrongChecker, wrongChecker}: "1/5", {wrongChip, wrongChecker}: "nothing",
+	} {
+		s := newSession(t)
+		s.judge.cases.budget, s.judge.cases.budgetLimit = 2*maxCases, 2*maxCases
+		for attempt := uint32(1); attempt <= maxCases+1; attempt++ {
+			s.send(inquest(attempt, 5, claims[0])[0])
+		}
+		if grade := s.certify(&pb.Point{Attempt: 1, Step: 5}); grade != pb.Grade_pending || len(s.judge.Cases()) != maxCases {
+			t.Errorf("the checkpoint is %s, and %d cases are kept", grade, len(s.judge.Cases()))
+		}
+		s.send(inquest(1, 5, claims[1])[3:5]...)
+		s.expectOffer(offer)
 	}
 }
 

@@ -11,17 +11,16 @@ const (
 	// maxCases is how many cases are kept in memory with their claims.
 	maxCases = 1024
 	// crowdedAt is how many of them may be open before others wait with their agents, if they can.
-	crowdedAt = maxCases / 2
-	// maxFinishedCases is how many more are remembered by their outcome alone.
-	maxFinishedCases   = 1 << 15
+	crowdedAt          = maxCases / 2
+	maxOpenedSteps     = 1 << 15
 	maxSpoiledAttempts = 1 << 16
 	// maxBudget is how many cases are recorded with their claims while no new chip is named. It keeps one
 	// chip that errs at every step from filling the ledger.
 	maxBudget = 256
 )
 
-// caseIndex is the in-memory index of the cases in the ledger. Its size is bounded, and whatever it forgets
-// can only make a checkpoint `tainted`, never `clean`.
+// caseIndex is the in-memory index of the cases in the ledger. It keeps the claims of the newest. Of the others it
+// keeps only how they stand, since to forget that would pass an alarm, or leave a late one open for good.
 type caseIndex struct {
 	// byWork has the cases that are kept with their claims, and order lists them oldest first. A Case is
 	// replaced and never modified, so views can share it.
@@ -29,12 +28,10 @@ type caseIndex struct {
 	order  []workKey
 	// finished has the cases that accept no further case file. The value is the fingerprint that training
 	// used if the case was harmless, and otherwise "".
-	finished *boundedMap[workKey, string]
+	finished map[workKey]string
 	// spoiled has each attempt's first step that is convicted, unresolved, or reported as tainted.
 	spoiled *boundedMap[uint32, uint32]
-	// alarmed are the open cases that hold an alarm or are contested, and openAlarms has each attempt's first such step.
-	alarmed    map[workKey]bool
-	openAlarms map[uint32]uint32
+	alarms
 	// opened has when each step's first case was recorded.
 	opened *boundedMap[point, time.Time]
 	// justSpoiled has the steps that the entry being applied has spoiled.
@@ -52,11 +49,11 @@ type caseIndex struct {
 
 func newCaseIndex() caseIndex {
 	return caseIndex{
-		byWork:  map[workKey]*pb.Case{},
-		alarmed: map[workKey]bool{}, openAlarms: map[uint32]uint32{},
-		finished: newBoundedMap[workKey, string](maxFinishedCases),
+		byWork:   map[workKey]*pb.Case{},
+		alarms:   newAlarms(),
+		finished: map[workKey]string{},
 		spoiled:  newBoundedMap[uint32, uint32](maxSpoiledAttempts),
-		opened:   newBoundedMap[point, time.Time](maxFinishedCases),
+		opened:   newBoundedMap[point, time.Time](maxOpenedSteps),
 		budget:   maxBudget, budgetLimit: maxBudget,
 	}
 }
@@ -64,7 +61,7 @@ func newCaseIndex() caseIndex {
 func (ix *caseIndex) addBudget(budget int) { ix.budget = min(ix.budget+budget, ix.budgetLimit) }
 
 // record applies a Case entry. If the index is then too large, it evicts the oldest decided case. If all are
-// open it evicts the oldest and spoils its step, since nothing could clear that step any more.
+// open it parks the oldest.
 func (ix *caseIndex) record(e *pb.Entry) {
 	update, at, opened := e.GetCase(), e.Time, e.Time.AsTime()
 	if e.AfterRepair != nil {
@@ -81,9 +78,8 @@ func (ix *caseIndex) record(e *pb.Entry) {
 		ix.opened.put(key.point, opened)
 	}
 	if inTraining(key.kind) && (update.Contested || slices.ContainsFunc(update.Unheard, isAlarm)) {
-		ix.alarmed[key] = true
+		ix.raise(key)
 	}
-	defer ix.updateOpenAlarms()
 	if !known {
 		ix.budget = max(ix.budget-1, 0)
 	}
@@ -97,7 +93,7 @@ func (ix *caseIndex) record(e *pb.Entry) {
 		delete(ix.byWork, ix.order[i])
 		ix.open -= countOpen(oldest)
 		if ix.conclude(oldest); oldest.Outcome == pb.Case_open && inTraining(oldest.Work.Kind) {
-			ix.spoil(ix.order[i].point)
+			ix.park(ix.order[i], oldest.Unheard)
 		}
 		ix.order = slices.Delete(ix.order, i, i+1)
 	}
@@ -108,13 +104,6 @@ func countOpen(c *pb.Case) int {
 		return 1
 	}
 	return 0
-}
-
-// mustRecordAlarm reports whether an alarm about a step cannot wait. It can if many cases are open, and one of them
-// already holds back all that this one would.
-func (ix *caseIndex) mustRecordAlarm(p point) bool {
-	first, alarmed := ix.openAlarms[p.attempt]
-	return ix.open < crowdedAt || !alarmed || p.step < first
 }
 
 // count takes in a case's new outcome. old may be nil.
@@ -132,16 +121,17 @@ func (ix *caseIndex) conclude(c *pb.Case) {
 	}
 	// An unresolved case may be replayed again and then name a chip, provided that its claims were kept.
 	mayBeReplayedAgain := c.Outcome == pb.Case_unresolved && ix.byWork[key] != nil
-	if _, wasFinished := ix.finished.get(key); wasFinished || len(c.ClosedBy) > 0 && !mayBeReplayedAgain {
-		ix.finished.put(key, c.Agreed)
+	if ix.isFinished(key) || len(c.ClosedBy) > 0 && !mayBeReplayedAgain {
+		ix.finished[key] = c.Agreed
 	}
-	if inTraining(key.kind) && (c.Outcome == pb.Case_convicted || c.Outcome == pb.Case_unresolved) {
+	contradicted := c.Outcome != pb.Case_open && !ix.end(key, c.Agreed)
+	if inTraining(key.kind) && (contradicted || c.Outcome == pb.Case_convicted || c.Outcome == pb.Case_unresolved) {
 		ix.spoil(key.point)
 	}
 }
 
 func (ix *caseIndex) isFinished(key workKey) bool {
-	_, finished := ix.finished.get(key)
+	_, finished := ix.finished[key]
 	return finished
 }
 

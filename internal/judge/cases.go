@@ -3,6 +3,7 @@ package judge
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/replayaudit/replayaudit/internal/pb"
@@ -20,7 +21,7 @@ const (
 // claimSettled reports whether a single claim would tell the ledger nothing new.
 func (j *Judge) claimSettled(claim *pb.Claim) bool {
 	key := keyOfWork(claim.Work)
-	if agreed, finished := j.cases.finished.get(key); finished {
+	if agreed, finished := j.cases.finished[key]; finished {
 		// Even a finished case must take a training result that differs from the one it found harmless,
 		// because the case file may have left that result out.
 		return agreed == "" || claim.Replay || claim.Fingerprint == agreed
@@ -36,7 +37,7 @@ func (j *Judge) claimSettled(claim *pb.Claim) bool {
 // caseFileSettled reports whether a case file would tell the ledger nothing new.
 func (j *Judge) caseFileSettled(file *pb.CaseFile, writtenS float64) bool {
 	key := keyOfWork(file.Work)
-	if agreed, finished := j.cases.finished.get(key); finished {
+	if agreed, finished := j.cases.finished[key]; finished {
 		return agreed == "" || !contradicts(file, agreed)
 	}
 	c := j.cases.byWork[key]
@@ -121,7 +122,7 @@ func (j *Judge) review(b *bundle, hasBudget bool) (entries []*pb.Entry, summary 
 		hostsToClose = 1
 	}
 	update, note := b.admit(hostsToClose)
-	agreed, _ := j.cases.finished.get(key)
+	agreed := j.cases.finished[key]
 	if agreed != "" {
 		if len(update.Unheard)+len(update.ClosedBy) == 0 && !b.outvotes(agreed) {
 			// A single differing copy of the case file may have been damaged on its way to that host. Wait
@@ -143,8 +144,10 @@ func (j *Judge) review(b *bundle, hasBudget bool) (entries []*pb.Entry, summary 
 	contested := c.Outcome == pb.Case_open && !j.cases.alarmed[key] && inTraining(key.kind) && b.contested()
 	// An alarm about a step that the ledger already builds on holds checkpoints back, but only once it is recorded.
 	lateAlarm := c.Outcome == pb.Case_open && inTraining(key.kind) && (contested || slices.ContainsFunc(c.Unheard, isAlarm)) &&
-		!j.cases.skippable(key) && j.history.mayHave(key.point) && j.cases.mustRecordAlarm(key.point)
+		!j.cases.skippable(key) && j.history.mayHave(key.point) && !j.cases.isParked(key)
 	switch {
+	case old == nil && lateAlarm && j.cases.open >= crowdedAt && len(entries) == 0:
+		entries = append(entries, &pb.Entry{Body: &pb.Entry_Summary{Summary: &pb.Summary{Cases: []*pb.Case{{Work: c.Work}}}}})
 	case old == nil && (!hasBudget || j.cases.skippable(key)) && agreed == "" && len(entries) == 0 && !lateAlarm && !j.isNewSuspect(c):
 		if len(c.ClosedBy) > 0 {
 			summary = &pb.Case{Work: c.Work, Outcome: c.Outcome, Agreed: c.Agreed, ClosedBy: c.ClosedBy}
@@ -244,14 +247,13 @@ func chipsIn(claims []*pb.Claim, links []*pb.Link) []*pb.Chip {
 
 // proposeEvictions makes room when the inbox is over its limit.
 //
-// Bundles about steps that are already spoiled are simply dropped, and so are those that look harmless: their
-// agents still have them, and will send them again.
-// Forgetting any other alarm could let a checkpoint be certified past it, so the oldest of
-// those cases are recorded as unresolved instead.
+// A bundle is simply dropped if its step is spoiled or held back already, or if it looks harmless: its agents still have
+// the records, and will send them again. Forgetting any other could let a checkpoint be certified past an alarm, so
+// the oldest of those are parked. One that contradicts a finished case is recorded as unresolved.
 func (j *Judge) proposeEvictions(p *proposal) {
 	j.inbox.shed(func(b *bundle) bool {
 		_, spoiled := j.cases.spoiledBy(pointOf(b.work))
-		return spoiled || b.looksHarmless()
+		return spoiled || !inTraining(b.work.Kind) || j.cases.alarmed[keyOfWork(b.work)] || b.looksHarmless()
 	})
 	if j.inbox.weight <= maxHeldWeight {
 		return
@@ -259,7 +261,10 @@ func (j *Judge) proposeEvictions(p *proposal) {
 	oldest := j.inbox.oldestFirst()
 	summary := &pb.Summary{}
 	for _, b := range oldest[:min(len(oldest), maxSummaryCases)] {
-		summary.Cases = append(summary.Cases, &pb.Case{Work: b.work, Outcome: pb.Case_unresolved})
+		c := &pb.Case{Work: b.work}
+		if summary.Cases = append(summary.Cases, c); j.cases.isFinished(keyOfWork(b.work)) {
+			c.Outcome = pb.Case_unresolved
+		}
 	}
 	p.add(&pb.Entry{Body: &pb.Entry_Summary{Summary: summary}})
 }
@@ -284,7 +289,7 @@ func (b *bundle) spansHosts() bool {
 
 // firstOpenSteps returns each attempt's first step that has a case with no outcome in the ledger.
 func (j *Judge) firstOpenSteps() map[uint32]uint32 {
-	first := map[uint32]uint32{}
+	first := maps.Clone(j.cases.openAlarms)
 	note := func(key workKey) {
 		if step, ok := first[key.attempt]; inTraining(key.kind) && (!ok || key.step < step) {
 			first[key.attempt] = key.step

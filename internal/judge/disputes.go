@@ -231,18 +231,6 @@ func (j *Judge) suspensionsOfStates() func(descendant) string {
 	}
 }
 
-// updateOpenAlarms recomputes openAlarms, and removes from alarmed the cases that have ended.
-func (ix *caseIndex) updateOpenAlarms() {
-	clear(ix.openAlarms)
-	for key := range ix.alarmed {
-		if c := ix.byWork[key]; c == nil || c.Outcome != pb.Case_open {
-			delete(ix.alarmed, key)
-		} else if first, ok := ix.openAlarms[key.attempt]; !ok || key.step < first {
-			ix.openAlarms[key.attempt] = key.step
-		}
-	}
-}
-
 // contradicts reports whether a case file speaks against the fingerprint that an earlier one had
 // found harmless: training got another, or two hosts that replayed the work agree on another.
 func contradicts(file *pb.CaseFile, agreed string) bool {

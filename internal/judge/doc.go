@@ -33,5 +33,5 @@
 //   - doubts.go holds a faulty chip's earlier, unproved steps against the checkpoints that they led to.
 //   - dissents.go does the same for steps that a verifier did not confirm.
 //   - launches.go does the same for a chip that any other run names.
-//   - case_index.go, checkpoint_index.go, halts.go and repairs.go hold what the ledger says so far.
+//   - case_index.go, alarms.go, checkpoint_index.go, halts.go and repairs.go hold what the ledger says so far.
 package judge

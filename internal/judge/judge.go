@@ -182,7 +182,9 @@ func (j *Judge) Apply(e *pb.Entry) {
 		for _, c := range body.Summary.Cases {
 			j.recordedUpTo = later(j.recordedUpTo, pointOf(c.Work))
 			j.cases.count(nil, c)
-			j.cases.conclude(c)
+			if j.cases.conclude(c); c.Outcome == pb.Case_open && len(c.ClosedBy) == 0 {
+				j.cases.park(keyOfWork(c.Work), nil)
+			}
 			j.inbox.drop(keyOfWork(c.Work))
 		}
 	case *pb.Entry_Certificate:

@@ -22,7 +22,7 @@ import (
 
 const (
 	chipIDBytes = 16
-	// maxLaunchChips bounds one launch, and twice that bounds all of a run's.
+	// maxLaunchChips bounds one launch, and twice that how many of a run's are indexed.
 	maxLaunchChips   = 1 << 18
 	maxLaunches      = 1 << 14
 	maxStints        = 64
@@ -58,10 +58,17 @@ type launch struct {
 // stint is a row of launches that all had a chip, given by an attempt that the first and the last began with.
 type stint struct{ first, last uint32 }
 
+type retiredStint struct {
+	ChipID
+	stint
+}
+
 type launches struct {
 	all []*launch // by first attempt
 	// stints has each chip's, in order. A restart changes few chips, so this grows far more slowly than a list for each.
-	stints   *boundedMap[ChipID, []stint]
+	stints *boundedMap[ChipID, []stint]
+	// retired has the stints of the chips that no longer fit there, in little more room than the ledger gives them.
+	retired  []retiredStint
 	faultyAt FaultyAt
 	// everInDoubt stays set, since a doubt ends if a node reads of the repair only after the verdict.
 	everInDoubt bool
@@ -80,15 +87,27 @@ func (ls *launches) has(l *launch, id ChipID) bool {
 	return slices.ContainsFunc(stints, func(s stint) bool { return s.first <= l.lastFirst && l.first <= s.last })
 }
 
-// with yields the launches that had a chip.
-func (ls *launches) with(id ChipID) iter.Seq[*launch] {
-	return func(yield func(*launch) bool) {
-		stints, _ := ls.stints.get(id)
-		for _, s := range stints {
-			for i, _ := ls.find(s.first); i < len(ls.all) && ls.all[i].first <= s.last; i++ {
-				if !yield(ls.all[i]) {
-					return
+// with yields each wanted chip together with each launch that had it.
+func (ls *launches) with(wanted func(ChipID) bool) iter.Seq2[ChipID, *launch] {
+	return func(yield func(ChipID, *launch) bool) {
+		visit := func(id ChipID, stints ...stint) bool {
+			for _, s := range stints {
+				for i, _ := ls.find(s.first); i < len(ls.all) && ls.all[i].first <= s.last; i++ {
+					if !yield(id, ls.all[i]) {
+						return false
+					}
 				}
+			}
+			return true
+		}
+		for id, stints := range ls.stints.values {
+			if wanted(id) && !visit(id, stints...) {
+				return
+			}
+		}
+		for _, old := range ls.retired {
+			if wanted(old.ChipID) && !visit(old.ChipID, old.stint) {
+				return
 			}
 		}
 	}
@@ -113,6 +132,11 @@ func (ls *launches) add(l *launch, id ChipID) {
 	if len(stints) > maxStints { // To join the oldest two only widens the doubt.
 		join(0)
 	}
+	if oldest, full := ls.stints.victimOf(id); full {
+		for _, s := range ls.stints.values[oldest] {
+			ls.retired = append(ls.retired, retiredStint{oldest, s})
+		}
+	}
 	ls.stints.put(id, stints)
 }
 
@@ -127,6 +151,12 @@ func (ls *launches) insert(i int, l *launch) {
 			ls.stints.put(id, slices.Replace(stints, n, n+1, stint{stints[n].first, ls.all[i-1].lastFirst}, stint{ls.all[i+1].first, stints[n].last}))
 		} else if n >= 0 {
 			ls.look(l, id)
+		}
+	}
+	for n, old := range ls.retired {
+		if old.first < l.first && l.first < old.last {
+			ls.retired[n].last, old.first = ls.all[i-1].lastFirst, ls.all[i+1].first
+			ls.retired = append(ls.retired, old)
 		}
 	}
 }
@@ -262,12 +292,8 @@ func (ls *launches) lookAgain() {
 	for _, l := range ls.all {
 		l.faulty = ""
 	}
-	for id := range ls.stints.values {
-		if ls.faultyAt != nil && ls.faultyAt(id, time.Time{}) != "" {
-			for l := range ls.with(id) {
-				ls.look(l, id)
-			}
-		}
+	for id, l := range ls.with(func(id ChipID) bool { return ls.faultyAt != nil && ls.faultyAt(id, time.Time{}) != "" }) {
+		ls.look(l, id)
 	}
 }
 
@@ -298,7 +324,8 @@ func (j *Judge) Reconsider(ids []ChipID) {
 	for _, id := range ids {
 		serials[id.Serial] = true
 	}
-	if !slices.ContainsFunc(ls.stints.order, func(id ChipID) bool { return serials[id.Serial] }) {
+	if !slices.ContainsFunc(ls.stints.order, func(id ChipID) bool { return serials[id.Serial] }) &&
+		!slices.ContainsFunc(ls.retired, func(old retiredStint) bool { return serials[old.Serial] }) {
 		return
 	}
 	before := ls.inDoubt()

@@ -145,14 +145,12 @@ func (j *Judge) stepsOnSuspects() (steps spans) {
 		return nil
 	}
 	ls, earliest := &j.launches, map[*launch]Suspicion{}
-	for id := range ls.stints.values {
+	for id, l := range ls.with(func(id ChipID) bool { return len(byHost[id.Host])+len(bySerial[id.Serial]) > 0 }) {
 		for _, s := range slices.Concat(byHost[id.Host], bySerial[id.Serial]) {
-			for l := range ls.with(id) {
-				other, found := earliest[l]
-				isEarlier := !found || cmp.Or(cmp.Compare(s.Work.Attempt, other.Work.Attempt), cmp.Compare(s.Host, other.Host)) < 0
-				if isEarlier && !j.suspicions.isRepairedBefore(s, l.began) {
-					earliest[l] = s
-				}
+			other, found := earliest[l]
+			isEarlier := !found || cmp.Or(cmp.Compare(s.Work.Attempt, other.Work.Attempt), cmp.Compare(s.Host, other.Host)) < 0
+			if isEarlier && !j.suspicions.isRepairedBefore(s, l.began) {
+				earliest[l] = s
 			}
 		}
 	}

@@ -105,3 +105,11 @@ func TestALinkToANamedChipCountsAgainAfterItsRepair(t *testing.T) {
 		}
 	}
 }
+
+// stillOpen marks an expected failure. It stands in for fixture.StillOpen, whose package imports this one.
+func stillOpen(t *testing.T, shows bool) {
+	t.Helper()
+	if !shows {
+		t.Error("the bug is gone: make the test require that, and delete its line in the README's known issues")
+	}
+}

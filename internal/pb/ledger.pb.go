@@ -1076,7 +1076,9 @@ type Certificate struct {
 	Named            []*Chip `protobuf:"bytes,61,rep,name=named,proto3" json:"named,omitempty"`
 	FirstAttempt     uint32  `protobuf:"varint,70,opt,name=first_attempt,json=firstAttempt,proto3" json:"first_attempt,omitempty"`
 	// As in Checkpoint.
-	EarlierSaves  uint32 `protobuf:"varint,71,opt,name=earlier_saves,json=earlierSaves,proto3" json:"earlier_saves,omitempty"`
+	EarlierSaves uint32 `protobuf:"varint,71,opt,name=earlier_saves,json=earlierSaves,proto3" json:"earlier_saves,omitempty"`
+	// As in Lineage.
+	TakenAsGiven  bool `protobuf:"varint,72,opt,name=taken_as_given,json=takenAsGiven,proto3" json:"taken_as_given,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1277,6 +1279,13 @@ func (x *Certificate) GetEarlierSaves() uint32 {
 		return x.EarlierSaves
 	}
 	return 0
+}
+
+func (x *Certificate) GetTakenAsGiven() bool {
+	if x != nil {
+		return x.TakenAsGiven
+	}
+	return false
 }
 
 // Taint says that a host reported its training as tainted, from a step that no case had spoiled, or
@@ -1895,7 +1904,7 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\n" +
 	"unresolved\x10\x03\"2\n" +
 	"\aSummary\x12'\n" +
-	"\x05cases\x18\x01 \x03(\v2\x11.replayaudit.CaseR\x05cases\"\xc3\x06\n" +
+	"\x05cases\x18\x01 \x03(\v2\x11.replayaudit.CaseR\x05cases\"\xe9\x06\n" +
 	"\vCertificate\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x18\n" +
@@ -1923,7 +1932,8 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\x12last_passed_sample\x18< \x01(\v2\x12.replayaudit.PointR\x10lastPassedSample\x12'\n" +
 	"\x05named\x18= \x03(\v2\x11.replayaudit.ChipR\x05named\x12#\n" +
 	"\rfirst_attempt\x18F \x01(\rR\ffirstAttempt\x12#\n" +
-	"\rearlier_saves\x18G \x01(\rR\fearlierSavesJ\x04\b\x1e\x10\x1f\"L\n" +
+	"\rearlier_saves\x18G \x01(\rR\fearlierSaves\x12$\n" +
+	"\x0etaken_as_given\x18H \x01(\bR\ftakenAsGivenJ\x04\b\x1e\x10\x1f\"L\n" +
 	"\x05Taint\x12/\n" +
 	"\tfirst_bad\x18\x01 \x01(\v2\x12.replayaudit.PointR\bfirstBad\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\"\xa3\x01\n" +

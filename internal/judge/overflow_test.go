@@ -2,27 +2,21 @@ package judge
 
 import (
 	"encoding/binary"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-// stillOpen marks an expected failure. It stands in for fixture.StillOpen, whose package imports this one.
-func stillOpen(t *testing.T, shows bool) {
-	t.Helper()
-	if !shows {
-		t.Error("the bug is gone: make the test require that, and delete its line in the README's known issues")
-	}
-}
-
-func TestKnownBugTooManyOpenAlarmsTaintASoundRun(t *testing.T) {
+func TestMoreOpenAlarmsThanTheJudgeHoldsTaintNoSoundRun(t *testing.T) {
 	t.Parallel()
 	t.Run("unanswered", func(t *testing.T) {
 		const steps = maxHeldWeight + maxCases // The first ones are recorded, and not held.
 		s := newSession(t)
 		s.falseAlarms(steps, func(i uint32) point { return point{1, 1 + i} })
-		stillOpen(t, s.certify(&pb.Point{Attempt: 1, Step: steps}) == pb.Grade_tainted)
+		s.certify(&pb.Point{Attempt: 1, Step: steps})
+		s.expectOffer(fmt.Sprint("1/", steps))
 	})
 	t.Run("late", func(t *testing.T) {
 		const attempts = maxCases + 1
@@ -32,7 +26,7 @@ func TestKnownBugTooManyOpenAlarmsTaintASoundRun(t *testing.T) {
 		s.send(job.checkpoint()...)
 		s.expectOffer("1026/1026")
 		s.falseAlarms(attempts, func(i uint32) point { return point{2 + i, 2 + i} })
-		stillOpen(t, s.offer() == "nothing")
+		s.expectOffer("1026/1026")
 	})
 }
 
@@ -44,6 +38,7 @@ func (s *session) falseAlarms(count uint32, at func(uint32) point) {
 		alarms, files = append(alarms, records[0]), append(files, records[3:5]...)
 	}
 	s.send(alarms...)
+	s.expectOffer("nothing")
 	s.send(files...)
 	for tries := 0; len(s.spooled) > 0; tries++ {
 		if s.resend(); tries == 50 {
@@ -52,7 +47,7 @@ func (s *session) falseAlarms(count uint32, at func(uint32) point) {
 	}
 }
 
-func TestKnownBugANamingMissesTheOldestOfTooManyChips(t *testing.T) {
+func TestANamingReachesTheOldestOfMoreChipsThanTheIndexHolds(t *testing.T) {
 	t.Parallel()
 	ls, chips := newLaunches(), uint64(0)
 	for i, count := range []int{1, maxLaunchChips, maxLaunchChips} {
@@ -73,8 +68,22 @@ func TestKnownBugANamingMissesTheOldestOfTooManyChips(t *testing.T) {
 		ls.lookAgain()
 		return len(ls.inDoubt()) > 0
 	}
-	if !castsDoubt(2) {
-		t.Fatal("a chip within the bound is forgotten too")
+	if !castsDoubt(1) || !castsDoubt(2) || castsDoubt(chips+1) {
+		t.Errorf("the oldest casts doubt: %v; the next: %v; a stranger: %v", castsDoubt(1), castsDoubt(2), castsDoubt(chips+1))
 	}
-	stillOpen(t, !castsDoubt(1))
+}
+
+func TestALateAlarmInACrowdOutlastsAFailoverAndTheAlarmsBeforeIt(t *testing.T) {
+	const steps = crowdedAt + 1
+	s := newSession(t)
+	s.certify(&pb.Point{Attempt: 1, Step: steps})
+	for step := range uint32(steps) {
+		s.send(inquest(1, 1+step, wrongChecker)[0])
+	}
+	s.failover()
+	for step := range uint32(steps) {
+		s.expectOffer("nothing")
+		s.send(inquest(1, 1+step, wrongChecker)[3:5]...)
+	}
+	s.expectOffer(fmt.Sprint("1/", steps))
 }
