@@ -18,6 +18,7 @@ import operator
 import queue
 import warnings
 from collections.abc import Callable, Iterable, Iterator
+from contextvars import ContextVar
 from functools import partial
 from types import (
     GeneratorType,
@@ -181,6 +182,10 @@ class Reach:
                     partial(script.set_state, value, was),
                 )
             )
+        elif isinstance(value, ContextVar):
+            with contextlib.suppress(LookupError):  # Nothing can unset it.
+                held = value.get()
+                keep((lambda: value.get(held) is not held, partial(value.set, held)))
         elif writable and isinstance(value, CONTAINERS) and not _is_too_long(value):
             items = items_of(value)
             keep((lambda: not _are_same(items_of(value), items), partial(_refill, value, items)))

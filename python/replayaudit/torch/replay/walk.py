@@ -279,6 +279,8 @@ class Walk:
                 if writable and issubclass(kind, Tensor):
                     self._visit_tensor(value)
             elif issubclass(kind, _WRAPPERS):
+                if kind is contextvars.ContextVar:  # Each thread has its own value.
+                    self.found.append((value, Way.DIRECT, False))
                 queue.extend(_wrapped_in(value))
             elif issubclass(kind, _FOREIGN):
                 self._give_up(_USES_CTYPES, way)
