@@ -1,6 +1,7 @@
 """What only a GPU does, staged on a CPU or on meta tensors."""
 
 import os
+import sys
 
 import pytest
 import torch
@@ -106,3 +107,25 @@ def installed(_rank, _coordinator):
 
 def test_the_launcher_keeps_sums_off_switches():
     assert on_ranks(1, installed) == ["0"]
+
+
+def installed_beside(_rank, _coordinator, root, given):
+    names = "FLASH_ATTENTION_DETERMINISTIC", "NVTE_ALLOW_NONDETERMINISTIC_ALGO"
+    sys.path.append(str(root))
+    os.environ.update(dict.fromkeys(names, given) if given is not None else {})
+    adapters.install()
+    return [os.environ.get(name) for name in names]
+
+
+@pytest.mark.parametrize(
+    ("package", "given", "expected"),
+    [
+        ("flash_attn", None, ["1", None]),
+        ("transformer_engine", None, [None, "0"]),
+        ("transformer_engine", "1", ["1", "1"]),
+        ("transformer_engine", "", [None, None]),
+    ],
+)
+def test_it_asks_attention_libraries_to_repeat_themselves(tmp_path, package, given, expected):
+    (tmp_path / f"{package}.py").touch()
+    assert on_ranks(1, installed_beside, tmp_path, given) == [expected]

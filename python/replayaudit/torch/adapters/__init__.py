@@ -16,9 +16,11 @@ import importlib.metadata
 import importlib.util
 import logging
 import os
+import sys
 import re
 from collections import ChainMap
 from collections.abc import Iterator
+from importlib.util import find_spec
 from pathlib import Path
 from types import ModuleType
 from typing import Any, NamedTuple
@@ -141,9 +143,21 @@ def chosen_folder(options: dict[str, Any]) -> Any:
     return given.get("folder") or os.environ.get("REPLAYAUDIT_FOLDER")
 
 
+#: These packages ignore PyTorch's switch for deterministic algorithms.
+_OWN_SWITCHES = {
+    "FLASH_ATTENTION_DETERMINISTIC": ("1", "flash_attn", "flash_attn_interface"),
+    "NVTE_ALLOW_NONDETERMINISTIC_ALGO": ("0", "transformer_engine"),
+}
+
+
 def _make_repeatable() -> None:
     os.environ.setdefault("CUBLAS_WORKSPACE_CONFIG", ":4096:8")
     os.environ.setdefault("NCCL_NVLS_ENABLE", "0")  # Switches that add need not repeat a sum.
+    for name, (value, *packages) in _OWN_SWITCHES.items():
+        if os.environ.get(name) == "":
+            del os.environ[name]
+        elif any(each in sys.modules or find_spec(each) for each in packages):
+            os.environ.setdefault(name, value)
     torch.use_deterministic_algorithms(True)
     torch.backends.cudnn.benchmark = False
     torch.backends.cuda.matmul.allow_bf16_reduced_precision_reduction = False
