@@ -16,11 +16,10 @@ import importlib.metadata
 import importlib.util
 import logging
 import os
-import sys
 import re
+import sys
 from collections import ChainMap
 from collections.abc import Iterator
-from importlib.util import find_spec
 from pathlib import Path
 from types import ModuleType
 from typing import Any, NamedTuple
@@ -156,7 +155,7 @@ def _make_repeatable() -> None:
     for name, (value, *packages) in _OWN_SWITCHES.items():
         if os.environ.get(name) == "":
             del os.environ[name]
-        elif any(each in sys.modules or find_spec(each) for each in packages):
+        elif any(each in sys.modules or importlib.util.find_spec(each) for each in packages):
             os.environ.setdefault(name, value)
     torch.use_deterministic_algorithms(True)
     torch.backends.cudnn.benchmark = False
