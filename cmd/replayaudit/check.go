@@ -60,5 +60,8 @@ func printRecord(out io.Writer, machine string, record *api.MachineResponse) {
 		fmt.Fprintf(out, "No verdict stands against %s, which the service DOES NOT KNOW.\n", machine)
 		fmt.Fprintln(out, "If it is a host that has trained, check the name. Healthy chips are not recorded.")
 	}
+	for _, v := range record.Accusations {
+		fmt.Fprintf(out, "  Run %s names its chip %s, but it has never called as a member of that run. If it trained there, start its agent.\n", v.Run, v.Chip)
+	}
 	printHistory(out, record.Verdicts, record.Repairs, record.Suspicions)
 }

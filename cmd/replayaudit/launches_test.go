@@ -102,13 +102,14 @@ func TestOutsidersCannotPutARunInDoubtByNamingItsChips(t *testing.T) {
 }
 
 // certifyHeir has a run certify its first checkpoint, ten steps after the one of another run that it began from.
-func (c *cluster) certifyHeir(run, of string, from *pb.Lineage, grade pb.Grade) *pb.Lineage {
+func (c *cluster) certifyHeir(run, of string, from *pb.Lineage, grade pb.Grade, former ...*pb.Membership) *pb.Lineage {
 	at, step := &pb.Point{Attempt: from.Attempt, Step: from.Step}, from.Step+10
 	reports := fixture.Reports(run, step, grade, fixture.Checkpoint(c.t, c.job(run).Membership.Folder, step))
 	lineage := reports[0].GetReport().Lineage
 	lineage.Attempt, lineage.Ancestors = at.Attempt+1, append(slices.Clone(from.Ancestors), at)
 	for _, e := range reports {
 		e.Launch = &pb.Launch{FirstAttempt: lineage.Attempt, Origin: &pb.Origin{Run: c.job(of).Run, Lineage: from, At: at}}
+		e.FormerMemberships = former
 	}
 	c.write(reports...)
 	c.drain()
@@ -317,26 +318,22 @@ func TestResumeReadsAnOriginsNotesForANodeThatSeesNoFolders(t *testing.T) {
 	}
 }
 
-func TestAnHeirIsNotRecommendedThoughNobodySeesItsOriginsNote(t *testing.T) {
+func TestKnownBugAnHeirIsOfferedIfNobodySeesItsOriginsNote(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	c.certify("first", 20, pb.Grade_screened)
-	c.expectOnlyUnproved(t, c.isStillOffered(c.job("first"), pb.Grade_screened, func() {
+	fixture.StillOpen(t, c.isStillOffered(c.job("first"), pb.Grade_screened, func() {
 		folder := c.job("first").Membership.Folder
 		fixture.Must(t, os.MkdirAll(filepath.Join(folder, "withdrawn", "1-15-1"), 0o700))
 		fixture.Must(t, os.Rename(folder, filepath.Join(t.TempDir(), "unseen")))
 	}))
 }
 
-// expectOnlyUnproved is for an heir that a doubt cannot reach. A plain resume refuses it as it does any unproved
-// checkpoint, so that alone says nothing of the doubt. At its own grade it is still offered, and called unproved.
-func (c *cluster) expectOnlyUnproved(t *testing.T, offered bool) {
-	t.Helper()
-	expect(t, "resume heir"+c.service, exitFinding, "replayaudit verify")
-	if !offered {
-		t.Fatal("the limit is gone: demand that refusal here, and delete its line in docs/limits.md")
-	}
-	expect(t, "status heir"+c.service, 0, "no checkpoint is recommended", "UNPROVED")
+func TestKnownBugAnHeirOfAnotherSharedServicesRunIsNeverRecommended(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	fixture.StillOpen(t, !c.isStillOffered(fixture.NewJob(t, "elsewhere", t.TempDir()), pb.Grade_clean, func() {}))
+	expect(t, "resume heir --accept-doubtful"+c.service, 0)
 }
 
 func TestAnEarlierLaunchAnswersForItsOwnChipsAndTime(t *testing.T) {
@@ -412,14 +409,17 @@ func TestATaintWithoutAFirstBadStepShowsInTheMetricsAndTheStatus(t *testing.T) {
 
 func TestWhatIsFoundInAMovedRunReachesThoseThatBeganFromItBefore(t *testing.T) {
 	t.Parallel()
-	for _, how := range []string{"moved", "renamed", "claimed", "proved"} {
+	for _, how := range []string{"moved", "renamed", "claimed", "claimed and gone", "proved"} {
 		c := startCluster(t, 1)
 		c.certify("first", 20, pb.Grade_screened)
 		if how == "proved" {
 			c.certify("first", 30, pb.Grade_clean)
 		}
-		// An outsider may claim that its run went on from the first, which has not moved.
-		c.certifyHeir("next", "first", lineageAt(20, pb.Grade_screened), pb.Grade_screened)
+		former := c.job("first").Membership
+		if strings.HasPrefix(how, "claimed") { // An outsider has the first run's key, which is no secret, but not its token.
+			former = &pb.Membership{Folder: former.Folder, Token: []byte("guess")}
+		}
+		c.certifyHeir("next", "first", lineageAt(20, pb.Grade_screened), pb.Grade_screened, former)
 		old, place := c.job("first").Membership.Folder, c.job("next").Membership.Folder
 		c.isStillOffered(c.job("first"), pb.Grade_screened, func() {})
 		fixture.Must(t, os.WriteFile(filepath.Join(place, "key"), []byte("k"), 0o600))
@@ -446,7 +446,7 @@ func TestButNotAFaultyChipThatOnlyTheMovedRunHad(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	c.certify("first", 20, pb.Grade_screened)
-	c.certifyHeir("next", "first", lineageAt(20, pb.Grade_screened), pb.Grade_screened)
+	c.certifyHeir("next", "first", lineageAt(20, pb.Grade_screened), pb.Grade_screened, c.job("first").Membership)
 	fixture.Must(t, os.WriteFile(filepath.Join(c.job("next").Membership.Folder, "key"), []byte("k"), 0o600))
 	if !c.isStillOffered(c.job("first"), pb.Grade_screened, func() {
 		fixture.Must(t, os.RemoveAll(c.job("first").Membership.Folder))
@@ -466,30 +466,25 @@ func TestButNotAFaultyChipThatOnlyTheMovedRunHad(t *testing.T) {
 	}
 }
 
-// isOfferedAfterADissentInNext has a dissent reported to a run that says it went on from the heir's origin.
-func (c *cluster) isOfferedAfterADissentInNext(change func(firstFolder string)) bool {
+func TestADissentInACopyReachesThoseThatBeganFromTheOriginal(t *testing.T) {
+	t.Parallel()
+	c, at := startCluster(t, 1), &pb.Point{Attempt: 1, Step: 20}
+	first := c.job("first")
 	c.certify("first", 20, pb.Grade_screened)
-	c.certifyHeir("next", "first", lineageAt(20, pb.Grade_screened), pb.Grade_screened)
-	fixture.Must(c.t, os.WriteFile(filepath.Join(c.job("next").Membership.Folder, "key"), []byte("k"), 0o600))
-	return c.isStillOffered(c.job("first"), pb.Grade_screened, func() {
-		change(c.job("first").Membership.Folder)
-		dissent := fixture.Reports("next", 15, pb.Grade_screened, nil)[0]
-		dissent.GetReport().Dissent = &pb.Point{Attempt: 1, Step: 15}
-		c.write(dissent)
+	c.isStillOffered(first, pb.Grade_screened, func() {})
+	dissent := func(attempt, step uint32) {
+		e := fixture.Reports("copy", 30, pb.Grade_screened, nil)[0]
+		r := e.GetReport()
+		r.Lineage.Attempt, r.Lineage.Ancestors, r.Dissent = 2, []*pb.Point{at}, &pb.Point{Attempt: attempt, Step: step}
+		origin := &pb.Origin{Run: first.Run, Lineage: lineageAt(20, pb.Grade_screened), At: at, Folder: first.Membership.Folder, Key: "6b"}
+		e.Launch, e.FormerMemberships = &pb.Launch{FirstAttempt: 2, Origin: origin}, []*pb.Membership{first.Membership}
+		c.write(e)
 		c.drain()
-	})
-}
-
-func TestAnHeirIsNotRecommendedThoughADissentInACopyDoesNotReachIt(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	c.expectOnlyUnproved(t, c.isOfferedAfterADissentInNext(func(string) {}))
-}
-
-// The other run has nothing of the first but its key, which is no secret.
-func TestKnownBugAnOutsiderCanPoseAsARunWhoseFolderIsGone(t *testing.T) {
-	t.Parallel()
-	if startCluster(t, 1).isOfferedAfterADissentInNext(func(folder string) { fixture.Must(t, os.RemoveAll(folder)) }) {
-		t.Error("the bug is gone: delete this test, and its line in the README's known issues")
 	}
+	dissent(2, 25) // That step is the copy's own.
+	expect(t, "resume --accept screened heir"+c.service, 0)
+	dissent(1, 15)
+	expect(t, "resume --accept screened heir"+c.service, exitFinding, "in a copy")
+	c.certify("first", 30, pb.Grade_clean)
+	expect(t, "resume --accept screened heir"+c.service, 0)
 }

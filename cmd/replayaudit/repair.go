@@ -31,7 +31,7 @@ Exit codes:
 			return err
 		}
 		request := &api.RepairRequest{Machine: args[0], Note: *note}
-		for _, v := range record.Verdicts {
+		for _, v := range append(record.Verdicts, record.Accusations...) {
 			if !v.Repaired {
 				request.Verdicts = append(request.Verdicts, v.Id)
 			}

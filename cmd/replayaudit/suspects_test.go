@@ -154,8 +154,8 @@ func TestHooksHearOfASuspectNetworkPathOnceUntilItsRepair(t *testing.T) {
 	hear("suspect h2 10", "suspect {h2 10 true}")
 }
 
-// Both verifiers may have had a changed job. A proof ends that suspicion, but would not undo a hook's drain.
-func TestHooksDoNotHearOfAHostThatOnlyVerifiersDifferFrom(t *testing.T) {
+// Both verifiers may have had a changed job. A proof ends that suspicion, but would not undo a drain.
+func TestNothingDrainsAHostThatOnlyVerifiersDifferFrom(t *testing.T) {
 	t.Parallel()
 	log, program := filepath.Join(t.TempDir(), "log"), filepath.Join(t.TempDir(), "hook")
 	writeProgram(t, program, []byte("#!/bin/sh\necho $REPLAYAUDIT_HOST >>"+log))
@@ -163,7 +163,12 @@ func TestHooksDoNotHearOfAHostThatOnlyVerifiersDifferFrom(t *testing.T) {
 	c.screenBetweenSamples()
 	c.dissent(0, "a")
 	c.dissent(3, "a")
-	expect(t, "check h2"+c.service, exitFinding, "h2 is the lone suspect")
+	expect(t, "check h2"+c.service, 0, "No verdict stands against h2", "two verifiers agree") // The prolog goes by these.
+	if strings.Contains(get("http://"+c.addresses[0]+"/metrics"), "replayaudit_machine_suspected{") {
+		t.Error("the alert for a lone suspect fires")
+	}
+	c.certify("unrelated", 10, pb.Grade_clean)
+	expect(t, "supervise unrelated --hosts h2,h9 --need 1 --settle 0s"+c.service+" -- printenv REPLAYAUDIT_HOSTS", 0, "h2\n")
 
 	c.write(untraced("other", 15, 1)...) // Suspects are delivered oldest first.
 	var heard []byte

@@ -95,17 +95,18 @@ func TestStepZeroIsNotGivenInPlaceOfALoneCheckpointThatWasReported(t *testing.T)
 	expect(t, "resume run"+c.service, exitFinding, "up to step 400")
 }
 
-func TestKnownBugAProofOfARunsFormerServiceAnswersNoNote(t *testing.T) {
+func TestAFrameworksProofUnderAFormerServiceAnswersANoteForItsDescendantsOnly(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
-	c.certifyAt(2, 6, pb.Grade_screened, &pb.Point{Attempt: 1, Step: 4})
-	expect(t, "resume run --accept screened"+c.service, 0)
-	for _, name := range []string{"service/spools", "launches/shared-service", "doubtful/1-0-1", "attempt-1-step-4-verified/proved"} {
+	path := c.certifyAt(3, 6, pb.Grade_screened, &pb.Point{Attempt: 1, Step: 2}, &pb.Point{Attempt: 2, Step: 4})
+	for _, name := range []string{"service/spools", "launches/shared-service", "doubtful/1-0-2", "attempt-2-step-5-verified/proved"} {
 		c.leave(name)
 	}
-	if said, _ := command("resume", "run", "--accept=screened", c.service[1:]).CombinedOutput(); !strings.Contains(string(said), "DOUBTFUL") {
-		t.Error("the bug is gone: delete this test, and its line in the README's known issues")
-	}
+	expect(t, "resume run --accept screened"+c.service, exitFinding, "DOUBTFUL") // That proof only passed step 4.
+	c.leave("attempt-2-step-4-verified/proved")
+	expect(t, "resume run --accept screened"+c.service, 0, path)
+	c.leave("withdrawn/2-3-2-at-2-4") // Only the next proof answers a dissent.
+	expect(t, "resume run --accept screened"+c.service, exitFinding, "DOUBTFUL")
 }
 
 func TestASupervisorOfRelease03IsNotToldThatADoubtfulRunIsNew(t *testing.T) {

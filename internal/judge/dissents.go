@@ -190,3 +190,15 @@ func (j *Judge) Dissents() []Dissent {
 func (j *Judge) LedTo(d Dissent, c Checkpoint) bool {
 	return j.history.firstAmong(map[uint32]uint32{d.At.Attempt: d.At.Step}, certain).of(c.Certificate) != point{}
 }
+
+// DissentReaches reports whether a verifier differs from an unproved step, up to a point, that led to a state.
+func (j *Judge) DissentReaches(upTo *pb.Point, l *pb.Lineage) bool {
+	var shared spans
+	for _, s := range j.doubts.dissents {
+		if s.last.compare(pointOf(upTo)) <= 0 {
+			shared = append(shared, s)
+		}
+	}
+	none := overlapsOf(nil)
+	return j.traceDoubts(inDoubt{missed: none, open: none, dissents: overlapsOf(shared), named: none}).of(l).Reason != ""
+}

@@ -26,7 +26,7 @@
 //   - judge.go is the state machine: Submit, Propose, Apply and Settled. views.go has its read-only queries.
 //   - validate.go and corroboration.go decide which records count, and inbox.go holds them until they settle.
 //   - vote.go has the rules for naming a chip, and links.go those for damaged messages, which name none.
-//   - suspects.go keeps the hosts that are a case's lone suspect.
+//   - suspects.go keeps the hosts that are a case's lone suspect, and moved_suspects.go the other names of those.
 //   - cases.go applies those rules and proposes the entries. verdict.go builds verdicts and checks stored ones.
 //   - certify.go grades checkpoints, and disputes.go withdraws them when evidence comes late.
 //   - history.go traces all that led to a state, beyond the attempts that it lists.

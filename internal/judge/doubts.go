@@ -60,6 +60,8 @@ type Note struct {
 	Withdrawn   bool
 	// Reason is given if the note is in another run's folder.
 	Reason string
+	// Proved are states that the run's former service certified as clean. The doubt does not pass through them.
+	Proved []*pb.Point
 }
 
 // span is all steps that follow `after` in time, up to last.
@@ -352,7 +354,7 @@ func (j *Judge) updateDoubts(from point) {
 
 func (j *Judge) stepsInDoubt() inDoubt {
 	ds, named := &j.doubts, append(j.stepsOfFaultyChips(), j.launches.originsInDoubt()...)
-	return inDoubt{overlapsOf(ds.missed), overlapsOf(ds.open), overlapsOf(ds.dissents), overlapsOf(named)}
+	return inDoubt{missed: overlapsOf(ds.missed), open: overlapsOf(ds.open), dissents: overlapsOf(ds.dissents), named: overlapsOf(named)}
 }
 
 // stepsOfFaultyChips returns the steps of the chips that are named, or are lone suspects.
@@ -383,6 +385,10 @@ func (j *Judge) heeding(notes []Note, checkpoints iter.Seq[Checkpoint]) iter.Seq
 	if len(notes) == 0 {
 		return checkpoints
 	}
+	lacksProofs := func(n Note) bool { return len(n.Proved) == 0 }
+	if with := slices.DeleteFunc(slices.Clone(notes), lacksProofs); 0 < len(with) && len(with) < len(notes) {
+		return j.heeding(with, j.heeding(slices.DeleteFunc(slices.Clone(notes), func(n Note) bool { return !lacksProofs(n) }), checkpoints))
+	}
 	in := stepsNoted(notes)
 	return func(yield func(Checkpoint) bool) {
 		steps, uncompared := j.traceDoubts(in), j.traceUncompared(in)
@@ -402,7 +408,13 @@ func (j *Judge) heeding(notes []Note, checkpoints iter.Seq[Checkpoint]) iter.Seq
 
 func stepsNoted(notes []Note) inDoubt {
 	var withdrawn, doubtful spans
+	proved := map[uint32][]uint32{}
 	for _, n := range notes {
+		for _, p := range n.Proved {
+			if !slices.Contains(proved[p.GetAttempt()], p.GetStep()) {
+				proved[p.GetAttempt()] = append(proved[p.GetAttempt()], p.GetStep())
+			}
+		}
 		s := span{after: pointOf(n.After), last: point{n.LastAttempt, math.MaxUint32}}
 		if n.Withdrawn {
 			s.reason = "the job has withdrawn it, since a sample or a proof failed"
@@ -412,13 +424,18 @@ func stepsNoted(notes []Note) inDoubt {
 			doubtful = doubtful.with(s)
 		}
 	}
-	return inDoubt{missed: overlapsOf(withdrawn), open: overlapsOf(nil), dissents: overlapsOf(nil), named: overlapsOf(doubtful)}
+	return inDoubt{missed: overlapsOf(withdrawn), open: overlapsOf(nil), dissents: overlapsOf(nil), named: overlapsOf(doubtful), provedElsewhere: proved}
 }
 
 // traceDoubts finds the doubt about the unproved steps that led to a state.
 func (j *Judge) traceDoubts(in inDoubt) *tracer[Doubt] {
 	return trace(j.history, func(doubt Doubt, s stretch) Doubt {
 		proved, isProved := j.doubts.proved.get(s.after.attempt)
+		for _, step := range in.provedElsewhere[s.after.attempt] {
+			if s.certainty == certain && step <= s.last.step {
+				proved, isProved = max(proved, step), true
+			}
+		}
 		if isProved && s.certainty == certain { // So is all that led to that attempt, even across a gap.
 			doubt = Doubt{}
 		}
@@ -430,7 +447,11 @@ func (j *Judge) traceDoubts(in inDoubt) *tracer[Doubt] {
 }
 
 // inDoubt has all spans, by kind.
-type inDoubt struct{ missed, open, dissents, named *overlaps }
+type inDoubt struct {
+	missed, open, dissents, named *overlaps
+	// provedElsewhere has the steps of the notes' Proved, by attempt.
+	provedElsewhere map[uint32][]uint32
+}
 
 // between returns the doubt about the steps that follow `after` in time, up to last.
 func (in inDoubt) between(after, last point) Doubt {

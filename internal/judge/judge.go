@@ -34,6 +34,7 @@ type Judge struct {
 	history      *history
 	doubts       doubts
 	suspicions   suspicions
+	moved        movedSuspects
 	launches     launches
 	halts        halts
 	facts        *pb.Facts
@@ -99,7 +100,8 @@ func (j *Judge) Submit(ev *pb.Evidence) error {
 func (j *Judge) take(ev *pb.Evidence) {
 	j.updateProgress(ev)
 	j.doubts.hold(ev)
-	j.launches.hold(ev.Launch)
+	j.launches.hold(launchIn(ev))
+	j.moved.hold(ev)
 	j.holdHaltReach(ev)
 	switch {
 	case j.recorded(ev):
@@ -114,7 +116,8 @@ func (j *Judge) take(ev *pb.Evidence) {
 // delete it. Otherwise the agent must send it again later.
 func (j *Judge) Settled(ev *pb.Evidence) bool {
 	return len(j.checkpoints.disputesDue) == 0 && j.recorded(ev) &&
-		(j.isSingleHostReport(ev) || !slices.ContainsFunc(doubtsIn(ev), j.doubts.isNew) && !j.launches.isNew(ev.Launch) && j.newReach(ev) == nil)
+		(j.isSingleHostReport(ev) || !slices.ContainsFunc(doubtsIn(ev), j.doubts.isNew) && !j.launches.isNew(launchIn(ev)) &&
+			j.newReach(ev) == nil && j.moved.newIn(ev) == nil)
 }
 
 // recorded reports whether a record would tell the ledger nothing new.
@@ -137,7 +140,7 @@ func (j *Judge) Propose() []*pb.Entry {
 	// stages' entries applied, and never has to allow for entries that may not be appended.
 	stages := []func(*proposal){
 		j.proposeRepairs, j.proposeFacts, j.proposeDoubts, j.proposeCases, j.proposeEvictions,
-		j.proposeHaltReach, j.proposeObjections, j.proposeDisputes, j.proposeLaunches, j.proposeCertificates, j.proposeOverwrites,
+		j.proposeHaltReach, j.proposeObjections, j.proposeDisputes, j.proposeLaunches, j.proposeMovedSuspects, j.proposeCertificates, j.proposeOverwrites,
 	}
 	for _, stage := range stages {
 		p := proposal{}
@@ -164,6 +167,9 @@ func (j *Judge) Apply(e *pb.Entry) {
 	}
 	if e.HaltReach != nil {
 		j.applyHaltReach(e.HaltReach)
+	}
+	if e.MovedSuspect != nil {
+		j.moved.all = append(j.moved.all, e.MovedSuspect)
 	}
 	switch body := e.Body.(type) {
 	case *pb.Entry_Verdict:

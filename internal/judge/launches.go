@@ -162,7 +162,7 @@ func (ls *launches) insert(i int, l *launch) {
 }
 
 func idsIn(l *pb.Launch) (ids []ChipID) {
-	for id := range slices.Chunk(l.Chips, chipIDBytes) {
+	for id := range slices.Chunk(l.GetChips(), chipIDBytes) {
 		ids = append(ids, ChipID{binary.BigEndian.Uint64(id), binary.BigEndian.Uint64(id[8:])})
 	}
 	return ids
@@ -177,7 +177,7 @@ func validateLaunch(ev *pb.Evidence) error {
 		return errors.New("an earlier launch must have an earlier attempt, and list only whole chips")
 	}
 	origins := originsOf(l)
-	if len(origins) > maxLaunchOrigins {
+	if max(len(origins), len(ev.FormerMemberships)) > maxLaunchOrigins {
 		return errors.New("a launch has too many origins")
 	}
 	for _, o := range origins {

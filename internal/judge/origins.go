@@ -73,7 +73,22 @@ func Essentials(o *pb.Origin) *pb.Origin {
 	for _, lift := range l.Lifts {
 		kept.Lifts = append(kept.Lifts, &pb.HeardLift{Halt: lift.Halt, At: plain(lift.At)})
 	}
-	return &pb.Origin{Run: o.Run, Lineage: kept, At: plain(o.At), Folder: o.Folder, Key: o.Key, Earlier: Essentials(o.Earlier)}
+	return &pb.Origin{Run: o.Run, Lineage: kept, At: plain(o.At), Folder: o.Folder, Key: o.Key, Earlier: Essentials(o.Earlier), SameMembers: o.SameMembers}
+}
+
+// launchIn returns a record's launch, which may be nil. Each origin says whether the sender is a member of that run too,
+// as after a move. Nobody else may speak for that run's states.
+func launchIn(ev *pb.Evidence) *pb.Launch {
+	if ev.Launch.GetOrigin() == nil && len(ev.Launch.GetFurtherOrigins()) == 0 {
+		return ev.Launch
+	}
+	l := proto.CloneOf(ev.Launch)
+	for _, o := range originsOf(l) {
+		if o != nil {
+			o.SameMembers = proto.Bool(slices.ContainsFunc(ev.FormerMemberships, func(m *pb.Membership) bool { return identity.CheckMember(o.Run, m) == nil }))
+		}
+	}
+	return l
 }
 
 func (ls *launches) isNewOrigin(o *pb.Origin) bool {

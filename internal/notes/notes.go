@@ -28,6 +28,8 @@ const (
 	maxOriginsBytes = 2 << 20
 	// MaxSize bounds a Folder's Size.
 	MaxSize = 1 << 13
+	// MaxFormerProofs bounds a Doubt's Proved. To leave older ones out only widens the doubt.
+	MaxFormerProofs = 8
 )
 
 // Doubt is about the steps that follow After, up to the end of an attempt.
@@ -36,6 +38,8 @@ type Doubt struct {
 	LastAttempt uint32
 	// Dissent says that a verifier noted it. A proof deletes such a note, and no other.
 	Dissent bool
+	// Proved is set by PastFormerProofs, and is as in judge.Note.
+	Proved []*pb.Point
 }
 
 // Doubts returns the notes of a kind: "doubtful", "withdrawn" or "dissents". With an error there may be more.
@@ -85,14 +89,19 @@ func Vetted(folder, run string) (attempt uint32) {
 }
 
 // PastFormerProofs makes each of the job's own doubts begin after the last step of its attempt that the folder has a proof
-// of. That is only for a run that has changed its service, since the present one knows only the proofs that it certified.
+// of, and lists the newest proved states. That is only for a run that has changed its service, since the present one knows only the proofs that it certified.
 func PastFormerProofs(folder string, doubts []Doubt) {
 	r := &reader{folder: folder}
 	if !r.changedService() {
 		return
 	}
-	for _, p := range r.proofs() {
-		for _, d := range doubts {
+	proofs := r.proofs()
+	slices.SortFunc(proofs, func(a, b proof) int { return cmp.Or(cmp.Compare(b.attempt, a.attempt), cmp.Compare(b.step, a.step)) })
+	for _, p := range proofs {
+		for i, d := range doubts {
+			if r.err == nil && !d.Dissent && len(d.Proved) < MaxFormerProofs {
+				doubts[i].Proved = append(d.Proved, &pb.Point{Attempt: p.attempt, Step: p.step})
+			}
 			if r.err == nil && !d.Dissent && !p.ofFramework && p.attempt == d.After.Attempt {
 				d.After.Step = max(d.After.Step, p.step)
 			}

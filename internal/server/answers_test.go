@@ -182,20 +182,28 @@ func TestNoMachineIsClearedInARunThatIsNotKnown(t *testing.T) {
 	}
 }
 
-func TestKnownBugASuspectsNewHostNamePassesACheck(t *testing.T) {
-	n, chip := alone(t), fixture.Chip("run", 2)
-	n.submit(suspicion(7, 2)...)
-	id, reports := judge.IDOf("renamed", chip.Serial), fixture.Reports("run", 15, pb.Grade_screened, nil)
-	reports[0].GetReport().Lineage.Attempt = 2
-	reports[0].Launch = &pb.Launch{FirstAttempt: 2, Chips: binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, id.Serial), id.Host)}
-	n.submit(reports...)
-	isSuspect := func(machine string) bool {
-		record, err := n.Machine(t.Context(), &api.MachineRequest{Machine: machine})
-		fixture.Must(t, err)
-		return record.LoneSuspect
+func TestASuspectIsKeptOutUnderANewHostNameOnThatHostsOwnWord(t *testing.T) {
+	for _, run := range []string{"run", "later"} {
+		n, chip := startNode(t, openLedger(t), server.Config{}), fixture.Chip("run", 2)
+		n.submit(suspicion(7, 2)...)
+		id, reports := judge.IDOf("renamed", chip.Serial), fixture.Reports(run, 15, pb.Grade_screened, nil)
+		reports[0].GetReport().Lineage.Attempt = 2
+		reports[0].Launch = &pb.Launch{FirstAttempt: 2, Chips: binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, id.Serial), id.Host)}
+		record := func(machine string) *api.MachineResponse {
+			record, err := n.Machine(t.Context(), &api.MachineRequest{Machine: machine, HostOnly: true})
+			fixture.Must(t, err)
+			return record
+		}
+		if n.submit(reports...); record("renamed").LoneSuspect {
+			t.Error("another host's word keeps it out")
+		}
+		reports[0].Sender = &pb.Chip{Host: "renamed", Name: "renamed-w0", Serial: "its other chip"}
+		if n.submit(reports[0]); !record("renamed").LoneSuspect || record("h0").LoneSuspect {
+			t.Fatalf("in run %q it passes, or a healthy host does not", run)
+		}
+		_, err := n.Repair(t.Context(), &api.RepairRequest{Machine: "renamed", Suspicions: []string{record("renamed").Suspicions[0].Id}, Note: "swapped"})
+		if fixture.Must(t, err); record("renamed").LoneSuspect || record("h2").LoneSuspect {
+			t.Error("a repair under the new name does not let it back in")
+		}
 	}
-	if !isSuspect(chip.Serial) {
-		t.Fatal("its serial passes too")
-	}
-	fixture.StillOpen(t, !isSuspect("renamed"))
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/judge"
+	"github.com/replayaudit/replayaudit/internal/notes"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -75,11 +76,11 @@ func (r *run) inDoubt(noted ...judge.Note) judge.Doubtful {
 	return r.judge.Doubtful(noted...)
 }
 
-func asNotes(noted []*api.NotedDoubt) (notes []judge.Note) {
+func asNotes(noted []*api.NotedDoubt) (all []judge.Note) {
 	for _, n := range noted {
-		notes = append(notes, judge.Note{After: n.After, LastAttempt: n.LastAttempt, Withdrawn: n.Withdrawn})
+		all = append(all, judge.Note{After: n.After, LastAttempt: n.LastAttempt, Withdrawn: n.Withdrawn, Proved: n.Proved[:min(len(n.Proved), notes.MaxFormerProofs)]})
 	}
-	return notes
+	return all
 }
 
 func showWithDoubt(c judge.Checkpoint, problem error) *api.CheckpointStatus {

@@ -150,9 +150,42 @@ func TestKnownBugANamedHostThatNeverCalledPassesACheckUnderTLS(t *testing.T) {
 	}
 	s.admitVouchedHosts()
 	record := s.record("h2", "", false)
-	fixture.StillOpen(t, !record.Named && len(record.Verdicts) == 0) // So a repair has nothing to answer.
+	fixture.StillOpen(t, !record.Named)
 	if s.mustJudge(t, "h2", job.Own(fixture.Reports("run", 10, pb.Grade_clean, nil)...)[2]); !s.record("h2", "", false).Named {
 		t.Error("it passes even after it has called")
+	}
+}
+
+func TestAHostThatNeverCalledIsNamedInThatRunAndCanBeRepaired(t *testing.T) {
+	s, job := idleServers(t)[0], fixture.NewJob(t, "run", t.TempDir())
+	s.Credential = &credential.Credential{}
+	for _, e := range job.Own(fixture.MissedError("run", 30, 2)...) {
+		s.mustJudge(t, e.Sender.Host, e)
+	}
+	listed := s.record("h2", "", false).Accusations
+	if len(listed) != 1 || !s.record("h2", job.Run, false).Named {
+		t.Fatalf("it passes in its run, or these are listed: %v", listed)
+	}
+	_, err := s.Repair(t.Context(), &api.RepairRequest{Machine: "h2", Verdicts: []string{listed[0].Id}, Note: "swapped"})
+	fixture.Must(t, err)
+	if s.mustJudge(t, "h2", job.Own(fixture.Reports("run", 10, pb.Grade_clean, nil)...)[2]); s.record("h2", "", false).Named {
+		t.Error("the repair does not count once it has called")
+	}
+}
+
+func TestAStrangersSuspectKeepsOutNoHostWithThatSerialUnderTLS(t *testing.T) {
+	s, ours, theirs := idleServers(t)[0], fixture.NewJob(t, "run", t.TempDir()), fixture.NewJob(t, "theirs", t.TempDir())
+	s.Credential = &credential.Credential{}
+	file := &pb.CaseFile{
+		Work:     &pb.Work{Attempt: 1, Step: 1, Kind: pb.Work_exchange},
+		Suspects: []*pb.Chip{{Host: "x0", Name: "x0w0", Serial: fixture.Chip("run", 2).Serial}},
+	}
+	for _, host := range []string{"x0", "x1"} {
+		s.mustJudge(t, host, theirs.Own(&pb.Evidence{Sender: &pb.Chip{Host: host, Name: host + "w0"}, Body: &pb.Evidence_CaseFile{CaseFile: file}})...)
+	}
+	s.mustJudge(t, "h2", ours.Own(fixture.Reports("run", 10, pb.Grade_clean, nil)...)[2])
+	if !s.record("x0", "", true).LoneSuspect || s.record("h2", "", true).LoneSuspect {
+		t.Error("the stranger's host passes, or ours does not")
 	}
 }
 

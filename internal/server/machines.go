@@ -19,6 +19,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/credential"
 	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/judge"
+	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
 const (
@@ -39,6 +40,9 @@ type machines struct {
 	changed  []judge.ChipID            // named or repaired since the runs' judges were last told
 	// suspicions has the lone suspects of each run that has any. Readers keep the slices.
 	suspicions map[*run][]judge.Suspicion
+	// suspected has every chip that has been one, as in judge.ChipID. moved has each run's MovedSuspects.
+	suspected map[uint64][]suspectedChip
+	moved     map[*run][]*pb.Chip
 	// writtenS has when each verdict's evidence was written, by its id. latestRepair is the latest time of any repair.
 	writtenS     map[string]float64
 	latestRepair time.Time
@@ -316,12 +320,13 @@ func (s *server) Repair(ctx context.Context, request *api.RepairRequest) (*api.M
 	after, record := s.repairs.end(), s.record(request.Machine, "", false)
 	caller, _ := credential.Caller(ctx)
 	repair := &api.Repair{Machine: request.Machine, Note: request.Note, Operator: caller.Name, Time: now, OnlyListed: true}
+	verdicts := slices.Concat(record.Verdicts, record.Accusations)
 	for _, id := range request.Verdicts {
-		i := slices.IndexFunc(record.Verdicts, func(v *api.Verdict) bool { return v.Id == id })
+		i := slices.IndexFunc(verdicts, func(v *api.Verdict) bool { return v.Id == id })
 		if i < 0 {
 			return nil, invalid(fmt.Errorf("%.140q is not a verdict against %.140q", id, request.Machine))
 		}
-		if !record.Verdicts[i].Repaired {
+		if !verdicts[i].Repaired {
 			repair.Verdicts = append(repair.Verdicts, id)
 		}
 	}

@@ -31,8 +31,14 @@ type inheritance struct {
 	round    uint64
 	seen     map[*run]bool
 	readings map[*run]*reading
-	// successors lists, by a run's full name, those which say that its folder has become theirs.
-	successors func() map[string][]*run
+	// successors lists, by a run's full name, those that its folder has become by a move, a copy or a rename.
+	successors func() map[string][]successor
+}
+
+// successor is a run, and its origin in the one that its folder was before.
+type successor struct {
+	*run
+	from *pb.Origin
 }
 
 // reading is a look at the folders of one run's origins. Runs are read side by side, each within its own bounds,
@@ -152,16 +158,19 @@ func (rd *reading) noted(origin *pb.Origin) (mark judge.Mark, related []*pb.Orig
 		}
 		folder, clean := rd.read(o), o.Lineage.Grade == pb.Grade_clean
 		if known && !clean {
-			related = append(related, rd.underLaterNames(o, other, folder)...)
+			states, refuted := rd.underLaterNames(o, other, folder)
+			if related = append(related, states...); refuted {
+				mark = judge.Mark{Doubted: true, Why: "which a verifier differs from in a copy of that run"}
+			}
 		}
 		if folder == nil && known {
 			continue
 		} else if folder == nil {
 			return notFollowed("whose run's folder is no longer seen at " + o.Folder), nil
 		}
-		mark, earlier := folder.Distrusts(o.Lineage)
-		if mark != (judge.Mark{}) {
-			return mark, nil
+		distrust, earlier := folder.Distrusts(o.Lineage)
+		if distrust != (judge.Mark{}) {
+			return distrust, nil
 		}
 		var unproved, doubted bool
 		if !clean {
@@ -187,46 +196,54 @@ func (rd *reading) noted(origin *pb.Origin) (mark judge.Mark, related []*pb.Orig
 			return notFollowed("which is not proved, and whose run this service cannot follow; verify it in " + o.Folder), nil
 		}
 	}
-	return judge.Mark{}, append(related, queue[1:]...)
+	return mark, append(related, queue[1:]...)
 }
 
 func notFollowed(why string) judge.Mark {
 	return judge.Mark{Doubted: true, EvenIfClean: true, Why: why}
 }
 
-// underLaterNames returns an unproved origin as a state of the runs that its folder has become by a move or a
-// rename, since a verifier reports to those. Any host can claim to be one, so a folder must bear that out: the
-// origin's own, unless that is gone.
-func (rd *reading) underLaterNames(o *pb.Origin, former *run, folder *notes.Folder) (states []*pb.Origin) {
+// underLaterNames returns an unproved origin as a state of the runs that its folder has become by a move or a rename,
+// since a verifier reports to those. Of a copy only a dissent counts: its other marks may be inherited from here.
+func (rd *reading) underLaterNames(o *pb.Origin, former *run, folder *notes.Folder) (states []*pb.Origin, refutedInCopy bool) {
 	allSteps := []notes.Doubt{{After: &pb.Point{}, LastAttempt: o.Lineage.Attempt}}
-	if rd.NoFileChecks || folder != nil && folder.Run == o.Run || !former.notesReach(allSteps, o.Lineage) {
-		return nil
+	if len(rd.successors()[former.name]) == 0 || !former.notesReach(allSteps, o.Lineage) {
+		return nil, false
 	}
-	runs := []*run{former}
+	runs, isCopy := []*run{former}, map[*run]bool{}
 	for i := 0; i < len(runs); i++ {
 		for _, next := range rd.successors()[runs[i].name] {
-			if len(runs) > maxFollowed || slices.Contains(runs, next) {
+			if len(runs) > maxFollowed || slices.Contains(runs, next.run) {
 				continue
 			}
-			runs = append(runs, next)
-			seen := folder
-			if seen == nil {
-				seen = rd.read(&pb.Origin{Folder: next.describe().Folder, Key: o.Key})
-			}
-			if seen != nil && seen.Run == next.name {
+			runs, isCopy[next.run] = append(runs, next.run), isCopy[runs[i]] || next.from.Folder != ""
+			if isCopy[next.run] {
+				next.entries.RLock()
+				refutedInCopy = refutedInCopy || next.judge.DissentReaches(next.from.At, o.Lineage)
+				next.entries.RUnlock()
+			} else if next.from.GetSameMembers() || rd.isLabelledAs(next.run, o, folder) {
 				states = append(states, &pb.Origin{Run: next.name, Lineage: o.Lineage})
 			}
 		}
 	}
-	return states
+	return states, refutedInCopy
 }
 
-func (s *server) findSuccessors() map[string][]*run {
-	found := map[string][]*run{}
+// isLabelledAs is for a move that an earlier release recorded, with no proof. A folder must bear it out: the origin's
+// own, unless that is gone.
+func (rd *reading) isLabelledAs(next *run, o *pb.Origin, folder *notes.Folder) bool {
+	if folder == nil {
+		folder = rd.read(&pb.Origin{Folder: next.describe().Folder, Key: o.Key})
+	}
+	return folder != nil && folder.Run == next.name
+}
+
+func (s *server) findSuccessors() map[string][]successor {
+	found := map[string][]successor{}
 	for _, r := range s.recordedRuns() {
 		for _, o := range r.origins() {
-			if o.Folder == "" && !slices.Contains(found[o.Run], r) {
-				found[o.Run] = append(found[o.Run], r)
+			if o.GetSameMembers() || o.SameMembers == nil && o.Folder == "" {
+				found[o.Run] = append(found[o.Run], successor{r, o})
 			}
 		}
 	}

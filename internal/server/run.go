@@ -62,13 +62,14 @@ func (s *server) newRun(name string) *run {
 	})
 	r.judge.Heed(s.faultyAt)
 	r.judge.HeedRepairs(s.machines.repairedAt)
+	r.judge.HeedSuspects(func(serial uint64) []*pb.Chip { return s.suspectedAs(r, serial) })
 	r.members.init(s, name)
 	r.entries.ledger, r.entries.name = s.ledger, runPrefix+name
 	r.entries.batch = func() func() {
 		end := r.judge.Batch()
 		return func() {
 			end()
-			s.machines.setSuspicions(r, r.judge.Suspicions())
+			s.machines.setSuspicions(r, r.judge.Suspicions(), r.judge.MovedSuspects())
 		}
 	}
 	r.entries.apply = func(entry *pb.Entry) {

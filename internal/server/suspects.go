@@ -17,17 +17,67 @@ import (
 // each run's list is replaced whenever its stream grows.
 //
 // A job on one host has no other suspect even if its workers blame the script. That keeps its steps in doubt, but not
-// the host out, or a faulty script would drain every machine that it is tried on.
+// the host out, or a faulty script would drain every machine that it is tried on. Nor do verifiers keep a host out:
+// both may have had a changed job, and the proof that ends their suspicion would not undo a drain.
 
-func (m *machines) setSuspicions(r *run, all []judge.Suspicion) {
+// suspectedChip is a lone suspect, and the run that has it as such.
+type suspectedChip struct {
+	*pb.Chip
+	in *run
+}
+
+func (m *machines) setSuspicions(r *run, all []judge.Suspicion, moved []*pb.Chip) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.suspicions == nil {
-		m.suspicions = map[*run][]judge.Suspicion{}
+		m.suspicions, m.suspected, m.moved = map[*run][]judge.Suspicion{}, map[uint64][]suspectedChip{}, map[*run][]*pb.Chip{}
+	}
+	if len(moved) > 0 {
+		m.moved[r] = moved
+	}
+	for i, each := range all {
+		if old := m.suspicions[r]; each.BlamesScript || each.OnlyVerifiers || i < len(old) && old[i].ID == each.ID {
+			continue
+		}
+		for _, chip := range each.Suspects {
+			serial := judge.IDOf(chip.Host, chip.Serial).Serial
+			if chip.Serial != "" && !slices.ContainsFunc(m.suspected[serial], func(old suspectedChip) bool { return old.in == r && old.Host == chip.Host }) {
+				m.suspected[serial] = append(m.suspected[serial], suspectedChip{chip, r})
+			}
+		}
 	}
 	if m.suspicions[r] = all; len(all) == 0 {
 		delete(m.suspicions, r)
 	}
+}
+
+// sharesSerials reports whether a serial means the same chip in two runs. With TLS a stranger can give its own chips any.
+func (s *server) sharesSerials(a, b *run) bool { return a == b || s.Credential == nil }
+
+// suspectedAs is a judge.SuspectedAs for a run.
+func (s *server) suspectedAs(r *run, serial uint64) (chips []*pb.Chip) {
+	s.machines.mu.RLock()
+	defer s.machines.mu.RUnlock()
+	for _, each := range s.machines.suspected[serial] {
+		if s.sharesSerials(r, each.in) {
+			chips = append(chips, each.Chip)
+		}
+	}
+	return chips
+}
+
+// movedTo returns the chips that were suspected in other hosts, and that this one has said it has.
+func (m *machines) movedTo(host string) (chips []suspectedChip) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	for r, all := range m.moved {
+		for _, chip := range all {
+			if chip.Host == host {
+				chips = append(chips, suspectedChip{chip, r})
+			}
+		}
+	}
+	return chips
 }
 
 // loneSuspicions returns the suspicions of all runs that wanted accepts, oldest first. Like a verdict, one counts
@@ -40,7 +90,7 @@ func (s *server) loneSuspicions(wanted func(*run, judge.Suspicion) bool) (found 
 		for _, each := range all {
 			if wanted(r, each) && r.members.has(each.Host) {
 				shown := showSuspicion(r.name, each.Case, each.Host)
-				shown.Id, shown.Lone, shown.Repair = each.ID, !each.BlamesScript, s.machines.repairOfSuspicion(each)
+				shown.Id, shown.Lone, shown.Repair = each.ID, !each.BlamesScript && !each.OnlyVerifiers, s.machines.repairOfSuspicion(each)
 				found = append(found, shown)
 			}
 		}
@@ -74,10 +124,16 @@ func isStanding(s *api.Suspicion) bool { return s.Lone && s.Repair == nil }
 // not empty, it covers only that run. With hostOnly, machine is a host.
 func (s *server) record(machine, ofRun string, hostOnly bool) *api.MachineResponse {
 	record := s.machines.record(machine, ofRun, hostOnly)
+	record.Accusations = s.accusations(machine, ofRun)
+	record.Named = record.Named || ofRun != "" && len(record.Accusations) > 0
 	mayBeChip := !hostOnly && !s.machines.isEnrolled(machine)
 	isChip := func(chip *pb.Chip) bool { return chip.Name == machine || chip.Serial == machine }
+	moved := s.machines.movedTo(machine)
 	all := s.loneSuspicions(func(r *run, each judge.Suspicion) bool {
-		return (ofRun == "" || identity.Exact(r.name) == ofRun) && (each.Host == machine || mayBeChip && slices.ContainsFunc(each.Suspects, isChip))
+		hasItsChip := slices.ContainsFunc(moved, func(own suspectedChip) bool {
+			return s.sharesSerials(r, own.in) && slices.ContainsFunc(each.Suspects, func(chip *pb.Chip) bool { return chip.Serial == own.Serial })
+		})
+		return (ofRun == "" || identity.Exact(r.name) == ofRun) && (each.Host == machine || hasItsChip || mayBeChip && slices.ContainsFunc(each.Suspects, isChip))
 	})
 	record.LoneSuspect, record.Known = slices.ContainsFunc(all, isStanding), record.Known || len(all) > 0
 	if len(all) > maxPageSize && record.LoneSuspect { // Those that stand must be listed, or no repair could answer them.

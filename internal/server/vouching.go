@@ -3,7 +3,11 @@ package server
 import (
 	"maps"
 	"slices"
+
+	"github.com/replayaudit/replayaudit/internal/api"
 )
+
+const maxAccusations = 100
 
 // An accused host may never call, as when its agent is down. It then counts as a member if the two hosts that closed
 // its case share another run with it. They could accuse it there, so this gives nobody a new power.
@@ -47,4 +51,21 @@ func (m *members) lists(hosts ...string) bool {
 	m.RLock()
 	defer m.RUnlock()
 	return !slices.ContainsFunc(hosts, func(host string) bool { return !m.hosts[host] })
+}
+
+// accusations returns the unrepaired verdicts against a host that are withheld from its record, in one run or in all.
+func (s *server) accusations(host, ofRun string) (found []*api.Verdict) {
+	if s.Credential == nil {
+		return nil
+	}
+	for _, r := range s.recordedRuns() {
+		r.members.RLock()
+		for _, v := range r.members.withheld {
+			if v.Host == host && (ofRun == "" || v.RunFullName == ofRun) && len(found) < maxAccusations && s.machines.repairOf(v.Id) == nil {
+				found = append(found, v.Verdict)
+			}
+		}
+		r.members.RUnlock()
+	}
+	return found
 }

@@ -1,0 +1,64 @@
+package judge
+
+import (
+	"slices"
+
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// A suspected chip may come back under another host's name. That host is then kept out too, so only its own word counts.
+
+const maxHeldMoves = 256
+
+// SuspectedAs returns the lone suspects whose serial has a hash, as in ChipID. Only their serials and hosts are read.
+type SuspectedAs func(serial uint64) []*pb.Chip
+
+type movedSuspects struct {
+	suspectedAs SuspectedAs
+	// all have a host and a serial. Readers share the slice, so it is only appended to.
+	all, held []*pb.Chip
+}
+
+// HeedSuspects tells a new judge where to learn of lone suspects, its own included.
+func (j *Judge) HeedSuspects(suspectedAs SuspectedAs) { j.moved.suspectedAs = suspectedAs }
+
+// MovedSuspects returns the hosts that have said they have another host's suspected chip, each with its serial.
+func (j *Judge) MovedSuspects() []*pb.Chip { return slices.Clip(j.moved.all) }
+
+func listsChip(all []*pb.Chip, chip *pb.Chip) bool {
+	return slices.ContainsFunc(all, func(other *pb.Chip) bool { return keyOfChip(other) == keyOfChip(chip) })
+}
+
+// newIn returns such a chip of a record's sender that the ledger lacks, or nil.
+func (m *movedSuspects) newIn(ev *pb.Evidence) *pb.Chip {
+	if m.suspectedAs == nil || ev.GetReport() == nil {
+		return nil
+	}
+	sender := IDOf(ev.Sender.Host, ev.Sender.Serial)
+	for _, id := range append(idsIn(ev.Launch), sender) {
+		if id.Host != sender.Host {
+			continue
+		}
+		for _, suspect := range m.suspectedAs(id.Serial) {
+			if chip := (&pb.Chip{Host: ev.Sender.Host, Serial: suspect.Serial}); suspect.Host != chip.Host && !listsChip(m.all, chip) {
+				return chip
+			}
+		}
+	}
+	return nil
+}
+
+// hold keeps what a record adds. What does not fit comes again, because the record is not settled.
+func (m *movedSuspects) hold(ev *pb.Evidence) {
+	if chip := m.newIn(ev); chip != nil && len(m.held) < maxHeldMoves && !listsChip(m.held, chip) {
+		m.held = append(m.held, chip)
+	}
+}
+
+func (j *Judge) proposeMovedSuspects(p *proposal) {
+	m := &j.moved
+	m.held = slices.DeleteFunc(m.held, func(chip *pb.Chip) bool { return listsChip(m.all, chip) })
+	for _, chip := range m.held {
+		p.add(&pb.Entry{Body: &pb.Entry_Facts{Facts: j.facts}, MovedSuspect: chip})
+	}
+}
