@@ -1,4 +1,4 @@
-# A Lightning run with an object as a key of its hyperparameters cannot be proved (open)
+# A Lightning run with an object as a key of its hyperparameters could not be proved
 
 **How it showed.** `verify` refused a healthy run: its copy also held a value "which nothing proves".
 
@@ -6,8 +6,8 @@
 
 **Cause.** Such a key's text has its address, which differs in every copy. It is left out of what is expected, and the proof then finds it in the copy.
 
-**Fix.** None was tried. The refusal withdraws nothing, and gives no wrong answer.
+**Fix.** A proof compares such a mapping as a list of its opened keys and values, in the order of what they hold.
 
-**Test.** `test_and_such_a_run_can_be_proved` in tests/frameworks/test_lightning.py is expected to fail.
+**Test.** `test_a_run_with_an_object_as_a_key_is_proved` in tests/frameworks/test_lightning.py.
 
 **Cost.** None.

@@ -4,6 +4,8 @@
 
 **Cause.** A verifier's command gets `verify-only` in that variable, and a proof compares hyperparameters.
 
-**Still open.** No fix was tried. That value [keeps a verifier without its order from training](bug-supervised-verifier-trains-a-second-job.md), and an empty one would still differ from a restarted job's path. The launcher reads the variable itself, so the argument can be left out.
+**Fix.** That value [keeps a verifier without its order from training](bug-supervised-verifier-trains-a-second-job.md), and an empty one would still differ from a restarted job's path. So a proof leaves out the hyperparameters that are texts, paths or None, such as a name with the time too. No chip computes those, the save was read back, and one that matters shows in the steps. Numbers are still compared.
 
-**Test.** `tests/frameworks/test_lightning_arguments.py`, which is expected to fail.
+**Test.** `tests/frameworks/test_lightning_arguments.py`.
+
+**Cost.** None.

@@ -23,11 +23,14 @@ def outcome(output, endings):
     return weights, (output / "losses.json").read_text()
 
 
-@pytest.mark.parametrize("stage", [1, 2, 3])
+@pytest.mark.parametrize("stage", [1, 2, 3, "1 with float32 sums"])
 def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(
     tmp_path, service, stage
 ):
     job, plain, output = Job(tmp_path, service, SCRIPT), tmp_path / "plain", tmp_path / "out"
+    if stage == "1 with float32 sums":
+        sums = {"config = {": "config = {'data_types': {'grad_accum_dtype': 'fp32'},"}
+        job.script, stage = edited(SCRIPT, tmp_path, sums), 1
     unaudited = outcome(plain, job.train(plain, stage, audited=False))
     for ending in job.train(output, stage, faults=[fault(5)]):
         assert ending.error == "StoppedError: replays went against h1/cpu1"

@@ -69,9 +69,8 @@ def test_a_run_that_took_only_a_clean_copys_weights_is_proved(tmp_path, service)
         (1, {"losses = (engine": "losses = (None and engine"}),
         (1, {"if engine.global_rank == 0": "if engine.load_checkpoint(output, 'global_step1')"}),
         (0, {}),
-        (1, {"config = {": "config = {'data_types': {'grad_accum_dtype': 'fp32'},"}),
     ],
-    ids=["no load", "a load at the end", "ZeRO 0", "float32 sums"],
+    ids=["no load", "a load at the end", "ZeRO 0"],
 )
 def test_a_report_only_job_that_cannot_be_audited_trains(tmp_path, service, stage, edits):
     job = job_with(tmp_path, service, edits)
@@ -79,10 +78,27 @@ def test_a_report_only_job_that_cannot_be_audited_trains(tmp_path, service, stag
     assert len(json.loads((tmp_path / "out/losses.json").read_text())) == 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DeepSpeed saves no random state")
+DROPOUT = {"vocab_size=128,": "vocab_size=128, attention_dropout=0.5,"}
+
+
 def test_a_job_with_dropout_restarts_bit_for_bit(tmp_path, service):
-    job = job_with(tmp_path, service, {"vocab_size=128,": "vocab_size=128, attention_dropout=0.5,"})
+    """It draws after its load and after each save, as a loader's new iterator does."""
+    draws = {
+        "batches = TEXT": "torch.rand(1)\nbatches = TEXT",
+        "losses})": "losses}), torch.rand(2)",
+    }
+    job = job_with(tmp_path, service, DROPOUT | draws, ranks=2)
     begins_at(job, "out")
     unbroken = (tmp_path / "out/losses.json").read_text()
-    begins_at(job, "out", tag="global_step1")
+    assert begins_at(job, "out", tag="global_step1") == 1
     assert (tmp_path / "out/losses.json").read_text() == unbroken
+    assert [prove(job, "out", step) for step in (1, 2)] == ["clean", "clean"]
+
+
+def test_a_report_only_restart_keeps_the_scripts_generators_and_is_proved(tmp_path, service):
+    job, again = job_with(tmp_path, service, DROPOUT, ranks=2), '{"tag": "global_step1"}'
+    job.train(tmp_path / "out", 1)
+    unbroken = (tmp_path / "out/losses.json").read_text()
+    job.train(tmp_path / "out", 1, ASKS=again, REPLAYAUDIT_REPORT_ONLY="1")
+    assert (tmp_path / "out/losses.json").read_text() != unbroken
+    assert [prove(job, "out", step) for step in (1, 2)] == ["clean", "clean"]

@@ -762,12 +762,12 @@ def test_objects_as_keys_of_hyperparameters_taint_nothing(tmp_path, service):
     assert [*job.grades.values()] == ["screened"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the key has another text in a copy")
-def test_and_such_a_run_can_be_proved(tmp_path, service):
+def test_a_run_with_an_object_as_a_key_is_proved(tmp_path, service):
     job = with_an_object_as_a_key(tmp_path, service)
     job.train(output := tmp_path / "out")
     order = {"REPLAYAUDIT_VERIFY": str(next(output.rglob("*.ckpt"))), "REPLAYAUDIT_HOST": "v{rank}"}
-    assert "which nothing proves" not in job.train(output, **order)[0].error
+    assert job.train(output, **order)[0].error == ""
+    assert [*job.grades.values()] == ["clean"]
 
 
 def test_a_proof_takes_such_arrays_for_what_they_are(tmp_path, service):

@@ -1,12 +1,9 @@
 """A Lightning script that saves its arguments among its hyperparameters."""
 
-import pytest
-
 from replayaudit.torch.replay.isolation import VERIFY_ONLY
 from tests.support.framework_jobs import EXAMPLES, Job, edited
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a proof compares hyperparameters")
 def test_a_run_that_saves_its_resume_argument_can_be_proved(tmp_path, service):
     """The last argument is what a shell makes of "$REPLAYAUDIT_RESUME" under `supervise`."""
     saves = 'self.save_hyperparameters({"resume": sys.argv[2]})\n        sizes ='

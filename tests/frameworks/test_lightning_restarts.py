@@ -128,3 +128,23 @@ def test_weights_alone_are_saved_only_once_their_update_is_checked(tmp_path, ser
     [ending, *_] = job.train(out, faults=[fault(4, "h0", output="any", buffer=".*sqrt.*")])
     assert ending.error.startswith("StoppedError")
     assert [each.name for each in out.rglob("*.ckpt")] == ["epoch=0-step=2.ckpt"]
+
+
+#: One rank gets SIGTERM, between the micro-batches of step 3.
+TERMINATED = """
+import signal
+
+class Terminated(lightning.Callback):
+    def on_train_batch_start(self, trainer, module, batch, index):
+        if (trainer.global_step, trainer.global_rank, index) == (2, 1, 0):
+            signal.raise_signal(signal.SIGTERM)
+
+lightning.seed_everything"""
+
+
+def test_sigterm_ends_all_ranks_between_steps_with_a_certified_save(tmp_path, service):
+    edits = {"lightning.seed_everything": TERMINATED, "save_last=True": "save_on_exception=True"}
+    edits["trainer.fit("] = "trainer.callbacks.append(Terminated())\ntrainer.fit("
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, SAVES_LAST | edits), ranks=2)
+    assert {each.error for each in job.train(tmp_path / "out")} == {""}
+    assert job.grades == {"epoch=0-step=2.ckpt": "screened", "epoch=1-step=3.ckpt": "screened"}

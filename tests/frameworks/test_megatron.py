@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import sys
 from functools import partial
 from pathlib import Path
 
@@ -135,16 +136,25 @@ def test_a_script_that_asks_for_a_tainted_checkpoint_gets_the_last_good_one(
     assert error.startswith("SetupError") and "the script must resume" in error
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the script can call `load`")
+def die_before_the_record():
+    write = Path.write_text
+    Path.write_text = lambda path, text: sys.exit(0) if path.name == "latest" else write(path, text)
+
+
 def test_a_job_restarts_though_its_script_has_no_record_of_a_save(tmp_path, service):
-    """As after a kill between its first save and its write of `latest`."""
-    job = Megatron(tmp_path, service, ranks=2)
+    """It is killed between its first save and its write of `latest`."""
+    job = Megatron(tmp_path, service, ranks=1)
+    job.prepare = die_before_the_record
     job.errors()
-    (job.output / "latest").unlink()
+    assert job.grades == {"iter_2": "screened"}
+    job.prepare = fill_padding
+    assert job.errors() == {""}
+    assert service.offer(job.run) == str(job.output / "iter_8")
+    assert list(job.output.glob("replayaudit-previous/*/iter_2/manifest.json"))
+
+    (job.output / "latest").unlink()  # That is no kill, and would cost all of the run.
     [error] = job.errors()
-    if error and "its own record of the latest" not in error:
-        pytest.fail(f"it does not say how to go on: {error}")
-    assert not error
+    assert "its own record of the latest" in error
 
 
 def test_a_sample_catches_what_the_alarms_missed_and_leaves_no_trace(tmp_path, service):

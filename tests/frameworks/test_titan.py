@@ -92,6 +92,13 @@ def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(job, 
     assert 0.5 < figures["audit_coverage"] <= 1
 
 
+def test_a_model_with_dropout_restarts_bit_for_bit(job):
+    job.config, job.ranks, recipe = "llama_with_dropout", 1, {"training.steps": 5}
+    assert job.errors(recipe) == job.errors(recipe | {"checkpointer.load_step": 3}) == {""}
+    [losses] = job.logged("loss_metrics/global_avg_loss").values()
+    assert len(losses) == 7 and losses[5:] == losses[3:5]
+
+
 def test_a_repair_leaves_no_trace(job, unaudited):
     assert job.errors(faults=[fault(5)], REPLAYAUDIT_ON_ERROR="repair") == {""}
     assert job.named == [("h1/cpu1", 5)]

@@ -75,12 +75,15 @@ def teach_gloo_premul_sum():
         )
 
 
-def patch():
+def stand_in_for_the_gpu():
     from torchtitan.tools import utils
 
     utils.device_type, utils.device_module = "cpu", Cpu()
     utils.get_local_device = lambda: torch.device("cpu")
 
+
+def patch():
+    stand_in_for_the_gpu()
     from torchtitan.models.common.attention import attention as kernels
 
     kernels.varlen_attn = attention
@@ -106,6 +109,13 @@ def llama_with_an_idle_weight():
         model.idle = model.config.norm.build()
 
     Decoder.__init__ = with_idle_weight
+    return llama()
+
+
+def llama_with_dropout():
+    from torchtitan.models.common.attention import attention as kernels
+
+    kernels.varlen_attn = lambda *args, **kwargs: F.dropout(attention(*args, **kwargs))
     return llama()
 
 

@@ -216,7 +216,7 @@ def test_a_corrupt_checkpoint_is_not_loaded_as_the_best_model(tmp_path, service)
     job, output = trainer_job(tmp_path, service, {"trainer.train()": BEST}), tmp_path / "out"
     assert job.train(output, True)[0].error.startswith("SetupError: the best model cannot be")
     assert not (output / "model.safetensors").exists()
-    assert job.train(output, False)[0].error == ""
+    assert job.train(output, False, REPLAYAUDIT_RESUME="recommended")[0].error == ""
     assert (output / "model.safetensors").exists()
 
 

@@ -169,7 +169,7 @@ def test_and_still_does_under_a_shared_service(tmp_path, service):
     assert "named and not repaired: h1/cpu1" in refusal and not done
     former = refusal.rpartition("--service ")[2]
     assert command("repair", "h1/cpu1", "--service", former, "--note", "mended").returncode == 0
-    assert train(tmp_path, **shared) == ("", [5, 6])
+    assert train(tmp_path, accept_doubtful=True, **shared) == ("", [5, 6])
 
 
 @pytest.mark.parametrize("choice", [{"on_error": "continue"}, {"report_only": True}], ids=str)

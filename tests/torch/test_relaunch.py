@@ -1,9 +1,12 @@
 """torchrun's restart of a job is told from its retry of another job of the same default name."""
 
+import pytest
+
 from replayaudit.torch.checkpoint import relaunch
-from tests.support.framework_jobs import Job
+from tests.frameworks.asking_jobs import LOOP
+from tests.support.framework_jobs import Job, fault
 from tests.torch.test_framework import SCRIPT
-from tests.torch.test_restarts import begins_at
+from tests.torch.test_restarts import begins_at, dissent
 
 
 def test_the_retry_of_a_new_experiment_that_failed_early_is_no_restart(tmp_path, monkeypatch):
@@ -54,3 +57,47 @@ def test_a_retry_after_a_save_that_was_cut_short_does_not_undo_a_rollback(tmp_pa
     assert begins_at(job, 3) == 2
     (tmp_path / "out/replayaudit/attempt-2-step-4").mkdir()
     assert begins_at(job, 3, SLURM_RESTART_COUNT="1") == 2
+
+
+@pytest.mark.parametrize("order", ["out/step-2", "from-scratch"])
+@pytest.mark.parametrize("by", ["a wrong step", "a wrong write"])
+def test_a_retry_whose_only_saves_are_tainted_does_not_undo_a_rollback(
+    tmp_path, service, order, by
+):
+    job, first = Job(tmp_path, service, SCRIPT, ranks=2), 2 * ("/" in order)
+    job.train(tmp_path / "out", 6)
+    job.env |= {"REPLAYAUDIT_RESUME": str(tmp_path / order) if first else order}
+    job.env |= {"SLURM_JOB_ID": "7", "REPLAYAUDIT_ON_ERROR": "continue"}
+    if by == "a wrong step":
+        job.train(tmp_path / "out", 4, faults=[fault(first + 1, output="weight_grad")])
+    else:
+        job.train(tmp_path / "out", 4, "wrong-write")
+        first = 2
+    assert job.grades["step-4"] == "tainted"
+    retry = {"SLURM_RESTART_COUNT": "1", "REPLAYAUDIT_ACCEPT_DOUBTFUL": "1"}
+    assert job.train(tmp_path / "out", 3, **retry)[0].error == ""
+    assert f'"first": {first},' in (tmp_path / "out/end.json").read_text()
+
+
+def test_a_retry_leaves_an_ordered_checkpoint_that_was_withdrawn_since(tmp_path, service):
+    job = Job(tmp_path, service, SCRIPT, ranks=1)
+    assert begins_at(job, 4) == 0
+    job.env |= {"REPLAYAUDIT_RESUME": str(tmp_path / "out/step-4"), "SLURM_JOB_ID": "7"}
+    assert begins_at(job, 6) == 4
+    dissent(job, tmp_path / "out/replayaudit", 3)
+    assert begins_at(job, 3, SLURM_RESTART_COUNT="1") == 2
+
+
+def test_a_retry_that_must_fall_back_still_takes_its_order_as_spent(tmp_path):
+    assert relaunch.first_use_of("order", tmp_path, {"agent": 0}, 1) == 1
+    assert [relaunch.first_use_of("order", tmp_path, {"agent": 1}, 2) for _ in range(2)] == [1, 1]
+
+
+def test_a_report_only_retry_goes_on_from_its_last_save_whatever_the_grade(tmp_path, service):
+    (tmp_path / "loop.py").write_text(LOOP.replace("steps(3)", "steps(int(sys.argv[2]))"))
+    job = Job(tmp_path, service, tmp_path / "loop.py", ranks=1)
+    job.env |= {"ASKS": "from-scratch", "SLURM_JOB_ID": "7", "REPLAYAUDIT_REPORT_ONLY": "1"}
+    job.train(tmp_path / "out", 2)
+    dissent(job, tmp_path / "out/replayaudit", 1)
+    job.train(tmp_path / "out", 3, SLURM_RESTART_COUNT="1")
+    assert [p.name for p in tmp_path.glob("out/replayaudit/attempt-2-*")] == ["attempt-2-step-3"]

@@ -24,7 +24,7 @@ from replayaudit.record.spool import Spool
 from replayaudit.replay.doubts import doubts_about
 from replayaudit.standin.torch_injector import TorchInjector
 from replayaudit.torch import Audit, FrameworkAudit, SetupError, StoppedError
-from replayaudit.torch.checkpoint import restart
+from replayaudit.torch.checkpoint import asking
 from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
 from tests.support.ranks import on_ranks, start_rank
 from tests.support.service import DOUBTFUL, spooled
@@ -75,16 +75,18 @@ def test_a_run_that_began_from_a_checkpoint_does_not_go_back_to_step_0(job, tmp_
 
 
 def answer_with(command):
-    restart.find_command = lambda: str(command)
+    asking.find_command = lambda: str(command)
 
 
 def test_a_stale_answer_is_not_taken(job):
-    begins_at(job, 2)
+    begins_at(job, 4)
     command = job.root / "cut-off"
     command.write_text(f"#!/bin/sh\necho {job.root}/out/step-2; echo out of date >&2; exit 5\n")
     command.chmod(0o755)
     job.prepare = partial(answer_with, command)
-    assert "out of date" in begins_at(job, 3)
+    assert begins_at(job, 5) == 4  # where an unbroken job would be
+    RunFolder(job.root / "out/replayaudit").note_withdrawn(Point(attempt=1, step=3), 1)
+    assert "out of date" in begins_at(job, 5)
 
 
 def fail_a_sample(folder, passed, failed):
@@ -498,7 +500,8 @@ def fail_as_the_phase_changes(rank, coordinator, root, way, resume):
     base.requires_grad_(False).eval()
     optimizer = torch.optim.AdamW((head if way == "a group" else net).parameters())
     chip = TorchInjector(root / "faults.json", f"h{rank}").working
-    audit = Audit(model, optimizer, run="r", folder=root / "run", resume=resume, inner_mode=chip)
+    how = {"resume": resume, "inner_mode": chip, "accept_doubtful": True}
+    audit = Audit(model, optimizer, run="r", folder=root / "run", **how)
     if resume:
         groups = len(optimizer.param_groups)
         return next(audit.steps(4)), groups, base[0].weight.requires_grad, base.training

@@ -61,7 +61,8 @@ trainer.train()""",
 PREEMPTED = """
 class Preempted(__import__("transformers").TrainerCallback):
     def on_optimizer_step(self, args, state, control, **_):
-        if (state.global_step, args.process_index) == (2, 1) and args.run_name == "preempted":
+        is_preempted = "PREEMPTED" in __import__("os").environ
+        if (state.global_step, args.process_index) == (2, 1) and is_preempted:
             [jit] = (each for each in trainer.callback_handler.callbacks if "JIT" in repr(each))
             jit.jit_manager.is_checkpoint_requested = True
 
@@ -72,7 +73,7 @@ trainer.train()"""
 def test_a_preempted_job_loses_no_step_and_its_checkpoint_is_proved(job):
     with_lines(job, PREEMPTED)
     given = {"enable_jit_checkpoint": True}
-    assert train(job, given | {"run_name": "preempted"}) == ""
+    assert train(job, given, PREEMPTED="1") == ""
     assert job.service.offer(job.run) == str(job.root / "out/checkpoint-3")
     assert prove(job, given, 3) == "clean"
     assert train(job, given) == train(job, given, "plain", audited=False) == ""
@@ -144,6 +145,17 @@ def test_a_best_model_of_the_run_before_is_checked_too(job):
     best = job.root / "out/checkpoint-6/model.safetensors"
     best.write_bytes(best.read_bytes()[:-2] + b"?!")
     assert "has changed since it was audited" in train(job, given | {"max_steps": 8}, "rotten")
+
+
+def test_a_best_model_that_is_in_doubt_is_loaded_only_if_that_is_accepted(job):
+    """The job goes on from a clean copy, whose proof did not compare the earlier checkpoint."""
+    with_lines(job, WORSENS)
+    job.ranks, given = 2, {"metric_for_best_model": "loss", "save_strategy": "epoch"}
+    assert train(job, given) == ""
+    assert "StoppedError" in prove(job, given | {"max_grad_norm": 1e-3}, 5)
+    assert prove(job, given, 5) == "clean"
+    assert "REPLAYAUDIT_ACCEPT_DOUBTFUL=1" in train(job, given)
+    assert train(job, given, REPLAYAUDIT_ACCEPT_DOUBTFUL="1") == ""
 
 
 SHRINKS = """

@@ -9,6 +9,7 @@ import sys
 import pytest
 
 from replayaudit.evidence_pb2 import Grade
+from replayaudit.record.folder import RunFolder
 from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
 from tests.support.service import spooled
 
@@ -62,6 +63,17 @@ def test_from_pretrained_brings_a_taint_to_trainer_and_to_a_loop_of_ones_own(run
     loop.script.write_text(OWN_LOOP)
     assert error(loop, "c", BASE=second.env["BASE"]) == ""
     assert (tmp_path / "c/grade").read_text() == str(Grade.tainted)
+
+
+def test_a_start_from_scratch_keeps_the_mark_on_its_own_runs_weights(runs, tmp_path):
+    job = runs[0]
+    job.ranks = 1
+    assert error(job, "a") == ""
+    RunFolder(tmp_path / "a/replayaudit").note_doubtful(1, 1)
+    job.env |= {"BASE": str(tmp_path / "a/checkpoint-3"), "REPLAYAUDIT_RESUME": "from-scratch"}
+    assert "REPLAYAUDIT_ACCEPT_DOUBTFUL=1" in error(job, "a")
+    assert error(job, "a", REPLAYAUDIT_ACCEPT_DOUBTFUL="1") == ""
+    assert job.grades["checkpoint-3"] == "tainted"
 
 
 def test_unproved_weights_are_not_proved_and_a_later_doubt_follows_them(runs, tmp_path):

@@ -64,6 +64,7 @@ class LlamaWorker(BaseWorker):
         else:
             options = {**vars(self.settings()), "resume": self.host.resume}
             options |= {"check_data": False}  # A drill may roll back to other data on purpose.
+            options |= {"accept_doubtful": True}  # So does the drill that has chosen the path.
             options |= {"screen": config.level} if config.level else {}
             options |= {"screen": None} if config.audit == "replay" else {}
             trainer = Audit(

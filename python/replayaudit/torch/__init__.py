@@ -23,7 +23,7 @@ from replayaudit.torch import uploads
 from replayaudit.torch.audit import Audit
 from replayaudit.torch.check.coverage import Coverage
 from replayaudit.torch.check.levels import Level
-from replayaudit.torch.checkpoint import loaders
+from replayaudit.torch.checkpoint import bare_files, loaders
 from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.checkpoint.state import Variables
 from replayaudit.torch.framework import FrameworkAudit
@@ -48,5 +48,6 @@ __all__ = [
 
 isolate(may_restart=True)  # A script may open its log before it makes its `Audit`.
 loaders.follow()
+bare_files.follow()
 uploads.guard()
 spare_gloo_at_exit()

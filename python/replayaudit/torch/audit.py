@@ -28,7 +28,7 @@ from replayaudit.paths import stray_among, url_among
 from replayaudit.replay.inquest import Finding
 from replayaudit.torch import leaving, preflight
 from replayaudit.torch.check.fingerprint import local
-from replayaudit.torch.checkpoint import layouts, restart, saving
+from replayaudit.torch.checkpoint import layouts, outage, restart, saving
 from replayaudit.torch.checkpoint.objects import whole_fingerprint
 from replayaudit.torch.checkpoint.state import (
     fingerprints_of,
@@ -36,6 +36,7 @@ from replayaudit.torch.checkpoint.state import (
     leaves_of,
     resolved,
 )
+from replayaudit.torch.checkpoint.vetting import Use, vet
 from replayaudit.torch.internals import StepWatcher
 from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.replay.proof_folder import ProofFolder
@@ -132,6 +133,8 @@ class Audit(StepAudit):
         self._further = weakref.WeakKeyDictionary[Optimizer, bool]()
         #: Those of them that began this step with state which a restart would lose.
         self._unsaved: list[Optimizer] = []
+        #: The best grade that the checkpoint to resume from lets the job keep.
+        self._best_grade = Grade.clean
         #: The random state of the checkpoint that was loaded, if any.
         self._loaded_rng_state: dict[str, Any] = {}
         if not self.failure:
@@ -367,8 +370,8 @@ class Audit(StepAudit):
         world, settings = self._world, self._settings
         if not settings.verify:
             path = saving.resume(world, self._state, self._resume_point)
-            if path and restart.taints(world, settings, path):
-                world.lineage.grade = Grade.tainted
+            world.lineage.grade = min(world.lineage.grade, self._best_grade)
+            outage.note(world, settings, path)
             return path
         self._proof_folder = ProofFolder(world, Path(settings.verify).resolve())
         self._proof = proof = Proof(world, self._proof_folder, self._setup)
@@ -413,8 +416,11 @@ class Audit(StepAudit):
             world, SECOND_MODEL, when=earlier and earlier() is not self._state.modules[-1]
         )
         if settings.report_only and not restart.is_ordered(settings):
-            return restart.newest(world)
-        return restart.choose(world, settings)
+            path, use = restart.newest(world), Use.CHOSEN
+        else:
+            path, use = restart.choose(world, settings)
+        self._best_grade = vet(world, settings, path, use) if path else Grade.clean
+        return path
 
     def _checkpoint_if_due(self, step: int) -> None:
         if not self._may_go_on("a checkpoint", "between steps"):

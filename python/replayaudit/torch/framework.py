@@ -23,10 +23,20 @@ from replayaudit.record import checkpoint
 from replayaudit.record.files import same_place, write_file
 from replayaudit.record.folder import led_to
 from replayaudit.torch.check.fingerprint import local
-from replayaudit.torch.checkpoint import failures, foreign, ownership, relaunch, restart
+from replayaudit.torch.checkpoint import (
+    experiments,
+    failures,
+    foreign,
+    outage,
+    ownership,
+    relaunch,
+    restart,
+)
 from replayaudit.torch.checkpoint.fallback import first_undamaged
 from replayaudit.torch.checkpoint.foreign import Framework, Pending
-from replayaudit.torch.checkpoint.keeping import Keeper, hash_origin
+from replayaudit.torch.checkpoint.generators import Generators
+from replayaudit.torch.checkpoint.keeping import Keeper
+from replayaudit.torch.checkpoint.vetting import Use, vet
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import SetupError, refuse
 from replayaudit.torch.replay import private_files, step_log
@@ -37,6 +47,11 @@ _SECOND_FIT = (
     "this process has trained before, and its next model would be replaced by a checkpoint of that "
     "training. Give each model an output folder of its own, and set neither REPLAYAUDIT_RESUME nor "
     "REPLAYAUDIT_FOLDER. To go on with the same model, have the script ask for its checkpoint"
+)
+_NOT_OF_THIS_RUN = (
+    "{} was not audited as part of this run, which has begun. To begin from it, use a new output "
+    "folder. To go on with this run, set REPLAYAUDIT_RESUME to the path that `replayaudit resume "
+    "--accept best` gives"
 )
 #: A key of `StepLog.setup` if the process had trained in the same folder before step 0.
 _LATER_PHASE = "a later phase"
@@ -84,9 +99,13 @@ class FrameworkAudit(StepAudit):
         #: Whether a person has named the checkpoint that the job resumes from.
         self._was_given = False
         self._resumed: Path | None = None
+        #: How that checkpoint came to be chosen, and the best grade that it lets the job keep.
+        self._use, self._best_grade = Use.NAMED, Grade.clean
         #: Whether this is a verifier that has found its target to be right. `finish` certifies it.
         self.has_matched = False
         self._pending: list[Pending] = []
+        self._generators: Generators | None = None
+        self._command: experiments.Command | None = None
         self._written: tuple[Path, int] | None = None
         #: The step of the last save, and how many saves that step has had.
         self._saves = 0, 0
@@ -195,6 +214,9 @@ class FrameworkAudit(StepAudit):
             self._resumed = first_undamaged(
                 world, lambda: self._choose(asked, newest), damage_in, foreign.sidecar_folder
             )
+            if self._resumed and not self.verifying:
+                refuse(world, foreign.as_rank_0_sees(world, self._why_not_to_adopt))
+                self._best_grade = vet(world, self._settings, self._resumed, self._use)
         return self._resumed
 
     def start(
@@ -222,6 +244,9 @@ class FrameworkAudit(StepAudit):
         """
         if not self._has_chosen:
             missed = self.resume_point()
+            if missed and self.any_rank(self._framework.may_begin_again()):
+                log.warning("replayaudit: beginning again, as the script never noted %s", missed)
+                missed, self._resumed, self._best_grade = None, None, Grade.clean
             problem = (
                 f"the script must resume, from {missed}, but it has loaded nothing. Have it load, "
                 "as by naming that checkpoint in its own record of the latest. Or set "
@@ -246,7 +271,6 @@ class FrameworkAudit(StepAudit):
                 self._setup[foreign.LENGTH] = self._keeper.length = self._framework.length
             unseen = f"the framework has resumed after step {step} without the audit. {restart.HOW}"
             refuse(world, unseen, when=bool(step and not path and not self.report_only))
-            tainted = path and not self._proof and restart.taints(world, self._settings, path)
             if path and foreign.has_manifest(world, path):
                 world.lineage = self._lineage_of(path, step)
                 name = world.folder.checkpoint_path(world.lineage.attempt, step).name
@@ -255,11 +279,15 @@ class FrameworkAudit(StepAudit):
                 world.lineage, name = cut, world.folder.checkpoint_path(cut.attempt, step).name
             elif path or step:
                 self._adopt(path, step)
-            if tainted:
-                world.lineage.grade = Grade.tainted
+            world.lineage.grade = min(world.lineage.grade, self._best_grade)
             self._first_step = step
+            outage.note(world, self._settings, path)
             if self._framework.guessed_folder and world.rank == 0 and not self._proof:
                 relaunch.note_start(world.folder.path, self._agents)
+            if self._command:
+                experiments.note(world.folder.path, self._command, self._agents, bool(name))
+            if not self._framework.saves_random_state:
+                self._keep_generators(name)
             # A script may resume from a checkpoint, and take only its weights.
             self._start(name, [*weights_from, path] if path and not name else weights_from)
             self._stepper.rescue = self._rescue
@@ -323,7 +351,17 @@ class FrameworkAudit(StepAudit):
         """As `StepAudit.begin_step`."""
         if self.has_matched:
             self.finish()
+        if self._generators and not self.failure:
+            with self._auditing():
+                self._generators.begin_step()
         super().begin_step()
+
+    def _keep_generators(self, loaded: str) -> None:
+        self._generators = Generators(self._world, self._state)
+        if loaded:
+            proof = self._proof if self.run_was_restarted_here else None
+            runs = proof.at(self._first_step + 1)[0].setup if proof else {}
+            self._generators.load(loaded, self._setup, None if self.report_only else runs)
 
     def _begin_micro_batch(self, function: Callable[..., Any] | None, call: Any) -> None:
         self._compare_as_a_rescue()
@@ -492,26 +530,23 @@ class FrameworkAudit(StepAudit):
         with self._auditing():
             world, path = self._world, Path(path).resolve()
             self._certify(wait=True)
-            if not foreign.has_manifest(world, path):
-                # What was written before the audit began is taken as given.
-                if foreign.earlier_grade(world, path) == Grade.tainted or not self._keeper.origin():
-                    return f"{path} was not audited as part of this run"
-                try:
-                    hash_origin(world, path)
-                    marked = restart.taints(world, self._settings, path) and self.report_only
-                except SetupError as error:
-                    return str(error)
+            is_own = foreign.has_manifest(world, path)
+            # What was written before the audit began is taken as given.
+            if not is_own and (
+                foreign.earlier_grade(world, path) == Grade.tainted or not self._keeper.origin()
+            ):
+                return f"{path} was not audited as part of this run"
+            try:
+                grade = vet(world, self._settings, path, Use.RESULT)
+            except SetupError as error:
+                return str(error)
+            if not is_own:
+                marked = grade == Grade.tainted and self.report_only
                 return f"the run that wrote {path} does not trust it" if marked else ""
-            if foreign.find_damage(world, path):
-                return f"{path} does not hold the state that the ranks verified"
             saved, job = checkpoint.read_lineage(foreign.sidecar_folder(path)), world.lineage
             forgotten = len(job.ancestors) == rendezvous.MAX_ANCESTORS
             if not (led_to(saved, job) or (forgotten and saved.attempt < job.ancestors[0].attempt)):
                 return f"{path} is of an attempt that this job does not go on from"
-            # The job's own state is in any doubt that this is in.
-            foreign.as_rank_0_sees(
-                world, lambda: restart.objection(world, self._settings, path, insists=True)
-            )
         return ""
 
     def end_step(self) -> None:
@@ -579,7 +614,8 @@ class FrameworkAudit(StepAudit):
             return self._copy.start
         world, ordered = self._world, restart.is_ordered(settings)
         guarded, folder = not (ordered or settings.report_only), settings.folder.resolve()
-        self._agents = relaunch.agents_of(world) if self._framework.guessed_folder else {}
+        self._agents = relaunch.agents_of(world)
+        self._command = self._framework.command() if world.rank == 0 else None
         if guarded and not asked:
             again = folder in self._taken_before and world.rank == 0
             refuse(world, _SECOND_FIT if again and restart.has_checkpoints(world) else "")
@@ -588,7 +624,7 @@ class FrameworkAudit(StepAudit):
             refuse(world, unsettled)
         origin = self._keeper.origin() if world.rank == 0 and world.folder.has_begun() else None
         began_from = origin[1] if origin and origin[1].is_absolute() else None
-        path = restart.choose(world, settings, asked, newest, began_from)
+        path, self._use = restart.choose(world, settings, asked, newest, began_from)
         homes, other = self._framework.saves_in() if world.rank == 0 else None, ""
         if homes is not None:
             unasked = None if path in (asked, began_from) else path
@@ -597,6 +633,9 @@ class FrameworkAudit(StepAudit):
             if guessed and path and not self._told_to_resume and self._framework.looks_new():
                 other = other or relaunch.objection(world.folder.path, self._agents)
         refuse(world, other)
+        is_meant = asked or self._told_to_resume or self._framework.asks_to_resume()
+        if guarded and path and not is_meant:
+            refuse(world, foreign.as_rank_0_sees(world, self._other_command))
         self._was_given = ordered or (path == asked and newest is False)
         if path and ordered:
             refuse(world, _SECOND_FIT if path != asked and path in self._taken_before else "")
@@ -609,6 +648,10 @@ class FrameworkAudit(StepAudit):
             refuse(world, problem if found else "")
         FrameworkAudit._taken |= {folder, path}
         return path
+
+    def _other_command(self) -> str:
+        command, folder = self._command, self._world.folder.path
+        return experiments.objection(folder, command, self._agents) if command else ""
 
     def _existing(self, failed: Path | None) -> Path | None:
         """Earlier training in the job's way. `failed` is a failed save that it asked to load."""
@@ -648,6 +691,17 @@ class FrameworkAudit(StepAudit):
             refuse(world, f"only some ranks have loaded {key} as it is in {path}; start again")
         return lineage
 
+    def _why_not_to_adopt(self) -> str:
+        """As `_adopt` will, but before the framework has loaded anything. It is for rank 0."""
+        world, path = self._world, self._resumed
+        if not path or self.report_only or not world.folder.has_begun():
+            return ""
+        with contextlib.suppress(ValueError):  # `find_damage` has dealt with that.
+            origin, run = self._keeper.origin(), ownership.manifest_of(path).get("run")
+            if run != foreign.run_of(world) and not (origin and same_place(origin[1], path)):
+                return _NOT_OF_THIS_RUN.format(path)
+        return ""
+
     def _adopt(self, path: Path | None, step: int) -> None:
         """Starts from a checkpoint that the audit has no manifest for.
 
@@ -661,8 +715,7 @@ class FrameworkAudit(StepAudit):
             origin = self._keeper.origin()
             known = bool(origin and origin[0] == step and same_place(origin[1], str(path)))
         known = bool(world.side_channel.all_reduce(b"y" * known))
-        unknown = f"{path} was not audited as part of this run, which has begun. {restart.HOW}"
-        refuse(world, "" if known or self.report_only else unknown)
+        refuse(world, _NOT_OF_THIS_RUN.format(path), when=not (known or self.report_only))
         world.lineage.step = step
         # `clean` would say that every step before it had passed its audit.
         grade = min(Grade.screened, foreign.earlier_grade(world, path)) if known else Grade.tainted
@@ -694,6 +747,9 @@ class FrameworkAudit(StepAudit):
             if not stepper.manager.save():
                 pending.problem = "the state is not as it was verified"
         self._written = pending.path, world.lineage.step
+        if self._generators:
+            point = world.lineage.attempt, world.lineage.step
+            self._generators.save(world.folder.checkpoint_path(*point).name)
         pending.lineage = copy.deepcopy(world.lineage)
         with self._stepper.held.reading():
             self._expect(pending, contents)
@@ -761,6 +817,8 @@ class FrameworkAudit(StepAudit):
                 self._keeper.note_good(pending.path)
                 if world.rank == 0:
                     self._keeper.prune(beside=pending.path)
+            elif pending.lineage.grade == Grade.tainted:
+                outage.forget(world)
 
     def _suspects(self, pending: Pending) -> list[int]:
         """The ranks that may have written wrong values into a checkpoint. All ranks call it."""

@@ -35,7 +35,7 @@ from replayaudit.torch import internals, preflight, stopping
 from replayaudit.torch.check import known_answers
 from replayaudit.torch.check.coverage import Coverage
 from replayaudit.torch.check.levels import level_of
-from replayaudit.torch.checkpoint import buckets, exports, restart, weights
+from replayaudit.torch.checkpoint import bare_files, buckets, exports, outage, restart, weights
 from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.group import GlooGroup, patience_s
 from replayaudit.torch.replay import private_files
@@ -496,6 +496,8 @@ class StepAudit:
         if isinstance(error, StoppedError):
             stopping.hide_traceback(error)
         if isinstance(error, StoppedError) and self._joined:
+            if not self._settings.verify:
+                outage.forget(self._world)
             chips = {c.serial: c for c in self._world.roster.chips if c.name in error.convicted}
             if chips and not self._proof:
                 error.add_note(self._stepper.advice(chips))
@@ -535,6 +537,7 @@ class StepAudit:
             self._service.stop()
             self._service = None
         StepAudit.active = [each for each in StepAudit.active if each is not self]
+        bare_files.forget_last_read()
         self._leave_view()
 
     def _end_unless_crashed(self) -> None:

@@ -82,7 +82,8 @@ class Run:
         return self._start("h", None)
 
     def train(self, hosts="h", resume=None):
-        return self._start(hosts, {"resume": resume and self.root / "run" / resume})
+        path = resume and self.root / "run" / resume
+        return self._start(hosts, {"resume": path, "accept_doubtful": bool(path)})
 
     def verify(self, checkpoint, hosts="v"):
         return self._start(hosts, {"verify": str(self.root / "run" / checkpoint)})

@@ -73,6 +73,8 @@ class _Masters(torch.optim.Optimizer):
         zero = engine.optimizer
         if engine.zero_optimization_partition_weights():
             super().__init__(zero.fp32_partitioned_groups_flat, {})
+        elif _sums_in_float32(engine):
+            super().__init__(zero.fp32_groups_flat_partition, {})
         else:
             super().__init__(zero.single_partition_of_fp32_groups, {})
         self.state = zero.optimizer.state
@@ -88,7 +90,7 @@ class AuditedEngine(Framework):
     """
 
     audit: FrameworkAudit
-    verifiable = True
+    verifiable, saves_random_state = True, False
     compared_files = "*mp_rank_*_model_states.pt", "*mp_rank_*_optim_states.pt"
 
     def __init__(self, engine: Any, options: dict[str, Any]) -> None:
@@ -141,7 +143,8 @@ class AuditedEngine(Framework):
         gathered.
         """
         engine = self._engine
-        held = [engine.optimizer.averaged_gradients] if self._in_step else []
+        sums = "fp32_groups_gradients_flat" if _sums_in_float32(engine) else "averaged_gradients"
+        held = [getattr(engine.optimizer, sums)] if self._in_step else []
         if engine.zero_optimization_partition_weights():
             held += [engine.optimizer.grad_partitions_flat_buffer] if self._in_step else []
             held += [each.data for each in engine.optimizer.persistent_parameters]
@@ -287,11 +290,14 @@ class AuditedEngine(Framework):
         parallel = engine.pipeline_parallelism or engine.has_moe_layers or engine.mpu
         if offloads or parallel or not engine.zero_optimization():
             return "DeepSpeed can be audited only under plain ZeRO 1 to 3, without offloading"
-        if not hasattr(engine.optimizer, "averaged_gradients"):
-            return "ZeRO 1 cannot be audited with grad_accum_dtype fp32; use ZeRO 2"
         if engine.checkpoint_engine.is_decoupled() or not engine.managed_gradient_accumulation():
             return "DeepSpeed must count the micro-batches itself, and write checkpoints at once"
         return ""
+
+
+def _sums_in_float32(engine: Any) -> bool:
+    """For that, ZeRO 1 in bfloat16 has an optimizer of another class."""
+    return hasattr(engine.optimizer, "fp32_groups_gradients_flat")
 
 
 def _classes() -> list[Any]:

@@ -20,8 +20,14 @@ import torch
 from replayaudit.paths import url_among
 from replayaudit.record.files import same_place
 from replayaudit.torch import adapters
-from replayaudit.torch.adapters import lightning_plateaus, lightning_random, lightning_scores
+from replayaudit.torch.adapters import (
+    lightning_plateaus,
+    lightning_random,
+    lightning_scores,
+    lightning_settings,
+)
 from replayaudit.torch.checkpoint import foreign
+from replayaudit.torch.checkpoint.experiments import Command
 from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.checkpoint.formats import read_torch
 from replayaudit.torch.checkpoint.loaders import note_source
@@ -149,6 +155,7 @@ class AuditedFit(Framework):
         self._pending: foreign.Pending | None = None
         #: Whether Slurm has sent this rank its warning, and what then saves and requeues the job.
         self._is_warned, self._requeue = False, trainer._signal_connector._slurm_sigusr_handler_fn
+        self._is_terminated = False
 
     @contextlib.contextmanager
     def wrapping(self) -> Iterator[None]:
@@ -169,6 +176,8 @@ class AuditedFit(Framework):
             (trainer.strategy, "remove_checkpoint", self._remove),
             (trainer._logger_connector, "log_metrics", self._log),
             (trainer._signal_connector, "_slurm_sigusr_handler_fn", self._defer),
+            (trainer._signal_connector, "_sigterm_notifier_fn", self._defer_sigterm),
+            (epoch.val_loop, "run", self._validate),
         ]
         with contextlib.ExitStack() as self._stack:
             for owner, name, wrapper in wrappers:
@@ -201,11 +210,12 @@ class AuditedFit(Framework):
             found[_HOOKS_RNG] = found["rng"]
         if self.audit.verifying:
             found.pop(lightning_scores.KEY, None)
-            found |= self._scores.compare(saved)
+            found = lightning_settings.comparable(found) | self._scores.compare(saved)
         return found | {"rng": lightning_random.saved_for(saved, rank)}
 
     def remainder(self) -> Mapping[str, Any]:
         whole = _training_state(self._trainer._checkpoint_connector.dump_checkpoint(False))
+        whole = lightning_settings.comparable(whole)
         states = lightning_random.current(self._trainer.strategy.root_device)
         mine = {f"rng.{name}": each for name, each in states.items() if name in self._provable}
         return (
@@ -239,6 +249,17 @@ class AuditedFit(Framework):
         folders = (getattr(each, "dirpath", "") for each in trainer.checkpoint_callbacks)
         parts = [re.split(f"/(?:{versions})(?=/|$)", str(each)) for each in folders if each]
         return [Path(place) for each in parts for place in (each[0], "".join(each))]
+
+    def command(self) -> Command:
+        trainer = self._trainer
+        hyperparameters = trainer.lightning_module.hparams_initial
+        given = hyperparameters.items() if isinstance(hyperparameters, dict) else ()
+        settings = sorted((k, v) for k, v in given if isinstance(k, str) and isinstance(v, float))
+        lengths = trainer.max_steps, trainer.max_epochs
+        return Command.here(trainer.default_root_dir, settings, lengths)
+
+    def asks_to_resume(self) -> bool:
+        return self._asked_to_resume
 
     def looks_new(self) -> bool:
         """Lightning's loggers take a new version, and so a new folder, at every start."""
@@ -414,6 +435,24 @@ class AuditedFit(Framework):
             self._end_proof()
             self.audit.begin_step()
         advance(*args)
+        self._pass_on_sigterm()
+
+    def _validate(self, run: Callable[[], Any]) -> Any:
+        results = run()
+        if self._trainer.validating:  # and not in the sanity check
+            self._pass_on_sigterm()
+        return results
+
+    def _defer_sigterm(self, notify: Callable[..., None], *args: Any) -> None:
+        """Lightning's handler broadcasts, at whatever point the signal finds each rank."""
+        if self.audit.failure and self.audit.report_only:
+            return notify(*args)
+        self._is_terminated = True
+
+    def _pass_on_sigterm(self) -> None:
+        """Between steps, all ranks tell Lightning of it, which then ends the job in its own way."""
+        if not self._in_step and self.audit.any_rank(self._is_terminated):
+            self._trainer._signal_connector.received_sigterm = True
 
     def _defer(self, requeue: Callable[..., None], *args: Any) -> None:
         """Another rank may be in one of the audit's collectives, where it handles no signal."""

@@ -21,6 +21,7 @@ import torch.distributed as dist
 from torch import nn
 
 from replayaudit.record import checkpoint
+from replayaudit.record.files import write_file
 from replayaudit.torch import adapters
 from replayaudit.torch.checkpoint import formats, keeping
 from replayaudit.torch.checkpoint.foreign import Framework
@@ -31,6 +32,9 @@ _SCRATCH = "._scale", "._scale_one", ".found_inf", "._dummy_overflow_buf"
 _SCHEDULES = "no_pipelining", "pipelining_without_interleaving", "pipelining_with_interleaving"
 #: The forward-backward function's arguments that go with a batch to another replica.
 _SIZES = "num_microbatches", "seq_length", "micro_batch_size", "decoder_seq_length"
+#: This file is in the audit's folder from a run's first save until the script is seen to go on. If
+#: the job is killed meanwhile, the script may have no record of that save.
+_FIRST_SAVE = "in-first-save"
 
 
 def _core(name: str) -> Any:
@@ -66,7 +70,7 @@ class AuditedLoop(Framework):
     """Has a wrapper for each function in `install`. They do nothing until the optimizer is made."""
 
     audit: FrameworkAudit
-    verifiable = True
+    verifiable, saves_random_state = True, False
     compared_files = ".metadata", "*.distcp", "common.pt", "metadata.json"
 
     def __init__(self, options: dict[str, Any]) -> None:
@@ -79,6 +83,7 @@ class AuditedLoop(Framework):
         self._weights_from: list[Any] = []
         self._started = self._in_step = False
         self._zeroed = True
+        self._has_saved, self._may_have_note = False, True
 
     def contents(self) -> Mapping[str, Any]:
         """Every replica lists its own copy, so all of them are compared with the files."""
@@ -119,6 +124,9 @@ class AuditedLoop(Framework):
         otherwise = ".linear_fc1." in name or ".shard_float16_groups." in name
         return otherwise or name.endswith((".step", *_SCRATCH))
 
+    def may_begin_again(self) -> bool:
+        return dist.get_rank() == 0 and self._note.exists()
+
     def get_megatron_optimizer(self, make: Callable[..., Any], **call: Any) -> Any:
         optimizer = make(**call)
         if self._optimizer:
@@ -126,7 +134,9 @@ class AuditedLoop(Framework):
             return optimizer
         self._optimizer, self._models = optimizer, call["model_chunks"]
         device = next(self._models[0].parameters()).device
-        self.audit = FrameworkAudit(self, device, **adapters.with_defaults(self._options, "."))
+        options = adapters.with_defaults(self._options, ".")
+        self._note = Path(options["folder"]).absolute() / _FIRST_SAVE
+        self.audit = FrameworkAudit(self, device, **options)
         atexit.register(self.audit.close)
         self.audit.refuse(self._unsupported())
         optimizer.step = functools.partial(self.step, optimizer.step)
@@ -142,6 +152,7 @@ class AuditedLoop(Framework):
         if not self._optimizer or call.get("forward_only"):
             return run(**call)
         self._start()
+        self._end_first_save()
         audit, given = self.audit, call["data_iterator"]
         call["data_iterator"] = self._drawing(given)
         if not self._sums_gradients():  # The script will, so the step cannot be run again.
@@ -204,6 +215,7 @@ class AuditedLoop(Framework):
         # The files are read back at once, so they are written at once too.
         later = call.pop("async_sharded_save", False)
         self._start()
+        self._begin_first_save()
         self._to_save = call["sharded_state_dict"]
         with self.audit.saving(call["checkpoint_dir"]):
             self._to_save = {}
@@ -216,8 +228,22 @@ class AuditedLoop(Framework):
         """Finishes the audit. This call is the only sign that training has ended normally."""
         ends = call.get("group") is None and not (self._in_step or sys.exception())
         if self._started and ends:
+            self._end_first_save()
             self.audit.finish()
         destroy(**call)
+
+    def _begin_first_save(self) -> None:
+        is_first, self._has_saved = not self._has_saved and self._loaded_step is None, True
+        if is_first and dist.get_rank() == 0 and not self.audit.verifying:
+            with contextlib.suppress(OSError):  # A restart after such a kill is then refused.
+                write_file(self._note, b"")
+            self._may_have_note = True
+
+    def _end_first_save(self) -> None:
+        if self._may_have_note and dist.get_rank() == 0 and not self.audit.verifying:
+            with contextlib.suppress(OSError):
+                self._note.unlink(missing_ok=True)
+                self._may_have_note = False
 
     def _sums_gradients(self) -> bool:
         """Whether the forward-backward function ends by summing the gradients over the replicas."""

@@ -29,6 +29,7 @@ from replayaudit.torch import adapters
 from replayaudit.torch.adapters import trainer_preemption
 from replayaudit.torch.check.fingerprint import local
 from replayaudit.torch.checkpoint import ownership
+from replayaudit.torch.checkpoint.experiments import Command
 from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.checkpoint.formats import read_distributed, read_torch
 from replayaudit.torch.checkpoint.state import fingerprint_of, first_difference
@@ -145,6 +146,11 @@ class AuditedTrainer(Framework):
         output = Path(self._args.output_dir)
         last = _find_last(output) if output.is_dir() else None
         return Path(last) if last else None
+
+    def command(self) -> Command:
+        args = self._args
+        settings = args.learning_rate, args.weight_decay, args.seed, args.data_seed
+        return Command.here(args.output_dir, settings, (args.max_steps, args.num_train_epochs))
 
     def contents(self) -> Mapping[str, Any]:
         trainer = self._trainer
@@ -449,7 +455,8 @@ class AuditedTrainer(Framework):
         if problem and not self.audit.report_only:
             raise SetupError(
                 f"the best model cannot be loaded: {problem}. Start the job again, and if that "
-                "ends the same way, turn off load_best_model_at_end"
+                "ends the same way, turn off load_best_model_at_end, and set "
+                "REPLAYAUDIT_RESUME=recommended"
             )
         if problem:
             logging.getLogger("replayaudit").error("THE BEST MODEL IS NOT SOUND: %s", problem)

@@ -11,7 +11,8 @@ the ranks verified. The modules, in the order to read them:
    failures.py acts on a checkpoint of either kind that does not read back.
 4. shared.py: the vote, before each checkpoint, on small values such as a learning rate.
 5. restart.py: which checkpoint to resume from. buckets.py keeps DDP's rounding across a restart.
-   relaunch.py tells a scheduler's restart from a new experiment.
+   relaunch.py tells a scheduler's restart from a new experiment. vetting.py says whether any
+   checkpoint may be used. asking.py asks the service, and outage.py does without it.
 6. weights.py: what a job inherits with another run's weights. loaders.py notes where they are from.
    exports.py links a final model to its run.
 """

@@ -8,23 +8,27 @@ import contextlib
 import copy
 import functools
 import logging
+import os
 import weakref
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
-from torch import nn
+import torch
+from torch import Tensor, nn
 
 from replayaudit.evidence_pb2 import Grade, Lineage
 from replayaudit.group.world import World
 from replayaudit.record import checkpoint
-from replayaudit.record.files import write_file
+from replayaudit.record.files import files_in, is_there, write_file
 from replayaudit.torch.checkpoint import ownership
 from replayaudit.torch.replay.proof_folder import finished_copies
 
 #: A folder that holds the note, which has the form of a manifest.
 NOTE = "replayaudit-weights"
 _WEIGHTS = "*.safetensors", "*.distcp", "pytorch_model.bin"
+#: For bare_files.py: where a run keeps their notes, and the attribute that names its folder.
+_FILES, _ATTRIBUTE = "exports", "user.replayaudit.folder"
 
 
 class Exports:
@@ -35,6 +39,8 @@ class Exports:
         #: Whether the weights may hold an error that the lineage does not show.
         self.is_spoiled = False
         self._is_paused = False
+        #: Those of the model's weights.
+        self.shapes = set[torch.Size]()
         #: The grade of the step whose update is not verified yet, and the notes written since.
         self._open: Grade | None = None
         self._unverified: dict[Path, tuple[Lineage, list[str]]] = {}
@@ -44,11 +50,11 @@ class Exports:
 
     def doubt_update(self) -> None:
         """Taints what was saved of it. Neither a repair nor a later proof reaches those files."""
-        for path, (lineage, digests) in self._unverified.items():
+        for notes, (lineage, digests) in self._unverified.copy().items():
             lineage.grade = Grade.tainted
-            with _logging_failure(path):
-                if (ownership.sidecar_folder(path) / NOTE).exists():
-                    self._write(path, lineage, digests)
+            with _logging_failure(notes):
+                if notes.exists():
+                    self._write(notes, lineage, digests)
 
     def end_update(self) -> None:
         self._open = None
@@ -66,29 +72,47 @@ class Exports:
     def follow(self, modules: Iterable[nn.Module]) -> None:
         """Has `save_pretrained` leave the note. Each part does, in case an adapter is merged."""
         for each in modules:
+            _followed[each] = self
+            self.shapes |= {weight.shape for weight in _weights_of(each)}
             if owners := [kind for kind in type(each).__mro__ if "save_pretrained" in vars(kind)]:
-                _followed[each] = self
                 _wrap(owners[0])
+
+    @property
+    def is_noting(self) -> bool:
+        return bool(self._world) and not self._is_paused
 
     def note(self, path: Path | str) -> None:
         """Says which state the weights at `path` were taken from. Only rank 0 need call it."""
-        if not (world := self._world) or world.rank or self._is_paused:
+        if not self._world or self._world.rank or self._is_paused:
             return
-        lineage, path = copy.deepcopy(world.lineage), Path(path)
+        with _logging_failure(path := Path(path).absolute()):
+            if not ownership.is_audited(path) and (digests := sorted(_digests(path))):
+                self._note_in(ownership.sidecar_folder(path) / NOTE, digests)
+
+    def note_file(self, path: Path) -> None:
+        """As `note`, for a file that this rank's script has saved by itself. See bare_files.py."""
+        assert self._world
+        with _logging_failure(path):
+            if path.is_file() and (self._world.lineage.step or self._open is not None):
+                folder, digest = self._world.folder.path, ownership.digest_of(path)
+                self._note_in(folder / _FILES / str(path.stat().st_size) / digest / NOTE, [digest])
+                with contextlib.suppress(OSError):
+                    os.setxattr(path, _ATTRIBUTE, os.fsencode(folder))
+
+    def _note_in(self, notes: Path, digests: list[str]) -> None:
+        assert self._world
+        world, lineage = self._world, copy.deepcopy(self._world.lineage)
         lineage.grade = Grade.tainted if self.is_spoiled else min(lineage.grade, Grade.screened)
         if self._open is not None:
             lineage.step, lineage.grade = world.step, min(lineage.grade, self._open)
-        with _logging_failure(path):
-            if not ownership.is_audited(path) and (digests := sorted(_digests(path))):
-                self._write(path, lineage, digests)
-                if self._open is not None:
-                    self._unverified[path.absolute()] = lineage, digests
+            self._unverified[notes] = lineage, digests
+        self._write(notes, lineage, digests)
 
-    def _write(self, path: Path, lineage: Lineage, digests: list[str]) -> None:
+    def _write(self, notes: Path, lineage: Lineage, digests: list[str]) -> None:
         assert self._world
         facts = {"run": self._world.key.hex(), "folder": str(self._world.folder.path)}
         text = checkpoint.manifest_text(lineage, weights=digests, problem="", **facts)
-        (notes := ownership.sidecar_folder(path) / NOTE).mkdir(parents=True, exist_ok=True)
+        notes.mkdir(parents=True, exist_ok=True)
         write_file(notes / checkpoint.MANIFEST, text)
 
 
@@ -101,6 +125,42 @@ def _logging_failure(path: Path) -> Iterator[None]:
 
 
 _followed = weakref.WeakKeyDictionary[nn.Module, Exports]()
+
+
+def job_with(weights: Iterable[Tensor]) -> Exports | None:
+    """The job whose model has these weights. Of copies, it is the last that has their shapes."""
+    modules = [(each, job) for each, job in list(_followed.items()) if job.is_noting]
+    given = list(weights) if modules else []
+    shapes = {each.shape for each in given}
+    jobs = list(dict.fromkeys(job for _, job in modules if not job.shapes.isdisjoint(shapes)))
+    if len(jobs) > 1:
+        places = set(map(_place_of, given)) - {0}
+        jobs += (job for each, job in modules if places & set(map(_place_of, _weights_of(each))))
+    return jobs[-1] if jobs else None
+
+
+def _weights_of(module: nn.Module) -> Iterator[Tensor]:
+    return (each for each in module.parameters(recurse=False) if not nn.parameter.is_lazy(each))
+
+
+def _place_of(weight: Tensor) -> int:
+    with contextlib.suppress(RuntimeError):  # It has no memory of its own.
+        return weight.data_ptr()
+    return 0
+
+
+def note_of_file(path: Path) -> Path | None:
+    """What `note_file` has left for a file of these bytes, if its run's folder can be found."""
+    near = list(path.parents)[:3]
+    folders = [*near, *(each / "replayaudit" for each in near)]
+    with contextlib.suppress(OSError):  # It has none, or the storage has no such attributes.
+        folders.insert(0, Path(os.fsdecode(os.getxattr(path, _ATTRIBUTE))))
+    for folder in folders:
+        with contextlib.suppress(PermissionError):  # It is another user's.
+            alike = files_in(folder / _FILES / str(path.stat().st_size))
+            if alike and is_there(note := alike[0].with_name(ownership.digest_of(path)) / NOTE):
+                return note
+    return None
 
 
 @functools.cache
@@ -130,7 +190,7 @@ def record_of(path: Path) -> Path | None:
     if noted and set(noted["weights"]) != _digests(path):
         advice = f"If that is meant, delete {notes}"
         raise ValueError(f"the weights in {path} have changed since their run saved them. {advice}")
-    return notes if noted else None
+    return notes if noted else note_of_file(path) if path.is_file() else None
 
 
 def twin_of(path: Path, record: Path) -> Path | None:

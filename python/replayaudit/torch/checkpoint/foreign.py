@@ -27,6 +27,7 @@ from replayaudit.record import checkpoint, reporting
 from replayaudit.record.files import is_there, sync_folder, write_file
 from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, local
 from replayaudit.torch.checkpoint import copies, exports, ownership
+from replayaudit.torch.checkpoint.experiments import Command
 from replayaudit.torch.checkpoint.objects import (
     fingerprints_once_loaded,
     is_opaque,
@@ -67,6 +68,8 @@ class Framework(abc.ABC):
     rank_0_writes = False
     #: Whether a verifier runs on from its last save to `begin_step` or `finish`, for `leave_notes`.
     proves_to_step_end = False
+    #: Whether its checkpoints hold the random state. If not, the audit keeps it for a restart.
+    saves_random_state = True
     #: Whether the checkpoint that it has loaded may not lead to the run's next batch.
     lost_position = False
     #: Whether reruns leave out code that may change the gradient, or undo its writes. Then they are
@@ -146,6 +149,31 @@ class Framework(abc.ABC):
             None if the output folder is all that there is to know.
         """
         return None
+
+    def command(self) -> Command | None:
+        """Describes a job that resumes only if its script asks. Only rank 0 calls it.
+
+        Returns:
+            What a job that asks for no checkpoint must share with the run, to be given one. None
+            if the framework always goes on from its newest checkpoint.
+        """
+        return None
+
+    def asks_to_resume(self) -> bool:
+        """Whether the script has asked for the newest checkpoint, even if the framework saw none.
+
+        Returns:
+            True if the job is meant to go on with the run, whatever its `command`.
+        """
+        return False
+
+    def may_begin_again(self) -> bool:
+        """Is asked if the script has loaded nothing, though the run has a checkpoint.
+
+        Returns:
+            True if the job was killed before the script could record its only save.
+        """
+        return False
 
     def looks_new(self) -> bool:
         """Whether the framework takes this start for a new experiment. Only rank 0 calls it.

@@ -27,7 +27,7 @@ from replayaudit.group import rendezvous
 from replayaudit.group.world import World
 from replayaudit.record import checkpoint, reporting
 from replayaudit.record.files import same_place, sync_folder, write_file
-from replayaudit.torch.checkpoint import foreign, ownership
+from replayaudit.torch.checkpoint import foreign, outage, ownership
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.replay.proof_folder import finished_copies
 from replayaudit.torch.replay.step_log import StepLog
@@ -55,7 +55,7 @@ class Keeper:
 
     def __init__(self, world: World, settings: TorchSettings) -> None:
         self._world, self._honour_pin = world, settings.honour_pin
-        self._report_only = settings.report_only
+        self._settings, self._report_only = settings, settings.report_only
         self._has_service = settings.has_service
         #: Whether the state may be wrong, so that even this job's saves without a grade must stay.
         self.has_stopped = False
@@ -76,6 +76,8 @@ class Keeper:
             passed = _point(self._world.lineage.last_passed_sample)
             safe = [each for each in self._good if _point(each.aside.lineage) <= passed]
             self._good = [*safe[-1:], _Good(path, aside)]
+            if not self.has_stopped:
+                outage.note(self._world, self._settings, path)
 
     def origin(self) -> tuple[int, Path] | None:
         """The step and present place of the checkpoint that the run began from, if any."""

@@ -55,7 +55,7 @@ def _note(model: nn.Module, source: str) -> None:
             vars(each)[LOADED_FROM] = source
 
 
-def _add_source(model: nn.Module, path: Path | str) -> None:
+def add_source(model: nn.Module, path: Path | str) -> None:
     """The base's own modules get the note too, so that it outlasts a merge."""
     added = str(Path(path).absolute())
     for each in model.modules():
@@ -72,7 +72,7 @@ def _noting_adapters(load: Callable[..., Any]) -> Callable[..., Any]:
         subfolder = (kwargs | (kwargs.get("adapter_kwargs") or {})).get("subfolder")
         result = load(model, *args, **kwargs)
         if isinstance(path, Path | str):
-            _add_source(model, Path(path, subfolder or ""))
+            add_source(model, Path(path, subfolder or ""))
         return result
 
     return loaded
@@ -101,7 +101,7 @@ def _follow_transformers(module: ModuleType) -> None:
             model = result[0] if isinstance(result, tuple) else result
             note_source(model, Path(path, kwargs.get("subfolder") or ""))
             if hasattr(model, "peft_config"):  # The path may be an adapter's, which names its base.
-                _add_source(model, model.name_or_path)
+                add_source(model, model.name_or_path)
         return result
 
     base.__init__, base.from_pretrained = fresh, classmethod(loaded)

@@ -10,6 +10,7 @@ import json
 import os
 from collections.abc import Mapping
 from pathlib import Path
+from typing import Any
 
 from replayaudit.group.world import World
 from replayaudit.record.files import write_file
@@ -20,6 +21,8 @@ _SCHEDULERS = {
     "SLURM_RESTART_COUNT": "SLURM_JOB_ID",
 }
 _NAME, _ORDER = "scheduled-as.json", "ordered.json"
+#: A container's processes have the same ids at every start.
+_PROCESS = os.urandom(8).hex()
 
 
 def agents_of(world: World) -> dict[str, int]:
@@ -62,17 +65,28 @@ def objection(folder: Path, agents: Mapping[str, int] = {}) -> str:
 
 def first_use_of(order: str, folder: Path, agents: Mapping[str, int], last_attempt: int) -> int:
     """The run's last attempt before this job got the order, which its retries get again."""
-    slurm, noted = _now()["SLURM_RESTART_COUNT"], {}
+    noted = {}
     with contextlib.suppress(FileNotFoundError, ValueError):
         noted = json.loads((folder / _ORDER).read_bytes())
-    if noted.get("order") == order:
-        is_requeued = noted["slurm"][0] == slurm[0] and noted["slurm"][1] < slurm[1]
-        if is_requeued or _have_restarted(agents, noted["agents"]):
-            last_attempt = noted["after"]
+    # A start asks again if it must fall back from a damaged checkpoint.
+    start = [_PROCESS, os.getpid(), last_attempt]
+    if noted.get("order") == order and (noted.get("start") == start or is_retry_of(noted, agents)):
+        last_attempt = noted["after"]
     with contextlib.suppress(OSError):  # A retry then obeys it again.
-        noted = {"order": order, "slurm": slurm, "agents": agents, "after": last_attempt}
+        noted = {"order": order, "after": last_attempt, "start": start} | this_job(agents)
         write_file(folder / _ORDER, json.dumps(noted).encode())
     return last_attempt
+
+
+def this_job(agents: Mapping[str, int]) -> dict[str, Any]:
+    """What a later job needs for `is_retry_of`."""
+    return {"slurm": _now()["SLURM_RESTART_COUNT"], "agents": agents}
+
+
+def is_retry_of(job: Mapping[str, Any], agents: Mapping[str, int]) -> bool:
+    (name, count), before = _now()["SLURM_RESTART_COUNT"], job.get("slurm")
+    is_requeued = bool(before and before[0] == name and before[1] < count)
+    return is_requeued or _have_restarted(agents, job.get("agents", {}))
 
 
 def _have_restarted(agents: Mapping[str, int], before: Mapping[str, int]) -> bool:

@@ -2,8 +2,8 @@
 
 Every PyTorch job goes through `choose`, which keeps three rules. A job begins at step 0 only in a
 folder without checkpoints, or by a person's order. A checkpoint that is named is loaded or refused,
-as `objection` says, and never swapped for another. And a job takes from the service only an answer
-that is up to date, and that the run's own folder does not contradict.
+as vetting.py says, and never swapped for another. And a job takes from the service only an answer
+that is up to date, and that the run's own folder does not contradict. Without one, see outage.py.
 """
 
 import contextlib
@@ -11,23 +11,21 @@ import json
 import logging
 import os
 import re
-import subprocess
 import tempfile
+from dataclasses import replace
 from pathlib import Path
 
 from replayaudit.evidence_pb2 import Grade, Lineage
-from replayaudit.group import admission
 from replayaudit.group.world import World
-from replayaudit.record import checkpoint, marks
-from replayaudit.record.files import files_in, is_there, write_file
-from replayaudit.record.folder import where_saved
-from replayaudit.record.screening import RACY
-from replayaudit.record.spool import find_command
-from replayaudit.settings import ACCEPT_DOUBTFUL, FROM_SCRATCH, OFFERED, OFFERED_BY
+from replayaudit.record import checkpoint
+from replayaudit.record.files import files_in, is_there, same_place, write_file
+from replayaudit.record.folder import led_to, where_saved
+from replayaudit.settings import ACCEPT_DOUBTFUL, FROM_SCRATCH, OFFERED
 from replayaudit.torch.check.fingerprint import combine
 from replayaudit.torch.check.levels import level_of
-from replayaudit.torch.checkpoint import foreign, keeping, ownership, relaunch
+from replayaudit.torch.checkpoint import asking, foreign, keeping, outage, ownership, relaunch
 from replayaudit.torch.checkpoint.state import resolved
+from replayaudit.torch.checkpoint.vetting import Use, held_against, own_lineage
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.replay.proof_folder import original_of
 from replayaudit.torch.replay.rerun import Gradient
@@ -36,9 +34,6 @@ from replayaudit.torch.settings import TorchSettings
 
 HOW = f"Set REPLAYAUDIT_RESUME to a checkpoint's path, or to {FROM_SCRATCH} to start again"
 _GRADES = "clean", "screened", "sampled"
-_UNKNOWN_RUN = 4  # an exit code of the command
-#: The command bounds its own waits, to less than this. But the storage may hang under it.
-_COMMAND_LIMIT_S = 15 * 60
 
 log = logging.getLogger("replayaudit")
 
@@ -57,34 +52,32 @@ def choose(
     asked: Path | None = None,
     newest: bool | None = True,
     origin: Path | None = None,
-) -> Path | None:
-    """The checkpoint to resume from, or None for step 0. All ranks call it.
+) -> tuple[Path | None, Use]:
+    """The checkpoint to resume from or None for step 0, and how to `vet` it. All ranks call it.
 
     `asked` and `newest` are as in `FrameworkAudit.resume_point`. `origin` is the one that the run
     began from, which only rank 0 need know.
 
     Raises SetupError if the run has checkpoints and none can be trusted.
     """
-    if is_ordered(settings) and (since := _saved_since_the_order(world, settings, origin)):
-        return since
+    refuse(world, _two_orders(settings), when=not settings.report_only)
+    if is_ordered(settings) and (since := _saved_since_the_order(world, settings, asked, origin)):
+        return since, Use.CHOSEN
     if is_ordered(settings):
-        if _given(settings) == FROM_SCRATCH:
-            return None
-        given = where_saved(Path(_given(settings)))
-        problem = foreign.as_rank_0_sees(world, lambda: objection(world, settings, given, True))
-        refuse(world, problem, when=not settings.report_only)
-        return given
+        given = _given(settings)
+        return None if given == FROM_SCRATCH else where_saved(Path(given)), Use.NAMED
     if settings.report_only:
-        return asked and Path(foreign.as_rank_0_sees(world, lambda: _last_whole(world, asked)))
-    path, problem = foreign.as_rank_0_sees(
+        whole = asked and Path(foreign.as_rank_0_sees(world, lambda: _last_whole(world, asked)))
+        return whole, Use.NAMED
+    path, problem, is_named = foreign.as_rank_0_sees(
         world, lambda: _look_up(world, settings, asked, newest, origin)
     )
     refuse(world, problem)
-    return Path(path) if path else None
+    return Path(path) if path else None, Use.NAMED if is_named else Use.CHOSEN
 
 
 def _saved_since_the_order(
-    world: World, settings: TorchSettings, origin: Path | None
+    world: World, settings: TorchSettings, asked: Path | None, origin: Path | None
 ) -> Path | None:
     """Where a scheduler's retry goes on, if its job has obeyed its order and has saved since."""
     agents = relaunch.agents_of(world)
@@ -97,14 +90,26 @@ def _saved_since_the_order(
             before = 0
         if all(each[0] <= before or is_there(_failure_note(world, each)) for each in points):
             return "", ""
-        path, problem = _look_up(world, settings, None, True, origin)
+        rules = settings
+        if settings.report_only:  # As without an order, it goes on whatever the grade.
+            rules = replace(settings, accept_doubtful=True)
+            for last in filter(None, (_newest_in(world), asked and _last_whole(world, asked))):
+                if (saved := own_lineage(world, Path(last))) and saved.attempt > before:
+                    return str(last), ""
+        path, problem, _ = _look_up(world, rules, None, True, origin)
+        offered = own_lineage(world, Path(path)) if path else None
+        ordered = own_lineage(world, where_saved(Path(_given(settings))))
         # If those saves were cut short, the service offers the training that the order has left.
-        offered = _own_lineage(world, Path(path)) if path else None
-        return path if offered and offered.attempt > before else "", problem
+        is_ours = offered and (offered.attempt > before or _comes_before(offered, ordered))
+        return path if is_ours else "", problem
 
     path, problem = foreign.as_rank_0_sees(world, look)
     refuse(world, problem, when=not settings.report_only)
     return Path(path) if path else None
+
+
+def _comes_before(one: Lineage, other: Lineage | None) -> bool:
+    return bool(other and one.step <= other.step and led_to(one, other))
 
 
 def note_failed(world: World, lineage: Lineage, path: Path | None, again: bool = False) -> None:
@@ -146,7 +151,7 @@ def _last_whole(world: World, asked: Path) -> str:
     copies = {}
     if asked.is_dir() and _has_failed(world, asked) and not ownership.is_audited(asked):
         for folder in files_in(asked.parent / keeping.PREVIOUS, "step-*"):
-            if own := _own_lineage(world, folder / asked.name):
+            if own := own_lineage(world, folder / asked.name):
                 copies[own.attempt, own.step] = folder / asked.name
     saved = (each for each in _points(world) if not is_there(_failure_note(world, each)))
     return str(copies.get(max(saved, default=(0, 0)), asked))
@@ -177,12 +182,9 @@ def settle_saves(world: World, settings: TorchSettings) -> str:
             note = _failure_note(world, point)
             if not foreign.is_sound(Path(os.fsdecode(note.read_bytes()))):
                 continue
-            listed = _run(world, settings, "checkpoints", "--json")
-            if listed is None or listed.returncode == _UNKNOWN_RUN:
-                continue
-            if listed.returncode not in (0, 1) or not listed.stdout:
-                return f"cannot tell whether the last save was certified: {listed.stderr.strip()}"
-            known = json.loads(listed.stdout).get("checkpoints", ())
+            known, silence = asking.checkpoints(world, settings)
+            if silence:
+                return f"cannot tell whether the last save was certified: {silence}"
             if point in ((each.get("attempt"), each.get("step")) for each in known):
                 note.unlink()
     return ""
@@ -224,7 +226,7 @@ def make_way(world: World, path: Path) -> bool:
     failed save is known only by its name, which other training may have used since, so nothing is
     deleted. Raises ValueError and OSError.
     """
-    own, notes = _own_lineage(world, path), foreign.sidecar_folder(path)
+    own, notes = own_lineage(world, path), foreign.sidecar_folder(path)
     if foreign.is_sound(path):
         worthless = own is not None and is_there(_failure_note(world, (own.attempt, own.step)))
     elif own and own.grade == Grade.tainted:
@@ -240,41 +242,36 @@ def make_way(world: World, path: Path) -> bool:
     return worthless
 
 
-def taints(world: World, settings: TorchSettings, path: Path) -> bool:
-    """Whether another run's mark on the checkpoint taints this job. All ranks call it.
-
-    Raises SetupError if there is such a mark, and nobody has accepted that.
-    """
-    tainted, problem = False, ""
-    if world.rank == 0:
-        service = admission.shared_service(settings, world.spool)
-        notes = foreign.sidecar_folder(path)
-        accepts = settings.report_only or settings.accept_doubtful
-        try:
-            tainted = marks.taints(notes, world.folder, service, accepts)
-        except ValueError as error:
-            problem = str(error)
-    refuse(world, problem)
-    return bool(world.side_channel.all_reduce(b"y" * tainted))
-
-
 def newest(world: World) -> Path | None:
     """The audit's newest undamaged checkpoint, whatever its grade. All ranks call it."""
-    folder, path = world.folder, ""
-    for point in folder.checkpoints() if world.rank == 0 else ():
-        each = folder.checkpoint_path(*point)
-        if (each / checkpoint.MANIFEST).exists() and not (each / checkpoint.DAMAGED).exists():
-            path = str(each)
-    if path:
+    if (path := foreign.as_rank_0_sees(world, lambda: _newest_in(world))) and world.rank == 0:
         log.warning("replayaudit: going on, unproved, from %s", path)
-    path = world.side_channel.all_reduce(path.encode()).decode()
     return Path(path) if path else None
+
+
+def _newest_in(world: World) -> str:
+    for point in reversed(world.folder.checkpoints()):
+        each = world.folder.checkpoint_path(*point)
+        if is_there(each / checkpoint.MANIFEST) and not is_there(each / checkpoint.DAMAGED):
+            return str(each)
+    return ""
 
 
 def _given(settings: TorchSettings) -> str:
     if settings.resume is None:
         return FROM_SCRATCH
+    if settings.resume == "recommended":  # A script that spells the default out overrides nothing.
+        return os.environ.get("REPLAYAUDIT_RESUME") or "recommended"
     return "" if Path(settings.resume) == Path() else str(settings.resume)
+
+
+def _two_orders(settings: TorchSettings) -> str:
+    """Objects if the script's option would replace a checkpoint that the variable names."""
+    named, given = os.environ.get("REPLAYAUDIT_RESUME", ""), _given(settings)
+    if named in ("", "recommended", FROM_SCRATCH, os.environ.get(OFFERED)):
+        return ""
+    problem = f"REPLAYAUDIT_RESUME is {named}, but the script gives resume={given!r}. Drop either"
+    return "" if same_place(named, given) else problem
 
 
 def _look_up(
@@ -283,37 +280,27 @@ def _look_up(
     asked: Path | None,
     newest: bool | None,
     origin: Path | None,
-) -> tuple[str, str]:
-    """Rank 0's part of `choose`. Returns the path, and why the job must not start or ""."""
-    supervised, own = OFFERED in os.environ, asked and _own_lineage(world, asked)
+) -> tuple[str, str, bool]:
+    """Rank 0's part of `choose`: the path, why the job must not start or "", and if it is named."""
+    supervised, own = OFFERED in os.environ, asked and own_lineage(world, asked)
     if asked and newest is None and own:
         newest = _is_newest(world, own)
     elif asked and newest is None:
         began_there = asked in (world.folder.origin() or ())
         newest = began_there or _has_failed(world, asked) or not is_there(asked)
     if asked and not (newest or supervised):
-        return str(asked), objection(world, settings, asked)
+        return str(asked), "", True
     if not (last := _last_untainted(world)):
         if asked and _has_failed(world, asked):
             asked = own = None
         if own and not origin:
-            return "", f"{asked} is tainted, and none is older. {HOW}"
-        first = origin or asked
-        return (str(first), objection(world, settings, first)) if first else ("", "")
+            return "", f"{asked} is tainted, and none is older. {HOW}", False
+        return str(origin or asked or ""), "", True
     if not (_given(settings) or supervised):
-        return "", f"the path to resume from is empty, but the run has checkpoints. {HOW}"
+        return "", f"the path to resume from is empty, but the run has checkpoints. {HOW}", False
     if asked and not own and asked != origin and is_there(asked):
         log.warning("replayaudit: %s IS PASSED OVER, since this run has not graded it", asked)
-    return _ask(world, settings, _acceptable(settings, last))
-
-
-def _own_lineage(world: World, path: Path) -> Lineage | None:
-    """A checkpoint's lineage, if this run has audited it."""
-    with contextlib.suppress(ValueError):
-        manifest, in_place = ownership.manifest_of(path), path.parent == world.folder.path
-        if manifest and (in_place or manifest.get("run") == foreign.run_of(world)):
-            return ownership.lineage_in(manifest)
-    return None
+    return *_ask(world, settings, _acceptable(settings, last)), False
 
 
 def _points(world: World) -> list[tuple[int, int]]:
@@ -339,72 +326,6 @@ def _is_newest(world: World, lineage: Lineage) -> bool:
 def _first_of(lineage: Lineage) -> int:
     attempts = lineage.attempt, *(each.attempt for each in lineage.ancestors)
     return lineage.first_attempt or min(filter(None, attempts))
-
-
-def objection(world: World, settings: TorchSettings, path: Path, insists: bool = False) -> str:
-    """Says why a job may not load a checkpoint that the service did not choose, or gives "".
-
-    A person who `insists` is only warned of what the run holds against it. It is for rank 0.
-    `taints` deals with what another run does.
-    """
-    try:
-        manifest = ownership.manifest_of(path)
-    except ValueError:  # Loading it will say so.
-        return ""
-    if not manifest:
-        return ""
-    lineage = ownership.lineage_in(manifest)
-    is_own, grade = _own_lineage(world, path), Grade.Name(lineage.grade)
-    if settings.accept != "best" and is_own and lineage.grade < Grade.Value(settings.accept):
-        return (
-            f"{path} is only {grade}, and this job accepts only {settings.accept}. Set "
-            "REPLAYAUDIT_RESUME to the copy that `replayaudit verify` makes of it, or set "
-            "REPLAYAUDIT_ACCEPT=best"
-        )
-    if is_own and (mark := _held_against(world, settings, path, lineage, insists)):
-        if not insists:
-            return mark
-        log.warning("replayaudit: THE JOB GOES ON AS IT WAS TOLD, but %s", mark)
-    if lineage.grade != Grade.clean:
-        log.warning("replayaudit: going on, unproved, from %s, which is %s", path, grade)
-    return ""
-
-
-def _held_against(
-    world: World, settings: TorchSettings, path: Path, lineage: Lineage, insists: bool
-) -> str:
-    """A checkpoint's own manifest cannot say what was found out after it was written."""
-    point, is_clean = (lineage.attempt, lineage.step), lineage.grade == Grade.clean
-    another = ". Set REPLAYAUDIT_RESUME to the path that `replayaudit resume --accept best` gives"
-    ways_on = "Prove it on other machines with `replayaudit verify`, or"
-    ways_on = "You can" if RACY in lineage.screening.unseen else ways_on
-    ways_on = f". {ways_on} set {ACCEPT_DOUBTFUL}=1 to go on from it at your own risk"
-    if insists:
-        another = ways_on = ""
-    if lineage.grade == Grade.tainted:
-        return f"{path} is tainted{another}"
-    heeds_doubts = insists or not settings.accept_doubtful
-    points = () if is_clean else marks.points_of(lineage)
-    if heeds_doubts and any(map(world.folder.is_withdrawn, points)):
-        return f"{path} is withdrawn, since a sample or a proof failed{ways_on}"
-    # An order is the way on while the service is away, so it must not wait for long.
-    query = "checkpoints", "--json", "--limit", "100000"
-    asked, listed, unknown = _run(world, settings, *query, wait_s=2 if insists else 30), [], ""
-    if asked is not None and asked.returncode in (0, 1) and asked.stdout:
-        listed = json.loads(asked.stdout).get("checkpoints", [])
-    elif asked is not None and asked.returncode != _UNKNOWN_RUN:
-        unknown = f"cannot tell whether {path} is still sound: {asked.stderr.strip()}"
-        if not insists:
-            return f"{unknown} {HOW}"
-    doubt, mark = marks.noted_doubt(world.folder, lineage, listed), "doubtful"
-    for each in (each for each in listed if (each.get("attempt"), each.get("step")) == point):
-        if is_clean and each.get("grade") != "clean":  # That is its original.
-            continue
-        if each.get("disputed") or each.get("grade") == "tainted":
-            return f"{path} cannot be trusted: {each.get('problem')}{another}"
-        if each.get("doubt"):
-            doubt, mark = each["doubt"], "withdrawn" if each.get("withdrawn") else "doubtful"
-    return f"{path} is {mark}: {doubt}{ways_on}" if heeds_doubts and doubt else unknown
 
 
 def _last_untainted(world: World) -> StepLog | None:
@@ -439,32 +360,39 @@ def _ask(world: World, settings: TorchSettings, grades: tuple[str, ...]) -> tupl
     """Returns the path on offer and "", or "" and why there is none. Logs if it is unproved."""
     said, doubtful = "", f"--accept-doubtful={bool(settings.accept_doubtful)}"
     for grade in grades:
-        asked = _run(world, settings, "resume", "--quick", "--accept", grade, doubtful)
+        asked = asking.run(world, settings, "resume", "--quick", "--accept", grade, doubtful)
         if asked is None:
             return "", f"the run in {settings.folder} has checkpoints, but no service is set. {HOW}"
         said = asked.stderr.strip()
         if asked.returncode == 0:  # A stale answer has a path too, and another code.
             log.warning("replayaudit: %s", said)
             return asked.stdout.strip(), ""
+        if asked.returncode in asking.NO_ANSWER and (path := _unbroken(world, settings, grades)):
+            log.warning("replayaudit: %s", said)
+            log.warning("replayaudit: going on, unproved and WITHOUT THE SERVICE, from %s", path)
+            return str(path), ""
         if asked.returncode != 1:  # 1 means that the service has no such checkpoint.
-            break
-    return "", f"{said} {HOW}"
+            return "", f"{said} Start again once the service answers. {HOW}"
+    outage.forget(world)
+    if ACCEPT_DOUBTFUL in said:  # It has given the ways on, and a path would be refused.
+        return "", f"{said} To start again, set REPLAYAUDIT_RESUME to {FROM_SCRATCH}"
+    lesser = "For a lesser grade, set REPLAYAUDIT_ACCEPT=best. " * (settings.accept != "best")
+    return "", f"{said} {lesser}{HOW}"
 
 
-def _run(
-    world: World, settings: TorchSettings, *arguments: str, wait_s: int = 30
-) -> subprocess.CompletedProcess[str] | None:
-    """Runs a command that asks the service about this run. None if the job knows of no service."""
-    command = [find_command(), *arguments, str(settings.folder), "--timeout", f"{wait_s}s"]
-    if settings.service or not settings.embedded:
-        service = settings.service or world.spool.agents_service() or os.environ.get(OFFERED_BY)
-        if not service:
-            return None
-        command += "--service", service
-    try:
-        return subprocess.run(command, capture_output=True, text=True, timeout=_COMMAND_LIMIT_S)
-    except (OSError, subprocess.TimeoutExpired) as error:
-        return subprocess.CompletedProcess(command, 127, "", f"cannot ask the service: {error}.")
+def _unbroken(world: World, settings: TorchSettings, grades: tuple[str, ...]) -> Path | None:
+    """The checkpoint that an unbroken job would be going on from, if nothing is held against it."""
+    path = outage.last_checkpoint(world, settings)
+    path = Path(_last_whole(world, path)) if path else None
+    if not (path and (own := own_lineage(world, path)) and own.step and foreign.is_sound(path)):
+        return None
+    if own.grade < min(map(Grade.Value, grades)) or world.folder.former_run(own.attempt):
+        return None
+    if OFFERED in os.environ and not same_place(path, os.environ[OFFERED]):
+        return None  # `supervise` may have stopped the job for what only the service knows.
+    listed, silence = asking.checkpoints(world, settings, wait_s=2)  # Even a stale mark counts.
+    flaw, doubt = held_against(world, own, listed, is_current=not silence)
+    return None if flaw or (doubt and not settings.accept_doubtful) else path
 
 
 class DataPosition:

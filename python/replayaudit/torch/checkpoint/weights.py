@@ -17,7 +17,7 @@ from replayaudit.evidence_pb2 import Grade, Launch
 from replayaudit.group.world import World
 from replayaudit.record.files import same_place
 from replayaudit.record.folder import MAX_ORIGINS, add_origins, origins_in, split_ids
-from replayaudit.torch.checkpoint import exports, foreign, keeping, loaders, ownership, restart
+from replayaudit.torch.checkpoint import exports, foreign, loaders, ownership, vetting
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.settings import TorchSettings
 
@@ -64,19 +64,15 @@ def inherit(world: World, settings: TorchSettings, sources: Iterable[Path | str]
     refuse(world, too_many, when=len(paths) > MAX_ORIGINS)
     inherited = Launch()
     for path in map(Path, paths):
-        grade = foreign.earlier_grade(world, path)
         if settings.verify:
             reason = f"the run began with the weights of {path}, which are not proved. Verify that"
             reason += " checkpoint in its own run first"
             if path.name == exports.NOTE:
                 reason = f"no checkpoint holds the weights of {path.parent}, so they cannot be "
                 reason += f"proved. To take them as given, delete {path}"
-            refuse(world, reason, when=grade != Grade.clean)
+            refuse(world, reason, when=foreign.earlier_grade(world, path) != Grade.clean)
             continue
-        if restart.taints(world, settings, path):
-            grade = Grade.tainted
-        elif grade != Grade.tainted:
-            keeping.hash_origin(world, path)
+        grade = vetting.vet(world, settings, path, vetting.Use.WEIGHTS)
         world.lineage.grade, world.took_weights = min(world.lineage.grade, grade), True
         if world.rank == 0:
             log.warning("replayaudit: the job has weights of %s: %s", path, Grade.Name(grade))
@@ -98,7 +94,8 @@ def _record_of(world: World, path: Path, verifying: bool) -> Path | None:
             return None
         raise
     # Trainer saves an adapter that has a name of its own in a subfolder of its checkpoint.
-    for each in (path, path.parent) if path.is_dir() else (path,):
+    # And a script may read just one of a checkpoint's files.
+    for each in path, path.parent:
         if ownership.is_audited(each) and (each == path or _is_checkpoint(each)):
             return (exports.twin_of(path, each) if verifying else None) or each
     record, run = exports.record_of(path), path / "replayaudit"

@@ -47,6 +47,10 @@ _KNOWN_NATIVE = {
 }
 #: What these write by themselves is a cache or a lock. `torch.save` writes for its caller.
 _OWN_FILES = "torch.", "triton.", "replayaudit.", *CACHES, *FRAMEWORKS
+_PASS_ON = (
+    *("safetensors.", "torch.serialization.", "replayaudit.torch.checkpoint.bare_files."),
+    *("torch._dynamo.eval_frame.", "torch._compile."),
+)
 #: A marked function is called from one of these.
 _CALLERS = "replayaudit.torch.step_audit", "replayaudit.torch.replay.rerun"
 _WRITING_FLAGS = os.O_WRONLY | os.O_RDWR
@@ -156,9 +160,7 @@ def _is_let_pass(frame: FrameType | None) -> bool:
     if internals.is_compiling() or any(each.startswith((*LOGS, "importlib.")) for each in homes):
         return True
     for home in homes:
-        passes_on = home.partition(".")[0] in sys.stdlib_module_names or home.startswith(
-            ("safetensors.", "torch.serialization.", "torch._dynamo.eval_frame.", "torch._compile.")
-        )
+        passes_on = home.partition(".")[0] in sys.stdlib_module_names or home.startswith(_PASS_ON)
         if not passes_on:
             return home.startswith(_OWN_FILES)
     return False

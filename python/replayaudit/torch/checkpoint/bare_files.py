@@ -1,0 +1,106 @@
+"""Follows weights that a script saves and loads by itself, with `torch.save` or safetensors.
+
+Nothing is put beside such a file, since the script may list or prune its folder. The note of its
+lineage is in the run's folder, as exports/SIZE/DIGEST/. That folder is found by an extended
+attribute of the file, or by lying near it.
+"""
+
+import functools
+import io
+from collections.abc import Callable, Iterator, Mapping
+from pathlib import Path
+from types import ModuleType
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch.utils.weak import WeakIdKeyDictionary
+
+from replayaudit.torch.checkpoint import exports, loaders
+from replayaudit.torch.imports import after_import
+
+#: How deep in lists and mappings weights are looked for.
+_MAX_DEPTH = 4
+
+#: The file that each tensor was read from.
+_read_from = WeakIdKeyDictionary()
+#: The last file that was read, and its tensors' shapes. A script may load only copies of those.
+_last_read: dict[Path, set[torch.Size]] = {}
+
+
+def follow() -> None:
+    """Wraps the functions that save and load such files."""
+    torch.save, torch.load = _saving(torch.save, "obj", "f"), _loading(torch.load, "f")
+    after_import("safetensors.torch", _follow_safetensors)
+    load = nn.Module.load_state_dict
+
+    @functools.wraps(load)
+    def loaded(model: nn.Module, state_dict: Any, *args: Any, **kwargs: Any) -> Any:
+        result, given = load(model, state_dict, *args, **kwargs), list(_weights_in(state_dict))
+        files = {_read_from[each] for each in given if each in _read_from}
+        shapes = {each.shape for each in given}
+        for file in files or [file for file, read in _last_read.copy().items() if read & shapes]:
+            loaders.add_source(model, file)
+        return result
+
+    nn.Module.load_state_dict = loaded  # type: ignore[method-assign, assignment]
+
+
+def forget_last_read() -> None:
+    """What a job has read, as to check its saves, is not for the script's next model."""
+    _last_read.clear()
+
+
+def _follow_safetensors(module: ModuleType) -> None:
+    functions = vars(module)
+    functions["save_file"] = _saving(module.save_file, "tensors", "filename")
+    functions["load_file"] = _loading(module.load_file, "filename")
+
+
+def _saving(save: Callable[..., Any], *names: str) -> Callable[..., Any]:
+    @functools.wraps(save)
+    def saved(*args: Any, **kwargs: Any) -> Any:
+        result = save(*args, **kwargs)
+        value, file = map((dict(zip(names, args, strict=False)) | kwargs).get, names)
+        if (path := _path_of(file)) and (job := exports.job_with(_weights_in(value))):
+            job.note_file(path)
+        return result
+
+    return saved
+
+
+def _loading(load: Callable[..., Any], name: str) -> Callable[..., Any]:
+    @functools.wraps(load)
+    def loaded(*args: Any, **kwargs: Any) -> Any:
+        value = load(*args, **kwargs)
+        if path := _path_of(args[0] if args else kwargs.get(name)):
+            weights = list(_weights_in(value, on_module=lambda m: loaders.add_source(m, path)))
+            for each in weights:
+                _read_from[each] = path
+            if weights:
+                _last_read.clear()
+                _last_read[path] = {each.shape for each in weights}
+        return value
+
+    return loaded
+
+
+def _path_of(file: Any) -> Path | None:
+    is_open = isinstance(file, io.BufferedReader | io.BufferedWriter | io.BufferedRandom)
+    name = file.name if is_open else file
+    return Path(name).absolute() if isinstance(name, Path | str) else None
+
+
+def _weights_in(
+    value: Any, depth: int = 0, on_module: Callable[[nn.Module], Any] = id
+) -> Iterator[Tensor]:
+    if isinstance(value, nn.Module):
+        on_module(value)
+        value = list(value.parameters())
+    if isinstance(value, Tensor):
+        if not (nn.parameter.is_lazy(value) or value.is_nested) and value.is_floating_point():
+            yield value
+    elif isinstance(value, dict | list | tuple) and depth < _MAX_DEPTH:
+        for each in value.values() if isinstance(value, Mapping) else value:
+            if isinstance(each, Tensor | nn.Module | dict | list | tuple):
+                yield from _weights_in(each, depth + 1, on_module)

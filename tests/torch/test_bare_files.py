@@ -1,0 +1,75 @@
+"""Weights that one script saves by itself, and that the next one begins from."""
+
+import shutil
+
+import pytest
+
+from replayaudit.evidence_pb2 import Grade
+from replayaudit.record.folder import RunFolder
+from tests.support.framework_jobs import Job, fault
+
+SCRIPT = """
+import os, sys, torch
+from safetensors.torch import load_file, save_file
+from replayaudit.torch import Audit, adapters
+
+torch.distributed.init_process_group("gloo")
+torch.manual_seed(0)
+out, base = sys.argv[1], os.path.dirname(sys.argv[1]) + "/a"
+model = torch.nn.Sequential(torch.nn.Linear(8, 8), torch.nn.Linear(8, 8))
+exec(os.environ.get("LOAD", ""))
+wrapped = torch.nn.parallel.DistributedDataParallel(model)
+optimizer = torch.optim.SGD(model.parameters())
+audit = Audit(wrapped, optimizer, checkpoint_every=2, **adapters.with_defaults({}, out))
+for _ in audit.steps(2):
+    audit.gradient(lambda rows: wrapped(rows).square().sum().backward())(torch.eye(8))
+    optimizer.step(), optimizer.zero_grad()
+exec(os.environ.get("SAVE", ""))
+open(out + "/grade", "w").write(str(audit.lineage.grade))
+"""
+WAYS = {
+    "a state_dict that is renamed and cast": (
+        "torch.save({'m': model.state_dict()}, out + '/t'), os.rename(out + '/t', out + '/w')",
+        "model.load_state_dict({k: v.double() for k, v in torch.load(base + '/w')['m'].items()})",
+    ),
+    "a whole model in an open file": (
+        "with open(out + '/w', 'wb') as file: torch.save(model, file)",
+        "model = torch.load(open(base + '/w', 'rb'), weights_only=False)",
+    ),
+    "safetensors": (
+        "save_file(model.state_dict(), out + '/w')",
+        "model.load_state_dict(load_file(base + '/w'))",
+    ),
+}
+
+
+@pytest.fixture
+def train(tmp_path, service):
+    (tmp_path / "train.py").write_text(SCRIPT)
+
+    def train(name, **how):
+        job = Job(tmp_path, service, tmp_path / "train.py", ranks=1)
+        job.env["REPLAYAUDIT_HOST"] = name
+        error = job.train(tmp_path / name, **how)[0].error
+        return error or Grade.Name(int((tmp_path / name / "grade").read_text()))
+
+    return train
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_scripts_own_export_brings_its_runs_taint(train, tmp_path, way):
+    save, load = WAYS[way]
+    spoils = [fault(2, "h0", bits=[22])]
+    assert train("a", faults=spoils, SAVE=save, REPLAYAUDIT_REPORT_ONLY="1") == "tainted"
+    assert {each.name for each in (tmp_path / "a").iterdir()} == {"replayaudit", "grade", "w"}
+    assert train("b", LOAD=load) == "tainted"
+
+
+def test_a_sound_export_is_usable_until_its_run_is_in_doubt(train, tmp_path):
+    save, load = WAYS["safetensors"]
+    assert train("a", SAVE=save) == train("b", LOAD=load) == "screened"
+    RunFolder(tmp_path / "a/replayaudit").note_doubtful(1, 1)
+    assert "does not trust it" in train("c", LOAD=load)
+    assert train("d", LOAD="load_file(base + '/w')") == "screened"  # It only looks at the file.
+    shutil.rmtree(tmp_path / "a/replayaudit/exports")
+    assert train("e", LOAD=load) == "screened"

@@ -1,0 +1,47 @@
+"""Two experiments that have one output folder, and ask for no checkpoint."""
+
+import sys
+
+import pytest
+
+from replayaudit.torch.checkpoint import experiments
+from tests.support.framework_jobs import EXAMPLES, Job, edited
+
+FIRST = "--out out --lr 1e-3 --batch 8 --max_steps 8"
+
+
+def test_a_second_experiment_does_not_get_the_first_ones_weights(tmp_path, service):
+    edits = {"max_steps=STEPS": "max_steps=int(sys.argv[2])", "3e-3": "float(sys.argv[3])"}
+    job = Job(tmp_path, service, edited(EXAMPLES / "trainer.py", tmp_path, edits), ranks=1)
+
+    def error(*args, **env):
+        return job.train(tmp_path / "out", *args, **env)[0].error
+
+    assert error(3, 0.001) == ""
+    assert "set REPLAYAUDIT_RESUME=recommended" in error(4, 0.002)
+    assert error(4, 0.002, REPLAYAUDIT_RESUME="recommended") == error(6, 0.002) == ""
+    assert job.grades["checkpoint-6"] == "screened"
+
+
+def command(monkeypatch, arguments):
+    monkeypatch.setattr(sys, "argv", ["train.py", *arguments.split()])
+    return experiments.Command.here("out", (), [int(sys.argv[-1])])
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "goes_on"),
+    [
+        ("steps 8", "steps 12", True),
+        ("--out out", "--out=./out/", True),
+        ("1e-3", "1e-4", False),
+        ("batch 8", "batch 12", False),
+        ("--batch", "--data b --batch", False),
+    ],
+)
+def test_only_the_length_and_the_folders_spelling_may_differ(
+    tmp_path, monkeypatch, old, new, goes_on
+):
+    experiments.note(tmp_path, command(monkeypatch, FIRST), {"agent": 0}, goes_on=False)
+    second = command(monkeypatch, FIRST.replace(old, new))
+    assert (experiments.objection(tmp_path, second, {"another agent": 1}) == "") == goes_on
+    assert experiments.objection(tmp_path, second, {"agent": 1}) == ""  # the first one's retry
