@@ -14,5 +14,7 @@ the ranks verified. The modules, in the order to read them:
    relaunch.py tells a scheduler's restart from a new experiment. vetting.py says whether any
    checkpoint may be used. asking.py asks the service, and outage.py does without it.
 6. weights.py: what a job inherits with another run's weights. loaders.py notes where they are from.
-   exports.py links a final model to its run.
+   exports.py links a final model to its run, and bare_files.py one that the script saves itself.
+7. experiments.py tells two experiments in one folder apart. generators.py keeps a framework's
+   random state.
 """
