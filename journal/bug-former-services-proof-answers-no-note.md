@@ -8,7 +8,7 @@
 
 **Fix.** For a run that has changed its service, a note now begins after the last proved step of the attempt that it begins in.
 
-Two cases stay doubtful. A framework's proof does not speak for the checkpoints that it only passes. And a proof in a later attempt does not say which steps of the earlier ones it covers. Both need the service to be told of the proof itself.
+That left two cases doubtful. A framework's proof does not speak for the checkpoints that it only passes. And a proof in a later attempt does not say which steps of the earlier ones it covers. So a note now also lists the newest eight proved states, and the service, which has the ancestry, ends the doubt for their descendants (`TestAFrameworksProofUnderAFormerServiceAnswersANoteForItsDescendantsOnly`).
 
 **Test.** `TestAProofOfARunsFormerServiceAnswersANoteUpToItsStep` in `cmd/replayaudit`.
 

@@ -12,5 +12,4 @@
 
 **Cost.** None.
 
-**Still open.** `check` of the new host name passes, though that of the serial fails. The note in the run's folder, which counts while the service has not heard of the case, still has only the old name.
-A launch pairs each serial with its host, but rests on one host's word, which must not get another drained. `TestKnownBugASuspectsNewHostNamePassesACheck` shows the first.
+**Mended later.** [`check` of the new host name passed](bug-a-suspects-new-host-name-passes-check.md). The note in the run's folder, which counts while the service has not heard of the case, has only the old name.

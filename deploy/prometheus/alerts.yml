@@ -110,6 +110,14 @@ groups:
           summary: "The ledger has used {{ $value | humanizePercentage }} of its quota, and records nothing beyond it"
           action: "Restart the nodes one at a time with a larger --quota-gib"
 
+      - alert: LedgerFull
+        expr: max(replayaudit_ledger_full) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The ledger is at its quota, or its disk is full; nothing is named or certified"
+          action: "replayaudit ledger members says which. Evidence waits in the hosts' spools meanwhile"
+
       - alert: HookBehind
         expr: max by (hook) (replayaudit_hook_waiting_verdicts) > 0
         for: 5m

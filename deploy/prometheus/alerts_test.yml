@@ -63,3 +63,11 @@ tests:
         expr: count(ALERTS{alertname="LedgerNearQuota", alertstate="firing"})
         exp_samples: [{ labels: "{}", value: 1 }]
       - { eval_time: 9m, expr: 'ALERTS{alertname="LedgerNearQuota"}', exp_samples: [] }
+  - interval: 1m
+    input_series:
+      - { series: 'replayaudit_ledger_full{instance="n0"}', values: 0x3 1x4 0x3 }
+    promql_expr_test:
+      - eval_time: 6m
+        expr: count(ALERTS{alertname="LedgerFull", alertstate="firing"})
+        exp_samples: [{ labels: "{}", value: 1 }]
+      - { eval_time: 10m, expr: 'ALERTS{alertname="LedgerFull"}', exp_samples: [] }

@@ -157,6 +157,9 @@ func TestNoAnswerOfAFullLedgerIsFresh(t *testing.T) {
 	if !n.status().Stale || !listed.Stale || !events.Receive() || !events.Msg().Stale || strings.Contains(n.scrape(), "replayaudit_resume_step") {
 		t.Error("status, checkpoints, a watch or the metrics are fresh")
 	}
+	if !strings.Contains(n.scrape(), "replayaudit_ledger_full 1") {
+		t.Error("no alert can fire")
+	}
 }
 
 func TestAWitnessIsBarredOnlyByAnotherRunsEarlierError(t *testing.T) {

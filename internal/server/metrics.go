@@ -42,6 +42,7 @@ func (s metrics) Collect(out chan<- prometheus.Metric) {
 	}
 	node := gauges{out: out}
 	node.flag("ready", "This node is caught up and in touch with a majority.", !status.Stale)
+	node.flag("ledger_full", "The ledger may refuse evidence, for its quota or a full disk.", s.mayMissEvidence())
 	node.flag("leader", "This node judges.", s.leader.Load().here)
 	node.set("ledger_nodes", "The size of the cluster.", float64(len(status.Members)))
 	node.set("ledger_size_bytes", "The size of this node's copy of the ledger.", status.LedgerMib*(1<<20))
