@@ -114,7 +114,6 @@ Exit codes:
 		if err != nil {
 			return err
 		}
-		v.giveBack(ctx, proved, proved.Step)
 		return v.print(proved)
 	})
 }
@@ -134,7 +133,9 @@ type verifier struct {
 	supervised bool
 	// What the earlier tries of the proof that is under way have found, and the copies that they began at.
 	found, passedOver []string
-	givingBack        bool
+	// since is the step of the copy that its first try began at.
+	since      uint32
+	givingBack bool
 }
 
 // follow proves the newest checkpoint again and again. After a failure it moves every rank to another host, as
@@ -180,9 +181,6 @@ func (v verifier) proveAndPrune(ctx context.Context, target *api.CheckpointStatu
 		target = run.FirstToProve(target)
 	}
 	proved, err := v.prove(ctx, target.Path)
-	if err == nil {
-		v.giveBack(ctx, proved, proved.Step)
-	}
 	run, pruning := v.look(ctx)
 	if pruning == nil {
 		pruning = run.Prune(keep)
@@ -311,14 +309,10 @@ func (v *verifier) newest(ctx context.Context) (_ *api.CheckpointStatus, err err
 	}, nil
 }
 
-// prove runs the job, waits until the copy that it leaves has its final grade, and returns it if that is clean
+// try runs the job, waits until the copy that it leaves has its final grade, and returns it if that is clean
 // and intact.
-func (v verifier) prove(ctx context.Context, path string) (*api.CheckpointStatus, error) {
+func (v verifier) try(ctx context.Context, target *api.CheckpointStatus) (*api.CheckpointStatus, error) {
 	run, err := v.look(ctx)
-	if err != nil {
-		return nil, err
-	}
-	target, err := findCheckpoint(run, path)
 	if err != nil {
 		return nil, err
 	}

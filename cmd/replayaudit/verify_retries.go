@@ -12,6 +12,24 @@ import (
 // mostRetries lets a proof pass over each copy that a follower keeps, and then turn to a restart.
 const mostRetries = keptCopies + 1
 
+// prove returns a clean and intact copy of the checkpoint at a path.
+func (v verifier) prove(ctx context.Context, path string) (*api.CheckpointStatus, error) {
+	run, err := v.look(ctx)
+	if err != nil {
+		return nil, err
+	}
+	target, err := findCheckpoint(run, path)
+	if err != nil {
+		return nil, err
+	}
+	v.since = run.ProvedBefore(target)
+	proved, err := v.try(ctx, target)
+	if err == nil {
+		v.giveBack(ctx, proved, proved.Step)
+	}
+	return proved, err
+}
+
 // afterDifference returns the verifier for another try, if the job has asked for one. A fault gives the same
 // difference from every start, so it costs one more try. A start that is known to be inexact counts as none.
 func (v verifier) afterDifference(folder *proof.Folder) (_ verifier, again bool) {
@@ -37,13 +55,13 @@ func (v verifier) retry(ctx context.Context, next verifier, run proof.Run, targe
 	// If a start is known to be inexact, the run's own restarts will have been so too.
 	if first := run.FirstToProve(target); first != target && (isInexact || !earlier) {
 		fmt.Fprintf(v.q.err, "The run restarted from %s, which may explain that. Proving it first.\n", describeStep(first))
-		if _, err := next.prove(ctx, first.Path); err != nil {
+		if _, err := next.try(ctx, first); err != nil {
 			return nil, err
 		}
 	} else if !earlier {
 		return nil, nil
 	}
-	return next.prove(ctx, target.Path)
+	return next.try(ctx, target)
 }
 
 // giveBack proves the checkpoints that led to another, up to a step that has matched, while any is withdrawn. The
@@ -65,7 +83,7 @@ func (v verifier) giveBack(ctx context.Context, heir *api.CheckpointStatus, matc
 		}
 		tried[left[0].Path] = true
 		fmt.Fprintf(v.q.err, "The checkpoint at %s is withdrawn, though its steps match. Proving it too.\n", describeStep(left[0]))
-		if _, err = v.prove(ctx, left[0].Path); err == nil {
+		if _, err = v.try(ctx, left[0]); err == nil {
 			run, err = v.look(ctx)
 		}
 	}

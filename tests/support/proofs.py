@@ -104,9 +104,12 @@ def following(job, errors):
 
 
 def verify_by_command(service, run, path, job):
-    """Runs `verify`, and `job(target)` for each try. Returns their errors, with "" for a proof."""
+    """Runs `verify`, and `job(target)` for each try. Returns their errors, with "" for a proof.
+
+    It leaves out those that only give back earlier checkpoints, after the last try of `path`.
+    """
     command = [BINARY, "verify", run, "--service", service.address, "--checkpoint", path, "--"]
-    ends, said = [], []
+    ends, said, tries = [], [], 0
     with tempfile.TemporaryDirectory() as folder:
         os.mkfifo(codes := Path(folder, "codes"))
         with Popen([*command, *RELAY, codes], stdout=PIPE, stderr=PIPE, text=True) as verify:
@@ -115,9 +118,10 @@ def verify_by_command(service, run, path, job):
                     said.append(line)
                     if " " not in line:
                         ends.append(job(line.strip()))
+                        tries = len(ends) if line == f"{path}\n" else tries
                         codes.write_text(f"{int(bool(ends[-1]))}\n")
                 verify.wait()
             finally:
                 verify.kill()
-    assert ends and (verify.returncode == 0) == (not ends[-1]), (ends, said)
-    return ends
+    assert tries and (verify.returncode == 0) == (not ends[tries - 1]), (ends, said)
+    return ends[:tries]

@@ -1,6 +1,7 @@
 """What a framework's verifier may see beside the checkpoint that it proves."""
 
 import os
+from pathlib import Path
 from types import SimpleNamespace
 
 from replayaudit.evidence_pb2 import Lineage
@@ -8,7 +9,7 @@ from replayaudit.record import checkpoint
 from replayaudit.record.folder import RunFolder
 from replayaudit.record.upkeep import Upkeep
 from replayaudit.torch.checkpoint import foreign
-from replayaudit.torch.replay import isolation
+from replayaudit.torch.replay import for_verifiers, isolation
 
 
 def test_a_proof_from_step_0_sees_only_what_is_older_than_the_run(tmp_path, monkeypatch):
@@ -23,3 +24,8 @@ def test_a_proof_from_step_0_sees_only_what_is_older_than_the_run(tmp_path, monk
     Upkeep(folder.path).refresh()
     monkeypatch.setattr(isolation, "unproved", lambda *_: [("", SimpleNamespace(previous=""))])
     assert isolation._look_around(target) == (folder.path, [config])
+
+
+def test_a_run_notes_a_pattern_for_its_hosts_spools(tmp_path):
+    for_verifiers.note_spool(tmp_path, Path("/scratch[1]/node7/spool"), "node7")
+    assert (tmp_path / "scripts-spool").read_text() == r"/scratch\[1]/*/spool"

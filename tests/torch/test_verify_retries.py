@@ -119,6 +119,14 @@ def test_it_first_proves_the_restart_on_its_way(tmp_path, service):
     assert ends[1:] == ["proved"] * 2 and run.outcome() == ([4, 8], []), ends
 
 
+def test_a_fault_after_an_inexact_restart_withdraws_only_its_own_steps(tmp_path, service):
+    on_ranks(RANKS, script, tmp_path, ["unsaved state"], "", "", 4)
+    service.catch_up(tmp_path / "spools")
+    run = Run(tmp_path, service, "unsaved state", fault="sum")
+    ends = run.verify(8, attempt=2)
+    assert "from step 5 are withdrawn" in ends[0] and run.outcome() == ([4, 6], [8]), ends
+
+
 @pytest.mark.parametrize("fault", ["first weights", "shared rate", "shared mean"])
 def test_a_fault_that_reaches_every_rank_withdraws(tmp_path, service, fault):
     run = Run(tmp_path, service, fault=fault)

@@ -85,6 +85,8 @@ class StepLog:
     arguments: Arguments = field(default_factory=Arguments)
     #: How many audits its process had made before: in other folders, and before step 0 in its own.
     earlier_phases: list[int] = field(default_factory=lambda: [0, 0])
+    #: Its start's `Framework.lost_position`, if the log says.
+    lost_position: bool | None = None
     #: The earlier logs that could not be written yet. Every later proof needs them.
     unwritten: dict[Path, bytes] = field(default_factory=dict)
 
@@ -105,6 +107,7 @@ class StepLog:
             small_state=small_state,
             found_buckets=self.found_buckets,
             plans=self.plans,
+            lost_position=self.lost_position,
             earlier_phases=self.earlier_phases,
             arguments=vars(self.arguments),
             serials=[chip.serial for chip in world.roster.chips] if world.rank == 0 else [],
@@ -148,21 +151,11 @@ class StepLog:
         start = original_of(kept["previous"]), kept["began"]
         small_state, found = kept.get("small_state", 0), kept.get("found_buckets")
         setup, serials = kept["setup"], kept["serials"]
-        arguments = Arguments(**kept.get("arguments", {}))
-        plans, phases = kept.get("plans", {}), kept.get("earlier_phases", [0, 0])
-        return cls(
-            *start,
-            chip,
-            setup,
-            entries,
-            lineage,
-            small_state,
-            serials,
-            found,
-            plans,
-            arguments,
-            phases,
-        )
+        newer = {
+            key: kept[key] for key in kept.keys() & {"plans", "earlier_phases", "lost_position"}
+        }
+        newer["arguments"] = Arguments(**kept.get("arguments", {}))
+        return cls(*start, chip, setup, entries, lineage, small_state, serials, found, **newer)
 
 
 def unproved(

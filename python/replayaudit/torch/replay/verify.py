@@ -81,6 +81,8 @@ class Proof:
         self.lost_position = False
         #: What else `start` lacks that an unbroken job had, or "".
         self.lacks = ""
+        #: Whether the run itself went on from such a save, and so lacked the same.
+        self.run_began_alike = False
         #: The verifier's own.
         self.arguments = Arguments()
         #: Whether its own checks have failed in the newest step.
@@ -399,6 +401,8 @@ class Verifier:
             since, result = self._suspect_since or step, draw(reached, self._claim)
             run_had = proof.cause_in_arguments(step, bool(sums["rates"]), bool(sums["value"]))
             proof.dissent(world, f"{reason}: {why}", since, step, suspect, result, run_had=run_had)
+        if proof.run_began_alike and not sums["data"]:
+            proof.lost_position, proof.lacks = False, ""
         if self._sample_failed or "disputes" in alarms:
             what = "all steps match, but these chips fail a sample, and may share a defect with"
             proof.dissent(world, f"{what} the original's", proof.first_step + 1, step, False)
