@@ -20,6 +20,27 @@ def test_a_final_model_brings_its_runs_taint(runs, tmp_path):  # noqa: F811
     assert "would begin at step 0" in error(second, "from-a", BASE=str(tmp_path / "a"))
 
 
+def test_so_does_a_copy_of_that_model(runs, tmp_path):  # noqa: F811
+    first, _ = runs
+    saves = "__import__('copy').deepcopy(trainer.model).save_pretrained(sys.argv[1] + '-copy')"
+    first.script.write_text(f"{first.script.read_text()}\nif arguments.should_save: {saves}")
+    faults = [fault(2, output="weight_grad")]
+    assert error(first, "a", faults=faults, REPLAYAUDIT_REPORT_ONLY="1") == ""
+    assert '"tainted"' in (tmp_path / "a-copy/replayaudit-weights/manifest.json").read_text()
+
+
+def test_a_model_whose_job_died_as_it_saved_is_refused(runs, tmp_path):  # noqa: F811
+    first, second = runs
+    dies = """from transformers import modeling_utils as m
+m.safe_save_file = lambda *args, write=m.safe_save_file, **how: sys.exit(write(*args, **how))
+trainer.model.half().save_pretrained(sys.argv[1] + "-final")"""
+    second.script, first.ranks, second.ranks = tmp_path / "heir.py", 1, 1
+    second.script.write_text(text := first.script.read_text())
+    first.script.write_text(f"{text}\n{dies}")
+    error(first, "a")
+    assert "was cut short" in error(second, "b", BASE=str(tmp_path / "a-final"))
+
+
 def test_its_heir_is_proved_once_the_checkpoint_with_those_weights_is(runs, tmp_path):  # noqa: F811
     first, second = runs
     second.env["BASE"] = str(tmp_path / "a")

@@ -9,6 +9,7 @@ import copy
 import functools
 import logging
 import os
+import shutil
 import weakref
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -88,6 +89,21 @@ class Exports:
         with _logging_failure(path := Path(path).absolute()):
             if not ownership.is_audited(path) and (digests := sorted(_digests(path))):
                 self._note_in(ownership.sidecar_folder(path) / NOTE, digests)
+
+    @contextlib.contextmanager
+    def noting(self, folder: Path) -> Iterator[None]:
+        """Wraps a save. If the job is killed in it, a note that fits no weights refuses an heir."""
+        notes = folder.absolute() / NOTE
+        if is_mine := self.is_noting and self._world and not self._world.rank:
+            with _logging_failure(folder):
+                if not (notes.exists() or ownership.is_audited(folder)):
+                    self._note_in(notes, [])
+        yield
+        self.note(folder)
+        with contextlib.suppress(OSError, ValueError):
+            if is_mine and ownership.manifest_of(notes).get("weights") == []:
+                shutil.rmtree(notes)
+                folder.rmdir()  # if nothing was saved
 
     def note_file(self, path: Path) -> None:
         """As `note`, for a file that this rank's script has saved by itself. See bare_files.py."""
@@ -169,11 +185,15 @@ def _wrap(kind: Any) -> None:
 
     @functools.wraps(save)
     def noted(model: nn.Module, *args: Any, **kwargs: Any) -> Any:
-        result, folder = save(model, *args, **kwargs), (*args, kwargs.get("save_directory"))[0]
-        if (exports := _followed.get(model)) and isinstance(folder, Path | str):
-            for name in "", *getattr(model, "peft_config", ()):  # An adapter may have a subfolder.
-                exports.note(Path(folder, name))
-        return result
+        weights = (each for module in model.modules() for each in _weights_of(module))
+        exports = _followed.get(model) or job_with(weights)  # It may be a copy, or loaded anew.
+        folder = (*args, kwargs.get("save_directory"))[0]
+        with contextlib.ExitStack() as notes:
+            if exports and isinstance(folder, Path | str):
+                for name in "", *getattr(model, "peft_config", ()):
+                    if name != "default":  # Any other adapter has a subfolder.
+                        notes.enter_context(exports.noting(Path(folder, name)))
+            return save(model, *args, **kwargs)
 
     kind.save_pretrained = noted
 
@@ -187,6 +207,8 @@ def record_of(path: Path) -> Path | None:
     if twin := twin_of(path, notes):
         return twin
     noted = ownership.manifest_of(notes)
+    if noted and not noted["weights"]:
+        raise ValueError(f"the save of {path} was cut short. To take it as given, delete {notes}")
     if noted and set(noted["weights"]) != _digests(path):
         advice = f"If that is meant, delete {notes}"
         raise ValueError(f"the weights in {path} have changed since their run saved them. {advice}")
