@@ -1,11 +1,11 @@
-# A script's second phase cannot be proved
+# A script's second phase could not be proved
 
-**How it showed.** `verify` of a second `Trainer`'s checkpoint is refused.
+**How it showed.** An independent review of the frameworks found that `verify` of a second `Trainer`'s checkpoint was refused.
 
-**Found by** an independent review of the frameworks.
+**Cause.** The first audit of a process took the verifier's order.
 
-**Cause.** The first audit of a process takes the verifier's order.
+**Fix.** A step log says how many audits its process had made before. A verifier trains so many phases without an audit, in its private view. If the state at step 0 then differs it refuses, since that phase may have had a restart or an error of its own.
 
-**Still open.** No fix has been tried. A verifier would have to train the earlier phases in its private view first.
+**Test.** `test_a_scripts_second_phase_is_proved` and `test_a_second_phase_in_another_folder_is_proved`.
 
-**Test.** `test_a_scripts_second_phase_is_proved`, an expected failure.
+**Cost.** Each proof trains the earlier phases again, unless the script resumes them, and their checkpoints take memory.

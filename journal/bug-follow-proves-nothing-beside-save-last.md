@@ -1,9 +1,11 @@
-# `verify --follow` proves nothing beside `save_last=True`
+# `verify --follow` proved nothing beside `save_last=True`
 
 **How it showed.** An independent review of the operator's tools followed a Lightning job that saved more often than a verifier takes to start. Four of four proofs were refused.
 
-**Cause.** The command names its target by a path, `last.ckpt`, which has been written over by the time that the verifier copies it.
+**Cause.** The command names its target by a path, `last.ckpt`, which had been written over by the time that the verifier copied it.
 
-**Still open.** No fix was tried. The command would have to copy its target before it starts the job, or prefer a save of the same step that keeps its name.
+**Fix.** The run moves a good checkpoint aside before it writes over it. It now keeps the one that is being verified, and the verifier looks there for the save that its order is for.
 
-**Test.** `TestKnownBugAVerifierGetsTheSaveThatReplacedItsTarget` in `cmd/replayaudit/verify_known_bugs_test.go`. It fails once the target is kept.
+**Test.** `test_a_verifier_proves_the_save_that_has_been_replaced_since_its_order`.
+
+**Cost.** One more checkpoint while a proof runs.

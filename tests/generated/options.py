@@ -79,7 +79,8 @@ def possible_pairs(kind: str) -> int:
 def _candidate(draws: random.Random, kind: str) -> Options:
     while True:
         job = {"kind": kind} | {name: draws.choice(each) for name, each in CHOICES[kind].items()}
-        if _has_its_scores(job):
+        saves_once = (job["loader"], job["save"]) == ("iterable", "epoch")
+        if _has_its_scores(job) and not saves_once:
             return job
 
 

@@ -67,7 +67,10 @@ class Story:
         seen = f"after a fault in step {fault}, and {ends}"
         assert bad.isdisjoint(run.copies()), f"a wrong checkpoint is clean {seen}"
         assert run.withdrawn() == bad, f"{run.withdrawn()} of {set(saves)} are withdrawn {seen}"
-        assert run.suspects() == ["f1/cpu1"], f"the suspects are {run.suspects()} {seen}"
+        if run.suspects() != ["f1/cpu1"]:
+            had_another_start = sum("are withdrawn" in each for each in ends) > 1
+            assert had_another_start and "f1/cpu1" in run.suspects(), f"{run.suspects()} {seen}"
+            self._outcome.detours.add("an inexact start leaves a faulty run with more suspects")
 
     def _survives_a_kill(self, run: Run, kill: int) -> Launch:
         first = run.launch(KILL_AFTER=str(kill))

@@ -5,6 +5,7 @@ import json
 import pytest
 
 from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
+from tests.support.proofs import verify_by_command
 from tests.torch.test_trainer import use_mixtral_with_a_buffer
 
 EDITS = {
@@ -13,6 +14,10 @@ EDITS = {
     "    save_steps=3,\n    save_total_limit=1,\n": "",
     "train_dataset=texts": "train_dataset=texts[:24], eval_dataset=texts[:6]",
 }
+#: With that variable a verifier has other dropout, and nothing shows why.
+DRAWS = """if "DRAWS" in __import__("os").environ:
+    trainer.model.register_forward_pre_hook(lambda *_: [torch.rand(1), None][1])
+"""
 
 
 @pytest.fixture
@@ -24,9 +29,9 @@ def train(job, arguments, output="out", **how):
     return job.train(job.root / output, json.dumps(arguments), **how)[0].error
 
 
-def prove(job, arguments, step):
+def prove(job, arguments, step, **env):
     target = job.root / f"out/checkpoint-{step}"
-    error = train(job, arguments, REPLAYAUDIT_VERIFY=str(target), REPLAYAUDIT_HOST="v{rank}")
+    error = train(job, arguments, REPLAYAUDIT_VERIFY=str(target), REPLAYAUDIT_HOST="v{rank}", **env)
     return error or job.grades[target.name]
 
 
@@ -110,12 +115,6 @@ def after_an_earlier_phase(job):
     return given
 
 
-def test_a_verifier_does_not_hold_an_earlier_phase_against_the_run(job):
-    given = after_an_earlier_phase(job)
-    assert "not the first training" in prove(job, given, 1)
-    assert job.service.offer(job.run)
-
-
 #: Its first evaluation is the best.
 WORSENS = """trainer.evaluate = lambda **_: {"eval_loss": float(trainer.state.global_step)}
 arguments.load_best_model_at_end = True
@@ -149,10 +148,10 @@ def test_a_best_model_of_the_run_before_is_checked_too(job):
 
 def test_a_best_model_that_is_in_doubt_is_loaded_only_if_that_is_accepted(job):
     """The job goes on from a clean copy, whose proof did not compare the earlier checkpoint."""
-    with_lines(job, WORSENS)
+    with_lines(job, DRAWS + WORSENS)
     job.ranks, given = 2, {"metric_for_best_model": "loss", "save_strategy": "epoch"}
     assert train(job, given) == ""
-    assert "StoppedError" in prove(job, given | {"max_grad_norm": 1e-3}, 5)
+    assert "StoppedError" in prove(job, given, 5, DRAWS="1")
     assert prove(job, given, 5) == "clean"
     assert "REPLAYAUDIT_ACCEPT_DOUBTFUL=1" in train(job, given)
     assert train(job, given, REPLAYAUDIT_ACCEPT_DOUBTFUL="1") == ""
@@ -174,14 +173,13 @@ def test_a_proof_passes_a_save_that_a_change_of_the_weights_follows(job):
     assert (train(job, given), prove(job, given, 2)) == ("", "clean")
 
 
-def test_a_run_that_was_given_more_steps_is_proved_in_two_parts(job):
+def test_a_run_that_was_given_more_steps_keeps_the_checkpoint_that_it_went_on_from(job):
     """A report-only job's retention waits for no certificate."""
     job.ranks, usual = 2, {"save_steps": 1, "save_total_limit": 1}
     short, long = usual | {"max_steps": 3}, usual | {"max_steps": 8}
     job.env |= {"REPLAYAUDIT_REPORT_ONLY": "1", "REPLAYAUDIT_REPLAY_SHARE": "1"}
     assert train(job, short) == ""
     assert train(job, long, REPLAYAUDIT_RESUME=str(job.root / "out/checkpoint-3")) == ""
-    assert "checkpoint of step 3, with max_steps=3" in prove(job, long, 8)
     assert prove(job, short, 3) == prove(job, long, 8) == "clean"
 
 
@@ -191,17 +189,23 @@ def test_a_second_proof_does_not_evaluate_on_its_start(job):
     assert prove(job, given, 3) == prove(job, given, 4) == "clean"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a verifier follows the first phase")
 def test_a_scripts_second_phase_is_proved(job):
     given = after_an_earlier_phase(job)
     assert prove(job, given, 1) == "clean"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a proof compares only its target")
 def test_a_proof_gives_back_the_sound_checkpoints_on_its_way(job):
+    with_lines(job, DRAWS + "trainer.train()")
     job.ranks, given = 2, {"max_steps": 2, "save_steps": 1}
-    train(job, given)
-    prove(job, given | {"seed": 1}, 2)
-    prove(job, given, 2)
-    listed = json.loads(job.service.command("checkpoints", job.run, "--json").stdout)
-    assert [each["withdrawn"] for each in listed["checkpoints"] if each["step"] == 1] == [False]
+    assert train(job, given) == ""
+
+    def withdrawn_after_a_proof(**env):
+        def verifier(target):
+            return train(job, given, REPLAYAUDIT_VERIFY=target, REPLAYAUDIT_HOST="v{rank}", **env)
+
+        verify_by_command(job.service, job.run, job.root / "out/checkpoint-2", verifier)
+        listed = json.loads(job.service.command("checkpoints", job.run, "--json").stdout)
+        return sorted(each["step"] for each in listed["checkpoints"] if each["withdrawn"])
+
+    assert withdrawn_after_a_proof(DRAWS="1") == [1, 2]
+    assert withdrawn_after_a_proof() == []

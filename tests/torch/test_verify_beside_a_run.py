@@ -81,23 +81,24 @@ def test_a_script_that_wipes_its_output_cannot_harm_the_run(tmp_path, service):
     assert files_in(output / "replayaudit/trails") == logs
 
 
-def test_a_verifier_with_other_arguments_withdraws_only_until_a_proof(tmp_path, service):
-    script = edited(EXAMPLES / "trainer.py", tmp_path, {"3e-3": "float(sys.argv[2])"})
+def test_a_verifier_with_other_data_withdraws_only_until_a_proof(tmp_path, service):
+    script = edited(EXAMPLES / "trainer.py", tmp_path, {"16, 13": "16, STRIDE"})
+    script.write_text(f"import os\nSTRIDE = int(os.getenv('STRIDE', 13))\n{script.read_text()}")
     job, output = Job(tmp_path, service, script), tmp_path / "out"
-    assert {each.error for each in job.train(output, 3e-3)} == {""}
+    assert {each.error for each in job.train(output)} == {""}
     target = str(output / "checkpoint-12")
 
-    def verify(hosts, rate):
-        return job.train(output, rate, REPLAYAUDIT_VERIFY=target, REPLAYAUDIT_HOST=hosts)[0].error
+    def verify(hosts, **env):
+        return job.train(output, REPLAYAUDIT_VERIFY=target, REPLAYAUDIT_HOST=hosts, **env)[0].error
 
     for hosts in "u{rank}", "v{rank}":
-        assert "are withdrawn" in verify(hosts, 1e-3)
+        assert "are withdrawn" in verify(hosts, STRIDE="11")
     assert not (service.resume(job.run).stdout or job.named)
     assert service.dissent_suspects(job.run) == ["h0/cpu0", "h1/cpu1", "h2/cpu2"]
-    before, command = files_in(output), [*TORCHRUN, script, output, "3e-3"]
+    before, command = files_in(output), [*TORCHRUN, script, output]
     forgotten = service.command("verify", job.run, "--wait=0s", "--", *command)
     assert "-m replayaudit.launch" in forgotten.stderr and files_in(output) == before
-    assert verify("w{rank}", 3e-3) == "" and job.grades["checkpoint-12"] == "clean"
+    assert verify("w{rank}") == "" and job.grades["checkpoint-12"] == "clean"
     assert not service.dissent_suspects(job.run)
 
 

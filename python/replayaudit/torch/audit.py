@@ -39,6 +39,8 @@ from replayaudit.torch.checkpoint.state import (
 from replayaudit.torch.checkpoint.vetting import Use, vet
 from replayaudit.torch.internals import StepWatcher
 from replayaudit.torch.preflight import SetupError
+from replayaudit.torch.replay.arguments import Plan
+from replayaudit.torch.replay.phases import EarlierPhase
 from replayaudit.torch.replay.proof_folder import ProofFolder
 from replayaudit.torch.replay.verify import Proof
 from replayaudit.torch.step_audit import Models, StepAudit, as_list
@@ -147,7 +149,8 @@ class Audit(StepAudit):
                     self._loaded_rng_state = self._state.rng_state()
                 self._start(start.name if start else "")
                 self._first_step = self.lineage.step
-        if self.failure and SECOND_MODEL not in str(self.failure) and _may_have_checkpoints(folder):
+        begins_anew = isinstance(self.failure, EarlierPhase) or SECOND_MODEL in str(self.failure)
+        if self.failure and not begins_anew and _may_have_checkpoints(folder):
             raise self.failure  # Even with `report_only`, or the job would start again from step 0.
 
     def steps(self, count: int) -> Iterator[int]:
@@ -178,6 +181,7 @@ class Audit(StepAudit):
         try:
             if self._may_go_on("steps", "between steps"):
                 with self._auditing():
+                    self._stepper.note_plan(Plan({"steps": count}, [*self._state.extra.values()]))
                     self._stepper.begin_loop(resumed)
             if proof and self._first_small_state:
                 with self._auditing():
@@ -450,9 +454,7 @@ class Audit(StepAudit):
         It goes beside the original checkpoint, and has the original's lineage.
         """
         world, small_state = self._world, self._state.small_state()
-        early = (
-            f"the script ended its loop at step {world.lineage.step}; give it the run's arguments"
-        )
+        early = proof.ended_early(world.lineage.step)
         preflight.refuse(world, early, when=world.lineage.step != proof.lineage.step)
         result = whole_fingerprint(small_state)
         alike = result == proof.step_logs[-1].small_state

@@ -39,7 +39,7 @@ from replayaudit.torch.checkpoint.keeping import Keeper
 from replayaudit.torch.checkpoint.vetting import Use, vet
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import SetupError, refuse
-from replayaudit.torch.replay import private_files, step_log
+from replayaudit.torch.replay import for_verifiers, private_files, step_log
 from replayaudit.torch.replay.framework_proof import CopyToProve, folder_for
 from replayaudit.torch.step_audit import Models, StepAudit
 
@@ -52,12 +52,6 @@ _NOT_OF_THIS_RUN = (
     "{} was not audited as part of this run, which has begun. To begin from it, use a new output "
     "folder. To go on with this run, set REPLAYAUDIT_RESUME to the path that `replayaudit resume "
     "--accept best` gives"
-)
-#: A key of `StepLog.setup` if the process had trained in the same folder before step 0.
-_LATER_PHASE = "a later phase"
-_EARLIER_PHASE = (
-    "the run is not the first training in its script, and a verifier can follow only that. Give "
-    "the earlier phase a job of its own, and have this script load its weights"
 )
 #: In a run's folder: an empty file for each restart that `note_inexact_start` was told of. Its
 #: name has the suffix if nothing was lacking.
@@ -147,6 +141,14 @@ class FrameworkAudit(StepAudit):
             return False
         # A repair begins an attempt too, but no launch.
         return self._world.folder.launches(attempt, Point())[-1].first_attempt > before
+
+    @property
+    def log_of_next_step(self) -> step_log.StepLog | None:
+        """In a verifier that has a step left, the run's record of the start that took that step."""
+        proof = self._copy.proof if self.verifying else None
+        if proof and (step := proof.first_step + self._steps_run + 1) <= proof.lineage.step:
+            return proof.at(step)[0]
+        return None
 
     def any_rank(self, flag: bool) -> bool:
         """Lets the ranks agree on a signal before any acts on it. All ranks must call it together.
@@ -259,16 +261,13 @@ class FrameworkAudit(StepAudit):
             world, path, name = self._world, self._resumed, ""
             self._inspect(model, optimizer, extra)
             self._setup[step_log.FRAMEWORK] = type(self._framework).__name__
-            if world.folder.path in self._taken_before and not step:
-                self._setup[_LATER_PHASE] = "yes"
             if self.verifying:
                 self._proof = self._copy.begin(path, step, self._setup)
-                is_later = _LATER_PHASE in self._proof.step_logs[0].setup and not step
-                refuse(world, _EARLIER_PHASE, when=is_later and _LATER_PHASE not in self._setup)
-                refuse(world, self._copy.other_length(self._framework.length))
-                self._proof.lost_position = self._framework.lost_position
-            elif self._framework.length:
-                self._setup[foreign.LENGTH] = self._keeper.length = self._framework.length
+                self._proof.lost_position = lost = self._framework.lost_position
+                if self.run_was_restarted_here:
+                    self._proof.run_began_alike = self._proof.at(step + 1)[0].lost_position == lost
+            elif (output := self._framework.output) and world.rank == 0 and not path:
+                for_verifiers.keep_inputs(world.folder, output, self._framework.descriptive_files)
             unseen = f"the framework has resumed after step {step} without the audit. {restart.HOW}"
             refuse(world, unseen, when=bool(step and not path and not self.report_only))
             if path and foreign.has_manifest(world, path):
@@ -291,6 +290,9 @@ class FrameworkAudit(StepAudit):
             # A script may resume from a checkpoint, and take only its weights.
             self._start(name, [*weights_from, path] if path and not name else weights_from)
             self._stepper.rescue = self._rescue
+            self._stepper.note_plan(self._framework.plan())
+            self._keeper.arguments = self._stepper.step_log.arguments
+            self._stepper.step_log.lost_position = self._framework.lost_position
             if self._framework.reruns_lack_hooks:
                 self._stepper.never_train_on_reruns()
             if path and not name and world.lineage.grade != Grade.tainted and not self._proof:
@@ -374,7 +376,8 @@ class FrameworkAudit(StepAudit):
         """
         if self._at_target and self._stage == "begun" and not (self.has_matched or self.failure):
             self._save_as_of(self._stepper.small_state)
-            self.refuse("the script no longer saves a checkpoint at this step")
+            unsaved = "the script no longer saves a checkpoint at this step"
+            self.refuse(self._copy.proof.with_advice(unsaved))
 
     @property
     def _at_target(self) -> bool:
@@ -566,6 +569,8 @@ class FrameworkAudit(StepAudit):
             SystemExit: Under `replayaudit verify`, once the checkpoint is proved.
         """
         self._compare_as_a_rescue()
+        if self._proof and not self._at_target:
+            self.refuse(self._proof.ended_early(self._first_step + self._steps_run))
         if self.has_matched and not self.failure:
             with self._auditing(), self._stepper.held.reading():
                 self._copy.certify(self._framework, self._state.device)

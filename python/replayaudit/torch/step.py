@@ -290,9 +290,6 @@ class Stepper:
         update = self._update
         if update and id(optimizer) not in update.to_step:
             raise RuntimeError("step each optimizer at most once after each audited gradient")
-        if update:
-            rates = draw(update.entry.rates, arguments.rates_of(optimizer))
-            update.entry = replace(update.entry, rates=rates)
         if update and self._replicas.can_name and Ballot.fits(self._state) and not has_closure:
             update.ballot = Ballot(self._state, self.held, optimizer)
             update.check.twice = bool(update.check.sampler)
@@ -306,6 +303,8 @@ class Stepper:
         if update.is_over and not self._replicas.can_vote:
             raise preflight.SetupError(STEPPED_LATE)
         update.to_step.discard(id(optimizer))
+        rates = draw(update.entry.rates, arguments.rates_of(optimizer))
+        update.entry = replace(update.entry, rates=rates)
         if update.ballot:
             update.ballot.close()
             update.check.twice = self._level.update or bool(update.check.sampler)

@@ -38,7 +38,7 @@ from replayaudit.torch.check.levels import level_of
 from replayaudit.torch.checkpoint import bare_files, buckets, exports, outage, restart, weights
 from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.group import GlooGroup, patience_s
-from replayaudit.torch.replay import private_files
+from replayaudit.torch.replay import phases, private_files
 from replayaudit.torch.replay.isolation import isolate
 from replayaudit.torch.replay.proof_folder import ProofFolder
 from replayaudit.torch.replay.runner import InnerMode
@@ -133,6 +133,11 @@ class StepAudit:
         #: How many of the model's DDPs have a known order of buckets.
         self._settled = 0
         StepAudit.active.append(self)
+        self._earlier_phases = phases.begin(folder)
+        if os.environ.get("REPLAYAUDIT_VERIFY") and phases.precedes(order):
+            self.report_only, self.failure = True, phases.EarlierPhase()
+            log.warning("replayaudit: this verifier first trains the phase in %s again", folder)
+            return
         with private_files.real_files(), self._auditing():
             deadline_s = patience_s(options.get("deadline_s", TorchSettings.deadline_s))
             self._group = group = GlooGroup(deadline_s)
@@ -402,6 +407,8 @@ class StepAudit:
             self._inherit_from_earlier_audits()
         parts = world, self._state, self._settings, self._level, self._inner_mode
         since = StepLog(checkpoint, world.lineage.state, chip, self._setup)
+        elsewhere, here = self._earlier_phases
+        since.earlier_phases = [elsewhere, 0 if world.lineage.step else here]
         since.found_buckets = buckets.are_recorded(world)
         self._stepper = Stepper(*parts, since, self._proof)
         self._position = restart.DataPosition(world, self._settings, checkpoint)

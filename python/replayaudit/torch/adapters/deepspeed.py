@@ -27,6 +27,7 @@ from replayaudit.torch.checkpoint.weights import sources_of
 from replayaudit.torch.framework import FrameworkAudit
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import SetupError
+from replayaudit.torch.replay.arguments import Plan
 from replayaudit.torch.settings import is_report_only
 
 _WRAPPED = ("forward", "step", "load_checkpoint", "save_checkpoint", "save_16bit_model")
@@ -131,6 +132,11 @@ class AuditedEngine(Framework):
             module |= {name: torch.empty(0) for name, _ in weights}
         saved = engine._common_checkpoint_state(module, True, True)
         return saved | self._client_state if engine.save_non_zero_checkpoint else {}
+
+    def plan(self) -> Plan:
+        names = "train_micro_batch_size_per_gpu", "gradient_accumulation_steps", "gradient_clipping"
+        options = {name: getattr(self._engine, name)() for name in names}
+        return Plan(schedulers=[self._engine.lr_scheduler], options=options)
 
     def derived(self, name: str) -> bool:
         """ZeRO 1 and 2 save their master weights without the padding."""

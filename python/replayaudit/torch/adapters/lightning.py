@@ -28,6 +28,7 @@ from replayaudit.torch.adapters import (
 )
 from replayaudit.torch.checkpoint import foreign
 from replayaudit.torch.checkpoint.experiments import Command
+from replayaudit.torch.checkpoint.extra import spare_a_seed
 from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.checkpoint.formats import read_torch
 from replayaudit.torch.checkpoint.loaders import note_source
@@ -36,6 +37,7 @@ from replayaudit.torch.framework import FrameworkAudit
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.replay import private_files
+from replayaudit.torch.replay.arguments import Plan
 from replayaudit.torch.settings import is_report_only
 
 #: A metric's count of updates, and the value that is logged for the step.
@@ -177,6 +179,7 @@ class AuditedFit(Framework):
             (trainer._logger_connector, "log_metrics", self._log),
             (trainer._signal_connector, "_slurm_sigusr_handler_fn", self._defer),
             (trainer._signal_connector, "_sigterm_notifier_fn", self._defer_sigterm),
+            (epoch.val_loop, "setup_data", self._set_up_validation),
             (epoch.val_loop, "run", self._validate),
         ]
         with contextlib.ExitStack() as self._stack:
@@ -257,6 +260,17 @@ class AuditedFit(Framework):
         settings = sorted((k, v) for k, v in given if isinstance(k, str) and isinstance(v, float))
         lengths = trainer.max_steps, trainer.max_epochs
         return Command.here(trainer.default_root_dir, settings, lengths)
+
+    def plan(self) -> Plan:
+        trainer, names = (
+            self._trainer,
+            ("accumulate_grad_batches", "gradient_clip_val", "precision"),
+        )
+        return Plan(
+            {"max_steps": trainer.max_steps, "max_epochs": trainer.max_epochs},
+            [each.scheduler for each in trainer.lr_scheduler_configs],
+            {name: getattr(trainer, name) or 0 for name in names},
+        )
 
     def asks_to_resume(self) -> bool:
         return self._asked_to_resume
@@ -359,6 +373,12 @@ class AuditedFit(Framework):
             self._too_early = f"{path} was saved before {score} was known"
         self._has_iterator = bool(loaded) and _goes_on_in_its_epoch(loaded["loops"]["fit_loop"])
         self.lost_position = bool(loaded) and _is_within_epoch(loaded["loops"]["fit_loop"])
+        progress = loaded and loaded["loops"]["fit_loop"].get("epoch_loop.val_loop.batch_progress")
+        self._has_validated = progress and (
+            progress["total"]["ready"] or trainer.num_sanity_val_steps
+        )
+        run = self.audit.log_of_next_step if self.audit.run_was_restarted_here else None
+        self._spares_seeds = not (run and run.lost_position is None)  # An older version did not.
         self._scores = lightning_scores.Scores(trainer, loaded, self.lost_position)
         self._stack.enter_context(self._scores.watching(self.audit.verifying))
         if self.audit.verifying and path:
@@ -401,6 +421,8 @@ class AuditedFit(Framework):
             for each in loop._combined_loader.flattened:  # Its workers will fetch ahead at once.
                 if getattr(each, "num_workers", 0):
                     data._set_sampler_epoch(each, loop.epoch_progress.current.processed)
+            if not reloads:
+                self._spare_seeds(loop._combined_loader)
             before_iterator()
 
         if reloads := self._trainer.reload_dataloaders_every_n_epochs:
@@ -409,6 +431,19 @@ class AuditedFit(Framework):
             set_up()
         if not self._has_iterator:
             self._random_states = lightning_random.current(device)
+
+    def _set_up_validation(self, set_up: Callable[[], None]) -> None:
+        trainer, loop = self._trainer, self._trainer.fit_loop.epoch_loop.val_loop
+        is_new = loop._combined_loader is None and not trainer.reload_dataloaders_every_n_epochs
+        set_up()
+        if is_new and loop._combined_loader is not None and self._has_validated:
+            self._spare_seeds(loop._combined_loader)
+
+    def _spare_seeds(self, loaders: Any) -> None:
+        """Persistent workers are seeded only once, and the run had done that."""
+        for each in loaders.flattened if self._spares_seeds else ():
+            if getattr(each, "persistent_workers", False):
+                spare_a_seed(each)
 
     def _begin_fit(self, call_first_hooks: Callable[[], None]) -> None:
         module, configs = self._trainer.lightning_module, self._trainer.lr_scheduler_configs

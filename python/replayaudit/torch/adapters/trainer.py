@@ -30,12 +30,14 @@ from replayaudit.torch.adapters import trainer_preemption
 from replayaudit.torch.check.fingerprint import local
 from replayaudit.torch.checkpoint import ownership
 from replayaudit.torch.checkpoint.experiments import Command
+from replayaudit.torch.checkpoint.extra import spare_a_seed
 from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.checkpoint.formats import read_distributed, read_torch
 from replayaudit.torch.checkpoint.state import fingerprint_of, first_difference
 from replayaudit.torch.framework import FrameworkAudit
 from replayaudit.torch.internals import WRAPPED, unwatched
 from replayaudit.torch.preflight import SetupError
+from replayaudit.torch.replay.arguments import Plan
 from replayaudit.torch.replay.script import is_the_scripts
 
 #: The trainer's methods that `AuditedTrainer` wraps, in methods of the same names.
@@ -48,8 +50,11 @@ _WRAPPED = (
     "log",
     "_finalize_training",
 )
-#: How the names begin of the schedules that depend on the total of steps.
-_DECAYS = "linear", "cosine", "polynomial", "warmup_stable_decay"
+#: The arguments that change a job's steps, and that its optimizer and scheduler do not show.
+_OPTIONS = (
+    *("per_device_train_batch_size", "gradient_accumulation_steps", "max_grad_norm", "optim"),
+    *("seed", "data_seed", "weight_decay", "lr_scheduler_type", "bf16", "fp16"),
+)
 #: What stands before each weight's name in an adapter's file.
 _WRAPPER = "base_model.model."
 #: The weight of a PEFT cartridge, which is saved as one tensor with its frozen rows.
@@ -100,7 +105,11 @@ class AuditedTrainer(Framework):
     )
 
     def __init__(self, trainer: Any, options: dict[str, Any]) -> None:
-        self._trainer, self._args = trainer, trainer.args
+        self._trainer, self._args, self.output = (
+            trainer,
+            trainer.args,
+            Path(trainer.args.output_dir),
+        )
         options = adapters.with_defaults(options, self._args.output_dir)
         if self._args.ignore_data_skip:  # The user has asked for other data after a restart.
             options = {"check_data": False} | options
@@ -109,6 +118,8 @@ class AuditedTrainer(Framework):
         self.audit = FrameworkAudit(self, self._args.device, **options)
         self._started = self._in_step = self._replayed = False
         self._loss_before: Any = None
+        #: For a verifier: the `max_steps` that the run had in this step.
+        self._runs_end = 0
         self._preemption = trainer_preemption.Preemption(trainer, self.audit)
         #: For a verifier: each callback that `Trainer` does not restore, and its state at a start.
         self._fresh: list[tuple[Any, dict[str, Any]]] = []
@@ -151,6 +162,11 @@ class AuditedTrainer(Framework):
         args = self._args
         settings = args.learning_rate, args.weight_decay, args.seed, args.data_seed
         return Command.here(args.output_dir, settings, (args.max_steps, args.num_train_epochs))
+
+    def plan(self) -> Plan:
+        options = {name: getattr(self._args, name, None) for name in _OPTIONS}
+        length = {"max_steps": self._trainer.state.max_steps}
+        return Plan(length, [self._trainer.lr_scheduler], options)
 
     def contents(self) -> Mapping[str, Any]:
         trainer = self._trainer
@@ -334,9 +350,6 @@ class AuditedTrainer(Framework):
             if isinstance(each, FSDPModule):  # An evaluation may have left its weights gathered.
                 each.reshard()
         self._at_start = self._fingerprints()
-        decays = self._args.lr_scheduler_type.startswith(_DECAYS) or 0 < self._args.warmup_steps < 1
-        if decays and trainer._created_lr_scheduler:
-            self.length = f"max_steps={trainer.state.max_steps}"
         self.audit.start(trainer.model_wrapped, trainer.optimizer, trainer.state.global_step)
 
     def _run_epoch(self, run_epoch: Callable[..., None], *args: Any, **kwargs: Any) -> None:
@@ -362,6 +375,9 @@ class AuditedTrainer(Framework):
         for each, _ in self._fresh:
             if isinstance(saved := state.stateful_callbacks.get(type(each).__name__), dict):
                 vars(each).update(copy.deepcopy(saved.get("attributes", {})))
+        if self._args.dataloader_persistent_workers:
+            for loader in call["train_dataloader"], *self._loaders_that_have_evaluated():
+                spare_a_seed(getattr(loader, "base_dataloader", loader))
         logged = (
             k for each in state.log_history if each["step"] == state.global_step for k in each
         )
@@ -372,6 +388,26 @@ class AuditedTrainer(Framework):
             trainer._determine_best_metric(metrics, None)
             call["resume_from_checkpoint"] = None  # It would load the random state again.
 
+    def _loaders_that_have_evaluated(self) -> list[Any]:
+        trainer, data = self._trainer, self._trainer.eval_dataset
+        if not any(key.startswith("eval_") for each in trainer.state.log_history for key in each):
+            return []
+        names = data if isinstance(data, dict) else [None] * (data is not None)
+        return list(map(trainer.get_eval_dataloader, names))
+
+    def _end_as_the_run_did(self) -> None:
+        """If a start of the run has ended here, and the proof too, a longer verifier ends as well.
+
+        A job evaluates and saves at its end, even if neither is due.
+        """
+        trainer, state = self._trainer, self._trainer.state
+        if (
+            self._runs_end == state.global_step < state.max_steps
+            and not self.audit.log_of_next_step
+        ):
+            state.max_steps = state.global_step
+            transformers.DefaultFlowCallback().on_step_end(self._args, state, trainer.control)
+
     def training_step(self, step: Callable[..., Any], model: Any, *args: Any, **kwargs: Any) -> Any:
         trainer, audit, accelerator = self._trainer, self.audit, self._trainer.accelerator
         last = accelerator.sync_gradients
@@ -379,6 +415,8 @@ class AuditedTrainer(Framework):
         if not self._in_step:
             self._in_step, self._replayed = True, False
             self._loss_before = trainer._tr_loss.clone()
+            if step_log := audit.log_of_next_step:
+                self._runs_end = step_log.arguments.length.get("max_steps", 0)
             for each, fresh in self._fresh if audit.run_was_restarted_here else ():
                 vars(each).update(copy.deepcopy(fresh))
 
@@ -425,6 +463,7 @@ class AuditedTrainer(Framework):
         if ends_step := self._in_step:
             self._in_step = False
             self.audit.end_step()
+            self._end_as_the_run_did()
         if not self._preemption.has_saved:  # The epoch that it cut short has not ended.
             after(*args, **kwargs)
             if not ends_step or self._trainer.state.epoch % 1:  # Or the epoch's own call follows.

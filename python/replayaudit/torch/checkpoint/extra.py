@@ -56,7 +56,7 @@ class ExtraStates:
         load()
         if _is_unstarted(loader):
             self._given[id(loader)] = loader, state
-            vars(loader)[MAKES_ITERATOR] = _resuming(loader)
+            spare_a_seed(loader)
 
 
 def _method(holder: Any, name: str) -> Any:
@@ -128,12 +128,12 @@ def _is_unstarted(loader: Any) -> bool:
     return False
 
 
-def _resuming(loader: Any) -> Callable[[], Any]:
-    """An iterator draws a seed as it is made. The run drew this one's before the checkpoint."""
+def spare_a_seed(loader: Any) -> None:
+    """An iterator draws a seed as it is made. The run drew the next one's before the checkpoint."""
 
     def make() -> Any:
         del vars(loader)[MAKES_ITERATOR]
         with torch.random.fork_rng(devices=[]):
             return getattr(loader, MAKES_ITERATOR)()
 
-    return make
+    vars(loader)[MAKES_ITERATOR] = make

@@ -41,13 +41,12 @@ from replayaudit.torch.checkpoint.ownership import sidecar_folder as sidecar_fol
 from replayaudit.torch.checkpoint.state import TRIES, State, fingerprint_of, leaves_of, resolved
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import refuse
+from replayaudit.torch.replay.arguments import Plan
 
 T = TypeVar("T")
 #: Gives what a checkpoint's files hold for a rank. See `Framework.read`.
 Reader = Callable[[Path, int], Mapping[str, Any]]
 
-#: The key of `Framework.length` in `StepLog.setup`.
-LENGTH = "the length"
 #: In place of the digest of a file that is not there.
 _MISSING = "missing"
 _OTHER_VALUE = "is not that of rank"
@@ -78,8 +77,8 @@ class Framework(abc.ABC):
     #: Whether the audit's folder is only a default. A job is then refused if it `saves_in` other
     #: places than the run in that folder.
     guessed_folder = False
-    #: The job's length, such as "max_steps=100", if its schedule is known to depend on that.
-    length = ""
+    #: The folder where the job may write its `descriptive_files` again, over those that it read.
+    output: Path | None = None
     #: Patterns for the files that `read` reads, if a checkpoint is a folder. A clean copy has only
     #: these.
     compared_files: tuple[str, ...] = ()
@@ -158,6 +157,14 @@ class Framework(abc.ABC):
             if the framework always goes on from its newest checkpoint.
         """
         return None
+
+    def plan(self) -> Plan:
+        """Describes the job for a proof, which does not take what other arguments do for a fault.
+
+        Returns:
+            Its length, its schedulers, and the options that change its steps.
+        """
+        return Plan()
 
     def asks_to_resume(self) -> bool:
         """Whether the script has asked for the newest checkpoint, even if the framework saw none.

@@ -29,6 +29,7 @@ from replayaudit.record import checkpoint, reporting
 from replayaudit.record.files import same_place, sync_folder, write_file
 from replayaudit.torch.checkpoint import foreign, outage, ownership
 from replayaudit.torch.preflight import refuse
+from replayaudit.torch.replay.arguments import Arguments
 from replayaudit.torch.replay.proof_folder import finished_copies
 from replayaudit.torch.replay.step_log import StepLog
 from replayaudit.torch.settings import TorchSettings
@@ -59,8 +60,8 @@ class Keeper:
         self._has_service = settings.has_service
         #: Whether the state may be wrong, so that even this job's saves without a grade must stay.
         self.has_stopped = False
-        #: This job's `Framework.length`.
-        self.length = ""
+        #: This job's.
+        self.arguments = Arguments()
         #: The newest good checkpoint, and the one to go back to if the next sample fails.
         self._good: list[_Good] = []
         #: When this job moved each copy aside.
@@ -137,6 +138,8 @@ class Keeper:
             return True
         feedback = world.spool.feedback() if self._honour_pin else None
         moved = path.parent.parent.name == PREVIOUS
+        if moved and self._honour_pin and self._was_moved_from_its_verifier(path, saved):
+            return True
         moved_at = self._moved_at.get(path, (world.first_attempt, 0))
         if feedback and moved and _point(feedback.certified) < moved_at:
             feedback.ClearField("certified")  # It may be pinned by the name that it had.
@@ -271,13 +274,18 @@ class Keeper:
         return aside
 
     def _ends_another_schedule(self, saved: Lineage) -> bool:
-        """Whether the run's length changed here. Later proofs then need this one's clean copy."""
+        """Whether the run's settings changed here. Later proofs may need this one's clean copy."""
         world = self._world
-        if not (self.length and _point(saved) in map(_point, world.lineage.ancestors)):
+        if _point(saved) not in map(_point, world.lineage.ancestors):
             return False
         name = world.folder.checkpoint_path(*_point(saved)).name
-        had = StepLog.read(world.folder.path, name, 0).setup.get(foreign.LENGTH, self.length)
-        return had != self.length and name not in finished_copies(world.folder.path)
+        had = StepLog.read(world.folder.path, name, 0).arguments.other_settings(self.arguments)
+        return bool(had) and name not in finished_copies(world.folder.path)
+
+    def _was_moved_from_its_verifier(self, path: Path, saved: Lineage) -> bool:
+        folder = self._world.folder
+        proofs = folder.path.glob(f"{folder.checkpoint_path(*_point(saved)).name}-verified*")
+        return folder.being_verified() == path.parents[2] / path.name and any(proofs)
 
     def _is_unknown(self, path: Path) -> bool:
         """Whether it holds files from before this job that no manifest accounts for."""

@@ -59,8 +59,24 @@ class Arguments:
         for each in *found, *_keywords(plan):
             for name, value in _plain(each).items():
                 schedule.setdefault(name, []).append(value)
+        homes = (getattr(getattr(f, "func", f), "__module__", "") for f in _functions(plan))
+        if any(each != "transformers.optimization" for each in homes):
+            schedule |= _plain(plan.length)  # The script's own function may read it.
         words = list(map(_hashed, _words()))
         return cls(words, _plain(plan.length), schedule, _plain(plan.options))
+
+    def follow_total(self, plan: Plan, run: "Arguments") -> None:
+        """Gives a verifier's stock schedules the total of steps that the run had."""
+        own = [each for each in _keywords(plan) if _TOTAL in each and _WARM_UP in each]
+        totals, warm_ups = (run.schedule.get(name, []) for name in (_TOTAL, _WARM_UP))
+        if own and len(own) == len(totals) == len(warm_ups):
+            self.schedule |= {_TOTAL: totals, _WARM_UP: warm_ups}
+            for keywords, total, warm_up in zip(own, totals, warm_ups, strict=True):
+                keywords.update({_TOTAL: total, _WARM_UP: warm_up})
+
+    def other_settings(self, mine: "Arguments") -> str:
+        """Lists this start's options and schedule, where they are not those of this process."""
+        return others(self.options | self.schedule, mine.options | mine.schedule)
 
     def other_words(self, mine: "Arguments") -> str:
         """Describes this start's command line, if it is not that of this process, or gives ""."""
@@ -77,15 +93,6 @@ def others(theirs: Mapping[str, Any], mine: Mapping[str, Any]) -> str:
     return ", ".join(f"{name}={str(differ[name]).strip('[]')}" for name in sorted(differ))
 
 
-def follow_total(plan: Plan, run: Arguments) -> None:
-    """Gives a verifier's stock schedules the total of steps that the run had."""
-    own = [each for each in _keywords(plan) if _TOTAL in each and _WARM_UP in each]
-    totals, warm_ups = (run.schedule.get(name, []) for name in (_TOTAL, _WARM_UP))
-    if len(own) == len(totals) == len(warm_ups):
-        for keywords, total, warm_up in zip(own, totals, warm_ups, strict=True):
-            keywords.update({_TOTAL: total, _WARM_UP: warm_up})
-
-
 def rates_of(optimizer: Optimizer) -> int:
     """A hash of what it is about to apply. It leaves out tensors, which would wait for a device."""
     return draw(repr([_plain(_some(group, _RATES)) for group in optimizer.param_groups]))
@@ -98,10 +105,14 @@ def _schedulers(objects: Iterable[Any]) -> Iterator[Any]:
             yield from _schedulers(vars(each).get("_schedulers", ()))
 
 
+def _functions(plan: Plan) -> list[Any]:
+    found = (f for each in _schedulers(plan.schedulers) for f in vars(each).get("lr_lambdas", ()))
+    return list({id(each): each for each in found}.values())
+
+
 def _keywords(plan: Plan) -> list[dict[str, Any]]:
     """Those of each scheduler's functions, which change with them."""
-    functions = (f for s in _schedulers(plan.schedulers) for f in vars(s).get("lr_lambdas", ()))
-    return [each.keywords for each in dict.fromkeys(f for f in functions if type(f) is partial)]
+    return [each.keywords for each in _functions(plan) if type(each) is partial]
 
 
 def _some(values: Mapping[str, Any], names: Iterable[str]) -> dict[str, Any]:

@@ -10,6 +10,7 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from replayaudit.record.files import write_file
+from replayaudit.record.folder import RunFolder
 
 #: Copies of the files that the output folder held at first, and that the run may write again.
 INPUTS = "inputs"
@@ -17,11 +18,12 @@ INPUTS = "inputs"
 _SPOOL = "scripts-spool"
 
 
-def keep_inputs(folder: Path, output: Path, patterns: Iterable[str]) -> None:
-    for each in {each for pattern in patterns for each in output.glob(pattern)}:
-        with contextlib.suppress(OSError):
-            (folder / INPUTS).mkdir(exist_ok=True)
-            shutil.copy(each, folder / INPUTS)
+def keep_inputs(folder: RunFolder, output: Path, patterns: Iterable[str]) -> None:
+    with contextlib.suppress(OSError):
+        found = {each for pattern in patterns for each in output.glob(pattern) if each.is_file()}
+        for each in () if folder.has_begun() else found:
+            (folder.path / INPUTS).mkdir(exist_ok=True)
+            shutil.copy(each, folder.path / INPUTS)
 
 
 def note_spool(folder: Path, spool: Path, host: str) -> None:

@@ -8,7 +8,6 @@ import copy
 import shutil
 from dataclasses import replace
 from fnmatch import fnmatch
-from itertools import groupby
 from pathlib import Path
 
 import torch
@@ -89,18 +88,6 @@ class CopyToProve:
         if step and not proof.step_logs[0].previous:
             proof.had_no_buckets = not proof.step_logs[0].found_buckets
         return proof
-
-    def other_length(self, length: str) -> str:
-        """Objects if any step was taken by a job of another length, and so on another schedule."""
-        logs = (each for each in self.proof.step_logs if each.entries)
-        stretches = groupby(logs, lambda each: each.setup.get(foreign.LENGTH, length))
-        ends = [(had, list(stretch)[-1].lineage.step) for had, stretch in stretches]
-        if not length or all(had == length for had, _ in ends):
-            return ""
-        return (
-            f"the schedule depends on the job's length, and not all of these steps had {length}. "
-            f"First verify the checkpoint of step {ends[0][1]}, with {ends[0][0]}"
-        )
 
     def compare(
         self, now: foreign.Pending, framework: foreign.Framework, device: torch.device

@@ -14,6 +14,10 @@ _folders: list[Path] = []
 _passed_over: list[Path] = []
 
 
+class EarlierPhase(Exception):
+    """The `failure` of an audit that a verifier passes over."""
+
+
 def begin(folder: Path | str) -> list[int]:
     """Counts an audit. Returns how many came before it: in other folders, and in its own."""
     own = _folders.count(place := Path(folder).resolve())

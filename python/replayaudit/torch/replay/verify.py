@@ -23,7 +23,7 @@ from replayaudit.torch.checkpoint.objects import whole_fingerprint
 from replayaudit.torch.checkpoint.state import SmallState
 from replayaudit.torch.record.claim import Entry as Kind
 from replayaudit.torch.replay import phases
-from replayaudit.torch.replay.arguments import Arguments, Plan, follow_total, others
+from replayaudit.torch.replay.arguments import Arguments, Plan, others
 from replayaudit.torch.replay.gradients import GradientAudit
 from replayaudit.torch.replay.proof_folder import ProofFolder, finished_copies, original_of
 from replayaudit.torch.replay.rerun import Gradient
@@ -147,7 +147,8 @@ class Proof:
                 "is not seeded, or it or its files have changed, or a chip erred at start-up, then "
                 "or now"
             )
-            run_had = self.other_settings(1) or self.at(1)[0].arguments.other_words(self.arguments)
+            theirs = self.at(1)[0].arguments
+            run_had = theirs.other_settings(self.arguments) or theirs.other_words(self.arguments)
             run_had = run_had or _EARLIER_PHASE * phases.were_trained_again()
             self.dissent(world, reason, 1, 1, suspect, result, run_had=run_had)
 
@@ -162,7 +163,7 @@ class Proof:
             preflight.refuse(world, _ERRED.format(self.lineage.step), when=self.verifier_erred)
             self.refuse_if_inexact(world, reason)
             steps = self.first_step + 1, self.lineage.step
-            run_had = self.other_settings(self.lineage.step)
+            run_had = self.step_logs[-1].arguments.other_settings(self.arguments)
             self.dissent(world, reason, *steps, bool(differs), result, True, run_had)
         for each in self.refuted:
             self.folder.note_refuted(each)
@@ -201,11 +202,6 @@ class Proof:
         elif not self.begins_at_a_restart:
             self.ask_for_an_earlier_start(found)
 
-    def other_settings(self, step: int) -> str:
-        """The options and the schedule that the run had in a step, where this verifier's differ."""
-        theirs, mine = self.at(step)[0].arguments, self.arguments
-        return others(theirs.options | theirs.schedule, mine.options | mine.schedule)
-
     def cause_in_arguments(self, step: int, other_rates: bool, other_values: bool) -> str:
         """What the run had, unlike this verifier, that would make a step differ in those ways.
 
@@ -224,6 +220,14 @@ class Proof:
         if is_first and (other_rates or other_values):
             found.append(theirs.other_words(mine))
         return next(filter(None, found), "")
+
+    def ended_early(self, step: int) -> str:
+        """Why a proof is refused whose script has ended after that step, before the target."""
+        return self.with_advice(f"the script ended its loop at step {step}")
+
+    def with_advice(self, reason: str) -> str:
+        length = others(self.step_logs[-1].arguments.length, self.arguments.length)
+        return f"{reason}; give it the run's arguments" + f": the run had {length}" * bool(length)
 
     def _way_on(self, had: Callable[[StepLog], object], what: str) -> str:
         """Says what to verify first, if the run has not `had` the same all the way."""
@@ -342,7 +346,7 @@ class Verifier:
 
     def check(self, gradient: Gradient, run: Run) -> None:
         (step_log, entry), own = self._proof.at(gradient.step), run.about_me.portable()
-        follow_total(self._plan, step_log.arguments)
+        self._proof.arguments.follow_total(self._plan, step_log.arguments)
         self._wrong_sum, self._rotted = exchange_failed(run.sums), bool(run.sums["changed"])
         logged = replace(own, values=entry.values())
         # The first step after a start may have other entries, such as those that fill a cache.

@@ -1,0 +1,51 @@
+"""Proofs of `Trainer` runs whose verifier does not find things as the run's first start did."""
+
+import pytest
+
+from tests.support.framework_jobs import EXAMPLES, Job, edited
+from tests.torch.test_trainer_epochs import EDITS, prove, train, with_lines
+
+GO_ON = {"REPLAYAUDIT_RESUME": "recommended"}
+
+
+@pytest.fixture
+def job(tmp_path, service):
+    return Job(tmp_path, service, edited(EXAMPLES / "trainer.py", tmp_path, EDITS), ranks=2)
+
+
+def test_a_run_that_was_given_more_steps_is_proved_with_its_last_arguments(job):
+    """Its first start ends within an epoch, with an evaluation that a longer job would not have."""
+    longer = {"save_strategy": "epoch", "warmup_steps": 0.3, "max_steps": 6}
+    assert train(job, longer | {"max_steps": 3}) == train(job, longer, **GO_ON) == ""
+    assert [prove(job, longer, step) for step in (3, 6)] == ["clean", "clean"]
+
+
+def test_its_fault_is_withdrawn_and_a_shorter_verifier_is_refused(job):
+    short, longer = ({"save_steps": 1, "max_steps": each} for each in (2, 5))
+    assert train(job, short) == ""
+    assert train(job, longer, flip_step=4, REPLAYAUDIT_REPLAY_SHARE="0", **GO_ON) == ""
+    assert "the run had max_steps=5" in prove(job, short, 5)
+    assert "from step 4 are withdrawn" in prove(job, longer, 5)
+
+
+def test_a_verifier_sees_an_input_as_it_was_before_the_run_wrote_it_again(job):
+    (config := job.root / "out/config.json").parent.mkdir()
+    config.write_text("{}")
+    with_lines(job, "assert open(f'{sys.argv[1]}/config.json').read() == '{}'\ntrainer.train()")
+    assert train(job, given := {"max_steps": 1}) == "" and config.read_text() != "{}"
+    assert prove(job, given, 1) == "clean"
+
+
+def test_a_second_proof_does_not_seed_persistent_workers_again(job):
+    with_lines(job, "__import__('multiprocessing').set_start_method('fork', True)\ntrainer.train()")
+    given = {"dataloader_num_workers": 1, "dataloader_persistent_workers": True, "save_steps": 1}
+    assert train(job, given) == ""
+    assert [prove(job, given, step) for step in (1, 3, 5)] == ["clean"] * 3
+
+
+def test_a_second_phase_in_another_folder_is_proved(job):
+    job.run, job.env["REPLAYAUDIT_RUN"] = "out", ""
+    phase = "TrainingArguments(sys.argv[1] + '-first', max_steps=1, use_cpu=True)"
+    with_lines(job, f"Trainer(trainer.model, {phase}, None, texts).train()\ntrainer.train()")
+    assert train(job, given := {"max_steps": 2, "save_steps": 1}) == ""
+    assert [prove(job, given, step) for step in (1, 2)] == ["clean", "clean"]
