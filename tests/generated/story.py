@@ -79,13 +79,12 @@ class Story:
         newest, path = max(run.saves().items())
         second = self._restart(run, newest, path)
         if not self._is_unbroken(second) and not self._lightning_may_differ(newest):
-            # The script's own restart may skip a draw, as that of an evaluation after the save.
-            assert self._options["kind"] in ("trainer", "deepspeed"), "a restart has other bits"
+            # `Trainer` itself may skip or repeat a draw, as that of an evaluation.
+            assert self._options["kind"] == "trainer", "a restart has other bits"
             self._outcome.detours.add("a restart has other bits, as it has without the audit")
-            if self._options["evaluate"] != "after the save":
-                plain = self._run("unaudited-restart")
-                plain.launch(audited=False, KILL_AFTER=str(kill))
-                assert plain.launch(audited=False) == second, "the audit changes a restart's bits"
+            plain = self._run("unaudited-restart")
+            plain.launch(audited=False, KILL_AFTER=str(kill))
+            assert plain.launch(audited=False) == second, "the audit changes a restart's bits"
         return second
 
     def _is_unbroken(self, launch: Launch) -> bool:

@@ -29,6 +29,7 @@ from replayaudit.torch.checkpoint.state import Variables
 from replayaudit.torch.framework import FrameworkAudit
 from replayaudit.torch.internals.exiting import spare_gloo_at_exit
 from replayaudit.torch.preflight import SetupError
+from replayaudit.torch.replay.arguments import Plan
 from replayaudit.torch.replay.isolation import isolate
 from replayaudit.torch.settings import TorchSettings
 from replayaudit.torch.step_audit import StepAudit
@@ -39,6 +40,7 @@ __all__ = [
     "Framework",
     "FrameworkAudit",
     "Level",
+    "Plan",
     "SetupError",
     "StepAudit",
     "StoppedError",

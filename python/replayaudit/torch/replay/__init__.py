@@ -12,6 +12,7 @@ To read the code:
    threads.py notes whether another thread could have caused an update's error.
 5. step_log.py and verify.py: a record of every step, and proving it later on other machines.
    framework_proof.py adds what a framework's job needs for that. proof_folder.py is where a proof
-   is written, and isolation.py and private_files.py keep it from writing elsewhere.
+   is written, and isolation.py and private_files.py keep it from writing elsewhere. arguments.py,
+   phases.py and for_verifiers.py let it start as the run did.
 6. bundle.py: saving a faulty call as a reproducer for the chip's vendor.
 """
