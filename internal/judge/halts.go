@@ -124,16 +124,24 @@ func (h *halts) lift(entry *pb.HaltLifted, at *timestamppb.Timestamp, past *hist
 			h.doubt.UpTo = entry.After
 		}
 	}
-	h.doubt.Trusted = map[uint32]uint32{}
-	if n := len(entry.TrustedSteps) - 1; n >= 0 {
-		at := entry.TrustedSteps[n]
-		for _, last := range past.lastSteps(&pb.Lineage{Attempt: at.Attempt, Step: at.Step, Ancestors: entry.TrustedSteps[:n]}) {
-			h.doubt.Trusted[last.attempt] = last.step
-		}
-	}
 	entry = proto.CloneOf(entry)
 	entry.Time = at
 	h.stands, h.lifted = false, append(h.lifted, entry)
+	h.traceTrust(past)
+}
+
+// traceTrust finds the steps that led to the operator's choice. Reports that fill a gap can add to them later.
+func (h *halts) traceTrust(past *history) {
+	if h.stands || len(h.lifted) == 0 {
+		return
+	}
+	h.doubt.Trusted = map[uint32]uint32{}
+	if steps := h.lifted[len(h.lifted)-1].TrustedSteps; len(steps) > 0 {
+		n := len(steps) - 1
+		for _, last := range past.lastSteps(&pb.Lineage{Attempt: steps[n].Attempt, Step: steps[n].Step, Ancestors: steps[:n]}) {
+			h.doubt.Trusted[last.attempt] = last.step
+		}
+	}
 }
 
 func (j *Judge) applyHalt(e *pb.Entry) {

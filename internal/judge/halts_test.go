@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -173,4 +174,16 @@ func TestALiftOfAnEarlierReleaseNeedsNoWordOfTheJobs(t *testing.T) {
 	s.failover()
 	s.certify(parsePoint("2/50"), parsePoint("1/49"))
 	s.expectOffer("2/50")
+}
+
+func TestTrustReachesAncestorsWhoseReportsComeAfterTheLift(t *testing.T) {
+	s := newSession(t)
+	s.certify(parsePoint("1/10"))
+	job := s.chainFrom("1/10")
+	late := job.train(2, 200)
+	s.send(append(job.checkpoint(), miss("h2w0", 200, 210)...)...)
+	s.trust("/saved/200-209")
+	if s.send(late...); len(slices.Collect(s.judge.Resumable(pb.Grade_clean))) != 2 {
+		t.Error("the checkpoint that led to the trusted one stays in doubt")
+	}
 }

@@ -53,6 +53,8 @@ type history struct {
 	datedFrom uint32
 	// changedFrom is the oldest attempt whose descendants the entry being applied tells more about, or nil.
 	changedFrom *point
+	// filledGap says that this entry has traced a loose end.
+	filledGap bool
 }
 
 // branch is one attempt.
@@ -94,6 +96,7 @@ func (h *history) learn(c descendant, grade pb.Grade) {
 		}
 		if h.attempts[last.attempt], h.looseEnds[last.attempt] = b, true; b.traced {
 			delete(h.looseEnds, last.attempt)
+			h.filledGap = h.filledGap || known && !old.traced
 		}
 		h.change(point{last.attempt, math.MaxUint32})
 	}

@@ -155,7 +155,7 @@ func (j *Judge) Propose() []*pb.Entry {
 // whichever node proposed it.
 func (j *Judge) Apply(e *pb.Entry) {
 	j.applied++
-	j.history.changedFrom = nil
+	j.history.changedFrom, j.history.filledGap = nil, false
 	defer j.applyToDoubts(e)
 	defer j.disputeDescendants(e)
 	j.corroboration.apply(e)
@@ -220,6 +220,9 @@ func (j *Judge) Apply(e *pb.Entry) {
 		j.inbox.reconsider()
 	case *pb.Entry_Facts:
 		j.facts = body.Facts
+	}
+	if j.history.filledGap {
+		j.halts.traceTrust(j.history)
 	}
 }
 
