@@ -65,9 +65,6 @@ func (ix *checkpointIndex) put(cert *pb.Certificate, seq uint64) {
 	if cert.Grade == pb.Grade_pending {
 		ix.pending = append(ix.pending, c)
 	}
-	if len(ix.all) > maxCheckpoints {
-		ix.forgetOldest()
-	}
 }
 
 // dropOldFileLists frees the file lists of a grade's older checkpoints. They can be read from the ledger.
@@ -88,8 +85,33 @@ func (ix *checkpointIndex) unlist(c *Checkpoint) {
 	ix.pending = slices.DeleteFunc(ix.pending, func(other *Checkpoint) bool { return other == c })
 }
 
-func (ix *checkpointIndex) forgetOldest() {
-	i := slices.IndexFunc(ix.all, func(c *Checkpoint) bool { return ix.ofGrade[c.Grade] > keptOfEachGrade })
+// forgetOldCheckpoints needs the checkpoints' Doubt to be up to date. It spares some that are sound while the next of
+// their grade is not, since a job may train on for any time after its resume point.
+func (j *Judge) forgetOldCheckpoints() {
+	ix := &j.checkpoints
+	if len(ix.all) <= maxCheckpoints {
+		return
+	}
+	whySuspended, doubtEvenIfClean := j.suspensions(), j.doubtsEvenIfClean()
+	isSound := func(c *Checkpoint) bool {
+		return c.Grade > pb.Grade_tainted && c.Dispute == "" && c.Doubt.Reason == "" && whySuspended(c) == "" && doubtEvenIfClean(c.Certificate) == ""
+	}
+	for i, spared := 0, 0; len(ix.all) > maxCheckpoints; {
+		c, newer := ix.all[i], ix.all[i+1:]
+		if ix.ofGrade[c.Grade] <= keptOfEachGrade+spared {
+			i++
+		} else if next := slices.IndexFunc(newer, func(other *Checkpoint) bool { return other.Grade == c.Grade }); isSound(c) && !isSound(newer[next]) {
+			if i, spared = i+1, spared+1; spared > keptOfEachGrade { // The oldest of those goes.
+				ix.forget(slices.IndexFunc(ix.all, func(c *Checkpoint) bool { return ix.ofGrade[c.Grade] > keptOfEachGrade }))
+				i, spared = i-1, spared-1
+			}
+		} else {
+			ix.forget(i)
+		}
+	}
+}
+
+func (ix *checkpointIndex) forget(i int) {
 	c := ix.all[i]
 	ix.unlist(c)
 	delete(ix.byKey, keyOfCertificate(c.Certificate))

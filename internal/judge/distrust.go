@@ -41,6 +41,14 @@ func (j *Judge) Distrust() *Distrust {
 			d.Disputed = append(d.Disputed, nameOfState(pointOf(c), c.State))
 		}
 	}
+	if len(j.history.order) > maxPackedAttempts { // No alarm is passed on, and no taint across a gap.
+		spoiled := j.history.firstInGaps(maps.Clone(d.Spoiled))
+		for _, c := range j.checkpoints.all {
+			if bad, _ := spoiled.unlisted(c.Certificate); bad != (point{}) {
+				d.Spoiled[c.Attempt] = 0
+			}
+		}
+	}
 	if d.Size() == 0 {
 		return nil
 	}

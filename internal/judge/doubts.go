@@ -304,7 +304,7 @@ func (j *Judge) applyToDoubts(e *pb.Entry) {
 	if ds.outdatedFrom == nil || from.compare(*ds.outdatedFrom) < 0 {
 		ds.outdatedFrom = &from
 	}
-	if !ds.batching {
+	if !ds.batching || len(j.checkpoints.all) > 2*maxCheckpoints {
 		j.catchUpOnDoubts()
 	}
 }
@@ -325,6 +325,7 @@ func (j *Judge) catchUpOnDoubts() {
 		j.doubts.outdatedFrom = nil
 		j.updateDoubts(*from)
 	}
+	j.forgetOldCheckpoints()
 }
 
 // updateDoubts works out the Doubt of every checkpoint at or after a point.

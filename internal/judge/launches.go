@@ -21,9 +21,8 @@ import (
 // certificate. One host's word is enough, since it errs on the safe side.
 
 const (
-	chipIDBytes = 16
-	// maxLaunchChips bounds one launch, and twice that how many of a run's are indexed.
-	maxLaunchChips   = 1 << 18
+	chipIDBytes      = 16
+	maxIndexedChips  = 1 << 19
 	maxLaunches      = 1 << 14
 	maxStints        = 64
 	maxHeldLaunches  = 256
@@ -50,7 +49,6 @@ type launch struct {
 	// The first attempt of the oldest start, and that of the newest.
 	first, lastFirst uint32
 	began            time.Time
-	chips            int
 	// faulty is the name of a faulty one among them, if there is any.
 	faulty string
 }
@@ -75,10 +73,12 @@ type launches struct {
 	// held are from records that the ledger does not have yet.
 	held    []*pb.Launch
 	origins []origin
+	// unfollowedFrom is the first attempt with an origin that there was no room for, or 0.
+	unfollowedFrom uint32
 }
 
 func newLaunches() launches {
-	return launches{stints: newBoundedMap[ChipID, []stint](2 * maxLaunchChips)}
+	return launches{stints: newBoundedMap[ChipID, []stint](maxIndexedChips)}
 }
 
 // has reports whether a launch had a chip.
@@ -115,10 +115,9 @@ func (ls *launches) with(wanted func(ChipID) bool) iter.Seq2[ChipID, *launch] {
 
 // add gives a launch one more chip.
 func (ls *launches) add(l *launch, id ChipID) {
-	if l.chips == maxLaunchChips || ls.has(l, id) {
+	if ls.has(l, id) {
 		return
 	}
-	l.chips++
 	stints, _ := ls.stints.get(id)
 	at := sort.Search(len(stints), func(i int) bool { return stints[i].first > l.first })
 	stints = slices.Insert(stints, at, stint{l.first, l.first})
@@ -222,7 +221,7 @@ func (ls *launches) isNew(l *pb.Launch) bool {
 	}
 	i, found := ls.find(l.FirstAttempt)
 	return !found || slices.ContainsFunc(originsOf(l), ls.isNewOrigin) || slices.ContainsFunc(earlierStarts(l), ls.isNew) ||
-		ls.all[i].chips < maxLaunchChips && slices.ContainsFunc(idsIn(l), func(id ChipID) bool { return !ls.has(ls.all[i], id) })
+		slices.ContainsFunc(idsIn(l), func(id ChipID) bool { return !ls.has(ls.all[i], id) })
 }
 
 // hold keeps a new launch. One that does not fit comes again, because its record is not settled.
@@ -262,8 +261,10 @@ func (ls *launches) apply(e *pb.Entry) {
 		ls.insert(i, &launch{first: first, lastFirst: first, began: began})
 	}
 	for _, o := range originsOf(e.Launch) {
-		if ls.isNewOrigin(o) {
+		if isNew := ls.isNewOrigin(o); isNew && len(ls.origins) < maxSpans {
 			ls.origins = append(ls.origins, origin{Origin: Essentials(o)})
+		} else if isNew {
+			ls.unfollowedFrom = max(o.At.Attempt, 1)
 		}
 	}
 	for _, id := range ids {

@@ -92,11 +92,15 @@ func launchIn(ev *pb.Evidence) *pb.Launch {
 }
 
 func (ls *launches) isNewOrigin(o *pb.Origin) bool {
-	if o == nil || len(ls.origins) >= maxSpans {
+	if o == nil || ls.hasUnfollowedOrigin(max(o.At.Attempt, 1)) {
 		return false
 	}
 	o = Essentials(o)
 	return !slices.ContainsFunc(ls.origins, func(old origin) bool { return proto.Equal(old.Origin, o) })
+}
+
+func (ls *launches) hasUnfollowedOrigin(attempt uint32) bool {
+	return 0 < ls.unfollowedFrom && ls.unfollowedFrom <= attempt
 }
 
 // Origins returns the other runs' checkpoints that this one began from. The list only grows.
@@ -212,13 +216,16 @@ func (j *Judge) doubtsEvenIfClean() func(descendant) string {
 		if halted(c) {
 			return reasonHalted
 		}
+		if j.launches.hasUnfollowedOrigin(c.GetAttempt()) {
+			return "its run has begun from too many checkpoints of other runs to follow them; use a new folder"
+		}
 		return origins(c)
 	}
 }
 
 // mayDoubtClean reports whether doubtsEvenIfClean has anything to go on.
 func (j *Judge) mayDoubtClean() bool {
-	return j.halts.doubt != nil || slices.ContainsFunc(j.launches.origins, func(o origin) bool { return o.mark.EvenIfClean })
+	return j.halts.doubt != nil || j.launches.unfollowedFrom > 0 || slices.ContainsFunc(j.launches.origins, func(o origin) bool { return o.mark.EvenIfClean })
 }
 
 // Descends reports whether one of a run's origins may have led to its state l.

@@ -50,7 +50,7 @@ func (s *session) falseAlarms(count uint32, at func(uint32) point) {
 func TestANamingReachesTheOldestOfMoreChipsThanTheIndexHolds(t *testing.T) {
 	t.Parallel()
 	ls, chips := newLaunches(), uint64(0)
-	for i, count := range []int{1, maxLaunchChips, maxLaunchChips} {
+	for i, count := range []int{1, maxIndexedChips} {
 		l := &pb.Launch{FirstAttempt: uint32(1 + i)}
 		for range count {
 			chips++
@@ -68,8 +68,8 @@ func TestANamingReachesTheOldestOfMoreChipsThanTheIndexHolds(t *testing.T) {
 		ls.lookAgain()
 		return len(ls.inDoubt()) > 0
 	}
-	if !castsDoubt(1) || !castsDoubt(2) || castsDoubt(chips+1) {
-		t.Errorf("the oldest casts doubt: %v; the next: %v; a stranger: %v", castsDoubt(1), castsDoubt(2), castsDoubt(chips+1))
+	if !castsDoubt(1) || !castsDoubt(chips) || castsDoubt(chips+1) {
+		t.Errorf("the oldest casts doubt: %v; the newest: %v; a stranger: %v", castsDoubt(1), castsDoubt(chips), castsDoubt(chips+1))
 	}
 }
 

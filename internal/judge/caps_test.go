@@ -1,0 +1,184 @@
+package judge
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// bothSides runs a test at a cap, and well past it.
+func bothSides(t *testing.T, limit uint32, test func(s *session, count uint32)) {
+	for _, count := range []uint32{limit, limit + 100} {
+		t.Run(fmt.Sprint(count), func(t *testing.T) { test(newSession(t), count) })
+	}
+}
+
+// record applies entries as one batch, as a node does that reads the ledger.
+func (s *session) record(count uint32, entry func(i uint32) *pb.Entry) {
+	defer s.judge.Batch()()
+	for i := range count {
+		s.judge.Apply(entry(1 + i))
+	}
+}
+
+func certificateAt(grade pb.Grade, attempt, step uint32, ancestors ...*pb.Point) *pb.Entry {
+	path := fmt.Sprintf("/saved/%d-%d", attempt, step)
+	return &pb.Entry{Body: &pb.Entry_Certificate{Certificate: &pb.Certificate{
+		Id: path, Attempt: attempt, Step: step, Grade: grade, Earned: grade, Path: path, Ancestors: ancestors,
+	}}}
+}
+
+func dissentAt(attempt, step uint32) *pb.Entry {
+	return &pb.Entry{Body: &pb.Entry_Doubt{Doubt: &pb.Doubt{At: &pb.Point{Attempt: attempt, Step: step}}}}
+}
+
+func taintAt(attempt, step uint32) *pb.Entry {
+	return &pb.Entry{Body: &pb.Entry_Taint{Taint: &pb.Taint{FirstBad: &pb.Point{Attempt: attempt, Step: step}}}}
+}
+
+func (s *session) expectAll(accept pb.Grade, want ...string) {
+	s.Helper()
+	var got []string
+	for c := range s.judge.Resumable(accept) {
+		got = append(got, fmt.Sprint(c.Attempt, "/", c.Step))
+	}
+	if !slices.Equal(got, want) {
+		s.Errorf("%d are offered, the newest %v; want %v", len(got), got[:min(len(got), 3)], want)
+	}
+}
+
+func TestTheLastSoundCheckpointOutlivesAnyNumberOfItsGradeThatAreHeldBack(t *testing.T) {
+	alarm := &pb.Case{Work: &pb.Work{Attempt: 1, Step: 3}, Contested: true}
+	for name, finding := range map[string]*pb.Entry{"dissent": dissentAt(1, 3), "alarm": {Body: &pb.Entry_Case{Case: alarm}}} {
+		t.Run(name, func(t *testing.T) {
+			bothSides(t, maxCheckpoints, func(s *session, count uint32) {
+				s.judge.Apply(finding)
+				s.record(count, func(step uint32) *pb.Entry { return certificateAt(pb.Grade_screened, 1, step) })
+				if c := slices.Collect(s.judge.Resumable(pb.Grade_screened)); len(c) == 0 || c[0].Step != 2 || len(s.judge.checkpoints.all) > maxCheckpoints {
+					s.Errorf("%d of %d checkpoints are offered", len(c), len(s.judge.checkpoints.all))
+				}
+			})
+		})
+	}
+}
+
+func TestNoOriginIsIgnoredAmongTooMany(t *testing.T) {
+	bothSides(t, maxSpans, func(s *session, count uint32) {
+		for attempt := range count {
+			s.judge.beginFrom(&pb.Lineage{Attempt: 1 + attempt, Step: 1})
+		}
+		s.judge.Apply(certificateAt(pb.Grade_clean, 1, 5))
+		s.judge.Apply(certificateAt(pb.Grade_clean, count, 5))
+		var marks []Mark
+		for _, o := range s.judge.Origins() {
+			marks = append(marks, Mark{Disputed: o.At.Attempt == count})
+		}
+		s.judge.Inherit(marks)
+		s.expectAll(pb.Grade_clean, "1/5")
+	})
+}
+
+func TestNoDissentIsForgottenAmongTooMany(t *testing.T) {
+	bothSides(t, maxSpans, func(s *session, count uint32) {
+		s.record(count+1, func(attempt uint32) *pb.Entry { return certificateAt(pb.Grade_screened, attempt, 5) })
+		s.record(count, func(attempt uint32) *pb.Entry { return dissentAt(attempt, 5) })
+		s.expectAll(pb.Grade_screened, fmt.Sprint(count+1, "/5"))
+	})
+}
+
+func TestKnownBugTooManyDissentsWithdrawTheStepsBetweenTheOldest(t *testing.T) {
+	s := newSession(t)
+	s.judge.Apply(certificateAt(pb.Grade_screened, 2, 4))
+	s.record(maxSpans, func(attempt uint32) *pb.Entry { return dissentAt(attempt, 5) })
+	s.expectAll(pb.Grade_screened, "2/4")
+	s.judge.Apply(dissentAt(maxSpans+1, 5))
+	stillOpen(t, len(slices.Collect(s.judge.Resumable(pb.Grade_screened))) == 0)
+}
+
+func TestNoTaintIsForgottenAmongTooMany(t *testing.T) {
+	bothSides(t, maxSpoiledAttempts, func(s *session, count uint32) {
+		s.record(count, func(attempt uint32) *pb.Entry { return taintAt(attempt, 5) })
+		s.certify(&pb.Point{Attempt: count + 1, Step: 6}, parsePoint("1/5"))
+		s.certify(&pb.Point{Attempt: count + 2, Step: 6}, &pb.Point{Attempt: count, Step: 4})
+		s.expectAll(pb.Grade_clean, fmt.Sprint(count+2, "/6"))
+	})
+}
+
+func TestReportsThatDoNotFitCountOnceTheyComeAgain(t *testing.T) {
+	for _, limit := range []uint32{maxDrafts, maxHeldLaunches, maxPostponed} {
+		bothSides(t, limit, func(s *session, count uint32) {
+			s.certify(parsePoint("1/1"))
+			var backlogs [3][]*pb.Evidence
+			for i := range count {
+				for host, ev := range reported(reportAt(&pb.Point{Attempt: 3 + i, Step: 1}), "h0", "h1", "h2") {
+					ev.Launch, backlogs[host] = launchOn(3+i, []string{"h0w0"}), append(backlogs[host], ev)
+				}
+			}
+			for _, backlog := range backlogs {
+				s.send(backlog...)
+			}
+			for range count/maxDrafts + 1 {
+				s.resend()
+			}
+			if got := len(slices.Collect(s.judge.Resumable(pb.Grade_clean))); got != int(count)+1 || len(s.judge.launches.all) != int(count) || len(s.spooled) > 0 {
+				s.Errorf("there are %d checkpoints and %d launches, and %d records are held", got, len(s.judge.launches.all), len(s.spooled))
+			}
+		})
+	}
+}
+
+func TestACaseFileNamesItsChipBehindTooManyClaims(t *testing.T) {
+	for _, limit := range []uint32{maxUnheardClaims, maxBundleRecords} {
+		bothSides(t, limit, func(s *session, count uint32) {
+			var claims []*pb.Evidence
+			for i := range count {
+				claims = append(claims, inquest(1, 5, fmt.Sprintf("h%dw0 replayed GOOD passed", 10+i))[0])
+			}
+			s.send(append(claims, inquest(1, 5, wrongChip)...)...)
+			if s.resend(); len(s.judge.Verdicts()) != 1 || len(s.spooled) > 0 {
+				s.Errorf("%d chips are named, and %d records are held", len(s.judge.Verdicts()), len(s.spooled))
+			}
+		})
+	}
+}
+
+func TestAChipThatComesAndGoesTooOftenCastsDoubtOnEachStay(t *testing.T) {
+	bothSides(t, maxStints, func(s *session, count uint32) {
+		s.record(2*count, func(attempt uint32) *pb.Entry {
+			return &pb.Entry{Body: &pb.Entry_Facts{}, Launch: launchOn(attempt, []string{"h0w0", "h1w0"}[:1+attempt%2])}
+		})
+		faulty := IDOf("h1", chipNamed("h1w0").Serial)
+		s.judge.Heed(func(id ChipID, _ time.Time) string { return map[ChipID]string{faulty: "h1w0"}[id] })
+		s.judge.Reconsider([]ChipID{faulty})
+		for i := range count {
+			if attempt := 1 + 2*i; !s.judge.launches.inDoubt().cover(namedSpan("", attempt, attempt)) {
+				s.Errorf("attempt %d is in no doubt", attempt)
+			}
+		}
+		if s.judge.launches.inDoubt().cover(namedSpan("", 2*count-2, 2*count-2)) {
+			s.Error("a recent launch without it is in doubt")
+		}
+	})
+}
+
+func TestATaintReachesThroughMoreAttemptsThanAreTraced(t *testing.T) {
+	t.Parallel()
+	for _, limit := range []uint32{maxPackedAttempts, maxTracedAttempts} {
+		bothSides(t, limit, func(s *session, count uint32) {
+			job := s.chainFrom("1/10")
+			reports := job.train(2, count)
+			s.record(uint32(len(reports)/2), func(i uint32) *pb.Entry {
+				return &pb.Entry{Body: &pb.Entry_Facts{}, Report: reports[2*i-1].GetReport()}
+			})
+			s.send(job.checkpoint()...)
+			s.expectOffer(fmt.Sprint(count, "/", job.lineage.Step))
+			s.judge.Apply(taintAt(1, 5))
+			if s.expectOffer("nothing"); !s.markInFolder(job.lineage).Disputed {
+				s.Error("other runs find nothing against it")
+			}
+		})
+	}
+}
