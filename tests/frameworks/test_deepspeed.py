@@ -129,3 +129,12 @@ def test_a_script_may_save_its_own_ds_config(tmp_path, service):
     job = Job(tmp_path, service, script, ranks=1)
     assert job.train(tmp_path / "out", 1)[0].error == ""
     assert job.grades == {"global_step3": "screened"}
+
+
+def test_a_gathered_model_is_saved_with_a_note_of_its_run(tmp_path, service):
+    export = """with deepspeed.zero.GatheredParameters(list(model.parameters())):
+    model.save_pretrained(output / "final")
+if engine.global_rank"""
+    script = edited(SCRIPT, tmp_path, {"if engine.global_rank": export, "2 * STEPS": "2"})
+    assert Job(tmp_path, service, script, ranks=1).train(tmp_path / "out", 3)[0].error == ""
+    assert (tmp_path / "out/final/replayaudit-weights/manifest.json").exists()

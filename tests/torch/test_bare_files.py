@@ -1,11 +1,14 @@
 """Weights that one script saves by itself, and that the next one begins from."""
 
 import shutil
+from types import SimpleNamespace
 
 import pytest
 
-from replayaudit.evidence_pb2 import Grade
+from replayaudit.evidence_pb2 import Grade, Lineage
+from replayaudit.record.checkpoint import read_lineage
 from replayaudit.record.folder import RunFolder
+from replayaudit.torch.checkpoint import exports
 from tests.support.framework_jobs import Job, fault
 
 SCRIPT = """
@@ -73,3 +76,23 @@ def test_a_sound_export_is_usable_until_its_run_is_in_doubt(train, tmp_path):
     assert train("d", LOAD="load_file(base + '/w')") == "screened"  # It only looks at the file.
     shutil.rmtree(tmp_path / "a/replayaudit/exports")
     assert train("e", LOAD=load) == "screened"
+
+
+def test_a_file_whose_job_was_killed_before_its_note_is_refused(train):
+    save, load = WAYS["safetensors"]
+    kill = "sys.modules['replayaudit.torch.checkpoint.ownership'].digest_of = lambda _: sys.exit()"
+    train("a", SAVE=f"open(out + '/grade', 'w').write('0'); {kill}; {save}")
+    shutil.rmtree(train("b", LOAD=load).partition("as given, delete ")[2])
+    assert train("b", LOAD=load) == "screened"
+
+
+def test_a_wrong_update_taints_an_export_that_was_renamed_meanwhile(tmp_path):
+    lineage, folder = Lineage(attempt=1, grade=Grade.screened), RunFolder(tmp_path / "replayaudit")
+    job = exports.Exports(SimpleNamespace(rank=0, step=1, key=b"k", lineage=lineage, folder=folder))
+    job.begin_update(Grade.screened)
+    with job.noting(tmp_path / "draft"):
+        (tmp_path / "draft/model.safetensors").write_text("weights")
+    final = (tmp_path / "draft").rename(tmp_path / "final")
+    assert read_lineage(exports.record_of(final)).grade == Grade.screened
+    job.doubt_update()
+    assert read_lineage(exports.record_of(final)).grade == Grade.tainted

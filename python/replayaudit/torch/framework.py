@@ -483,6 +483,7 @@ class FrameworkAudit(StepAudit):
             log.error("replayaudit: %s is overwritten, as it cannot be moved: %s", path, error)
         if not self._joined or self._world.rank == 0:
             foreign.forget(path)
+            self._exports.begin_note(path)
 
     def note_weights(self, path: Path | str) -> None:
         """Leaves the job's lineage with weights that it has saved outside `saving`.

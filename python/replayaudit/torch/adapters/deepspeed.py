@@ -276,6 +276,8 @@ class AuditedEngine(Framework):
             model, self._masters = engine.module, _Masters(engine)
             if engine.zero_optimization_partition_weights():  # Only the shards stay in memory.
                 shards = [nn.Parameter(each.ds_tensor, False) for each in model.parameters()]
+                for shard, whole in zip(shards, model.parameters(), strict=True):
+                    vars(shard)["ds_shape"] = whole.ds_shape  # by which its exports are known
                 model = nn.ModuleDict({f"rank{engine.global_rank}": nn.ParameterList(shards)})
             self._at_start = self._frozen()
             sources = sources_of(engine.module.modules())

@@ -60,11 +60,11 @@ def _follow_safetensors(module: ModuleType) -> None:
 def _saving(save: Callable[..., Any], *names: str) -> Callable[..., Any]:
     @functools.wraps(save)
     def saved(*args: Any, **kwargs: Any) -> Any:
-        result = save(*args, **kwargs)
         value, file = map((dict(zip(names, args, strict=False)) | kwargs).get, names)
         if (path := _path_of(file)) and (job := exports.job_with(_weights_in(value))):
-            job.note_file(path)
-        return result
+            with job.noting_file(path):
+                return save(*args, **kwargs)
+        return save(*args, **kwargs)
 
     return saved
 
