@@ -273,7 +273,8 @@ class AuditedFit(Framework):
         )
 
     def asks_to_resume(self) -> bool:
-        return self._asked_to_resume
+        """To name the run's folder is a documented way to go on with it."""
+        return self._asked_to_resume or not self.guessed_folder
 
     def looks_new(self) -> bool:
         """Lightning's loggers take a new version, and so a new folder, at every start."""
