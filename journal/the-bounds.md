@@ -27,7 +27,7 @@ A cap may cost detail, but should change no answer. We listed the constants that
 | 4,096 named chips in the feedback; 1,024 in a lineage | A job may use an older one. The judge still bars it, and doubts its steps | None |
 | 4,096 refuted checkpoints; 1,024 dissents with suspects | The oldest is forgotten. Its steps stay withdrawn until proved | None |
 | 131,072 chips' first attempts; 65,536 proved attempts; 8,192 copies; 8 lifts; 8 former proofs | To forget one widens a doubt | None |
-| 32 origins of one start | The library drops the rest, so a dispute of the 33rd reaches nothing | None |
+| 32 origins of one start | The job is refused | None |
 | 1,024 open claims, and 4 steps, reopened at a start | The rest stay open until the next | None |
 
 **What is left.** The rows that join or widen can hold back sound steps: `TestKnownBugTooManyDissentsWithdrawTheStepsBetweenTheOldest` shows the lowest such bound. We tried no larger one, since the index of doubts takes the square of their number. And a finding that comes 4,096 checkpoints late may leave nothing to offer, where retention has usually deleted the older ones too.

@@ -125,7 +125,7 @@ func addNotes(request *api.NewestCleanRequest, folder string) (err error) {
 		if err != nil {
 			return err
 		}
-		doubts = slices.DeleteFunc(doubts, func(d notes.Doubt) bool { return d.LastAttempt <= vetted && !d.Dissent })
+		doubts = slices.DeleteFunc(doubts, func(d notes.Doubt) bool { return d.LastAttempt <= vetted && !d.Dissent && !d.Reopened })
 		notes.PastFormerProofs(folder, doubts)
 		request.Noted = append(request.Noted, atMost(api.MaxUnusable/2, doubts, kind == "withdrawn")...)
 	}

@@ -292,7 +292,11 @@ func (j *Judge) applyToDoubts(e *pb.Entry) {
 			return
 		}
 	case e.Launch != nil:
+		known := len(j.launches.origins)
 		j.launches.apply(e)
+		for i := known; i < len(j.launches.origins); i++ {
+			j.launches.origins[i].unseenSince = j.applied
+		}
 	case j.history.changedFrom != nil:
 		from = *j.history.changedFrom
 	case e.GetVerdict() == nil:

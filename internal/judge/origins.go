@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -30,6 +31,8 @@ var haltedMark = Mark{Doubted: true, EvenIfClean: true, Why: "which is in doubt 
 type origin struct {
 	*pb.Origin
 	mark Mark
+	// unseenSince is the number of its entry, until it has been given a mark.
+	unseenSince uint64
 }
 
 func (o origin) reason() string {
@@ -177,11 +180,21 @@ func (j *Judge) Inherit(marks []Mark) {
 	ls, changed := &j.launches, false
 	for i, mark := range marks {
 		changed, ls.origins[i].mark = changed || ls.origins[i].mark != mark, mark
+		ls.origins[i].unseenSince = 0
 	}
 	if changed {
 		ls.everInDoubt = true
 		j.updateDoubts(point{})
 	}
+}
+
+// firstUnseenOrigin returns the number of the first entry with an origin that Inherit has not covered. That came while
+// a question was being answered, so the answer may leave out all that follows it.
+func (ls *launches) firstUnseenOrigin() uint64 {
+	if i := slices.IndexFunc(ls.origins, func(o origin) bool { return o.unseenSince > 0 }); i >= 0 {
+		return ls.origins[i].unseenSince
+	}
+	return math.MaxUint64
 }
 
 // originsInDoubt returns the last step of each origin that is in doubt.

@@ -79,3 +79,13 @@ func TestAnOriginTakesLittleMemory(t *testing.T) {
 		t.Error("an origin's state may have any length")
 	}
 }
+
+func TestACheckpointIsNotOfferedBeforeItsOriginHasBeenLookedAt(t *testing.T) {
+	s := newSession(t)
+	s.certify(parsePoint("1/5"))
+	s.judge.beginFrom(&pb.Lineage{Attempt: 2, Step: 1})
+	s.certify(parsePoint("2/5"))
+	s.expectOffer("1/5")
+	s.judge.Inherit([]Mark{{}})
+	s.expectOffer("2/5")
+}

@@ -140,11 +140,11 @@ func (j *Judge) Resumable(accept pb.Grade, except ...pb.Grade) iter.Seq[Checkpoi
 // Tolerable is like Resumable, but also yields the checkpoints in doubt that t allows.
 func (j *Judge) Tolerable(t Tolerance, accept pb.Grade, except ...pb.Grade) iter.Seq[Checkpoint] {
 	accept = max(accept, pb.Grade_sampled)
-	wentBackPast := j.wentBackPast()
+	wentBackPast, unseen := j.wentBackPast(), j.launches.firstUnseenOrigin()
 	certified := j.heeding(t.Noted, j.selectCheckpoints(func(c *Checkpoint) bool {
 		first := c.FirstAttempt()
 		isOther := first != 0 && t.FirstAttempt != 0 && first != t.FirstAttempt
-		return c.Grade >= accept && !c.Overwritten && c.Dispute == "" && !slices.Contains(except, c.Grade) && !isOther && !wentBackPast(c)
+		return c.Grade >= accept && c.Seq < unseen && !c.Overwritten && c.Dispute == "" && !slices.Contains(except, c.Grade) && !isOther && !wentBackPast(c)
 	}))
 	return func(yield func(Checkpoint) bool) {
 		for c := range certified {

@@ -38,6 +38,8 @@ type Doubt struct {
 	LastAttempt uint32
 	// Dissent says that a verifier noted it. A proof deletes such a note, and no other.
 	Dissent bool
+	// Reopened says that its case was decided after the folder had become another run.
+	Reopened bool
 	// Proved is set by PastFormerProofs, and is as in judge.Note.
 	Proved []*pb.Point
 }
@@ -59,7 +61,7 @@ func (r *reader) doubts(kind string) (doubts []Doubt) {
 		names = append(names, r.list("dissents")...)
 	}
 	for _, name := range names {
-		d := Doubt{After: &pb.Point{}, Dissent: strings.Contains(name, "-at-")}
+		d := Doubt{After: &pb.Point{}, Dissent: strings.Contains(name, "-at-"), Reopened: strings.HasSuffix(name, "-open-again")}
 		if _, err := fmt.Sscanf(name, "%d-%d-%d", &d.After.Attempt, &d.After.Step, &d.LastAttempt); err == nil {
 			doubts = append(doubts, d)
 		}
@@ -69,7 +71,7 @@ func (r *reader) doubts(kind string) (doubts []Doubt) {
 
 // Vetted returns the last attempt before a folder was moved, copied or renamed to become a run, or 0. That run's
 // jobs held what they loaded against the notes up to there, and against the former run's proofs, which its own
-// part of the ledger lacks. So of those notes only a dissent, which may be newer, still counts for it.
+// part of the ledger lacks. So of those notes only a dissent or a reopened case, which may be newer, still counts for it.
 //
 // If it cannot tell, it returns 0, by which every note counts.
 func Vetted(folder, run string) (attempt uint32) {

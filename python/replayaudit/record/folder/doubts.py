@@ -16,12 +16,15 @@ from replayaudit.record.files import (
     is_there,
     write_file,
 )
-from replayaudit.record.folder.attempts import Attempts
+from replayaudit.record.folder.identity import Identity
+
+#: Earlier releases take a note only with this start of a suffix. internal/notes has it too.
+_AGAIN = "-open-again"
 
 log = logging.getLogger("replayaudit")
 
 
-class Doubts(Attempts):
+class Doubts(Identity):
     def note_withdrawn(self, after: Point, last_attempt: int, dissent: Point | None = None) -> str:
         """Records that all checkpoints from a step to an attempt's end are withdrawn.
 
@@ -29,7 +32,7 @@ class Doubts(Attempts):
         before that has heard of it. internal/client reads this too. Returns the note's name.
         """
         name = f"{after.attempt}-{after.step}-{last_attempt}"
-        name += f"-at-{dissent.attempt}-{dissent.step}" if dissent else ""
+        name += f"-at-{dissent.attempt}-{dissent.step}" if dissent else self._again(last_attempt)
         self._withdraw(name)
         return name
 
@@ -71,12 +74,18 @@ class Doubts(Attempts):
         """Like `note_withdrawn`, for the attempts of a convicted chip or a lone suspect."""
         try:
             (folder := self.path / "doubtful").mkdir(exist_ok=True)
-            write_file(folder / f"{first_attempt}-0-{last_attempt}", b"")
+            write_file(folder / f"{first_attempt}-0-{last_attempt}{self._again(last_attempt)}", b"")
         except OSError as error:
             log.warning("only the service will know which checkpoints are doubtful: %s", error)
 
     def is_doubtful(self, point: tuple[int, int], vetted: int = 0) -> bool:
         return self._is_noted("doubtful", point, vetted)
+
+    def _again(self, attempt: int) -> str:
+        """Ends the name of a note about a former run's attempt, which no start has vetted."""
+        with contextlib.suppress(OSError):
+            return _AGAIN if self._former_end(attempt) else ""
+        return _AGAIN
 
     def _withdraw(self, name: str, kind: str = "withdrawn") -> None:
         try:
@@ -96,5 +105,5 @@ class Doubts(Attempts):
     def _is_noted(self, kind: str, point: tuple[int, int], vetted: int) -> bool:
         names, form = self._notes(kind).values(), r"(\d+)-(\d+)-(\d+)(-at-|-open-|$)"
         spans = filter(None, (re.match(form, name) for name in names))
-        counted = (s for s in spans if s[4] == "-at-" or int(s[3]) > vetted)
+        counted = (s for s in spans if s[4] == "-at-" or _AGAIN in s.string or int(s[3]) > vetted)
         return any((int(s[1]), int(s[2])) < point and point[0] <= int(s[3]) for s in counted)
