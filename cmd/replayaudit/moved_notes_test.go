@@ -16,7 +16,7 @@ func TestTheNoteOfACaseThatIsReopenedAfterAMoveCounts(t *testing.T) {
 	c.leave("former-runs")
 	fixture.Must(t, os.WriteFile(filepath.Join(c.job("run").Membership.Folder, "former-runs", "1"), []byte("former"), 0o666))
 	c.leave("withdrawn/1-2-1") // The job held what it loaded against this one.
-	expect(t, "resume run --accept screened"+c.service, 0)
+	expect(t, "resume --accept screened "+c.job("run").Membership.Folder+c.service, 0)
 	c.leave("withdrawn/1-2-1-open-again")
-	expect(t, "resume run --accept screened"+c.service, exitFinding, "withdrawn")
+	expect(t, "resume --accept screened "+c.job("run").Membership.Folder+c.service, exitFinding, "withdrawn")
 }
