@@ -16,6 +16,7 @@ from replayaudit.exact import Audit
 from replayaudit.exact.world import ExactWorld
 from replayaudit.group import admission, rendezvous
 from replayaudit.record import marks
+from replayaudit.record.spool import Spool
 from replayaudit.standin.worker import FINISHED, STOPPED
 from tests.exact.own_trainer import Trainer, train
 from tests.exact.runs import Run, fault
@@ -105,15 +106,26 @@ def test_under_tls_a_runs_own_verdict_is_repaired_under_any_host_name(
         assert Run(tmp_path, resume=tmp_path / "r/attempt-1-step-4").record.codes == {code}
 
 
-def test_a_repaired_chip_that_is_named_again_is_news() -> None:
-    named, cleared, damaged = Feedback(attempt=1, named=["chip"]), Feedback(attempt=1), Feedback()
+def news_in(*feedback: Feedback) -> list[list[str]]:
+    """What attempt 2 makes of each, if it began while its host still had a repaired chip listed."""
     world: Any = SimpleNamespace(
         old_feedback={"chip"},
+        first_attempt=2,
         trains_on=(),
         roster=SimpleNamespace(rank_of={"chip": 0}),
-        spool=SimpleNamespace(feedback=iter([damaged, named, cleared, named]).__next__),
+        spool=SimpleNamespace(feedback=iter(feedback).__next__),
     )
-    assert [admission.news_of_named(world) for _ in range(4)] == [[], [], [], ["chip"]]
+    return [admission.news_of_named(world) for _ in feedback]
+
+
+def test_a_repaired_chip_that_is_named_again_is_news() -> None:
+    named, cleared, damaged = Feedback(attempt=1, named=["chip"]), Feedback(attempt=1), Feedback()
+    assert news_in(damaged, named, cleared, named) == [[], [], [], ["chip"]]
+
+
+def test_a_second_naming_is_news_though_no_heartbeat_saw_the_repair() -> None:
+    before, since = (Feedback(attempt=attempt, named=["chip"]) for attempt in (1, 2))
+    assert news_in(before, since) == [[], ["chip"]]
 
 
 def test_no_run_goes_on_from_anothers_attempt_whose_number_it_has_used(tmp_path: Path) -> None:
@@ -212,13 +224,13 @@ def test_a_dispute_outlasts_a_lost_ledger_or_an_outage_of_both_services(
     assert refusal(service, ledgers)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it goes by the snapshot's hosts")
-def test_a_job_that_can_never_ask_reuses_no_attempt_of_a_rolled_back_folder(tmp_path: Path) -> None:
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a plain restart")
+def test_a_job_without_a_service_reuses_no_attempt_of_a_rolled_back_folder(tmp_path: Path) -> None:
     folder = RunFolder(tmp_path)
     folder.note_launch(first := folder.new_attempt(), ["chip"])
     lost = folder.new_attempt(confirmed=True)  # on other hosts
     (tmp_path / "attempts" / str(lost)).unlink()
-    spool = SimpleNamespace(newest_attempt=lambda _: 0, was_cut_off=True, may_ask=lambda: False)
+    spool = Spool(tmp_path / "spool", "run", Chip(), service="")
     world: Any = SimpleNamespace(
         folder=RunFolder(tmp_path), spool=spool, lineage=Lineage(attempt=first), data_order=""
     )

@@ -359,16 +359,16 @@ def test_a_wrong_clock_gives_an_attempt_that_is_new_and_fits_a_claim(tmp_path, m
     assert Point(attempt=attempt).attempt > 2
 
 
-def attempts_around_a_rollback(tmp_path, *launches):
+def attempts_around_a_rollback(tmp_path, *launches, service="127.0.0.1:9"):
     """Starts a job three times, with these spools, and undoes the second start in place.
 
-    The last start knows of a service, which is down. Returns the number of each start's attempt.
+    The last start knows of `service`, which is down. Returns the number of each start's attempt.
     """
     folder, numbers = tmp_path / "r", []
     for number, spools in enumerate(launches):
         for host in range(3 if number == 2 else 0):
             (spool := tmp_path / spools / f"h{host}").mkdir(parents=True, exist_ok=True)
-            (spool / "agent.service").write_text("127.0.0.1:9")
+            (spool / "agent.service").write_text(service)
         before = set(folder.rglob("*"))
         job = {"id": "r", "folder": str(folder), "hosts": 3, "steps": 4 if number else 2}
         resume = folder / "attempt-1-step-2" if number else None
@@ -380,10 +380,24 @@ def attempts_around_a_rollback(tmp_path, *launches):
 
 
 def test_the_same_hosts_remember_an_attempt_that_their_folder_has_lost(tmp_path):
-    """That counts where only their agents have a credential, so that the job can never ask."""
+    assert attempts_around_a_rollback(tmp_path, "old", "old", "old", service="") == [1, 2, 3]
+
+
+def test_a_job_without_a_credential_reuses_no_attempt_of_a_rolled_back_folder(tmp_path):
     (tmp_path / "old" / "h0").mkdir(parents=True)
     (tmp_path / "old" / "h0" / "agent.key").write_bytes(b"key")
-    assert attempts_around_a_rollback(tmp_path, "old", "old", "old") == [1, 2, 3]
+    _, lost, again = attempts_around_a_rollback(tmp_path, "old", "new", "old")
+    assert again > lost
+
+
+def test_attempts_do_not_skip_ahead_under_a_service_that_has_not_heard_of_the_run(
+    tmp_path, service, monkeypatch
+):
+    monkeypatch.setattr("replayaudit.record.spool.ATTEMPTS_TIMEOUT", "25s")  # for a busy machine
+    for spool in Run(tmp_path, steps=4, workers_per_host=1).spools.iterdir():
+        (spool / "agent.service").write_text(service.address)
+    again = Run(tmp_path, resume=tmp_path / "r" / "attempt-1-step-4", workers_per_host=1)
+    assert again.record.of("attempt")[0]["attempt"] == 2
 
 
 def test_new_hosts_without_the_service_reuse_no_attempt_of_a_rolled_back_folder(tmp_path):

@@ -44,7 +44,9 @@ def refusal_to_start(world: World, settings: Settings) -> str:
 def news_of_named(world: World) -> list[str]:
     """The serials of this job's chips that the service has named since it was admitted."""
     feedback = world.spool.feedback()
-    if feedback.ByteSize():  # A chip that it has stopped listing can only be named anew.
+    if 0 < world.first_attempt <= feedback.attempt:  # So the service sent it after the admission.
+        world.old_feedback.clear()
+    elif feedback.ByteSize():  # A chip that it has stopped listing can only be named anew.
         world.old_feedback.intersection_update(feedback.named)
     known = world.old_feedback | {chip.serial for chip in world.trains_on}
     return _in_job(world, set(feedback.named) - known)

@@ -276,13 +276,11 @@ def _hosts_last_attempt(world: World) -> int:
 def reserve_attempt(world: World, on_hosts: int) -> int:
     """Call it on rank 0. `on_hosts` is the newest attempt that the hosts remember.
 
-    The folder may have been rolled back. Only the service knows. A job that can never ask it goes
-    by the hosts of the folder's last launch.
+    The folder may have been rolled back, and only the service can confirm that it was not.
     """
     folder, spool = world.folder, world.spool
     known = max(world.lineage.attempt, on_hosts, spool.newest_attempt(folder.has_begun()))
-    confirmed = not spool.was_cut_off or (not spool.may_ask() and on_hosts >= folder.last_launch())
-    attempt = folder.new_attempt(world.data_order, known, confirmed)
+    attempt = folder.new_attempt(world.data_order, known, confirmed=not spool.was_cut_off)
     spool.was_cut_off = False  # From here on this job's own attempts are the newest.
     return attempt
 

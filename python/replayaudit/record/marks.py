@@ -17,12 +17,11 @@ from replayaudit.evidence_pb2 import Grade, Launch, Lineage, Origin
 from replayaudit.record import checkpoint
 from replayaudit.record.files import is_there, read_if_there, same_place
 from replayaudit.record.folder import RunFolder, add_origins
-from replayaudit.record.spool import ATTEMPTS_TIMEOUT, find_command, nodes_of
+from replayaudit.record.spool import ATTEMPTS_TIMEOUT, UNKNOWN_RUN, find_command, nodes_of
 from replayaudit.settings import ACCEPT_DOUBTFUL
 
 _TIMEOUT = "30s"
 _CREDENTIAL = "REPLAYAUDIT_CREDENTIAL"
-_UNKNOWN_RUN = 4  # an exit code of the command
 #: The command bounds its own waits, to less than this. But the storage may hang under it.
 _COMMAND_LIMIT_S = 15 * 60
 
@@ -222,7 +221,7 @@ def _listed(
         )
     except subprocess.TimeoutExpired as error:
         raise OSError(error) from None
-    if asked.returncode == _UNKNOWN_RUN:
+    if asked.returncode == UNKNOWN_RUN:
         return []
     if asked.returncode not in (0, 1) or not asked.stdout:
         raise OSError(asked.stderr.strip())

@@ -65,6 +65,7 @@ NODES_TIMEOUT = "1s"
 #: The same for a restart's question about attempts. `status` waits a second for a silent node.
 ATTEMPTS_TIMEOUT = "3s"
 COMMAND_TIMEOUT_S = 30
+UNKNOWN_RUN = 4  # an exit code of the command
 #: With more, a record's name could be too long for a file.
 _MAX_LABELLED_NODES = 9
 
@@ -275,11 +276,13 @@ class Spool:
             )
             with contextlib.suppress(OSError, ValueError, subprocess.TimeoutExpired):
                 done = subprocess.run(command, capture_output=True, timeout=COMMAND_TIMEOUT_S)
-                answer = json.loads(done.stdout)
+                # Only a node that is up to date says that it knows no such run.
+                is_unknown = done.returncode == UNKNOWN_RUN
+                answer = {} if is_unknown else json.loads(done.stdout)
                 for run in answer.get("runs", ()):
                     attempts.append(run.get("attempt", 0))
                     self.lifted_halt = (run.get("lifted_halts") or [{}])[-1].get("halt", "")
-                self.was_cut_off = answer.get("stale", True)
+                self.was_cut_off = answer.get("stale", not is_unknown)
         return max(attempts)
 
     def may_ask(self) -> bool:

@@ -94,9 +94,6 @@ class Attempts:
         except FileNotFoundError:
             return 0.0
 
-    def last_launch(self) -> int:
-        return max(self._first_attempts(), default=0)
-
     def has_begun(self) -> bool:
         return bool(self._taken())
 
