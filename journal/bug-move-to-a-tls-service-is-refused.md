@@ -8,8 +8,8 @@
 
 **Fix.** The folder notes that an attempt's service had no TLS. Only such a service is asked again without the credential. To do that for any service would let whoever holds its address answer for it.
 
-**Test.** `tests/exact/test_reopening.py::test_a_run_moves_from_a_plain_service_to_one_with_tls`
+**Test.** `tests/exact/test_changing_service.py::test_a_run_moves_from_a_plain_service_to_one_with_tls`
 
 **Cost.** An empty file for each attempt, and up to three seconds at that start.
 
-**Still open.** A job has one credential, so it cannot ask a service of another authority. `test_a_run_moves_to_another_authoritys_service` is an expected failure.
+[A later fix](bug-halt-is-lost-with-its-ledger.md) covers a lost ledger, and a former service that cannot be asked.

@@ -8,8 +8,8 @@
 
 **Fix.** The folder notes each attempt's service. If the present one is another, and does not know that attempt, the job asks the former, and refuses on a mark or without an answer. Restarts under the same service are untouched. The first version also refused if neither answered. The drills then failed, since each of their hosts reaches one service by its own address. So that case is taken for an outage, with a warning.
 
-**Test.** `tests/exact/test_reopening.py::test_a_run_under_a_new_service_heeds_the_one_that_it_had`
+**Test.** `tests/exact/test_changing_service.py::test_a_run_under_a_new_service_heeds_the_one_that_it_had`
 
-**Cost.** The old service must answer once more, or its ledger be taken along. A ledger that is lost and begun anew at the same addresses is still not noticed, nor is the shared service of an earlier release's attempt.
+**Cost.** The old service must answer once more, or its ledger be taken along.
 
-**Still open.** `test_a_dispute_outlasts_a_lost_ledger_or_an_outage_of_both_services` is an expected failure.
+[A later fix](bug-halt-is-lost-with-its-ledger.md) covers a lost ledger, and a former service that cannot be asked.

@@ -65,6 +65,7 @@ type shipper struct {
 	epoch        string         // of the judge that holds our records
 	feedback     *pb.Feedback
 	namedVersion string // of feedback.Named
+	notes        ledgerNotes
 	batchBytes   int
 	refusedHosts []string // the names for which the service refuses this credential, the latest last
 	monitors     map[string]*checkpoint.Monitor
@@ -251,6 +252,9 @@ func (s *shipper) submit(ctx context.Context) error {
 	// Write the feedback before deleting records: a worker that sees its record gone may rely on the feedback
 	// that came with the receipt.
 	s.saveFeedback(response.Feedback, response.NamedVersion)
+	if s.Spool != "" { // Simulated hosts have no storage.
+		s.notes.update(s.run, request.Membership.GetFolder(), response.Feedback)
+	}
 	for i, r := range batch {
 		s.applyReceipt(r, response.Receipts[i])
 	}

@@ -1949,6 +1949,10 @@ type Feedback struct {
 	// The newest attempt that the service has heard of. A new one must have a higher number, even if
 	// the run's folder has forgotten it.
 	Attempt uint32 `protobuf:"varint,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// How many halts, lifted or not, and disputes the ledger has for the run, and whether a bad step led
+	// to the newest attempt's state. The agent notes both in the run's folder. Older nodes send neither.
+	Marks   *uint32 `protobuf:"varint,10,opt,name=marks,proto3,oneof" json:"marks,omitempty"`
+	Tainted bool    `protobuf:"varint,11,opt,name=tainted,proto3" json:"tainted,omitempty"`
 	// The id of the run's newest halt, once it is lifted, and the serials of the chips that it was for.
 	LiftedHalt    string   `protobuf:"bytes,20,opt,name=lifted_halt,json=liftedHalt,proto3" json:"lifted_halt,omitempty"`
 	HaltedFor     []string `protobuf:"bytes,21,rep,name=halted_for,json=haltedFor,proto3" json:"halted_for,omitempty"`
@@ -2012,6 +2016,20 @@ func (x *Feedback) GetAttempt() uint32 {
 		return x.Attempt
 	}
 	return 0
+}
+
+func (x *Feedback) GetMarks() uint32 {
+	if x != nil && x.Marks != nil {
+		return *x.Marks
+	}
+	return 0
+}
+
+func (x *Feedback) GetTainted() bool {
+	if x != nil {
+		return x.Tainted
+	}
+	return false
 }
 
 func (x *Feedback) GetLiftedHalt() string {
@@ -2197,16 +2215,20 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"writerHost\x12\x1f\n" +
 	"\vreader_host\x18\x05 \x01(\tR\n" +
 	"readerHost\x12\x18\n" +
-	"\amatches\x18\x06 \x01(\bR\amatches\"\xc4\x01\n" +
+	"\amatches\x18\x06 \x01(\bR\amatches\"\x83\x02\n" +
 	"\bFeedback\x12\x16\n" +
 	"\x06pinned\x18\x01 \x03(\tR\x06pinned\x120\n" +
 	"\tcertified\x18\x02 \x01(\v2\x12.replayaudit.PointR\tcertified\x12\x14\n" +
 	"\x05named\x18\x03 \x03(\tR\x05named\x12\x18\n" +
-	"\aattempt\x18\x04 \x01(\rR\aattempt\x12\x1f\n" +
+	"\aattempt\x18\x04 \x01(\rR\aattempt\x12\x19\n" +
+	"\x05marks\x18\n" +
+	" \x01(\rH\x00R\x05marks\x88\x01\x01\x12\x18\n" +
+	"\atainted\x18\v \x01(\bR\atainted\x12\x1f\n" +
 	"\vlifted_halt\x18\x14 \x01(\tR\n" +
 	"liftedHalt\x12\x1d\n" +
 	"\n" +
-	"halted_for\x18\x15 \x03(\tR\thaltedFor*G\n" +
+	"halted_for\x18\x15 \x03(\tR\thaltedForB\b\n" +
+	"\x06_marks*G\n" +
 	"\x05Grade\x12\v\n" +
 	"\apending\x10\x00\x12\v\n" +
 	"\atainted\x10\x01\x12\v\n" +
@@ -2321,6 +2343,7 @@ func file_replayaudit_evidence_proto_init() {
 		(*Evidence_Report)(nil),
 	}
 	file_replayaudit_evidence_proto_msgTypes[2].OneofWrappers = []any{}
+	file_replayaudit_evidence_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -78,7 +78,7 @@ func (s *server) feedback(l *leader, r *run, request *api.SubmitRequest) (feedba
 		f.mu.Lock()
 	}
 	if p.feedback != nil {
-		feedback = &pb.Feedback{Pinned: p.feedback.Pinned, Certified: p.feedback.Certified}
+		feedback = &pb.Feedback{Pinned: p.feedback.Pinned, Certified: p.feedback.Certified, Tainted: p.feedback.Tainted}
 	}
 	if isChecker {
 		check = p.unseen
@@ -122,6 +122,9 @@ func (s *server) refreshPins(ctx context.Context, r *run, checked []*api.FileChe
 		}
 	}
 	feedback := r.pin(ctx)
+	r.entries.RLock()
+	feedback.Tainted = r.judge.FirstBad() != nil
+	r.entries.RUnlock()
 
 	f.mu.Lock()
 	defer f.mu.Unlock()

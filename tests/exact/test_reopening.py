@@ -1,9 +1,6 @@
 """What a start does with the cases and convictions that earlier jobs left in its folder."""
 
-import os
 import shutil
-import subprocess
-from collections.abc import Callable
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -11,7 +8,7 @@ from typing import Any
 import pytest
 
 from replayaudit import Chip, Claim, PeerLostError, RunFolder, Settings
-from replayaudit.evidence_pb2 import Feedback, Grade, Lineage
+from replayaudit.evidence_pb2 import Feedback, Lineage
 from replayaudit.exact import Audit
 from replayaudit.exact.world import ExactWorld
 from replayaudit.group import admission, rendezvous
@@ -22,7 +19,6 @@ from tests.exact.own_trainer import Trainer, train
 from tests.exact.runs import Run, fault
 from tests.exact.test_audit import cut_short
 from tests.library.test_exchange import on_all
-from tests.library.test_storage import write_checkpoints
 
 
 def serve(monkeypatch: pytest.MonkeyPatch, answer: dict[str, Any]) -> None:
@@ -94,6 +90,18 @@ def test_only_a_repair_clears_a_chip_that_the_run_has_convicted(
         assert Run(tmp_path, resume=tmp_path / "r/attempt-1-step-4").record.codes == {code}
 
 
+def test_another_runs_repair_clears_only_an_earlier_conviction(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    assert Run(tmp_path, fault("activation")).convicted == {"h2w1"}
+    for year, code in (2020, STOPPED), (2200, FINISHED):
+        [machine] = (answer := repaired(tmp_path / "r"))["machines"]
+        machine["verdicts"][0]["run_full_name"] = "another"
+        machine["repairs"] = [{"verdicts": ["v"], "time": f"{year}-01-01T00:00:00.123456789Z"}]
+        serve(monkeypatch, answer)
+        assert Run(tmp_path, resume=tmp_path / "r/attempt-1-step-4").record.codes == {code}
+
+
 def test_under_tls_a_runs_own_verdict_is_repaired_under_any_host_name(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -136,92 +144,6 @@ def test_no_run_goes_on_from_anothers_attempt_whose_number_it_has_used(tmp_path:
     assert not heir.take_in(path)
     heir.new_attempt()
     assert "Go on in a new folder" in heir.take_in(path)
-
-
-Refusal = Callable[[str, dict[str, list[dict[str, Any]]]], str]
-OLD, DISPUTED = "old:1,old:2", {"disputed": True, "problem": "marked"}
-
-
-@pytest.fixture
-def refusal(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Refusal:
-    """Why a job under a service may not go on from a checkpoint that was reported to OLD, or "".
-
-    It is also given what each service that answers lists about that checkpoint.
-    """
-    folder = RunFolder(tmp_path)
-    folder.identify("run")
-    folder.note_shared_service(OLD)
-    write_checkpoints(folder, folder.new_attempt(), [Grade.clean])
-    path = folder.checkpoint_path(1, 1)
-    entry = {"attempt": 1, "step": 1, "state": "", "path": str(path), "grade": "clean"}
-
-    def ask(own: str, ledgers: dict[str, list[dict[str, Any]]]) -> str:
-        def listed(_run: str, service: str, _timeout: str) -> list[dict[str, Any]]:
-            if service not in ledgers:
-                raise OSError("no answer")
-            return [entry | mark for mark in ledgers[service]]
-
-        monkeypatch.setattr(marks, "_listed", listed)
-        try:
-            return "tainted" if marks.taints(path, folder, own) else ""
-        except ValueError as error:
-            return str(error)
-
-    return ask
-
-
-@pytest.mark.parametrize("mark", [DISPUTED, {"doubt": "marked"}])
-def test_a_run_under_a_new_service_heeds_the_one_that_it_had(
-    refusal: Refusal, mark: dict[str, Any]
-) -> None:
-    assert not refusal("new:1", {OLD: [{}], "new:1": []})
-    assert "marked" in refusal("new:1", {OLD: [mark], "new:1": []})
-    # The ledger was taken along, and the old service is gone.
-    assert not refusal("new:1", {"new:1": [{}]})
-    assert "reported to old:1" in refusal("new:1", {"new:1": []})
-    # It may be one service, which each host reaches by a proxy of its own.
-    assert not refusal("new:1", {})
-
-
-def move_to_tls(tmp_path: Path, monkeypatch: pytest.MonkeyPatch, former_credential: str) -> None:
-    """Raises ValueError if a job may not go on under a new service, though the former is up."""
-    folder = RunFolder(tmp_path)
-    folder.identify("run")
-    folder.note_shared_service(OLD, plain=not former_credential)
-    write_checkpoints(folder, folder.new_attempt(), [Grade.clean])
-
-    def ask(command: list[str], env: Any = None, **_: Any) -> Any:
-        given = (env or os.environ).get("REPLAYAUDIT_CREDENTIAL", "")
-        assert given or not former_credential, "a service with TLS is asked without it"
-        fits = given == (former_credential if OLD in command else "new")
-        return SimpleNamespace(returncode=0 if fits else 2, stdout="{}", stderr="no answer")
-
-    monkeypatch.setenv("REPLAYAUDIT_CREDENTIAL", "new")
-    monkeypatch.setattr(subprocess, "run", ask)
-    assert not marks.taints(folder.checkpoint_path(1, 1), folder, "new:1")
-
-
-def test_a_run_moves_from_a_plain_service_to_one_with_tls(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    move_to_tls(tmp_path, monkeypatch, former_credential="")
-
-
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="a job has only one credential")
-def test_a_run_moves_to_another_authoritys_service(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    move_to_tls(tmp_path, monkeypatch, former_credential="old")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the ledger has the dispute")
-@pytest.mark.parametrize(("service", "ledgers"), [(OLD, {OLD: []}), ("new:1", {})])
-def test_a_dispute_outlasts_a_lost_ledger_or_an_outage_of_both_services(
-    refusal: Refusal, service: str, ledgers: dict[str, list[dict[str, Any]]]
-) -> None:
-    if not refusal("new:1", {OLD: [DISPUTED], "new:1": []}):
-        pytest.fail("the dispute does not count even while its service answers")
-    assert refusal(service, ledgers)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a plain restart")

@@ -4,14 +4,18 @@ import errno
 import io
 import os
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import pytest
 
 from replayaudit import Chip, Claim, RunFolder, Settings
 from replayaudit.evidence_pb2 import Grade, Origin, Point
+from replayaudit.group.side_channel import SideChannel
+from replayaudit.group.world import StorageError, World
 from replayaudit.record import marks
 from replayaudit.record.files import write_file
 from replayaudit.record.spool import Spool
@@ -73,16 +77,17 @@ def test_retention_keeps_what_it_cannot_tell_of(folder: RunFolder, name: str) ->
     assert kept(folder, certifying(folder, 4)) == [3, 4]
 
 
+@pytest.mark.parametrize(("mode", "wanted"), [(0o775, 0o775), (0o750, 0o755)])
 def test_an_heirs_umask_does_not_hide_the_pins_from_their_run(
-    folder: RunFolder, tmp_path: Path
+    folder: RunFolder, tmp_path: Path, mode: int, wanted: int
 ) -> None:
-    folder.path.chmod(0o775)
+    folder.path.chmod(mode)
     before = os.umask(0o077)
     try:
         RunFolder(tmp_path / "heir").pin_origin(Origin(folder=str(folder.path)))
     finally:
         os.umask(before)
-    assert (folder.path / "begun-from").stat().st_mode & 0o777 == 0o775
+    assert (folder.path / "begun-from").stat().st_mode & 0o777 == wanted
 
 
 def test_unreadable_launches_clear_no_chip(folder: RunFolder) -> None:
@@ -202,3 +207,22 @@ def test_each_checkpoint_refreshes_the_notes_and_says_that_it_was_reported(tmp_p
 def test_a_path_that_no_shell_has_read_is_refused(tmp_path: Path, path: str) -> None:
     with pytest.raises(ValueError, match="without quotes, ~ or spaces"):
         Settings(run="run", folder=Path(path), spool=tmp_path)
+
+
+def test_every_rank_hears_of_failing_storage_though_the_first_exits_at_once() -> None:
+    channels = [SideChannel("127.0.0.1", b"secret", 60) for _ in range(20)]
+
+    def fail() -> None:
+        raise OSError(errno.EIO, "no storage")
+
+    def work(rank: int) -> None:
+        channels[rank].set_peers(rank, [each.address for each in channels])
+        world: Any = SimpleNamespace(rank=rank, chip=Chip(), side_channel=channels[rank])
+        try:
+            with pytest.raises(StorageError):
+                World.from_storage(world, fail)
+        finally:
+            channels[rank].close()
+
+    with ThreadPoolExecutor(len(channels)) as pool:
+        list(pool.map(work, range(len(channels))))

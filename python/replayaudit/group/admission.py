@@ -11,6 +11,7 @@ import logging
 import os
 import subprocess
 from collections.abc import Collection, Sequence
+from datetime import datetime
 from typing import Any
 
 from replayaudit import embedded
@@ -112,8 +113,10 @@ def _look_up(world: World, settings: Settings) -> tuple[list[str], str]:
         if not world.spool.may_ask():
             remark += ". To ask it, the job needs its host's REPLAYAUDIT_CREDENTIAL, or a reader's"
         return _in_job(world, standing.union(known)), remark
-    repaired = {v["id"]: v["serial"] for v in verdicts if v["serial"] not in standing}
-    world.folder.note_repaired(repaired)
+    barred = standing | _convicted_since_repair(world, machines)
+    world.folder.note_repaired(
+        {v["id"]: v["serial"] for v in verdicts if v["serial"] not in barred}
+    )
     world.folder.note_repaired_suspects(_repaired_suspects(machines, world.spool.run))
     if not own_service and (former := _named_by_former_service(world) - standing):
         remark = f". The run's own service named it, so give repair --service {world.folder.path}/"
@@ -126,6 +129,23 @@ def _look_up(world: World, settings: Settings) -> tuple[list[str], str]:
         )
         return _in_job(world, standing | unheard), remark
     return _in_job(world, standing), ""
+
+
+def _convicted_since_repair(world: World, machines: Sequence[dict[str, Any]]) -> set[str]:
+    """The run's convicted chips, but for those with a repair that is known to have come later.
+
+    A repair of another run's verdict may be older than a conviction that is still in the spools.
+    """
+    folder, repairs = world.folder, (r for each in machines for r in each.get("repairs", ()))
+    if not (convicted := folder.convicted()):
+        return set()
+    since_s, names = folder.convicted_by_s(), folder.full_names()
+    later = (each for each in repairs if datetime.fromisoformat(each["time"]).timestamp() > since_s)
+    answered = {verdict for each in later for verdict in each["verdicts"]}
+    verdicts = (v for each in machines for v in each["verdicts"] if v["repaired"])
+    return convicted - {
+        v["serial"] for v in verdicts if v.get("run_full_name") in names or v["id"] in answered
+    }
 
 
 def _repaired_suspects(machines: Sequence[dict[str, Any]], run: str) -> dict[str, str]:

@@ -280,7 +280,7 @@ def reserve_attempt(world: World, on_hosts: int) -> int:
     """
     folder, spool = world.folder, world.spool
     known = max(world.lineage.attempt, on_hosts, spool.newest_attempt(folder.has_begun()))
-    attempt = folder.new_attempt(world.data_order, known, confirmed=not spool.was_cut_off)
+    attempt = folder.new_attempt(world.data_order, known, not spool.was_cut_off)
     spool.was_cut_off = False  # From here on this job's own attempts are the newest.
     return attempt
 

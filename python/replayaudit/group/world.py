@@ -101,6 +101,8 @@ class World:
         except OSError as error:
             item = f"!{self.chip.host} cannot use the run's files: {error}".encode(errors="replace")
         if (merged := self.side_channel.all_reduce(item, merge)).startswith(b"!"):
+            with contextlib.suppress(PeerLostError):  # No rank may exit before all have the news.
+                self.side_channel.barrier()
             raise StorageError(merged[1:].decode())
         return merged[1:]
 

@@ -32,6 +32,18 @@ class _LostRunError(OSError):
     """A checkpoint was copied out alone, so nobody can ask what its run has found out since."""
 
 
+class _LostLedgerError(OSError):
+    """No service within reach has the ledger that a checkpoint was reported to."""
+
+    def __init__(self, problem: str, notes: list[Path]) -> None:
+        super().__init__(problem)
+        self.advice = "Start the service that has its ledger, or bring that along by `replayaudit "
+        self.advice += "ledger backup` and `restore`"
+        if notes:
+            self.advice += ". If it is lost, and you know this checkpoint to be sound, delete "
+            self.advice += " ".join(map(str, notes))
+
+
 def taints(notes: Path, own: RunFolder, service: str, accepts: bool = False) -> bool:
     """Whether a job that begins at this checkpoint must taint all of its own.
 
@@ -51,6 +63,8 @@ def taints(notes: Path, own: RunFolder, service: str, accepts: bool = False) -> 
             if isinstance(error, _LostRunError):
                 advice = "Give its path in that folder, or copy the whole folder. To take it as "
                 advice += f"unaudited, delete {notes / checkpoint.MANIFEST}"
+            elif isinstance(error, _LostLedgerError):
+                advice = error.advice
             advice += f". Or set {ACCEPT_DOUBTFUL}=1, and get no certificates"
             raise ValueError(f"{mark}. {advice}") from None
     if mark and not accepts:
@@ -97,7 +111,9 @@ def _look_up(notes: Path, own: RunFolder, service: str) -> tuple[str, Launch]:
     mark = mark or noted_doubt(folder, lineage, listed)
     if not is_own and folder.key() == own.key():  # The other may be a backup, with fewer notes.
         mark = mark or noted_doubt(own, lineage, listed)
-    unheard = all(each.get("attempt") != lineage.attempt for each in listed)
+    if is_own or folder.ledger_notes(lineage.attempt).against:  # Other heirs' services doubt it.
+        mark = mark or _former_services_mark(folder, notes, lineage, service)
+    unheard = not _has_attempt(listed, lineage)
     if unheard and lineage.grade != Grade.clean and folder.has_heard_dissent(points_of(lineage)[0]):
         mark = mark or "a verifier differs from it"
     unproved = [attempt for attempt, _ in _unproved(lineage, listed)]
@@ -116,34 +132,45 @@ def _look_up(notes: Path, own: RunFolder, service: str) -> tuple[str, Launch]:
     return mark, launch
 
 
-def _former_services_mark(own: RunFolder, notes: Path, lineage: Lineage, service: str) -> str:
-    """A dispute or a halt that only the service which had a checkpoint's attempt knows of.
+def _former_services_mark(folder: RunFolder, notes: Path, lineage: Lineage, service: str) -> str:
+    """A dispute or a halt that only the ledger which had a checkpoint's attempt knows of.
 
-    The run's folder has notes of the doubts about unproved steps. Other addresses may lead to the
-    same service, so a job is held up only if its own is known to lack that attempt.
+    The run's folder has notes of the doubts about unproved steps. Raises OSError if that ledger
+    may hold such a mark, and is neither the job's own nor within reach.
     """
-    former = own.service_of(lineage.attempt)
-    if not former or nodes_of(former) & nodes_of(service or str(own.path)):
+    run = folder.former_run(lineage.attempt) or str(folder.path)
+    former, noted = folder.service_of(lineage.attempt), folder.ledger_notes(lineage.attempt)
+    moved = bool(former) and not nodes_of(former) & nodes_of(service or str(folder.path))
+    if not (moved or (service and noted.against)):
         return ""
-    is_new = False
+    # Other addresses may lead to the same service. So an outage alone holds up no job.
+    is_needed = moved and bool(noted.against)
     with contextlib.suppress(OSError):
-        known = _listed(str(own.path), service, ATTEMPTS_TIMEOUT)
-        if any(each.get("attempt") == lineage.attempt for each in known):
-            return ""  # The ledger was taken along, or only the addresses are new.
-        is_new = True
+        held = _marks_held(run, service)
+        is_needed = held < noted.marks
+        if not is_needed and (moved or not held):
+            is_needed = not _has_attempt(_listed(run, service, ATTEMPTS_TIMEOUT), lineage)
+        if held and not is_needed:
+            return ""  # It has that ledger, in which a halt may have been lifted since.
+    listed = []
     try:
-        if is_new and os.environ.get(_CREDENTIAL) and own.had_plain_service(lineage.attempt):
-            listed = _listed_by_plain(str(own.path), former)
-        else:
-            listed = _listed(str(own.path), former, _TIMEOUT if is_new else ATTEMPTS_TIMEOUT)
+        if moved:
+            timeout = _TIMEOUT if is_needed and not noted.is_clear else ATTEMPTS_TIMEOUT
+            ask = _listed_by_plain if folder.had_plain_service(lineage.attempt) else _listed
+            listed = ask(run, former, timeout)
     except OSError as error:
-        if not is_new:  # As in any outage, a job may go on from the path that it is given.
-            log.warning("replayaudit: no service can say whether %s is still sound", notes)
-            return ""
-        advice = "whose ledger `replayaudit ledger backup` and `restore` can bring along"
-        raise OSError(f"it was reported to {former}, {advice}: {error}") from error
+        if is_needed and not noted.is_clear:
+            lost = [*noted.against, *noted.of_service]
+            raise _LostLedgerError(f"it was reported to {former}: {error}", lost) from error
+        log.warning("replayaudit: %s cannot say whether %s is still sound", former, notes)
+    if is_needed and noted.against and not _has_attempt(listed, lineage):
+        raise _LostLedgerError("the service lacks a halt or a dispute of that run", noted.against)
     final = (c for c in listed if c.get("disputed") or c.get("grade") in ("clean", "tainted"))
     return _listed_mark(list(final), notes, lineage)
+
+
+def _has_attempt(listed: list[dict[str, Any]], lineage: Lineage) -> bool:
+    return any(each.get("attempt") == lineage.attempt for each in listed)
 
 
 def points_of(lineage: Lineage) -> list[tuple[int, int]]:
@@ -200,21 +227,35 @@ def _folder_of(notes: Path, manifest: dict[str, Any], own: RunFolder) -> RunFold
     return None
 
 
-def _listed_by_plain(run: str, service: str) -> list[dict[str, Any]]:
-    """Asks a service that had no TLS, for a job that has. It may have got TLS since."""
-    with contextlib.suppress(OSError):
-        return _listed(run, service, ATTEMPTS_TIMEOUT)
-    return _listed(run, service, env={**os.environ, _CREDENTIAL: ""})
+def _listed_by_plain(run: str, service: str, timeout: str) -> list[dict[str, Any]]:
+    """Asks a service that had no TLS. It may have got TLS since."""
+    if os.environ.get(_CREDENTIAL):
+        with contextlib.suppress(OSError):
+            return _listed(run, service, ATTEMPTS_TIMEOUT)
+    return _listed(run, service, timeout, {**os.environ, _CREDENTIAL: ""})
 
 
 def _listed(
     run: str, service: str, timeout: str = _TIMEOUT, env: dict[str, str] | None = None
 ) -> list[dict[str, Any]]:
     """The run's checkpoints, if the service knows any. Raises OSError if it does not say."""
+    answer = _ask(service, ["checkpoints", run, "--limit", "100000"], timeout, env)
+    return list(answer.get("checkpoints", ()))
+
+
+def _marks_held(run: str, service: str) -> int:
+    """How many halts and disputes a service knows the run to have had."""
+    runs = _ask(service, ["status", run], ATTEMPTS_TIMEOUT).get("runs", ())
+    halts = sum(bool(each.get("halt_id")) + len(each.get("lifted_halts", ())) for each in runs)
+    return halts + sum(int(each.get("disputes", 0)) for each in runs)
+
+
+def _ask(
+    service: str, question: list[str], timeout: str, env: dict[str, str] | None = None
+) -> dict[str, Any]:
     if not service:
-        return []
-    command = [find_command(), "checkpoints", run, "--service", service, "--json"]
-    command += "--limit", "100000", "--timeout", timeout
+        return {}
+    command = [find_command(), *question, "--service", service, "--json", "--timeout", timeout]
     try:
         asked = subprocess.run(
             command, capture_output=True, text=True, timeout=_COMMAND_LIMIT_S, env=env
@@ -222,10 +263,10 @@ def _listed(
     except subprocess.TimeoutExpired as error:
         raise OSError(error) from None
     if asked.returncode == UNKNOWN_RUN:
-        return []
+        return {}
     if asked.returncode not in (0, 1) or not asked.stdout:
         raise OSError(asked.stderr.strip())
-    return list(json.loads(asked.stdout).get("checkpoints", ()))
+    return dict(json.loads(asked.stdout))
 
 
 def _listed_mark(listed: list[dict[str, Any]], notes: Path, lineage: Lineage) -> str:

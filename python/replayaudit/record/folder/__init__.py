@@ -1,7 +1,7 @@
 """The run's folder, on storage that every host sees. It holds all that must survive a restart.
 
 attempt-A-step-S/   checkpoints
-attempts/           one file for each attempt, so that no number is used twice
+attempts/           one file for each attempt, so that no number is used twice, and notes on it
 launches/           the chips of each start of the job, and the last sample that they passed
 launches/newest     the newest start's attempt, and the first one of the training it went on with
 launches/shared-service   is there if any start had a service that was not the run's own
@@ -59,6 +59,7 @@ from replayaudit.record.folder.lineages import (
 )
 from replayaudit.record.folder.origins import Origins
 from replayaudit.record.folder.retention import Retention
+from replayaudit.record.folder.services import Services
 
 __all__ = [
     "MAX_ORIGINS",
@@ -74,7 +75,7 @@ __all__ = [
 log = logging.getLogger("replayaudit")
 
 
-class RunFolder(Origins, Retention, Doubts):
+class RunFolder(Origins, Retention, Doubts, Services):
     """The run's shared folder.
 
     A trainer needs it only for `key`, from which its self-check draws its own keys, and for

@@ -38,6 +38,10 @@ class Cases(Attempts):
         """The serials of the chips that the run has convicted, unless known to be repaired."""
         return set(filter(None, read_checked(self.path / "convicted").decode().split("\0")))
 
+    def convicted_by_s(self) -> float:
+        """A time that is no earlier than any of those convictions."""
+        return (self.path / "convicted").stat().st_mtime
+
     def note_convicted(self, serials: Collection[str]) -> None:
         try:
             self._set_convicted(self.convicted().union(serials))

@@ -146,6 +146,11 @@ class Identity(Attempts):
         """That of the run which `identify` last found here, or ""."""
         return _name_in(self.path)
 
+    def full_names(self, since: int = 0) -> set[str]:
+        """All that the run has had, from an attempt on."""
+        formerly = (self.former_run(last) for last in self._former_ends() if last >= since)
+        return {self.full_name(), *formerly}
+
     def vetted(self, attempt: int) -> int:
         """The last attempt before the folder became the run that had `attempt`, or 0.
 
@@ -167,9 +172,7 @@ class Identity(Attempts):
         # Folders can share a key: one may be a copy of the other, or have been given its key.
         name, attempt = manifest.get("run_name"), read_lineage(path).attempt
         name = name or _name_in(path.parent)
-        formerly = (self.former_run(last) for last in self._former_ends() if last >= attempt)
-        own = {self.full_name(), *formerly}
-        return str(name).encode() if name and name not in own else b""
+        return str(name).encode() if name and name not in self.full_names(attempt) else b""
 
     def _former_ends(self) -> list[int]:
         """The last attempt of each run that this folder was before."""

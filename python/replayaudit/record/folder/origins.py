@@ -5,7 +5,7 @@ import itertools
 import logging
 import os
 import re
-import shutil
+import stat
 from pathlib import Path
 
 from google.protobuf.message import DecodeError
@@ -66,7 +66,7 @@ class Origins(Identity):
         """The other run may be another user's, and prunes nothing unless it can list its pins."""
         with contextlib.suppress(OSError):  # It is there already, or the storage has no modes.
             pin.parent.mkdir()
-            shutil.copymode(pin.parent.parent, pin.parent)
+            pin.parent.chmod(stat.S_IMODE(pin.parent.parent.stat().st_mode) | 0o055)
         write_file(pin, os.fsencode(self.path))
 
     def start_on_one_host(self, lineage: Lineage, *, shared: bool = False) -> Launch | None:

@@ -1,0 +1,86 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/replayaudit/replayaudit/internal/identity"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// A run's halts and disputes are only in its ledger, which may be lost, or left behind for another service's. So the
+// agents note in the run's folder how many there are, as the names of empty files, which need no lock. A starting
+// job can then tell whether it needs that ledger. See python/replayaudit/record/folder/services.py.
+
+// notesWait is how long evidence waits for those notes, since shared storage may hang.
+const notesWait = 100 * time.Millisecond
+
+// ledgerNotes belongs to one shipper's goroutine.
+type ledgerNotes struct {
+	written []string
+	// writing gives the names that are in the folder, once the write in progress has ended.
+	writing chan []string
+}
+
+func (n *ledgerNotes) update(run, folder string, feedback *pb.Feedback) {
+	if folder == "" || feedback == nil || feedback.Marks == nil {
+		return
+	}
+	stem := fmt.Sprint("attempts/", feedback.Attempt)
+	names := []string{fmt.Sprint(stem, ".marks-", *feedback.Marks)}
+	if feedback.Tainted {
+		names = slices.Insert(names, 0, stem+".tainted")
+	}
+	if n.isIdle(0) && !slices.Equal(names, n.written) {
+		done := make(chan []string, 1)
+		n.writing = done
+		go func() {
+			defer close(done)
+			// Without the storage, or the right to write there, another try would not help.
+			if err := unlessAbsent(leaveNotes(run, folder, stem, names)); err == nil || errors.Is(err, fs.ErrPermission) {
+				done <- names
+			}
+		}()
+		n.isIdle(notesWait)
+	}
+}
+
+// isIdle waits for the write in progress, if any, and reports whether it has ended.
+func (n *ledgerNotes) isIdle(wait time.Duration) bool {
+	if n.writing != nil {
+		select {
+		case n.written = <-n.writing:
+			n.writing = nil
+		case <-time.After(max(wait, time.Millisecond)):
+		}
+	}
+	return n.writing == nil
+}
+
+// leaveNotes writes only in that run's own folder, since a job chose the path, and only for a shared service.
+func leaveNotes(run, folder, stem string, names []string) error {
+	if label, err := identity.ReadLabel(folder); err != nil || label.Run != run {
+		return err
+	}
+	root, err := os.OpenRoot(folder)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	if _, err := root.Lstat(stem + ".shared"); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if file, err := root.OpenFile(name, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o666); err == nil {
+			_ = file.Chmod(0o666) // The job touches it, against purges, and may be another user's.
+			file.Close()
+		} else if !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	return nil
+}

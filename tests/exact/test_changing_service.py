@@ -1,0 +1,204 @@
+"""A run's halts and disputes outlast a change of its service, and the loss of its ledger."""
+
+import os
+import subprocess
+import time
+from collections.abc import Callable
+from dataclasses import replace
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
+
+import pytest
+
+from replayaudit import Claim, RunFolder
+from replayaudit.evidence_pb2 import Grade, Point
+from replayaudit.group.world import World
+from replayaudit.record import marks
+from tests.exact.runs import Run, fault
+from tests.library.test_storage import write_checkpoints
+from tests.support.service import BINARY, Service, running_service
+
+Refusal = Callable[[str, dict[str, list[dict[str, Any]]]], str]
+OLD, DISPUTED = "old:1,old:2", {"disputed": True, "problem": "marked"}
+
+
+def leave_notes(folder: Path, *names: str) -> None:
+    for name in names:
+        (RunFolder(folder).path / "attempts" / name).touch()
+
+
+def follow_advice(refusal: str) -> None:
+    assert "sound, delete " in refusal
+    for pattern in map(Path, refusal.partition("sound, delete ")[2].partition(". Or")[0].split()):
+        for note in pattern.parent.glob(pattern.name):
+            note.unlink()
+
+
+@pytest.fixture
+def refusal(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Refusal:
+    """Why a job under a service may not go on from a checkpoint that was reported to OLD, or "".
+
+    It is also given what each service that answers lists about that checkpoint.
+    """
+    folder = RunFolder(tmp_path)
+    folder.identify("run")
+    folder.note_shared_service(OLD)
+    write_checkpoints(folder, folder.new_attempt(), [Grade.clean])
+    path = folder.checkpoint_path(1, 1)
+    entry = {"attempt": 1, "step": 1, "state": "", "path": str(path), "grade": "clean"}
+
+    def ask(own: str, ledgers: dict[str, list[dict[str, Any]]]) -> str:
+        def answer(service: str, _question: Any, _timeout: str, env: Any = None) -> dict[str, Any]:
+            if not service:
+                return {}
+            if service not in ledgers or (env or os.environ).get("REPLAYAUDIT_CREDENTIAL"):
+                raise OSError("no answer")
+            status = {"disputes": ledgers[service].count(DISPUTED)}
+            return {"checkpoints": [entry | mark for mark in ledgers[service]], "runs": [status]}
+
+        monkeypatch.setattr(marks, "_ask", answer)
+        try:
+            return "tainted" if marks.taints(path, folder, own) else ""
+        except ValueError as error:
+            return str(error)
+
+    return ask
+
+
+@pytest.mark.parametrize("mark", [DISPUTED, {"doubt": "marked"}])
+def test_a_run_under_a_new_service_heeds_the_one_that_it_had(
+    refusal: Refusal, mark: dict[str, Any]
+) -> None:
+    assert not refusal("new:1", {OLD: [{}], "new:1": []})
+    assert "marked" in refusal("new:1", {OLD: [mark], "new:1": []})
+    # The ledger was taken along, and the old service is gone.
+    assert not refusal("new:1", {"new:1": [{}]})
+    assert "reported to old:1" in refusal("new:1", {"new:1": []})
+    # It may be one service, which each host reaches by a proxy of its own.
+    assert not refusal("new:1", {})
+
+
+def move_to_tls(tmp_path: Path, monkeypatch: pytest.MonkeyPatch, former_credential: str) -> None:
+    """Raises ValueError if a job may not go on under a new service, though the former is up."""
+    folder = RunFolder(tmp_path)
+    folder.identify("run")
+    folder.note_shared_service(OLD, plain=not former_credential)
+    write_checkpoints(folder, folder.new_attempt(), [Grade.clean])
+
+    def ask(command: list[str], env: Any = None, **_: Any) -> Any:
+        given = (env or os.environ).get("REPLAYAUDIT_CREDENTIAL", "")
+        assert given or not former_credential, "a service with TLS is asked without it"
+        fits = given == (former_credential if OLD in command else "new")
+        return SimpleNamespace(returncode=0 if fits else 2, stdout="{}", stderr="no answer")
+
+    monkeypatch.setenv("REPLAYAUDIT_CREDENTIAL", "new")
+    monkeypatch.setattr(subprocess, "run", ask)
+    assert not marks.taints(folder.checkpoint_path(1, 1), folder, "new:1")
+
+
+def test_a_run_moves_from_a_plain_service_to_one_with_tls(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    move_to_tls(tmp_path, monkeypatch, former_credential="")
+
+
+def test_a_run_moves_to_another_authoritys_service(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    leave_notes(tmp_path, "1.marks-0")
+    move_to_tls(tmp_path, monkeypatch, former_credential="old")
+
+
+@pytest.mark.parametrize("note", ["1.marks-1", "2.marks-1", "1.tainted"])
+def test_a_run_with_a_mark_needs_its_former_authoritys_ledger(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, note: str
+) -> None:
+    leave_notes(tmp_path, "1.marks-0", note)
+    with pytest.raises(ValueError, match="reported to old:1"):
+        move_to_tls(tmp_path, monkeypatch, former_credential="old")
+
+
+def test_a_plain_former_service_is_asked_while_the_new_one_with_tls_is_away(
+    refusal: Refusal, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    leave_notes(tmp_path, "1.plain")
+    monkeypatch.setenv("REPLAYAUDIT_CREDENTIAL", "new")
+    assert "marked" in refusal("new:1", {OLD: [DISPUTED]})
+
+
+def test_the_former_service_is_asked_though_its_backlog_went_to_the_new_one(
+    refusal: Refusal,
+) -> None:
+    assert "marked" in refusal("new:1", {OLD: [DISPUTED], "new:1": [{}]})
+
+
+def test_a_renamed_run_heeds_the_service_that_it_had(refusal: Refusal, tmp_path: Path) -> None:
+    RunFolder(tmp_path).identify("renamed")
+    assert not refusal("new:1", {OLD: [{}], "new:1": []})
+    assert "marked" in refusal("new:1", {OLD: [DISPUTED], "new:1": []})
+
+
+@pytest.mark.parametrize(
+    ("own", "ledgers"),
+    [(OLD, {OLD: []}), (OLD, {OLD: [{}]}), ("new:1", {}), ("new:1", {"new:1": [{}]})],
+    ids=["lost", "restored from an old backup", "both are away", "the new one got a backlog"],
+)
+def test_a_dispute_outlasts_a_lost_ledger_or_an_outage_of_both_services(
+    refusal: Refusal, tmp_path: Path, own: str, ledgers: dict[str, list[dict[str, Any]]]
+) -> None:
+    assert not refusal(own, ledgers)
+    leave_notes(tmp_path, "1.marks-0", "1.marks-1")
+    follow_advice(refusal(own, ledgers))
+    assert not refusal(own, ledgers)
+
+
+def test_a_miss_outlasts_a_lost_ledger_though_no_agent_could_leave_a_note(
+    refusal: Refusal, tmp_path: Path
+) -> None:
+    RunFolder(tmp_path).note_miss(Point(attempt=1, step=2), "chip")
+    follow_advice(refusal(OLD, {OLD: []}))
+    assert not refusal(OLD, {OLD: []})
+
+
+def test_a_dispute_holds_up_no_job_whose_own_service_has_it_or_is_away(
+    refusal: Refusal, tmp_path: Path
+) -> None:
+    """That service marks whatever descends from the disputed state."""
+    leave_notes(tmp_path, "1.marks-1")
+    assert not refusal(OLD, {OLD: [DISPUTED]}) and not refusal(OLD, {})
+
+
+def test_a_real_agent_notes_a_halt_that_only_its_own_service_can_answer_for(
+    tmp_path: Path, service: Service, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(marks, "ATTEMPTS_TIMEOUT", "60s")  # for a busy machine
+    claim = World.claim
+
+    def passed(world: World, work: Any, outcome: Any, replay: bool = False) -> Claim:
+        return claim(world, work, replace(outcome, checks=Claim.passed), replay)
+
+    monkeypatch.setattr(World, "claim", passed)  # The self-check has a hole.
+    missed = fault("bias_grad", ["h1w0"], bits=[22])
+    run = Run(tmp_path, missed, workers_per_host=1, audit="replay", replay_share=1)
+    folder, start = RunFolder(tmp_path / "r"), tmp_path / "r/attempt-1-step-4"
+    (addresses := folder.path / "attempts/1.shared").write_text(service.address)
+    service.catch_up(run.spools)
+    command = [BINARY, "agent", "--spool", str(run.spools / "h0"), "--service", service.address]
+    with subprocess.Popen(command) as agent:
+        deadline_s = time.monotonic() + 60
+        while not folder.ledger_notes(1).marks and time.monotonic() < deadline_s:
+            time.sleep(0.05)
+        agent.kill()
+    assert folder.ledger_notes(1).marks and not marks.taints(start, folder, service.address)
+    with running_service(tmp_path / "begun anew") as empty:
+        addresses.write_text(empty.address)
+        with pytest.raises(ValueError, match="lacks a halt or a dispute"):
+            marks.taints(start, folder, empty.address)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the ledger had the dispute")
+def test_a_dispute_that_no_agent_could_note_outlasts_a_lost_ledger(refusal: Refusal) -> None:
+    if not refusal("new:1", {OLD: [DISPUTED], "new:1": []}):
+        pytest.fail("the dispute does not count even while its service answers")
+    assert refusal(OLD, {OLD: []})
