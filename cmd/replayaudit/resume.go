@@ -34,7 +34,7 @@ loads it, and marks it if it has rotted, so that it is passed over from then on.
 
 Exit codes:
   0  a path was printed
-  1  there is no usable checkpoint of that grade that is not in doubt, or the folder has checkpoints that the service does not know`,
+  1  there is no usable checkpoint of that grade that is not in doubt, or only step 0 though the folder has later ones that the service does not know`,
 		Example: `  path=$(replayaudit resume my-run) && train.py --resume "$path"
   replayaudit resume my-run --accept screened --json`,
 		Args: oneRun,

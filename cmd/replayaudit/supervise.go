@@ -93,6 +93,9 @@ Exit codes:
 		if config.Service, err = client.NewAs(ownCredential, config.Addresses); err != nil {
 			return err
 		}
+		if ownCredential != nil {
+			config.Expiry = ownCredential.Expiry()
+		}
 		if grade := os.Getenv("REPLAYAUDIT_ACCEPT"); grade != "" && !flags.Changed("accept") {
 			cobra.CheckErr(flags.Set("accept", grade))
 			if _, err := accept(); err != nil {
@@ -120,6 +123,11 @@ Exit codes:
 				}.follow(ctx, keptCopies, ended)
 			}
 		}
+		release, err := config.BeAlone()
+		if err != nil {
+			return exitError{exitFinding, err}
+		}
+		defer release()
 		supervisor.OutliveTheLog()
 		if err := supervisor.Run(cmd.Context(), config); err != nil {
 			return exitError{exitFinding, err}

@@ -43,6 +43,8 @@ func ask[Request, Response any](ctx context.Context, c Config,
 			return new(Response), nil
 		case code == connect.CodeInvalidArgument, code == connect.CodePermissionDenied, code == connect.CodeFailedPrecondition:
 			return nil, err
+		case err != nil && !c.Expiry.IsZero() && time.Now().After(c.Expiry):
+			return nil, fmt.Errorf("the supervisor's credential expired at %s; start it with a new one", c.Expiry.Format(time.RFC3339))
 		case tries%triesPerLog == 1:
 			c.Log.Warn("waiting for the service to be up to date", "error", err)
 		}
@@ -115,6 +117,9 @@ func (c Config) checkpoints(ctx context.Context, run *api.RunStatus) (*api.Check
 
 // plan chooses the hosts and the checkpoint for the next start.
 func (c Config) plan(ctx context.Context) (s start, err error) {
+	if err := c.awaitBacklog(ctx); err != nil {
+		return s, err
+	}
 	good, err := c.goodHosts(ctx)
 	if err == nil {
 		s.hosts, s.spares = good[:c.Need], good[c.Need:]
@@ -163,6 +168,36 @@ func suspicionOf(host string, run *api.RunStatus, record *api.MachineResponse) *
 	return nil
 }
 
+// isNamed goes only by the host's own verdicts, since another host chooses what its chips are called.
+func isNamed(host string, record *api.MachineResponse) bool {
+	return slices.ContainsFunc(record.Verdicts, func(v *api.Verdict) bool { return v.Host == host && !v.Repaired })
+}
+
+// awaitBacklog returns an error if the run has trained for over one checkpoint's interval beyond all that the service
+// has heard, and no more arrives. A restart would give that up.
+func (c Config) awaitBacklog(ctx context.Context) error {
+	var heard client.Point
+	for since := time.Now(); ; {
+		now, err := c.status(ctx)
+		if now == nil {
+			return err
+		}
+		if p := (client.Point{Attempt: now.Attempt, Step: now.Step}); p != heard {
+			heard, since = p, time.Now()
+		}
+		later, err := client.CheckpointsAfter(c.folderOf(now), heard)
+		later = slices.DeleteFunc(later, func(p client.Point) bool { return p.Step <= heard.Step })
+		if err != nil || !slices.ContainsFunc(later, func(p client.Point) bool { return p.Step != later[0].Step }) {
+			return err
+		}
+		if time.Since(since) >= c.Grace || !sleep(ctx, pollPeriod) {
+			last := later[len(later)-1]
+			return fmt.Errorf("the service has heard of step %d, but %s has checkpoints up to step %d of attempt %d. %s",
+				heard.Step, c.folderOf(now), last.Step, last.Attempt, client.IfUnheard)
+		}
+	}
+}
+
 // goodHosts lists the job's hosts and then the spares, skipping those that are named in any run. One named in this
 // run stays out even after a repair, because its chip can no longer be a witness in this run.
 //
@@ -183,13 +218,11 @@ func (c Config) goodHosts(ctx context.Context) (good []string, err error) {
 		if err != nil {
 			return nil, err
 		}
-		// Another host chooses what its own chips are called, so only this host's verdicts count.
-		stands := func(v *api.Verdict) bool { return v.Host == host && !v.Repaired }
 		isHere := func(chip *pb.Chip) bool { return chip.Host == host } // It may have been named on another host.
 		if slices.ContainsFunc(status.GetTrainingOnNamed(), isHere) {
 			continue
 		}
-		if slices.ContainsFunc(record.Verdicts, stands) || slices.ContainsFunc(verdicts, func(v *api.Verdict) bool { return v.Host == host }) {
+		if isNamed(host, record) || slices.ContainsFunc(verdicts, func(v *api.Verdict) bool { return v.Host == host }) {
 			continue
 		}
 		if suspects[host] = suspicionOf(host, status, record); suspects[host] != nil {

@@ -35,6 +35,8 @@ type Config struct {
 	// Folder is the run's folder. If it is given, another job with the same name cannot be taken for this one.
 	Folder  string
 	Service *client.Client
+	// Expiry is when the credential of Service ends. Without TLS it is zero.
+	Expiry time.Time
 	// Addresses are those of Service, for the job.
 	Addresses string
 	// Command starts the whole job, and ends when the job does.

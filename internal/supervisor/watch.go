@@ -32,7 +32,7 @@ type alarm struct {
 // watch follows a running job until it must stop, or ctx is done. before is the run's status from just before the
 // job was started.
 func (c Config) watch(ctx context.Context, s start, before *api.RunStatus) (a alarm, raised bool) {
-	lookedAt, knowsHosts := time.Now(), false
+	lookedAt, askedAt, knowsHosts := time.Now(), time.Now(), false
 	var blind time.Duration // It counts only polls, so that a wait for the service adds nothing.
 	var unseen error
 	for sleep(ctx, pollPeriod) {
@@ -49,6 +49,10 @@ func (c Config) watch(ctx context.Context, s start, before *api.RunStatus) (a al
 		}
 		if err == nil {
 			a.reason, err = c.reasonToStop(ctx, s, before)
+		}
+		if err == nil && a.reason == "" && time.Since(askedAt) >= sightPeriod {
+			askedAt = time.Now()
+			a.reason, err = c.otherRunsComplaint(ctx, s, now)
 		}
 		if err == nil {
 			err = unseen
@@ -125,6 +129,31 @@ func (c Config) reasonToStop(ctx context.Context, s start, before *api.RunStatus
 		}
 	}
 	return "", err
+}
+
+// otherRunsComplaint says why a new start would leave one of the job's hosts out for what another run has found, or returns "".
+func (c Config) otherRunsComplaint(ctx context.Context, s start, now *api.RunStatus) (string, error) {
+	all, err := ask(ctx, c, apiconnect.AuditClient.Machines, &api.MachinesRequest{})
+	if err != nil {
+		return "", err
+	}
+	for _, host := range s.hosts {
+		isOpen := func(m *api.MachineHistory) bool { return m.Host == host && m.State != api.MachineHistory_repaired }
+		if int(all.Matched) <= len(all.Machines) && !slices.ContainsFunc(all.Machines, isOpen) {
+			continue
+		}
+		record, err := ask(ctx, c, apiconnect.AuditClient.Machine, &api.MachineRequest{Machine: host, HostOnly: true})
+		if err != nil {
+			return "", err
+		}
+		record.Suspicions = slices.DeleteFunc(record.Suspicions, func(each *api.Suspicion) bool { return each.RunFullName == now.GetFullName() })
+		if isNamed(host, record) {
+			return "another run has named a chip of " + host, nil
+		} else if len(s.spares) > 0 && suspicionOf(host, nil, record) != nil {
+			return host + " is another run's lone suspect", nil
+		}
+	}
+	return "", nil
 }
 
 // isAfter reports whether an attempt of the run in now began after the status before was taken.

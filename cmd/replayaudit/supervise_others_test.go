@@ -1,0 +1,66 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/replayaudit/replayaudit/internal/fixture"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+func TestASupervisorSwapsOutAHostThatAnotherRunSuspectsOrNames(t *testing.T) {
+	t.Parallel()
+	for said, evidence := range map[string][]*pb.Evidence{
+		"h2 is another run's lone suspect":   untraced("other", 5, 2),
+		"another run has named a chip of h2": fixture.Inquest("other", 5, 2),
+	} {
+		c := startCluster(t, 1)
+		s := c.supervised("--hosts h0,h1,h2,h3 --need 3", "echo $REPLAYAUDIT_HOSTS >>starts; "+worker)
+		fixture.Must(t, s.Start())
+		s.await("starts", "h0,h1,h2")
+		c.write(evidence...)
+		s.await("supervise.log", said)
+		s.await("starts", "h0,h1,h3")
+	}
+}
+
+func TestASecondSupervisorOfARunIsRefusedUntilTheFirstHasEnded(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	first := c.supervised("--hosts h0 --need 1", worker)
+	fixture.Must(t, first.Start())
+	first.await("worker", "\n")
+	again := "supervise run --hosts h0 --need 1 --settle 0s" + c.service + " -- echo started"
+	expect(t, again, exitFinding, "another supervisor")
+	fixture.Must(t, first.Process.Signal(syscall.SIGTERM))
+	first.callsAPerson("the job has ended")
+	expect(t, again, exitFinding, "started\n")
+}
+
+func TestASupervisorGivesUpAtMostOneCheckpointThatTheServiceHasNotHeardOf(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	known := c.certify("run", 40, pb.Grade_clean)
+	supervise := "supervise run --hosts h0 --need 1 --settle 0s --grace 0s" + c.service + " -- printenv REPLAYAUDIT_RESUME"
+	c.leave("attempt-2-step-60")
+	expect(t, supervise, exitFinding, known.Path+"\n")
+	c.leave("attempt-2-step-80")
+	if started := expect(t, supervise, exitFinding, "up to step 80", "give the job a path"); started != "" {
+		t.Errorf("the job was started from %s", started)
+	}
+}
+
+func TestKnownBugASupervisorStartsOverDirectlyBelowABareMountPoint(t *testing.T) {
+	t.Parallel()
+	c, mount := startCluster(t, 1), filepath.Join(t.TempDir(), "mount")
+	folder := filepath.Join(mount, "run")
+	c.jobs["run"] = fixture.NewJob(t, "run", folder)
+	c.certify("run", 10, pb.Grade_clean)
+	fixture.Must(t, errors.Join(os.Rename(mount, mount+"-away"), os.Mkdir(mount, 0o777)))
+	said, _ := command(strings.Fields("supervise run --hosts h0 --need 1 --settle 0s --folder " + folder + c.service + " -- echo started")...).Output()
+	fixture.StillOpen(t, len(said) > 0)
+}
