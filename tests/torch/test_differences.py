@@ -256,11 +256,14 @@ def small_error_in_a_sum(me, where):
 
 
 @pytest.mark.parametrize(
-    ("where", "share", "steps"),
-    [("once", 0, 3), ("once", 1, 6), ("always", 0, 3), ("in long sums", 1, 3)],
+    ("where", "share", "policy", "steps"),
+    [
+        *(("once", 0, "stop", 3), ("once", 0, "repair", 6), ("once", 1, "stop", 6)),
+        *(("always", 0, "stop", 3), ("in long sums", 1, "stop", 3)),
+    ],
 )
-def test_no_small_error_in_a_sum_is_applied(tmp_path, where, share, steps):
-    got = run(tmp_path, small_error_in_a_sum, where, replay_share=share)
+def test_no_small_error_in_a_sum_is_applied(tmp_path, where, share, policy, steps):
+    got = run(tmp_path, small_error_in_a_sum, where, replay_share=share, on_error=policy)
     assert got.strikes and (len(got.states), got.named) == (steps, set())
     assert not got.first_difference(run(tmp_path, small_error_in_a_sum, "", audited=False))
 

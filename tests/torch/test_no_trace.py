@@ -3,9 +3,11 @@
 import argparse
 import asyncio
 import contextvars
+import ctypes
 import faulthandler
 import gc
 import importlib
+import io
 import itertools
 import random
 import signal
@@ -944,6 +946,25 @@ def test_a_replay_that_alone_advances_it_is_refused_before_the_update(tmp_path):
 
 
 FETCHED = Outside(count=0)
+
+
+def replaces_its_handles(me):
+    """It rotates its log, and frees its workspace for another. Neither old one may come back."""
+    model, live = DDP(mlp()), Outside(address=0)
+    held = argparse.Namespace(log=io.StringIO(), address=0, free=ctypes.CDLL(None).labs)
+
+    def gradient(rows):
+        held.log.write("a line"), held.log.close()
+        assert held.free(held.address) == live["address"]
+        live["address"] += 1
+        held.log, held.address = io.StringIO(), live["address"]
+        model(rows).square().mean().backward()
+
+    me.train(model, gradient, count=3)
+
+
+def test_a_file_or_memory_that_a_run_has_replaced_does_not_come_back(tmp_path):
+    keeps_its_bits(tmp_path, replaces_its_handles, replay_share=1)
 
 
 def others_write_meanwhile(me):

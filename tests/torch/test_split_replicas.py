@@ -262,10 +262,11 @@ def test_a_fault_in_a_kernel_that_witnesses_cannot_build_is_never_recommended_or
     job, run = Job(tmp_path, service, last_stage_that_witnesses_lack, 6), tmp_path.name
     assert job.train(STUCK_IN_A_KERNEL, replay_share=1) != job.train(audited=False)
     refused = service.command("resume", run)
-    assert (refused.returncode, refused.stdout) == (1, "")
+    assert (refused.returncode, refused.stdout) == (1, "") and "UNPROVED" in refused.stderr
     assert job.verify("attempt-1-step-2") == "proved"
     assert "step 3 differs" in job.verify("attempt-1-step-4")
     clean = [name for name, grade in service.grades(run).items() if grade == "clean"]
     assert clean == ["attempt-1-step-2-verified"]
-    assert service.command("resume", run).stdout.strip().endswith(clean[0])
+    for grade in "clean", "screened":
+        assert service.command("resume", run, "--accept", grade).stdout.strip().endswith(clean[0])
     assert not job.named

@@ -346,4 +346,5 @@ def test_matching_steps_do_not_prove_a_checkpoint_that_holds_something_else(tmp_
     [error] = {each.error for each in job.train(output, **verifier)}
     assert "all steps match, but not the checkpoint" in error and ".lr" in error
     assert job.grades["checkpoint-12"] == "screened"
-    assert "checkpoint-12" not in service.resume(job.run).stdout
+    said = service.command("resume", job.run, "--accept", "screened")
+    assert not said.stdout and "4 withdrawn" in said.stderr

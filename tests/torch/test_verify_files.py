@@ -127,7 +127,8 @@ def test_a_later_proof_does_not_give_back_a_checkpoint_that_it_differs_from(tmp_
         service.catch_up(tmp_path / "spools")
     for name in "attempt-1-step-4", "attempt-1-step-4-verified":
         shutil.rmtree(tmp_path / "run" / name)
-    assert not service.resume(tmp_path.name).stdout.endswith("-step-2\n")
+    said = service.command("resume", tmp_path.name, "--accept", "screened")
+    assert said.stdout.endswith("-step-0\n")
 
 
 def test_a_proof_withdraws_a_checkpoint_on_its_way_that_differs(tmp_path, service):
