@@ -51,7 +51,7 @@ func (l *Ledger) routePeerPort() {
 	}
 	l.mux.Handle("/ledger/", l.AdminHandler())
 	l.mux.Handle("GET /ledger/report", handler(func(w http.ResponseWriter, r *http.Request) error {
-		l.noteCaller(Peer{Name: r.FormValue("name"), Addr: r.FormValue("addr")})
+		l.noteCaller(Peer{Name: r.FormValue("name"), Addr: r.FormValue("addr")}, r.URL.Query().Has("member"))
 		l.runningMember().compareProgress(parseProgress(r.FormValue("progress")))
 		l.asked.Store(true)
 		select {

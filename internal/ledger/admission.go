@@ -27,6 +27,7 @@ func (l *Ledger) run(ctx context.Context) {
 		l.update(func() { l.raftID, l.phase, l.diskState = id, waiting, nil })
 		r, err := l.awaitAdmission(ctx, id)
 		if err == nil {
+			l.wasMember.Store(true)
 			err = l.serve(ctx, r)
 		}
 		l.failed(err.Error())
@@ -77,6 +78,7 @@ func (l *Ledger) awaitAdmission(ctx context.Context, id raftID) (roster, error) 
 		case rs[l.cfg.Name].DiskState == nil:
 			l.notReady("checking its disk")
 			h := l.disk.inspect()
+			l.wasMember.Store(slices.Contains(h.Roster.peers(), l.cfg.self()))
 			l.update(func() { l.diskState = &h })
 		case slices.ContainsFunc(known, func(p Peer) bool { return !slices.Contains(asked, p) }):
 			// Poll the nodes that we have just learned of before concluding that they are down.

@@ -197,6 +197,7 @@ func checkAddresses(rs reports, best report) error {
 
 // checkNoSuccessors returns an error if a command line has an address that the disk of best has never heard of, and that
 // does not lead to the node which answers to that name. A successor may be there, with all that followed that disk.
+// The same goes for such an address from which a member has called.
 //
 // Each node tries its own addresses, since they may work from nowhere else.
 func checkNoSuccessors(rs reports, best report) error {
@@ -208,6 +209,12 @@ func checkNoSuccessors(rs reports, best report) error {
 			if answers && r.Peer != p && lister.Reaches != nil && lister.Reaches[p.Name] != r.RaftID && !slices.Contains(known, p) {
 				return fmt.Errorf("no quorum, and the --cluster of %s has %s at %s, which may hold a newer ledger than the machine at %s: "+
 					"start the one and stop the other, or correct that --cluster", name, p.Name, p.Addr, r.Addr)
+			}
+		}
+		for _, p := range lister.Namesakes {
+			if r, answers := rs[p.Name]; answers && r.Peer != p && !slices.Contains(known, p) {
+				return fmt.Errorf("no quorum, and %s has heard from %s at %s, which may hold a newer ledger than the machine at %s: "+
+					"stop the one that was replaced", name, p.Name, p.Addr, r.Addr)
 			}
 		}
 	}

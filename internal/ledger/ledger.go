@@ -30,6 +30,7 @@ type Ledger struct {
 	done      chan struct{}
 	backups   chan struct{} // one token for each backup being sent
 	asked     atomic.Bool   // a peer has fetched our report since we last polled as the leader
+	wasMember atomic.Bool   // a roster on its disk has had this node, at this address
 	justAsked chan struct{} // tells maintain of that
 	epochs    epochs        // only run's goroutine uses it
 

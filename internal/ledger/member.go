@@ -68,13 +68,13 @@ func (e *epochs) begin(r roster) Revision {
 
 // serve runs etcd on the disk that admission has just written, and returns why it stopped.
 func (l *Ledger) serve(ctx context.Context, r roster) error {
-	files, err := noteOpenFiles(l.disk.path(currentDir), l.cfg.PeerListen == "")
+	files, err := noteOpenFiles(l.disk.path(currentDir))
 	if err != nil {
 		return err
 	}
 	node, err := etcd.Start(etcd.Config{
-		Name: l.cfg.Name, Dir: l.disk.path(currentDir), URL: l.PeerURL(l.cfg.self()), Adapt: l.net.forRaft,
-		HeartbeatMs: heartbeatMs, ElectionTicks: electionTicks, MaxWriteBytes: MaxAppendBytes, Log: l.disk.log,
+		Name: l.cfg.Name, Dir: l.disk.path(currentDir), URL: l.PeerURL(l.cfg.self()), Adapt: l.net.forRaft, Files: files,
+		HeartbeatMs: heartbeatMs, ElectionTicks: electionTicks, MaxWriteBytes: MaxAppendBytes, QuotaBytes: l.cfg.QuotaBytes, Log: l.disk.log,
 	})
 	if err != nil {
 		return fmt.Errorf("could not start etcd: %w", err)
@@ -97,6 +97,7 @@ func (l *Ledger) serve(ctx context.Context, r roster) error {
 		m.fail(errors.New("it was removed from the cluster"))
 	}
 	wg.Wait()
+	replaced := errors.Is(files.Check(), errReplaced) // That may first have shown as damage.
 	l.epochs.damaged = errors.Is(context.Cause(m.ctx), ErrDamaged)
 	l.notReady(context.Cause(m.ctx).Error())
 	l.update(func() { l.member, l.phase = nil, busy })
@@ -105,6 +106,9 @@ func (l *Ledger) serve(ctx context.Context, r roster) error {
 		node.Stop()
 	}
 	node.HardStop()
+	if replaced {
+		return errReplaced
+	}
 	if err = context.Cause(m.ctx); errors.Is(err, errAway) {
 		l.failed(err.Error())
 		return cmp.Or(files.await(ctx), errors.New("its files are back, and it is about to join again"))
@@ -216,6 +220,9 @@ func (l *Ledger) watch(m *member) {
 
 // describe returns the leader if this member is ready, and otherwise why it is not.
 func (m *member) describe(leader uint64) (Peer, string) {
+	if err := m.files.loss(); err != nil {
+		return Peer{}, err.Error()
+	}
 	if leader == 0 {
 		return Peer{}, "without a leader: an election is under way, or a majority is out of reach"
 	}
@@ -241,6 +248,9 @@ func (l *Ledger) serveRaft(w http.ResponseWriter, r *http.Request) {
 	if m == nil {
 		http.Error(w, l.Status().Reason, http.StatusServiceUnavailable)
 		return
+	}
+	if strings.HasPrefix(r.URL.Path, "/raft/stream/") {
+		w = impatientWriter{w, streamTimeout}
 	}
 	m.etcd.Handler.ServeHTTP(w, r)
 }

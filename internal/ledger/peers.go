@@ -35,6 +35,8 @@ type report struct {
 	Progress  progress   `json:"progress,omitzero"`    // while running
 	// Reaches has, by name, who last answered at each address on its command line. An earlier release does not say.
 	Reaches map[string]raftID `json:"reaches"`
+	// Namesakes have lately called it as members, from other addresses than its command line has for their names.
+	Namesakes []Peer `json:"namesakes,omitempty"`
 }
 
 // hasVoter reports whether the node's running member counts id as a voter.
@@ -120,7 +122,11 @@ func (l *Ledger) noteReached(asked []Peer, answers []report) {
 func (l *Ledger) ask(ctx context.Context, p Peer) (r report) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	body, err := call(ctx, l.client, http.MethodGet, l.PeerURL(p)+"/ledger/report?"+l.cfg.self().query()+"&progress="+l.runningMember().readings().most.String())
+	query := l.cfg.self().query() + "&progress=" + l.runningMember().readings().most.String()
+	if l.wasMember.Load() {
+		query += "&member"
+	}
+	body, err := call(ctx, l.client, http.MethodGet, l.PeerURL(p)+"/ledger/report?"+query)
 	if err != nil {
 		return report{}
 	}
@@ -138,9 +144,13 @@ const (
 	maxCallers = 16
 )
 
-// noteCaller remembers a node that has fetched our report, if our command line may be too old to name it.
-func (l *Ledger) noteCaller(p Peer) {
-	if !l.cfg.mayHaveGrown() || hasName(l.cfg.Cluster, p.Name) || checkPeers([]Peer{p}) != nil {
+// noteCaller remembers a node that has fetched our report, if our command line may be too old to have its name or address.
+func (l *Ledger) noteCaller(p Peer, wasMember bool) {
+	isNews := l.cfg.mayHaveGrown()
+	if hasName(l.cfg.Cluster, p.Name) {
+		isNews = wasMember && !slices.Contains(l.cfg.Cluster, p)
+	}
+	if !isNews || checkPeers([]Peer{p}) != nil {
 		return
 	}
 	l.mu.Lock()
@@ -163,6 +173,11 @@ func (l *Ledger) report() report {
 	r := report{
 		voter: voter{l.cfg.self(), l.raftID}, Phase: l.phase, Status: l.status, DiskState: l.diskState,
 		Override: time.Now().Before(l.overrideUntil), Reaches: l.reaches,
+	}
+	for p, at := range l.callers {
+		if hasName(l.cfg.Cluster, p.Name) && time.Since(at) <= callWithin {
+			r.Namesakes = append(r.Namesakes, p)
+		}
 	}
 	if l.member != nil {
 		r.ClusterID, r.Voters, r.Progress = l.member.etcd.ClusterID(), l.member.voters(), l.member.readings().most

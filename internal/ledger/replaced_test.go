@@ -95,6 +95,19 @@ func TestOneCorrectedCommandLineRemembersTheSuccessor(t *testing.T) {
 	c.expect("first guilty", members...)
 }
 
+func TestASuccessorThatCallsIsHeededThoughNoDiskOrCommandLineKnowsIt(t *testing.T) {
+	t.Parallel()
+	c, members, old := replacedAndForgotten(t)
+	c.start(members[1], members[2])
+	members[1].awaitReason("no answer from n0:")
+	c.start(old)
+	old.awaitReason("no answer from n0:")
+	c.start(members[0])
+	old.awaitReason("has heard from n2 at " + members[2].Addr)
+	c.kill(old)
+	c.expect("first guilty", members...)
+}
+
 // replacedAndForgotten is replaced, with all nodes stopped. Only the successor's disk has "guilty", or knows of the move.
 func replacedAndForgotten(t *testing.T) (c *cluster, members []*node, old *node) {
 	c, members, old = replaced(t)

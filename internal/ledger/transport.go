@@ -42,6 +42,30 @@ func (c checksummedRaft) RoundTrip(r *http.Request) (*http.Response, error) {
 	return checksum.Transport(c).RoundTrip(r)
 }
 
+// streamTimeout is that of etcd's own listener.
+const streamTimeout = 5 * time.Second
+
+// impatientWriter gives up on a write that is stuck. Raft takes no new stream from a peer while it is writing to the old
+// one, and the kernel needs a quarter of an hour to find that dead.
+type impatientWriter struct {
+	http.ResponseWriter
+	timeout time.Duration
+}
+
+func (w impatientWriter) renew() *http.ResponseController {
+	c := http.NewResponseController(w.ResponseWriter)
+	_ = c.SetWriteDeadline(time.Now().Add(w.timeout)) // If the connection is closed, the write fails too.
+	return c
+}
+
+func (w impatientWriter) Write(data []byte) (int, error) {
+	w.renew()
+	return w.ResponseWriter.Write(data)
+}
+
+// Flush leaves its error to the next Write.
+func (w impatientWriter) Flush() { _ = w.renew().Flush() }
+
 // peerRoles says who may use a path of the peer port.
 func peerRoles(path string) []credential.Role {
 	if strings.HasPrefix(path, "/ledger/") {

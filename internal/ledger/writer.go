@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -24,7 +25,7 @@ var errAway = errors.New("its files cannot be found; put them back, or restart i
 
 // confirm returns an error unless what member m has read or written so far will be found by the next start.
 func (l *Ledger) confirm(m *member) error {
-	err := m.files.check()
+	err := m.files.Check()
 	if errors.Is(err, errReplaced) {
 		return m.fail(err)
 	}
@@ -34,17 +35,11 @@ func (l *Ledger) confirm(m *member) error {
 	return nil
 }
 
-// leaveWithoutFiles stops a member of a cluster whose files are gone. Raft's own messages do not pass confirm, so
-// it would go on leading, or counting towards a majority.
+// leaveWithoutFiles stops a member whose files are gone, so that another can lead. A node on its own waits for them.
 func (l *Ledger) leaveWithoutFiles(m *member) {
-	if l.cfg.PeerListen == "" {
-		return
-	}
-	switch err := m.files.check(); {
-	case err == nil, errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE): // Those say nothing of the files.
-	case errors.Is(err, errReplaced):
+	if err := m.files.loss(); errors.Is(err, errReplaced) {
 		m.fail(err)
-	default:
+	} else if err != nil && l.cfg.PeerListen != "" {
 		m.fail(fmt.Errorf("%w (%w)", errAway, errors.Unwrap(err)))
 	}
 }
@@ -52,34 +47,61 @@ func (l *Ledger) leaveWithoutFiles(m *member) {
 // openFiles are those that a member writes to. etcd keeps them open, so no others can get their identities.
 type openFiles struct {
 	dir string
-	// database is nil in a cluster, where a snapshot from the leader may replace it.
-	database fs.FileInfo
 
-	mu  sync.Mutex
-	log fs.FileInfo // the newest segment that has been seen
+	mu       sync.Mutex
+	log      fs.FileInfo // the newest segment that has been seen
+	database fs.FileInfo
+	commits  uint64        // of that database; an older copy that is written over it has fewer
+	expected []fs.FileInfo // the leader's databases, which may take its place
+	replaced bool // stays set, since etcd's next commits would hide an older copy
 }
 
-func noteOpenFiles(dir string, alone bool) (f *openFiles, err error) {
+func noteOpenFiles(dir string) (f *openFiles, err error) {
 	f = &openFiles{dir: dir}
-	if f.log, err = etcd.NewestSegment(dir); err == nil && alone {
-		f.database, err = os.Stat(etcd.DatabasePath(dir))
+	if f.log, err = etcd.NewestSegment(dir); err == nil {
+		f.database, f.commits, err = etcd.DescribeDatabase(dir)
 	}
 	return f, err
 }
 
-// check returns nil if they are still in their places.
-func (f *openFiles) check() error {
+// Expect implements etcd.Files.
+func (f *openFiles) Expect(path string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	now, err := noteOpenFiles(f.dir, f.database != nil)
+	if received, err := os.Stat(path); err == nil { // Otherwise it will count as a stranger's.
+		f.expected = append(f.expected, received)
+	}
+}
+
+// Check returns nil if they are still in their places.
+func (f *openFiles) Check() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.replaced {
+		return errReplaced
+	}
+	now, err := noteOpenFiles(f.dir)
 	if err != nil { // Their storage may only be away.
 		return fmt.Errorf("its files cannot be found: %w", err)
 	}
 	if now.log.Name() > f.log.Name() { // etcd has begun another.
 		f.log = now.log
 	}
-	if !os.SameFile(now.log, f.log) || f.database != nil && !os.SameFile(now.database, f.database) {
+	if i := slices.IndexFunc(f.expected, func(e fs.FileInfo) bool { return os.SameFile(e, now.database) }); i >= 0 {
+		f.database, f.commits, f.expected = now.database, now.commits, slices.Delete(f.expected, i, i+1)
+	}
+	if !os.SameFile(now.log, f.log) || !os.SameFile(now.database, f.database) || now.commits != 0 && now.commits < f.commits {
+		f.replaced = true
 		return errReplaced
+	}
+	f.commits = max(f.commits, now.commits)
+	return nil
+}
+
+// loss is Check, without the errors that say nothing of the files.
+func (f *openFiles) loss() error {
+	if err := f.Check(); !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) {
+		return err
 	}
 	return nil
 }
@@ -87,7 +109,7 @@ func (f *openFiles) check() error {
 // await returns nil once they are back, unless others take their places or ctx ends.
 func (f *openFiles) await(ctx context.Context) error {
 	for ; ctx.Err() == nil; sleep(ctx, runningPoll) {
-		if err := f.check(); err == nil || errors.Is(err, errReplaced) {
+		if err := f.Check(); err == nil || errors.Is(err, errReplaced) {
 			return err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 )
@@ -103,4 +104,50 @@ func TestANodeLeavesItsClusterWhileItsLogIsAway(t *testing.T) {
 	first()
 	second()
 	c.expect("a b", roles...)
+}
+
+func TestNodesWithoutTheirFilesMakeNoMajorityEvenForAMoment(t *testing.T) {
+	for name, each := range map[string]struct {
+		part  string
+		whole int // the leader is 0
+	}{"followers' logs": {"member/wal", 0}, "followers' databases": {"member/snap/db", 0}, "the leader's database": {"member/snap/db", 1}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 3)
+			c.nodes[0].write("first")
+			c.expect("first", c.nodes...)
+			roles := c.roles()
+			for i, n := range roles {
+				if i != each.whole {
+					must(os.Rename(filepath.Join(n.Dir, currentDir, each.part), filepath.Join(n.Dir, "away")))
+				}
+			}
+			if roles[each.whole].do(request{Op: "append", Stream: "s", After: afterFirst, Data: []byte("guilty")}).Err == "" {
+				t.Error("an entry on one disk was acknowledged")
+			}
+		})
+	}
+}
+
+func TestALoneNodeWithoutItsFilesIsNotReady(t *testing.T) {
+	l, _ := alone(t, nil)
+	must(os.Remove(l.disk.path(currentDir, "member/snap/db")))
+	eventually(t, "it says why", func() bool { return strings.Contains(l.Status().Reason, "its files cannot be found") })
+}
+
+func TestAnOlderDatabaseThatIsWrittenInPlaceIsAReplacement(t *testing.T) {
+	l, head := alone(t, nil)
+	database := l.disk.path(currentDir, "member/snap/db")
+	older, err := os.ReadFile(database)
+	must(err)
+	eventually(t, "an entry is written", func() bool {
+		_, err := l.Append(t.Context(), "s", head, []byte("guilty"))
+		return err == nil || errors.Is(err, ErrConflict)
+	})
+	files := l.runningMember().files
+	l.Close()
+	must(errors.Join(files.Check(), os.WriteFile(database, older, 0o600)))
+	if err := files.Check(); !errors.Is(err, errReplaced) {
+		t.Errorf("the check gives %v", err)
+	}
 }

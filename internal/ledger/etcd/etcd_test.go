@@ -108,3 +108,28 @@ func TestNoOtherPackageImportsEtcd(t *testing.T) {
 		}
 	}
 }
+
+func TestADatabaseIsMappedWithRoomForItsQuota(t *testing.T) {
+	const quota = 32 << 30
+	dir, log, self := t.TempDir(), zap.NewNop(), Member{7, "n0", "http://127.0.0.1:1"}
+	must(t, os.MkdirAll(Folders(dir)[0], 0o700))
+	must(t, Seed(log, DatabasePath(dir), []Member{self}, func(func([]Record)) (Position, error) { return Position{1, 1}, nil }))
+	_, err := WriteLog(log, dir, self.ID, 99, 1)
+	must(t, err)
+	n, err := Start(Config{Name: self.Name, Dir: dir, URL: self.URL, HeartbeatMs: 100, ElectionTicks: 10, QuotaBytes: quota, Log: log})
+	must(t, err)
+	defer n.HardStop()
+	mappings, err := os.ReadFile("/proc/self/maps")
+	if err != nil {
+		t.Skip("only Linux lists them")
+	}
+	var from, to uint64
+	for line := range strings.Lines(string(mappings)) {
+		if strings.Contains(line, DatabasePath(dir)) {
+			_, err = fmt.Sscanf(line, "%x-%x", &from, &to)
+		}
+	}
+	if must(t, err); to-from < quota {
+		t.Errorf("%d bytes are mapped", to-from)
+	}
+}

@@ -3,7 +3,8 @@
 // It uses parts of etcd that promise no compatibility, because the ledger must read and write a stopped
 // node's files. etcd_test.go states what it relies on, and fails if an upgrade of etcd changes that.
 //
-// node.go controls a running etcd, dial.go its connections, and applied.go reads its log. files.go reads and writes a stopped one's files,
+// node.go controls a running etcd, dial.go its connections, guard.go what it vouches for, and applied.go reads its log.
+// files.go reads and writes a stopped one's files,
 // pages.go reads a database that may be damaged, and log.go adapts etcd's logger.
 package etcd
 
@@ -95,6 +96,18 @@ type Config struct {
 	Log                        *zap.Logger
 	// Adapt, if set, is given each transport that raft dials with, and returns what to use in its place.
 	Adapt func(*http.Transport) http.RoundTripper
+	// Files is optional.
+	Files Files
+	// QuotaBytes is how large the database is expected to grow.
+	QuotaBytes int64
+}
+
+// reserveMapping has every later database of this process mapped with room to grow. bbolt cannot map it anew while a
+// backup reads it, and all writes would wait. A mapping takes only addresses, of which there are 128 TiB.
+func reserveMapping(quotaBytes int64) {
+	if wanted := uint64(min(quotaBytes, 1<<40)) / 4 * 5; wanted > backend.InitialMmapSize {
+		backend.InitialMmapSize = wanted
+	}
 }
 
 // Node is a running etcd. It has no client port.
@@ -112,6 +125,7 @@ func Start(c Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	reserveMapping(c.QuotaBytes)
 	server, err := etcdserver.NewServer(config.ServerConfig{
 		Name: c.Name, DataDir: c.Dir, PeerURLs: urls,
 		TickMs: uint(c.HeartbeatMs), ElectionTicks: c.ElectionTicks, PreVote: true,
@@ -131,11 +145,15 @@ func Start(c Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{server: server, log: memoryLog(server), Handler: etcdhttp.NewPeerHandler(c.Log, server)}
+	n := &Node{server: server, log: memoryLog(server)}
 	n.firstIndex, _ = n.log.FirstIndex()
 	if c.Adapt != nil {
 		err = adaptTransports(server, c.Adapt)
 	}
+	if c.Files != nil {
+		guard(server, c.Files)
+	}
+	n.Handler = etcdhttp.NewPeerHandler(c.Log, server)
 	if server.Start(); err != nil {
 		server.HardStop() // Only a server that has started closes its files.
 		return nil, err

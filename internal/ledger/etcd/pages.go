@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"hash/fnv"
 	"os"
 	"syscall"
 	"time"
@@ -27,12 +28,37 @@ const (
 	pageHeaderBytes   = 16 // id 8, kind 2, count 2, further pages 4
 	elementBytes      = 16 // of a branch: key 8, child's id 8; of a leaf: flags 4, offset 4, key size 4, value size 4
 	bucketHeaderBytes = 16 // root's id 8, sequence 8; if the id is 0, the bucket's only page follows
+	metaBytes         = 64 // of the first two pages; it ends with the commit's number 8, checksum 8
 	branchPage        = 1
 	leafPage          = 2
 	maxTreeDepth      = 64 // each level at least doubles the pages
 )
 
 var native = binary.NativeEndian
+
+// DescribeDatabase returns the file of a running node's database, and the number of its last commit. That is 0 if the file
+// does not say, as in the middle of one.
+func DescribeDatabase(dir string) (info os.FileInfo, commits uint64, err error) {
+	f, err := os.Open(DatabasePath(dir))
+	if err != nil {
+		return nil, 0, err
+	}
+	defer f.Close()
+	if info, err = f.Stat(); err != nil {
+		return nil, 0, err
+	}
+	for page := range 2 {
+		meta, sum := make([]byte, metaBytes), fnv.New64a()
+		if _, err := f.ReadAt(meta, int64(page*os.Getpagesize()+pageHeaderBytes)); err != nil {
+			return nil, 0, fmt.Errorf("reading its database: %w", err)
+		}
+		if sum.Write(meta[:metaBytes-8]); sum.Sum64() != native.Uint64(meta[metaBytes-8:]) {
+			return info, 0, nil
+		}
+		commits = max(commits, native.Uint64(meta[metaBytes-16:]))
+	}
+	return info, commits, nil
+}
 
 func withDatabase(path string, read func(database) error) error {
 	db, err := bbolt.Open(path, 0o400, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
