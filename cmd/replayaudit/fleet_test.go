@@ -97,6 +97,9 @@ func TestAResumedRunThatIsNotHeardIsSilent(t *testing.T) {
 	fixture.Eventually(t, "it is silent again", status("SILENT"))
 	expect(t, "end run"+c.service, 0, "attempt 2")
 	expect(t, "status run"+c.service, 0, "it has ended")
+	whileUnreadable(t, filepath.Join(c.job("run").Membership.Folder, identity.TrainingFile), func() {
+		expect(t, "status run"+c.service, exitFinding, "cannot tell whether run has been resumed")
+	})
 }
 
 func TestCopiedFoldersAndSecondJobsAreNotMistakenForTheRun(t *testing.T) {

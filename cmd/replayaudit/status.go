@@ -39,15 +39,20 @@ Exit codes:
 			return err
 		}
 		// Look for a resumed attempt from here too, since the nodes may not see the run's folder.
+		var unread error
 		if len(args) > 0 && len(status.Runs) > 0 && status.Runs[0].Activity.GetState() == pb.Activity_ended {
 			r := status.Runs[0]
-			if silent := server.UnheardAttempt(r.FullName, r.Activity, identity.Look(r.Folder), server.DefaultSilentAfter); silent != nil {
+			seen := identity.Look(r.Folder)
+			if seen.Run == r.FullName && seen.Unread != nil {
+				unread = exitError{exitFinding, fmt.Errorf("cannot tell whether %s has been resumed: %w", r.Run, seen.Unread)}
+			}
+			if silent := server.UnheardAttempt(r.FullName, r.Activity, seen, server.DefaultSilentAfter); silent != nil {
 				r.Activity = silent
 			}
 		}
 		troubled := slices.ContainsFunc(status.Runs, func(r *api.RunStatus) bool { return len(troubles(r, r.Run)) > 0 })
 		troubled = troubled || status.Full || slices.ContainsFunc(status.Members, func(m *api.Member) bool { return m.Problem != "" })
-		return q.print(status, func() { printStatus(q.out, status, q.folder) }, findingIf(troubled))
+		return q.print(status, func() { printStatus(q.out, status, q.folder) }, cmp.Or(unread, findingIf(troubled)))
 	})
 }
 

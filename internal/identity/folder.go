@@ -24,6 +24,9 @@ const LabelFile = "run.json"
 // TrainingFile, in a run's folder, holds the number of the newest attempt that began to train.
 const TrainingFile = "training"
 
+// ErrDamaged says that one of those two files was read, and makes no sense.
+var ErrDamaged = errors.New("is damaged; the job writes it again when it starts")
+
 // DefaultFolder is the name of a run's folder in its framework's output folder.
 const DefaultFolder = "replayaudit"
 
@@ -58,23 +61,32 @@ func ReadLabel(folder string) (Label, error) {
 	defer file.Close()
 	var label Label
 	if json.NewDecoder(io.LimitReader(file, 8*maxFolderBytes)).Decode(&label) != nil || CheckRun(label.Run) != nil {
-		return Label{}, fmt.Errorf("%s is damaged; the job writes it again when it starts", file.Name())
+		return Label{}, fmt.Errorf("%s %w", file.Name(), ErrDamaged)
 	}
 	return label, nil
 }
 
 // readTraining returns the newest attempt that began to train in a folder, and when; or 0.
-func readTraining(folder string) (attempt uint32, since time.Time) {
+func readTraining(folder string) (attempt uint32, since time.Time, err error) {
 	file, err := os.OpenFile(filepath.Join(folder, TrainingFile), os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if err != nil {
-		return 0, since
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, since, nil
+	} else if err != nil {
+		return 0, since, err
 	}
 	defer file.Close()
-	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
-		_, _ = fmt.Fscan(io.LimitReader(file, 16), &attempt)
-		since = info.ModTime()
+	info, err := file.Stat()
+	var text []byte
+	if err == nil && info.Mode().IsRegular() {
+		text, err = io.ReadAll(io.LimitReader(file, 16))
 	}
-	return attempt, since
+	if err != nil {
+		return 0, since, err
+	}
+	if _, err := fmt.Sscan(string(text), &attempt); err != nil {
+		return 0, since, fmt.Errorf("%s %w", file.Name(), ErrDamaged)
+	}
+	return attempt, info.ModTime(), nil
 }
 
 // FolderState is what one machine sees of a run's folder. The zero value means that it cannot tell.
@@ -86,6 +98,8 @@ type FolderState struct {
 	// Attempt is the newest that began to train there, if any, and Since is when.
 	Attempt uint32
 	Since   time.Time
+	// Unread says why those two are not known.
+	Unread error
 }
 
 // Look returns the state of a run's folder, as seen from this machine.
@@ -95,8 +109,8 @@ func Look(folder string) FolderState {
 	}
 	if _, err := os.Stat(folder); !errors.Is(err, fs.ErrNotExist) {
 		label, _ := ReadLabel(folder)
-		attempt, since := readTraining(folder)
-		return FolderState{Run: label.Run, Attempt: attempt, Since: since}
+		attempt, since, unread := readTraining(folder)
+		return FolderState{Run: label.Run, Attempt: attempt, Since: since, Unread: unread}
 	}
 	_, err := os.Stat(filepath.Dir(folder))
 	return FolderState{Missing: err == nil}

@@ -9,6 +9,7 @@ package supervisor
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -133,7 +134,11 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 	if err != nil {
 		return false, err
 	}
-	s.trained, s.namesakes = identity.Look(c.folderOf(before)).Attempt, map[string]uint32{}
+	seen := identity.Look(c.folderOf(before))
+	if seen.Unread != nil && !errors.Is(seen.Unread, identity.ErrDamaged) {
+		return false, fmt.Errorf("cannot tell which attempts have trained: %w", seen.Unread)
+	}
+	s.trained, s.namesakes = seen.Attempt, map[string]uint32{}
 	s.attempt = max(s.trained, before.GetAttempt())
 	for _, other := range others {
 		s.namesakes[other.FullName] = other.Attempt
@@ -220,8 +225,8 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 	if halt := status.GetHalted(); halt != "" {
 		return false, fmt.Errorf("the job ended, but the run is halted and gets no certificates: %s; see 'replayaudit lift-halt --help'", halt)
 	}
-	if err == nil && !c.hasHeard(before, status) {
-		return false, fmt.Errorf("the job ended, but none of its evidence reached this service; see 'replayaudit status %s'", cmp.Or(c.Folder, c.Run))
+	if silence := c.silence(before, status); err == nil && silence != nil {
+		return false, fmt.Errorf("the job ended, but %w; see 'replayaudit status %s'", silence, cmp.Or(c.Folder, c.Run))
 	}
 	if missing := cmp.Or(c.unheard(status), c.ungraded(ctx, before, status)); missing != nil {
 		return false, fmt.Errorf("the job ended, but %w, so it may be tainted; see 'replayaudit status %s'", missing, cmp.Or(c.Folder, c.Run))
@@ -279,15 +284,23 @@ func (c Config) doubtAbout(ctx context.Context, before, now *api.RunStatus) erro
 	return fmt.Errorf("the job ended, but its checkpoint of step %d is in doubt: %s.\n    %s", d.Newest.Step, d.Newest.Doubt, client.WaysOn(d))
 }
 
-// hasHeard reports whether the service knows what a job did, given the run's status before it and now. If it has
-// heard nothing new, only the run's folder can show that there was nothing to hear.
-func (c Config) hasHeard(before, now *api.RunStatus) bool {
-	if now == nil || isAfter(before, now, now.Attempt) {
-		return now != nil
+// silence returns an error unless the service knows what a job did, given the run's status before it and now. If it
+// has heard nothing new, only the run's folder can show that there was nothing to hear.
+func (c Config) silence(before, now *api.RunStatus) error {
+	unheard := errors.New("none of its evidence reached this service")
+	if now == nil {
+		return unheard
+	} else if isAfter(before, now, now.Attempt) {
+		return nil
 	}
-	folder := c.folderOf(now)
-	_, err := os.Stat(folder)
-	return err == nil && identity.Look(folder).Attempt <= now.Attempt
+	_, err := os.Stat(c.folderOf(now))
+	seen := identity.Look(c.folderOf(now))
+	if err = cmp.Or(err, seen.Unread); err != nil {
+		return fmt.Errorf("%w, and its folder does not say whether it trained (%w)", unheard, err)
+	} else if seen.Attempt > now.Attempt {
+		return unheard
+	}
+	return nil
 }
 
 // awaitLastGrade gives the evidence of a job that has ended time to arrive. Once one host's has, the others' is
