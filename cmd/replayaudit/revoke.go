@@ -66,6 +66,9 @@ Exit codes:
 			if len(answer.Unconfirmed) > 0 {
 				fmt.Fprintf(q.out, "No answer from %s, which may accept it until back in touch.\n", strings.Join(answer.Unconfirmed, ", "))
 			}
+			if kept != nil && kept.Role == credential.Node && len(answer.Unconfirmed) > 0 {
+				fmt.Fprintln(q.out, "A node that has the old key counts as down until it is restarted with the new one.")
+			}
 		}, findingIf(len(answer.Unconfirmed) > 0))
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -18,6 +19,9 @@ import (
 	"github.com/replayaudit/replayaudit/internal/credential"
 	"github.com/replayaudit/replayaudit/internal/ledger"
 )
+
+// revokeWithin leaves time for an election, as when the leader's key is revoked, before the command's default timeout.
+const revokeWithin = 3500 * time.Millisecond
 
 // revocations is the ledger's stream of revoked credentials.
 type revocations struct {
@@ -63,7 +67,7 @@ func (s *server) Revocations(ctx context.Context, _ *api.RevocationsRequest) (*a
 func (s *server) Revoke(ctx context.Context, request *api.RevokeRequest) (*api.RevokeResponse, error) {
 	holder, err := credential.ParseIdentity(request.Holder)
 	caller, secure := credential.Caller(ctx)
-	nodes := s.ledger.Status().Members
+	nodes, began := s.ledger.Status().Members, time.Now()
 	switch {
 	case err != nil:
 		return nil, invalid(err)
@@ -78,6 +82,9 @@ func (s *server) Revoke(ctx context.Context, request *api.RevokeRequest) (*api.R
 		return nil, invalid(fmt.Errorf("%s is a node of the cluster; take it out first with 'replayaudit ledger remove'", holder.Name))
 	case holder.Role == credential.Node && s.shutsNodesOut(ctx, nodes, holder, request.Keep):
 		return nil, invalid(fmt.Errorf("the cluster's nodes use %s, and would refuse each other; first restart them with a credential of another name", holder))
+	case holder == s.Credential.Identity && request.Keep != s.Credential.Fingerprint() && len(nodes) > 1:
+		// The others would hang up on this node before they could confirm it.
+		return nil, unavailable("this node has the key that is to be revoked; give --service another node too")
 	}
 	if stale, err := s.barrier(ctx); stale || err != nil {
 		return nil, unavailable("a revocation cannot be recorded now: %s", s.problem())
@@ -92,7 +99,7 @@ func (s *server) Revoke(ctx context.Context, request *api.RevokeRequest) (*api.R
 		}
 		s.Log.Warn("credential revoked", "holder", entry.Holder, "operator", entry.Operator, "note", entry.Note)
 	}
-	return &api.RevokeResponse{Unconfirmed: s.nodesBehind(ctx, nodes)}, nil
+	return &api.RevokeResponse{Unconfirmed: s.nodesBehind(ctx, nodes, max(ledgerTimeout, revokeWithin-time.Since(began)))}, nil
 }
 
 // Keeping returns the entry that makes c the only good credential of its holder, for a restore.
@@ -152,26 +159,38 @@ func isNewRevocation(request *api.RevokeRequest, all []*api.Revocation) (bool, e
 }
 
 // nodesBehind has every node catch up with the ledger, and returns those that did not say so in time.
-func (s *server) nodesBehind(ctx context.Context, nodes []ledger.Peer) []string {
-	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+func (s *server) nodesBehind(ctx context.Context, nodes []ledger.Peer, timeout time.Duration) []string {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	caughtUp := func(node ledger.Peer) bool {
+	return awaitNodes(ctx, nodes, func(node ledger.Peer) (caughtUp bool, err error) {
 		if node.Name == s.ledger.Status().Name {
-			stale, _ := s.barrier(ctx)
-			return !stale
+			stale, err := s.barrier(ctx)
+			return !stale, err
 		}
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.ledger.PeerURL(node)+"/readyz", nil)
 		if err != nil {
-			return false
+			return false, err
 		}
 		response, err := s.ledger.PeerClient().Do(request)
-		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
-	}
+		if err != nil {
+			return false, err
+		}
+		return response.StatusCode == http.StatusOK, response.Body.Close()
+	})
+}
+
+// awaitNodes asks each node again for as long as it answers that it has not caught up, and returns those that never have.
+func awaitNodes(ctx context.Context, nodes []ledger.Peer, ask func(ledger.Peer) (caughtUp bool, err error)) []string {
 	behind := make([]string, len(nodes))
 	var asking sync.WaitGroup
 	for i, node := range nodes {
 		asking.Go(func() {
-			if !caughtUp(node) {
+			caughtUp, err := ask(node)
+			for !caughtUp && err == nil && ctx.Err() == nil {
+				time.Sleep(retryPause)
+				caughtUp, err = ask(node)
+			}
+			if !caughtUp {
 				behind[i] = node.Name
 			}
 		})

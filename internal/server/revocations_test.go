@@ -1,9 +1,12 @@
 package server
 
 import (
+	"net"
+	"slices"
 	"testing"
 
 	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/ledger"
 )
 
 func TestARevocationThatIsGivenAgainFencesALateKeep(t *testing.T) {
@@ -27,5 +30,19 @@ func TestARevocationThatIsGivenAgainFencesALateKeep(t *testing.T) {
 		if recorded {
 			all = append(all, &api.Revocation{Holder: "host-h2", Keep: step.keep, Note: "leaked"})
 		}
+	}
+}
+
+func TestARevocationWaitsForAnElectionButNotForANodeThatIsDown(t *testing.T) {
+	asked := 0
+	behind := awaitNodes(t.Context(), []ledger.Peer{{Name: "down"}, {Name: "electing"}}, func(node ledger.Peer) (bool, error) {
+		if node.Name == "down" {
+			return false, net.ErrClosed
+		}
+		asked++
+		return asked == 3, nil
+	})
+	if !slices.Equal(behind, []string{"down"}) {
+		t.Errorf("%v are behind", behind)
 	}
 }
