@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync"
 	"testing"
@@ -70,5 +71,19 @@ func TestThePrologReadsWindowsLineEndsAndDrainsNobodyWithoutItsFile(t *testing.T
 		if said, _ := prolog.CombinedOutput(); prolog.ProcessState.ExitCode() != wanted {
 			t.Errorf("with the %s file it exits with %d: %s", file, prolog.ProcessState.ExitCode(), said)
 		}
+	}
+}
+
+func TestAPrologThatCannotTellPassesTheHostAndLogsAnError(t *testing.T) {
+	t.Parallel()
+	bin, self := t.TempDir(), command()
+	fixture.Must(t, os.Symlink(self.Path, filepath.Join(bin, "replayaudit")))
+	fixture.Must(t, os.Symlink(installed(t, "echo"), filepath.Join(bin, "logger")))
+	prolog := exec.Command(inRepository(t, "deploy/hooks/slurm-prolog.sh"))
+	prolog.Env = append(self.Env, "PATH="+bin, "REPLAYAUDIT_ENV=/dev/null", "REPLAYAUDIT_SERVICE="+freeAddresses(t, 1)[0],
+		"REPLAYAUDIT_CREDENTIAL="+filepath.Join(bin, "mislaid"), "SLURMD_NODENAME=h2", "SLURM_JOB_ID=7")
+	logged, err := prolog.Output()
+	if err != nil || !regexp.MustCompile(`daemon.err .* h2 takes job 7 unchecked: .*mislaid`).Match(logged) {
+		t.Errorf("it ends with %v, and logs %q", err, logged)
 	}
 }

@@ -5,9 +5,11 @@
 set -a
 eval "$(command -p tr -d '\r' <"${REPLAYAUDIT_ENV:-/etc/replayaudit/env}")"
 PATH=$PATH:/usr/local/bin
-answer=$(replayaudit check "$SLURMD_NODENAME" --host --timeout 8s)
+answer=$(replayaudit check "$SLURMD_NODENAME" --host --timeout 8s 2>&1)
 code=$?
 echo "$answer" >&2
 # Either counts even in an answer that may be out of date, whose code is 5.
 case $answer in "$SLURMD_NODENAME is named"* | "$SLURMD_NODENAME is the lone suspect"*) exit 1 ;; esac
+# Slurm discards the output of a prolog that passes.
+[ $code -le 1 ] || logger -p daemon.err -t replayaudit "$SLURMD_NODENAME takes job $SLURM_JOB_ID unchecked: $answer"
 test $code -ne 1

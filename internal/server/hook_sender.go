@@ -33,18 +33,34 @@ type hookSender struct {
 	begun     map[string]bool      // by the event's id
 	done      map[string]bool      // by the event's id
 	countedAt map[string]time.Time // by host
+	// Before 0.4.0.dev4 a delivery did not say to which program it went, so it is made again. Those repeats
+	// have a limit of their own, so that they hold up no news.
+	untargeted map[string]bool      // by the event's id
+	repeatedAt map[string]time.Time // by host
 }
 
 func (s *server) newHookSender(h hook.Hook) *hookSender {
 	hs := &hookSender{Hook: h, server: s, begun: map[string]bool{}, done: map[string]bool{}, countedAt: map[string]time.Time{}}
 	hs.sent.ledger, hs.sent.name = s.ledger, sentPrefix+h.Name
+	hs.untargeted, hs.repeatedAt = map[string]bool{}, map[string]time.Time{}
 	hs.sent.apply = func(d *api.Delivery) {
-		hs.countedAt[d.Host] = d.Time.AsTime() // The limit holds across a change of program.
+		hs.counts(d.Verdict)[d.Host] = d.Time.AsTime() // The limit holds across a change of program.
+		if d.Done {
+			hs.untargeted[d.Verdict] = d.Target == 0
+		}
 		if d.Target == h.Target {
 			hs.begun[d.Verdict], hs.done[d.Verdict] = true, hs.done[d.Verdict] || d.Done
 		}
 	}
 	return hs
+}
+
+// counts returns the hosts that share a limit with an event.
+func (hs *hookSender) counts(id string) map[string]time.Time {
+	if hs.untargeted[id] {
+		return hs.repeatedAt
+	}
+	return hs.countedAt
 }
 
 // run delivers events whenever this node is the leader, and backs off while the hook fails.
@@ -135,9 +151,9 @@ func (hs *hookSender) deliver(ctx context.Context, e hook.Event) error {
 	}
 	// Record the host against the rate limit before running the hook, because the node may die right
 	// afterwards. That covers an hour of tries, and a host that is taken counts for an hour from then.
-	if hs.HostsPerHour > 0 && (!hs.begun[id] || time.Since(hs.countedAt[ownHost]) >= time.Hour) {
+	if hs.HostsPerHour > 0 && (!hs.begun[id] || time.Since(hs.counts(id)[ownHost]) >= time.Hour) {
 		others := 0
-		for host, at := range hs.countedAt {
+		for host, at := range hs.counts(id) {
 			if host != ownHost && time.Since(at) < time.Hour {
 				others++
 			}
