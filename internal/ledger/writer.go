@@ -53,7 +53,7 @@ type openFiles struct {
 	database fs.FileInfo
 	commits  uint64        // of that database; an older copy that is written over it has fewer
 	expected []fs.FileInfo // the leader's databases, which may take its place
-	replaced bool // stays set, since etcd's next commits would hide an older copy
+	replaced bool          // stays set, since etcd's next commits would hide an older copy
 }
 
 func noteOpenFiles(dir string) (f *openFiles, err error) {
