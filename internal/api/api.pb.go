@@ -1305,7 +1305,7 @@ type Doubtful struct {
 	Oldest    *CheckpointStatus `protobuf:"bytes,3,opt,name=oldest,proto3" json:"oldest,omitempty"`
 	Newest    *CheckpointStatus `protobuf:"bytes,4,opt,name=newest,proto3" json:"newest,omitempty"`
 	// Proves the steps that make `newest` doubtful. It ends in a placeholder for the job's own command.
-	// Empty if no proof can pass, since the job's backward pass is not deterministic.
+	// Empty if no proof can pass: the job is not deterministic, had one device, or was first audited in mid-run.
 	VerifyCommand string `protobuf:"bytes,5,opt,name=verify_command,json=verifyCommand,proto3" json:"verify_command,omitempty"`
 	// Only a verifier's dissent withdraws `newest`, and that verifier may be the one that is wrong.
 	Dissent bool `protobuf:"varint,6,opt,name=dissent,proto3" json:"dissent,omitempty"`

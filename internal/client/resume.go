@@ -20,7 +20,7 @@ const Best = pb.Grade_pending
 const AcceptDoubtful = "REPLAYAUDIT_ACCEPT_DOUBTFUL"
 
 // NoProof is said of steps for which the service gives no verify command.
-const NoProof = "No proof can pass, since the job's backward pass is not deterministic."
+const NoProof = "No proof can pass: the job's backward pass is not deterministic, or it had one device, or it was first audited in mid-run."
 
 // WaysOn says how a run can go on from checkpoints that are in doubt.
 func WaysOn(d *api.Doubtful) string {

@@ -119,7 +119,7 @@ func (j *Judge) draft(ev *pb.Evidence, d digest, senders []string) *pb.Certifica
 		Path: r.Checkpoint.Path, Files: r.Checkpoint.Files, Rescue: r.Checkpoint.Rescue, EarlierSaves: r.Checkpoint.EarlierSaves,
 		Grade: l.Grade, Earned: l.Grade, LineageDigest: l.Digest,
 		ReportDigest: hex.EncodeToString(d[:]), ReportedBy: slices.Clone(senders),
-		Hosts: r.Hosts, Chips: r.Chips, Named: r.Named,
+		Hosts: r.Hosts, Chips: r.Chips, Named: r.Named, TakenAsGiven: l.TakenAsGiven,
 	}
 	if l.Grade != pb.Grade_clean {
 		c.LastPassedSample = l.LastPassedSample

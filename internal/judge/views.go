@@ -166,6 +166,17 @@ func (c Checkpoint) FirstAttempt() uint32 {
 	return c.Ancestors[0].Attempt
 }
 
+// HasNoProof reports whether a verifier would refuse the newest checkpoint at a path. It must begin at step 0 or at a
+// proof, and needs the job's number of ranks on several hosts.
+func (j *Judge) HasNoProof(path string) bool {
+	for _, c := range slices.Backward(j.checkpoints.all) {
+		if c.Path == path {
+			return c.TakenAsGiven || c.Chips == 1
+		}
+	}
+	return false
+}
+
 // BeganAgain reports whether the run has checkpoints of more than one start at step 0.
 func (j *Judge) BeganAgain() bool {
 	all := j.checkpoints.all

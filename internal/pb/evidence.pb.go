@@ -1460,7 +1460,9 @@ type Lineage struct {
 	// The oldest ancestor's attempt, once `ancestors` is full.
 	FirstAttempt uint32 `protobuf:"varint,70,opt,name=first_attempt,json=firstAttempt,proto3" json:"first_attempt,omitempty"`
 	// The lifted halts that the job has heard of; at most the last 8.
-	Lifts         []*HeardLift `protobuf:"bytes,71,rep,name=lifts,proto3" json:"lifts,omitempty"`
+	Lifts []*HeardLift `protobuf:"bytes,71,rep,name=lifts,proto3" json:"lifts,omitempty"`
+	// It began in mid-run, from a checkpoint that was not audited. No proof can cover it.
+	TakenAsGiven  bool `protobuf:"varint,72,opt,name=taken_as_given,json=takenAsGiven,proto3" json:"taken_as_given,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1591,6 +1593,13 @@ func (x *Lineage) GetLifts() []*HeardLift {
 		return x.Lifts
 	}
 	return nil
+}
+
+func (x *Lineage) GetTakenAsGiven() bool {
+	if x != nil {
+		return x.TakenAsGiven
+	}
+	return false
 }
 
 // HeardLift orders a lineage's steps and the lift of a halt, with no clock.
@@ -2170,7 +2179,7 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\x05named\x18< \x03(\v2\x11.replayaudit.ChipR\x05named\x12,\n" +
 	"\adissent\x18= \x01(\v2\x12.replayaudit.PointR\adissent\x12=\n" +
 	"\x0fdissent_details\x18> \x01(\v2\x14.replayaudit.DissentR\x0edissentDetails\x127\n" +
-	"\rfailed_sample\x18F \x01(\v2\x12.replayaudit.DoubtR\ffailedSample\"\xb1\x04\n" +
+	"\rfailed_sample\x18F \x01(\v2\x12.replayaudit.DoubtR\ffailedSample\"\xd7\x04\n" +
 	"\aLineage\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x14\n" +
@@ -2186,7 +2195,8 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\tscreening\x18\v \x01(\v2\x16.replayaudit.ScreeningR\tscreening\x12@\n" +
 	"\x12last_passed_sample\x18< \x01(\v2\x12.replayaudit.PointR\x10lastPassedSample\x12#\n" +
 	"\rfirst_attempt\x18F \x01(\rR\ffirstAttempt\x12,\n" +
-	"\x05lifts\x18G \x03(\v2\x16.replayaudit.HeardLiftR\x05liftsJ\x04\b\x14\x10\x15\"C\n" +
+	"\x05lifts\x18G \x03(\v2\x16.replayaudit.HeardLiftR\x05lifts\x12$\n" +
+	"\x0etaken_as_given\x18H \x01(\bR\ftakenAsGivenJ\x04\b\x14\x10\x15\"C\n" +
 	"\tHeardLift\x12\x12\n" +
 	"\x04halt\x18\x01 \x01(\tR\x04halt\x12\"\n" +
 	"\x02at\x18\x02 \x01(\v2\x12.replayaudit.PointR\x02at\"}\n" +

@@ -210,3 +210,21 @@ func TestASuspectIsKeptOutUnderANewHostNameOnThatHostsOwnWord(t *testing.T) {
 		}
 	}
 }
+
+func TestVerifyIsOfferedOnlyWhereAProofCanPass(t *testing.T) {
+	t.Parallel()
+	for job, change := range map[string]func(*pb.Report){
+		"provable":           func(*pb.Report) {},
+		"audited in mid-run": func(r *pb.Report) { r.Lineage.TakenAsGiven = true },
+		"on one device":      func(r *pb.Report) { r.Hosts, r.Chips, r.ChipsCounted = 1, 1, 1 },
+	} {
+		n, reports := startNode(t, openLedger(t), server.Config{}), fixture.Reports("run", 10, pb.Grade_screened, fixture.Checkpoint(t, t.TempDir(), 10))
+		for _, e := range reports {
+			change(e.GetReport())
+		}
+		n.submit(reports...)
+		if got := n.newest(pb.Grade_clean).Unproved; got == nil || (got.VerifyCommand != "") != (job == "provable") {
+			t.Errorf("a job that is %s gets %v", job, got)
+		}
+	}
+}

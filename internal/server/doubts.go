@@ -59,9 +59,12 @@ func (r *run) doubtful(noted ...judge.Note) *api.Doubtful {
 	return shown
 }
 
-// verifyCommand returns the command that proves a checkpoint, or "" if the job's checks show that no proof can pass.
+// verifyCommand returns the command that proves a checkpoint, or "" if no proof can pass.
 func (r *run) verifyCommand(path string, checks *pb.Screening) string {
-	if slices.Contains(checks.GetUnseen(), racy) {
+	r.entries.RLock()
+	hasNoProof := r.judge.HasNoProof(path)
+	r.entries.RUnlock()
+	if hasNoProof || slices.Contains(checks.GetUnseen(), racy) {
 		return ""
 	}
 	// The folder also leads to a run that has its own service.

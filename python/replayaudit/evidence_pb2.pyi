@@ -263,7 +263,7 @@ class Report(_message.Message):
     def __init__(self, lineage: _Optional[_Union[Lineage, _Mapping]] = ..., hosts: _Optional[int] = ..., chips: _Optional[int] = ..., chips_counted: _Optional[int] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., ended: _Optional[bool] = ..., named: _Optional[_Iterable[_Union[Chip, _Mapping]]] = ..., dissent: _Optional[_Union[Point, _Mapping]] = ..., dissent_details: _Optional[_Union[Dissent, _Mapping]] = ..., failed_sample: _Optional[_Union[Doubt, _Mapping]] = ...) -> None: ...
 
 class Lineage(_message.Message):
-    __slots__ = ("attempt", "step", "state", "digest", "grade", "ancestors", "first_bad", "replay_share", "convicted", "not_deterministic", "screening", "last_passed_sample", "first_attempt", "lifts")
+    __slots__ = ("attempt", "step", "state", "digest", "grade", "ancestors", "first_bad", "replay_share", "convicted", "not_deterministic", "screening", "last_passed_sample", "first_attempt", "lifts", "taken_as_given")
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     STEP_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
@@ -278,6 +278,7 @@ class Lineage(_message.Message):
     LAST_PASSED_SAMPLE_FIELD_NUMBER: _ClassVar[int]
     FIRST_ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     LIFTS_FIELD_NUMBER: _ClassVar[int]
+    TAKEN_AS_GIVEN_FIELD_NUMBER: _ClassVar[int]
     attempt: int
     step: int
     state: str
@@ -292,7 +293,8 @@ class Lineage(_message.Message):
     last_passed_sample: Point
     first_attempt: int
     lifts: _containers.RepeatedCompositeFieldContainer[HeardLift]
-    def __init__(self, attempt: _Optional[int] = ..., step: _Optional[int] = ..., state: _Optional[str] = ..., digest: _Optional[str] = ..., grade: _Optional[_Union[Grade, str]] = ..., ancestors: _Optional[_Iterable[_Union[Point, _Mapping]]] = ..., first_bad: _Optional[_Union[Point, _Mapping]] = ..., replay_share: _Optional[float] = ..., convicted: _Optional[_Iterable[str]] = ..., not_deterministic: _Optional[bool] = ..., screening: _Optional[_Union[Screening, _Mapping]] = ..., last_passed_sample: _Optional[_Union[Point, _Mapping]] = ..., first_attempt: _Optional[int] = ..., lifts: _Optional[_Iterable[_Union[HeardLift, _Mapping]]] = ...) -> None: ...
+    taken_as_given: bool
+    def __init__(self, attempt: _Optional[int] = ..., step: _Optional[int] = ..., state: _Optional[str] = ..., digest: _Optional[str] = ..., grade: _Optional[_Union[Grade, str]] = ..., ancestors: _Optional[_Iterable[_Union[Point, _Mapping]]] = ..., first_bad: _Optional[_Union[Point, _Mapping]] = ..., replay_share: _Optional[float] = ..., convicted: _Optional[_Iterable[str]] = ..., not_deterministic: _Optional[bool] = ..., screening: _Optional[_Union[Screening, _Mapping]] = ..., last_passed_sample: _Optional[_Union[Point, _Mapping]] = ..., first_attempt: _Optional[int] = ..., lifts: _Optional[_Iterable[_Union[HeardLift, _Mapping]]] = ..., taken_as_given: _Optional[bool] = ...) -> None: ...
 
 class HeardLift(_message.Message):
     __slots__ = ("halt", "at")

@@ -7,6 +7,7 @@ import pytest
 from google.protobuf import json_format
 
 from replayaudit.evidence_pb2 import Feedback
+from replayaudit.record.folder import RunFolder
 from tests.exact.runs import Run, fault
 
 
@@ -81,3 +82,19 @@ def test_a_case_file_says_that_its_job_is_not_deterministic(tmp_path):
     job = {"workers_per_host": 1, "steps": 40, "checkpoint_every": 40}
     run = Run(tmp_path, noise, on_named="continue", **job)
     assert not run.case_files[0].not_deterministic and run.case_files[-1].not_deterministic
+
+
+def test_a_moved_run_proves_its_former_token(tmp_path):
+    first = Run(tmp_path, workers_per_host=1)
+    answer(first)
+    moved = (tmp_path / "r").rename(tmp_path / "moved")
+    run = Run(tmp_path, workers_per_host=1, folder=str(moved), resume=moved / "attempt-1-step-4")
+    told = [each for each in run.evidence if each.launch.origin.run]
+    assert told and all(each.former_memberships == [first.evidence[0].membership] for each in told)
+
+
+def test_an_exact_job_lists_its_chips_only_while_its_run_has_a_suspect(tmp_path):
+    assert not any(each.launch.chips for each in Run(tmp_path, workers_per_host=1).evidence)
+    RunFolder(tmp_path / "r").note_suspect("a former pod")
+    run = Run(tmp_path, workers_per_host=1, resume=tmp_path / "r" / "attempt-1-step-4")
+    assert len({each.sender.host for each in run.evidence if each.launch.chips}) == 4

@@ -71,7 +71,7 @@ export function verdict(run, verdicts) {
 
 /** No proof ends the doubt of a halt or an origin, whatever the grade. */
 const noProof = (d) => d.beyond_proof ? "No proof ends that doubt."
-  : !d.verify_command && "No proof can pass, since the job's backward pass is not deterministic.";
+  : !d.verify_command && "No proof can pass: the job's backward pass is not deterministic, or it had one device, or it was first audited in mid-run.";
 
 /** The checkpoints in doubt, and the command that proves them. */
 export const doubtful = (d) => d && [

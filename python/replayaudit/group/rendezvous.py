@@ -150,6 +150,8 @@ def begin_attempt(world: World, trains: bool = True) -> None:
     def describe_launch() -> None:
         nonlocal launch
         world.spool.note_attempt(attempt)
+        if not launch:  # Not before the rendezvous, when another rank may still be noting a move.
+            world.spool.former_memberships = world.folder.former_memberships()
         launch = launch or _launch_of(replace(world, first_attempt=first_attempt), attempt)
         if lineage.attempt and not lineage.step:
             launch = _with_first_weights(world, launch, attempt)
@@ -253,7 +255,10 @@ def _with_first_weights(world: World, launch: Launch, attempt: int) -> Launch:
 
 def _part(world: World, ids: list[bytes]) -> bytes:
     parts = min(math.ceil(len(ids) / CHIPS_PER_PART) or 1, world.roster.host_count)
-    return b"".join(ids[world.roster.reporters[world.rank] % parts :: parts][:MAX_CHIPS_PER_PART])
+    part = ids[world.roster.reporters[world.rank] % parts :: parts][:MAX_CHIPS_PER_PART]
+    # Only a host's own word shows the service that it has another host's suspected chip.
+    host = hashlib.sha256(world.chip.host.encode()).digest()[:8]
+    return b"".join(dict.fromkeys(part + [each for each in ids if each.endswith(host)]))
 
 
 def _chip_ids(world: World) -> list[bytes]:

@@ -98,6 +98,8 @@ class Spool:
         self, folder: Path, run: str, chip: Chip, service: str, membership: Membership | None = None
     ) -> None:
         self._membership = membership
+        #: Goes with each launch, to show that the run may speak for those that its folder was.
+        self.former_memberships: Sequence[Membership] = ()
         self._folder, self.run, self._chip, self._service = folder, run, chip, service
         nodes = sorted(digest(each).hex()[:8] for each in nodes_of(service))[:_MAX_LABELLED_NODES]
         #: Stands for the service in a second spool; see internal/agent/labels.go.
@@ -213,6 +215,7 @@ class Spool:
             self._repeat_case_files()
         limit = MAX_RECORDS - RESERVED_FOR_CASES
         evidence = Evidence(report=report, relayed_for=relayed_for, launch=launch)
+        evidence.former_memberships.extend(self.former_memberships if launch else ())
         with self._lock:
             path = self._write(evidence, limit, keep=not progress or report.ended)
             if path and progress:

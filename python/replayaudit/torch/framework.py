@@ -723,6 +723,8 @@ class FrameworkAudit(StepAudit):
         known = bool(world.side_channel.all_reduce(b"y" * known))
         refuse(world, _NOT_OF_THIS_RUN.format(path), when=not (known or self.report_only))
         world.lineage.step = step
+        audited = foreign.as_rank_0_sees(world, lambda: bool(path and ownership.is_audited(path)))
+        world.lineage.taken_as_given = bool(step and not audited)
         # `clean` would say that every step before it had passed its audit.
         grade = min(Grade.screened, foreign.earlier_grade(world, path)) if known else Grade.tainted
         world.lineage.grade = min(world.lineage.grade, grade)

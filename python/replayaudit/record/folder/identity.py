@@ -27,7 +27,7 @@ from replayaudit.record.files import (
     write_file,
 )
 from replayaudit.record.folder.attempts import Attempts
-from replayaudit.record.folder.lineages import attempts_of
+from replayaudit.record.folder.lineages import MAX_ORIGINS, attempts_of
 
 _EMPTY_FOR_S = 10
 _ID_DIGITS = 24
@@ -96,6 +96,16 @@ class Identity(Attempts):
             label = json.loads((self.path / "run.json").read_bytes())
             return "" if same_place(label["folder"], self.path) else str(label["run"])
         return ""
+
+    def former_memberships(self) -> list[Membership]:
+        """Proofs for the newest runs that this folder has been. Only its secret gives them."""
+        proofs, former = [], self.path / "former-runs"
+        for last in sorted(self._former_ends())[-MAX_ORIGINS:]:
+            name = read_if_there(former / str(last)).decode(errors="replace").rpartition("@")[0]
+            folder = read_if_there(former / f"{last}.folder").decode(errors="replace")
+            token = _identity(name, folder, self.secret())[1]
+            proofs.append(Membership(folder=folder, token=token))
+        return proofs
 
     def original(self, attempt: int) -> Path | None:
         """The folder that had an attempt, if this one is a copy of it and it is still there."""
