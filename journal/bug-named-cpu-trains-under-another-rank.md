@@ -4,6 +4,8 @@
 
 **Cause.** `this_chip` then makes a CPU's serial from the global rank.
 
-**Still open.** No fix was tried. The rank's place on its host would do, but changes the serials that stored verdicts have, so named chips would be let in after an upgrade. Setting `LOCAL_RANK` from the first launch avoids it.
+**Fix.** A named CPU counts as part of any job on its host's CPUs, whatever their ranks. To number them by their place on the host would have changed the serials that stored verdicts have, and let named chips in after an upgrade.
 
-**Test.** `test_a_cpu_keeps_its_serial_under_another_rank` in `tests/torch/test_known_bugs.py`, which is expected to fail.
+**Test.** `tests/torch/test_other_clusters.py::test_a_named_cpu_is_refused_under_another_rank`
+
+**Cost.** A host with a named CPU cannot train on CPUs with fewer ranks either. Nothing ever tied a rank to a core.

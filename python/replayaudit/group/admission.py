@@ -9,6 +9,7 @@ import contextlib
 import json
 import logging
 import os
+import re
 import subprocess
 from collections.abc import Collection, Sequence
 from datetime import datetime
@@ -58,7 +59,7 @@ def meet_named(world: World, settings: Settings, serials: Sequence[str]) -> str:
 
     Even a job that stops reports them, so that what it trained until then is shown as doubtful.
     """
-    chips = [world.roster.chips[world.roster.rank_of[serial]] for serial in serials]
+    chips = [_chip_of(world, serial) for serial in serials]
     if not chips:
         return ""
     world.named.update(serials)
@@ -199,4 +200,20 @@ def _ask(service: str) -> dict[str, Any]:
 
 
 def _in_job(world: World, serials: Collection[str]) -> list[str]:
-    return sorted(serial for serial in serials if serial in world.roster.rank_of)
+    """A CPU's serial ends in a rank, which can change. So it is in any job on its host's CPUs."""
+    ranks = world.roster.rank_of
+    hosts = {_cpus_host(serial) for serial in serials} - {""}
+    hosts.intersection_update(map(_cpus_host, ranks) if hosts else ())
+    return sorted(serial for serial in serials if serial in ranks or _cpus_host(serial) in hosts)
+
+
+def _chip_of(world: World, serial: str) -> Chip:
+    if serial in world.roster.rank_of:
+        return world.roster.chips[world.roster.rank_of[serial]]
+    return Chip(host=_cpus_host(serial), name=serial, serial=serial)
+
+
+def _cpus_host(serial: str) -> str:
+    """The host in a serial that the PyTorch audit gave a CPU, or "" for any other serial."""
+    found = re.fullmatch(r"(.+)/cpu\d+", serial)
+    return found[1] if found else ""

@@ -47,7 +47,9 @@ class SideChannel:
         self._served: set[socket.socket] = set()
         self._dialled: dict[int, tuple[socket.socket, Connection]] = {}
         self._rounds = 0
-        self._listener = socket.create_server((listen_host, 0), backlog=1024)
+        self._listener = socket.create_server(
+            (listen_host, 0), family=_family(listen_host), backlog=1024
+        )
         self.address: Address = self._listener.getsockname()[:2]
         self.rank = 0
         self._peers: Sequence[Address] = [self.address]
@@ -251,13 +253,26 @@ class SideChannel:
         return raw_bytes(value() if callable(value) else value)
 
 
+def _family(host: str) -> socket.AddressFamily:
+    """IPv4, unless the host has only an IPv6 address."""
+    families = {each[0] for each in socket.getaddrinfo(host or None, 0)}
+    return socket.AF_INET if socket.AF_INET in families else socket.AF_INET6
+
+
+def address_towards(host: str) -> str:
+    """This machine's address on the route to a host. No packet is sent."""
+    with socket.socket(_family(host), socket.SOCK_DGRAM) as probe:
+        probe.connect((host, 1))
+        return str(probe.getsockname()[0])
+
+
 def dial(address: Address, timeout_s: float) -> socket.socket:
     """Opens a TCP connection.
 
     To a loopback address, it connects from that same address. Many jobs on one machine can then
     each take their own, and not run out of ports.
     """
-    peer = socket.socket()
+    peer = socket.socket(_family(address[0]))
     try:
         if address[0].startswith("127.") and sys.platform == "linux":
             peer.setsockopt(socket.IPPROTO_IP, _IP_BIND_ADDRESS_NO_PORT, 1)

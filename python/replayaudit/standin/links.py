@@ -12,7 +12,7 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 
 from replayaudit import PeerLostError
-from replayaudit.group.side_channel import dial
+from replayaudit.group.side_channel import address_towards, dial
 
 DEADLINE_S = 300.0
 #: How long to wait for all workers to turn up, such as a host that is being replaced.
@@ -137,9 +137,7 @@ def own_address(coordinator: Address) -> str:
     """This machine's address on the route to the coordinator. No packet is sent."""
     if coordinator[0].startswith("127.") and sys.platform == "linux":
         return loopback_address()  # thousands of chips need more ports than one address has
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
-        probe.connect(coordinator)
-        return str(probe.getsockname()[0])
+    return address_towards(coordinator[0])
 
 
 def connect(

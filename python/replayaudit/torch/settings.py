@@ -5,6 +5,7 @@ import re
 import socket
 import stat
 from dataclasses import dataclass, field, fields
+from ipaddress import ip_address
 from pathlib import Path
 from typing import Any
 
@@ -14,6 +15,7 @@ import torch.distributed as dist
 from replayaudit import embedded
 from replayaudit.environment import VARIABLES, switch
 from replayaudit.evidence_pb2 import Chip
+from replayaudit.group.side_channel import address_towards
 from replayaudit.job import Ranks
 from replayaudit.paths import refuse_urls
 from replayaudit.settings import ACCEPT_DOUBTFUL, OFFERED_BY, Settings
@@ -208,14 +210,7 @@ def this_chip(device: torch.device) -> Chip:
 
 def _own_address(group: Ranks) -> str:
     """This machine's address on the route to rank 0, or from rank 0's machine to any other."""
-    address = _address_towards(os.environ.get("MASTER_ADDR", "127.0.0.1"))
-    remote = [each for each in group.gather(address.encode()) if not each.startswith(b"127.")]
-    return (
-        _address_towards(remote[0].decode()) if remote and address.startswith("127.") else address
-    )
-
-
-def _address_towards(host: str) -> str:
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
-        probe.connect((host, 1))  # no packet is sent
-        return str(probe.getsockname()[0])
+    address = address_towards(os.environ.get("MASTER_ADDR", "127.0.0.1").strip("[]"))
+    everyones = [each.decode() for each in group.gather(address.encode())]
+    remote = next((each for each in everyones if not ip_address(each).is_loopback), "")
+    return address_towards(remote) if remote and ip_address(address).is_loopback else address

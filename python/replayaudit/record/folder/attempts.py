@@ -54,6 +54,9 @@ class Attempts:
         self._spools, self._launches = self.path / "spools", self.path / "launches"
         for each in (self._attempts, self._open, self._spools, self._launches):
             each.mkdir(parents=True, exist_ok=True)
+        # NFS remembers for up to a minute that a note was absent, unless its folder is opened.
+        with contextlib.suppress(OSError):
+            os.scandir(self.path).close()
         self._shared_service, self._plain = "", False
         self.upkeep = Upkeep(self.path)
 

@@ -8,6 +8,7 @@ file. Rank 0's slot begins with those that make the empty tables.
 The audit never unpickles this file. It only checks that the bytes are as they were written.
 """
 
+import mmap
 import os
 import pickle
 from pathlib import Path
@@ -30,8 +31,6 @@ from replayaudit.torch.checkpoint.shards import Record, file_name
 from replayaudit.torch.internals import StorageInfo
 
 NAME = ".metadata"
-#: Slots are whole pages, so that no two hosts write to the same page of a shared file.
-_PAGE_BYTES = 4096
 _PADDING_BYTES = len(BINBYTES + bytes(4) + POP + STOP)
 _CLASSES = [
     torch.Size,
@@ -69,7 +68,8 @@ class Slots(NamedTuple):
 
 
 def slot_bytes(entries: bytes) -> int:
-    return -(-(len(entries) + _PADDING_BYTES) // _PAGE_BYTES) * _PAGE_BYTES
+    """Slots are whole pages, so that no two hosts write to the same page of a shared file."""
+    return -(-(len(entries) + _PADDING_BYTES) // mmap.PAGESIZE) * mmap.PAGESIZE
 
 
 def entries(rank: int, shared: dict[str, tuple[str, list[int]]], records: list[Record]) -> bytes:
