@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -52,6 +53,9 @@ says so and exits with 0.`,
 		config.Log = slog.Default()
 		if err = agent.Run(cmd.Context(), config); errors.Is(err, agent.ErrRunning) {
 			return exitError{code: 0, err: err}
+		} else if errors.Is(err, agent.ErrNewKey) {
+			self, _ := os.Executable() // Without it, Exec fails.
+			return errors.Join(err, syscall.Exec(self, os.Args, os.Environ()))
 		}
 		return err
 	}

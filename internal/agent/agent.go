@@ -51,6 +51,9 @@ const (
 // ErrRunning means that another agent holds the spool's lock.
 var ErrRunning = errors.New("another agent is shipping this spool")
 
+// ErrNewKey means that the agent must start again, with the credential that has replaced its own.
+var ErrNewKey = errors.New("the agent's credential was replaced")
+
 // Config says what to ship, and where.
 type Config struct {
 	// Spool is the path of the spool's folder.
@@ -140,6 +143,9 @@ func Run(ctx context.Context, config Config) error {
 		}
 		if idleFor > 0 && time.Since(busyAt) > idleFor && a.mayLeave(names) || a.shouldMakeWay() {
 			return nil
+		}
+		if a.hasOutdatedKey() {
+			return ErrNewKey
 		}
 		select {
 		case <-changed:

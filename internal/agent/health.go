@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"os"
@@ -9,6 +10,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/replayaudit/replayaudit/internal/credential"
 )
 
 const (
@@ -22,6 +25,8 @@ const (
 	// successorFile says that another agent is waiting for the lock.
 	successorFile = "agent.next"
 	handoverLimit = 5 * scanEvery
+	// keySettles is how long the rest of a new credential is given to arrive after its key.
+	keySettles = 5 * time.Second
 )
 
 // IsRunning reports whether an agent is shipping the spool at the given path.
@@ -83,6 +88,18 @@ func takeOver(s *spool, dir string) error {
 		}
 	}
 	return err
+}
+
+// hasOutdatedKey reports whether this is a failing agent that a job started, whose credential has since been replaced
+// in place. The old one may be revoked, and no operator restarts such an agent.
+func (a *agent) hasOutdatedKey() bool {
+	if a.ExitWhenIdle == 0 || a.Key == nil || Trouble(a.home()) == "" {
+		return false
+	}
+	path := filepath.Join(a.CredentialDir, credential.KeyFile)
+	key, err := os.ReadFile(path)
+	info, unseen := os.Stat(path)
+	return err == nil && unseen == nil && !bytes.Equal(key, a.Key) && time.Since(info.ModTime()).Abs() > keySettles
 }
 
 // shouldMakeWay reports whether this agent should exit for a waiting successor. Only a failing agent that a
