@@ -26,6 +26,21 @@ from tests.support.suspects import suspected_paths
 NAMES = itertools.count()
 
 
+class HealthySuspectError(Exception):
+    """It is no AssertionError, so that a test's other checks still count."""
+
+
+SUSPECTS_A_HEALTHY_HOST = pytest.mark.xfail(
+    strict=True, raises=HealthySuspectError, reason="a faulty host leaves the same three records"
+)
+
+
+def expect_no_suspect(suspects, known_bug):
+    if suspects == known_bug:
+        raise HealthySuspectError(suspects)
+    assert not suspects
+
+
 def finished(tmp_path, service, *faults, **job):
     """Runs a job, resuming it until it ends or stops on a culprit, and has it judged."""
     job, resume = {"id": f"links-{next(NAMES)}", "steps": 12, **job}, None
@@ -227,12 +242,13 @@ def test_a_switch_that_has_shown_itself_is_remembered_for_longer_than_a_link(
     assert not relayed[9]
 
 
+@SUSPECTS_A_HEALTHY_HOST
 def test_a_faulty_switch_whose_first_faults_strike_one_chip_gets_nobody_named(
     tmp_path, service, monkeypatch
 ):
     switch_that_strikes(monkeypatch, {1: 0, 3: 0, 5: 0})
     _, suspects = traced(tmp_path, service, hosts=6, workers_per_host=1, on_named="repair")
-    assert suspects == [("h0w0", 5)]
+    expect_no_suspect(suspects, known_bug=[("h0w0", 5)])
 
 
 def test_three_bad_cables_or_a_bad_switch_port_get_nobody_named(tmp_path, service, monkeypatch):
@@ -332,6 +348,7 @@ def test_a_damaged_probe_singles_out_its_chip_and_spoils_nothing(
         assert max(run.grades) == 6
 
 
+@SUSPECTS_A_HEALTHY_HOST
 def test_probes_that_draw_a_networks_faults_to_one_chip_get_nobody_named(
     tmp_path, service, monkeypatch
 ):
@@ -339,7 +356,7 @@ def test_probes_that_draw_a_networks_faults_to_one_chip_get_nobody_named(
     damage_probes(monkeypatch, [4, 6, 8])
     run, suspects = traced(tmp_path, service, workers_per_host=1, on_named="repair")
     assert len({receiver for _, _, receiver in accused(run)}) == len(accused(run)) == 3
-    assert suspects == [("h2w0", 7)]
+    expect_no_suspect(suspects, known_bug=[("h2w0", 7)])
 
 
 @pytest.mark.parametrize(
@@ -376,13 +393,14 @@ def test_a_chip_beside_a_bad_cable_is_singled_out(tmp_path, service, monkeypatch
     assert suspects == [("h2w0", 6), ("h2w0", 10)]
 
 
+@SUSPECTS_A_HEALTHY_HOST
 def test_a_bad_cable_to_a_relay_gets_nobody_named(tmp_path, service, monkeypatch):
     """No chip is faulty. The network errs, thrice on one host's links, and then one cable does."""
     switch_that_strikes(monkeypatch, {1: 0})
     damage_probes(monkeypatch, range(3, 12), spares=lambda step, peer: step > 6 and peer != 3)
     run, suspects = traced(tmp_path, service, workers_per_host=1, on_named="repair")
-    assert suspects == [("h2w0", 6)]
     assert {step for step, _, _ in accused(run)} >= {1, 2, 4, 5, 6}
+    expect_no_suspect(suspects, known_bug=[("h2w0", 6)])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a faulty network looks the same")
@@ -441,6 +459,7 @@ def test_a_faulty_relay_can_supply_the_third_link_only_of_a_faulty_chip(
     assert (struck, suspects) == ({3, 6, 9}, [("h3w0", 9)])
 
 
+@SUSPECTS_A_HEALTHY_HOST
 def test_three_bad_senders_never_get_a_receiver_named(tmp_path, service, monkeypatch):
     """Each damages one message to rank 0. The second and third are the relays that it is given."""
     relay_of_0, reroute, senders = {}, Butterfly.reroute, {}
@@ -461,7 +480,7 @@ def test_three_bad_senders_never_get_a_receiver_named(tmp_path, service, monkeyp
     damage_in_transit(monkeypatch, strike)
     _, suspects = traced(tmp_path, service, hosts=8, workers_per_host=1, on_named="repair")
     assert len(set(senders.values())) == 3
-    assert suspects == [("h0w0", 9)]  # A bad receiver leaves the same records.
+    expect_no_suspect(suspects, known_bug=[("h0w0", 9)])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither has three healthy peers")

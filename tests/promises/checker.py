@@ -240,9 +240,9 @@ class Run:
             for case in each["status"].get("runs", [{}])[0].get("unresolved", ())
         ]
         suspects = {case.get("lone_suspect") for case in watched + listed}
-        struck = {each["host"] for each in self.whole["struck"]}  # Runs may share hosts.
-        for host in suspects - struck - {None, ""}:
+        for host in suspects - {each["host"] for each in self.of["struck"]} - {None, ""}:
             yield 103, f"the healthy host {host} is the lone suspect"
+        struck = {each["host"] for each in self.whole["struck"]}  # All runs share the hook.
         for each in self.whole["end"][0].get("hooked", ()):
             host = each.removeprefix("suspect:")
             if host.startswith(f"{self.job['run']}-h") and host not in struck:

@@ -170,6 +170,11 @@ DOCTORED = [
         {"offer.body.unproved": {"checkpoint": {"grade": "screened", "doubt": "h2 is named"}}},
     ),
     (103, "the healthy host h1", suspecting("h1")),
+    (
+        103,
+        "the healthy host h1",
+        suspecting("h1") | {"armed": {"kind": "struck", "host": "h1", "run": "another"}},
+    ),
     (103, "take out the healthy host", {"end.hooked": ["v", "suspect:run-h1"]}),
     (49, "take out the healthy", {"end.hooked": ["v", "suspect:run-h1"], "job.story": "verifiers"}),
 ]
