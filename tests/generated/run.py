@@ -1,9 +1,11 @@
 """Starts a generated job and its verifiers, and asks the service what has become of it."""
 
+import ctypes
 import json
 import multiprocessing
 import os
 import re
+import signal
 import uuid
 from dataclasses import dataclass
 from functools import partial
@@ -16,6 +18,8 @@ from tests.generated.options import Options
 from tests.support.framework_jobs import Job
 from tests.support.proofs import verify_by_command
 from tests.support.service import Service
+
+_PR_SET_PDEATHSIG = 1
 
 
 @dataclass
@@ -91,4 +95,12 @@ def _prepare(logs: Path) -> None:
     for stream in 1, 2:
         os.dup2(log, stream)
     multiprocessing.set_start_method("fork", force=True)  # as in a process that torchrun starts
+    os.register_at_fork(after_in_child=partial(_die_with, os.getpid()))
     torch.use_deterministic_algorithms(True)
+
+
+def _die_with(parent: int) -> None:
+    """A loader's worker lives for ever if its rank is killed just as it starts."""
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    if os.getppid() != parent:
+        os._exit(1)
