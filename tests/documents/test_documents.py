@@ -54,6 +54,17 @@ def test_each_known_issue_names_its_test():
     assert [name for name, file in tests if f" {name}(" not in (ROOT / file).read_text()] == []
 
 
+def test_each_expected_failure_is_a_known_issue():
+    go = (each for top in ("cmd", "internal") for each in (ROOT / top).rglob("*_test.go"))
+    names = [
+        name for each in go for name in re.findall(r"func (TestKnownBug\w+)", each.read_text())
+    ]
+    for each in (ROOT / "tests").rglob("test_*.py"):
+        names += re.findall(r"^@pytest.mark.xfail.*?^def (\w+)", each.read_text(), re.M | re.S)
+    readme = (ROOT / "README.md").read_text()
+    assert names and [name for name in names if f"[`{name}`]" not in readme] == []
+
+
 @each_of(MANUALS)
 def test_make_targets_and_files_exist(page):
     code, makefile = "\n".join(code_in(page)), (ROOT / "Makefile").read_text()
