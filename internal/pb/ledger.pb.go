@@ -594,7 +594,7 @@ type Verdict struct {
 	Time     *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=time,proto3" json:"time,omitempty"`
 	// The id of this run's last verdict against the chip, if it has been named and repaired before.
 	Follows string `protobuf:"bytes,13,opt,name=follows,proto3" json:"follows,omitempty"`
-	// If the work is a `message`: the links that single the chip out, as in CaseFile.
+	// Only in verdicts of older releases, which named a chip for a `message`: the links that singled it out.
 	Links         []*Link `protobuf:"bytes,20,rep,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

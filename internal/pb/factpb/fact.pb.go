@@ -1,4 +1,5 @@
 // Everything that is known about checkpoints, as immutable facts. journal/facts-and-standing.md has the design.
+// No program reads or writes these yet, and its rules are not the product's: see docs/protocol.md for those.
 //
 // A fact's id is the SHA-256 of "replayaudit fact", a zero byte, and its canonical encoding. That is protobuf's
 // wire format with fields in the order of their numbers, the shortest varints, and no scalar at its default.
