@@ -79,6 +79,7 @@ func Examine(ctx context.Context, c Config) []Finding {
 	}
 	if c.Folder != "" {
 		findings = append(findings, c.checkFolder())
+		findings = append(findings, checkLocks(c.Folder, syscall.Flock)...)
 	}
 	if c.Library != "" && c.Library != version.Release {
 		findings = append(findings, found("versions", Warning, "the library is release %s, and this command %s; install both from one package", c.Library, version.Release))
@@ -212,6 +213,20 @@ func (c Config) checkFolder() Finding {
 		return found("storage", OK, "%s can be written; run this on another host too, to see that it is shared", c.Folder)
 	}
 	return found("storage", OK, "%s can be written, and is shared with %d other hosts, such as %s", c.Folder, len(others), others[0])
+}
+
+// checkLocks warns of storage on which the library refuses to start a job's own service.
+func checkLocks(folder string, flock func(fd, how int) error) []Finding {
+	file, err := os.CreateTemp(folder, ".doctor-*")
+	if err != nil {
+		return nil // checkFolder says so.
+	}
+	defer os.Remove(file.Name())
+	defer file.Close()
+	if err := flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return []Finding{found("locks", Warning, "%s has no file locks (%v), so a job there needs a REPLAYAUDIT_SERVICE", folder, err)}
+	}
+	return nil
 }
 
 // tryWriting checks that a file can be created in dir, and that its disk has room.
