@@ -21,6 +21,6 @@ The other finds in its journal are in code that 25607662 lacks. Of its known iss
 |---|---|---|
 | `test_a_wrong_fingerprint_that_repeats_names_its_chip[0-1-ddp-continue]` | A sum's checksum took a fingerprint on either of two threads, so a race chose the call that the injector struck. The test also demanded a taint for calls whose print the state does not keep. The chip was named, and the weights were right | It has no such checksum. That build failed 7 times of 9 on two crowded cores; 25607662 passed 9 of 9 so. The test is unchanged |
 | `test_operator_list` | Inductor registers an operator when it first compiles, so the list depended on earlier tests | It lacks that test |
-| TorchTitan's `async_with_pinned_mem` | The job passed its limit of 180 s. **We have not found why** | It refuses that option, and lacks the saves in the background that the case ran |
+| TorchTitan's `async_with_pinned_mem` | The job passed its limit of 180 s. [An unheld port is the likeliest cause](bug-titans-pinned-memory-saves-are-refused.md), unconfirmed | It refuses that option, and lacks the saves in the background that the case ran |
 
 That build had also seen jobs spend most of that limit waiting for the C++ compiler. So `make test` now compiles DeepSpeed's and TorchTitan's operators first.

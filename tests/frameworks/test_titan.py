@@ -92,6 +92,15 @@ def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(job, 
     assert 0.5 < figures["audit_coverage"] <= 1
 
 
+def test_what_another_process_saves_from_pinned_memory_is_certified(job):
+    """The variable has those processes use the job's store. PyTorch would pick a port unheld."""
+    recipe = {"checkpointer.async_mode": "async_with_pinned_mem", "training.steps": 5}
+    job.ranks, job.env["DCP_USE_PREFIX_STORE"] = 1, "1"
+    [error] = job.errors(recipe, faults=[fault(5, "h0")])
+    assert error.startswith("StoppedError")
+    assert job.grades == {"step-3": "screened", "step-4": "screened"}
+
+
 def test_a_model_with_dropout_restarts_bit_for_bit(job):
     job.config, job.ranks, recipe = "llama_with_dropout", 1, {"training.steps": 5}
     assert job.errors(recipe) == job.errors(recipe | {"checkpointer.load_step": 3}) == {""}
@@ -129,8 +138,9 @@ def test_a_split_job_names_its_chip_keeps_its_bits_and_is_proved(tmp_path_factor
 
 
 def test_what_cannot_be_audited_is_refused_before_the_first_step(job):
-    [error] = job.errors({"checkpointer.async_mode": "async_with_pinned_mem"})
-    assert error.startswith("SetupError") and "async_mode" in error
+    lazy = "training.preprocess_microbatch_groups_lazily", "training.disable_cuda_graphs"
+    [error] = job.errors(dict.fromkeys(lazy, True))
+    assert error.startswith("SetupError") and "lazily" in error
     assert not job.logged(*COMPARED)
 
 

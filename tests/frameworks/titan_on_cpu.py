@@ -84,9 +84,12 @@ def stand_in_for_the_gpu():
 
 def patch():
     stand_in_for_the_gpu()
+    from torchtitan.components.checkpointer import dcp
     from torchtitan.models.common.attention import attention as kernels
 
     kernels.varlen_attn = attention
+    staging = dcp.StagingOptions  # It still stages on a thread, and writes from another process.
+    dcp.StagingOptions = lambda **given: staging(**given | {"use_non_blocking_copy": False})
     torch.mm, torch.addmm = with_out_dtype(torch.mm), with_out_dtype(torch.addmm)
     torch.distributed.all_to_all = padded(torch.distributed.all_to_all)
     teach_gloo_premul_sum()

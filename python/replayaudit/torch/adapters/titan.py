@@ -129,14 +129,8 @@ class AuditedTitan(Framework):
             return f"{min(hidden)} hides its messages; remove the transform that adds it"
         if "FlexInnerAttention" in kinds:
             return "FlexAttention's masks cannot be fingerprinted; use attn_backend='varlen'"
-        if checkpointer and (
-            type(checkpointer) is not CheckpointManager
-            or checkpointer.async_mode == "async_with_pinned_mem"
-        ):
-            return (
-                "only the default CheckpointManager's checkpoints can be certified, "
-                "with async_mode 'disabled' or 'async'"
-            )
+        if checkpointer and type(checkpointer) is not CheckpointManager:
+            return "only the default CheckpointManager's checkpoints can be certified"
         if not checkpointer:
             return ""
         whole = not checkpointer.initial_load_model_only and checkpointer.initial_load_path
@@ -238,6 +232,7 @@ class AuditedTitan(Framework):
             return saved
         with self.audit.saving(self._path(step)) as pending:
             saved = not self.audit.verifying and save(step, last_step)
+            checkpointer.maybe_wait_for_staging()  # A rerun or a repair may write what it copies.
             pending.future = checkpointer.save_future
         return saved
 
