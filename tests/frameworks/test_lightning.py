@@ -9,12 +9,14 @@ import torch
 
 from replayaudit.record.folder import RunFolder
 from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
-from tests.support.proofs import files_in
+from tests.support.proofs import files_in, verify_by_command
 from tests.support.service import DOUBTFUL
 
 SCRIPT = EXAMPLES / "lightning_fit.py"
 #: What a person sets to restart a job whose logger takes a new folder at each start.
 GO_ON = {"REPLAYAUDIT_RESUME": "recommended"}
+#: Its checkpoints lack the position in their epoch, as an earlier release's do.
+NO_POSITION = {"REPLAYAUDIT_CHECK_DATA": "0"}
 
 
 def logged(output, version=0):
@@ -265,7 +267,7 @@ def test_a_proof_that_cannot_go_on_within_an_epoch_withdraws_nothing(tmp_path, s
         sys.argv[1], "{step}", save_top_k=-1, every_n_train_steps=2
     ),"""
     job = Job(tmp_path, service, edited(SCRIPT, tmp_path, {"max_epochs=4,": saves}))
-    job.train(output := tmp_path / "out")
+    job.train(output := tmp_path / "out", **NO_POSITION)
 
     def verify(step):
         target = str(output / f"step={step}.ckpt")
@@ -321,7 +323,7 @@ def test_nor_does_it_in_other_such_jobs(tmp_path, service, case):
         sys.argv[1], "{{step}}", save_top_k=-1, {when}
     ),"""
     job = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits | {"max_epochs=4,": saves}))
-    job.train(output := tmp_path / "out")
+    job.train(output := tmp_path / "out", **NO_POSITION)
     for each, error in (step, ""), (2 * step, "SetupError"):
         order = {"REPLAYAUDIT_VERIFY": str(output / f"step={each}.ckpt")}
         ending = job.train(output, REPLAYAUDIT_HOST="v{rank}", **order)[0]
@@ -820,6 +822,7 @@ def after_a_first_proof(root, service, when, first, edits):
         return job.train(root / "out", REPLAYAUDIT_HOST="v{rank}", **order, **how)[0].error
 
     assert verify(first) == ""
+    verify.run = job.run
     return verify
 
 
@@ -834,19 +837,19 @@ def test_or_from_one_just_before_the_validation(tmp_path, service):
     assert after_a_first_proof(tmp_path, service, "every_n_train_steps=3", 3, VALIDATES)() == ""
 
 
-def test_a_fault_after_a_shifted_generator_is_refused_until_the_proof_begins_earlier(
-    tmp_path, service
-):
+def test_a_shifted_generator_excuses_no_fault_and_is_none(tmp_path, service):
     """After a restart this loader draws a seed again, as it gives its first batch."""
     edits = WITHIN_AN_EPOCH["a stateful loader"][2] | DRAWS_NOTHING
     verify = after_a_first_proof(tmp_path, service, "every_n_train_steps=2", 2, edits)
     assert "was saved within an epoch" in verify()
     faults = [fault(3, bits=[22], on_recompute="identical")]
-    error = verify(faults=faults)
-    assert error.startswith("SetupError") and "step 3 differs" in error
-    assert "was saved within an epoch" in error
-    shutil.rmtree(tmp_path / "out/replayaudit/attempt-1-step-2-verified")
-    assert "from step 3 are withdrawn" in verify(faults=faults)
+    target = tmp_path / "out/step=4.ckpt"
+    first, *_, last = verify_by_command(
+        service, verify.run, target, lambda _: verify(faults=faults)
+    )
+    assert "step 3 differs" in first and "was saved within an epoch" in first
+    assert "from step 3 are withdrawn" in last
+    assert service.offer(verify.run).endswith("-verified/step=2.ckpt")
 
 
 @pytest.mark.parametrize("at_epoch_end", [True, False])
@@ -941,17 +944,30 @@ def test_a_proof_from_the_other_save_of_that_step_withdraws_nothing(
     assert "Remove that copy" in second
 
 
-def test_a_restart_that_would_lose_a_step_of_a_plateau_scheduler_needs_its_path(tmp_path, service):
+def saving_before_the_score(tmp_path, service):
     saves = """max_epochs=int(sys.argv[2]), limit_train_batches=2,
     callbacks=lightning.pytorch.callbacks.ModelCheckpoint(every_n_train_steps=1),"""
     edits = PLATEAU | {"max_epochs=4,": saves, "        pass": '        self.log("v", 1.0)'}
-    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=1)
+    return Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=1)
+
+
+def test_a_restart_that_would_lose_a_step_of_a_plateau_scheduler_needs_its_path(tmp_path, service):
+    job = saving_before_the_score(tmp_path, service)
     job.train(output := tmp_path / "out", 1)
     [first] = output.glob("lightning_logs/**/*.ckpt")
     error = job.train(output, 3, **GO_ON)[0].error
     assert error.startswith("SetupError") and f"{first} was saved before ReduceLROnPlateau" in error
     assert list(output.glob("lightning_logs/**/*.ckpt")) == [first]
     assert job.train(output, 3, REPLAYAUDIT_RESUME=str(first))[0].error == ""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the validation is not made up")
+def test_a_restart_before_its_epochs_score_loses_no_step_of_a_plateau_scheduler(tmp_path, service):
+    job = saving_before_the_score(tmp_path, service)
+    for epochs in 1, 3:
+        assert job.train(tmp_path / "out", epochs, **GO_ON)[0].error == ""
+    [last] = tmp_path.glob("out/lightning_logs/**/*step=3.ckpt")
+    assert torch.load(last, weights_only=False)["lr_schedulers"][0]["last_epoch"] == 2
 
 
 def test_a_hook_may_leave_frozen_weights_out(tmp_path, service):

@@ -2,6 +2,8 @@
 
 import sys
 
+import pytest
+
 from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
 
 SCRIPT = EXAMPLES / "lightning_fit.py"
@@ -148,3 +150,30 @@ def test_sigterm_ends_all_ranks_between_steps_with_a_certified_save(tmp_path, se
     job = Job(tmp_path, service, edited(SCRIPT, tmp_path, SAVES_LAST | edits), ranks=2)
     assert {each.error for each in job.train(tmp_path / "out")} == {""}
     assert job.grades == {"epoch=0-step=2.ckpt": "screened", "epoch=1-step=3.ckpt": "screened"}
+
+
+@pytest.mark.parametrize(("ranks", "step", "workers"), [(1, 4, 0), (1, 1, 1), (2, 4, 0)])
+def test_a_restart_within_an_epoch_has_an_unbroken_jobs_bits(
+    tmp_path, service, ranks, step, workers
+):
+    """One rank shuffles by the global generator, and two by the epoch's number."""
+    saves = """max_epochs=2, limit_train_batches=6, callbacks=(
+    lightning.pytorch.callbacks.ModelCheckpoint(
+        sys.argv[1], "{step}", save_top_k=-1,
+        every_n_train_steps=1, enable_version_counter=False))"""
+    loader = "batch_size=2" + ", num_workers=1, multiprocessing_context='fork'" * workers
+    script = edited(SCRIPT, tmp_path, {"max_epochs=4": saves, "batch_size=2": loader})
+    job, out = Job(tmp_path, service, script, ranks=ranks), tmp_path / "out"
+    job.train(out)
+    unbroken = (out / "weights.pt").read_bytes()
+
+    def is_proved(step):
+        order = {"REPLAYAUDIT_VERIFY": f"{out}/step={step}.ckpt", "REPLAYAUDIT_HOST": "v{rank}"}
+        assert job.train(out, **order)[0].error == ""
+        return service.offer(job.run, "clean").endswith(f"-verified/step={step}.ckpt")
+
+    assert ranks == 1 or is_proved(step)
+    for each in step, step + 1:  # The second was saved by a job that began within that epoch.
+        assert job.train(out, REPLAYAUDIT_RESUME=f"{out}/step={each}.ckpt")[0].error == ""
+        assert (out / "weights.pt").read_bytes() == unbroken
+    assert ranks == 1 or is_proved(6)

@@ -237,3 +237,9 @@ def test_a_prompt_is_refused_under_fsdp(tmp_path, service, script, model, encode
     job = Job(tmp_path, service, script, sharding, ranks=2)
     assert "a PEFT prompt under FSDP2" in job.train(tmp_path / "out", 1, model)[0].error
     assert not list(tmp_path.glob("out/checkpoint-*"))
+
+    # The refusal costs nothing that works without the audit.
+    assert job.train(tmp_path / "plain", 1, model, audited=False)[0].error == ""
+    script.write_text(script.read_text().replace("trainer.train()", "trainer.train(True)"))
+    with pytest.raises(AssertionError, match="_load_from_checkpoint"):
+        job.train(tmp_path / "plain", 2, model, audited=False)

@@ -17,11 +17,13 @@ from unittest import mock
 
 import torch
 
+from replayaudit.environment import switch
 from replayaudit.paths import url_among
 from replayaudit.record.files import same_place
 from replayaudit.torch import adapters
 from replayaudit.torch.adapters import (
     lightning_plateaus,
+    lightning_position,
     lightning_random,
     lightning_scores,
     lightning_settings,
@@ -137,6 +139,7 @@ class AuditedFit(Framework):
         #: Whether the run, at the loaded checkpoint, had made the iterator that a restart makes.
         self._has_iterator = False
         self._plateaus: dict[int, float] = {}
+        self._position = lightning_position.Position(trainer)
         self._too_early = ""  # what the loaded checkpoint lacks that an unbroken job had
         #: The generators that a verifier can be sure to have as the run had them. Python's and
         #: NumPy's are not among them: they may be unseeded, or any thread may draw from them.
@@ -161,7 +164,7 @@ class AuditedFit(Framework):
 
     @contextlib.contextmanager
     def wrapping(self) -> Iterator[None]:
-        trainer = self._trainer
+        trainer, position = self._trainer, self._position
         checkpoints, epoch = trainer._checkpoint_connector, trainer.fit_loop.epoch_loop
         wrappers: list[tuple[Any, str, Callable[..., Any]]] = [
             (checkpoints, "_select_ckpt_path", self._select),
@@ -171,6 +174,8 @@ class AuditedFit(Framework):
             (trainer.fit_loop, "setup_data", self._set_up_data),
             (trainer.fit_loop, "on_run_start", self._begin_fit),
             (trainer.fit_loop, "on_run_end", self._end_fit),
+            (trainer.fit_loop, "_load_combined_loader_states", position.before_first_iterator),
+            (epoch, "on_run_start", position.begin_epoch),
             (epoch, "advance", self._advance),
             (epoch.automatic_optimization, "_make_closure", self._make_closure),
             (epoch, "update_lr_schedulers", self._schedule),
@@ -207,13 +212,15 @@ class AuditedFit(Framework):
 
     def read(self, path: Path, rank: int) -> Mapping[str, Any]:
         found = _training_state(saved := read_torch(path, _CLASSES))
-        for key in lightning_random.KEYS.values():
+        for key in *lightning_random.KEYS.values(), lightning_position.KEY:
             found.pop(key, None)
         if "rng" in found:
             found[_HOOKS_RNG] = found["rng"]
         if self.audit.verifying:
             found.pop(lightning_scores.KEY, None)
             found = lightning_settings.comparable(found) | self._scores.compare(saved)
+        else:
+            found[lightning_position.KEY] = lightning_position.saved_for(saved, rank)
         return found | {"rng": lightning_random.saved_for(saved, rank)}
 
     def remainder(self) -> Mapping[str, Any]:
@@ -367,6 +374,8 @@ class AuditedFit(Framework):
         self._loaded = {n: weakref.ref(each) for n, each in self._tensors().items() if n in changed}
         if len(loaded.get(lightning_random.KEYS["cpu"], ())) == trainer.world_size:
             self._random_states = lightning_random.saved_for(loaded, trainer.global_rank)
+            if not self.audit.report_only:
+                self._position.load(loaded)
         due = loaded.get(lightning_plateaus.KEY, {})
         self._plateaus = {index: score for index, score in due.items() if score is not None}
         if self._plateaus.keys() != due.keys():
@@ -607,6 +616,7 @@ class AuditedFit(Framework):
     def _dump(self, dump: Callable[..., dict[str, Any]], weights_only: Any = None) -> Any:
         mine = lightning_random.current(self._trainer.strategy.root_device)
         states = lightning_random.gathered(self._trainer.strategy, mine)
+        position = self._position.record() if self._keeps_position() and not weights_only else {}
         saved = dump(weights_only)
         if not weights_only and (due := lightning_plateaus.scores_due(self._trainer)):
             saved[lightning_plateaus.KEY] = due
@@ -618,12 +628,22 @@ class AuditedFit(Framework):
             left_out = {f"state_dict.{name}" for name in self._rebuilt(missing)}
             self._pending.expected = [e for e in self._pending.expected if e.key not in left_out]
             self._pending.expect_too({"rng": mine}, self._trainer.global_rank)
+            if position:
+                began = {lightning_position.KEY: self._position.states}
+                self._pending.expect_too(began, self._trainer.global_rank)
             if self._trainer.is_global_zero:
                 renamed = {_HOOKS_RNG if key == "rng" else key: state[key] for key in state}
                 self._pending.expect_too(renamed, 0, _CLASSES)
                 if lost := self._lost_weight(state["state_dict"], self._pending.expected):
                     self._pending.problem = f"{lost} has changed, and the module does not save it"
-        return saved | ({} if weights_only else states)
+        return saved | ({} if weights_only else states | position)
+
+    def _keeps_position(self) -> bool:
+        """Reading an epoch's batches again takes time, which the user may choose to save."""
+        if self.audit.report_only or not self._pending:
+            return False
+        wanted = self._options.get("check_data", switch("REPLAYAUDIT_CHECK_DATA", True))
+        return bool(wanted) and not self._pending.path.name.startswith(_ON_REQUEUE)
 
     def _remove(self, remove: Callable[[str], None], path: str) -> None:
         """Deletes an old checkpoint only once the audit no longer needs it."""
