@@ -166,7 +166,7 @@ class StepAudit:
 
         It may be one step behind the job, since an update is verified by the next step's tally.
         """
-        return self._world.lineage
+        return self._world.lineage if hasattr(self, "_world") else Lineage()
 
     @property
     def report(self) -> Coverage | None:

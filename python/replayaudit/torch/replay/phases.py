@@ -7,7 +7,7 @@ import contextlib
 from pathlib import Path
 
 from replayaudit.torch.replay import isolation, private_files
-from replayaudit.torch.replay.step_log import StepLog
+from replayaudit.torch.replay.step_log import FRAMEWORK, StepLog
 
 #: The folder of each audit that this process has made, and of each that a verifier has passed over.
 _folders: list[Path] = []
@@ -39,5 +39,12 @@ def precedes(order: str) -> bool:
     return False
 
 
-def were_trained_again() -> bool:
-    return bool(_passed_over)
+def one_that_was_restarted(own: Path) -> Path | None:
+    """The folder of an earlier phase whose framework restarted, and so may have had other bits."""
+    for folder in (each for each in _passed_over if each != own.resolve()):
+        with contextlib.suppress(ValueError, OSError), private_files.real_files():
+            logs = [StepLog.read(folder, each.name, 0) for each in folder.glob("trails/*")]
+            attempts = {entry.attempt for each in logs for entry in each.entries}
+            if len(attempts) > 1 and FRAMEWORK in logs[0].setup:
+                return folder
+    return None

@@ -32,7 +32,10 @@ from replayaudit.torch.replay.step_log import FRAMEWORK, NO_PROOF, Entry, StepLo
 
 #: The most that a dissent lists. internal/judge has the same limit.
 MAX_SUSPECTS = 64
-_EARLIER_PHASE = "an earlier phase, which this verifier has trained again unchecked"
+_AFTER_A_RESTART = (
+    "the state at step 0 differs from the original run's. But the earlier phase in {} was "
+    "restarted, which this verifier cannot follow. Verify that folder, and give each phase a job"
+)
 _ERRED = "this verifier does not repeat its own step {}; use other hosts"
 
 
@@ -147,9 +150,10 @@ class Proof:
                 "is not seeded, or it or its files have changed, or a chip erred at start-up, then "
                 "or now"
             )
+            phase = phases.one_that_was_restarted(world.folder.path) if world.rank == 0 else None
+            preflight.refuse(world, _AFTER_A_RESTART.format(phase), when=phase)
             theirs = self.at(1)[0].arguments
             run_had = theirs.other_settings(self.arguments) or theirs.other_words(self.arguments)
-            run_had = run_had or _EARLIER_PHASE * phases.were_trained_again()
             self.dissent(world, reason, 1, 1, suspect, result, run_had=run_had)
 
     def compare_ends(self, world: World, differs: str, result: int) -> None:
