@@ -1,5 +1,6 @@
 """What a job takes from the files that its agents leave."""
 
+import fcntl
 import os
 from pathlib import Path
 
@@ -11,15 +12,20 @@ from replayaudit.record.spool import Spool
 CHIP = Chip(host="h0", name="h0w0")
 
 
-@pytest.mark.parametrize(("service", "shares"), [("", True), ("own:2", True), ("other:1", False)])
+@pytest.mark.parametrize(
+    ("service", "agent_runs", "shares"),
+    [("", False, True), ("own:2", True, True), ("own:2", False, False), ("other:1", True, False)],
+)
 def test_a_job_without_a_credential_asks_its_agents_service_with_the_agents(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, service: str, shares: bool
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, service: str, agent_runs: bool, shares: bool
 ) -> None:
     monkeypatch.setenv("REPLAYAUDIT_CREDENTIAL", "")
     (tmp_path / "key.pem").touch()
     (tmp_path / "agent.credential").write_text(str(tmp_path))
     (tmp_path / "agent.service").write_text("own:1,own:2")
-    Spool.of(Settings(run="r", folder=tmp_path / "r", spool=tmp_path, service=service), CHIP)
+    with open(tmp_path / "agent.lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX if agent_runs else fcntl.LOCK_UN)
+        Spool.of(Settings(run="r", folder=tmp_path / "r", spool=tmp_path, service=service), CHIP)
     assert os.environ["REPLAYAUDIT_CREDENTIAL"] == str(tmp_path) * shares
 
 

@@ -313,7 +313,11 @@ class Spool:
             return
         with contextlib.suppress(OSError):  # Those commands then say that they lack one.
             theirs = os.fsdecode((self._folder / "agent.credential").read_bytes())
-            same = not self._service or nodes_of(self._service) & nodes_of(self.agents_service())
+            same = not self._service
+            try:  # An agent that is gone may have served an earlier service at these addresses.
+                _try_lock(self._folder / "agent.lock")
+            except (BlockingIOError, PermissionError):
+                same |= bool(nodes_of(self._service) & nodes_of(self.agents_service()))
             if theirs and same and os.access(Path(theirs, "key.pem"), os.R_OK):
                 os.environ["REPLAYAUDIT_CREDENTIAL"] = theirs
 
