@@ -11,3 +11,5 @@ A note beside the file was rejected: scripts list and prune their folders, and r
 **Test.** `tests/torch/test_bare_files.py`.
 
 **Cost.** The rank that saves such a file hashes it. A run that begins from it cannot be proved until its note is deleted, as for other exports that no checkpoint holds.
+
+**Since.** An independent review of this fix found two regressions. The wrappers could not be pickled, as `pool.map(torch.load, files)` needs. And a fine-tuning of a proved run's file could not be proved. Such a file is now taken as given once a proof covers the steps that led to it. Both have tests in that file.

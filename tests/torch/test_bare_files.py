@@ -1,9 +1,12 @@
 """Weights that one script saves by itself, and that the next one begins from."""
 
+import pickle
 import shutil
 from types import SimpleNamespace
 
 import pytest
+import safetensors.torch
+import torch
 
 from replayaudit.evidence_pb2 import Grade, Lineage
 from replayaudit.record.checkpoint import read_lineage
@@ -96,3 +99,24 @@ def test_a_wrong_update_taints_an_export_that_was_renamed_meanwhile(tmp_path):
     assert read_lineage(exports.record_of(final)).grade == Grade.screened
     job.doubt_update()
     assert read_lineage(exports.record_of(final)).grade == Grade.tainted
+
+
+def test_the_functions_that_save_and_load_can_be_pickled():
+    for each in torch.save, torch.load, safetensors.torch.save_file, safetensors.torch.load_file:
+        assert pickle.loads(pickle.dumps([each, each.__wrapped__])) == [each, each.__wrapped__]
+
+
+def test_a_run_from_a_scripts_own_export_is_proved_once_that_scripts_run_is(tmp_path, service):
+    (script := tmp_path / "train.py").write_text(SCRIPT)
+    jobs = {name: Job(tmp_path, service, script, ranks=2) for name in "ab"}
+    jobs["a"].env["SAVE"], jobs["b"].env["LOAD"] = WAYS["safetensors"]
+
+    def prove(name):
+        order = {"REPLAYAUDIT_VERIFY": str(tmp_path / name / "replayaudit/attempt-1-step-2")}
+        return jobs[name].train(tmp_path / name, REPLAYAUDIT_HOST="v{rank}", **order)[0].error
+
+    for name, job in jobs.items():
+        job.train(tmp_path / name)
+    assert "Verify that run first" in prove("b")
+    assert prove("a") == prove("b") == ""
+    assert service.offer(jobs["b"].run, "clean").endswith("step-2-verified")

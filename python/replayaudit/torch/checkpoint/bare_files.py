@@ -31,6 +31,7 @@ _last_read: dict[Path, set[torch.Size]] = {}
 def follow() -> None:
     """Wraps the functions that save and load such files."""
     torch.save, torch.load = _saving(torch.save, "obj", "f"), _loading(torch.load, "f")
+    torch.save.__module__ = torch.load.__module__ = "torch"  # where a pickle finds them
     after_import("safetensors.torch", _follow_safetensors)
     load = nn.Module.load_state_dict
 
@@ -55,6 +56,8 @@ def _follow_safetensors(module: ModuleType) -> None:
     functions = vars(module)
     functions["save_file"] = _saving(module.save_file, "tensors", "filename")
     functions["load_file"] = _loading(module.load_file, "filename")
+    for name in "save_file", "load_file":  # The script may have imported these, and pickle them.
+        functions[name].__wrapped__.__qualname__ += ".__wrapped__"
 
 
 def _saving(save: Callable[..., Any], *names: str) -> Callable[..., Any]:

@@ -25,8 +25,10 @@ from replayaudit.evidence_pb2 import Grade, Lineage
 from replayaudit.group.world import World
 from replayaudit.record import checkpoint
 from replayaudit.record.files import files_in, is_there, write_file
+from replayaudit.record.folder import led_to
 from replayaudit.torch.checkpoint import ownership
 from replayaudit.torch.replay.proof_folder import finished_copies
+from replayaudit.torch.replay.step_log import StepLog
 
 #: A folder that holds the note, which has the form of a manifest.
 NOTE = "replayaudit-weights"
@@ -282,6 +284,17 @@ def record_of(path: Path) -> Path | None:
         advice = f"If that is meant, delete {notes}"
         raise ValueError(f"the weights in {path} have changed since their run saved them. {advice}")
     return notes if noted else None
+
+
+def is_bare_and_proved(notes: Path) -> bool:
+    """Whether it notes a script's own file, and a proof has covered the steps that led to that."""
+    manifest = ownership.manifest_of(notes)
+    if notes.name != NOTE or not notes.is_relative_to(Path(manifest["folder"], _FILES)):
+        return False
+    folder, saved = Path(manifest["folder"]), ownership.lineage_in(manifest)
+    proofs = (StepLog.read(folder, name, 0).lineage for name in finished_copies(folder))
+    covered = any(saved.step <= each.step and led_to(saved, each) for each in proofs)
+    return covered and saved.grade != Grade.tainted
 
 
 def _was_tainted_since(note: dict[str, Any], runs_note: dict[str, Any]) -> bool:

@@ -4,11 +4,13 @@ It inherits that checkpoint's grade and marks, as if it had resumed from there. 
 audit has seen are taken as given.
 """
 
+import contextlib
 import errno
 import json
 import logging
 import os
 from collections.abc import Iterable
+from functools import partial
 from pathlib import Path
 
 from torch import nn
@@ -64,10 +66,15 @@ def inherit(world: World, settings: TorchSettings, sources: Iterable[Path | str]
     refuse(world, too_many, when=len(paths) > MAX_ORIGINS)
     inherited = Launch()
     for path in map(Path, paths):
+        if settings.verify and foreign.as_rank_0_sees(world, partial(_is_given, path)):
+            continue
         if settings.verify:
             reason = f"the run began with the weights of {path}, which are not proved. Verify that"
             reason += " checkpoint in its own run first"
-            if path.name == exports.NOTE:
+            if path.match(f"exports/*/*/{exports.NOTE}"):
+                reason = f"the run began from a file that the script of {path.parents[3]} saved. "
+                reason += f"Verify that run first. Or, to take the weights as given, delete {path}"
+            elif path.name == exports.NOTE:
                 reason = f"no checkpoint holds the weights of {path.parent}, so they cannot be "
                 reason += f"proved. To take them as given, delete {path}"
             refuse(world, reason, when=foreign.earlier_grade(world, path) != Grade.clean)
@@ -83,6 +90,12 @@ def inherit(world: World, settings: TorchSettings, sources: Iterable[Path | str]
                 starts = (each.earlier for each in (inherited, noted) if each.HasField("earlier"))
                 inherited.earlier.began_s = min(each.began_s for each in starts)
             world.folder.note_inherited(inherited)
+
+
+def _is_given(record: Path) -> bool:
+    with contextlib.suppress(ValueError, KeyError):
+        return exports.is_bare_and_proved(record)
+    return False
 
 
 def _record_of(world: World, path: Path, verifying: bool) -> Path | None:
