@@ -11,3 +11,5 @@ A doubt that only the service knows, and that came after the crash, is not seen.
 **Test.** `tests/torch/test_outage.py`, and `test_a_stale_answer_is_not_taken`.
 
 **Cost.** One small file for each start and each framework's save. The restart still waits 30 s first. A run needs one start under this release before it has the note.
+
+**Since.** An independent review of this fix restarted, in an outage, a run whose origin `verify` had refuted. The origins' folders are now read too, and a mark that the service shows to a named start deletes the note (`test_an_heir_waits_for_the_service_if_its_origins_folder_has_a_mark`).

@@ -4,7 +4,7 @@ from functools import partial
 
 import pytest
 
-from replayaudit.evidence_pb2 import Claim, Work
+from replayaudit.evidence_pb2 import Claim, Point, Work
 from replayaudit.record.folder import RunFolder
 from tests.frameworks.asking_jobs import LOOP
 from tests.support.framework_jobs import Job, fault
@@ -66,3 +66,14 @@ def test_a_crashed_loop_goes_on_too(tmp_path, service):
     assert loop.train(tmp_path / "out", 3, ASKS="")[0].error == ""
     assert service.offer(loop.run).endswith("attempt-2-step-3")
     assert not (tmp_path / "out/replayaudit/attempt-2-step-2").exists()
+
+
+def test_an_heir_waits_for_the_service_if_its_origins_folder_has_a_mark(job):  # noqa: F811
+    begins_at(job, 2)
+    (job.root / "new").mkdir()
+    heir = Job(job.root / "new", job.service, job.script, ranks=1)
+    assert begins_at(heir, 4, REPLAYAUDIT_RESUME=str(job.root / "out/step-2")) == 2
+    lose_the_service(heir)
+    assert begins_at(heir, 5) == 4
+    RunFolder(job.root / "out/replayaudit").note_withdrawn(Point(attempt=1), 1)
+    assert "no node answers" in begins_at(heir, 5)

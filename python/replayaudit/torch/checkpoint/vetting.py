@@ -14,7 +14,8 @@ from replayaudit.evidence_pb2 import Grade, Lineage
 from replayaudit.group import admission
 from replayaudit.group.world import World
 from replayaudit.record import marks
-from replayaudit.record.folder import led_to
+from replayaudit.record.files import is_there
+from replayaudit.record.folder import MAX_ORIGINS, RunFolder, led_to
 from replayaudit.record.screening import RACY
 from replayaudit.settings import ACCEPT_DOUBTFUL, FROM_SCRATCH
 from replayaudit.torch.checkpoint import asking, foreign, keeping, outage, ownership
@@ -125,6 +126,8 @@ def _has_own_mark(
         return False
     listed, silence = asking.checkpoints(world, settings)
     flaw, doubt = held_against(world, lineage, listed, is_current=not silence)
+    if (flaw or doubt) and not silence and _led_on(world, settings, lineage):
+        outage.forget(world)  # Only the service may know of that.
     if flaw and not settings.report_only:
         raise ValueError(f"{path} {flaw}. {_ANOTHER}")
     way_on = "Prove it on other machines with `replayaudit verify`, or"
@@ -167,15 +170,33 @@ def held_against(
             return f"cannot be trusted: {each.get('problem')}", ""
         if each.get("doubt"):
             doubt = f"is {'withdrawn' if each.get('withdrawn') else 'doubtful'}: {each['doubt']}"
+    if not is_current:
+        doubt = doubt or _against_origins(world.folder, lineage)
     if doubt or is_clean or not lineage.step:
         return "", doubt
-    return "", _noted_against(world, lineage, listed, is_current)
+    return "", _noted_against(world.folder, lineage, listed, is_current)
+
+
+def _against_origins(folder: RunFolder, lineage: Lineage, depth: int = 0) -> str:
+    """What the folders say of the other runs' unproved checkpoints that led to a state."""
+    for origin in () if lineage.grade == Grade.clean else folder.origins_of(lineage):
+        if origin.lineage.grade == Grade.clean:
+            continue
+        place = Path(origin.folder or folder.path)  # It has none if the run was only moved.
+        if depth > MAX_ORIGINS or not is_there(place / "run.json"):
+            return f"may be doubtful, since it began from a run that cannot be followed to {place}"
+        theirs = RunFolder(place)
+        if mark := _noted_against(theirs, origin.lineage, [], is_current=False):
+            return f"began from a checkpoint in {place} that {mark}"
+        if origin.folder and (mark := _against_origins(theirs, origin.lineage, depth + 1)):
+            return mark
+    return ""
 
 
 def _noted_against(
-    world: World, lineage: Lineage, listed: list[dict[str, Any]], is_current: bool
+    folder: RunFolder, lineage: Lineage, listed: list[dict[str, Any]], is_current: bool
 ) -> str:
-    folder, points = world.folder, marks.points_of(lineage)
+    points = marks.points_of(lineage)
     proofs = [each for each in listed if each.get("grade") == "clean"]
     if not (is_current and listed):
         steps = (*points, *((each.attempt, each.step) for each in lineage.ancestors))
