@@ -9,3 +9,5 @@
 **Test.** `tests/torch/test_experiments.py`.
 
 **Cost.** A restart with an edited script or other arguments needs `REPLAYAUDIT_RESUME=recommended` once.
+
+**Since.** An independent review of this fix killed a second experiment before its first save. Its command was noted by then, so its restart got the first one's weights. The note now says from which attempt on the checkpoints are theirs.

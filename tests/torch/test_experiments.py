@@ -41,7 +41,13 @@ def command(monkeypatch, arguments):
 def test_only_the_length_and_the_folders_spelling_may_differ(
     tmp_path, monkeypatch, old, new, goes_on
 ):
-    experiments.note(tmp_path, command(monkeypatch, FIRST), {"agent": 0}, goes_on=False)
+    experiments.note(tmp_path, command(monkeypatch, FIRST), {"agent": 0}, 1, goes_on=False)
     second = command(monkeypatch, FIRST.replace(old, new))
-    assert (experiments.objection(tmp_path, second, {"another agent": 1}) == "") == goes_on
-    assert experiments.objection(tmp_path, second, {"agent": 1}) == ""  # the first one's retry
+    assert (experiments.objection(tmp_path, second, {"another agent": 1}, 1) == "") == goes_on
+    assert experiments.objection(tmp_path, second, {"agent": 1}, 1) == ""  # the first one's retry
+
+
+def test_an_experiment_that_began_again_and_saved_nothing_gets_no_older_save(tmp_path, monkeypatch):
+    experiments.note(tmp_path, second := command(monkeypatch, FIRST), {}, 2, goes_on=False)
+    assert experiments.objection(tmp_path, second, {}, 1)
+    assert not experiments.objection(tmp_path, second, {}, 2)

@@ -27,6 +27,7 @@ from replayaudit.torch.checkpoint import (
     experiments,
     failures,
     foreign,
+    generators,
     outage,
     ownership,
     relaunch,
@@ -36,7 +37,7 @@ from replayaudit.torch.checkpoint.fallback import first_undamaged
 from replayaudit.torch.checkpoint.foreign import Framework, Pending
 from replayaudit.torch.checkpoint.generators import Generators
 from replayaudit.torch.checkpoint.keeping import Keeper
-from replayaudit.torch.checkpoint.vetting import Use, vet
+from replayaudit.torch.checkpoint.vetting import Use, own_lineage, vet
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import SetupError, refuse
 from replayaudit.torch.replay import for_verifiers, private_files, step_log
@@ -99,6 +100,8 @@ class FrameworkAudit(StepAudit):
         self.has_matched = False
         self._pending: list[Pending] = []
         self._generators: Generators | None = None
+        #: A verifier's random state, as it compared its target.
+        self._last_random_state: dict[str, Any] = {}
         self._command: experiments.Command | None = None
         self._written: tuple[Path, int] | None = None
         #: The step of the last save, and how many saves that step has had.
@@ -284,7 +287,8 @@ class FrameworkAudit(StepAudit):
             if self._framework.guessed_folder and world.rank == 0 and not self._proof:
                 relaunch.note_start(world.folder.path, self._agents)
             if self._command:
-                experiments.note(world.folder.path, self._command, self._agents, bool(name))
+                since = world.lineage.attempt if name else restart.last_attempt(world) + 1
+                experiments.note(world.folder.path, self._command, self._agents, since, bool(name))
             if not self._framework.saves_random_state:
                 self._keep_generators(name)
             # A script may resume from a checkpoint, and take only its weights.
@@ -358,12 +362,25 @@ class FrameworkAudit(StepAudit):
                 self._generators.begin_step()
         super().begin_step()
 
+    def proved_random_state(self) -> dict[str, Any]:
+        """Gives this rank's random state as a verifier had it. All ranks call it together.
+
+        Returns:
+            That of "python", "numpy" and "torch", if the `resume_point` is a clean copy. Else {}.
+        """
+        if self._resumed and not self.failure:
+            with self._auditing():
+                return generators.proved(self._world, self._resumed)
+        return {}
+
     def _keep_generators(self, loaded: str) -> None:
         self._generators = Generators(self._world, self._state)
-        if loaded:
+        if loaded and self._resumed:
             proof = self._proof if self.run_was_restarted_here else None
             runs = proof.at(self._first_step + 1)[0].setup if proof else {}
-            self._generators.load(loaded, self._setup, None if self.report_only else runs)
+            self._generators.load(
+                loaded, self._resumed, self._setup, None if self.report_only else runs
+            )
 
     def _begin_micro_batch(self, function: Callable[..., Any] | None, call: Any) -> None:
         self._compare_as_a_rescue()
@@ -417,6 +434,7 @@ class FrameworkAudit(StepAudit):
                     with self._stepper.held.reading():
                         self._expect(pending, self._framework.contents())
                         device = self._state.device
+                        self._last_random_state = self._state.rng_state()
                         self.has_matched = self._copy.compare(pending, self._framework, device)
                 if self.has_matched and not self._framework.proves_to_step_end:
                     self.finish()
@@ -574,6 +592,8 @@ class FrameworkAudit(StepAudit):
             self.refuse(self._proof.ended_early(self._first_step + self._steps_run))
         if self.has_matched and not self.failure:
             with self._auditing(), self._stepper.held.reading():
+                if not (self._framework.saves_random_state and self._framework.proves_random_state):
+                    generators.leave_proved(self._world, self._copy.path, self._last_random_state)
                 self._copy.certify(self._framework, self._state.device)
         # Ending the audit takes its kernels out of the dispatcher, which a writer may be using.
         if self._pending and not self.failure:
@@ -641,7 +661,7 @@ class FrameworkAudit(StepAudit):
         refuse(world, other)
         is_meant = asked or self._told_to_resume or self._framework.asks_to_resume()
         if guarded and path and not is_meant:
-            refuse(world, foreign.as_rank_0_sees(world, self._other_command))
+            refuse(world, foreign.as_rank_0_sees(world, lambda: self._other_command(path)))
         self._was_given = ordered or (path == asked and newest is False)
         if path and ordered:
             refuse(world, _SECOND_FIT if path != asked and path in self._taken_before else "")
@@ -655,9 +675,11 @@ class FrameworkAudit(StepAudit):
         FrameworkAudit._taken |= {folder, path}
         return path
 
-    def _other_command(self) -> str:
-        command, folder = self._command, self._world.folder.path
-        return experiments.objection(folder, command, self._agents) if command else ""
+    def _other_command(self, path: Path) -> str:
+        if not self._command:
+            return ""
+        own, folder = own_lineage(self._world, path), self._world.folder.path
+        return experiments.objection(folder, self._command, self._agents, own.attempt if own else 0)
 
     def _existing(self, failed: Path | None) -> Path | None:
         """Earlier training in the job's way. `failed` is a failed save that it asked to load."""

@@ -126,6 +126,7 @@ class AuditedFit(Framework):
     """
 
     verifiable = rank_0_writes = proves_to_step_end = True
+    proves_random_state = False
 
     def __init__(self, trainer: Any, options: dict[str, Any]) -> None:
         self._trainer = trainer
@@ -374,6 +375,8 @@ class AuditedFit(Framework):
         self._loaded = {n: weakref.ref(each) for n, each in self._tensors().items() if n in changed}
         if len(loaded.get(lightning_random.KEYS["cpu"], ())) == trainer.world_size:
             self._random_states = lightning_random.saved_for(loaded, trainer.global_rank)
+            if sound := self.audit.proved_random_state():
+                self._random_states["host"] = lightning_random.host(sound["python"], sound["numpy"])
             if not self.audit.report_only:
                 self._position.load(loaded)
         due = loaded.get(lightning_plateaus.KEY, {})

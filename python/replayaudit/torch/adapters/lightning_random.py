@@ -21,12 +21,15 @@ _HOST_BYTES = 14 << 10
 
 def current(device: torch.device) -> dict[str, Tensor]:
     """This rank's states, as bytes."""
-    kind, words, *more = np.random.get_state()
-    host = random.getstate(), (kind, np.asarray(words).tolist(), *more)
-    text = json.dumps(host, separators=(",", ":")).ljust(_HOST_BYTES)
-    states = {"cpu": torch.get_rng_state()}
-    states["host"] = torch.frombuffer(bytearray(text.encode()), dtype=torch.uint8)
+    states = {"cpu": torch.get_rng_state(), "host": host(random.getstate(), np.random.get_state())}
     return states | ({"cuda": torch.cuda.get_rng_state(device)} if device.type == "cuda" else {})
+
+
+def host(python: Any, numpy: Any) -> Tensor:
+    kind, words, *more = numpy
+    both = python, (kind, np.asarray(words).tolist(), *more)
+    text = json.dumps(both, separators=(",", ":")).ljust(_HOST_BYTES)
+    return torch.frombuffer(bytearray(text.encode()), dtype=torch.uint8)
 
 
 def restore(states: Mapping[str, Tensor], device: torch.device) -> None:

@@ -49,18 +49,31 @@ class Command(NamedTuple):
         return all(mine == theirs or (mine, theirs) in lengths for mine, theirs in pairs)
 
 
-def note(folder: Path, command: Command, agents: Mapping[str, int], goes_on: bool) -> None:
-    """Notes a job that has got into the run. One that does not go on with it replaces the rest."""
+def note(
+    folder: Path, command: Command, agents: Mapping[str, int], since: int, goes_on: bool
+) -> None:
+    """Notes a job that has got into the run, and owns the checkpoints `since` an attempt.
+
+    Unless it `goes_on` with the training of the commands that are noted, it replaces them.
+    """
     with contextlib.suppress(OSError):
-        earlier = [each for each in _read(folder)[0] if goes_on and each != command]
-        noted = {"commands": [*earlier, command][-_MAX_NOTED:], "job": relaunch.this_job(agents)}
+        earlier, job = _read(folder)
+        if goes_on := goes_on and since >= job.get("since", 0):
+            since = job.get("since", 0)
+        commands = [*(each for each in earlier if goes_on and each != command), command]
+        job = relaunch.this_job(agents) | {"since": since}
+        noted = {"commands": commands[-_MAX_NOTED:], "job": job}
         write_file(folder / _NOTE, json.dumps(noted).encode())
 
 
-def objection(folder: Path, command: Command, agents: Mapping[str, int]) -> str:
-    """Why a job that has asked for no checkpoint must not get one of this run's, or ""."""
+def objection(folder: Path, command: Command, agents: Mapping[str, int], attempt: int) -> str:
+    """Why a job that has asked for no checkpoint must not get one of this attempt, or "".
+
+    0 stands for the checkpoint that the run began from.
+    """
     earlier, job = _read(folder)
-    if not earlier or any(map(command.is_like, earlier)) or relaunch.is_retry_of(job, agents):
+    is_known = any(map(command.is_like, earlier)) or relaunch.is_retry_of(job, agents)
+    if not earlier or (is_known and not 0 < attempt < job.get("since", 0)):
         return ""
     return (
         f"{folder} has a run with another script, other arguments or other settings, and this "

@@ -69,6 +69,8 @@ class Framework(abc.ABC):
     proves_to_step_end = False
     #: Whether its checkpoints hold the random state. If not, the audit keeps it for a restart.
     saves_random_state = True
+    #: Whether a proof compares all of that. If not, see `FrameworkAudit.proved_random_state`.
+    proves_random_state = True
     #: Whether the checkpoint that it has loaded may not lead to the run's next batch.
     lost_position = False
     #: Whether reruns leave out code that may change the gradient, or undo its writes. Then they are

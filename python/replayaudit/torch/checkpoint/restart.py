@@ -84,7 +84,7 @@ def _saved_since_the_order(
 
     def look() -> tuple[str, str]:
         points = _points(world)
-        before = max((attempt for attempt, _ in points), default=0)
+        before = last_attempt(world)
         before = relaunch.first_use_of(_given(settings), world.folder.path, agents, before)
         if OFFERED in os.environ:  # The order is in the script, and `supervise` has a newer one.
             before = 0
@@ -164,6 +164,11 @@ def _has_failed(world: World, path: Path) -> bool:
 
 def _failure_note(world: World, point: tuple[int, int]) -> Path:
     return world.folder.path / "failed-saves" / world.folder.checkpoint_path(*point).name
+
+
+def last_attempt(world: World) -> int:
+    """The last that has begun to write a checkpoint after step 0, or 0."""
+    return max((attempt for attempt, _ in _points(world)), default=0)
 
 
 def has_checkpoints(world: World) -> bool:

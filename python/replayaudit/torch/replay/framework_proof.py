@@ -45,7 +45,7 @@ class CopyToProve:
         self, world: World, target: Path, folder: ProofFolder, framework: foreign.Framework
     ) -> None:
         self._world, self.proof, problem = world, Proof(world, folder, {}), ""
-        self._path = path = folder.path / target.name
+        self.path = path = folder.path / target.name
         try:
             if world.rank == 0:
                 with private_files.real_files():
@@ -100,9 +100,9 @@ class CopyToProve:
         world, lineage = self._world, copy.deepcopy(self.proof.lineage)
         lineage.grade, read = Grade.clean, framework.read
         lineage.ClearField("screening")
-        pending = replace(now, path=self._path, lineage=lineage, rescue=False, nth=self._nth)
+        pending = replace(now, path=self.path, lineage=lineage, rescue=False, nth=self._nth)
         problem = now.problem if world.lineage.state == lineage.state else "its state differs"
-        problem = problem or foreign.mismatch(self._path, world.rank, now.expected, read, device)
+        problem = problem or foreign.mismatch(self.path, world.rank, now.expected, read, device)
         result, early = draw(repr(now.expected)), now.nth < self._nth
         if early and world.side_channel.all_reduce(b"y" * bool(problem)):
             return False
@@ -120,7 +120,7 @@ class CopyToProve:
     def certify(self, framework: foreign.Framework, device: torch.device) -> None:
         """Certifies the copy `clean`, once `compare` has said yes."""
         if self._world.rank == 0:
-            framework.leave_notes(self._path)
+            framework.leave_notes(self.path)
         self.proof.folder.note_writing()
         if not foreign.certify(self._world, self._matched, framework.read, device):
             raise StoppedError(Finding(unresolved="all steps match, but hosts differ on the files"))
