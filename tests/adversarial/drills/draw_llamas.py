@@ -214,12 +214,26 @@ def always_refused(drawn, said, record):
     return len(chips) == 1 and attempts == record.attempts.keys() and not saved and chips.pop()
 
 
+def expect_suspects(drawn, record):
+    """A chip whose memory changed is not named, but must be the lone suspect.
+
+    The history shows that only if the job replaces such hosts. Another fault or a blow may hide it.
+    """
+    (job,), alone = drawn["run"], len({fault["chip"] for fault in record.injected}) == 1
+    if alone and job["on_named"] == "replace_and_resume" and not drawn.get("event"):
+        left_out = {line["target"] for line in record.lines["left_out"]}
+        for fault in record.tainting:
+            if at_rest(drawn, fault) and noticed(record, fault):
+                assert fault["chip"].rpartition("w")[0] in left_out, "it is no lone suspect"
+
+
 def excuses(drawn, outcome):
     """The limits in docs/pytorch.md. A chip is excused only if each of its injections is."""
     (job,), record, said = drawn["run"], Run(outcome.history, "r"), outcome.output
     for _, verdict in record.verdicts().values():
         own = (fault for fault in record.injected if fault["chip"] == verdict["chip"])
         assert not all(at_rest(drawn, fault) for fault in own), "named without a wrong call"
+    expect_suspects(drawn, record)
     for chip in {fault["chip"] for fault in record.tainting}:
         if all(
             (beyond_replays(drawn, fault) and in_a_caught_step(drawn, record, fault))
