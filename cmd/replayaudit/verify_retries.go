@@ -34,6 +34,10 @@ func (v verifier) prove(ctx context.Context, path string) (*api.CheckpointStatus
 // difference from every start, so it costs one more try. A start that is known to be inexact counts as none.
 func (v verifier) afterDifference(folder *proof.Folder) (_ verifier, again bool) {
 	found, start, asked := folder.Retry()
+	if start == proof.Again {
+		again, v.firstState = v.firstState == "", found
+		return v, again
+	}
 	if !asked || slices.Contains(v.found, found) || slices.Contains(v.passedOver, start) {
 		return v, false
 	}
@@ -48,6 +52,10 @@ func (v verifier) afterDifference(folder *proof.Folder) (_ verifier, again bool)
 
 // retry has next prove the target from another start. It returns nothing if there is none.
 func (v verifier) retry(ctx context.Context, next verifier, run proof.Run, target *api.CheckpointStatus) (*api.CheckpointStatus, error) {
+	if next.firstState != v.firstState {
+		fmt.Fprintln(v.q.err, "The script may not be seeded. Starting it once more.")
+		return next.try(ctx, target)
+	}
 	earlier, isInexact := len(next.passedOver) > len(v.passedOver), len(next.found) == len(v.found)
 	if earlier {
 		fmt.Fprintln(v.q.err, "The copy that this proof began at may explain that. Trying an earlier start.")

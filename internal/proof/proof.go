@@ -39,6 +39,9 @@ const (
 // Inexact is what Folder.Retry finds if the job's start is known to lack something that the run had.
 const Inexact = "0"
 
+// Again is the start that Folder.Retry finds if the job must see whether it builds the same first state twice.
+const Again = "="
+
 // notes is the folder, in the run's, that internal/client reads withdrawals from.
 const notes = "withdrawn"
 
@@ -81,6 +84,8 @@ type Run struct {
 	Checkpoints []*api.CheckpointStatus
 	// PassedOver has the names of the copies that a proof must not begin at.
 	PassedOver []string
+	// FirstState is what a try found that asked for Again.
+	FirstState string
 }
 
 func (r Run) passesOver(c *api.CheckpointStatus) bool {
@@ -208,6 +213,9 @@ func (r Run) Begin(attempt, step uint32) (*Folder, error) {
 			starts.WriteString("!")
 		}
 		fmt.Fprintln(&starts, nameOf(c))
+	}
+	if r.FirstState != "" {
+		fmt.Fprintln(&starts, Again+r.FirstState)
 	}
 	if _, err = lock.WriteString(starts.String()); cmp.Or(err, lock.Truncate(int64(starts.Len()))) != nil {
 		lock.Close()

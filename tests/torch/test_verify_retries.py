@@ -41,6 +41,7 @@ def script(rank, coordinator, root, traits, fault="", verify="", steps=8):
 
 
 def train(rank, site, traits, steps, **options):
+    torch.manual_seed(int.from_bytes(os.urandom(4)) * ("unseeded" in traits))
     model, loop = nn.Sequential(nn.Linear(8, 8), nn.Linear(8, 8)), {"mean": torch.zeros(8)}
     for each in model.parameters():
         with site("first weights", "mul_"):
@@ -130,8 +131,14 @@ def test_a_fault_after_an_inexact_restart_withdraws_only_its_own_steps(tmp_path,
 @pytest.mark.parametrize("fault", ["first weights", "shared rate", "shared mean"])
 def test_a_fault_that_reaches_every_rank_withdraws(tmp_path, service, fault):
     run = Run(tmp_path, service, fault=fault)
-    [end] = run.verify(8)
+    *starts, end = run.verify(8)
+    assert len(starts) == (fault == "first weights")
     assert run.outcome() == ([], [8] if fault == "shared mean" else [2, 4, 6, 8]), end
+
+
+def test_a_script_that_does_not_repeat_its_first_weights_withdraws_nothing(tmp_path, service):
+    run = Run(tmp_path, service, "unseeded")
+    assert "another state at step 0 each time" in run.verify(8)[-1] and run.outcome() == ([], [])
 
 
 def test_a_wrong_sum_after_a_copy_withdraws_at_once_and_costs_one_more_try(tmp_path, service):

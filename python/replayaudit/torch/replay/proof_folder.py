@@ -23,6 +23,8 @@ OWN_FILES = "order", "taken", "proved", "dissent", "refuted", "retry"
 ORDER, TAKEN, PROVED, DISSENT, REFUTED, RETRY = OWN_FILES
 #: In the command's list, this comes before a clean copy that the proof must not begin at.
 PASSED_OVER = "!"
+#: As a retry's start, it asks for the same one. In the list, it comes before what that try found.
+AGAIN = "="
 
 _SUFFIX = re.compile(r"-verified(?:-(\d+))?$")
 
@@ -47,6 +49,8 @@ class ProofFolder:
         refuse(world, problem)
         own, *names = world.side_channel.all_reduce(" ".join(names).encode()).decode().split()
         self.path = world.folder.path / own
+        #: A hash of the state that an earlier try has built at step 0, or "".
+        self.first_state = "".join(name[1:] for name in names if name[0] == AGAIN)
         #: The copies that the proof may begin at, by the names of their originals.
         self.starts = {original_of(name): name for name in names if name[0] != PASSED_OVER}
         #: The originals of the clean copies from which an earlier try has found a difference.
@@ -86,14 +90,17 @@ class ProofFolder:
                 with contextlib.suppress(OSError), open(self.path / REFUTED, "a") as listed:
                     print(f"{at.attempt}-{at.step}", file=listed)
 
-    def note_retry(self, found: int, start: str) -> None:
+    def note_retry(self, found: int, start: str) -> bool:
         """Asks the command to begin before the copy `start`, or if that is "", at a restart.
 
-        `found` is a hash of the difference, or 0 if that start is known to be inexact.
+        `found` is a hash of the difference, or 0 if that start is known to be inexact. Returns
+        whether this rank has asked.
         """
         if self._is_ordered:
             with contextlib.suppress(OSError):
                 write_file(self.path / RETRY, f"{found} {start}".encode())
+                return True
+        return False
 
     def abandon(self) -> None:
         """Deletes it after a failure, unless the command that made it will."""

@@ -25,7 +25,7 @@ from replayaudit.torch.record.claim import Entry as Kind
 from replayaudit.torch.replay import phases
 from replayaudit.torch.replay.arguments import Arguments, Plan, others
 from replayaudit.torch.replay.gradients import GradientAudit
-from replayaudit.torch.replay.proof_folder import ProofFolder, finished_copies, original_of
+from replayaudit.torch.replay.proof_folder import AGAIN, ProofFolder, finished_copies, original_of
 from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.runner import Run, exchange_failed
 from replayaudit.torch.replay.step_log import FRAMEWORK, NO_PROOF, Entry, StepLog, unproved
@@ -35,6 +35,10 @@ MAX_SUSPECTS = 64
 _AFTER_A_RESTART = (
     "the state at step 0 differs from the original run's. But the earlier phase in {} was "
     "restarted, which this verifier cannot follow. Verify that folder, and give each phase a job"
+)
+_UNSEEDED = (
+    "the script builds another state at step 0 each time, so nothing is proved or withdrawn. Only "
+    "a run that seeds its weights can be proved; if this one does, use other hosts"
 )
 _ERRED = "this verifier does not repeat its own step {}; use other hosts"
 
@@ -154,7 +158,18 @@ class Proof:
             preflight.refuse(world, _AFTER_A_RESTART.format(phase), when=phase)
             theirs = self.at(1)[0].arguments
             run_had = theirs.other_settings(self.arguments) or theirs.other_words(self.arguments)
+            if not world.tally.take(explained=bool(run_had))["explained"]:
+                self._refuse_unless_it_repeats(world, draw(world.lineage.state, result))
             self.dissent(world, reason, 1, 1, suspect, result, run_had=run_had)
+
+    def _refuse_unless_it_repeats(self, world: World, built: int) -> None:
+        """Has the command start the script once more, to see whether it builds the same state."""
+        found, problem = world.tally.take(built=draw(world.rank, built))["built"], ""
+        if self.folder.first_state:
+            problem = _UNSEEDED * (self.folder.first_state != str(found))
+        elif self.folder.note_retry(found, AGAIN):
+            problem = "the state at step 0 differs from the original run's; it must be built again"
+        preflight.refuse(world, problem)
 
     def compare_ends(self, world: World, differs: str, result: int) -> None:
         """Dissents if any rank says what the target holds that it has not got.
