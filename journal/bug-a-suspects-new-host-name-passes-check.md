@@ -11,3 +11,7 @@
 **Test.** `TestASuspectIsKeptOutUnderANewHostNameOnThatHostsOwnWord` and `TestAStrangersSuspectKeepsOutNoHostWithThatSerialUnderTLS`.
 
 **Cost.** One entry for each such move. The service knows of it only from the host's first report, so check a new pod by its serials.
+
+**A review** found that the new name also got the chip's later suspicions, after the chip had left it. A move now belongs to one suspicion.
+
+**Still open.** If the suspicion comes after the host's last report, that name passes until its next: `TestKnownBugANewHostNamePassesIfItReportedBeforeTheSuspicionCame`. To record every host's word in advance would double the entries of each launch. And an exact job of another run tells only of each host's first chip.

@@ -10,6 +10,8 @@
 
 A job hears at each new attempt, and an exact one also at each checkpoint. The news has three ways: the question that each start already asks the service, the feedback of eight hosts, and a note that `lift-halt` leaves in the run's folder. We had rejected this design when we thought only of the feedback, which is old on a host that has been idle.
 
+At first we kept an exception for a job that had left the faulty chip out. An independent review got a wrong state recommended through it, with late reports, so it is gone. Such a job restarts, or the operator trusts its first checkpoint after the lift.
+
 A clock still decides one thing: whether a late checkpoint without the note is `tainted`, as a timely one is, or only doubtful.
 
 **Test.** `TestALiftTrustsNoStepOfTheHaltWheneverItsReportsCome` (four orders, with right, fast and no clocks), `TestSlowClocksPutNoRestartBeforeTheLift`, and `test_every_descendant_says_where_its_job_heard_of_a_lift`.

@@ -10,7 +10,7 @@
 
 We rejected a look at the run's folder, which nodes may not see, and a count of lifts in the feedback, which would doubt a job that starts before its agent has heard of the lift.
 
-**Test.** `TestALiftTrustsNoStepOfTheHaltWheneverItsReportsCome` and `TestAJobGoesOnThroughALiftOnlyWithoutTheChip`. `TestWhatAnOperatorWentBackPastAtAHaltIsNotOfferedAgain` demanded that an attempt of the halt be recommended. It now demands the opposite, and that a later restart is.
+**Test.** `TestALiftTrustsNoStepOfTheHaltWheneverItsReportsCome`. `TestWhatAnOperatorWentBackPastAtAHaltIsNotOfferedAgain` demanded that an attempt of the halt be recommended. It now demands the opposite, and that a later restart is.
 
 **Cost.** Two fields in each report's record. The lift's time is the median of the nodes' clocks, and two hosts must place themselves before it, so one wrong clock changes nothing. Several that are behind can put a prompt restart in doubt, until the operator trusts it. If all are ahead, they hide as many seconds of a halt, if the reports are late too.
 

@@ -189,8 +189,11 @@ func TestAJobNeedNotRestartIfTheOperatorTrustsItsNewestCheckpoint(t *testing.T) 
 	c.drain()
 	expect(t, "lift-halt run --note sound --trust "+c.certifyAt(2, 30, pb.Grade_clean, from)+c.service, 0)
 	expect(t, "resume run"+c.service, 0, "step-20") // The halt has tainted the next one.
-	c.certifyAfter(c.heardAt(1, 10), 2, 40, pb.Grade_clean, from)
-	expect(t, "resume run"+c.service, 0, "step-40")
+	heard := c.certifyAfter(c.heardAt(2, 40), 2, 40, pb.Grade_clean, from)
+	expect(t, "resume run"+c.service, 0, "step-20") // Some of steps 31 to 40 may have come before the lift.
+	expect(t, "lift-halt run --note too --trust "+heard+c.service, 0)
+	c.certifyAfter(c.heardAt(2, 40), 2, 45, pb.Grade_clean, from)
+	expect(t, "resume run"+c.service, 0, "step-45")
 }
 
 // A state lists only its last 64 attempts.

@@ -34,15 +34,8 @@ func (h *halts) announced() string {
 	return ""
 }
 
-// Lifted returns what jobs must be told of the newest halt once it is lifted: its id, and the serials of its chips.
-func (j *Judge) Lifted() (halt string, serials []string) {
-	if halt = j.halts.announced(); halt != "" {
-		for _, miss := range j.halts.misses {
-			serials = append(serials, miss.Claims[0].Chip.Serial)
-		}
-	}
-	return halt, serials
-}
+// Lifted returns the id of the newest halt once it is lifted, for jobs to note.
+func (j *Judge) Lifted() string { return j.halts.announced() }
 
 // heardAt returns where a lineage stood when it heard of the newest lift.
 func (h *halts) heardAt(l *pb.Lineage) (at point, heard bool) {
@@ -62,20 +55,12 @@ func (h *halts) hasUnreportedSteps(l *pb.Lineage) bool {
 	return h.announced() != "" && at.compare(pointOf(h.doubt.UpTo)) > 0
 }
 
-// wouldHaveTainted reports whether a late checkpoint says that it was written while the halt stood. Unless its job lacks
-// the faulty chips it is in doubt anyway, so a wrong clock can only decide whether an operator may still trust it.
+// wouldHaveTainted reports whether a late checkpoint says that it was written while the halt stood. It is in doubt
+// anyway, so a wrong clock can only decide whether an operator may still trust it.
 func (h *halts) wouldHaveTainted(ev *pb.Evidence) bool {
 	l := ev.GetReport().Lineage
 	_, heard := h.heardAt(l)
 	return h.announced() != "" && !heard && h.precedes(pointOf(l)) && ev.WrittenS > 0 && ev.WrittenS < float64(h.liftedAt.UnixMicro())/1e6
-}
-
-// lacksHaltedChips reports whether a job knows all chips that halted the run to be faulty, and trains on none of them.
-func (h *halts) lacksHaltedChips(r *pb.Report) bool {
-	return len(r.Named) < maxNamedReported && !slices.ContainsFunc(h.misses, func(miss *pb.Halt) bool {
-		serial := miss.Claims[0].Chip.Serial
-		return !slices.Contains(r.Lineage.Convicted, serial) || slices.ContainsFunc(r.Named, func(c *pb.Chip) bool { return c.Serial == serial })
-	})
 }
 
 // newReach returns what a record adds to the halt's doubt, or nil. After the lift only a checkpoint needs an entry,
@@ -86,9 +71,7 @@ func (j *Judge) newReach(ev *pb.Evidence) *pb.HaltReach {
 		return nil
 	}
 	at, heard := h.heardAt(r.Lineage)
-	if n := len(r.Lineage.Ancestors); !heard && n > 0 && h.lacksHaltedChips(r) { // Such a job need not restart.
-		at = pointOf(r.Lineage.Ancestors[n-1])
-	} else if !heard {
+	if !heard {
 		at = pointOf(r.Lineage)
 	}
 	if at.attempt > r.Lineage.Attempt || at.compare(pointOf(h.doubt.UpTo)) <= 0 {

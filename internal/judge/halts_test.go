@@ -46,7 +46,7 @@ func stamped(writtenS float64, records []*pb.Evidence) []*pb.Evidence {
 
 // hear has the job learn of the lifted halt.
 func (c *chain) hear() *chain {
-	halt, _ := c.judge.Lifted()
+	halt := c.judge.Lifted()
 	c.lineage.Lifts = append(c.lineage.Lifts, &pb.HeardLift{Halt: halt, At: &pb.Point{Attempt: c.lineage.Attempt, Step: c.lineage.Step}})
 	return c
 }
@@ -89,20 +89,24 @@ func TestALiftTrustsNoStepOfTheHaltWheneverItsReportsCome(t *testing.T) {
 	}
 }
 
-func TestAJobGoesOnThroughALiftOnlyWithoutTheChip(t *testing.T) {
-	for offer, named := range map[string][]*pb.Chip{"2/50": nil, "1/49": {chipNamed("h2w0")}} {
-		s := halted(t)
-		s.trust("/saved/1-49")
-		job := s.chainFrom("1/49")
-		job.train(2, 2)
-		job.lineage.Convicted = []string{chipNamed("h2w0").Serial}
-		reports := stamped(liftS+1, job.checkpoint())
-		for _, ev := range reports {
-			ev.GetReport().Named = named
-		}
-		s.send(reports...)
-		s.expectOffer(offer)
+func TestStepsOfAHaltAreInDoubtEvenWithoutItsChipUntilTheyAreTrusted(t *testing.T) {
+	s := halted(t)
+	s.trust("/saved/1-49")
+	job := s.chainFrom("1/49")
+	job.train(2, 2)
+	job.lineage.Convicted = []string{chipNamed("h2w0").Serial}
+	s.send(job.checkpoint()...)
+	s.expectOffer("1/49")
+	job.lineage.Step++
+	s.send(job.hear().checkpoint()...)
+	again, err := s.judge.LiftHalt(s.judge.Lifted(), "ran them again", "", "/saved/2-51")
+	if err != nil {
+		t.Fatal(err)
 	}
+	s.judge.Apply(again)
+	job.lineage.Step++
+	s.send(job.checkpoint()...)
+	s.expectOffer("2/52")
 }
 
 func TestALiftCoversOnlyTheMissesThatItsOperatorSaw(t *testing.T) {

@@ -10,19 +10,21 @@ import (
 
 const maxHeldMoves = 256
 
-// SuspectedAs returns the lone suspects whose serial has a hash, as in ChipID. Only their serials and hosts are read.
+// SuspectedAs returns the unrepaired lone suspects whose serial has a hash, as in ChipID. Each has its suspicion's id as
+// its name.
 type SuspectedAs func(serial uint64) []*pb.Chip
 
 type movedSuspects struct {
 	suspectedAs SuspectedAs
-	// all have a host and a serial. Readers share the slice, so it is only appended to.
+	// all are as MovedSuspects returns them. Readers share the slice, so it is only appended to.
 	all, held []*pb.Chip
 }
 
 // HeedSuspects tells a new judge where to learn of lone suspects, its own included.
 func (j *Judge) HeedSuspects(suspectedAs SuspectedAs) { j.moved.suspectedAs = suspectedAs }
 
-// MovedSuspects returns the hosts that have said they have another host's suspected chip, each with its serial.
+// MovedSuspects returns the hosts that have said they have another host's suspected chip, each with that
+// suspicion's id as its name. A later suspicion of the chip says nothing of them.
 func (j *Judge) MovedSuspects() []*pb.Chip { return slices.Clip(j.moved.all) }
 
 func listsChip(all []*pb.Chip, chip *pb.Chip) bool {
@@ -40,7 +42,7 @@ func (m *movedSuspects) newIn(ev *pb.Evidence) *pb.Chip {
 			continue
 		}
 		for _, suspect := range m.suspectedAs(id.Serial) {
-			if chip := (&pb.Chip{Host: ev.Sender.Host, Serial: suspect.Serial}); suspect.Host != chip.Host && !listsChip(m.all, chip) {
+			if chip := (&pb.Chip{Host: ev.Sender.Host, Name: suspect.Name, Serial: suspect.Serial}); suspect.Host != chip.Host && !listsChip(m.all, chip) {
 				return chip
 			}
 		}

@@ -147,7 +147,7 @@ func (s *session) play(t *testing.T, d *datadriven.TestData) string {
 		if d.HasArg("bad") {
 			r.Lineage.Grade, r.Lineage.FirstBad = pb.Grade_tainted, parsePoint(arg("bad", ""))
 		}
-		if halt, _ := s.judge.Lifted(); d.HasArg("heard") {
+		if halt := s.judge.Lifted(); d.HasArg("heard") {
 			r.Lineage.Lifts = []*pb.HeardLift{{Halt: halt, At: parsePoint(arg("heard", ""))}}
 		}
 		if d.HasArg("unsaved") {

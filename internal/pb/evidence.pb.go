@@ -1962,9 +1962,8 @@ type Feedback struct {
 	// to the newest attempt's state. The agent notes both in the run's folder. Older nodes send neither.
 	Marks   *uint32 `protobuf:"varint,10,opt,name=marks,proto3,oneof" json:"marks,omitempty"`
 	Tainted bool    `protobuf:"varint,11,opt,name=tainted,proto3" json:"tainted,omitempty"`
-	// The id of the run's newest halt, once it is lifted, and the serials of the chips that it was for.
-	LiftedHalt    string   `protobuf:"bytes,20,opt,name=lifted_halt,json=liftedHalt,proto3" json:"lifted_halt,omitempty"`
-	HaltedFor     []string `protobuf:"bytes,21,rep,name=halted_for,json=haltedFor,proto3" json:"halted_for,omitempty"`
+	// The id of the run's newest halt, once it is lifted.
+	LiftedHalt    string `protobuf:"bytes,20,opt,name=lifted_halt,json=liftedHalt,proto3" json:"lifted_halt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2046,13 +2045,6 @@ func (x *Feedback) GetLiftedHalt() string {
 		return x.LiftedHalt
 	}
 	return ""
-}
-
-func (x *Feedback) GetHaltedFor() []string {
-	if x != nil {
-		return x.HaltedFor
-	}
-	return nil
 }
 
 var File_replayaudit_evidence_proto protoreflect.FileDescriptor
@@ -2225,7 +2217,7 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"writerHost\x12\x1f\n" +
 	"\vreader_host\x18\x05 \x01(\tR\n" +
 	"readerHost\x12\x18\n" +
-	"\amatches\x18\x06 \x01(\bR\amatches\"\x83\x02\n" +
+	"\amatches\x18\x06 \x01(\bR\amatches\"\xe4\x01\n" +
 	"\bFeedback\x12\x16\n" +
 	"\x06pinned\x18\x01 \x03(\tR\x06pinned\x120\n" +
 	"\tcertified\x18\x02 \x01(\v2\x12.replayaudit.PointR\tcertified\x12\x14\n" +
@@ -2235,9 +2227,7 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	" \x01(\rH\x00R\x05marks\x88\x01\x01\x12\x18\n" +
 	"\atainted\x18\v \x01(\bR\atainted\x12\x1f\n" +
 	"\vlifted_halt\x18\x14 \x01(\tR\n" +
-	"liftedHalt\x12\x1d\n" +
-	"\n" +
-	"halted_for\x18\x15 \x03(\tR\thaltedForB\b\n" +
+	"liftedHaltB\b\n" +
 	"\x06_marks*G\n" +
 	"\x05Grade\x12\v\n" +
 	"\apending\x10\x00\x12\v\n" +

@@ -169,6 +169,7 @@ type Entry struct {
 	// With a Case: the time of the latest repair that came before it, if a clock put that after `time`.
 	AfterRepair *timestamppb.Timestamp `protobuf:"bytes,75,opt,name=after_repair,json=afterRepair,proto3" json:"after_repair,omitempty"`
 	// With the Facts, repeated: a suspected chip's serial, and another host that itself says it has that chip.
+	// The name is the suspicion's id.
 	MovedSuspect  *Chip `protobuf:"bytes,76,opt,name=moved_suspect,json=movedSuspect,proto3" json:"moved_suspect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -208,6 +208,9 @@ func TestASuspectIsKeptOutUnderANewHostNameOnThatHostsOwnWord(t *testing.T) {
 		if fixture.Must(t, err); record("renamed").LoneSuspect || record("h2").LoneSuspect {
 			t.Error("a repair under the new name does not let it back in")
 		}
+		if n.submit(suspicion(8, 2)...); record("renamed").LoneSuspect || !record("h2").LoneSuspect {
+			t.Error("a later suspicion does not go to the host that has the chip by then")
+		}
 	}
 }
 
@@ -226,5 +229,21 @@ func TestVerifyIsOfferedOnlyWhereAProofCanPass(t *testing.T) {
 		if got := n.newest(pb.Grade_clean).Unproved; got == nil || (got.VerifyCommand != "") != (job == "provable") {
 			t.Errorf("a job that is %s gets %v", job, got)
 		}
+	}
+}
+
+func TestKnownBugANewHostNamePassesIfItReportedBeforeTheSuspicionCame(t *testing.T) {
+	n, report := alone(t), fixture.Reports("run", 15, pb.Grade_screened, nil)[0]
+	report.Sender, report.GetReport().Lineage.Attempt = &pb.Chip{Host: "renamed", Name: "renamed-w0", Serial: fixture.Chip("run", 2).Serial}, 2
+	isSuspect := func() bool {
+		record, err := n.Machine(t.Context(), &api.MachineRequest{Machine: "renamed"})
+		fixture.Must(t, err)
+		return record.LoneSuspect
+	}
+	n.submit(report)
+	n.submit(suspicion(7, 2)...)
+	fixture.StillOpen(t, !isSuspect())
+	if n.submit(report); !isSuspect() {
+		t.Error("it passes even after its next report")
 	}
 }

@@ -116,7 +116,7 @@ func (s *server) submitHere(ctx context.Context, request *api.SubmitRequest) (*a
 		r.entries.RLock()
 		response.Feedback.Attempt = r.reached().Attempt
 		response.Feedback.Marks = proto.Uint32(uint32(r.judge.Marks()))
-		response.Feedback.LiftedHalt, response.Feedback.HaltedFor = r.judge.Lifted()
+		response.Feedback.LiftedHalt = r.judge.Lifted()
 		r.entries.RUnlock()
 		if response.Feedback.Named, response.NamedVersion = r.members.barredSerials(&s.machines); response.NamedVersion == request.NamedVersion {
 			response.Feedback.Named = nil

@@ -41,8 +41,8 @@ func (m *machines) setSuspicions(r *run, all []judge.Suspicion, moved []*pb.Chip
 		}
 		for _, chip := range each.Suspects {
 			serial := judge.IDOf(chip.Host, chip.Serial).Serial
-			if chip.Serial != "" && !slices.ContainsFunc(m.suspected[serial], func(old suspectedChip) bool { return old.in == r && old.Host == chip.Host }) {
-				m.suspected[serial] = append(m.suspected[serial], suspectedChip{chip, r})
+			if chip.Serial != "" && !slices.ContainsFunc(m.suspected[serial], func(old suspectedChip) bool { return old.Name == each.ID }) {
+				m.suspected[serial] = append(m.suspected[serial], suspectedChip{&pb.Chip{Host: chip.Host, Name: each.ID, Serial: chip.Serial}, r})
 			}
 		}
 	}
@@ -51,33 +51,30 @@ func (m *machines) setSuspicions(r *run, all []judge.Suspicion, moved []*pb.Chip
 	}
 }
 
-// sharesSerials reports whether a serial means the same chip in two runs. With TLS a stranger can give its own chips any.
-func (s *server) sharesSerials(a, b *run) bool { return a == b || s.Credential == nil }
-
-// suspectedAs is a judge.SuspectedAs for a run.
+// suspectedAs is a judge.SuspectedAs for a run. With TLS only its own count, since a stranger can give its chips any serial.
 func (s *server) suspectedAs(r *run, serial uint64) (chips []*pb.Chip) {
 	s.machines.mu.RLock()
 	defer s.machines.mu.RUnlock()
 	for _, each := range s.machines.suspected[serial] {
-		if s.sharesSerials(r, each.in) {
+		if (r == each.in || s.Credential == nil) && s.machines.repaired[each.Name] == nil {
 			chips = append(chips, each.Chip)
 		}
 	}
 	return chips
 }
 
-// movedTo returns the chips that were suspected in other hosts, and that this one has said it has.
-func (m *machines) movedTo(host string) (chips []suspectedChip) {
+// movedTo returns the ids of other hosts' suspicions whose chips this one has said it has.
+func (m *machines) movedTo(host string) (ids []string) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	for r, all := range m.moved {
+	for _, all := range m.moved {
 		for _, chip := range all {
 			if chip.Host == host {
-				chips = append(chips, suspectedChip{chip, r})
+				ids = append(ids, chip.Name)
 			}
 		}
 	}
-	return chips
+	return ids
 }
 
 // loneSuspicions returns the suspicions of all runs that wanted accepts, oldest first. Like a verdict, one counts
@@ -130,9 +127,7 @@ func (s *server) record(machine, ofRun string, hostOnly bool) *api.MachineRespon
 	isChip := func(chip *pb.Chip) bool { return chip.Name == machine || chip.Serial == machine }
 	moved := s.machines.movedTo(machine)
 	all := s.loneSuspicions(func(r *run, each judge.Suspicion) bool {
-		hasItsChip := slices.ContainsFunc(moved, func(own suspectedChip) bool {
-			return s.sharesSerials(r, own.in) && slices.ContainsFunc(each.Suspects, func(chip *pb.Chip) bool { return chip.Serial == own.Serial })
-		})
+		hasItsChip := slices.Contains(moved, each.ID)
 		return (ofRun == "" || identity.Exact(r.name) == ofRun) && (each.Host == machine || hasItsChip || mayBeChip && slices.ContainsFunc(each.Suspects, isChip))
 	})
 	record.LoneSuspect, record.Known = slices.ContainsFunc(all, isStanding), record.Known || len(all) > 0

@@ -353,7 +353,7 @@ class File(_message.Message):
     def __init__(self, name: _Optional[str] = ..., size_bytes: _Optional[int] = ..., digest: _Optional[str] = ..., writer_host: _Optional[str] = ..., reader_host: _Optional[str] = ..., matches: _Optional[bool] = ...) -> None: ...
 
 class Feedback(_message.Message):
-    __slots__ = ("pinned", "certified", "named", "attempt", "marks", "tainted", "lifted_halt", "halted_for")
+    __slots__ = ("pinned", "certified", "named", "attempt", "marks", "tainted", "lifted_halt")
     PINNED_FIELD_NUMBER: _ClassVar[int]
     CERTIFIED_FIELD_NUMBER: _ClassVar[int]
     NAMED_FIELD_NUMBER: _ClassVar[int]
@@ -361,7 +361,6 @@ class Feedback(_message.Message):
     MARKS_FIELD_NUMBER: _ClassVar[int]
     TAINTED_FIELD_NUMBER: _ClassVar[int]
     LIFTED_HALT_FIELD_NUMBER: _ClassVar[int]
-    HALTED_FOR_FIELD_NUMBER: _ClassVar[int]
     pinned: _containers.RepeatedScalarFieldContainer[str]
     certified: Point
     named: _containers.RepeatedScalarFieldContainer[str]
@@ -369,5 +368,4 @@ class Feedback(_message.Message):
     marks: int
     tainted: bool
     lifted_halt: str
-    halted_for: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, pinned: _Optional[_Iterable[str]] = ..., certified: _Optional[_Union[Point, _Mapping]] = ..., named: _Optional[_Iterable[str]] = ..., attempt: _Optional[int] = ..., marks: _Optional[int] = ..., tainted: _Optional[bool] = ..., lifted_halt: _Optional[str] = ..., halted_for: _Optional[_Iterable[str]] = ...) -> None: ...
+    def __init__(self, pinned: _Optional[_Iterable[str]] = ..., certified: _Optional[_Union[Point, _Mapping]] = ..., named: _Optional[_Iterable[str]] = ..., attempt: _Optional[int] = ..., marks: _Optional[int] = ..., tainted: _Optional[bool] = ..., lifted_halt: _Optional[str] = ...) -> None: ...

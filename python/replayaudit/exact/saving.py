@@ -56,7 +56,7 @@ class Saver:
         if not self._span_hosts(ranks):
             return False
         writers = self._without_suspects(ranks)[: checkpoint.MAX_SHARDS]
-        lifts.hear(world, same_chips=True)
+        lifts.hear(world)
         wrong, exported, self.folder_is_writable = save(world, writers, rescue)
         if not wrong:
             return True

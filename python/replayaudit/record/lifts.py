@@ -7,7 +7,7 @@ news cannot have been, whatever the clocks say. News that is missed only widens 
 import contextlib
 from pathlib import Path
 
-from replayaudit.evidence_pb2 import HeardLift, Lineage, Point
+from replayaudit.evidence_pb2 import Point
 from replayaudit.group.world import World
 from replayaudit.record.files import write_file
 
@@ -18,32 +18,22 @@ LOOKING_HOSTS = 8
 _ID_DIGITS = 16
 
 
-def hear(world: World, same_chips: bool = False) -> None:
-    """All ranks call it between two steps.
-
-    `same_chips` says that the job's chips are those that trained the lineage's attempt.
-    """
+def hear(world: World) -> None:
+    """All ranks call it between two steps."""
     looks = world.roster.reporters.get(world.rank, LOOKING_HOSTS) < LOOKING_HOSTS
-    mine = Lineage(lifts=_news(world, same_chips) if looks else ())
-    lifts = world.lineage.lifts
-    for lift in Lineage.FromString(world.side_channel.all_reduce(mine.SerializeToString())).lifts:
-        if all(lift.halt != known.halt for known in lifts):
-            lifts.append(lift)
-    del lifts[:-MAX_LIFTS]
+    mine = "".join(f"{halt} " for halt in _news(world)) if looks else ""
+    lineage = world.lineage
+    for halt in world.side_channel.all_reduce(mine.encode()).decode().split():
+        if all(halt != known.halt for known in lineage.lifts):
+            lineage.lifts.add(halt=halt, at=Point(attempt=lineage.attempt, step=lineage.step))
+    del lineage.lifts[:-MAX_LIFTS]
 
 
-def _news(world: World, same_chips: bool) -> list[HeardLift]:
-    lineage, feedback = world.lineage, world.spool.feedback()
-    at = Point(attempt=lineage.attempt, step=lineage.step)
-    halts = dict.fromkeys((world.spool.lifted_halt, feedback.lifted_halt), at)
-    if world.rank == 0 and not same_chips:
-        halts[_noted(world.folder.path / "lifted-halt", world.spool.lifted_halt)] = at
-        world.spool.lifted_halt = ""  # It must not replace the note of a later one.
-    faulty = set(feedback.halted_for)
-    knows_them = same_chips and lineage.ancestors and faulty and faulty <= set(lineage.convicted)
-    if knows_them and faulty.isdisjoint(world.roster.rank_of):  # Such a job need not restart.
-        halts[feedback.lifted_halt] = lineage.ancestors[-1]
-    return [HeardLift(halt=halt, at=point) for halt, point in halts.items() if halt]
+def _news(world: World) -> list[str]:
+    # An answer is noted only once, or it could replace the note of a later lift.
+    answered, world.spool.lifted_halt = world.spool.lifted_halt, ""
+    noted = _noted(world.folder.path / "lifted-halt", answered) if world.rank == 0 else ""
+    return [answered, noted, world.spool.feedback().lifted_halt]
 
 
 def _noted(note: Path, answered: str) -> str:
