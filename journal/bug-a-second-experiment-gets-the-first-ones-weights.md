@@ -11,3 +11,5 @@
 **Cost.** A restart with an edited script or other arguments needs `REPLAYAUDIT_RESUME=recommended` once.
 
 **Since.** An independent review of this fix killed a second experiment before its first save. Its command was noted by then, so its restart got the first one's weights. The note now says from which attempt on the checkpoints are theirs.
+
+The first rule also refused a preempted job whose restart had dropped a one-off option, or changed `--save_steps`. So options may be left out, and those for saving and logging are ignored. In return more of `Trainer`'s own settings count, and the model's sizes. Hashing the files that a command names was rejected: a restart changes those too, as for its length. That case has an expected failure.

@@ -7,7 +7,7 @@ import pytest
 from replayaudit.torch.checkpoint import experiments
 from tests.support.framework_jobs import EXAMPLES, Job, edited
 
-FIRST = "--out out --lr 1e-3 --batch 8 --max_steps 8"
+FIRST = "--profile --out out --lr 1e-3 --batch 8 --max_steps 8"
 
 
 def test_a_second_experiment_does_not_get_the_first_ones_weights(tmp_path, service):
@@ -33,6 +33,8 @@ def command(monkeypatch, arguments):
     [
         ("steps 8", "steps 12", True),
         ("--out out", "--out=./out/", True),
+        ("--batch", "--save_steps 2 --batch", True),
+        ("--profile ", "", True),
         ("1e-3", "1e-4", False),
         ("batch 8", "batch 12", False),
         ("--batch", "--data b --batch", False),
@@ -51,3 +53,12 @@ def test_an_experiment_that_began_again_and_saved_nothing_gets_no_older_save(tmp
     experiments.note(tmp_path, second := command(monkeypatch, FIRST), {}, 2, goes_on=False)
     assert experiments.objection(tmp_path, second, {}, 1)
     assert not experiments.objection(tmp_path, second, {}, 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restart may change that file too")
+def test_experiments_that_differ_only_in_a_file_of_settings_are_told_apart(tmp_path, monkeypatch):
+    arguments = f"--config {(file := tmp_path / 'settings.yaml')} {FIRST}"
+    file.write_text("loss: focal")
+    experiments.note(tmp_path, command(monkeypatch, arguments), {}, 1, goes_on=False)
+    file.write_text("loss: plain")
+    assert experiments.objection(tmp_path, command(monkeypatch, arguments), {}, 1)

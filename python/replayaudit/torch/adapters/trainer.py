@@ -55,6 +55,11 @@ _OPTIONS = (
     *("per_device_train_batch_size", "gradient_accumulation_steps", "max_grad_norm", "optim"),
     *("seed", "data_seed", "weight_decay", "lr_scheduler_type", "bf16", "fp16"),
 )
+#: The arguments by which two experiments commonly differ, and a restart does not.
+_EXPERIMENT = (
+    *("learning_rate", "weight_decay", "seed", "data_seed", "lr_scheduler_type", "optim"),
+    *("adam_beta1", "adam_beta2", "adam_epsilon", "max_grad_norm", "label_smoothing_factor"),
+)
 #: What stands before each weight's name in an adapter's file.
 _WRAPPER = "base_model.model."
 #: The weight of a PEFT cartridge, which is saved as one tensor with its frozen rows.
@@ -159,8 +164,10 @@ class AuditedTrainer(Framework):
         return Path(last) if last else None
 
     def command(self) -> Command:
-        args = self._args
-        settings = args.learning_rate, args.weight_decay, args.seed, args.data_seed
+        args, config = self._args, getattr(self._trainer.model, "config", None)
+        settings = [getattr(args, name, None) for name in _EXPERIMENT]
+        sizes = getattr(config, "__dict__", {}).items()
+        settings += sorted((k, v) for k, v in sizes if type(v) in (int, float))
         return Command.here(args.output_dir, settings, (args.max_steps, args.num_train_epochs))
 
     def plan(self) -> Plan:
