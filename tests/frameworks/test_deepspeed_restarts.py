@@ -87,12 +87,12 @@ def test_a_job_with_dropout_restarts_bit_for_bit(tmp_path, service):
         "batches = TEXT": "torch.rand(1)\nbatches = TEXT",
         "losses})": "losses}), torch.rand(2)",
     }
-    job = job_with(tmp_path, service, DROPOUT | draws, ranks=2)
+    job = job_with(tmp_path, service, DROPOUT | draws | {"2 * STEPS": "6"}, ranks=2)
     begins_at(job, "out")
     unbroken = (tmp_path / "out/losses.json").read_text()
     assert begins_at(job, "out", tag="global_step1") == 1
     assert (tmp_path / "out/losses.json").read_text() == unbroken
-    assert [prove(job, "out", step) for step in (1, 2)] == ["clean", "clean"]
+    assert [prove(job, "out", step) for step in (1, 3)] == ["clean", "clean"]
 
 
 def test_a_report_only_restart_keeps_the_scripts_generators_and_is_proved(tmp_path, service):

@@ -77,7 +77,7 @@ class Generators:
             self._state.set_rng_state(self._loaded)
         for name in () if self._loaded else self._names:
             self._write(name)
-        self._loaded, self._names = {}, []
+        self._loaded, self._proved, self._names = {}, {}, []
 
     def _write(self, name: str) -> None:
         with contextlib.suppress(OSError):  # A restart says that it is missing.
