@@ -6,7 +6,7 @@
 
 **Cause.** Only a start looked at the hosts' records. A running job was watched through its own run's status.
 
-**Fix.** The watch reads the list of machines every two seconds, and applies a start's rules to the job's hosts on it.
+**Fix.** The watch reads the list of machines every two seconds, and applies a start's rules to the job's hosts on it. That says nothing against the job's result, if it finishes by itself meanwhile; our first version failed such a job. Nor does a spare count as removed when a repaired host takes its place back.
 
 **Test.** `TestASupervisorSwapsOutAHostThatAnotherRunSuspectsOrNames`.
 

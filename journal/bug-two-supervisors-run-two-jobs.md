@@ -6,7 +6,7 @@
 
 **Cause.** Nothing looked for another supervisor.
 
-**Fix.** It holds an abstract socket that is named after its folder, or else its service, run and hosts. A file's lock would need the folder to exist, and storage with locks.
+**Fix.** It holds an abstract socket that is named after its folder, or else its service and run. So does its keeper, which may outlive it by `--grace`. A review got past our first version by a further spare, a link to the folder, and a start just after SIGKILL. A file's lock would need the folder to exist, and storage with locks.
 
 **Test.** `TestASecondSupervisorOfARunIsRefusedUntilTheFirstHasEnded`.
 

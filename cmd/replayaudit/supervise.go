@@ -123,11 +123,6 @@ Exit codes:
 				}.follow(ctx, keptCopies, ended)
 			}
 		}
-		release, err := config.BeAlone()
-		if err != nil {
-			return exitError{exitFinding, err}
-		}
-		defer release()
 		supervisor.OutliveTheLog()
 		if err := supervisor.Run(cmd.Context(), config); err != nil {
 			return exitError{exitFinding, err}

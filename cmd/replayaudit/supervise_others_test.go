@@ -34,7 +34,7 @@ func TestASecondSupervisorOfARunIsRefusedUntilTheFirstHasEnded(t *testing.T) {
 	first := c.supervised("--hosts h0 --need 1", worker)
 	fixture.Must(t, first.Start())
 	first.await("worker", "\n")
-	again := "supervise run --hosts h0 --need 1 --settle 0s" + c.service + " -- echo started"
+	again := "supervise run --hosts h0,spare --need 1 --settle 0s --grace 0s" + c.service + " -- echo started"
 	expect(t, again, exitFinding, "another supervisor")
 	fixture.Must(t, first.Process.Signal(syscall.SIGTERM))
 	first.callsAPerson("the job has ended")
@@ -49,9 +49,54 @@ func TestASupervisorGivesUpAtMostOneCheckpointThatTheServiceHasNotHeardOf(t *tes
 	c.leave("attempt-2-step-60")
 	expect(t, supervise, exitFinding, known.Path+"\n")
 	c.leave("attempt-2-step-80")
-	if started := expect(t, supervise, exitFinding, "up to step 80", "give the job a path"); started != "" {
+	if started := expect(t, supervise, exitFinding, "up to step 80", "set REPLAYAUDIT_RESUME"); started != "" {
 		t.Errorf("the job was started from %s", started)
 	}
+	for begin, starts := range map[string]bool{filepath.Join(c.job("run").Membership.Folder, "attempt-2-step-80"): true, "/base/step-12": false} {
+		cmd := command(strings.Fields(supervise)...)
+		cmd.Env = append(cmd.Env, "REPLAYAUDIT_RESUME="+begin)
+		if said, _ := cmd.Output(); (string(said) == begin+"\n") != starts {
+			t.Errorf("told to begin at %s, the job got %q", begin, said)
+		}
+	}
+}
+
+func TestNorDoesASupervisorStartBesideTheJobOfOneThatWasKilled(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	first := c.supervised("--hosts h0 --need 1 --grace 10m", "trap '' TERM; "+worker)
+	fixture.Must(t, first.Start())
+	first.await("worker", "\n")
+	kill(first.Cmd)
+	expect(t, "supervise run --hosts h0 --need 1 --grace 0s"+c.service+" -- true", exitFinding, "another supervisor")
+}
+
+func TestAJobThatFinishesThoughAnotherRunNamesItsHostHasEndedWell(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	s := c.supervised("--hosts h0,h1,h2 --need 3 --grace 10m", worker)
+	fixture.Must(t, s.Start())
+	s.await("worker", "\n")
+	c.certify("run", 10, pb.Grade_clean)
+	c.write(fixture.Inquest("other", 5, 2)...)
+	s.await("supervise.log", "another run has named")
+	fixture.Must(t, os.Remove(filepath.Join(c.dir, "worker")))
+	if s.Wait() != nil {
+		t.Error(s.read("supervise.log"))
+	}
+}
+
+func TestASpareThatARepairedHostDisplacesIsNoRemoval(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.write(fixture.Inquest("other", 5, 2)...)
+	c.awaitVerdict(0, "other")
+	s := c.supervised("--hosts h2,spare --need 1 --removals-per-hour 0", "echo $REPLAYAUDIT_HOSTS >>starts; "+worker+"; false")
+	fixture.Must(t, s.Start())
+	s.await("worker", "\n")
+	expect(t, "repair h2 --note reseated"+c.service, 0)
+	fixture.Must(t, os.Remove(filepath.Join(c.dir, "worker")))
+	s.await("starts", "spare\nh2\n")
 }
 
 func TestKnownBugASupervisorStartsOverDirectlyBelowABareMountPoint(t *testing.T) {

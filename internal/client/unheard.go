@@ -61,9 +61,6 @@ func ListUngraded(folder string, listed []*api.CheckpointStatus) ([]Point, error
 	return CheckpointsAfter(folder, newest)
 }
 
-// IfUnheard is the way on from checkpoints that the service does not know.
-const IfUnheard = "Let the hosts' agents deliver their evidence. If that is lost, as after a restore, give the job a path yourself"
-
 // ErrStaleListing is CheckStepZero's error if it cannot tell.
 var ErrStaleListing = errors.New("the service cannot tell now whether there is a checkpoint after step 0")
 
@@ -106,6 +103,6 @@ func CheckStepZero(folder string, accept pb.Grade, answer *api.NewestCleanRespon
 		return nil
 	}
 	last := later[len(later)-1]
-	return fmt.Errorf("the service has certified nothing usable after step 0, but %s has checkpoints up to step %d of attempt %d. %s",
-		folder, last.Step, last.Attempt, IfUnheard)
+	return fmt.Errorf("the service has certified nothing usable after step 0, but %s has checkpoints up to step %d of attempt %d. "+
+		"Let the hosts' agents deliver their evidence. If that is lost, as after a restore, give the job a path yourself", folder, last.Step, last.Attempt)
 }

@@ -31,7 +31,7 @@ func (c Config) launch(s start) (*job, error) {
 	defer keepers.Close()
 	// That path still leads to this program after an upgrade has replaced its file.
 	keeper := exec.Command("/proc/self/exe", append([]string{KeeperCommand, "--grace", c.Grace.String(), "--"}, c.Command...)...)
-	keeper.Args[0], keeper.Stdin = os.Args[0], keepers
+	keeper.Args[0], keeper.Stdin, keeper.ExtraFiles = os.Args[0], keepers, []*os.File{c.lock}
 	j := &job{cmd: keeper, leash: ours, ended: make(chan struct{})}
 	j.cmd.Env = append(os.Environ(), "REPLAYAUDIT_RUN="+c.Run, "REPLAYAUDIT_HOSTS="+strings.Join(s.hosts, ","), "REPLAYAUDIT_RESUME="+s.resume)
 	if c.Begin != "" && s.step == 0 {
@@ -67,10 +67,12 @@ func (c Config) launch(s start) (*job, error) {
 	return j, nil
 }
 
-func (j *job) await(most time.Duration) {
+func (j *job) await(most time.Duration) (ended bool) {
 	select {
 	case <-j.ended:
+		return true
 	case <-time.After(most):
+		return false
 	}
 }
 

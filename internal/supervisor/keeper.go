@@ -20,6 +20,9 @@ const (
 
 	lookPeriod  = 100 * time.Millisecond
 	looksPerLog = 300
+
+	// lockDescriptor is where the keeper has the file of beAlone.
+	lockDescriptor = 3
 )
 
 // Keep runs a job's command, and returns its exit code once all that it started has ended. It must be all that
@@ -31,6 +34,7 @@ const (
 // that nothing is left.
 func Keep(ctx context.Context, command []string, grace time.Duration) (code int, err error) {
 	OutliveTheLog()
+	syscall.CloseOnExec(lockDescriptor) // The job's agents outlive it.
 	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
 		return 0, err
 	}

@@ -116,13 +116,20 @@ func (c Config) checkpoints(ctx context.Context, run *api.RunStatus) (*api.Check
 }
 
 // plan chooses the hosts and the checkpoint for the next start.
-func (c Config) plan(ctx context.Context) (s start, err error) {
-	if err := c.awaitBacklog(ctx); err != nil {
+func (c Config) plan(ctx context.Context, isFirst bool) (s start, err error) {
+	now, err := c.awaitBacklog(ctx)
+	if err != nil {
 		return s, err
 	}
 	good, err := c.goodHosts(ctx)
 	if err == nil {
 		s.hosts, s.spares = good[:c.Need], good[c.Need:]
+		if lost := c.lostBacklog(now); lost != nil && isFirst && c.beginsAtItsOwn(now) {
+			s.accept = c.Accept
+			return s, nil
+		} else if lost != nil {
+			return s, lost
+		}
 		var offer *api.NewestCleanResponse
 		if offer, err = c.resumePoint(ctx); err == nil && undoesDissent(offer) {
 			strict := c
@@ -171,31 +178,6 @@ func suspicionOf(host string, run *api.RunStatus, record *api.MachineResponse) *
 // isNamed goes only by the host's own verdicts, since another host chooses what its chips are called.
 func isNamed(host string, record *api.MachineResponse) bool {
 	return slices.ContainsFunc(record.Verdicts, func(v *api.Verdict) bool { return v.Host == host && !v.Repaired })
-}
-
-// awaitBacklog returns an error if the run has trained for over one checkpoint's interval beyond all that the service
-// has heard, and no more arrives. A restart would give that up.
-func (c Config) awaitBacklog(ctx context.Context) error {
-	var heard client.Point
-	for since := time.Now(); ; {
-		now, err := c.status(ctx)
-		if now == nil {
-			return err
-		}
-		if p := (client.Point{Attempt: now.Attempt, Step: now.Step}); p != heard {
-			heard, since = p, time.Now()
-		}
-		later, err := client.CheckpointsAfter(c.folderOf(now), heard)
-		later = slices.DeleteFunc(later, func(p client.Point) bool { return p.Step <= heard.Step })
-		if err != nil || !slices.ContainsFunc(later, func(p client.Point) bool { return p.Step != later[0].Step }) {
-			return err
-		}
-		if time.Since(since) >= c.Grace || !sleep(ctx, pollPeriod) {
-			last := later[len(later)-1]
-			return fmt.Errorf("the service has heard of step %d, but %s has checkpoints up to step %d of attempt %d. %s",
-				heard.Step, c.folderOf(now), last.Step, last.Attempt, client.IfUnheard)
-		}
-	}
 }
 
 // goodHosts lists the job's hosts and then the spares, skipping those that are named in any run. One named in this

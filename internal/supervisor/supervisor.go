@@ -67,6 +67,7 @@ type Config struct {
 
 	// pinned is the run that the running job was seen to have. Its folder need not be read again.
 	pinned string
+	lock   *os.File // See beAlone.
 }
 
 // start is the hosts and the checkpoint for one start of the job.
@@ -86,19 +87,27 @@ type start struct {
 // Run supervises the job until it succeeds, with no taint, doubt or named host, and then returns nil.
 // It returns an error when a person is needed: too few hosts are left, too many were removed, there is
 // nowhere to resume from, or the job keeps failing.
-func Run(ctx context.Context, c Config) error {
+func Run(ctx context.Context, c Config) (err error) {
+	if c.lock, err = c.beAlone(ctx); err != nil {
+		return err
+	}
+	defer c.lock.Close()
 	var last start
 	var removedAt []time.Time
 	for fruitless := 0; ; {
-		next, err := c.plan(ctx)
+		next, err := c.plan(ctx, last.hosts == nil)
 		if err != nil {
 			return err
 		}
 		if last.hosts == nil && c.Begin != "" && next.step > 0 && !sameFolder(c.Begin, next.resume) {
 			return fmt.Errorf("REPLAYAUDIT_RESUME is %s, but the run would go on from %s; unset it, or start the job once by hand", c.Begin, next.resume)
 		}
+		isBack := func(host string) bool {
+			return !slices.Contains(last.hosts, host) && !slices.Contains(last.spares, host)
+		}
 		for _, host := range last.hosts {
-			if !slices.Contains(next.hosts, host) {
+			displaced := slices.Contains(next.spares, host) && slices.ContainsFunc(next.hosts, isBack)
+			if !slices.Contains(next.hosts, host) && !displaced {
 				c.Log.Warn("leaving a host out", "host", host)
 				removedAt = append(removedAt, time.Now())
 			}
@@ -170,8 +179,9 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 	case <-ctx.Done():
 	case a = <-mustStop:
 		c.Log.Warn("stopping the job", "reason", cmp.Or(a.reason, "it cannot be watched"))
-		if a.reason != "" {
-			j.await(c.Grace) // It may be writing a rescue checkpoint.
+		// It may be writing a rescue checkpoint, or be about to finish.
+		if a.reason != "" && j.await(c.Grace) && a.ofAnotherRun {
+			a.reason = ""
 		}
 	}
 	if !j.stop() {
@@ -195,7 +205,11 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 			sleep(ctx, c.Settle)
 			reason, err = c.reasonToStop(ctx, s, before)
 		case a = <-mustStop:
-			reason, err = a.reason, a.err
+			if reason, err = a.reason, a.err; a.ofAnotherRun {
+				<-verified
+				sleep(ctx, c.Settle)
+				reason, err = c.reasonToStop(ctx, s, before)
+			}
 		}
 		if err != nil {
 			return false, err

@@ -27,6 +27,8 @@ const (
 type alarm struct {
 	reason string
 	err    error
+	// ofAnotherRun says that the reason is against a host, and not against what the job has trained.
+	ofAnotherRun bool
 }
 
 // watch follows a running job until it must stop, or ctx is done. before is the run's status from just before the
@@ -53,6 +55,7 @@ func (c Config) watch(ctx context.Context, s start, before *api.RunStatus) (a al
 		if err == nil && a.reason == "" && time.Since(askedAt) >= sightPeriod {
 			askedAt = time.Now()
 			a.reason, err = c.otherRunsComplaint(ctx, s, now)
+			a.ofAnotherRun = a.reason != ""
 		}
 		if err == nil {
 			err = unseen
