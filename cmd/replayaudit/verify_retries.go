@@ -80,9 +80,8 @@ func (v verifier) giveBack(ctx context.Context, heir *api.CheckpointStatus, matc
 		return
 	}
 	v.found, v.passedOver, v.givingBack = nil, nil, true
-	since := run.ProvedBefore(heir)
 	for tried := map[string]bool{}; err == nil; {
-		left := slices.DeleteFunc(run.WithdrawnBefore(heir, since), func(c *api.CheckpointStatus) bool { return c.Step > matched || tried[c.Path] })
+		left := slices.DeleteFunc(run.WithdrawnBefore(heir, v.since), func(c *api.CheckpointStatus) bool { return c.Step > matched || tried[c.Path] })
 		if len(left) == 0 {
 			return
 		}
