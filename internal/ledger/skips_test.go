@@ -160,7 +160,8 @@ func TestReadersThatComeTogetherShareOneCheckOfTheHeads(t *testing.T) {
 	l := openReady(t, Config{Dir: t.TempDir()})
 	fill(t, l, 3, 1)
 	m := l.runningMember()
-	m.checkingHeads.Lock() // Another reader is at it.
+	m.checkingHeads.Lock()    // Another reader is at it.
+	m.headsCheckedAt.Store(0) // The member may just have looked by itself, and left nothing to wait for.
 	done := make(chan error, 1)
 	go func() { done <- m.checkHeads(t.Context()) }()
 	select {
