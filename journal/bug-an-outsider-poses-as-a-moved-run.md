@@ -10,7 +10,7 @@
 
 **Test.** `TestWhatIsFoundInAMovedRunReachesThoseThatBeganFromItBefore`, `TestADissentInACopyReachesThoseThatBeganFromTheOriginal` and `test_a_moved_run_proves_its_former_token`.
 
-**Cost.** A move that a worker of 0.4.0.dev1 reports now links nothing, until the job restarts with this release.
+**Cost.** Under TLS, a move that a worker of 0.4.0.dev1 reports now links nothing, until the job restarts with this release. At first that held without TLS too, and a review got a refuted heir offered. There the folder bears a move out as before, since anyone could doubt a run by naming its chips.
 
 ## What stays
 

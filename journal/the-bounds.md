@@ -30,7 +30,7 @@ A cap may cost detail, but should change no answer. We listed the constants that
 | 32 origins of one start | The job is refused | None |
 | 1,024 open claims, and 4 steps, reopened at a start | The rest stay open until the next | None |
 
-**What is left.** The rows that join or widen can hold back sound steps: `TestKnownBugTooManyDissentsWithdrawTheStepsBetweenTheOldest` shows the lowest such bound. We tried no larger one, since the index of doubts takes the square of their number. And a finding that comes 4,096 checkpoints late may leave nothing to offer, where retention has usually deleted the older ones too.
+**What is left.** The rows that join or widen can hold back sound steps: `TestKnownBugTooManyDissentsWithdrawTheStepsBetweenTheOldest` shows the lowest such bound. We tried no larger one, since the index of doubts takes the square of their number. And a finding that comes 4,096 checkpoints late may leave nothing to offer, where retention has usually deleted the older ones too. Nor can `lift-halt` trust so old a one: `TestKnownBugAnOperatorCannotTrustAForgottenCheckpoint`. That needs it read back from the ledger, which we have not tried.
 
 The others bound no history:
 

@@ -409,8 +409,14 @@ func TestATaintWithoutAFirstBadStepShowsInTheMetricsAndTheStatus(t *testing.T) {
 
 func TestWhatIsFoundInAMovedRunReachesThoseThatBeganFromItBefore(t *testing.T) {
 	t.Parallel()
-	for _, how := range []string{"moved", "renamed", "claimed", "claimed and gone", "proved"} {
-		c := startCluster(t, 1)
+	for _, how := range []string{"moved", "moved by old workers", "renamed", "claimed", "claimed and gone", "proved"} {
+		var c *cluster
+		if how == "claimed and gone" || how == "moved" {
+			c = startSecureCluster(t, 1)
+			c.service = c.as("reader-bo")
+		} else {
+			c = startCluster(t, 1)
+		}
 		c.certify("first", 20, pb.Grade_screened)
 		if how == "proved" {
 			c.certify("first", 30, pb.Grade_clean)
@@ -418,6 +424,8 @@ func TestWhatIsFoundInAMovedRunReachesThoseThatBeganFromItBefore(t *testing.T) {
 		former := c.job("first").Membership
 		if strings.HasPrefix(how, "claimed") { // An outsider has the first run's key, which is no secret, but not its token.
 			former = &pb.Membership{Folder: former.Folder, Token: []byte("guess")}
+		} else if how == "moved by old workers" {
+			former = &pb.Membership{}
 		}
 		c.certifyHeir("next", "first", lineageAt(20, pb.Grade_screened), pb.Grade_screened, former)
 		old, place := c.job("first").Membership.Folder, c.job("next").Membership.Folder
@@ -434,7 +442,7 @@ func TestWhatIsFoundInAMovedRunReachesThoseThatBeganFromItBefore(t *testing.T) {
 		dissent.GetReport().Dissent = &pb.Point{Attempt: 1, Step: 15}
 		c.write(dissent)
 		c.drain()
-		if how == "moved" || how == "renamed" {
+		if strings.HasPrefix(how, "moved") || how == "renamed" {
 			expect(t, "resume --accept screened heir"+c.service, exitFinding, "no longer trusts")
 			c.certify("next", 20, pb.Grade_clean)
 		}

@@ -182,3 +182,15 @@ func TestATaintReachesThroughMoreAttemptsThanAreTraced(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownBugAnOperatorCannotTrustAForgottenCheckpoint(t *testing.T) {
+	bothSides(t, maxCheckpoints, func(s *session, count uint32) {
+		s.record(count, func(step uint32) *pb.Entry { return certificateAt(pb.Grade_clean, 1, step) })
+		s.send(miss("h2w0", 1, count+1)...)
+		if trusted := s.mayTrust("/saved/1-1"); count > maxCheckpoints {
+			stillOpen(t, !trusted)
+		} else if !trusted {
+			s.Error("nor can one that is listed")
+		}
+	})
+}

@@ -229,8 +229,8 @@ func (rd *reading) underLaterNames(o *pb.Origin, former *run, folder *notes.Fold
 	return states, refutedInCopy
 }
 
-// isLabelledAs is for a move that an earlier release recorded, with no proof. A folder must bear it out: the origin's
-// own, unless that is gone.
+// isLabelledAs is for a move with no proof: an earlier release recorded it, or there is no TLS, and anyone could put
+// a run in doubt anyway. A folder must bear it out: the origin's own, unless that is gone.
 func (rd *reading) isLabelledAs(next *run, o *pb.Origin, folder *notes.Folder) bool {
 	if folder == nil {
 		folder = rd.read(&pb.Origin{Folder: next.describe().Folder, Key: o.Key})
@@ -242,7 +242,7 @@ func (s *server) findSuccessors() map[string][]successor {
 	found := map[string][]successor{}
 	for _, r := range s.recordedRuns() {
 		for _, o := range r.origins() {
-			if o.GetSameMembers() || o.SameMembers == nil && o.Folder == "" {
+			if o.GetSameMembers() || o.Folder == "" && (o.SameMembers == nil || s.Credential == nil) {
 				found[o.Run] = append(found[o.Run], successor{r, o})
 			}
 		}

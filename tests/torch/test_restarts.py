@@ -120,7 +120,8 @@ def test_a_restart_does_not_outrun_the_evidence_even_if_the_script_names_a_path(
 def test_nor_does_it_go_on_from_a_faulty_chips_steps_unless_that_is_accepted(job):
     begins_at(job, 7)
     RunFolder(job.root / "out" / "replayaudit").note_doubtful(1, 1)
-    assert "replayaudit verify" in begins_at(job, 7)
+    refusal = begins_at(job, 7)
+    assert "DOUBTFUL" in refusal and "No proof can pass" in refusal  # It has one device.
     job.prepare = partial(ask_for, job.root / "out" / "step-4")
     assert "step-4 is doubtful" in begins_at(job, 8)
     assert begins_at(job, 8, **DOUBTFUL) == 4
