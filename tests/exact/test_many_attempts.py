@@ -98,3 +98,9 @@ def test_an_exact_job_lists_its_chips_only_while_its_run_has_a_suspect(tmp_path)
     RunFolder(tmp_path / "r").note_suspect("a former pod")
     run = Run(tmp_path, workers_per_host=1, resume=tmp_path / "r" / "attempt-1-step-4")
     assert len({each.sender.host for each in run.evidence if each.launch.chips}) == 4
+
+
+def test_an_exact_job_lists_the_chips_that_send_no_report(tmp_path):
+    """Another run's suspect may be among them, under a new host name."""
+    run = Run(tmp_path, workers_per_host=2)
+    assert len({each.sender.host for each in run.evidence if each.launch.chips}) == 4
