@@ -181,7 +181,9 @@ def test_a_thread_that_writes_just_outside_the_update_names_nobody(tmp_path, wra
 def notes_a_waiting_thread(_rank, _coordinator, wait, on_cpu):
     """The thread is asleep in the kernel before and after."""
     read = os.pipe()[0]
-    target = threading.Event().wait if wait == "event" else lambda: os.read(read, 1)
+    if wait == "event, on a coarse clock":
+        time.thread_time_ns = lambda: 10**7
+    target = threading.Event().wait if "event" in wait else lambda: os.read(read, 1)
     thread = threading.Thread(target=target, daemon=True)
     thread.start()
     clock, was = time.pthread_getcpuclockid(thread.ident), None
@@ -195,7 +197,12 @@ def notes_a_waiting_thread(_rank, _coordinator, wait, on_cpu):
 
 @pytest.mark.parametrize(
     ("wait", "on_cpu", "counts"),
-    [("event", True, False), ("event", False, True), ("a read into memory", True, True)],
+    [
+        ("event", True, False),
+        ("event", False, True),
+        ("a read into memory", True, True),
+        ("event, on a coarse clock", True, True),
+    ],
 )
 def test_a_thread_counts_if_something_may_be_writing_for_it(wait, on_cpu, counts):
     assert on_ranks(1, notes_a_waiting_thread, wait, on_cpu) == [counts]

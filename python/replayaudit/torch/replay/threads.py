@@ -98,6 +98,8 @@ def _idle_among(threads: list[threading.Thread]) -> dict[threading.Thread, int]:
 
     One that waits elsewhere, as in a collective or a read, has others writing for it.
     """
+    if not threads or len({time.thread_time_ns() for _ in range(4)}) < 4:
+        return {}  # A clock that only ticks, as gVisor's does, would miss a short run.
     clocks = {each: clock for each in threads if (clock := _cpu_time_ns(each))}
     stacks, idle = other_stacks() if clocks else {}, {}
     for each, clock in clocks.items():
