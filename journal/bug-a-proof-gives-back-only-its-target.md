@@ -8,4 +8,4 @@
 
 **Test.** `test_a_proof_gives_back_the_sound_checkpoints_on_its_way`, and `test_a_fault_after_an_inexact_restart_withdraws_only_its_own_steps`.
 
-**Cost.** After a dissent, those steps run once more, and each such checkpoint gets a clean copy. A verifier that no command started still gives back only its target, and of two saves of one step only one is given back.
+**Cost.** After a dissent, those steps run once more, and each such checkpoint gets a clean copy. A verifier that no command started still gives back only its target.

@@ -319,6 +319,10 @@ func (v verifier) try(ctx context.Context, target *api.CheckpointStatus) (*api.C
 	}
 	for _, c := range run.Usable() {
 		if c.Attempt == target.Attempt && c.Step == target.Step {
+			if target.Withdrawn && !proof.IsCopyOf(c, target) { // Only its own proof gives it back.
+				run.PassedOver = append(slices.Clone(run.PassedOver), filepath.Base(filepath.Dir(c.Path)))
+				continue
+			}
 			run.GiveBack(c) // The command that proved it may have been killed.
 			fmt.Fprintf(v.q.err, "The checkpoint at %s is clean already.\n", describeStep(c))
 			return c, nil

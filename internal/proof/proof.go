@@ -120,7 +120,7 @@ func (r Run) FirstToProve(target *api.CheckpointStatus) *api.CheckpointStatus {
 		// After a repair there may be none. A loop's needs only its step logs, so it may have been pruned.
 		own := fmt.Sprintf("attempt-%d-step-%d", from.Attempt, from.Step)
 		provable := func(c *api.CheckpointStatus) bool {
-			return there(c) && (c.Available || c.Removed && c.Grade != pb.Grade_tainted && filepath.Base(c.Path) == own)
+			return there(c) && (c.Available || c.Withdrawn && r.isOnDisk(c) || c.Removed && c.Grade != pb.Grade_tainted && filepath.Base(c.Path) == own)
 		}
 		if i := slices.IndexFunc(r.Checkpoints, provable); i >= 0 {
 			target = r.Checkpoints[i]
@@ -133,14 +133,23 @@ func (r Run) FirstToProve(target *api.CheckpointStatus) *api.CheckpointStatus {
 func (r Run) WithdrawnBefore(heir *api.CheckpointStatus, since uint32) []*api.CheckpointStatus {
 	usable := r.Usable()
 	return slices.DeleteFunc(slices.Clone(r.Checkpoints), func(c *api.CheckpointStatus) bool {
-		isItsCopy := func(other *api.CheckpointStatus) bool { return other.Attempt == c.Attempt && other.Step == c.Step }
-		if !c.Withdrawn || c.Step <= since || !r.ledTo(name{int(c.Attempt), int(c.Step), 1}, heir) || slices.ContainsFunc(usable, isItsCopy) {
-			return true
-		}
-		_, err := os.Stat(c.Path)
-		newest := slices.IndexFunc(r.Checkpoints, func(other *api.CheckpointStatus) bool { return other.Path == c.Path })
-		return err != nil || r.Checkpoints[newest] != c
+		isItsCopy := func(other *api.CheckpointStatus) bool { return IsCopyOf(other, c) }
+		return !c.Withdrawn || c.Step <= since || !r.ledTo(name{int(c.Attempt), int(c.Step), 1}, heir) ||
+			slices.ContainsFunc(usable, isItsCopy) || !r.isOnDisk(c)
 	})
+}
+
+// isOnDisk reports whether a checkpoint has been neither deleted nor written over.
+func (r Run) isOnDisk(c *api.CheckpointStatus) bool {
+	_, err := os.Stat(c.Path)
+	newest := slices.IndexFunc(r.Checkpoints, func(other *api.CheckpointStatus) bool { return other.Path == c.Path })
+	return err == nil && r.Checkpoints[newest] == c
+}
+
+// IsCopyOf reports whether a proof's copy is of that very checkpoint. A framework may save one step under two names.
+func IsCopyOf(copied, c *api.CheckpointStatus) bool {
+	base := filepath.Base(copied.Path)
+	return copied.Attempt == c.Attempt && copied.Step == c.Step && (parse(base) != name{} || base == filepath.Base(c.Path))
 }
 
 // ProvedBefore returns the step of the last clean copy that led to heir, and is of an earlier step.

@@ -12,6 +12,7 @@ ONE_NAME = SAVES_LAST | {
     "save_top_k=-1": "save_top_k=0, every_n_train_steps=2",
     "CSVLogger(sys.argv[1])": "False",
 }
+OTHER_DATA = "TEXT.unfold(0, 16, int(os.environ.get('STRIDE', 3)))"
 
 
 @pytest.fixture
@@ -79,3 +80,14 @@ def test_a_fault_after_a_restart_within_an_epoch_is_withdrawn_from_its_step(tmp_
     [moved] = out.glob("checkpoints/*/step-1-*/*.ckpt")  # A restart saves under that name again.
     assert verifier(job, out, moved, "1") == ""
     assert "from step 3 are withdrawn" in verifier(job, out, last, "1")
+
+
+def test_a_proof_gives_back_both_saves_of_one_step(tmp_path, service, out):
+    edits = ONE_NAME | {"save_top_k=-1": "save_top_k=1", "TEXT.unfold(0, 16, 3)": OTHER_DATA}
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=2)
+    assert job.train(out, EPOCHS="1")[0].error == ""
+    last, job.env["STRIDE"] = out / "checkpoints/last.ckpt", "2"
+    assert "are withdrawn" in verifier(job, out, last, "1")
+    del job.env["STRIDE"]
+    verify_by_command(service, job.run, last, lambda target: verifier(job, out, target, "1"))
+    assert job.grades == {"last.ckpt": "clean", "epoch=0-step=2.ckpt": "clean"}

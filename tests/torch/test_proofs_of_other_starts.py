@@ -3,7 +3,8 @@
 import pytest
 
 from tests.support.framework_jobs import EXAMPLES, Job, edited
-from tests.torch.test_trainer_epochs import EDITS, prove, train, with_lines
+from tests.support.proofs import verify_by_command
+from tests.torch.test_trainer_epochs import DRAWS, EDITS, prove, train, with_lines
 
 GO_ON = {"REPLAYAUDIT_RESUME": "recommended"}
 
@@ -49,3 +50,17 @@ def test_a_second_phase_in_another_folder_is_proved(job):
     with_lines(job, f"Trainer(trainer.model, {phase}, None, texts).train()\ntrainer.train()")
     assert train(job, given := {"max_steps": 2, "save_steps": 1}) == ""
     assert [prove(job, given, step) for step in (1, 2)] == ["clean", "clean"]
+
+
+def test_a_retry_gives_back_what_was_withdrawn_before_the_restart_too(job):
+    """The restart has other dropout than an unbroken job, so the proof must begin again there."""
+    with_lines(job, DRAWS + "trainer.train()")
+    given = {"save_steps": 1, "max_steps": 4}
+    assert train(job, given | {"max_steps": 3}) == train(job, given, **GO_ON) == ""
+    assert "from step 1 are withdrawn" in prove(job, given | {"max_steps": 3}, 3, DRAWS="1")
+
+    def verifier(target):
+        return train(job, given, REPLAYAUDIT_VERIFY=target, REPLAYAUDIT_HOST="v{rank}")
+
+    ends = verify_by_command(job.service, job.run, job.root / "out/checkpoint-4", verifier)
+    assert "The job restarted here" in ends[0] and job.grades["checkpoint-1"] == "clean", ends
