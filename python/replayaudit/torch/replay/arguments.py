@@ -31,13 +31,16 @@ _TOTAL, _WARM_UP = "num_training_steps", "num_warmup_steps"
 
 @dataclass(frozen=True)
 class Plan:
-    """What a job was told, as far as its loop or its framework knows."""
+    """What a job was told, as far as its loop or its framework knows.
 
-    #: Its limits, such as {"max_steps": 100}.
+    Attributes:
+        length: Its limits, such as {"max_steps": 100}.
+        schedulers: Its schedulers. Any other object among them is ignored.
+        options: Those that change its steps in other ways, such as the size of a batch.
+    """
+
     length: Mapping[str, Any] = field(default_factory=dict)
-    #: Its schedulers, and any other objects.
     schedulers: Sequence[Any] = ()
-    #: The options that change its steps in other ways, such as the size of a batch.
     options: Mapping[str, Any] = field(default_factory=dict)
 
 
