@@ -82,7 +82,9 @@ class Run:
         return {c["step"]: c["path"] for c in self.checkpoints() if c["grade"] == "clean"}
 
     def withdrawn(self) -> set[int]:
-        return {each["step"] for each in self.checkpoints() if each.get("withdrawn")}
+        """It leaves out the saves that have been replaced or pruned."""
+        kept = {each["path"]: each for each in self.checkpoints() if os.path.exists(each["path"])}
+        return {each["step"] for each in kept.values() if each.get("withdrawn")}
 
     def suspects(self) -> list[str]:
         """It also asserts that no case is open, and nothing tainted."""

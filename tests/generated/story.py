@@ -78,7 +78,7 @@ class Story:
         assert not first.first_difference(self._unbroken), "the audit changes the bits"
         newest, path = max(run.saves().items())
         second = self._restart(run, newest, path)
-        if not self._is_unbroken(second) and not self._lightning_may_differ(newest):
+        if not self._is_unbroken(second) and not self._may_lose_its_position():
             # `Trainer` itself may skip or repeat a draw, as that of an evaluation.
             assert self._options["kind"] == "trainer", "a restart has other bits"
             self._outcome.detours.add("a restart has other bits, as it has without the audit")
@@ -95,19 +95,22 @@ class Story:
         """Does as a refusal says, where the documents foretell one."""
         launch = run.launch(**env)
         ways_on = {"REPLAYAUDIT_RESUME": path, "REPLAYAUDIT_CHECK_DATA": "0"}
-        for variable, value in ways_on.items() if self._lightning_may_differ(step) else ():
+        for variable, value in ways_on.items() if self._may_lose_its_position() else ():
             if variable in launch.error:
-                self._outcome.detours.add(f"Lightning restarts within an epoch, by {variable}")
+                self._outcome.detours.add(f"a restart of {self._options['kind']} needs {variable}")
                 launch = run.launch(**(env := env | {variable: value}))
         assert not launch.error, f"a restart from {path} ends with {launch.error}"
         assert min(launch.bits) == step + 1, f"a restart from {path} takes steps {[*launch.bits]}"
         return launch
 
-    def _lightning_may_differ(self, step: int) -> bool:
-        """Whether it saved that step before the end of an epoch's last validation."""
+    def _may_lose_its_position(self) -> bool:
+        """Lightning may, before the end of an epoch's last validation.
+
+        So does a DeepSpeed script that draws its batch before the step restores the generator.
+        """
         options = self._options
         if options["kind"] != "lightning":
-            return False
+            return (options["kind"], options["loader"]) == ("deepspeed", "random")
         if "steps" in options["save"]:
             return True
         return options["evaluate"] == "twice an epoch" and options["save"] != "epoch's end"

@@ -23,6 +23,7 @@ repaired-suspects   the suspicions that the service has said are repaired
 open-claims/        disputed claims whose cases are not yet decided
 evidence/           the calls that chips were convicted for
 spools/             evidence that did not fit in a host's own spool
+inputs/, scripts-spool   what a verifier needs in order to start as the run did
 verifying           the path of the checkpoint that `replayaudit verify` is proving
 moves/              the hosts that have reported a checkpoint's move in mid-step
 saves-in            the folders for a framework's checkpoints, which tell experiments apart

@@ -1,0 +1,23 @@
+"""One generated job of each kind. `make generated-jobs` runs many more."""
+
+from itertools import islice
+
+import pytest
+
+from tests.generated.options import CHOICES, drawn
+from tests.generated.run import Run
+from tests.generated.story import Story
+
+JOBS = {each["kind"]: each | {"ranks": 2} for each in islice(drawn(1), len(CHOICES))}
+
+
+@pytest.mark.parametrize("kind", JOBS)
+def test_a_generated_job_is_proved_and_its_fault_withdrawn(tmp_path, service, kind):
+    assert Story(tmp_path, service, JOBS[kind]).check().refusals == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the generator is restored later")
+def test_a_deepspeed_script_that_draws_its_batches_restarts_as_it_is(tmp_path, service):
+    run = Run(tmp_path, service, JOBS["deepspeed"] | {"loader": "random"})
+    run.launch(KILL_AFTER="1")
+    assert run.launch().error == ""
