@@ -36,6 +36,9 @@ The address holds a secret. Whoever has it can read and change the job's ledger 
 		if !embedded.Exists(folder) {
 			return exitError{exitUnknownRun, fmt.Errorf("%s holds no job with a service of its own; for a shared service, browse to any of its nodes", folder)}
 		}
+		if err := formerService(folder); err != nil {
+			return err
+		}
 		slog.SetLogLoggerLevel(slog.LevelError)
 		access, err := embedded.Reach(ctx, folder, 5*time.Second, cmd.ErrOrStderr())
 		if err != nil {
@@ -52,6 +55,10 @@ The address holds a secret. Whoever has it can read and change the job's ledger 
 		}
 		service, path := embedded.Proxy(folder)
 		proxy := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if err := formerService(folder); err != nil { // The run may move while the page is open.
+				http.Error(w, err.Error(), http.StatusServiceUnavailable)
+				return
+			}
 			w.Header().Set("Replayaudit-Folder", url.PathEscape(whole)) // for the commands that the page suggests
 			service.ServeHTTP(w, r)
 		})

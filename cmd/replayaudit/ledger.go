@@ -53,18 +53,21 @@ func ledgerDir(data string) string { return filepath.Join(data, "ledger") }
 func anyNodeFlag(cmd *cobra.Command) func(try func(*ledger.Remote) error) error {
 	service := serviceAddresses(cmd)
 	return func(try func(*ledger.Remote) error) (err error) {
+		var denied error
 		var all []error // Under TLS a node that waits for the others says only why.
 		for address := range strings.SplitSeq(service(), ",") {
 			var node *ledger.Remote
 			if node, err = ledger.NewRemote(strings.TrimSpace(address), ownCredential); err == nil {
 				err = try(node)
 			}
-			if !errors.Is(err, ledger.ErrUnavailable) {
+			if errors.Is(err, ledger.ErrDenied) {
+				denied = err
+			} else if !errors.Is(err, ledger.ErrUnavailable) {
 				return err
 			}
 			all = append(all, fmt.Errorf("%s: %w", address, err))
 		}
-		return fmt.Errorf("no node in --service can answer:\n%w", errors.Join(all...))
+		return cmp.Or(denied, fmt.Errorf("no node in --service can answer:\n%w", errors.Join(all...)))
 	}
 }
 

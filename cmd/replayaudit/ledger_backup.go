@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -31,7 +32,11 @@ instead, which may be behind the cluster; from a damaged disk it saves the entri
 	// cluster cannot start. Gain not measured; no journal entry.
 	anyNode, data := anyNodeFlag(cmd), cmd.Flags().String("data", "", "the --data folder of a stopped node")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		partial, err := os.CreateTemp(filepath.Dir(args[0]), ".backup-")
+		file, err := followLinks(args[0])
+		if err != nil {
+			return err
+		}
+		partial, err := os.CreateTemp(filepath.Dir(file), ".backup-")
 		if err != nil {
 			return err
 		}
@@ -68,7 +73,7 @@ instead, which may be behind the cluster; from a damaged disk it saves the entri
 				args[0], count(len(lacked), "stream"))}
 		}
 		if err = cmp.Or(err, partial.Sync()); err == nil {
-			err = renameDurably(partial.Name(), args[0])
+			err = renameDurably(partial.Name(), file)
 		}
 		if err == nil {
 			fmt.Fprintf(cmd.OutOrStdout(), "Saved %s to %s.\n", count(entries, "record"), args[0])
@@ -76,6 +81,26 @@ instead, which may be behind the cluster; from a damaged disk it saves the entri
 		return cmp.Or(err, damage)
 	}
 	return cmd
+}
+
+// followLinks returns the file that a write to path would reach, which need not exist.
+func followLinks(path string) (string, error) {
+	for range 40 { // as Linux does
+		dir, name := filepath.Split(path)
+		dir, err := filepath.EvalSymlinks(cmp.Or(dir, "."))
+		if err != nil {
+			return "", err
+		}
+		file := filepath.Join(dir, name)
+		if path, err = os.Readlink(file); errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EINVAL) {
+			return file, nil
+		} else if err != nil {
+			return "", err
+		} else if !filepath.IsAbs(path) {
+			path = dir + "/" + path
+		}
+	}
+	return "", &fs.PathError{Op: "open", Path: path, Err: syscall.ELOOP}
 }
 
 // lastEntries returns the head of each stream of an earlier backup, which may be cut short. A head's hash

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -85,5 +86,24 @@ func TestAPrologThatCannotTellPassesTheHostAndLogsAnError(t *testing.T) {
 	logged, err := prolog.Output()
 	if err != nil || !regexp.MustCompile(`daemon.err .* h2 takes job 7 unchecked: .*mislaid`).Match(logged) {
 		t.Errorf("it ends with %v, and logs %q", err, logged)
+	}
+}
+
+func TestThePrologReadsItsFileAsSystemdDoes(t *testing.T) {
+	t.Parallel()
+	c, bin, self := startCluster(t, 1), t.TempDir(), command()
+	c.write(fixture.Inquest("run", 25, 2)...)
+	c.awaitVerdict(0, "run")
+	fixture.Must(t, os.Symlink(self.Path, filepath.Join(bin, "replayaudit")))
+	for _, value := range []string{"@, @", ` "@" `, "'@'", "@,\\\n@"} {
+		lines := "; the site's nodes (all of them)\nSERVE_FLAGS=--name n0\n REPLAYAUDIT_SERVICE=" + strings.ReplaceAll(value, "@", c.addresses[0])
+		fixture.Must(t, os.WriteFile(filepath.Join(bin, "env"), []byte(lines), 0o600))
+		for host, wanted := range map[string]int{"h2": 1, "h1": 0} {
+			prolog := exec.Command(inRepository(t, "deploy/hooks/slurm-prolog.sh"))
+			prolog.Env = append(self.Env, "PATH="+bin, "REPLAYAUDIT_ENV="+filepath.Join(bin, "env"), "REPLAYAUDIT_SERVICE=unset", "SLURMD_NODENAME="+host)
+			if said, _ := prolog.CombinedOutput(); prolog.ProcessState.ExitCode() != wanted {
+				t.Errorf("with %q it exits with %d for %s: %s", value, prolog.ProcessState.ExitCode(), host, said)
+			}
+		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -40,7 +41,7 @@ const exitCodesHelp = `
   2  bad usage, or several runs have that name
   3  no node of the service answered
   4  the service does not know the run
-  5  the answer was printed, but is stale: no node could reach a majority`
+  5  the answer was printed, but is stale: no node could reach a majority, or the run has left that service`
 
 const runHelp = `
 
@@ -117,9 +118,27 @@ func addQuery(cmd *cobra.Command, run func(ctx context.Context, q *query, args [
 				return err
 			}
 		}
-		return run(cmd.Context(), q, args)
+		err = run(cmd.Context(), q, args)
+		if q.ownService != "" && !cmd.Flags().Changed("service") && slices.Contains(reportsOnARun, cmd.Name()) {
+			return cmp.Or(formerService(q.ownService), err)
+		}
+		return err
 	}
 	root.AddCommand(cmd)
+}
+
+// reportsOnARun are the commands that only say how a run stands. resume has a refusal of its own.
+var reportsOnARun = []string{"status", "verdicts", "checkpoints"}
+
+// formerService returns an error unless a folder's own service is still that of its run.
+func formerService(folder string) error {
+	if left, err := notes.LeftOwnService(folder); err != nil {
+		return exitError{exitStale, fmt.Errorf("cannot tell whether the run has gone on under a shared service: %w", err)}
+	} else if left {
+		return exitError{exitStale, errors.New("the run has gone on under a shared service, so its own is out of date; " +
+			"set REPLAYAUDIT_SERVICE, or browse to one of that service's nodes")}
+	}
+	return nil
 }
 
 // isUnknownTo reports whether a shared service is sure not to know the run in a folder, which has not left its own.

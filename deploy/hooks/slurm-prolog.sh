@@ -2,8 +2,16 @@
 # For Prolog= in slurm.conf: a failure drains this host and requeues the job. Only a naming or a lone
 # suspect fails it, so that a service which is away cannot drain the fleet. Slurm gives a prolog no PATH.
 # Slurm holds the requeued job, unless SchedulerParameters has nohold_on_prolog_fail.
-set -a
-eval "$(command -p tr -d '\r' <"${REPLAYAUDIT_ENV:-/etc/replayaudit/env}")"
+
+# The file is systemd's, not a script: drop comments, join continued lines, and strip spaces and quotes.
+settings=$(command -p tr -d '\r' <"${REPLAYAUDIT_ENV:-/etc/replayaudit/env}" | command -p sed -E -n \
+    -e '/^[[:space:]]*[#;]/d' -e :join -e '/\\$/{N;s/\\\n//;bjoin' -e '}' \
+    -e "s/=[[:space:]]*(\"([^\"]*)\"|'([^']*)')/=\\2\\3/" -e 's/[[:space:]]+(#.*)?$//' \
+    -e 's/^[[:space:]]*(export +)?([A-Za-z_][A-Za-z0-9_]*)[[:space:]]*=[[:space:]]*/\2=/p')
+set -f
+IFS='
+'
+for setting in $settings; do command export "${setting?}"; done
 PATH=$PATH:/usr/local/bin
 answer=$(replayaudit check "$SLURMD_NODENAME" --host --timeout 8s 2>&1)
 code=$?

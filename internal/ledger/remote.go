@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -136,6 +137,9 @@ type refusal struct {
 
 func (r refusal) Error() string { return r.text }
 
+// ErrDenied says that a node refuses the caller. Another may not, if this one has missed a revocation.
+var ErrDenied = errors.New("ledger: denied")
+
 func (r refusal) Is(target error) bool {
-	return target == ErrUnavailable && r.code == http.StatusServiceUnavailable
+	return target == ErrUnavailable && r.code == http.StatusServiceUnavailable || target == ErrDenied && r.code == http.StatusForbidden
 }

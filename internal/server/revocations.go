@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -68,6 +69,7 @@ func (s *server) Revoke(ctx context.Context, request *api.RevokeRequest) (*api.R
 	holder, err := credential.ParseIdentity(request.Holder)
 	caller, secure := credential.Caller(ctx)
 	nodes, began := s.ledger.Status().Members, time.Now()
+	refused, silent := s.nodesRefused(ctx, nodes, holder, request.Keep)
 	switch {
 	case err != nil:
 		return nil, invalid(err)
@@ -80,7 +82,7 @@ func (s *server) Revoke(ctx context.Context, request *api.RevokeRequest) (*api.R
 	case holder.Role == credential.Node && request.Keep == "" && slices.ContainsFunc(nodes, func(n ledger.Peer) bool { return n.Name == holder.Name }):
 		// Raft would go on sending it the ledger, and counting it towards a majority.
 		return nil, invalid(fmt.Errorf("%s is a node of the cluster; take it out first with 'replayaudit ledger remove'", holder.Name))
-	case holder.Role == credential.Node && s.shutsNodesOut(ctx, nodes, holder, request.Keep):
+	case refused > 1 || refused == 1 && request.Keep == "": // If another key is kept, one node may be refused until it has that.
 		return nil, invalid(fmt.Errorf("the cluster's nodes use %s, and would refuse each other; first restart them with a credential of another name", holder))
 	case holder == s.Credential.Identity && request.Keep != s.Credential.Fingerprint() && len(nodes) > 1:
 		// The others would hang up on this node before they could confirm it.
@@ -88,6 +90,9 @@ func (s *server) Revoke(ctx context.Context, request *api.RevokeRequest) (*api.R
 	}
 	if stale, err := s.barrier(ctx); stale || err != nil {
 		return nil, unavailable("a revocation cannot be recorded now: %s", s.problem())
+	}
+	if refused > 0 && len(silent) > 0 && len(nodes)-refused-len(silent) <= len(nodes)/2 {
+		return nil, invalid(fmt.Errorf("that would leave no majority, with no answer from %s; first bring that back, or use 'replayaudit ledger remove'", strings.Join(silent, ", ")))
 	}
 	after := s.revocations.end()
 	entry := &api.Revocation{Holder: request.Holder, Keep: request.Keep, Note: request.Note, Operator: caller.Name, Time: timestamppb.Now()}
@@ -110,32 +115,31 @@ func Keeping(c *credential.Credential) (ledger.Addition, error) {
 	return ledger.Addition{Stream: revocationsStream, Data: data}, err
 }
 
-// shutsNodesOut reports whether a revocation would refuse the credential of this node, or of others that answer.
-// Nodes may share one, and its name need not be theirs. If another is kept, one node may be refused until it has that.
-func (s *server) shutsNodesOut(ctx context.Context, nodes []ledger.Peer, holder credential.Identity, keep string) bool {
+// nodesRefused counts the nodes whose credential a revocation would refuse, and names those that do not answer.
+// Nodes may share one, and its name need not be theirs.
+func (s *server) nodesRefused(ctx context.Context, nodes []ledger.Peer, holder credential.Identity, keep string) (int, []string) {
+	if s.Credential == nil || holder.Role != credential.Node {
+		return 0, nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
 	var refused atomic.Int32
-	count := func(identity credential.Identity, fingerprint string) {
+	silent := awaitNodes(ctx, nodes, func(node ledger.Peer) (bool, error) {
+		identity, fingerprint := s.Credential.Identity, s.Credential.Fingerprint()
+		if node.Name != s.ledger.Status().Name {
+			conn, err := (&tls.Dialer{Config: s.Credential.Client()}).DialContext(ctx, "tcp", node.Addr)
+			if err != nil {
+				return false, err
+			}
+			defer conn.Close()
+			identity, fingerprint = credential.OtherEnd(conn.(*tls.Conn).ConnectionState())
+		}
 		if identity == holder && fingerprint != keep {
 			refused.Add(1)
 		}
-	}
-	count(s.Credential.Identity, s.Credential.Fingerprint())
-	var asking sync.WaitGroup
-	for _, node := range nodes {
-		if node.Name == s.ledger.Status().Name {
-			continue
-		}
-		asking.Go(func() {
-			if conn, err := (&tls.Dialer{Config: s.Credential.Client()}).DialContext(ctx, "tcp", node.Addr); err == nil {
-				defer conn.Close()
-				count(credential.OtherEnd(conn.(*tls.Conn).ConnectionState()))
-			}
-		})
-	}
-	asking.Wait()
-	return refused.Load() > 1 || refused.Load() == 1 && keep == ""
+		return true, nil
+	})
+	return int(refused.Load()), silent
 }
 
 // isNewRevocation reports whether a request is to be recorded. A command that is given again is, though it changes

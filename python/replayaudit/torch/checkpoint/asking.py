@@ -28,6 +28,8 @@ def run(
         if not service:
             return None
         command += "--service", service
+    elif arguments[0] == "checkpoints" and os.path.exists(f"{settings.folder}/service/spools"):
+        command += "--service", os.path.abspath(settings.folder)  # It may be returning to its own.
     try:
         return subprocess.run(command, capture_output=True, text=True, timeout=_COMMAND_LIMIT_S)
     except (OSError, subprocess.TimeoutExpired) as error:

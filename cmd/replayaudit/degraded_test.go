@@ -1,0 +1,44 @@
+package main
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/replayaudit/replayaudit/internal/fixture"
+)
+
+func TestANodesKeyIsNotReplacedIfThatLeavesNoMajority(t *testing.T) {
+	t.Parallel()
+	c := startSecureCluster(t, 3)
+	kill(c.nodes[2])
+	expect(t, "revoke node-n1 --note new --timeout 1m --keep "+c.reissue("node-n1")+c.as("operator-ana"), exitUsage, "no majority", "n2")
+	expect(t, "revoke --timeout 1m"+c.as("operator-ana"), 0, "No credential")
+	expect(t, "revoke node-n2 --note new --timeout 1m --keep "+c.reissue("node-n2")+c.as("operator-ana"), exitFinding, "is revoked")
+}
+
+func TestABackupPassesANodeThatDoesNotKnowTheNewKey(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	behind := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "that key is revoked", http.StatusForbidden)
+	}))
+	defer behind.Close()
+	verify := "ledger verify --service " + behind.Listener.Addr().String()
+	expect(t, verify+","+c.addresses[0], 0, "The chains hold")
+	expect(t, verify, exitUsage, "revoked")
+}
+
+func TestABackupGoesWhereItsLinkLeads(t *testing.T) {
+	t.Parallel()
+	c, dir := startCluster(t, 1), t.TempDir()
+	fixture.Must(t, os.Symlink("target", filepath.Join(dir, "link")))
+	for range 2 { // At first the target is not there.
+		expect(t, "ledger backup "+filepath.Join(dir, "link")+c.service, 0)
+		expect(t, "ledger verify "+filepath.Join(dir, "target"), 0)
+	}
+	_, err := os.Readlink(filepath.Join(dir, "link"))
+	fixture.Must(t, err)
+}
