@@ -30,4 +30,4 @@ So the documents promise no such safety: a job's hosts must trust each other.
 
 **Cost.** A reproducer of any other operator, such as attention, needs `--compile` for both commands.
 
-**Now listed under [security](../docs/security.md#limits),** with its test. It is an attack by one of the job's own hosts, which is outside the fault model.
+**Listed in the README's known issues, and under [security](../docs/security.md#limits),** with its test. It is an attack by one of the job's own hosts, which is outside the fault model.

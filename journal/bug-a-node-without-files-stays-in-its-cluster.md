@@ -8,7 +8,7 @@
 
 **Fix.** A node of a cluster also looks in each round of `maintain`, about once a second. If its log is gone it stops its member and says why. It joins again once the log is back, or after a restart. If the log was replaced, only a restart will do.
 
-It does not ask to be admitted at once, as it does after damage: if the storage of all nodes were away, they would begin an empty ledger. A follower can still acknowledge until its next look, which is like losing its disk a second later.
+It does not ask to be admitted at once, as it does after damage: if the storage of all nodes were away, they would begin an empty ledger. A follower could still acknowledge until its next look, which [a later fix](bug-nodes-acknowledge-without-their-databases.md) ended.
 
 **Test.** `TestANodeLeavesItsClusterWhileItsLogIsAway` in `internal/ledger`.
 

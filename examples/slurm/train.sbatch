@@ -21,7 +21,8 @@ fi
 
 # Put your own training command here. Its workers must call each host what Slurm calls it.
 export COORDINATOR=${COORDINATOR:-$(scontrol show hostnames | head -1):7400} SPOOL=${SPOOL:-/var/lib/replayaudit-spool}
-srun bash -c 'exec python -m replayaudit.standin job.json --host "$SLURMD_NODENAME" --slot "$SLURM_NODEID" --pack \
+# --wait ends the tasks that a dead one leaves waiting. --kill-on-bad-exit would cut their rescue short.
+srun --wait=300 bash -c 'exec python -m replayaudit.standin job.json --host "$SLURMD_NODENAME" --slot "$SLURM_NODEID" --pack \
     --spool "${SPOOL//%n/$SLURMD_NODENAME}" --coordinator "$COORDINATOR" "$@"' - ${resume:+--resume "$resume"} "$@" && exit
 
 # The verdict and the drain take a few seconds. A job that failed for another reason stays failed.
