@@ -16,11 +16,9 @@ import (
 )
 
 const (
-	// pinsWait is how long a reply waits for new pins before it carries the old ones. Old pins are safe,
-	// because retention also keeps everything newer than `certified`.
 	pinsFreshFor = 200 * time.Millisecond
-	// A reply waits this long for new pins, and then carries the old ones. Old pins are safe:
-	// retention also keeps everything newer than `certified`.
+	// A reply waits this long for new pins, and then carries the old ones. Those of this term are safe:
+	// no agent has newer ones, and retention also keeps everything newer than `certified`.
 	pinsWait = 20 * time.Millisecond
 	// If the leader cannot see a run's files, one agent checks them. Another takes over once that agent has
 	// been silent for checkerTimeout, or cannot see them either.
@@ -37,7 +35,8 @@ const (
 type pins struct {
 	refreshing  bool
 	refreshedAt time.Time
-	seq         uint64 // the length of the run's stream at that time
+	seq         uint64  // the length of the run's stream at that time
+	term        *leader // the term in which they were worked out
 	feedback    *pb.Feedback
 	unseen      []*pb.Checkpoint // checkpoints that this node cannot see, for an agent to check
 
@@ -63,13 +62,13 @@ func (s *server) feedback(l *leader, r *run, request *api.SubmitRequest) (feedba
 	if isChecker && request.Blind {
 		p.checker, p.checkerAt, p.blind, p.blindAt, isChecker = "", time.Time{}, request.Agent, now, false
 	}
-	if !p.refreshing && (p.seq != seq || now.Sub(p.refreshedAt) > pinsFreshFor) {
+	if !p.refreshing && (p.term != l || p.seq != seq || now.Sub(p.refreshedAt) > pinsFreshFor) {
 		checked, done := p.checked, make(chan struct{})
 		p.refreshing, p.seq, p.checked = true, seq, nil
 		f.mu.Unlock()
 		go func() {
 			defer close(done)
-			s.refreshPins(l.ctx, r, checked)
+			s.refreshPins(l, r, checked)
 		}()
 		select {
 		case <-done:
@@ -77,8 +76,8 @@ func (s *server) feedback(l *leader, r *run, request *api.SubmitRequest) (feedba
 		}
 		f.mu.Lock()
 	}
-	if p.feedback != nil {
-		feedback = &pb.Feedback{Pinned: p.feedback.Pinned, Certified: p.feedback.Certified, Tainted: p.feedback.Tainted}
+	if p.term == l { // Since an earlier term, another leader may have pinned what these would release.
+		feedback = &pb.Feedback{Pinned: p.feedback.Pinned, Certified: p.feedback.Certified}
 	}
 	if isChecker {
 		check = p.unseen
@@ -88,9 +87,9 @@ func (s *server) feedback(l *leader, r *run, request *api.SubmitRequest) (feedba
 
 // refreshPins checks the watched checkpoints and works out the pins. It records any change in their state in
 // the ledger, for the nodes that cannot see the files. checked has an agent's findings.
-func (s *server) refreshPins(ctx context.Context, r *run, checked []*api.FileCheck) {
+func (s *server) refreshPins(l *leader, r *run, checked []*api.FileCheck) {
 	s.inherit(r)
-	f := &r.files
+	ctx, f := l.ctx, &r.files
 	var unseen []*pb.Checkpoint
 	var changes []*api.FileCheck
 	after := f.checks.end()
@@ -122,14 +121,11 @@ func (s *server) refreshPins(ctx context.Context, r *run, checked []*api.FileChe
 		}
 	}
 	feedback := r.pin(ctx)
-	r.entries.RLock()
-	feedback.Tainted = r.judge.FirstBad() != nil
-	r.entries.RUnlock()
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.pins.refreshing = false; ctx.Err() == nil {
-		f.pins.refreshedAt, f.pins.feedback, f.pins.unseen = time.Now(), feedback, unseen
+		f.pins.term, f.pins.refreshedAt, f.pins.feedback, f.pins.unseen = l, time.Now(), feedback, unseen
 	}
 }
 

@@ -115,6 +115,7 @@ func (s *server) submitHere(ctx context.Context, request *api.SubmitRequest) (*a
 	if response.Feedback != nil {
 		r.entries.RLock()
 		response.Feedback.Attempt = r.reached().Attempt
+		response.Feedback.Tainted = r.judge.FirstBad() != nil
 		response.Feedback.Marks = proto.Uint32(uint32(r.judge.Marks()))
 		response.Feedback.LiftedHalt = r.judge.Lifted()
 		r.entries.RUnlock()
