@@ -126,6 +126,9 @@ type stamp struct {
 // statFiles checks that every file exists and has its certified size, and returns their stamps.
 func statFiles(c *pb.Checkpoint) ([]stamp, error) {
 	if !Visible(c) {
+		if _, err := os.Stat(filepath.Dir(c.GetPath())); errors.Is(err, unix.EIO) {
+			return nil, fmt.Errorf("%w: %w", errNoFolder, err)
+		}
 		return nil, errNoFolder
 	}
 	if len(c.GetFiles()) == 0 {
