@@ -14,7 +14,7 @@
 | Machines was unreadable on a phone | Three columns that did not wrap | They are stacked |
 | A parser's error after the dashboard's restart; a lost focus | Plain text was read as JSON; a redraw replaced the focused element | The text is shown; the focus goes to that element's successor |
 
-**Tests.** cmd/replayaudit/dashboard_truth_test.go, in Chromium.
+**Tests.** cmd/replayaudit/dashboard_truth_test.go, in Chromium. The check for each row fails with the page's former files. The second row and the repaired host come after the link, so we also took out their fixes alone.
 
 **Cost.** One more call with each listing of hosts.
 

@@ -94,6 +94,9 @@ func TestTheCommandsOfAFoldersDashboardWorkAsCopied(t *testing.T) {
 	runCopied := func(section, want string) {
 		t.Helper()
 		copied := p.eval(`document.querySelector("#` + section + ` .command code").innerText`)
+		if !strings.Contains(copied, filepath.Dir(folder)) { // It would go to whatever listens at the default address.
+			t.Fatalf("%s lacks the folder", copied)
+		}
 		shell := exec.Command("sh", "-c", `replayaudit() { "$0" "$@"; }; `+copied, os.Args[0])
 		shell.Env = cmd.Env
 		if said, _ := shell.CombinedOutput(); !strings.Contains(string(said), want) {
@@ -111,4 +114,25 @@ func TestTheCommandsOfAFoldersDashboardWorkAsCopied(t *testing.T) {
 	// A dashboard that was started again has another secret.
 	p.eval(`history.replaceState(null, "", "/former/")`)
 	p.shows("stale", "open the whole address that 'replayaudit dashboard' printed")
+}
+
+func TestAnEarlierRepairHidesNoFreshComplaint(t *testing.T) {
+	t.Parallel()
+	p, c := openBrowser(t, chromedp.IgnoreCertErrors), startSecureCluster(t, 1)
+	c.write(fixture.Inquest("first", 25, 2)...)
+	c.awaitVerdict(0, "first")
+	c.drain()
+	expect(t, "repair h2 --note swapped"+c.as("operator-ana"), 0)
+	// h2 has not called as a member of this run, so its record over all runs leaves the case out.
+	c.write(untraced("second", 17, 2, 3)...)
+	c.drain()
+
+	p.do(chromedp.Navigate("https://" + c.addresses[0] + "/#run=first"))
+	p.shows("sign-in", "token")
+	token := expect(t, "token --credential="+filepath.Join(c.secrets, "reader-bo"), 0)
+	p.eval("document.getElementById('token').value = '" + strings.TrimSpace(token) + "'")
+	p.do(chromedp.Click(chromedp.CSS("#sign-in button")))
+	p.shows("hosts", "h2\t✔ Repaired")
+	p.eval(`location.hash = "run=second"`)
+	p.shows("hosts", "h2\t⚠ Suspected: h2w0")
 }

@@ -109,7 +109,7 @@ function drawRuns(runs) {
 async function drawHosts() {
   const request = { run: chosenRun(), search: byId("search").value.trim() };
   const [answer, { machines }] = await Promise.all([call("Hosts", request), call("Machines", {})]);
-  if (request.run === chosenRun() && request.search === byId("search").value.trim()) show("hosts", hosts(answer, request.search, machines));
+  if (request.run === chosenRun() && request.search === byId("search").value.trim()) show("hosts", hosts(answer, request, machines));
 }
 
 let nodes = { members: [] };

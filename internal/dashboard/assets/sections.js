@@ -1,7 +1,7 @@
 // The sections of a run's page. Each function turns answers of the API into one section. A colour always
 // comes with a sign and a word, so that the page can be read without colour.
 
-import { age, at, command, count, h, hostLink, number, runWord, some, verdictLink } from "./dom.js";
+import { age, at, command, count, h, hostLink, number, runWord, service, some, verdictLink } from "./dom.js";
 
 const CASES_SHOWN = 50;
 
@@ -152,16 +152,20 @@ export function cases(run, verdicts) {
   return [articles, total > articles.length && h("p.quiet", `${count(total - articles.length, "more verdict")}: replayaudit verdicts ${runWord(run)}`)];
 }
 
-/** The table of hosts, from an answer to Hosts for the text `search`. `machines` has their records over all runs. */
-export function hosts(answer, search, machines) {
+/** The table of hosts, from an answer to Hosts for `run` and the text `search`. `machines` has their records over all runs. */
+export function hosts(answer, { run, search }, machines) {
   if (!answer.matched && !search) return h("p.quiet", "The hosts are not known: none has reported since the judging node took over.");
+  const isOfRun = (event) => [event.run_full_name, service.labels.get(event.run_full_name)].includes(run);
   const state = (host) => {
     const record = machines.find((each) => each.host === host.name);
-    const named = record ? [...new Set(record.verdicts.filter((v) => !v.repaired).map((v) => v.chip))] : host.named;
+    // A record leaves out the runs of which the host is not yet a member, so its repairs answer only what it lists.
+    const verdicts = record?.verdicts ?? [], unlisted = host.named.filter((chip) => !verdicts.some((v) => v.chip === chip && isOfRun(v)));
+    const named = [...new Set([...verdicts.filter((v) => !v.repaired).map((v) => v.chip), ...unlisted])];
+    const repaired = record?.state === "repaired" && (!host.suspected.length || record.suspicions.some(isOfRun));
     if (named.length || record?.state === "named") return h("b.bad", `✖ Named: ${some(named, 4)}`);
-    if (record?.state === "repaired" && !host.dropped && !host.silent) return h("span.good", "✔ Repaired");
+    if (repaired && !host.dropped && !host.silent) return h("span.good", "✔ Repaired");
     if (record?.lone_suspect && !host.suspected.length) return h("span.warn", "⚠ Lone suspect");
-    if (host.suspected.length && record?.state !== "repaired") return h("span.warn", `⚠ Suspected: ${some(host.suspected, 4)}`);
+    if (host.suspected.length && !repaired) return h("span.warn", `⚠ Suspected: ${some(host.suspected, 4)}`);
     if (host.dropped) return h("span.warn", `⚠ Spool was full for ${count(host.dropped, "record")}`);
     return host.silent ? h("span.warn", "○ Silent") : h("span.good", "✔ No complaint");
   };
