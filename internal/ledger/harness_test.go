@@ -20,6 +20,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/replayaudit/replayaudit/internal/drill/network"
 )
 
 // timeout is how long a test waits for something that must happen. It is the promised 30 s.
@@ -113,8 +115,9 @@ var loopback = sync.OnceValue(func() string {
 
 // freeAddr stays below the ports that the kernel hands out, which a stopped node could lose.
 func freeAddr() string {
+	lowest, count := network.StablePorts()
 	for range 1000 {
-		addr := fmt.Sprint(loopback(), ":", 10_000+nextPort.Add(1)%20_000)
+		addr := fmt.Sprint(loopback(), ":", lowest+int(nextPort.Add(1))%count)
 		conn, err := net.Dial("tcp", addr) // a trial listener could live on in a process being forked
 		if err != nil {
 			return addr
