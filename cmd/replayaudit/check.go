@@ -33,17 +33,19 @@ Exit codes:
 	hostOnly := cmd.Flags().Bool("host", false, "MACHINE is a host, even if another host has given that name to a chip")
 	addQuery(cmd, func(ctx context.Context, q *query, args []string) (err error) {
 		machine := strings.Join(args, "")
-		if machine == "" {
+		if len(args) == 0 {
 			if machine, err = os.Hostname(); err != nil {
 				return err
 			}
+		} else if machine == "" {
+			return oneMachine(machine)
 		}
 		record, err := ask(ctx, q, apiconnect.AuditClient.Machine, &api.MachineRequest{Machine: machine, HostOnly: *hostOnly || len(args) == 0})
 		if err != nil {
 			return err
 		}
-		if !record.Known && strings.ContainsAny(machine, ",;[* \t\r\n") {
-			return fmt.Errorf("%q is not the name of one machine; check each by itself", machine)
+		if err := oneMachine(machine); err != nil && !record.Known {
+			return err
 		}
 		return q.print(record, func() { printRecord(q.out, machine, record) }, findingIf(record.Named || record.LoneSuspect))
 	})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -51,6 +52,12 @@ who passes it as --credential. DIR/authority can make more, so keep it off the c
 	days := cmd.Flags().Uint16("days", 825, "how long they last")
 	cmd.MarkFlagsOneRequired("node", "host", "reader", "operator")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *days == 0 {
+			return errors.New("--days must be at least 1")
+		}
+		if !slices.ContainsFunc(credential.Roles, func(role credential.Role) bool { return len(*names[role]) > 0 }) {
+			return errors.New("give at least one name to --node, --host, --reader or --operator")
+		}
 		authority, err := credential.OpenAuthority(args[0])
 		if err != nil {
 			return err
@@ -80,6 +87,9 @@ or send it as "Authorization: Bearer TOKEN". It can only read, and revoking the 
 	}
 	life := cmd.Flags().Duration("for", 7*24*time.Hour, "how long it lasts")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if *life <= 0 {
+			return errors.New("--for must be above 0, such as 24h")
+		}
 		token, err := ownCredential.Token(time.Now().Add(*life))
 		if err == nil {
 			fmt.Fprintln(cmd.OutOrStdout(), token)

@@ -30,7 +30,7 @@ with. 'replayaudit estimate --help' lists the options.`,
 				return err
 			}
 			module := exec.CommandContext(cmd.Context(), python, append([]string{"-m", "replayaudit.torch.estimate"}, args...)...)
-			module.Stdout, module.Stderr = cmd.OutOrStdout(), cmd.ErrOrStderr()
+			module.Stdout, module.Stderr = os.Stdout, os.Stderr
 			if err := module.Run(); err != nil {
 				return fmt.Errorf("%s -m replayaudit.torch.estimate: %w", module.Path, err)
 			}

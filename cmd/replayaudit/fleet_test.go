@@ -214,8 +214,10 @@ func TestATokenOnlyReads(t *testing.T) {
 	call(apiconnect.AuditRepairProcedure, token, http.StatusForbidden)
 	call(apiconnect.AuditSubmitProcedure, token, http.StatusForbidden)
 	parts := strings.Split(token, ".")
+	expired, err := c.load(t, "reader-bo").Token(time.Now().Add(-time.Second))
+	fixture.Must(t, err)
 	for _, bad := range []string{
-		"", parts[0] + ".99999999999." + parts[2], expect(t, "token --for -1s"+reader, 0),
+		"", parts[0] + ".99999999999." + parts[2], expired,
 		expect(t, "token --credential="+filepath.Join(strangers, "reader-bo"), 0),
 	} {
 		call(apiconnect.AuditStatusProcedure, bad, http.StatusUnauthorized)

@@ -33,6 +33,11 @@ Exit codes:
 		if err != nil {
 			return err
 		}
+		if len(args) > 0 && len(fleet.Machines) == 0 {
+			if err := oneMachine(args[0]); err != nil {
+				return err
+			}
+		}
 		named := slices.ContainsFunc(fleet.Machines, func(m *api.MachineHistory) bool { return m.State == api.MachineHistory_named })
 		return q.print(fleet, func() { printMachines(q.out, fleet) }, findingIf(named))
 	})

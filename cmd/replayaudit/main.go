@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -38,6 +39,17 @@ const exitUsage = 2
 
 func (e exitError) Error() string { return fmt.Sprint(e.err) }
 
+// checkedStdout remembers a failed write, as to a full disk, so that no command has to check its own.
+type checkedStdout struct{ failure atomic.Pointer[error] }
+
+func (c *checkedStdout) Write(data []byte) (int, error) {
+	n, err := os.Stdout.Write(data)
+	if err != nil {
+		c.failure.Store(&err)
+	}
+	return n, err
+}
+
 func main() {
 	ctx, stop := context.Background(), func() {}
 	if !entersView {
@@ -50,8 +62,14 @@ func main() {
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see '%s --help'", err, cmd.CommandPath())
 	})
+	var out checkedStdout
+	root.SetOut(&out)
+	refuseUnknownTopics()
 	err := root.ExecuteContext(ctx)
 	stop()
+	if lost := out.failure.Load(); err == nil && lost != nil {
+		err = fmt.Errorf("the command ran, but its output is lost: %w", *lost)
+	}
 	if err == nil {
 		return
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -38,6 +39,9 @@ Exit codes:
 	keep := cmd.Flags().String("keep", "", "the folder of the one credential of that holder that stays good")
 	addQuery(cmd, func(ctx context.Context, q *query, args []string) error {
 		if len(args) == 0 {
+			if cmd.Flags().Changed("note") || cmd.Flags().Changed("keep") {
+				return errors.New("say whose credential to revoke, as in 'replayaudit revoke host-h2'")
+			}
 			return listRevocations(ctx, q)
 		}
 		request := &api.RevokeRequest{Holder: args[0], Note: *note}

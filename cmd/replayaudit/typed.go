@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -35,4 +36,31 @@ func checkTyped(cmd *cobra.Command, args []string) error {
 		}
 	}
 	return err
+}
+
+// oneMachine refuses a list, a pattern or an empty name, against which nothing would be found.
+func oneMachine(name string) error {
+	if name == "" || strings.ContainsAny(name, ",;[* \t\r\n") {
+		return fmt.Errorf("%q is not the name of one machine; check each by itself", name)
+	}
+	return nil
+}
+
+// refuseUnknownTopics makes cobra's own commands fail on a word that they do not know.
+func refuseUnknownTopics() {
+	root.InitDefaultHelpCmd()
+	root.InitDefaultCompletionCmd()
+	for _, cmd := range root.Commands() {
+		switch cmd.Name() {
+		case "help":
+			cmd.Args = func(_ *cobra.Command, args []string) error {
+				topic, rest, err := root.Find(args)
+				return cmp.Or(err, cobra.NoArgs(topic, rest))
+			}
+		case "completion":
+			cmd.RunE = func(*cobra.Command, []string) error {
+				return errors.New("completion takes a command; see 'replayaudit completion --help'")
+			}
+		}
+	}
 }
