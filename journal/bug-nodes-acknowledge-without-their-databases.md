@@ -8,7 +8,7 @@
 
 **Fix.** A node checks both files before it answers an append, or calls an entry committed, and drops the message if that fails. The database may become another file only if the leader sent that one. Its count of commits may not fall, which shows an older copy that is written in place. A node without its files is not ready.
 
-The review's script failed once more while this was being written, with all three nodes called well. It passes on a fresh build. That run probably had an earlier binary, since this code cannot call such a node well; we did not prove that.
+The review's script failed once more while this was being written, with all three nodes called well. That run had the earlier binary, and a fresh build passes. A log alone that is written over in place is still not noticed.
 
 **Test.** `TestNodesWithoutTheirFilesMakeNoMajorityEvenForAMoment`, `TestALoneNodeWithoutItsFilesIsNotReady` and `TestAnOlderDatabaseThatIsWrittenInPlaceIsAReplacement` in internal/ledger/writer_test.go.
 

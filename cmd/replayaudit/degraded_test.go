@@ -1,12 +1,14 @@
 package main
 
 import (
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/replayaudit/replayaudit/internal/agent"
 	"github.com/replayaudit/replayaudit/internal/fixture"
 )
 
@@ -41,4 +43,53 @@ func TestABackupGoesWhereItsLinkLeads(t *testing.T) {
 	}
 	_, err := os.Readlink(filepath.Join(dir, "link"))
 	fixture.Must(t, err)
+}
+
+func TestTheDoctorFindsAStandingAgentThatIsDeadOrAnotherServices(t *testing.T) {
+	t.Parallel()
+	c, spool := startCluster(t, 1), t.TempDir()
+	doctor := "doctor --timeout 1m --spool " + spool + c.service
+	expect(t, doctor, 0)
+	foreign := background(t, "agent", "--spool", spool, "--service", startCluster(t, 1).addresses[0])
+	fixture.Eventually(t, "the agent has started", func() bool { return agent.IsStanding(spool) && agent.Service(spool) != nil })
+	expect(t, doctor, exitFinding, "another service")
+	kill(foreign)
+	expect(t, doctor, exitFinding, "is not running")
+	expect(t, "agent --exit-when-idle 1ms --spool "+spool+c.service, 0) // A job's own agent is meant to end.
+	expect(t, doctor, 0)
+}
+
+func TestKnownBugAnOverrideShutsOutANodeKeyThatIsNewerThanItsDisk(t *testing.T) {
+	t.Parallel()
+	c, backup := startSecureCluster(t, 3), filepath.Join(t.TempDir(), "backup")
+	key := filepath.Join(c.secrets, "node-n1")
+	expect(t, "revoke node-n1 --note rotated --timeout 1m --keep "+key+c.as("operator-ana"), 0)
+	for _, node := range c.nodes {
+		kill(node)
+	}
+	fixture.Must(t, errors.Join(os.RemoveAll(key), os.Rename(c.reissue("node-n1"), key)))
+	override := func() {
+		fixture.Must(t, os.RemoveAll(c.data(1)))
+		c.start(0)
+		c.start(1)
+		fixture.Eventually(t, "n0 takes the override", func() bool {
+			return command("ledger", "override", "--accept-loss", "--data", c.data(0)).Run() == nil
+		})
+	}
+	override()
+	status := 0
+	fixture.Eventually(t, "n0 answers n1", func() bool {
+		status = c.statusAs("node-n1", http.MethodGet, c.peerAddresses[0], "/ledger/report")
+		return status != 0
+	})
+	fixture.StillOpen(t, status != http.StatusOK)
+
+	// The guide's way on.
+	kill(c.nodes[0])
+	kill(c.nodes[1])
+	expect(t, "ledger backup "+backup+" --data "+c.data(0), 0)
+	fixture.Must(t, os.RemoveAll(c.data(0)))
+	expect(t, "ledger restore "+backup+" --data "+c.data(0)+" --keep "+key, 0)
+	override()
+	c.leader(1)
 }

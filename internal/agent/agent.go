@@ -163,7 +163,11 @@ func (a *agent) provide() (err error) {
 	if a.Shared {
 		return nil
 	}
-	for name, text := range map[string]string{serviceFile: strings.Join(a.Service.Addresses(), ","), credentialFile: a.CredentialDir} {
+	notes := map[string]string{serviceFile: strings.Join(a.Service.Addresses(), ","), credentialFile: a.CredentialDir, standingFile: ""}
+	if a.ExitWhenIdle == 0 {
+		notes[standingFile] = "yes"
+	}
+	for name, text := range notes {
 		if noted, _ := os.ReadFile(filepath.Join(a.Spool, name)); string(noted) != text {
 			err = errors.Join(err, os.WriteFile(filepath.Join(a.Spool, name), []byte(text), 0o666))
 		}

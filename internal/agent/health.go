@@ -20,6 +20,8 @@ const (
 	serviceFile = "agent.service"
 	// credentialFile has the path of the agent's credential, for a job that has none and may read that one.
 	credentialFile = "agent.credential"
+	// standingFile is not empty if the last agent was meant to stay.
+	standingFile = "agent.standing"
 	// errorFile says why the agent's calls fail, for as long as they do.
 	errorFile = "agent.error"
 	// successorFile says that another agent is waiting for the lock.
@@ -37,6 +39,12 @@ func IsRunning(spool string) bool {
 	}
 	defer lock.Close()
 	return syscall.Flock(int(lock.Fd()), syscall.LOCK_SH|syscall.LOCK_NB) == syscall.EWOULDBLOCK
+}
+
+// IsStanding reports whether the last agent of the spool at the given path was meant to outlast jobs.
+func IsStanding(spool string) bool {
+	noted, _ := os.ReadFile(filepath.Join(spool, standingFile))
+	return len(noted) > 0
 }
 
 // Service returns the addresses that the running agent of the spool at the given path was started with, if known.

@@ -184,6 +184,12 @@ func (c Config) checkSpool() []Finding {
 	if aside, _ := os.ReadDir(filepath.Join(c.Spool, "set-aside")); len(aside) > 0 {
 		return []Finding{found("spool", Warning, "%d corrupt or rejected records are in %s/set-aside; see the agent's log", len(aside), c.Spool)}
 	}
+	if c.hasForeignAgent() {
+		return []Finding{found("spool", Warning, "the agent of %s may ship to another service, at %v", c.Spool, agent.Service(c.Spool))}
+	}
+	if agent.IsStanding(c.Spool) && !agent.IsRunning(c.Spool) {
+		return []Finding{found("spool", Warning, "the standing agent of %s is not running; start it", c.Spool)}
+	}
 	waiting, _ := filepath.Glob(filepath.Join(c.Spool, "outbox", "*.ev"))
 	return []Finding{found("spool", OK, "%s can be written; %d records wait in it", c.Spool, len(waiting))}
 }
