@@ -21,7 +21,6 @@ An exact job hung in 2 of about 70 runs of one check on a busy machine. In the o
 
 ## Leads that nobody has tried
 
-- A leader in its second term may send its old pins once.
 - A follower acknowledges for about a second after it loses its files. A lone node without them may be called well, and a database that alone is deleted, or overwritten in place, goes unnoticed.
 - `revoke` of a node's key reported no answer in three tries of four.
 - The prolog passes a host if `check` exits with 2. `identity.Look` takes an unreadable `training` for none.
@@ -32,4 +31,3 @@ An exact job hung in 2 of about 70 runs of one check on a busy machine. In the o
 - Weights that a script exports by a bare `torch.save` are taken as given.
 - Without `audit.finish()`, a loop that ends by `zip` can save its model before a wrong update's error is raised. Raising it was tested only on Python 3.11.
 - Lightning's handler of SIGTERM broadcasts, and may hang. A retry may undo a rollback if its first new save is tainted.
-- The dashboard may show "Repaired" ahead of a fresh suspicion.
