@@ -45,7 +45,7 @@ Seats for every test would not do, by arithmetic: each of 2,500 tiny tests would
 
 A Megatron test needs its fault to reach the weights. It flipped bit 10 of one value, and which work the injector strikes depends on what the processor's products look like.
 We drew six different targets on one machine. The old fault changed the weights in one, and 16 flips of bit 17 in all six, with the chip named each time.
-The old fault is now a case of the test that allows either outcome. We had no processor with AMX to try it on.
+The old fault is now a case of the test that allows either outcome. On a Xeon with AMX, that fault named its chip and left the weights unharmed, so `screened` was right. The larger one passes there.
 
 ## A race in the drill
 

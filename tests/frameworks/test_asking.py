@@ -30,8 +30,10 @@ TABLE = {
 #: By framework, and the index of a way: what it gets instead in some states, or in "any".
 EXCEPTIONS = {
     # Only their scripts can load.
-    ("DeepSpeed", 0): {"any": "no"},
-    ("Megatron", 0): {"any": "no"},
+    ("DeepSpeed", 0): {"screened": "no", "any": "-"},
+    ("Megatron", 0): {"screened": "no", "any": "-"},
+    # It always asks for the newest.
+    ("TorchTitan", 0): {"any": "-"},
     # Its script names even the newest, which is known for that only by its manifest.
     ("Megatron", 1): {"unaudited": "no"},
     # It has no name for a checkpoint outside its folder, once that has any.
