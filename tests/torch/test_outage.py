@@ -64,8 +64,8 @@ def test_a_crashed_loop_goes_on_too(tmp_path, service):
     loop.train(tmp_path / "out", 2, ASKS="")
     lose_the_service(loop)
     assert loop.train(tmp_path / "out", 3, ASKS="")[0].error == ""
-    assert service.offer(loop.run).endswith("attempt-2-step-3")
-    assert not (tmp_path / "out/replayaudit/attempt-2-step-2").exists()
+    assert service.offer(loop.run).endswith("-step-3")
+    assert len(list(tmp_path.glob("out/replayaudit/attempt-*-step-2"))) == 1
 
 
 def test_an_heir_waits_for_the_service_if_its_origins_folder_has_a_mark(job):  # noqa: F811

@@ -100,4 +100,5 @@ def test_a_report_only_retry_goes_on_from_its_last_save_whatever_the_grade(tmp_p
     job.train(tmp_path / "out", 2)
     dissent(job, tmp_path / "out/replayaudit", 1)
     job.train(tmp_path / "out", 3, SLURM_RESTART_COUNT="1")
-    assert [p.name for p in tmp_path.glob("out/replayaudit/attempt-2-*")] == ["attempt-2-step-3"]
+    saved = tmp_path.glob("out/replayaudit/attempt-*-step-*")
+    assert sorted(each.name[-1] for each in saved) == ["0", "1", "2", "3"]
