@@ -8,6 +8,6 @@
 
 **Fix.** None yet, and we had no time to try one. It takes a `--keep` that changes both the node's list and the ledger that is chosen. The guide now gives a way on that loses nothing more: `backup --data`, `restore --keep`, and the override again.
 
-**Test.** `TestKnownBugAnOverrideShutsOutANodeKeyThatIsNewerThanItsDisk`, which also takes that way.
+**Test.** `TestKnownBugAnOverrideShutsOutANodeKeyThatIsNewerThanItsDisk`, which also takes that way. Its first form failed 5 times in 10: a key issued in a later second than `revoked.json` is let in until the ledger is read. It now issues the key beforehand.
 
 **Cost.** The service is down until then.

@@ -62,19 +62,19 @@ func TestTheDoctorFindsAStandingAgentThatIsDeadOrAnotherServices(t *testing.T) {
 func TestKnownBugAnOverrideShutsOutANodeKeyThatIsNewerThanItsDisk(t *testing.T) {
 	t.Parallel()
 	c, backup := startSecureCluster(t, 3), filepath.Join(t.TempDir(), "backup")
-	key := filepath.Join(c.secrets, "node-n1")
+	// A key that is issued after the revocation would be let in for a moment, until n0 has read the ledger.
+	key, next := filepath.Join(c.secrets, "node-n1"), c.reissue("node-n1")
 	expect(t, "revoke node-n1 --note rotated --timeout 1m --keep "+key+c.as("operator-ana"), 0)
 	for _, node := range c.nodes {
 		kill(node)
 	}
-	fixture.Must(t, errors.Join(os.RemoveAll(key), os.Rename(c.reissue("node-n1"), key)))
+	fixture.Must(t, errors.Join(os.RemoveAll(key), os.Rename(next, key)))
 	override := func() {
 		fixture.Must(t, os.RemoveAll(c.data(1)))
 		c.start(0)
 		c.start(1)
-		fixture.Eventually(t, "n0 takes the override", func() bool {
-			return command("ledger", "override", "--accept-loss", "--data", c.data(0)).Run() == nil
-		})
+		c.awaitProblem(0, "no answer from")
+		expect(t, "ledger override --accept-loss --data "+c.data(0), 0)
 	}
 	override()
 	status := 0
