@@ -34,7 +34,9 @@ func whileFailing(t *testing.T, call uint32, work func() error) (err error) {
 		err = work()
 		setUp <- failure
 	}()
-	fixture.Must(t, <-setUp)
+	if failure := <-setUp; failure != nil {
+		t.Skip("this kernel takes no seccomp filter:", failure)
+	}
 	return err
 }
 
