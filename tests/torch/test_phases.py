@@ -28,11 +28,13 @@ def script(rank, coordinator, root, first_bias, target):
     except (SetupError, StoppedError) as stop:
         return str(stop)
     except SystemExit:
-        return "proved"
+        return "it has passed"
     return "finished"
 
 
-@pytest.mark.parametrize(("runs_bias", "end"), [(0, "proved"), (1, "from step 1 are withdrawn")])
+@pytest.mark.parametrize(
+    ("runs_bias", "end"), [(0, "it has passed"), (1, "from step 1 are withdrawn")]
+)
 def test_a_second_phase_is_proved_or_withdrawn_as_any_run_is(tmp_path, runs_bias, end):
     assert on_ranks(RANKS, script, tmp_path, runs_bias, None)[0] == "finished"
     assert end in on_ranks(RANKS, script, tmp_path, 0, tmp_path / "second/attempt-1-step-2")[0]
