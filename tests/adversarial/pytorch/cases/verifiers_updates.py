@@ -41,3 +41,14 @@ class VerifiersMomentRots(VerifiersGradientRots):
 class VerifierErrsInUpdate(VerifiersGradientRots):
     def fault(self, step, during):
         return Flip("sqrt", 12) if (self.host, step, during) == ("v2", 5, "update") else None
+
+    def check(self, run):
+        """It does not repeat its own update, so it has no result to hold against the run."""
+        run.train()
+        if "does not repeat its own step 5" not in run.verify("attempt-1-step-6")[0]:
+            yield "the verifier did not refuse"
+        if run.named() or run.suspects() or "attempt-1-step-6" not in run.offered():
+            yield "the verifier's own error was held against the run"
+        run.verify("attempt-1-step-6", "w")
+        if "attempt-1-step-6-verified" not in run.offered():
+            yield "other hosts did not prove it"
