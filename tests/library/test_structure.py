@@ -40,6 +40,7 @@ def test_the_audit_keeps_pytorchs_private_names_in_one_module():
     """An adapter uses its framework's private names, and the estimate imitates a device."""
     attributes = [n for nodes in NODES.values() for n in nodes if isinstance(n, ast.Attribute)]
     ours = {node.attr for node in attributes if ast.unparse(node.value) == "self"}
+    ours.add("_replayaudit_verifier")
     # These are Python's.
     ours |= {"_asdict", "_current_frames", "_DummyThread", "_exit", "_getframe", "_replace"}
     ours |= {"_register_atexit", "_thread"}

@@ -27,6 +27,7 @@ exec(os.environ.get("LOAD", ""))
 wrapped = torch.nn.parallel.DistributedDataParallel(model)
 optimizer = torch.optim.SGD(model.parameters())
 audit = Audit(wrapped, optimizer, checkpoint_every=2, **adapters.with_defaults({}, out))
+exec(os.environ.get("LATE", ""))
 for _ in audit.steps(2):
     audit.gradient(lambda rows: wrapped(rows).square().sum().backward())(torch.eye(8))
     optimizer.step(), optimizer.zero_grad()
@@ -76,6 +77,11 @@ def test_a_sound_export_is_usable_until_its_run_is_in_doubt(train, tmp_path):
     assert train("a", SAVE=save) == train("b", LOAD=load) == "screened"
     RunFolder(tmp_path / "a/replayaudit").note_doubtful(1, 1)
     assert "does not trust it" in train("c", LOAD=load)
+    assert "does not trust it" in train("after-the-start", LATE=load)
+    torch.save(torch.ones(8), tmp_path / "a/data")
+    with_data = "read = load_file(base + '/w'); torch.load(base + '/data'); "
+    with_data += "model.load_state_dict({name: each.clone() for name, each in read.items()})"
+    assert "does not trust it" in train("after-its-data", LOAD=with_data)
     assert train("d", LOAD="load_file(base + '/w')") == "screened"  # It only looks at the file.
     shutil.rmtree(tmp_path / "a/replayaudit/exports")
     assert train("e", LOAD=load) == "screened"

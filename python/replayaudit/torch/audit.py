@@ -183,6 +183,7 @@ class Audit(StepAudit):
                 with self._auditing():
                     self._stepper.note_plan(Plan({"steps": count}, [*self._state.extra.values()]))
                     self._stepper.begin_loop(resumed)
+                    self._inherit_from_late_loads()
             if proof and self._first_small_state:
                 with self._auditing():
                     self._compare_starts(proof, self._first_small_state)

@@ -401,9 +401,9 @@ class StepAudit:
         """
         world, chip = self._world, self._world.chip
         world.bar_convicted()
+        self._sources = {*weights_from, *weights.sources_of(self._state.modules)}
         if not world.lineage.step:
-            sources = *weights_from, *weights.sources_of(self._state.modules)
-            weights.inherit(world, self._settings, sources)
+            weights.inherit(world, self._settings, self._sources)
             self._inherit_from_earlier_audits()
         parts = world, self._state, self._settings, self._level, self._inner_mode
         since = StepLog(checkpoint, world.lineage.state, chip, self._setup)
@@ -420,6 +420,13 @@ class StepAudit:
             each.register_step_pre_hook(self._stepping)
             each.register_step_post_hook(self._stepped)
         self._stage = "between steps"
+
+    def _inherit_from_late_loads(self) -> None:
+        """A script may load its first weights after the audit has started. All ranks call it."""
+        new = set(weights.sources_of(self._state.modules)) - self._sources
+        if not self.lineage.step and self._world.tally.take(new=bool(new))["new"]:
+            self._sources |= new
+            weights.inherit(self._world, self._settings, self._sources)
 
     def _inherit_from_earlier_audits(self) -> None:
         """A script may train one model in several phases, each a run of its own."""

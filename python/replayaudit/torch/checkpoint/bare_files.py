@@ -24,8 +24,10 @@ _MAX_DEPTH = 4
 
 #: The file that each tensor was read from.
 _read_from = WeakIdKeyDictionary()
-#: The last file that was read, and its tensors' shapes. A script may load only copies of those.
-_last_read: dict[Path, set[torch.Size]] = {}
+#: The last file that was read with each set of shapes, the newest last. A script may load only
+#: copies of its tensors.
+_last_read: dict[frozenset[torch.Size], Path] = {}
+_MAX_FILES = 64
 
 
 def follow() -> None:
@@ -40,7 +42,8 @@ def follow() -> None:
         result, given = load(model, state_dict, *args, **kwargs), list(_weights_in(state_dict))
         files = {_read_from[each] for each in given if each in _read_from}
         shapes = {each.shape for each in given}
-        for file in files or [file for file, read in _last_read.copy().items() if read & shapes]:
+        alike = {len(read & shapes): file for read, file in _last_read.copy().items()}
+        for file in files or [alike[most] for most in sorted(alike)[-1:] if most]:
             loaders.add_source(model, file)
         return result
 
@@ -80,9 +83,11 @@ def _loading(load: Callable[..., Any], name: str) -> Callable[..., Any]:
             weights = list(_weights_in(value, on_module=lambda m: loaders.add_source(m, path)))
             for each in weights:
                 _read_from[each] = path
-            if weights:
-                _last_read.clear()
-                _last_read[path] = {each.shape for each in weights}
+            if shapes := frozenset(each.shape for each in weights):
+                _last_read.pop(shapes, None)
+                if len(_last_read) >= _MAX_FILES:  # A file of data has fewer shapes than a model.
+                    _last_read.pop(min(_last_read.copy(), key=len), None)
+                _last_read[shapes] = path
         return value
 
     return loaded
