@@ -29,6 +29,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Evidence that comes late, or never](late-and-missing-evidence.md) |
 | | [Only a clean checkpoint is recommended](only-clean-is-recommended.md) |
 | | [Independent reviews for 0.4.0.dev4](independent-reviews-for-0.4.0.dev4.md), and [what its fixes cost](what-the-fixes-of-0.4.0.dev4-cost.md) |
+| | [Further reviews for 0.4.0.dev4](further-reviews-for-0.4.0.dev4.md) |
 | | [The work that did not land](the-work-that-did-not-land.md), and why CI refused it |
 | | [Facts, and one function for a checkpoint's standing](facts-and-standing.md) |
 | | [What a naming says of earlier checkpoints](doubting-earlier-steps.md) |
@@ -178,6 +179,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A faulty switch got healthy chips named](bug-faulty-switch-gets-a-healthy-chip-named.md)
 - [A fine-tune of a tainted run's final model was `clean`](bug-a-fine-tune-of-a-tainted-model-is-clean.md)
 - [A first run that did one more backward pass through a second network stopped a healthy job](bug-a-first-run-that-does-more-stops-a-job.md)
+- [A first try with an inexact start left healthy suspects in a faulty run](bug-a-first-try-leaves-healthy-suspects.md)
 - [A flip after a product's rounding was missed on a CPU](bug-fault-tests-that-the-screen-cannot-pass.md)
 - [A flip in the audit's copy of the state gave a corrupt `clean` checkpoint](bug-a-state-is-adopted-unchecked.md)
 - [A folder that was rolled back in place reused an attempt's number (narrowed, and still open)](bug-folder-rolled-back-in-place-reuses-an-attempt.md)
@@ -575,6 +577,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Two ranks that scaled their own gradients were stopped as suspects](bug-two-ranks-with-their-own-numbers-are-stopped.md)
 - [Two verifiers' word got a host drained](bug-verifiers-get-a-host-drained.md)
 - [Under `supervise`, torchrun's own restart went back to the launch](bug-supervise-with-max-restarts-goes-back-to-step-0.md)
+- [Weights that a script loaded after `Audit(...)` lost their run's marks](bug-weights-that-are-loaded-late-lose-their-marks.md)
 - [Weights that a script saved with `torch.save` lost their run's taint](bug-a-bare-export-loses-its-taint.md)
 - [Weights that were set between `Audit(...)` and the loop made suspects, or undid training](bug-weights-that-are-set-before-the-loop.md)
 - [Who was named depended on the order in which evidence arrived](bug-storm-loses-a-case.md)

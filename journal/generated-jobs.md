@@ -17,4 +17,4 @@
 | of the 99: a restart needed `REPLAYAUDIT_CHECK_DATA=0` | 6 |
 | of the 99: the faulty run had healthy suspects too, from a try with an inexact start | 5 |
 
-In the one, job 74, a first try had withdrawn the checkpoint of the run's restart, so no retry began there. With that mended it is proved. The other 99 were not run again.
+In the one, job 74, a first try had withdrawn the checkpoint of the run's restart, so no retry began there. With that mended it is proved. The other 99 were not run again. The checker now fails the five with [healthy suspects](bug-a-first-try-leaves-healthy-suspects.md).

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path"
@@ -178,12 +179,20 @@ func (d Dissent) confirms(other Dissent) bool {
 	return pointOf(d.At) == pointOf(other.At) && d.Result == other.Result && slices.EqualFunc(d.Verifiers, other.Verifiers, apart)
 }
 
-// Dissents returns the newest dissents that have suspects and that no proof has answered, oldest first.
-func (j *Judge) Dissents() []Dissent {
-	return slices.DeleteFunc(slices.Clone(j.doubts.heard), func(d Dissent) bool {
+// Dissents returns the newest dissents that have suspects and that no proof or later try has answered, oldest first.
+func (j *Judge) Dissents() (open []Dissent) {
+	matched := map[uint32]uint32{} // by attempt, the last step that a later try got past
+	for _, d := range slices.Backward(j.doubts.heard) {
 		proved, _ := j.doubts.proved.get(d.At.Attempt)
-		return proved >= d.At.Step
-	})
+		if proved < d.At.Step && (d.GetOfCheckpoint() || matched[d.At.Attempt] < d.At.Step) {
+			open = append(open, d)
+		}
+		if first := cmp.Or(d.GetSince(), d.At); first.Step > 0 {
+			matched[first.Attempt] = max(matched[first.Attempt], first.Step-1)
+		}
+	}
+	slices.Reverse(open)
+	return open
 }
 
 // LedTo reports whether the step where a dissent's difference showed is in a checkpoint's history.

@@ -21,3 +21,13 @@ def test_a_deepspeed_script_that_draws_its_batches_restarts_as_it_is(tmp_path, s
     run = Run(tmp_path, service, JOBS["deepspeed"] | {"loader": "random"})
     run.launch(KILL_AFTER="1")
     assert run.launch().error == ""
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="are suspects after a fault"),
+    reason="both ranks differ from their logs",
+)
+def test_a_fault_under_zero_3_makes_no_healthy_suspect(tmp_path, service):
+    job = JOBS["deepspeed"] | {"stage": 3, "precision": "fp32", "accumulate": 1, "save": 2}
+    Story(tmp_path, service, job).withdraws(3)

@@ -41,15 +41,15 @@ class Story:
         self._is_proved(run, restarted)
         # A start's first step is sampled, so a fault there is seen.
         if self._draws.random() < 0.5 and min(restarted.bits) < last:
-            self._withdraws(self._draws.randint(min(restarted.bits) + 1, last), kill)
+            self.withdraws(self._draws.randint(min(restarted.bits) + 1, last), kill)
         else:
-            self._withdraws(self._draws.randint(3, last))
+            self.withdraws(self._draws.randint(3, last))
         return self._outcome
 
     def _run(self, name: str) -> Run:
         return Run(self._root / name, self._service, self._options)
 
-    def _withdraws(self, fault: int, kill: int = 0) -> None:
+    def withdraws(self, fault: int, kill: int = 0) -> None:
         run = self._run("faulty")
         how = {"REPLAYAUDIT_HOST": "f{rank}", "REPLAYAUDIT_REPLAY_SHARE": "0"}
         if kill:
@@ -67,10 +67,7 @@ class Story:
         seen = f"after a fault in step {fault}, and {ends}"
         assert bad.isdisjoint(run.copies()), f"a wrong checkpoint is clean {seen}"
         assert run.withdrawn() == bad, f"{run.withdrawn()} of {set(saves)} are withdrawn {seen}"
-        if run.suspects() != ["f1/cpu1"]:
-            had_another_start = sum("are withdrawn" in each for each in ends) > 1
-            assert had_another_start and "f1/cpu1" in run.suspects(), f"{run.suspects()} {seen}"
-            self._outcome.detours.add("an inexact start leaves a faulty run with more suspects")
+        assert run.suspects() == ["f1/cpu1"], f"{run.suspects()} are suspects {seen}"
 
     def _survives_a_kill(self, run: Run, kill: int) -> Launch:
         first = run.launch(KILL_AFTER=str(kill))

@@ -49,6 +49,8 @@ class VerifierErrsInUpdate(VerifiersGradientRots):
             yield "the verifier did not refuse"
         if run.named() or run.suspects() or "attempt-1-step-6" not in run.offered():
             yield "the verifier's own error was held against the run"
+        if set(run.grades().values()) != {"screened"}:
+            yield "a grade changed"
         run.verify("attempt-1-step-6", "w")
-        if "attempt-1-step-6-verified" not in run.offered():
+        if "attempt-1-step-6-verified" not in run.offered() or run.suspects():
             yield "other hosts did not prove it"
