@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Checks that a wheel is all that a user needs: it installs with no Go and no compiler on the PATH,
-# adds one package and one command, and runs the demo's drill. Usage: wheel.sh WHEEL
+# adds one package, one command and the verifier's hook, and runs the demo's drill. Usage: wheel.sh WHEEL
 set -euo pipefail
 wheel=$(realpath "$1")
 scenario=$(realpath "$(dirname "$0")/../../scenarios/demo.toml")
@@ -20,6 +20,7 @@ from importlib.metadata import distribution
 installed = distribution("replayaudit")
 tops = {str(file) if file.parts[0] == ".." else file.parts[0] for file in installed.files}
 expected = {"replayaudit", f"replayaudit-{installed.version}.dist-info", "../../../bin/replayaudit"}
+expected |= {"_replayaudit_verifier.pth", "_replayaudit_verifier.py", "__pycache__"}
 assert tops == expected, f"the wheel installs {tops}"
 
 # The drill does not use the PyTorch audit's kernels, so see at least that each library loads.

@@ -41,7 +41,10 @@ def note_step(step: int, weights: Iterable[torch.Tensor]) -> None:
     bits = hashlib.sha256(b"".join(each.detach().float().numpy().tobytes() for each in parts))
     print(f"\nSTEP {step} {bits.hexdigest()}", flush=True)
     is_due = RANK == RANKS - 1 and step >= int(os.environ.get("KILL_AFTER", step + 1))
-    if is_due and any(any(OUTPUT.glob(each)) for each in CHECKPOINTS):
+    is_due &= any(any(OUTPUT.glob(each)) for each in CHECKPOINTS)
+    if "KILL_AFTER" in os.environ and RANKS > 1:
+        dist.barrier()  # Otherwise it might see a save that another rank has only just begun.
+    if is_due:
         print("KILLED", flush=True)
         for worker in multiprocessing.active_children():
             worker.kill()
