@@ -41,15 +41,15 @@ class Story:
         self._is_proved(run, restarted)
         # A start's first step is sampled, so a fault there is seen.
         if self._draws.random() < 0.5 and min(restarted.bits) < last:
-            self.withdraws(self._draws.randint(min(restarted.bits) + 1, last), kill)
+            self._withdraws(self._draws.randint(min(restarted.bits) + 1, last), kill)
         else:
-            self.withdraws(self._draws.randint(3, last))
+            self._withdraws(self._draws.randint(3, last))
         return self._outcome
 
     def _run(self, name: str) -> Run:
         return Run(self._root / name, self._service, self._options)
 
-    def withdraws(self, fault: int, kill: int = 0) -> None:
+    def _withdraws(self, fault: int, kill: int = 0) -> None:
         run = self._run("faulty")
         how = {"REPLAYAUDIT_HOST": "f{rank}", "REPLAYAUDIT_REPLAY_SHARE": "0"}
         if kill:
