@@ -102,7 +102,7 @@ A reading of that commit's documents, tests and journal listed 115 bugs, limits 
 | 96 | The tests of races draw real random numbers | mended: they count their calls | `test_it_is_told_once_and_goes_on` | [entry](bug-a-late-race-stops-a-healthy-job.md) |
 | 97 | A test of wrong fingerprints failed in CI | that commit lacks the cause | - | [entry](the-work-that-did-not-land.md) |
 | 98 | A test of TorchTitan's saves hung in CI | that commit refuses the option | - | [entry](the-work-that-did-not-land.md) |
-| 99 | Tests that run by the clock time out under load | not tried | - | - |
+| 99 | Tests that run by the clock time out under load | not mended. Beside other work, at a load of 190, a TorchTitan job took 17 to 86 s a step and passed its 180 s. It had not hung | - | [entry](starved-cores.md) |
 | 100 | One hang of the stand-in's rendezvous | attempted: no port is let go; one hang of that look is mended, not shown to be the same | `test_every_rank_hears_of_failing_storage_though_the_first_exits_at_once` | [entry](bug-limits-of-the-exact-library.md) |
 | 101 | A port may be taken between its choice and its use in the Go tests and drills | attempted: it could, and that is mended (a forked child kept Reserve's probe, seen in 10 runs of 10; the ledger's tests assumed where the kernel's range begins), but neither is shown to be the cause of the old failures | `TestAReservedPortIsFreeThoughProcessesAreBeingStarted` | [entry](bug-a-reserved-port-is-held-by-its-own-probe.md) |
 | 102 | A Megatron test failed on a processor with AMX | mended: on AMX the old fault names its chip but never reaches the weights, so the test was wrong; the larger fault passes there, and the old one stays in a test that ties the grade to the weights | `test_a_script_that_asks_for_a_tainted_checkpoint_gets_the_last_good_one`, `test_report_only_taints_just_what_a_fault_has_changed` | [entry](a-faster-ci.md) |
@@ -114,7 +114,7 @@ A reading of that commit's documents, tests and journal listed 115 bugs, limits 
 | 108 | A GPU's grouped products may raise false alarms | not tried: no GPU could be had | - | - |
 | 109 | NCCL's orders of addition may get a job refused | the same | - | - |
 | 110 | Halts, origins and damage at rest were not checked under failing nodes | attempted, no bug found: the two loads cover halts, heirs and damage at rest under node faults. Origins that cannot be followed, and the new refusals, were not run so | `TestALongRunGetsTheTrueAnswersInAnyOrderOfArrival` | [entry](bug-trust-stops-at-a-gap.md) |
-| 111 | No PyTorch job has tried promise 3 at its rate | not tried | - | - |
+| 111 | No PyTorch job had tried promise 3 at its rate | run once, at `replay_share=1`: one-offs in `gelu_backward` at steps 2,500 and 7,500 got their chip named at the second. Separate machines and other file systems are not tried | `test_a_one_off_outside_products_is_not_applied_if_sampled_and_the_next_is_named` | - |
 | 112 | Raft's messages have no checksum | mended | `TestADamagedProposalReachesNoDisk` | [entry](bug-damaged-proposal-ruins-every-disk.md) |
 | 113 | A reopened case's note is ignored after a move; an origin recorded during an answer; pruned copies | the first two reproduced and mended; the third no longer holds, by reading | `TestTheNoteOfACaseThatIsReopenedAfterAMoveCounts`; `TestACheckpointIsNotOfferedBeforeItsOriginHasBeenLookedAt` | [entry](bug-two-late-findings-miss-an-answer.md) |
 | 114 | Five configurations were never tried | a second chip's miss in a halt is mended; the rest is not tried | - | - |

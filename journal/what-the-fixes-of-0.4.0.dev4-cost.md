@@ -15,4 +15,15 @@ The stand-in's command is `bench/overhead.py --variants off shipped --rounds 1 -
 
 The small Llama's step was slower in two rounds of three, by about 20 ms on average. The others show no cost beyond the noise, which is large in runs this short. No fix explains a gain.
 
-Not timed: the README's jobs of width 4,096, and the small collective that `enable_jit_checkpoint` and Lightning's requeue add to each step.
+That table is of 759c1d1e. Later fixes also hash each step's learning rates, and read idle threads' clocks. The same method, on the final code:
+
+| job | 25607662 | 0.4.0.dev4 |
+|---|---|---|
+| Stand-in, width 512 | 33.8, 30.7, 47.0 | 30.7, 38.3, 35.9 |
+| Stand-in, width 2,048 | 7.1, 6.8, 7.0 | 1.2, 6.7, 6.8 |
+| Llama, width 256 | 64.3, 45.8, 77.8 | 54.2, 60.9, 85.4 |
+| Llama, width 1,024 | 57.1, 50.1, 41.4 | 70.6, 61.9, 50.7 |
+
+This time the larger Llama was slower in all three rounds, by 50 to 90 ms of a step that takes 760 ms unaudited. We have not traced that to a fix.
+
+Not timed: the README's jobs of width 4,096, the small collectives that `enable_jit_checkpoint` and Lightning's signals add to each step, and the ledger's check of its files before each acknowledgement.
