@@ -188,7 +188,6 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A former agent's credential blocked a service without TLS](bug-leftover-credential-blocks-a-plain-service.md)
 - [A framework's job on one misreading host marked every checkpoint as damaged](bug-a-lone-reader-condemns-a-frameworks-checkpoints.md)
 - [A framework's proof gave back a checkpoint that it passed without comparing](bug-frameworks-proof-gives-back-what-it-passes.md)
-- [A framework's proof gives back only its target](bug-a-frameworks-proof-gives-back-only-its-target.md)
 - [A framework's restart took a read error for absence](bug-a-frameworks-restart-takes-a-read-error-for-absence.md)
 - [A frozen network that was built in `on_fit_start` tainted a healthy Lightning job](bug-a-late-frozen-network-taints.md)
 - [A full disk under the ledger paged nobody](bug-a-full-ledger-disk-pages-nobody.md)
@@ -224,7 +223,6 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A kill in the first checkpoint's read-back blocked every restart](bug-kill-in-the-first-read-back-blocks-restarts.md)
 - [A kill while a checkpoint was moved aside blocked restarts](bug-kill-while-moving-aside-blocks-restarts.md)
 - [A killed `verify` never passed on what its job had refuted, or given back](bug-a-killed-verify-keeps-what-it-refuted.md)
-- [A label in an optimizer's group excuses a faulty chip](bug-a-label-in-a-group-excuses-a-faulty-chip.md)
 - [A label in an optimizer's group kept a wrong update from naming its chip](bug-a-label-excuses-a-wrong-update.md)
 - [A large checkpoint that had lost its files was recommended](bug-large-rotten-checkpoint-is-recommended.md)
 - [A late alarm made `resume` give step 0](bug-late-alarm-gives-step-0.md)

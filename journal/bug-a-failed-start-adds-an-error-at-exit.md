@@ -7,3 +7,5 @@
 **Fix.** It is set first.
 
 **Test.** `tests/torch/test_failed_start.py`.
+
+**Cost.** None.

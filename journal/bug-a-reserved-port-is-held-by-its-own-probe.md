@@ -13,3 +13,5 @@ A program that asks for that very number can still take a reserved port. So can 
 **Test.** `TestAReservedPortIsFreeThoughProcessesAreBeingStarted`.
 
 **Not explained.** The probe lives on only briefly, and the [cluster that never became ready](independent-review-of-the-fixes.md) left no logs. So this is not shown to be its cause.
+
+**Cost.** A process that starts another waits for a probe that is under way.

@@ -21,3 +21,5 @@
 **Cause.** Writes were not checked, and an empty or unknown word was taken for none. All that is mended now gives 2.
 
 **Tests.** cmd/replayaudit/exit_codes_test.go.
+
+**Cost.** A script that gave such input, and went on, now fails.

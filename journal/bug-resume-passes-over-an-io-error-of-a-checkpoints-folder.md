@@ -9,3 +9,5 @@
 **Fix.** EIO is passed on, and so refused.
 
 **Test.** `TestResumeRefusesOnAnIOError`. A seccomp filter on one thread makes a system call give a real EIO. A link to a file that cannot be read would not do, as links are refused. Each case fails with the refusals taken out.
+
+**Cost.** `resume` gives no answer until the folder can be read.

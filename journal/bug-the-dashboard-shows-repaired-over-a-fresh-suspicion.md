@@ -11,3 +11,5 @@
 **Test.** `TestAnEarlierRepairHidesNoFreshComplaint`, for the suspicion.
 
 **Left as it is.** A repair that is recorded after a suspicion of several hosts still outranks it.
+
+**Cost.** None.
