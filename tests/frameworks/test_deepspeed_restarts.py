@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from replayaudit.record.checkpoint import read_lineage
 from tests.support.framework_jobs import EXAMPLES, Job, edited
 
 #: It saves after each of two steps, and notes where it began.
@@ -112,3 +113,11 @@ def test_a_clean_copy_does_not_vouch_for_a_damaged_generator(tmp_path, service):
     job = job_with(tmp_path, service, DROPOUT | {"    losses.append(loss.item())": flips}, ranks=2)
     assert (begins_at(job, "out"), prove(job, "out", 1)) == (0, "clean")
     assert "from step 2 are withdrawn" in prove(job, "out", 2)
+
+
+def test_a_16_bit_model_has_a_note_under_any_name(tmp_path, service):
+    saves = "engine.save_16bit_model(output / 'a'), engine.save_16bit_model(output / 'b', 'w.bin')"
+    job = job_with(tmp_path, service, {"if engine.global_rank": f"{saves}\nif engine.global_rank"})
+    assert begins_at(job, "out") == 0
+    for notes in "a", "b/w.bin.audit":
+        assert read_lineage(tmp_path / "out" / notes / "replayaudit-weights").step == 2

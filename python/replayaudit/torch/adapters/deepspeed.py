@@ -20,6 +20,7 @@ from torch import nn
 from replayaudit.paths import url_among
 from replayaudit.record.files import write_file
 from replayaudit.torch import adapters
+from replayaudit.torch.checkpoint import exports
 from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.checkpoint.formats import read_torch
 from replayaudit.torch.checkpoint.state import fingerprint_of
@@ -233,8 +234,12 @@ class AuditedEngine(Framework):
     def save_16bit_model(
         self, save: Callable[..., Any], save_dir: Any, *args: Any, **kwargs: Any
     ) -> Any:
-        saved = save(save_dir, *args, **kwargs)
-        self.audit.note_weights(save_dir)
+        file = Path(save_dir, (*args, kwargs.get("save_filename", "pytorch_model.bin"))[0])
+        job = exports.job_with(self._engine.module.parameters())
+        with job.noting(file.parent) if job else contextlib.nullcontext():
+            saved = save(save_dir, *args, **kwargs)
+        if saved and self._engine.global_rank == 0 and file not in exports.weights_in(file.parent):
+            self.audit.note_weights(file)
         return saved
 
     def _frozen(self) -> dict[str, int]:

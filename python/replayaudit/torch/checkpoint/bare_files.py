@@ -7,6 +7,7 @@ attribute of the file, or by lying near it.
 
 import functools
 import io
+import sys
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from types import ModuleType
@@ -61,6 +62,9 @@ def _follow_safetensors(module: ModuleType) -> None:
     functions["load_file"] = _loading(module.load_file, "filename")
     for name in "save_file", "load_file":  # The script may have imported these, and pickle them.
         functions[name].__wrapped__.__qualname__ += ".__wrapped__"
+    for home, _ in exports.SAVERS:  # So may these.
+        if getattr(sys.modules.get(home), "safe_save_file", None) is module.save_file.__wrapped__:
+            vars(sys.modules[home])["safe_save_file"] = module.save_file
 
 
 def _saving(save: Callable[..., Any], *names: str) -> Callable[..., Any]:

@@ -13,7 +13,7 @@ import shutil
 import sys
 import threading
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -33,9 +33,14 @@ from replayaudit.torch.replay.step_log import StepLog
 #: A folder that holds the note, which has the form of a manifest.
 NOTE = "replayaudit-weights"
 _WEIGHTS = "*.safetensors", "*.distcp", "pytorch_model.bin"
-_SAVERS = ("transformers.modeling_utils", "PreTrainedModel"), ("peft.peft_model", "PeftModel")
+#: Earlier releases noted no such file, so it counts only in a folder with none of the others.
+_PICKLED_ADAPTER = "adapter_model.bin"
+SAVERS = ("transformers.modeling_utils", "PreTrainedModel"), ("peft.peft_model", "PeftModel")
 #: Where a run keeps its notes of single files, and the attribute that names its folder.
 _FILES, _ATTRIBUTE = "exports", "user.replayaudit.folder"
+#: An empty folder in `_FILES`, as old as the run. It gets the second name if a note cannot be
+#: written, since even a full disk allows that.
+_ALL_NOTED, _NOTE_LOST = "all-noted", "note-lost"
 
 
 class Exports:
@@ -59,9 +64,12 @@ class Exports:
         """Taints what was saved of it. Neither a repair nor a later proof reaches those files."""
         for notes, (lineage, digests) in self._unverified.copy().items():
             lineage.grade = Grade.tainted
-            with _logging_failure(notes):
+            with self._marking_failure(notes):
                 if notes.exists():
-                    self._write(notes, lineage, digests)
+                    try:
+                        self._write(notes, lineage, digests)
+                    except OSError:  # Emptying it takes no space.
+                        os.truncate(notes / checkpoint.MANIFEST, 0)
 
     def end_update(self) -> None:
         self._open = None
@@ -79,7 +87,10 @@ class Exports:
     def follow(self, modules: Iterable[nn.Module]) -> None:
         """Has `save_pretrained` leave the note. Each part does, in case an adapter is merged."""
         _jobs.append(self)
-        for home, name in _SAVERS:  # The script may save a copy, or a model that ZeRO has sharded.
+        with contextlib.suppress(OSError):
+            if self._world and not self._world.rank:
+                (self._world.folder.path / _FILES / _ALL_NOTED).mkdir(parents=True)
+        for home, name in SAVERS:  # The script may save a copy, or a model that ZeRO has sharded.
             if kind := getattr(sys.modules.get(home), name, None):
                 _wrap(kind)
         for each in modules:
@@ -94,36 +105,42 @@ class Exports:
 
     def note(self, path: Path | str) -> None:
         """Says which state the weights at `path` were taken from. Only rank 0 need call it."""
-        if not self._world or self._world.rank or self.is_paused:
-            return
-        with _logging_failure(path := Path(path).absolute()):
-            files = [] if ownership.is_audited(path) else weights_in(path)
-            # If it may yet be tainted, that must reach it even under another name.
-            hashed = ownership.digest_of if self._open is None else self._note_file
-            if digests := sorted(set(map(hashed, files))):
-                self._note_in(ownership.sidecar_folder(path) / NOTE, digests)
-            self._forget_unfinished(path)
+        if self._is_noting_on_rank_0:
+            with self._marking_failure(path := Path(path).absolute()):
+                self._note_beside(path, {})
+                self._forget_unfinished(path)
 
     @contextlib.contextmanager
     def noting(self, folder: Path, may_make: bool = True) -> Iterator[None]:
-        """Wraps a save. If the job is killed in it, a note that fits no weights refuses an heir."""
-        notes = folder.absolute() / NOTE
-        if is_mine := self.is_noting and self._world and not self._world.rank:
-            self.begin_note(folder)
-            with _logging_failure(folder):
-                has_place = may_make or folder.is_dir()
-                if has_place and not (notes.exists() or ownership.is_audited(folder)):
+        """Wraps a save. If the job is killed in it, a note that fits no weights refuses an heir.
+
+        Rank 0 leaves the note, and so does any other rank that is seen to write weights there.
+        """
+        folder, is_mine, is_new, before = folder.absolute(), self._is_noting_on_rank_0, False, {}
+        notes = folder / NOTE
+        with _logging_failure(folder):
+            is_new, before = not folder.is_dir(), _stamps_in(folder) if self.is_noting else {}
+            if is_mine:
+                self.begin_note(folder)
+                if (may_make or not is_new) and not (
+                    notes.exists() or ownership.is_audited(folder)
+                ):
                     self._note_in(notes, [])
-        _in_a_save.depth = getattr(_in_a_save, "depth", 0) + 1
+        saves = vars(_in_a_save).setdefault("saves", [])
+        saves.append((os.path.realpath(folder), written := list[Path]()))
         try:
             yield
         finally:
-            _in_a_save.depth -= 1
-        self.note(folder)
-        with contextlib.suppress(OSError, ValueError):
-            if is_mine and ownership.manifest_of(notes).get("weights") == []:
-                shutil.rmtree(notes)
-                folder.rmdir()  # if nothing was saved
+            saves.pop()
+        if is_mine or written:
+            with self._marking_failure(folder):
+                self._note_beside(folder, {k: v for k, v in before.items() if k not in written})
+                self._forget_unfinished(folder)
+                with contextlib.suppress(OSError, ValueError):
+                    if ownership.manifest_of(notes).get("weights") == []:
+                        shutil.rmtree(notes)
+                        if is_new:
+                            folder.rmdir()  # if nothing was saved
 
     def begin_note(self, path: Path) -> None:
         """Comes before a save, so that a kill before its `note` leaves one that fits no weights."""
@@ -135,15 +152,59 @@ class Exports:
     def noting_file(self, path: Path) -> Iterator[None]:
         """Wraps this rank's own save of one file. See bare_files.py."""
         has_trained = self._world and (self._world.lineage.step or self._open is not None)
-        if not has_trained or vars(_in_a_save).get("depth"):
+        if _is_noted_with_its_folder(path) or not has_trained:
             yield
             return
         self.begin_note(path)
         yield
-        with _logging_failure(path):
+        with self._marking_failure(path):
             if path.is_file():
                 self._note_file(path)
             self._forget_unfinished(path)
+
+    @property
+    def _is_noting_on_rank_0(self) -> bool:
+        return bool(self.is_noting and self._world and not self._world.rank)
+
+    @contextlib.contextmanager
+    def _marking_failure(self, path: Path) -> Iterator[None]:
+        """Without its note, a file would pass for one that no audit has seen."""
+        assert self._world
+        with _logging_failure(path):
+            try:
+                yield
+            except FileNotFoundError:  # Another rank has replaced or removed it.
+                raise
+            except OSError:
+                if not is_there(lost := self._world.folder.path / _FILES / _NOTE_LOST):
+                    try:
+                        lost.with_name(_ALL_NOTED).rename(lost)
+                    except FileNotFoundError:
+                        lost.mkdir(parents=True)
+                        os.utime(lost, (0, 0))
+                raise
+
+    def _note_beside(self, path: Path, before: Mapping[Path, ownership.Stamp]) -> None:
+        """A file that is as it was `before` the save keeps the note that it had."""
+        assert self._world
+        now = {} if ownership.is_audited(path) else _stamps_in(path)
+        if not now or now == before:
+            return
+        # If it may yet be tainted, that must reach it even under another name. And rank 0, which
+        # may have seen no weights yet, may remove another rank's note.
+        is_final = self._open is None and not self._world.rank
+        notes, digests = ownership.sidecar_folder(path) / NOTE, set()
+        for file, stamp in now.items():
+            is_old = before.get(file) == stamp
+            hashed = ownership.digest_of(file) if is_final or is_old else self._note_file(file)
+            digests.add(hashed)
+            kept = _earlier_note(notes, file)
+            if not is_old:
+                shutil.rmtree(kept.parent, ignore_errors=True)
+            elif not _lists(kept, hashed) and _lists(notes, hashed):
+                kept.mkdir(parents=True, exist_ok=True)
+                write_file(kept / checkpoint.MANIFEST, (notes / checkpoint.MANIFEST).read_bytes())
+        self._note_in(notes, sorted(digests))
 
     def _note_file(self, path: Path) -> str:
         """Notes it in the run's folder, and returns its digest."""
@@ -189,8 +250,18 @@ def _logging_failure(path: Path) -> Iterator[None]:
 _followed = weakref.WeakKeyDictionary[nn.Module, Exports]()
 #: Those of this process, which may save a copy after the model itself is gone.
 _jobs: list[Exports] = []
-#: How many calls of `save_pretrained` a thread is in. They note their files themselves.
+#: The `saves` that a thread is in. Each has its folder, and the weights that it has written there.
 _in_a_save = threading.local()
+
+
+def _is_noted_with_its_folder(file: Path) -> bool:
+    """If so, this tells the saves that they have written it."""
+    saves, home = vars(_in_a_save).get("saves", ()), os.path.realpath(file.parent)
+    is_stock = any(map(file.match, _WEIGHTS))
+    lists = [written for folder, written in saves if folder == home]
+    for written in lists if is_stock or file.name == _PICKLED_ADAPTER else ():
+        written.append(file)
+    return is_stock and bool(lists)
 
 
 def job_with(weights: Iterable[Tensor]) -> Exports | None:
@@ -238,14 +309,18 @@ def _notes_in_its_run(path: Path) -> Iterator[Path]:
             for file in files:
                 if alike := files_in(folder / _FILES / str(file.stat().st_size)):
                     found.append(alike[0].with_name(ownership.digest_of(file)) / NOTE)
-            found = list(filter(is_there, found))
+            found = [each for each in found if is_there(each / checkpoint.MANIFEST)]
             yield from found or filter(is_there, [_unfinished_in(folder, path)])
+            if not found and is_there(lost := folder / _FILES / _NOTE_LOST):
+                since_ns = lost.stat().st_mtime_ns
+                if any(each.stat().st_mtime_ns >= since_ns for each in files):
+                    yield lost
 
 
 @functools.cache
 def _wrap(kind: Any) -> None:
     # A script's own method may insist on making its folder.
-    save, is_stock = kind.save_pretrained, (kind.__module__, kind.__name__) in _SAVERS
+    save, is_stock = kind.save_pretrained, (kind.__module__, kind.__name__) in SAVERS
 
     @functools.wraps(save)
     def noted(model: nn.Module, *args: Any, **kwargs: Any) -> Any:
@@ -270,20 +345,66 @@ def record_of(path: Path) -> Path | None:
     notes = ownership.sidecar_folder(path) / NOTE
     if twin := twin_of(path, notes):
         return twin
-    noted = ownership.manifest_of(notes)
+    noted, lost = _read(notes), None
     # An update may be found wrong after the script has renamed its folder, and the note in it.
     for each in _notes_in_its_run(path):
-        if (other := ownership.manifest_of(each)).get("weights"):
+        if each.name == _NOTE_LOST:
+            lost = each
+        elif (other := _read(each)).get("weights"):
             if not noted or _was_tainted_since(noted, other):
                 return each
         elif not noted:
             noted, notes = other, each
+    if not noted and (in_folder := _note_in_its_folder(path)):
+        return in_folder
+    if not noted and lost:
+        unknown = f"the run in {lost.parents[1]} may have saved {path}, and failed to note it"
+        raise ValueError(f"{unknown}. To take that as given, delete {lost}")
     if noted and not noted["weights"]:
         raise ValueError(f"the save of {path} was cut short. To take it as given, delete {notes}")
     if noted and set(noted["weights"]) != _digests(path):
         advice = f"If that is meant, delete {notes}"
         raise ValueError(f"the weights in {path} have changed since their run saved them. {advice}")
     return notes if noted else None
+
+
+def earlier_notes(folder: Path) -> Iterator[Path]:
+    """Those of the weights in a folder that its last save did not write."""
+    for file in weights_in(folder):
+        kept = _earlier_note(folder / NOTE, file)
+        if _read(kept) and _lists(kept, ownership.digest_of(file)):
+            yield kept
+
+
+def _earlier_note(notes: Path, file: Path) -> Path:
+    return notes / f"{file.name}.audit" / NOTE
+
+
+def _note_in_its_folder(file: Path) -> Path | None:
+    """A script may read just one file of an export."""
+    notes = file.parent / NOTE
+    if is_there(notes) and file in weights_in(file.parent):
+        hashed = ownership.digest_of(file)
+        if _lists(kept := _earlier_note(notes, file), hashed):
+            return kept
+        if _lists(notes, hashed):
+            return record_of(file.parent)
+    return None
+
+
+def _read(notes: Path) -> dict[str, Any]:
+    if ownership.manifest_text(notes) == b"":
+        wrong = "the weights come from a wrong update, or their note is damaged"
+        raise ValueError(f"{wrong}. To take them as given, delete {notes}")
+    return ownership.manifest_of(notes)
+
+
+def _lists(notes: Path, hashed: str) -> bool:
+    """Whether a note may be about a file. One that is damaged or unfinished may be about any."""
+    with contextlib.suppress(ValueError):
+        noted = ownership.manifest_of(notes)
+        return bool(noted) and hashed in (noted["weights"] or [hashed])
+    return True
 
 
 def is_bare_and_proved(notes: Path) -> bool:
@@ -324,7 +445,13 @@ def twin_of(path: Path, record: Path) -> Path | None:
 def weights_in(path: Path) -> list[Path]:
     if not path.is_dir():
         return [path] if path.is_file() else []
-    return [each for each in path.iterdir() if any(map(each.match, _WEIGHTS))]
+    found = [each for each in path.iterdir() if any(map(each.match, _WEIGHTS))]
+    return found or files_in(path, _PICKLED_ADAPTER)
+
+
+def _stamps_in(path: Path) -> dict[Path, ownership.Stamp]:
+    found = ((each, each.stat()) for each in weights_in(path))
+    return {each: ownership.Stamp(status.st_size, status.st_mtime_ns) for each, status in found}
 
 
 def _digests(path: Path) -> set[str]:

@@ -55,10 +55,10 @@ def inherit(world: World, settings: TorchSettings, sources: Iterable[Path | str]
 
     def look() -> tuple[list[str], str]:
         try:
-            records = {_record_of(world, Path(each), bool(settings.verify)) for each in sources}
+            records = [_records_of(world, Path(each), bool(settings.verify)) for each in sources]
         except ValueError as error:
             return [], str(error)
-        return sorted(map(str, records - {None})), ""
+        return sorted({str(path) for each in records for path in each}), ""
 
     paths, problem = foreign.as_rank_0_sees(world, look)
     refuse(world, problem)
@@ -98,19 +98,19 @@ def _is_given(record: Path) -> bool:
     return False
 
 
-def _record_of(world: World, path: Path, verifying: bool) -> Path | None:
-    """The checkpoint or note that says what an audit knows of the weights at `path`, if any."""
+def _records_of(world: World, path: Path, verifying: bool) -> list[Path]:
+    """The checkpoints and notes that say what an audit knows of the weights at `path`."""
     try:
         path.stat()
     except OSError as error:  # It may be any name, and not a path.
         if error.errno in (errno.ENOENT, errno.ENOTDIR, errno.ENAMETOOLONG):
-            return None
+            return []
         raise
     # Trainer saves an adapter that has a name of its own in a subfolder of its checkpoint.
     # And a script may read just one of a checkpoint's files.
     for each in path, path.parent:
         if ownership.is_audited(each) and (each == path or _is_checkpoint(each)):
-            return (exports.twin_of(path, each) if verifying else None) or each
+            return [(exports.twin_of(path, each) if verifying else None) or each]
     record, run = exports.record_of(path), path / "replayaudit"
     of_another_run = (run / "run.json").exists() and not same_place(run, world.folder.path)
     if verifying and of_another_run and not record:
@@ -118,7 +118,7 @@ def _record_of(world: World, path: Path, verifying: bool) -> Path | None:
             f"no checkpoint of the run in {run} holds the weights beside it, so they cannot be "
             "proved. To take them as given, load them from another folder"
         )
-    return record
+    return [record, *exports.earlier_notes(path)] if record else []
 
 
 def _is_checkpoint(path: Path) -> bool:
