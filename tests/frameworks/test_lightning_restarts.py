@@ -177,3 +177,13 @@ def test_a_restart_within_an_epoch_has_an_unbroken_jobs_bits(
         assert job.train(out, REPLAYAUDIT_RESUME=f"{out}/step={each}.ckpt")[0].error == ""
         assert (out / "weights.pt").read_bytes() == unbroken
     assert ranks == 1 or is_proved(6)
+
+
+def test_a_job_with_another_optimizer_is_another_experiment(tmp_path, service):
+    edits = {"CSVLogger(sys.argv[1])": "False", "3e-3": "float(os.environ['RATE'])"}
+    edits["max_epochs=4"] = "max_epochs=int(sys.argv[2]), limit_train_batches=2"
+    job, out = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=1), tmp_path / "out"
+    assert job.train(out, 1, RATE="0.1")[0].error == job.train(out, 2, RATE="0.1")[0].error == ""
+    assert "another optimizer" in job.train(out, 3, RATE="0.2")[0].error
+    assert job.train(out, 3, RATE="0.2", REPLAYAUDIT_RESUME="recommended")[0].error == ""
+    assert job.grades["epoch=2-step=3.ckpt"] == "screened"

@@ -102,7 +102,8 @@ class FrameworkAudit(StepAudit):
         self._generators: Generators | None = None
         #: A verifier's random state, as it compared its target.
         self._last_random_state: dict[str, Any] = {}
-        self._command: experiments.Command | None = None
+        #: Whether the job has asked for no checkpoint, so that any would be a guess.
+        self._is_unasked = False
         self._written: tuple[Path, int] | None = None
         #: The step of the last save, and how many saves that step has had.
         self._saves = 0, 0
@@ -262,6 +263,7 @@ class FrameworkAudit(StepAudit):
             return
         with self._auditing():
             world, path, name = self._world, self._resumed, ""
+            self._refuse_other_command(path)  # The script may have built more by now.
             self._inspect(model, optimizer, extra)
             self._setup[step_log.FRAMEWORK] = type(self._framework).__name__
             if self.verifying:
@@ -286,9 +288,9 @@ class FrameworkAudit(StepAudit):
             outage.note(world, self._settings, path)
             if self._framework.guessed_folder and world.rank == 0 and not self._proof:
                 relaunch.note_start(world.folder.path, self._agents)
-            if self._command:
+            if world.rank == 0 and not self.verifying and (command := self._framework.command()):
                 since = world.lineage.attempt if name else restart.last_attempt(world) + 1
-                experiments.note(world.folder.path, self._command, self._agents, since, bool(name))
+                experiments.note(world.folder.path, command, self._agents, since, bool(name))
             if not self._framework.saves_random_state:
                 self._keep_generators(name)
             # A script may resume from a checkpoint, and take only its weights.
@@ -600,6 +602,9 @@ class FrameworkAudit(StepAudit):
             with self._auditing():
                 self._certify(wait=True)
         super().finish()
+        is_noted = self._joined and not (self.verifying or self._world.rank)
+        if is_noted and self._framework.has_trained_its_length():
+            experiments.note_end(self._world.folder.path)
         if self.has_matched:
             raise SystemExit(0)  # Skip the rest of the script, which may publish a model.
 
@@ -641,7 +646,8 @@ class FrameworkAudit(StepAudit):
         world, ordered = self._world, restart.is_ordered(settings)
         guarded, folder = not (ordered or settings.report_only), settings.folder.resolve()
         self._agents = relaunch.agents_of(world)
-        self._command = self._framework.command() if world.rank == 0 else None
+        if world.rank == 0:
+            self._framework.command()  # before anything is loaded
         if guarded and not asked:
             again = folder in self._taken_before and world.rank == 0
             refuse(world, _SECOND_FIT if again and restart.has_checkpoints(world) else "")
@@ -660,8 +666,8 @@ class FrameworkAudit(StepAudit):
                 other = other or relaunch.objection(world.folder.path, self._agents)
         refuse(world, other)
         is_meant = asked or self._told_to_resume or self._framework.asks_to_resume()
-        if guarded and path and not is_meant:
-            refuse(world, foreign.as_rank_0_sees(world, lambda: self._other_command(path)))
+        self._is_unasked = guarded and not is_meant
+        self._refuse_other_command(path)
         self._was_given = ordered or (path == asked and newest is False)
         if path and ordered:
             refuse(world, _SECOND_FIT if path != asked and path in self._taken_before else "")
@@ -675,11 +681,17 @@ class FrameworkAudit(StepAudit):
         FrameworkAudit._taken |= {folder, path}
         return path
 
-    def _other_command(self, path: Path) -> str:
-        if not self._command:
-            return ""
-        own, folder = own_lineage(self._world, path), self._world.folder.path
-        return experiments.objection(folder, self._command, self._agents, own.attempt if own else 0)
+    def _refuse_other_command(self, path: Path | None) -> None:
+        def look(path: Path) -> str:
+            if not (command := self._framework.command()):
+                return ""
+            attempt = own.attempt if (own := own_lineage(world, path)) else 0
+            named = self._framework.names_its_run
+            return experiments.objection(world.folder.path, command, self._agents, attempt, named)
+
+        world = self._world
+        if path and self._is_unasked:
+            refuse(world, foreign.as_rank_0_sees(world, lambda: look(path)))
 
     def _existing(self, failed: Path | None) -> Path | None:
         """Earlier training in the job's way. `failed` is a failed save that it asked to load."""

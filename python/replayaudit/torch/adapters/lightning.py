@@ -28,7 +28,7 @@ from replayaudit.torch.adapters import (
     lightning_scores,
     lightning_settings,
 )
-from replayaudit.torch.checkpoint import foreign
+from replayaudit.torch.checkpoint import built, foreign
 from replayaudit.torch.checkpoint.experiments import Command
 from replayaudit.torch.checkpoint.extra import spare_a_seed
 from replayaudit.torch.checkpoint.foreign import Framework
@@ -50,6 +50,8 @@ _HOOKS_RNG = "hook's rng"
 _LAST = re.compile(r"(^|/)last(-v\d+)?\.ckpt$")
 #: The attribute in which a trainer keeps the audit of its last `fit`, once that is over.
 _LAST_AUDIT = "_replayaudit_last_audit"
+#: The one that says that a `Tuner` has searched with it. The next search may find another rate.
+_HAS_SEARCHED = "_replayaudit_has_searched"
 #: What hyperparameters may hold besides plain values.
 _CLASSES = (PosixPath,)
 #: How the name of the checkpoint begins that Lightning saves before Slurm requeues its job.
@@ -79,6 +81,7 @@ def install(**options: Any) -> None:
             raise SetupError(problem)
         # That marks a search of the `Tuner`'s.
         if any(getattr(each, "_early_exit", False) for each in trainer.callbacks):
+            setattr(trainer, _HAS_SEARCHED, True)
             save = functools.partial(_save_in_each_view, strategy, strategy.save_checkpoint)
             with adapters.unaudited(), mock.patch.object(strategy, "save_checkpoint", save):
                 return fit(trainer, *args, **kwargs)
@@ -132,6 +135,8 @@ class AuditedFit(Framework):
         self._trainer = trainer
         self._options = adapters.with_defaults(options, trainer.default_root_dir)
         self.guessed_folder = not adapters.chosen_folder(options)
+        self.names_its_run = not self.guessed_folder
+        self._built: dict[str, Any] = {}
         self._asked_for_newest: bool | None = True
         self._asked_to_resume = False
         self._in_step = self._updating = False
@@ -170,6 +175,7 @@ class AuditedFit(Framework):
         wrappers: list[tuple[Any, str, Callable[..., Any]]] = [
             (checkpoints, "_select_ckpt_path", self._select),
             (checkpoints, "_restore_modules_and_callbacks", self._restore),
+            (checkpoints, "restore_training_state", self._restore_optimizers),
             (checkpoints, "dump_checkpoint", self._dump),
             (trainer.fit_loop, "run", self._fit),
             (trainer.fit_loop, "setup_data", self._set_up_data),
@@ -262,12 +268,22 @@ class AuditedFit(Framework):
         return [Path(place) for each in parts for place in (each[0], "".join(each))]
 
     def command(self) -> Command:
+        return self._command.having(self._built)
+
+    @functools.cached_property
+    def _command(self) -> Command:
         trainer = self._trainer
         hyperparameters = trainer.lightning_module.hparams_initial
         given = hyperparameters.items() if isinstance(hyperparameters, dict) else ()
         settings = sorted((k, v) for k, v in given if isinstance(k, str) and isinstance(v, float))
         lengths = trainer.max_steps, trainer.max_epochs
-        return Command.here(trainer.default_root_dir, settings, lengths)
+        found = built.of_model(trainer.lightning_module) | {"clipping": trainer.gradient_clip_val}
+        return Command.here(trainer.default_root_dir, settings, lengths).having(found)
+
+    def has_trained_its_length(self) -> bool:
+        trainer = self._trainer
+        epochs = trainer.fit_loop.epoch_progress.current.processed
+        return bool(trainer.global_step == trainer.max_steps or epochs == trainer.max_epochs)
 
     def plan(self) -> Plan:
         trainer, names = (
@@ -281,8 +297,7 @@ class AuditedFit(Framework):
         )
 
     def asks_to_resume(self) -> bool:
-        """To name the run's folder is a documented way to go on with it."""
-        return self._asked_to_resume or not self.guessed_folder
+        return self._asked_to_resume
 
     def looks_new(self) -> bool:
         """Lightning's loggers take a new version, and so a new folder, at every start."""
@@ -398,6 +413,12 @@ class AuditedFit(Framework):
             self._provable &= self._random_states.keys()
             self._scores.take_notes(path)
 
+    def _restore_optimizers(self, restore: Callable[[], None]) -> None:
+        trainer = self._trainer
+        if not hasattr(trainer, _HAS_SEARCHED):
+            self._built = built.of_optimizers(trainer.optimizers, self.plan(), trainer.world_size)
+        restore()
+
     def _fit(self, run: Callable[[], None]) -> None:
         trainer = self._trainer
         _leave_finished_epoch(trainer.fit_loop)
@@ -409,8 +430,8 @@ class AuditedFit(Framework):
         weights = trainer.lightning_module.named_parameters()
         untrained = {name: id(each) for name, each in weights if id(each) not in trained}
         loaded = {id(each()) for each in self._loaded.values()}
-        built = {name for name, each in untrained.items() if each not in loaded} - {*self._loaded}
-        self._untrained = dict.fromkeys(untrained) | self._fingerprints(built)
+        own = {name for name, each in untrained.items() if each not in loaded} - {*self._loaded}
+        self._untrained = dict.fromkeys(untrained) | self._fingerprints(own)
         self.audit.start(trainer.strategy.model, trainer.optimizers, trainer.global_step, extra)
         self.audit.note_inexact_start(self._too_early)
         run()

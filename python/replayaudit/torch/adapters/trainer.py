@@ -28,7 +28,7 @@ from replayaudit.paths import url_among
 from replayaudit.torch import adapters
 from replayaudit.torch.adapters import trainer_preemption
 from replayaudit.torch.check.fingerprint import local
-from replayaudit.torch.checkpoint import ownership
+from replayaudit.torch.checkpoint import built, ownership
 from replayaudit.torch.checkpoint.experiments import Command
 from replayaudit.torch.checkpoint.extra import spare_a_seed
 from replayaudit.torch.checkpoint.foreign import Framework
@@ -164,11 +164,29 @@ class AuditedTrainer(Framework):
         return Path(last) if last else None
 
     def command(self) -> Command:
-        args, config = self._args, getattr(self._trainer.model, "config", None)
+        return self._command
+
+    @functools.cached_property
+    def _command(self) -> Command:
+        trainer, args = self._trainer, self._args
+        config, lengths = (
+            getattr(trainer.model, "config", None),
+            (args.max_steps, args.num_train_epochs),
+        )
         settings = [getattr(args, name, None) for name in _EXPERIMENT]
         sizes = getattr(config, "__dict__", {}).items()
         settings += sorted((k, v) for k, v in sizes if type(v) in (int, float))
-        return Command.here(args.output_dir, settings, (args.max_steps, args.num_train_epochs))
+        plan = Plan({"lengths": lengths}, [trainer.lr_scheduler])
+        found = built.of_model(trainer.model)
+        found |= built.of_optimizers([trainer.optimizer], plan, args.world_size)
+        batch = args.per_device_train_batch_size * args.gradient_accumulation_steps
+        found[f"size of a batch, on {args.world_size}"] = batch
+        warm_up = args.warmup_steps, args.lr_scheduler_kwargs
+        found[f"warm-up or decay, on {args.world_size} for {lengths}"] = warm_up
+        return Command.here(args.output_dir, settings, lengths).having(found)
+
+    def has_trained_its_length(self) -> bool:
+        return bool(self._trainer.state.global_step >= self._trainer.state.max_steps)
 
     def plan(self) -> Plan:
         options = {name: getattr(self._args, name, None) for name in _OPTIONS}

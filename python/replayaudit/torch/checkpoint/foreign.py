@@ -79,6 +79,9 @@ class Framework(abc.ABC):
     #: Whether the audit's folder is only a default. A job is then refused if it `saves_in` other
     #: places than the run in that folder.
     guessed_folder = False
+    #: Whether the user has chosen that folder, which in this framework is a way to go on with its
+    #: run. The job's `command` may then differ, but for what it builds.
+    names_its_run = False
     #: The folder where the job may write its `descriptive_files` again, over those that it read.
     output: Path | None = None
     #: Patterns for the files that `read` reads, if a checkpoint is a folder. A clean copy has only
@@ -154,11 +157,22 @@ class Framework(abc.ABC):
     def command(self) -> Command | None:
         """Describes a job that resumes only if its script asks. Only rank 0 calls it.
 
+        It is called before a checkpoint is loaded, and again after. What it describes must not
+        depend on that.
+
         Returns:
             What a job that asks for no checkpoint must share with the run, to be given one. None
             if the framework always goes on from its newest checkpoint.
         """
         return None
+
+    def has_trained_its_length(self) -> bool:
+        """Says how a job with a `command` has ended. Only rank 0 calls it.
+
+        Returns:
+            Whether it has reached its total of steps or epochs.
+        """
+        return False
 
     def plan(self) -> Plan:
         """Describes the job for a proof, which does not take what other arguments do for a fault.
