@@ -89,13 +89,26 @@ func TestNoDissentIsForgottenAmongTooMany(t *testing.T) {
 	})
 }
 
-func TestKnownBugTooManyDissentsWithdrawTheStepsBetweenTheOldest(t *testing.T) {
-	s := newSession(t)
-	s.judge.Apply(certificateAt(pb.Grade_screened, 2, 4))
-	s.record(maxSpans, func(attempt uint32) *pb.Entry { return dissentAt(attempt, 5) })
-	s.expectAll(pb.Grade_screened, "2/4")
-	s.judge.Apply(dissentAt(maxSpans+1, 5))
-	stillOpen(t, len(slices.Collect(s.judge.Resumable(pb.Grade_screened))) == 0)
+func TestNoNumberOfDoubtsWithdrawsTheStepsBetweenThem(t *testing.T) {
+	failedSample := func(open bool) func(attempt, step uint32) *pb.Entry {
+		return func(attempt, step uint32) *pb.Entry {
+			e := dissentAt(attempt, step)
+			d := e.GetDoubt()
+			d.Chip, d.Open, d.LastPassedSample = chipNamed("h2w0"), open, &pb.Point{Attempt: attempt, Step: step - 1}
+			return e
+		}
+	}
+	for _, doubtAt := range []func(attempt, step uint32) *pb.Entry{dissentAt, failedSample(true), failedSample(false)} {
+		bothSides(t, maxSpans, func(s *session, count uint32) {
+			s.record(2*count, func(i uint32) *pb.Entry { return certificateAt(pb.Grade_screened, (i+1)/2, 5-i%2) })
+			s.record(count, func(attempt uint32) *pb.Entry { return doubtAt(attempt, 5) })
+			for c := range s.judge.Checkpoints() {
+				if c.Doubt.Withdrawn != (c.Step == 5) {
+					s.Fatalf("%s has %v", c.Path, c.Doubt)
+				}
+			}
+		})
+	}
 }
 
 func TestNoTaintIsForgottenAmongTooMany(t *testing.T) {
@@ -145,8 +158,8 @@ func TestACaseFileNamesItsChipBehindTooManyClaims(t *testing.T) {
 	}
 }
 
-func TestAChipThatComesAndGoesTooOftenCastsDoubtOnEachStay(t *testing.T) {
-	bothSides(t, maxStints, func(s *session, count uint32) {
+func TestAChipThatOftenComesAndGoesCastsDoubtOnJustItsStays(t *testing.T) {
+	bothSides(t, 64, func(s *session, count uint32) {
 		s.record(2*count, func(attempt uint32) *pb.Entry {
 			return &pb.Entry{Body: &pb.Entry_Facts{}, Launch: launchOn(attempt, []string{"h0w0", "h1w0"}[:1+attempt%2])}
 		})
@@ -156,10 +169,9 @@ func TestAChipThatComesAndGoesTooOftenCastsDoubtOnEachStay(t *testing.T) {
 		for i := range count {
 			if attempt := 1 + 2*i; !s.judge.launches.inDoubt().cover(namedSpan("", attempt, attempt)) {
 				s.Errorf("attempt %d is in no doubt", attempt)
+			} else if s.judge.launches.inDoubt().cover(namedSpan("", attempt+1, attempt+1)) {
+				s.Errorf("attempt %d is in doubt", attempt+1)
 			}
-		}
-		if s.judge.launches.inDoubt().cover(namedSpan("", 2*count-2, 2*count-2)) {
-			s.Error("a recent launch without it is in doubt")
 		}
 	})
 }
@@ -181,16 +193,4 @@ func TestATaintReachesThroughMoreAttemptsThanAreTraced(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestKnownBugAnOperatorCannotTrustAForgottenCheckpoint(t *testing.T) {
-	bothSides(t, maxCheckpoints, func(s *session, count uint32) {
-		s.record(count, func(step uint32) *pb.Entry { return certificateAt(pb.Grade_clean, 1, step) })
-		s.send(miss("h2w0", 1, count+1)...)
-		if trusted := s.mayTrust("/saved/1-1"); count > maxCheckpoints {
-			stillOpen(t, !trusted)
-		} else if !trusted {
-			s.Error("nor can one that is listed")
-		}
-	})
 }

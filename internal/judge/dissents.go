@@ -61,23 +61,41 @@ func dissentSpan(d *pb.Doubt) span {
 
 func (ds *doubts) isNewDissent(d *pb.Doubt) bool {
 	same := func(old Dissent) bool { return pointOf(old.At) == pointOf(d.At) && proto.Equal(old.Dissent, d.Dissent) }
-	if _, known := ds.refuted.get(pointOf(d.At)); d.Dissent.GetOfCheckpoint() && !known {
+	if d.Dissent.GetOfCheckpoint() && !ds.refuted[pointOf(d.At)] {
 		return true
 	}
 	return !ds.dissents.cover(dissentSpan(d)) || len(d.Dissent.GetSuspects()) > 0 && !slices.ContainsFunc(ds.heard, same)
 }
 
-func (ds *doubts) recordDissent(d *pb.Doubt, time *timestamppb.Timestamp) {
+func (j *Judge) recordDissent(d *pb.Doubt, time *timestamppb.Timestamp) {
+	ds := &j.doubts
 	dissent, steps := Dissent{Dissent: d.Dissent, At: d.At, Time: time}, dissentSpan(d)
 	ds.dissents = ds.dissents.with(steps)
 	if dissent.GetOfCheckpoint() {
-		ds.refuted.put(pointOf(d.At), true)
+		ds.refuted[pointOf(d.At)] = true
 	}
 	if len(dissent.GetSuspects()) > 0 {
 		dissent.Confirmed = slices.ContainsFunc(ds.heard, dissent.confirms)
-		ds.heard = append(ds.heard[max(0, len(ds.heard)+1-maxSpans):], dissent)
+		if len(ds.heard) == maxSpans {
+			j.forgetADissent()
+		}
+		ds.heard = append(ds.heard, dissent)
 	}
 }
+
+// forgetADissent drops the suspects of the oldest one that makes no lone suspect, or else those of the oldest.
+func (j *Judge) forgetADissent() {
+	spared := map[*pb.Dissent]bool{}
+	for _, d := range j.Dissents() {
+		if d.hasLoneSuspect() {
+			spared[d.Dissent] = true
+		}
+	}
+	i := max(0, slices.IndexFunc(j.doubts.heard, func(d Dissent) bool { return !spared[d.Dissent] }))
+	j.doubts.heard = slices.Delete(j.doubts.heard, i, i+1)
+}
+
+func (d Dissent) hasLoneSuspect() bool { return d.Confirmed && onOneHost(d.Suspects) }
 
 // original identifies a checkpoint together with its copies, which keep its name. A framework may save one step
 // several times, with other contents, and under one name in different folders. No name stands for any of them.
@@ -149,9 +167,8 @@ func (j *Judge) traceUncompared(in inDoubt) func(descendant) Doubt {
 }
 
 func (ds *doubts) isRefuted(c *pb.Certificate) bool {
-	refuted, _ := ds.refuted.get(pointOf(c))
 	copied, _ := ds.copied.get(originalOf(c))
-	return refuted && !copied
+	return ds.refuted[pointOf(c)] && !copied
 }
 
 // traceRefutedOrigins finds the doubt about a state whose job has loaded a refuted checkpoint, and is not proved since.
@@ -160,13 +177,12 @@ func (j *Judge) traceRefutedOrigins() func(descendant) Doubt {
 	ds := &j.doubts
 	origins := trace(j.history, func(earlier loaded, s stretch) loaded {
 		proved, _ := ds.proved.get(s.last.attempt)
-		refuted, _ := ds.refuted.get(s.last)
 		copied, _ := ds.copied.get(original{point: s.last})
 		own := earlier.heirs && (proved <= s.after.step || s.certainty != certain)
-		return loaded{own, own || refuted && !copied}
+		return loaded{own, own || ds.refuted[s.last] && !copied}
 	})
 	return func(c descendant) Doubt {
-		if len(ds.refuted.values) == 0 || !origins.of(c).own {
+		if len(ds.refuted) == 0 || !origins.of(c).own {
 			return Doubt{}
 		}
 		return Doubt{Reason: reasonRefutedOrigin, Withdrawn: true, Dissent: true, through: pointOf(c)}

@@ -82,17 +82,15 @@ func (all spans) cover(s span) bool {
 	return slices.ContainsFunc(all, func(other span) bool { return other.covers(s) })
 }
 
-// with adds a span. To stay bounded it joins the oldest two, which only widens the doubt.
+// with adds a span. None is ever forgotten or widened, as each takes little more room than its entry in the ledger. To
+// bound the time, only the newest are searched for one that covers it, or that it covers.
 func (all spans) with(s span) spans {
-	if all.cover(s) {
+	older := max(0, len(all)-maxSpans)
+	if all[older:].cover(s) {
 		return all
 	}
-	if all = append(slices.DeleteFunc(all, s.covers), s); len(all) > maxSpans {
-		all[1].after = slices.MinFunc([]point{all[0].after, all[1].after}, point.compare)
-		all[1].last = later(all[0].last, all[1].last)
-		all = all[1:]
-	}
-	return all
+	kept := slices.DeleteFunc(all[older:], s.covers)
+	return append(all[:older+len(kept)], s)
 }
 
 // then adds a span of whole attempts that are later than the others'. It extends the last one if it can.
@@ -112,13 +110,13 @@ type doubts struct {
 	// open are the like for failed samples whose cases have cast no doubts yet. closed has the steps of those
 	// that have.
 	open   spans
-	closed *boundedMap[point, bool]
+	closed map[point]bool
 	// dissents are the steps that a verifier did not confirm.
 	dissents spans
 	// heard are the newest of the dissents that have suspects.
 	heard []Dissent
 	// refuted are the steps whose checkpoint a verifier differs from. copied are the checkpoints that have a clean copy.
-	refuted *boundedMap[point, bool]
+	refuted map[point]bool
 	copied  *boundedMap[original, bool]
 	// frameworkCopies are the points of the clean copies of a framework's checkpoints, in order.
 	frameworkCopies []point
@@ -139,8 +137,8 @@ func newDoubts() doubts {
 	return doubts{
 		firstAttempt: newBoundedMap[chipKey, uint32](maxDoubtedChips),
 		suspected:    map[chipKey]uint32{},
-		closed:       newBoundedMap[point, bool](maxSpans),
-		refuted:      newBoundedMap[point, bool](maxCheckpoints),
+		closed:       map[point]bool{},
+		refuted:      map[point]bool{},
 		copied:       newBoundedMap[original, bool](2 * maxCheckpoints),
 		proved:       newBoundedMap[uint32, uint32](maxSpoiledAttempts),
 	}
@@ -200,11 +198,7 @@ func (ds *doubts) suspect(c *pb.Case) (news bool) {
 		return false
 	}
 	for _, chip := range c.Suspects {
-		key := keyOfChip(chip)
-		if _, known := ds.suspected[key]; !known && len(ds.suspected) >= maxSpans {
-			key = chipKey{name: "a chip"} // It stands for all others, from the run's first step on.
-		}
-		if ds.suspected[key] < c.Work.Attempt {
+		if key := keyOfChip(chip); ds.suspected[key] < c.Work.Attempt {
 			ds.suspected[key], news = c.Work.Attempt, true
 		}
 	}
@@ -229,8 +223,7 @@ func (ds *doubts) isNew(d *pb.Doubt) bool {
 	}
 	open := slices.DeleteFunc(slices.Clone(ds.open), func(s span) bool { return s.sample != pointOf(d.At) })
 	if d.Open {
-		_, closed := ds.closed.get(pointOf(d.At))
-		return !closed && !ds.missed.cover(missedSpan(d)) && !open.cover(missedSpan(d))
+		return !ds.closed[pointOf(d.At)] && !ds.missed.cover(missedSpan(d)) && !open.cover(missedSpan(d))
 	}
 	first, known := ds.firstAttempt.get(keyOfChip(d.Chip))
 	return !known || d.FirstAttempt < first || d.LastPassedSample != nil && (len(open) > 0 || !ds.missed.cover(missedSpan(d)))
@@ -263,17 +256,15 @@ func (j *Judge) applyToDoubts(e *pb.Entry) {
 	ds, from := &j.doubts, point{}
 	switch d, c := e.GetDoubt(), e.GetCertificate(); {
 	case d != nil && d.Chip == nil:
-		ds.recordDissent(d, e.Time)
-	case d.GetOpen() && len(ds.open) < maxSpans:
+		j.recordDissent(d, e.Time)
+	case d.GetOpen():
 		ds.open = append(ds.open, missedSpan(d))
-	case d.GetOpen(): // There is no room to keep it apart, so it stands until it is proved.
-		ds.missed = ds.missed.with(missedSpan(d))
 	case d != nil:
 		first, _ := ds.firstAttempt.get(keyOfChip(d.Chip))
 		ds.firstAttempt.put(keyOfChip(d.Chip), min(d.FirstAttempt, cmp.Or(first, math.MaxUint32)))
 		if d.LastPassedSample != nil {
 			ds.missed = ds.missed.with(missedSpan(d))
-			ds.closed.put(pointOf(d.At), true)
+			ds.closed[pointOf(d.At)] = true
 			ds.open = slices.DeleteFunc(ds.open, func(s span) bool { return s.sample == pointOf(d.At) })
 		}
 	case c.GetGrade() == pb.Grade_clean:
@@ -378,7 +369,7 @@ func (j *Judge) stepsOfFaultyChips() spans {
 		all = all.with(suspectSpan(chip.name, first, ds.suspected[chip]))
 	}
 	for _, d := range j.Dissents() {
-		if d.Confirmed && onOneHost(d.Suspects) {
+		if d.hasLoneSuspect() {
 			all = all.with(suspectSpan(d.Suspects[0].Name, 0, d.At.Attempt))
 		}
 	}

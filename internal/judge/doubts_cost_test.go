@@ -134,6 +134,25 @@ func TestABatchOfDoubtsIsWorkedOutOnce(t *testing.T) {
 	}
 }
 
+func TestTheIndexOfManySpansFindsOneIfAScanDoes(t *testing.T) {
+	random, all := rand.New(rand.NewPCG(1, 2)), make(spans, 3*maxSpans)
+	some := func() span {
+		attempt := random.Uint32N(20 * maxSpans)
+		return span{after: point{attempt, random.Uint32N(3)}, last: point{attempt + random.Uint32N(8), 3}}
+	}
+	for i := range all {
+		all[i] = some()
+	}
+	index := overlapsOf(all)
+	for range 2000 {
+		asked := some()
+		overlaps := func(s span) bool { return s.after.compare(asked.last) < 0 && asked.after.compare(s.last) < 0 }
+		if got, found := index.first(asked.after, asked.last); found != slices.ContainsFunc(all, overlaps) || found && !overlaps(got) {
+			t.Fatalf("for %v it finds %v", asked, got)
+		}
+	}
+}
+
 func TestTheIndexOfSpansFindsWhatAScanFinds(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	somePoint := func() point { return point{random.Uint32N(40), random.Uint32N(3)} }

@@ -24,7 +24,6 @@ const (
 	chipIDBytes      = 16
 	maxIndexedChips  = 1 << 19
 	maxLaunches      = 1 << 14
-	maxStints        = 64
 	maxHeldLaunches  = 256
 	maxEarlierStarts = 128
 	maxLaunchOrigins = 32
@@ -84,7 +83,8 @@ func newLaunches() launches {
 // has reports whether a launch had a chip.
 func (ls *launches) has(l *launch, id ChipID) bool {
 	stints, _ := ls.stints.get(id)
-	return slices.ContainsFunc(stints, func(s stint) bool { return s.first <= l.lastFirst && l.first <= s.last })
+	i := sort.Search(len(stints), func(i int) bool { return l.first <= stints[i].last })
+	return i < len(stints) && stints[i].first <= l.lastFirst
 }
 
 // with yields each wanted chip together with each launch that had it.
@@ -128,9 +128,6 @@ func (ls *launches) add(l *launch, id ChipID) {
 			join(i)
 		}
 	}
-	if len(stints) > maxStints { // To join the oldest two only widens the doubt.
-		join(0)
-	}
 	if oldest, full := ls.stints.victimOf(id); full {
 		for _, s := range ls.stints.values[oldest] {
 			ls.retired = append(ls.retired, retiredStint{oldest, s})
@@ -146,10 +143,8 @@ func (ls *launches) insert(i int, l *launch) {
 	}
 	for id, stints := range ls.stints.values {
 		n := slices.IndexFunc(stints, func(s stint) bool { return s.first < l.first && l.first < s.last })
-		if n >= 0 && len(stints) < maxStints {
+		if n >= 0 {
 			ls.stints.put(id, slices.Replace(stints, n, n+1, stint{stints[n].first, ls.all[i-1].lastFirst}, stint{ls.all[i+1].first, stints[n].last}))
-		} else if n >= 0 {
-			ls.look(l, id)
 		}
 	}
 	for n, old := range ls.retired {

@@ -15,10 +15,20 @@ type overlaps struct {
 	afters, lasts  []point
 	begun, unended []big.Int
 	both           big.Int
+	// Those sets take the square of the spans' number, so they cover only the first maxSpans. rest has the others, but
+	// for those within another. So both their afters and their lasts rise.
+	rest spans
 }
 
 func overlapsOf(all spans) *overlaps {
+	all, rest := all[:min(len(all), maxSpans)], slices.Clone(all[min(len(all), maxSpans):])
 	o := &overlaps{spans: all}
+	slices.SortFunc(rest, func(a, b span) int { return a.after.compare(b.after) })
+	for _, s := range rest {
+		if n := len(o.rest); n == 0 || o.rest[n-1].last.compare(s.last) < 0 {
+			o.rest = append(o.rest, s)
+		}
+	}
 	o.afters, o.begun = prefixes(all, func(s span) point { return s.after }, 1)
 	o.lasts, o.unended = prefixes(all, func(s span) point { return s.last }, -1)
 	return o
@@ -39,12 +49,17 @@ func prefixes(all spans, of func(span) point, direction int) (points []point, se
 	return points, sets
 }
 
-// first returns the first span that has any of the steps that follow `after`, up to last.
+// first returns the first span that has any of the steps that follow `after`, up to last. Past maxSpans, any such
+// span counts as the first.
 func (o *overlaps) first(after, last point) (span, bool) {
 	begun := sort.Search(len(o.afters), func(i int) bool { return o.afters[i].compare(last) >= 0 })
 	unended := sort.Search(len(o.lasts), func(i int) bool { return o.lasts[i].compare(after) <= 0 })
-	if o.both.And(&o.begun[begun], &o.unended[unended]).Sign() == 0 {
-		return span{}, false
+	if o.both.And(&o.begun[begun], &o.unended[unended]).Sign() != 0 {
+		return o.spans[o.both.TrailingZeroBits()], true
 	}
-	return o.spans[o.both.TrailingZeroBits()], true
+	i := sort.Search(len(o.rest), func(i int) bool { return o.rest[i].last.compare(after) > 0 })
+	if i < len(o.rest) && o.rest[i].after.compare(last) < 0 {
+		return o.rest[i], true
+	}
+	return span{}, false
 }

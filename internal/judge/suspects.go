@@ -102,7 +102,7 @@ func (s Suspicion) covers(c *pb.Case) bool {
 func (j *Judge) Suspicions() []Suspicion {
 	all := slices.Clip(j.suspicions.all)
 	for _, d := range j.Dissents() {
-		if d.Confirmed && onOneHost(d.Suspects) {
+		if d.hasLoneSuspect() {
 			s := j.SuspicionOf(&pb.Case{
 				Work: &pb.Work{Attempt: d.At.Attempt, Step: d.At.Step}, Outcome: pb.Case_unresolved, Suspects: d.Suspects, Time: d.Time,
 				Reason: "two verifiers agree on another result, though both may have had a changed job",
