@@ -273,3 +273,27 @@ func TestACheckpointCanBeTrustedAfterItsFolderHasMoved(t *testing.T) {
 	expect(t, "lift-halt run --note x --trust "+moved+"/step-40"+c.service, 0)
 	expect(t, "resume run"+c.service, 0, "step-40")
 }
+
+func TestResumeGivesNothingFromALedgerThatHasLostAHalt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	note := func(name, text string) {
+		path := filepath.Join(c.job("run").Membership.Folder, name)
+		fixture.Must(t, os.MkdirAll(filepath.Dir(path), 0o700))
+		fixture.Must(t, os.WriteFile(path, []byte(text), 0o600))
+	}
+	c.certify("run", 10, pb.Grade_clean)
+	note("attempts/1.marks-0", "")
+	expect(t, "resume run"+c.service, 0, "step-10")
+	note("attempts/1.marks-1", "")
+	expect(t, "resume run"+c.service, exitFinding, "lacks a halt or a dispute", "*.marks-*")
+	expect(t, "resume run --accept-doubtful"+c.service, 0, "It is doubtful")
+	c.certifyAt(2, 20, pb.Grade_clean, &pb.Point{Attempt: 1, Step: 10}) // The job has trained on through the restore.
+	expect(t, "resume run"+c.service, exitFinding, "lacks a halt or a dispute")
+	note("attempts/1.shared", "a former service, which the job has asked")
+	expect(t, "resume run"+c.service, 0, "step 20")
+	note("attempts/1.shared", "")
+	note("launches/newest", "3 3")
+	c.certifyAt(3, 5, pb.Grade_clean) // It has begun again.
+	expect(t, "resume run"+c.service, 0, "step 5")
+}

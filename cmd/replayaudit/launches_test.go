@@ -318,15 +318,42 @@ func TestResumeReadsAnOriginsNotesForANodeThatSeesNoFolders(t *testing.T) {
 	}
 }
 
-func TestKnownBugAnHeirIsOfferedIfNobodySeesItsOriginsNote(t *testing.T) {
+// hideANote withdraws step 20 of a run in its folder alone, and takes that out of sight.
+func (c *cluster) hideANote(of fixture.Job) {
+	fixture.Must(c.t, os.MkdirAll(filepath.Join(of.Membership.Folder, "withdrawn", "1-15-1"), 0o700))
+	fixture.Must(c.t, os.Rename(of.Membership.Folder, filepath.Join(c.t.TempDir(), "unseen")))
+}
+
+// finish has a job report that it has ended at step 20.
+func (c *cluster) finish(run string) {
+	reports := fixture.Reports(run, 20, pb.Grade_screened, nil)
+	for _, e := range reports {
+		e.GetReport().Ended = true
+	}
+	c.write(reports...)
+	c.drain()
+}
+
+func TestAnHeirIsInDoubtIfNobodySeesTheFolderOfAnOriginThatMayHaveMoreToReport(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
 	c.certify("first", 20, pb.Grade_screened)
-	fixture.StillOpen(t, c.isStillOffered(c.job("first"), pb.Grade_screened, func() {
-		folder := c.job("first").Membership.Folder
-		fixture.Must(t, os.MkdirAll(filepath.Join(folder, "withdrawn", "1-15-1"), 0o700))
-		fixture.Must(t, os.Rename(folder, filepath.Join(t.TempDir(), "unseen")))
-	}))
+	if c.isStillOffered(c.job("first"), pb.Grade_screened, func() { c.hideANote(c.job("first")) }) {
+		t.Fatal("it is offered")
+	}
+	expect(t, "resume --accept-doubtful heir"+c.service, 0, "may hold a note against it")
+	c.write(fixture.Reports("first", 30, pb.Grade_clean, fixture.Checkpoint(t, c.job("first").Membership.Folder, 30))...)
+	c.drain()
+	expect(t, "resume --accept screened heir"+c.service, 0)
+}
+
+// Only a verifier can have written such a note, and its report must be lost too.
+func TestKnownBugAnHeirIsOfferedIfNobodySeesANoteFromAfterItsOriginsEnd(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.certify("first", 20, pb.Grade_screened)
+	c.finish("first")
+	fixture.StillOpen(t, c.isStillOffered(c.job("first"), pb.Grade_screened, func() { c.hideANote(c.job("first")) }))
 }
 
 func TestKnownBugAnHeirOfAnotherSharedServicesRunIsNeverRecommended(t *testing.T) {
@@ -420,6 +447,8 @@ func TestWhatIsFoundInAMovedRunReachesThoseThatBeganFromItBefore(t *testing.T) {
 		c.certify("first", 20, pb.Grade_screened)
 		if how == "proved" {
 			c.certify("first", 30, pb.Grade_clean)
+		} else if how == "claimed and gone" {
+			c.finish("first")
 		}
 		former := c.job("first").Membership
 		if strings.HasPrefix(how, "claimed") { // An outsider has the first run's key, which is no secret, but not its token.
@@ -491,7 +520,9 @@ func TestADissentInACopyReachesThoseThatBeganFromTheOriginal(t *testing.T) {
 	}
 	dissent(2, 25) // That step is the copy's own.
 	expect(t, "resume --accept screened heir"+c.service, 0)
+	expect(t, "resume --accept screened first"+c.service, 0)
 	dissent(1, 15)
+	expect(t, "resume --accept screened first"+c.service, exitFinding, "in a copy")
 	expect(t, "resume --accept screened heir"+c.service, exitFinding, "in a copy")
 	c.certify("first", 30, pb.Grade_clean)
 	expect(t, "resume --accept screened heir"+c.service, 0)

@@ -229,7 +229,7 @@ func (s *shipper) submit(ctx context.Context) error {
 	if err := s.chooseService(); err != nil {
 		return fmt.Errorf("cannot tell which service the job named: %w", err)
 	}
-	request.NamedVersion = s.namedVersion
+	request.NamedVersion, request.SentS = s.namedVersion, float64(time.Now().UnixMicro())/1e6
 	ctx, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(bytes)*time.Second/slowestBytesPerS)
 	defer cancel()
 	response, err := client.Call(ctx, s.service, apiconnect.AuditClient.Submit, request)

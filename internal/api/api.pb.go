@@ -153,7 +153,9 @@ type SubmitRequest struct {
 	Membership *pb.Membership `protobuf:"bytes,40,opt,name=membership,proto3" json:"membership,omitempty"`
 	// The name in the caller's credential. Clients leave it empty: the node that takes the call sets
 	// it before forwarding the request to the leader.
-	Host          string `protobuf:"bytes,41,opt,name=host,proto3" json:"host,omitempty"`
+	Host string `protobuf:"bytes,41,opt,name=host,proto3" json:"host,omitempty"`
+	// When it was sent, in seconds since 1970 by the agent's clock. 0 if that does not say.
+	SentS         float64 `protobuf:"fixed64,50,opt,name=sent_s,json=sentS,proto3" json:"sent_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,6 +258,13 @@ func (x *SubmitRequest) GetHost() string {
 		return x.Host
 	}
 	return ""
+}
+
+func (x *SubmitRequest) GetSentS() float64 {
+	if x != nil {
+		return x.SentS
+	}
+	return 0
 }
 
 // Members is an entry of a stream `members/RUN`.
@@ -715,8 +724,10 @@ type OriginNotes struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Folder string                 `protobuf:"bytes,1,opt,name=folder,proto3" json:"folder,omitempty"`
 	// The `key` in that folder, in hexadecimal. Notes with another key than the origin's are of another run.
-	Key           string        `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	Noted         []*NotedDoubt `protobuf:"bytes,3,rep,name=noted,proto3" json:"noted,omitempty"`
+	Key   string        `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Noted []*NotedDoubt `protobuf:"bytes,3,rep,name=noted,proto3" json:"noted,omitempty"`
+	// The caller sees the folder of the run that it asks about, but not this one.
+	Unseen        bool `protobuf:"varint,4,opt,name=unseen,proto3" json:"unseen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -770,6 +781,13 @@ func (x *OriginNotes) GetNoted() []*NotedDoubt {
 		return x.Noted
 	}
 	return nil
+}
+
+func (x *OriginNotes) GetUnseen() bool {
+	if x != nil {
+		return x.Unseen
+	}
+	return false
 }
 
 // NotedDoubt puts the steps that follow `after` in doubt, up to the end of an attempt. Its case may
@@ -884,7 +902,9 @@ type NewestCleanResponse struct {
 	// may not see those folders, so a caller that finds a doubt there should ask again with `origin_notes`.
 	Origins []*pb.Origin `protobuf:"bytes,71,rep,name=origins,proto3" json:"origins,omitempty"`
 	// Only if `clean` was asked for. A clean checkpoint of step 0 is not given in place of unproved work.
-	Unproved      *Unproved `protobuf:"bytes,72,opt,name=unproved,proto3" json:"unproved,omitempty"`
+	Unproved *Unproved `protobuf:"bytes,72,opt,name=unproved,proto3" json:"unproved,omitempty"`
+	// As in Feedback. If the run's folder has a note of more, this ledger has lost some.
+	Marks         *uint32 `protobuf:"varint,73,opt,name=marks,proto3,oneof" json:"marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1064,6 +1084,13 @@ func (x *NewestCleanResponse) GetUnproved() *Unproved {
 		return x.Unproved
 	}
 	return nil
+}
+
+func (x *NewestCleanResponse) GetMarks() uint32 {
+	if x != nil && x.Marks != nil {
+		return *x.Marks
+	}
+	return 0
 }
 
 // Unproved is the newest usable `screened` checkpoint, or else `sampled` one, if it is in no doubt and
@@ -3990,8 +4017,10 @@ type RunStatus struct {
 	TrainingOnNamed []*pb.Chip `protobuf:"bytes,61,rep,name=training_on_named,json=trainingOnNamed,proto3" json:"training_on_named,omitempty"`
 	// How many cases have ever been left unresolved, listed or not.
 	EverUnresolved uint32 `protobuf:"varint,90,opt,name=ever_unresolved,json=everUnresolved,proto3" json:"ever_unresolved,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The id of the newest lift of a halt, for a job to note in its lineage.
+	LiftId        string `protobuf:"bytes,91,opt,name=lift_id,json=liftId,proto3" json:"lift_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RunStatus) Reset() {
@@ -4232,6 +4261,13 @@ func (x *RunStatus) GetEverUnresolved() uint32 {
 		return x.EverUnresolved
 	}
 	return 0
+}
+
+func (x *RunStatus) GetLiftId() string {
+	if x != nil {
+		return x.LiftId
+	}
+	return ""
 }
 
 type Case struct {
@@ -4516,7 +4552,7 @@ var File_replayaudit_api_proto protoreflect.FileDescriptor
 
 const file_replayaudit_api_proto_rawDesc = "" +
 	"\n" +
-	"\x15replayaudit/api.proto\x12\x0freplayaudit.api\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\x1a\x18replayaudit/ledger.proto\"\xca\x02\n" +
+	"\x15replayaudit/api.proto\x12\x0freplayaudit.api\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\x1a\x18replayaudit/ledger.proto\"\xe1\x02\n" +
 	"\rSubmitRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\x12\x14\n" +
@@ -4530,7 +4566,8 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18( \x01(\v2\x17.replayaudit.MembershipR\n" +
 	"membership\x12\x12\n" +
-	"\x04host\x18) \x01(\tR\x04host\"7\n" +
+	"\x04host\x18) \x01(\tR\x04host\x12\x15\n" +
+	"\x06sent_s\x182 \x01(\x01R\x05sentS\"7\n" +
 	"\aMembers\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\"R\n" +
@@ -4566,17 +4603,18 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x05noted\x18? \x03(\v2\x1b.replayaudit.api.NotedDoubtR\x05noted\x12#\n" +
 	"\rnoted_attempt\x18A \x01(\rR\fnotedAttempt\x12%\n" +
 	"\x0enoted_training\x18B \x01(\rR\rnotedTraining\x12?\n" +
-	"\forigin_notes\x18C \x03(\v2\x1c.replayaudit.api.OriginNotesR\voriginNotes\"j\n" +
+	"\forigin_notes\x18C \x03(\v2\x1c.replayaudit.api.OriginNotesR\voriginNotes\"\x82\x01\n" +
 	"\vOriginNotes\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x121\n" +
-	"\x05noted\x18\x03 \x03(\v2\x1b.replayaudit.api.NotedDoubtR\x05noted\"\xa3\x01\n" +
+	"\x05noted\x18\x03 \x03(\v2\x1b.replayaudit.api.NotedDoubtR\x05noted\x12\x16\n" +
+	"\x06unseen\x18\x04 \x01(\bR\x06unseen\"\xa3\x01\n" +
 	"\n" +
 	"NotedDoubt\x12(\n" +
 	"\x05after\x18\x01 \x01(\v2\x12.replayaudit.PointR\x05after\x12!\n" +
 	"\flast_attempt\x18\x02 \x01(\rR\vlastAttempt\x12\x1c\n" +
 	"\twithdrawn\x18\x03 \x01(\bR\twithdrawn\x12*\n" +
-	"\x06proved\x18\x04 \x03(\v2\x12.replayaudit.PointR\x06proved\"\x94\x06\n" +
+	"\x06proved\x18\x04 \x03(\v2\x12.replayaudit.PointR\x06proved\"\xb9\x06\n" +
 	"\x13NewestCleanResponse\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12(\n" +
@@ -4600,7 +4638,9 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\bdoubtful\x18= \x01(\v2\x19.replayaudit.api.DoubtfulR\bdoubtful\x12\x1a\n" +
 	"\bunhashed\x18F \x01(\bR\bunhashed\x12-\n" +
 	"\aorigins\x18G \x03(\v2\x13.replayaudit.OriginR\aorigins\x125\n" +
-	"\bunproved\x18H \x01(\v2\x19.replayaudit.api.UnprovedR\bunprovedJ\x04\b\x1e\x10\x1f\"t\n" +
+	"\bunproved\x18H \x01(\v2\x19.replayaudit.api.UnprovedR\bunproved\x12\x19\n" +
+	"\x05marks\x18I \x01(\rH\x00R\x05marks\x88\x01\x01B\b\n" +
+	"\x06_marksJ\x04\b\x1e\x10\x1f\"t\n" +
 	"\bUnproved\x12A\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2!.replayaudit.api.CheckpointStatusR\n" +
@@ -4842,7 +4882,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x18\n" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12\x18\n" +
-	"\arelease\x18\x04 \x01(\tR\arelease\"\xac\t\n" +
+	"\arelease\x18\x04 \x01(\tR\arelease\"\xc5\t\n" +
 	"\tRunStatus\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1b\n" +
 	"\tfull_name\x18( \x01(\tR\bfullName\x12\x16\n" +
@@ -4878,7 +4918,8 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\bactivity\x18  \x01(\v2\x15.replayaudit.ActivityR\bactivity\x125\n" +
 	"\bdoubtful\x18< \x01(\v2\x19.replayaudit.api.DoubtfulR\bdoubtful\x12=\n" +
 	"\x11training_on_named\x18= \x03(\v2\x11.replayaudit.ChipR\x0ftrainingOnNamed\x12'\n" +
-	"\x0fever_unresolved\x18Z \x01(\rR\x0eeverUnresolvedJ\x04\b3\x104\"\xb3\x01\n" +
+	"\x0fever_unresolved\x18Z \x01(\rR\x0eeverUnresolved\x12\x17\n" +
+	"\alift_id\x18[ \x01(\tR\x06liftIdJ\x04\b3\x104\"\xb3\x01\n" +
 	"\x04Case\x12%\n" +
 	"\x04work\x18\x01 \x01(\v2\x11.replayaudit.WorkR\x04work\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12-\n" +
@@ -5135,6 +5176,7 @@ func file_replayaudit_api_proto_init() {
 	if File_replayaudit_api_proto != nil {
 		return
 	}
+	file_replayaudit_api_proto_msgTypes[9].OneofWrappers = []any{}
 	file_replayaudit_api_proto_msgTypes[33].OneofWrappers = []any{}
 	file_replayaudit_api_proto_msgTypes[50].OneofWrappers = []any{
 		(*WatchResponse_Verdict)(nil),

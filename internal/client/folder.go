@@ -3,10 +3,12 @@ package client
 import (
 	"cmp"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/notes"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
@@ -30,11 +32,12 @@ func HeedingFolder(folder string, acceptDoubtful bool, ask func(*api.NewestClean
 	folders := originFolders{}
 	return func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
 		request.AcceptDoubtful, request.AcceptWithdrawn = acceptDoubtful, acceptDoubtful
-		if err := addNotes(request, folder); err != nil {
-			return nil, fmt.Errorf("the run's folder cannot be read, and may hold a note against its checkpoints: %w", err)
+		marks, err := notes.ReadMarks(folder, notes.Vetted(folder, request.Run)) // First, as the ledger may get more.
+		if err = cmp.Or(addNotes(request, folder), err); err != nil {
+			return nil, errUnread(err)
 		}
 		answer, err := ask(request)
-		found, unread := folders.notesAgainst(answer.GetOrigins())
+		found, unread := folders.notesAgainst(answer.GetOrigins(), !isUnseen(folder))
 		if len(found) > len(request.OriginNotes) {
 			request.OriginNotes = found
 			answer, err = ask(request)
@@ -48,9 +51,34 @@ func HeedingFolder(folder string, acceptDoubtful bool, ask func(*api.NewestClean
 		}
 		if answer != nil {
 			answer.Origins = nil
+			err = cmp.Or(err, heedMarks(folder, marks, request, answer))
 		}
 		return answer, err
 	}
+}
+
+func errUnread(cause error) error {
+	return fmt.Errorf("the run's folder cannot be read, and may hold a note against its checkpoints: %w", cause)
+}
+
+// heedMarks takes an offer back if the ledger has lost a halt or a dispute, as in a restore.
+func heedMarks(folder string, marks notes.Marks, request *api.NewestCleanRequest, answer *api.NewestCleanResponse) error {
+	held := answer.Marks
+	if answer.Marks = nil; held == nil || answer.Stale || !answer.Available || answer.Step == 0 {
+		return nil
+	}
+	if lost, err := marks.Lost(*held, answer.Attempt, request.NotedTraining); err != nil {
+		return errUnread(err)
+	} else if !lost {
+		return nil
+	}
+	const doubt = "the service lacks a halt or a dispute of that run"
+	if answer.Doubt = cmp.Or(answer.Doubt, doubt); !request.AcceptDoubtful {
+		answer.Available, answer.Unproved = false, nil
+		answer.Problem = fmt.Sprintf("%s. Ask the service that has its ledger, or bring that along by 'replayaudit ledger backup' and 'restore'. "+
+			"If it is lost, and you know %s to be sound, delete %s. Or set %s=1", doubt, answer.Path, filepath.Join(folder, "attempts", "*.marks-*"), AcceptDoubtful)
+	}
+	return nil
 }
 
 const (
@@ -65,20 +93,25 @@ type originFolders map[string]originFolder
 type originFolder struct {
 	doubts []notes.Doubt
 	err    error
+	unseen bool
 	// These are read only if it has doubts.
 	key   string
 	whole *notes.Folder // nil if some of it cannot be read
 }
 
 // notesAgainst returns the doubts in each folder that may put its origin in doubt. The service has the last word, as
-// it knows of proofs whose copies are gone. With an error there may be more.
-func (all originFolders) notesAgainst(origins []*pb.Origin) (found []*api.OriginNotes, err error) {
+// it knows of proofs whose copies are gone. With an error there may be more. withUnseen also lists those that are not here.
+func (all originFolders) notesAgainst(origins []*pb.Origin, withUnseen bool) (found []*api.OriginNotes, err error) {
 	for _, o := range origins {
 		f := all.read(o.Folder)
 		if f.err != nil {
 			return found, f.err
 		}
-		if len(f.doubts) == 0 || o.Lineage == nil || slices.ContainsFunc(found, func(n *api.OriginNotes) bool { return n.Folder == o.Folder }) {
+		isListed := slices.ContainsFunc(found, func(n *api.OriginNotes) bool { return n.Folder == o.Folder })
+		if f.unseen && withUnseen && !isListed {
+			found = append(found, &api.OriginNotes{Folder: o.Folder, Unseen: true})
+		}
+		if len(f.doubts) == 0 || o.Lineage == nil || isListed {
 			continue
 		}
 		doubted := true
@@ -108,12 +141,18 @@ func (all originFolders) read(path string) originFolder {
 func readOriginFolder(path string) originFolder {
 	doubtful, err1 := notes.Doubts(path, "doubtful")
 	withdrawn, err2 := notes.Doubts(path, "withdrawn")
-	f := originFolder{doubts: append(doubtful, withdrawn...), err: cmp.Or(err1, err2)}
+	f := originFolder{doubts: append(doubtful, withdrawn...), err: cmp.Or(err1, err2), unseen: isUnseen(path)}
 	if f.err == nil && len(f.doubts) > 0 {
 		f.key, f.err = notes.Key(path)
 		f.whole = notes.Read(path, f.key)
 	}
 	return f
+}
+
+// isUnseen reports whether this machine has no run's folder at a path.
+func isUnseen(folder string) bool {
+	_, err := identity.ReadLabel(folder)
+	return folder == "" || notes.IsAbsent(err)
 }
 
 // addNotes puts what the run's own folder says into a request.

@@ -18,6 +18,7 @@ const (
 	maxDissentSuspects  = 64
 	reasonRefuted       = "its steps are proved, but a verifier differs from what it holds, and only its own proof gives it back"
 	reasonRefutedOrigin = "its job resumed from a checkpoint that a verifier differs from"
+	reasonRefutedInCopy = "a verifier did not confirm its steps in a copy of the run's folder, and only a proof gives it back"
 	reasonUncompared    = "; a later checkpoint's proof has not compared what this one holds"
 )
 
@@ -216,14 +217,32 @@ func (j *Judge) LedTo(d Dissent, c Checkpoint) bool {
 	return j.history.firstAmong(map[uint32]uint32{d.At.Attempt: d.At.Step}, certain).of(c.Certificate) != point{}
 }
 
-// DissentReaches reports whether a verifier differs from an unproved step, up to a point, that led to a state.
-func (j *Judge) DissentReaches(upTo *pb.Point, l *pb.Lineage) bool {
-	var shared spans
-	for _, s := range j.doubts.dissents {
-		if s.last.compare(pointOf(upTo)) <= 0 {
-			shared = append(shared, s)
+// SharedDissent is steps that a verifier differs from in a copy of a run's folder, and that the original has too.
+type SharedDissent struct{ after, last point }
+
+// DissentsBefore returns the unproved steps that a verifier differs from, up to the earliest of some points.
+func (j *Judge) DissentsBefore(forks []*pb.Point) (shared []SharedDissent) {
+	ds := &j.doubts
+	fork := pointOf(slices.MinFunc(forks, func(a, b *pb.Point) int { return pointOf(a).compare(pointOf(b)) }))
+	for _, s := range ds.dissents {
+		last := slices.MinFunc([]point{s.last, fork}, point.compare)
+		proved, _ := ds.proved.get(last.attempt)
+		copied, _ := ds.copied.get(original{point: last})
+		if s.after.compare(last) < 0 && (proved < last.step || ds.refuted[last] && !copied) {
+			shared = append(shared, SharedDissent{s.after, last})
 		}
 	}
-	none := overlapsOf(nil)
-	return j.traceDoubts(inDoubt{missed: none, open: none, dissents: overlapsOf(shared), named: none}).of(l).Reason != ""
+	return shared
+}
+
+// HeedCopies takes the present dissents of the run's copies.
+func (j *Judge) HeedCopies(dissents []SharedDissent) {
+	var steps spans
+	for _, d := range dissents {
+		steps = append(steps, span{after: d.after, last: d.last, reason: reasonRefutedInCopy})
+	}
+	if !slices.Equal(steps, j.doubts.inCopies) {
+		j.doubts.inCopies, j.launches.everInDoubt = steps, true
+		j.updateDoubts(point{})
+	}
 }

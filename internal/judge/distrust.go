@@ -77,7 +77,7 @@ func (d *Distrust) MarkOn(l *pb.Lineage) Mark {
 	switch {
 	case past.firstInGaps(d.Spoiled).of(l) != point{} || slices.Contains(d.Disputed, nameOfState(pointOf(l), l.State)):
 		return Mark{Disputed: true}
-	case d.Halt.reach(past)(l):
+	case d.Halt.reach(past)(l) || d.Halt.hasUnreportedSteps(l):
 		return haltedMark
 	}
 	return Mark{}

@@ -113,6 +113,8 @@ type doubts struct {
 	closed map[point]bool
 	// dissents are the steps that a verifier did not confirm.
 	dissents spans
+	// inCopies are the like, from the copies of the run's folder. Each node works them out.
+	inCopies spans
 	// heard are the newest of the dissents that have suspects.
 	heard []Dissent
 	// refuted are the steps whose checkpoint a verifier differs from. copied are the checkpoints that have a clean copy.
@@ -290,7 +292,7 @@ func (j *Judge) applyToDoubts(e *pb.Entry) {
 		}
 	case j.history.changedFrom != nil:
 		from = *j.history.changedFrom
-	case e.GetVerdict() == nil:
+	case e.GetVerdict() == nil && e.GetHaltLifted().GetRelisted() == nil:
 		return
 	}
 	if changed := j.history.changedFrom; changed != nil && changed.compare(from) < 0 {
@@ -350,7 +352,7 @@ func (j *Judge) updateDoubts(from point) {
 
 func (j *Judge) stepsInDoubt() inDoubt {
 	ds, named := &j.doubts, append(j.stepsOfFaultyChips(), j.launches.originsInDoubt()...)
-	return inDoubt{missed: overlapsOf(ds.missed), open: overlapsOf(ds.open), dissents: overlapsOf(ds.dissents), named: overlapsOf(named)}
+	return inDoubt{missed: overlapsOf(ds.missed), open: overlapsOf(ds.open), dissents: overlapsOf(slices.Concat(ds.dissents, ds.inCopies)), named: overlapsOf(named)}
 }
 
 // stepsOfFaultyChips returns the steps of the chips that are named, or are lone suspects.

@@ -26,54 +26,57 @@ func validateLifts(l *pb.Lineage) error {
 	return nil
 }
 
-// announced returns the id of the newest halt if it is lifted and jobs are told of that, or else "".
-func (h *halts) announced() string {
-	if n := len(h.lifted) - 1; n >= 0 && !h.stands && h.lifted[n].Announced {
-		return h.lifted[n].Halt
+// isAnnounced reports whether the newest halt is lifted, and jobs are told of that.
+func (h *halts) isAnnounced() bool { return h.doubt != nil && len(h.doubt.Lift) > 0 }
+
+// liftID identifies the newest lift. A restore can bring a halt back, and news of its first lift says nothing of the next.
+func (h *halts) liftID() string {
+	if len(h.lifted) == 0 {
+		return ""
 	}
-	return ""
+	return id(h.lifted[len(h.lifted)-1].Halt, h.liftedAt.UnixNano())
 }
 
-// Lifted returns the id of the newest halt once it is lifted, for jobs to note.
-func (j *Judge) Lifted() string { return j.halts.announced() }
+// Lifted returns the id of the newest lift, for jobs to note, or "" if there was none.
+func (j *Judge) Lifted() string { return j.halts.liftID() }
 
-// heardAt returns where a lineage stood when it heard of the newest lift.
-func (h *halts) heardAt(l *pb.Lineage) (at point, heard bool) {
-	i := slices.IndexFunc(l.Lifts, func(lift *pb.HeardLift) bool { return lift.Halt == h.announced() })
-	if i < 0 || h.announced() == "" {
-		return point{}, false
+// lastBeforeLift returns where a lineage stood when it heard of the lift, or else where it stands.
+func (d *haltDoubt) lastBeforeLift(l *pb.Lineage) (at point, heard bool) {
+	i := slices.IndexFunc(l.Lifts, func(lift *pb.HeardLift) bool { return slices.Contains(d.Lift, lift.Halt) })
+	if i < 0 {
+		return pointOf(l), false
 	}
 	return pointOf(l.Lifts[i].At), true
 }
 
-// hasUnreportedSteps reports whether a lineage may have steps of a lifted halt that its doubt does not reach yet.
-func (h *halts) hasUnreportedSteps(l *pb.Lineage) bool {
-	at, heard := h.heardAt(l)
-	if !heard {
-		at = pointOf(l)
+// hasUnreportedSteps reports whether a lineage may have steps of the halt that UpTo does not reach yet. d may be nil.
+func (d *haltDoubt) hasUnreportedSteps(l *pb.Lineage) bool {
+	if d == nil || !d.Stands && len(d.Lift) == 0 {
+		return false
 	}
-	return h.announced() != "" && at.compare(pointOf(h.doubt.UpTo)) > 0
+	at, _ := d.lastBeforeLift(l)
+	return at.step > 0 && at.compare(pointOf(d.UpTo)) > 0
 }
 
 // wouldHaveTainted reports whether a late checkpoint says that it was written while the halt stood. It is in doubt
 // anyway, so a wrong clock can only decide whether an operator may still trust it.
 func (h *halts) wouldHaveTainted(ev *pb.Evidence) bool {
+	if !h.isAnnounced() {
+		return false
+	}
 	l := ev.GetReport().Lineage
-	_, heard := h.heardAt(l)
-	return h.announced() != "" && !heard && h.precedes(pointOf(l)) && ev.WrittenS > 0 && ev.WrittenS < float64(h.liftedAt.UnixMicro())/1e6
+	_, heard := h.doubt.lastBeforeLift(l)
+	return !heard && h.precedes(pointOf(l)) && ev.WrittenS > 0 && ev.WrittenS < float64(h.liftedAt.UnixMicro())/1e6
 }
 
 // newReach returns what a record adds to the halt's doubt, or nil. After the lift only a checkpoint needs an entry,
 // since any later lineage speaks for itself.
 func (j *Judge) newReach(ev *pb.Evidence) *pb.HaltReach {
 	h, r := &j.halts, ev.GetReport()
-	if r == nil || !h.stands && (h.announced() == "" || r.Checkpoint == nil) {
+	if r == nil || !h.stands && (!h.isAnnounced() || r.Checkpoint == nil) {
 		return nil
 	}
-	at, heard := h.heardAt(r.Lineage)
-	if !heard {
-		at = pointOf(r.Lineage)
-	}
+	at, _ := h.doubt.lastBeforeLift(r.Lineage)
 	if at.attempt > r.Lineage.Attempt || at.compare(pointOf(h.doubt.UpTo)) <= 0 {
 		return nil
 	}

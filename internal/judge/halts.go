@@ -21,6 +21,9 @@ const (
 	reasonHalted         = "it has steps from before the run was halted, whose checks may have missed an error, and no operator has trusted them"
 )
 
+// ErrNotListed means that no listed checkpoint has the path to trust. An older one may; see Unlisted.
+var ErrNotListed = errors.New("the run has no checkpoint at that path; 'replayaudit checkpoints' lists them")
+
 // halts is what the ledger says about errors that the exact self-check missed. Such an error puts every grade
 // in doubt, so the run gets no certificates until an operator lifts the halt.
 type halts struct {
@@ -48,13 +51,17 @@ type haltDoubt struct {
 	UpTo *pb.Point `json:"up_to"`
 	// Trusted has the last step of each attempt that led to that checkpoint. It is empty until one is given.
 	Trusted map[uint32]uint32 `json:"trusted,omitempty"`
+	// Stands says that the halt is in force, so that steps which were never reported are in doubt too.
+	Stands bool `json:"stands,omitempty"`
+	// Lift has the ids by which a job may have heard of the lift. It is empty if jobs were not told.
+	Lift []string `json:"lift,omitempty"`
 }
 
 func (d *haltDoubt) clone() *haltDoubt {
 	if d == nil {
 		return nil
 	}
-	return &haltDoubt{d.UpTo, maps.Clone(d.Trusted)}
+	return &haltDoubt{d.UpTo, maps.Clone(d.Trusted), d.Stands, d.Lift}
 }
 
 // reach returns a function that reports whether a state is in doubt. The last of those steps that led to it decides,
@@ -127,6 +134,9 @@ func (h *halts) lift(entry *pb.HaltLifted, at *timestamppb.Timestamp, past *hist
 	entry = proto.CloneOf(entry)
 	entry.Time = at
 	h.stands, h.lifted = false, append(h.lifted, entry)
+	if h.doubt.Stands, h.doubt.Lift = false, nil; entry.Announced {
+		h.doubt.Lift = []string{h.liftID(), entry.Halt} // Workers of 0.4.0.dev4 note the halt's id.
+	}
 	h.traceTrust(past)
 }
 
@@ -159,7 +169,7 @@ func (j *Judge) applyHalt(e *pb.Entry) {
 	for _, c := range e.GetHalt().Claims {
 		attempt = max(attempt, c.Work.GetAttempt())
 	}
-	h.doubt = &haltDoubt{UpTo: &pb.Point{Attempt: attempt, Step: math.MaxUint32}}
+	h.doubt = &haltDoubt{UpTo: &pb.Point{Attempt: attempt, Step: math.MaxUint32}, Stands: true}
 }
 
 // wentBackPast returns a function that reports whether a checkpoint was there when an operator chose another, to which
@@ -226,13 +236,16 @@ func (j *Judge) LiftHalt(halt, note, operator, trusted string) (*pb.Entry, error
 // stepsToTrust returns the ancestry of the newest checkpoint at a path. The halt itself may have tainted that.
 func (j *Judge) stepsToTrust(path string) ([]*pb.Point, error) {
 	for _, c := range slices.Backward(j.checkpoints.all) {
-		if c.Path != path {
-			continue
+		if c.Path == path {
+			return j.trustableSteps(c.Certificate)
 		}
-		if bad, spoiled := j.spoiledAncestor(c); spoiled {
-			return nil, fmt.Errorf("%s cannot be trusted: it descends from %s, which was convicted or unresolved", path, bad)
-		}
-		return append(slices.Clone(c.Ancestors), &pb.Point{Attempt: c.Attempt, Step: c.Step}), nil
 	}
-	return nil, errors.New("the run has no checkpoint at that path; 'replayaudit checkpoints' lists them")
+	return nil, ErrNotListed
+}
+
+func (j *Judge) trustableSteps(c *pb.Certificate) ([]*pb.Point, error) {
+	if bad, spoiled := j.spoiledAncestor(c); spoiled {
+		return nil, fmt.Errorf("%s cannot be trusted: it descends from %s, which was convicted or unresolved", c.Path, bad)
+	}
+	return append(slices.Clone(c.Ancestors), &pb.Point{Attempt: c.Attempt, Step: c.Step}), nil
 }

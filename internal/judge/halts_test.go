@@ -99,7 +99,7 @@ func TestStepsOfAHaltAreInDoubtEvenWithoutItsChipUntilTheyAreTrusted(t *testing.
 	s.expectOffer("1/49")
 	job.lineage.Step++
 	s.send(job.hear().checkpoint()...)
-	again, err := s.judge.LiftHalt(s.judge.Lifted(), "ran them again", "", "/saved/2-51")
+	again, err := s.judge.LiftHalt(s.judge.LiftedHalts()[0].Halt, "ran them again", "", "/saved/2-51")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -190,4 +190,41 @@ func TestTrustReachesAncestorsWhoseReportsComeAfterTheLift(t *testing.T) {
 	if s.send(late...); len(slices.Collect(s.judge.Resumable(pb.Grade_clean))) != 2 {
 		t.Error("the checkpoint that led to the trusted one stays in doubt")
 	}
+}
+
+func TestNewsOfALiftThatARestoreHasUndoneSaysNothingOfTheNext(t *testing.T) {
+	s := halted(t)
+	backup := slices.Clone(s.ledger)
+	s.trust("/saved/1-49")
+	job := s.chainFrom("1/49").hear()
+	s.ledger = backup
+	s.failover()
+	job.train(2, 2)
+	s.mayTrust("/saved/1-49") // Its entry has another time.
+	s.send(job.checkpoint()...)
+	s.expectOffer("1/49")
+	job = s.chainFrom("1/49").hear()
+	job.train(3, 3)
+	s.send(job.checkpoint()...)
+	s.expectOffer("3/50")
+}
+
+func TestAnotherServiceDoubtsAHaltsUnreportedStepsToo(t *testing.T) {
+	s := halted(t)
+	expect := func(l *pb.Lineage, want Mark) {
+		t.Helper()
+		if inFolder, judged := s.markInFolder(l), s.judge.MarksOn([]*pb.Lineage{l})[0]; inFolder != want || judged != want {
+			t.Errorf("the folder says %v, and the judge %v", inFolder, judged)
+		}
+	}
+	expect(s.chainFrom("2/5").lineage, haltedMark) // It began again during the halt.
+	during := s.chainFrom("1/49")
+	during.train(3, 3)
+	s.trust("/saved/1-49")
+	expect(during.lineage, haltedMark)
+	during.hear().train(4, 4)
+	expect(during.lineage, haltedMark)
+	after := s.chainFrom("1/49").hear()
+	after.train(5, 5)
+	expect(after.lineage, Mark{})
 }

@@ -69,6 +69,7 @@ func New(run string, namedElsewhere NamedElsewhere) *Judge {
 		cases:          newCaseIndex(),
 		history:        newHistory(),
 		launches:       newLaunches(),
+		moved:          movedSuspects{holders: newBoundedMap[uint64, holder](maxDoubtedChips)},
 		knownHosts:     newBoundedMap[uint64, struct{}](maxHosts),
 		doubts:         newDoubts(),
 		suspicions:     suspicions{singledOutAt: map[chipKey]point{}},
@@ -217,6 +218,7 @@ func (j *Judge) Apply(e *pb.Entry) {
 		j.applyHalt(e)
 	case *pb.Entry_HaltLifted:
 		j.halts.lift(body.HaltLifted, e.Time, j.history)
+		j.relist(body.HaltLifted)
 		j.inbox.reconsider()
 	case *pb.Entry_Facts:
 		j.facts = body.Facts

@@ -16,8 +16,8 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-// A chip that is named in any run puts in doubt each launch that had it before its repair, and a lone suspect
-// each later one that had its host before its repair. So a job's reports list its chips, and the ledger has them ahead of the
+// A chip that any run names, or has as its lone suspect, puts in doubt each launch that had it before its repair. In the
+// suspect's own run, so does its host in later launches. So a job's reports list its chips, and the ledger has them ahead of the
 // certificate. One host's word is enough, since it errs on the safe side.
 
 const (
@@ -48,8 +48,8 @@ type launch struct {
 	// The first attempt of the oldest start, and that of the newest.
 	first, lastFirst uint32
 	began            time.Time
-	// faulty is the name of a faulty one among them, if there is any.
-	faulty string
+	// faulty is the name of a faulty chip that they had, if there is any, and suspect that of another run's lone suspect.
+	faulty, suspect string
 }
 
 // stint is a row of launches that all had a chip, given by an attempt that the first and the last began with.
@@ -65,8 +65,8 @@ type launches struct {
 	// stints has each chip's, in order. A restart changes few chips, so this grows far more slowly than a list for each.
 	stints *boundedMap[ChipID, []stint]
 	// retired has the stints of the chips that no longer fit there, in little more room than the ledger gives them.
-	retired  []retiredStint
-	faultyAt FaultyAt
+	retired             []retiredStint
+	faultyAt, suspectAt FaultyAt
 	// everInDoubt stays set, since a doubt ends if a node reads of the repair only after the verdict.
 	everInDoubt bool
 	// held are from records that the ledger does not have yet.
@@ -77,7 +77,8 @@ type launches struct {
 }
 
 func newLaunches() launches {
-	return launches{stints: newBoundedMap[ChipID, []stint](maxIndexedChips)}
+	none := func(ChipID, time.Time) string { return "" }
+	return launches{stints: newBoundedMap[ChipID, []stint](maxIndexedChips), faultyAt: none, suspectAt: none}
 }
 
 // has reports whether a launch had a chip.
@@ -276,19 +277,20 @@ func (ls *launches) apply(e *pb.Entry) {
 
 // look sees whether one of a launch's chips is faulty. It keeps the first name, so that all nodes give the same.
 func (ls *launches) look(l *launch, id ChipID) {
-	if ls.faultyAt == nil {
-		return
+	keep := func(kept *string, name string) {
+		if name != "" && (*kept == "" || name < *kept) {
+			*kept, ls.everInDoubt = name, true
+		}
 	}
-	if name := ls.faultyAt(id, l.began); name != "" && (l.faulty == "" || name < l.faulty) {
-		l.faulty, ls.everInDoubt = name, true
-	}
+	keep(&l.faulty, ls.faultyAt(id, l.began))
+	keep(&l.suspect, ls.suspectAt(id, l.began))
 }
 
 func (ls *launches) lookAgain() {
 	for _, l := range ls.all {
-		l.faulty = ""
+		l.faulty, l.suspect = "", ""
 	}
-	for id, l := range ls.with(func(id ChipID) bool { return ls.faultyAt != nil && ls.faultyAt(id, time.Time{}) != "" }) {
+	for id, l := range ls.with(func(id ChipID) bool { return ls.faultyAt(id, time.Time{}) != "" || ls.suspectAt(id, time.Time{}) != "" }) {
 		ls.look(l, id)
 	}
 }
@@ -306,6 +308,10 @@ func (ls *launches) inDoubt() (steps spans) {
 	for i, l := range ls.all {
 		if l.faulty != "" {
 			steps = steps.then(namedSpan(l.faulty, l.first, ls.lastAttempt(i)))
+		} else if l.suspect != "" {
+			s := namedSpan("", l.first, ls.lastAttempt(i))
+			s.reason = l.suspect + " worked on it, and is another run's lone suspect"
+			steps = steps.then(s)
 		}
 	}
 	return steps
@@ -314,7 +320,10 @@ func (ls *launches) inDoubt() (steps spans) {
 // Heed tells a new judge where to learn of all runs' verdicts. Call Reconsider whenever an answer changes.
 func (j *Judge) Heed(faultyAt FaultyAt) { j.launches.faultyAt = faultyAt }
 
-// Reconsider updates the checkpoints' Doubt after some chips were named or repaired.
+// HeedOthersSuspects is like Heed, for the lone suspects of other runs.
+func (j *Judge) HeedOthersSuspects(suspectAt FaultyAt) { j.launches.suspectAt = suspectAt }
+
+// Reconsider updates the checkpoints' Doubt after some chips were named, suspected, cleared or repaired.
 func (j *Judge) Reconsider(ids []ChipID) {
 	ls, serials := &j.launches, map[uint64]bool{}
 	for _, id := range ids {

@@ -18,6 +18,14 @@ type movedSuspects struct {
 	suspectedAs SuspectedAs
 	// all are as MovedSuspects returns them. Readers share the slice, so it is only appended to.
 	all, held []*pb.Chip
+	// holders has, by a serial's hash, the last host to have said that it has that chip, in case a suspicion comes late.
+	// It is only in memory, or the ledger would grow by every host of every start.
+	holders *boundedMap[uint64, holder]
+}
+
+type holder struct {
+	host    string
+	attempt uint32
 }
 
 // HeedSuspects tells a new judge where to learn of lone suspects, its own included.
@@ -31,16 +39,18 @@ func listsChip(all []*pb.Chip, chip *pb.Chip) bool {
 	return slices.ContainsFunc(all, func(other *pb.Chip) bool { return keyOfChip(other) == keyOfChip(chip) })
 }
 
-// newIn returns such a chip of a record's sender that the ledger lacks, or nil.
-func (m *movedSuspects) newIn(ev *pb.Evidence) *pb.Chip {
+// sendersChips returns the chips that a report's sender says it has.
+func (m *movedSuspects) sendersChips(ev *pb.Evidence) []ChipID {
 	if m.suspectedAs == nil || ev.GetReport() == nil {
 		return nil
 	}
 	sender := IDOf(ev.Sender.Host, ev.Sender.Serial)
-	for _, id := range append(idsIn(ev.Launch), sender) {
-		if id.Host != sender.Host {
-			continue
-		}
+	return append(slices.DeleteFunc(idsIn(ev.Launch), func(id ChipID) bool { return id.Host != sender.Host }), sender)
+}
+
+// newIn returns such a chip of a record's sender that the ledger lacks, or nil.
+func (m *movedSuspects) newIn(ev *pb.Evidence) *pb.Chip {
+	for _, id := range m.sendersChips(ev) {
 		for _, suspect := range m.suspectedAs(id.Serial) {
 			if chip := (&pb.Chip{Host: ev.Sender.Host, Name: suspect.Name, Serial: suspect.Serial}); suspect.Host != chip.Host && !listsChip(m.all, chip) {
 				return chip
@@ -54,6 +64,23 @@ func (m *movedSuspects) newIn(ev *pb.Evidence) *pb.Chip {
 func (m *movedSuspects) hold(ev *pb.Evidence) {
 	if chip := m.newIn(ev); chip != nil && len(m.held) < maxHeldMoves && !listsChip(m.held, chip) {
 		m.held = append(m.held, chip)
+	}
+	attempt := ev.GetReport().GetLineage().GetAttempt()
+	for _, id := range m.sendersChips(ev) {
+		// The word of a host that the ledger gets now is used up: a repair must let that host back in.
+		if last, _ := m.holders.get(id.Serial); last.attempt < attempt && len(m.suspectedAs(id.Serial)) == 0 {
+			m.holders.put(id.Serial, holder{ev.Sender.Host, attempt})
+		}
+	}
+}
+
+// recall holds the other hosts that have reported a new suspicion's chips in a later attempt.
+func (m *movedSuspects) recall(s Suspicion) {
+	for _, suspect := range s.Suspects {
+		last, _ := m.holders.get(hashOf(suspect.Serial))
+		if suspect.Serial != "" && !s.BlamesScript && last.attempt > s.Work.Attempt && last.host != s.Host {
+			m.held = append(m.held, &pb.Chip{Host: last.host, Name: s.ID, Serial: suspect.Serial})
+		}
 	}
 }
 

@@ -40,9 +40,9 @@ func (o origin) reason() string {
 		cmp.Or(o.mark.Why, "which that run no longer trusts"))
 }
 
-// NoteOn returns the note that puts in doubt what an origin led to.
-func NoteOn(o *pb.Origin) Note {
-	return Note{After: &pb.Point{Attempt: o.At.Attempt, Step: o.At.Step - 1}, LastAttempt: o.At.Attempt, Reason: origin{Origin: o}.reason()}
+// NoteOn returns the note that puts in doubt what an origin led to. why is as in Mark.
+func NoteOn(o *pb.Origin, why string) Note {
+	return Note{After: &pb.Point{Attempt: o.At.Attempt, Step: o.At.Step - 1}, LastAttempt: o.At.Attempt, Reason: origin{Origin: o, mark: Mark{Why: why}}.reason()}
 }
 
 // ValidateOrigin bounds what Essentials keeps.
@@ -118,11 +118,11 @@ func (j *Judge) Origins() (all []*pb.Origin) {
 func (j *Judge) MarksOn(states []*pb.Lineage) (marks []Mark) {
 	doubts := sync.OnceValue(func() *tracer[Doubt] { return j.traceDoubts(j.stepsInDoubt()) })
 	halted, doubtEvenIfClean := j.halts.doubt.reach(j.history), j.doubtsEvenIfClean()
-	whySuspended, spoiled := j.suspensionsOfStates(), j.firstSpoiled(certain)
+	whySuspended, spoiled, refutedOrigin := j.suspensionsOfStates(), j.firstSpoiled(certain), j.traceRefutedOrigins()
 	for _, l := range states {
 		mark := Mark{Disputed: true}
 		if whySuspended(l) == "" {
-			mark = j.markOn(l, spoiled, doubts)
+			mark = j.markOn(l, spoiled, doubts, refutedOrigin)
 		}
 		if !mark.Disputed && halted(l) {
 			mark = haltedMark
@@ -135,7 +135,7 @@ func (j *Judge) MarksOn(states []*pb.Lineage) (marks []Mark) {
 }
 
 // markOn is content with one sound save of the state.
-func (j *Judge) markOn(l *pb.Lineage, spoiled *tracer[point], doubts func() *tracer[Doubt]) (mark Mark) {
+func (j *Judge) markOn(l *pb.Lineage, spoiled *tracer[point], doubts func() *tracer[Doubt], refutedOrigin func(descendant) Doubt) (mark Mark) {
 	at := pointOf(l)
 	for _, c := range j.checkpoints.all {
 		switch {
@@ -143,7 +143,7 @@ func (j *Judge) markOn(l *pb.Lineage, spoiled *tracer[point], doubts func() *tra
 		case c.Dispute != "" || c.Grade == pb.Grade_tainted:
 			mark = cmp.Or(mark, Mark{Disputed: true})
 		case c.Doubt.Reason != "":
-			mark = Mark{Doubted: true}
+			mark = doubtedMark(c.Doubt)
 		case c.Grade > pb.Grade_tainted:
 			return Mark{}
 		}
@@ -155,13 +155,22 @@ func (j *Judge) markOn(l *pb.Lineage, spoiled *tracer[point], doubts func() *tra
 	if spoiled.of(l) != (point{}) {
 		return Mark{Disputed: true}
 	}
-	if j.halts.hasUnreportedSteps(l) {
+	if j.halts.doubt.hasUnreportedSteps(l) {
 		return haltedMark
 	}
 	if l.Grade != pb.Grade_clean {
-		mark.Doubted = doubts().of(l).Reason != ""
+		copied, _ := j.doubts.copied.get(original{point: at})
+		mark = doubtedMark(doubts().of(l))
+		mark.Doubted = mark.Doubted || j.doubts.refuted[at] && !copied || refutedOrigin(l).Reason != ""
 	}
 	return mark
+}
+
+func doubtedMark(d Doubt) Mark {
+	if d.Reason == reasonRefutedInCopy {
+		return Mark{Doubted: true, Why: "which a verifier differs from in a copy of that run"}
+	}
+	return Mark{Doubted: d.Reason != ""}
 }
 
 // NotesReach reports whether a state would be in doubt if the ledger had the notes.

@@ -47,7 +47,7 @@ func (j *Judge) mayName(c *pb.Claim) (follows string, ok bool) {
 func (j *Judge) repairedSince(c *pb.Claim) bool {
 	opened, ok := j.cases.opened.get(pointOf(c.Work))
 	faultyAt := j.launches.faultyAt
-	if !ok || c.Replay || faultyAt == nil {
+	if !ok || c.Replay {
 		return false
 	}
 	id := IDOf(c.Chip.Host, c.Chip.Serial)

@@ -74,6 +74,7 @@ func (j *Judge) noteSuspicion(c *pb.Case) {
 		s := j.SuspicionOf(c)
 		if !slices.ContainsFunc(ss.all, func(known Suspicion) bool { return known.ID == s.ID }) {
 			ss.all = append(ss.all, s)
+			j.moved.recall(s)
 		}
 		if chip := keyOfChip(c.Suspects[0]); c.Work.Kind == pb.Work_message {
 			ss.singledOutAt[chip] = later(ss.singledOutAt[chip], pointOf(c.Work))

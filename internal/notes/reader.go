@@ -49,23 +49,38 @@ func (r *reader) read(path ...string) []byte {
 }
 
 func (r *reader) list(path ...string) (names []string) {
+	r.visit(path, func(name string) bool {
+		names = append(names, name)
+		return len(names) < maxNames
+	})
+	if slices.Sort(names); len(names) == maxNames {
+		r.found(errors.New(r.path(path) + " has too many files"))
+	}
+	return names
+}
+
+// visit calls more with each name in a folder, until that returns false.
+func (r *reader) visit(path []string, more func(name string) bool) {
 	folder, err := os.OpenFile(r.path(path), os.O_RDONLY|syscall.O_DIRECTORY, 0)
 	if errors.Is(err, syscall.ENOTDIR) && r.exists(path...) { // A file is in its place, so no note could be written.
 		r.err = cmp.Or(r.err, err)
 	}
 	if !r.found(err) {
-		return nil
+		return
 	}
 	defer folder.Close()
-	for err == nil && len(names) < maxNames {
-		var more []string
-		more, err = folder.Readdirnames(maxNames - len(names))
-		names = append(names, more...)
+	for err == nil {
+		var names []string
+		names, err = folder.Readdirnames(1024)
+		for _, name := range names {
+			if !more(name) {
+				return
+			}
+		}
 	}
-	if slices.Sort(names); !errors.Is(err, io.EOF) {
-		r.found(cmp.Or(err, errors.New(folder.Name()+" has too many files")))
+	if !errors.Is(err, io.EOF) {
+		r.found(err)
 	}
-	return names
 }
 
 // readUpTo is safe with a path that a host chose, which may lead to a pipe or a device.

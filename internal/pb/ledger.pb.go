@@ -1665,7 +1665,10 @@ type HaltLifted struct {
 	Trusted      string   `protobuf:"bytes,7,opt,name=trusted,proto3" json:"trusted,omitempty"`
 	TrustedSteps []*Point `protobuf:"bytes,8,rep,name=trusted_steps,json=trustedSteps,proto3" json:"trusted_steps,omitempty"`
 	// Jobs are told of this lift, so a step is in doubt unless its job had heard of it. Earlier releases told none.
-	Announced     bool `protobuf:"varint,9,opt,name=announced,proto3" json:"announced,omitempty"`
+	Announced bool `protobuf:"varint,9,opt,name=announced,proto3" json:"announced,omitempty"`
+	// The trusted checkpoint's certificate and its place in the stream, if it was too old to be listed. It is listed again.
+	Relisted      *Certificate `protobuf:"bytes,10,opt,name=relisted,proto3" json:"relisted,omitempty"`
+	RelistedSeq   uint64       `protobuf:"varint,11,opt,name=relisted_seq,json=relistedSeq,proto3" json:"relisted_seq,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1761,6 +1764,20 @@ func (x *HaltLifted) GetAnnounced() bool {
 		return x.Announced
 	}
 	return false
+}
+
+func (x *HaltLifted) GetRelisted() *Certificate {
+	if x != nil {
+		return x.Relisted
+	}
+	return nil
+}
+
+func (x *HaltLifted) GetRelistedSeq() uint64 {
+	if x != nil {
+		return x.RelistedSeq
+	}
+	return 0
 }
 
 // Facts describes the run. It is written at the first report, and when the job is found not to be
@@ -1965,7 +1982,7 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\x04Halt\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12*\n" +
 	"\x06claims\x18\x02 \x03(\v2\x12.replayaudit.ClaimR\x06claims\x12.\n" +
-	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xb3\x02\n" +
+	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\x8c\x03\n" +
 	"\n" +
 	"HaltLifted\x12\x12\n" +
 	"\x04halt\x18\x01 \x01(\tR\x04halt\x12(\n" +
@@ -1976,7 +1993,10 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x18\n" +
 	"\atrusted\x18\a \x01(\tR\atrusted\x127\n" +
 	"\rtrusted_steps\x18\b \x03(\v2\x12.replayaudit.PointR\ftrustedSteps\x12\x1c\n" +
-	"\tannounced\x18\t \x01(\bR\tannounced\"o\n" +
+	"\tannounced\x18\t \x01(\bR\tannounced\x124\n" +
+	"\brelisted\x18\n" +
+	" \x01(\v2\x18.replayaudit.CertificateR\brelisted\x12!\n" +
+	"\frelisted_seq\x18\v \x01(\x04R\vrelistedSeq\"o\n" +
 	"\x05Facts\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x14\n" +
 	"\x05chips\x18\x02 \x01(\rR\x05chips\x12:\n" +
@@ -2081,11 +2101,12 @@ var file_replayaudit_ledger_proto_depIdxs = []int32{
 	23, // 49: replayaudit.HaltLifted.after:type_name -> replayaudit.Point
 	18, // 50: replayaudit.HaltLifted.time:type_name -> google.protobuf.Timestamp
 	23, // 51: replayaudit.HaltLifted.trusted_steps:type_name -> replayaudit.Point
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	10, // 52: replayaudit.HaltLifted.relisted:type_name -> replayaudit.Certificate
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_ledger_proto_init() }

@@ -231,33 +231,3 @@ func TestVerifyIsOfferedOnlyWhereAProofCanPass(t *testing.T) {
 		}
 	}
 }
-
-func TestKnownBugANewHostNamePassesIfItReportedBeforeTheSuspicionCame(t *testing.T) {
-	n, report := alone(t), fixture.Reports("run", 15, pb.Grade_screened, nil)[0]
-	report.Sender, report.GetReport().Lineage.Attempt = &pb.Chip{Host: "renamed", Name: "renamed-w0", Serial: fixture.Chip("run", 2).Serial}, 2
-	isSuspect := func() bool {
-		record, err := n.Machine(t.Context(), &api.MachineRequest{Machine: "renamed"})
-		fixture.Must(t, err)
-		return record.LoneSuspect
-	}
-	n.submit(report)
-	n.submit(suspicion(7, 2)...)
-	fixture.StillOpen(t, !isSuspect())
-	if n.submit(report); !isSuspect() {
-		t.Error("it passes even after its next report")
-	}
-}
-
-func TestKnownBugASuspectPutsNoOtherRunsStepsInDoubt(t *testing.T) {
-	n, chip := alone(t), fixture.Chip("run", 2)
-	n.submit(suspicion(7, 2)...)
-	id, reports := judge.IDOf(chip.Host, chip.Serial), fixture.Reports("other", 10, pb.Grade_screened, fixture.Checkpoint(t, t.TempDir(), 10))
-	reports[0].Launch = &pb.Launch{FirstAttempt: 1, Chips: binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, id.Serial), id.Host)}
-	n.submit(reports...)
-	answer, err := n.NewestClean(t.Context(), &api.NewestCleanRequest{Run: "other", Accept: pb.Grade_screened})
-	fixture.Must(t, err)
-	if answer.Step != 10 && answer.Doubtful == nil {
-		t.Fatalf("it was not certified: %v", answer)
-	}
-	fixture.StillOpen(t, answer.Doubtful == nil)
-}

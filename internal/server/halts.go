@@ -11,6 +11,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/credential"
+	"github.com/replayaudit/replayaudit/internal/judge"
 	"github.com/replayaudit/replayaudit/internal/ledger"
 	"github.com/replayaudit/replayaudit/internal/pb"
 	"github.com/replayaudit/replayaudit/internal/version"
@@ -36,8 +37,15 @@ func (s *server) LiftHalt(ctx context.Context, request *api.LiftHaltRequest) (*a
 		}
 	}
 	caller, _ := credential.Caller(ctx)
+	var unlisted *judge.Unlisted
 	for range maxAppends {
-		lifted, entry, after, err := r.prepareLift(request, caller.Name)
+		lifted, entry, after, err := r.prepareLift(request, caller.Name, unlisted)
+		if errors.Is(err, judge.ErrNotListed) && unlisted == nil {
+			if unlisted, err = r.findUnlisted(ctx, request.Trusted, after); err != nil {
+				return nil, unavailable("the run's older checkpoints cannot be read now: %s", client.Message(err))
+			}
+			continue
+		}
 		if err != nil {
 			return nil, invalid(err)
 		}
@@ -60,7 +68,7 @@ func (s *server) LiftHalt(ctx context.Context, request *api.LiftHaltRequest) (*a
 
 // prepareLift returns the record of the request if it has been carried out already, so that one which comes late or
 // twice undoes no later choice. Otherwise it returns the entry for it, and the head to append that after.
-func (r *run) prepareLift(request *api.LiftHaltRequest, operator string) (lifted *pb.HaltLifted, entry *pb.Entry, after ledger.Head, err error) {
+func (r *run) prepareLift(request *api.LiftHaltRequest, operator string, unlisted *judge.Unlisted) (lifted *pb.HaltLifted, entry *pb.Entry, after ledger.Head, err error) {
 	r.entries.RLock()
 	defer r.entries.RUnlock()
 	lifts := r.judge.LiftedHalts()
@@ -77,7 +85,17 @@ func (r *run) prepareLift(request *api.LiftHaltRequest, operator string) (lifted
 		return nil, nil, after, errors.New("that halt has been lifted meanwhile; see 'replayaudit status', and choose again with this release's lift-halt, or with `replaces`")
 	}
 	entry, err = r.judge.LiftHalt(request.Halt, request.Note, operator, request.Trusted)
+	if errors.Is(err, judge.ErrNotListed) && unlisted != nil {
+		err = r.judge.TrustUnlisted(entry.GetHaltLifted(), unlisted)
+	}
 	return nil, entry, r.entries.head, err
+}
+
+// findUnlisted reads the run's stream again, up to a head that this node has applied.
+func (r *run) findUnlisted(ctx context.Context, path string, upTo ledger.Head) (*judge.Unlisted, error) {
+	found, again := &judge.Unlisted{Path: path}, &stream[*pb.Entry]{ledger: r.entries.ledger, name: r.entries.name}
+	again.apply = func(e *pb.Entry) { found.Read(e, again.head.Seq+1) }
+	return found, again.readUpTo(ctx, upTo)
 }
 
 func showLiftedHalt(l *pb.HaltLifted) *api.LiftedHalt {

@@ -1,6 +1,8 @@
 package server_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -51,5 +53,39 @@ func TestALiftThatWasHeldUpReplacesNoLaterChoice(t *testing.T) {
 	request.Replaces = lifted.Time
 	if _, err := n.LiftHalt(t.Context(), request); err != nil || n.newest(pb.Grade_clean).Step != 40 {
 		t.Errorf("the operator cannot choose again: %v", err)
+	}
+}
+
+func TestAnOperatorCanTrustACheckpointThatIsTooOldToBeListed(t *testing.T) {
+	t.Parallel()
+	for _, count := range []uint32{4096, 6000} {
+		l, folder := openLedger(t), t.TempDir()
+		n := startNode(t, l, server.Config{})
+		old := n.certify(folder, 1, pb.Grade_clean)
+		var later [][]byte
+		for step := uint32(2); step <= count; step++ {
+			path := fmt.Sprint(folder, "/pruned-", step)
+			c := &pb.Certificate{Id: path, Path: path, Attempt: 1, Step: step, Grade: pb.Grade_clean, Earned: pb.Grade_clean}
+			data, err := proto.Marshal(&pb.Entry{Body: &pb.Entry_Certificate{Certificate: c}})
+			fixture.Must(t, err)
+			later = append(later, data)
+		}
+		for page := range slices.Chunk(later, 64) {
+			fixture.Eventually(t, "the certificates are recorded", func() bool {
+				head, _ := l.Head(t.Context(), "run/run")
+				_, err := l.Append(t.Context(), "run/run", head, page...)
+				return err == nil
+			})
+		}
+		n.submit(fixture.MissedError("run", count+1, 2)...)
+		request := &api.LiftHaltRequest{Run: "run", Halt: n.status().Runs[0].HaltId, Note: "note", Trusted: old.Path + "0"}
+		if _, err := n.LiftHalt(t.Context(), request); err == nil {
+			t.Fatal("a path that never was a checkpoint is trusted")
+		}
+		request.Trusted = old.Path
+		fixture.Eventually(t, "the halt is lifted", func() bool { _, err := n.LiftHalt(t.Context(), request); return err == nil })
+		for _, each := range []*node{n, startNode(t, l, server.Config{})} {
+			each.recommends(old)
+		}
 	}
 }

@@ -127,6 +127,7 @@ func (hs *hookSender) due() (due []hook.Event) {
 	standing := hs.server.loneSuspicions(func(_ *run, s judge.Suspicion) bool {
 		return !s.BlamesScript && !s.OnlyVerifiers && hs.server.machines.repairOfSuspicion(s) == nil
 	})
+	standing = hs.server.machines.withNewHosts(standing)
 	for _, s := range standing {
 		covered[s.Host] = covered[s.Host] || hs.done[s.Id]
 	}

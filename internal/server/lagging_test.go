@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -197,5 +198,22 @@ func TestANewLeaderReadsOfARepairBeforeItJudges(t *testing.T) {
 	nodes[0].setLeader(nodes[0].leader.Load().Peer)
 	if nodes[0].mustJudge(t, "", fixture.Inquest("run", 70, 2)...); len(nodes[0].record("h2", "", false).Verdicts) != 2 {
 		t.Error("the chip's next error names nobody")
+	}
+}
+
+func TestANodeThatCannotConfirmItsStateExportsNoResumePoint(t *testing.T) {
+	s := idleServers(t)[0]
+	s.mustJudge(t, "", fixture.Reports("run", 10, pb.Grade_clean, fixture.Checkpoint(t, t.TempDir(), 10))...)
+	exports := func(name string) bool {
+		page := httptest.NewRecorder()
+		s.metricsHandler().ServeHTTP(page, httptest.NewRequest("GET", "/metrics", nil))
+		return strings.Contains(page.Body.String(), "replayaudit_"+name)
+	}
+	fixture.Eventually(t, "it exports one", func() bool { return exports("resume_step") })
+	behind := &server{Config: s.Config, ledger: s.ledger, alive: s.alive, runs: s.runs, namesakes: s.namesakes} // It never catches up.
+	behind.followed.Store(&followed{caughtUp: true})
+	behind.leader.Store(s.leader.Load())
+	if s = behind; exports("resume_step") || !exports("run_step") {
+		t.Error("it exports an old resume point, or nothing of the run")
 	}
 }

@@ -55,7 +55,7 @@ func (s *server) Machines(ctx context.Context, request *api.MachinesRequest) (*a
 			}
 		}
 	}
-	for _, lone := range s.loneSuspicions(func(*run, judge.Suspicion) bool { return true }) {
+	for _, lone := range s.machines.withNewHosts(s.loneSuspicions(func(*run, judge.Suspicion) bool { return true })) {
 		m := machine(lone.Host)
 		m.Suspicions = append(m.Suspicions, lone)
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -43,6 +44,7 @@ type machines struct {
 	// suspected has every chip that has been one, as in judge.ChipID. moved has each run's MovedSuspects.
 	suspected map[uint64][]suspectedChip
 	moved     map[*run][]*pb.Chip
+	doubting  suspectIndex
 	// writtenS has when each verdict's evidence was written, by its id. latestRepair is the latest time of any repair.
 	writtenS     map[string]float64
 	latestRepair time.Time
@@ -152,10 +154,16 @@ func (s *server) faultyAt(id judge.ChipID, at time.Time) (name string) {
 	return name
 }
 
-// passOnNamings tells every run's judge which chips have been named or repaired, in any run.
+// passOnNamings tells every run's judge which chips have been named, suspected or repaired, in any run.
 func (s *server) passOnNamings() {
+	suspects := s.indexSuspects()
 	s.machines.mu.Lock()
-	changed, hasNewRepair := s.machines.changed, s.machines.hasNewRepair
+	changed, hasNewRepair := append(s.machines.changed, suspects...), s.machines.hasNewRepair
+	if hasNewRepair {
+		for _, ids := range s.machines.doubting.ids {
+			changed = append(changed, ids...)
+		}
+	}
 	s.machines.changed, s.machines.hasNewRepair = nil, false
 	s.machines.mu.Unlock()
 	if len(changed) == 0 && !hasNewRepair {
@@ -331,6 +339,7 @@ func (s *server) Repair(ctx context.Context, request *api.RepairRequest) (*api.M
 		}
 	}
 	for _, id := range request.Suspicions {
+		id, _, _ := strings.Cut(id, "@") // See withNewHosts.
 		i := slices.IndexFunc(record.Suspicions, func(each *api.Suspicion) bool { return each.Id == id })
 		if i < 0 {
 			return nil, invalid(fmt.Errorf("%.140q is not a suspicion against %.140q", id, request.Machine))

@@ -57,6 +57,7 @@ func (s metrics) Collect(out chan<- prometheus.Metric) {
 			"A verdict that no repair has answered; the newest 1,000.", 1)
 	}
 	suspects := slices.DeleteFunc(s.loneSuspicions(func(*run, judge.Suspicion) bool { return true }), func(each *api.Suspicion) bool { return !isStanding(each) })
+	suspects = s.machines.withNewHosts(suspects)
 	for _, each := range suspects[max(0, len(suspects)-maxPageSize):] {
 		gauges{out, prometheus.Labels{"run": each.Run, "host": each.Host, "suspicion": each.Id}}.set("machine_suspected",
 			"A lone suspect that no repair has answered; the newest 1,000.", 1)
@@ -76,7 +77,7 @@ func (s metrics) Collect(out chan<- prometheus.Metric) {
 		run.flag("run_silent", "Too few hosts are heard from to certify anything, and the job has not said that it ended.", r.Activity.GetState() == pb.Activity_silent)
 		run.flag("run_tainted", "The job has applied a step that was wrong or unresolved.", r.FirstBad != nil)
 		run.flag("run_halted", "The run is certified no more, or is not deterministic.", r.Halted != "" || r.NotDeterministic)
-		if s.mayMissEvidence() { // A metric cannot be marked stale, so it then recommends nothing.
+		if status.Stale || s.mayMissEvidence() { // A metric cannot be marked stale, so it then recommends nothing.
 			continue
 		}
 		if c := r.Resume; c != nil {

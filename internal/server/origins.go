@@ -2,11 +2,13 @@ package server
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/judge"
 	"github.com/replayaudit/replayaudit/internal/notes"
 	"github.com/replayaudit/replayaudit/internal/pb"
@@ -31,14 +33,6 @@ type inheritance struct {
 	round    uint64
 	seen     map[*run]bool
 	readings map[*run]*reading
-	// successors lists, by a run's full name, those that its folder has become by a move, a copy or a rename.
-	successors func() map[string][]successor
-}
-
-// successor is a run, and its origin in the one that its folder was before.
-type successor struct {
-	*run
-	from *pb.Origin
 }
 
 // reading is a look at the folders of one run's origins. Runs are read side by side, each within its own bounds,
@@ -57,7 +51,7 @@ type reading struct {
 
 // inherit tells runs' judges what other runs now hold against the checkpoints that they began from.
 func (s *server) inherit(runs ...*run) {
-	in := inheritance{s, s.inheritRounds.Add(1), map[*run]bool{}, map[*run]*reading{}, sync.OnceValue(s.findSuccessors)}
+	in := inheritance{s, s.inheritRounds.Add(1), map[*run]bool{}, map[*run]*reading{}}
 	for _, r := range runs {
 		in.beginReading(r)
 	}
@@ -100,7 +94,7 @@ func (r *run) origins() []*pb.Origin {
 func (in inheritance) passOnTo(r *run) {
 	rd := in.beginReading(r)
 	origins := rd.origins
-	if in.seen[r] || len(origins) == 0 {
+	if in.seen[r] || len(origins)+len(in.successors.of(r)) == 0 {
 		return
 	}
 	in.seen[r] = true
@@ -124,11 +118,13 @@ func (in inheritance) passOnTo(r *run) {
 			}
 		}
 	}
+	dissents := in.dissentsInCopies(r)
 	r.entries.Lock()
 	defer r.entries.Unlock()
 	if in.round > r.inheritRound { // An older look must not replace a newer one.
 		r.inheritRound = in.round
 		r.judge.Inherit(marks)
+		r.judge.HeedCopies(dissents)
 	}
 }
 
@@ -158,10 +154,7 @@ func (rd *reading) noted(origin *pb.Origin) (mark judge.Mark, related []*pb.Orig
 		}
 		folder, clean := rd.read(o), o.Lineage.Grade == pb.Grade_clean
 		if known && !clean {
-			states, refuted := rd.underLaterNames(o, other, folder)
-			if related = append(related, states...); refuted {
-				mark = judge.Mark{Doubted: true, Why: "which a verifier differs from in a copy of that run"}
-			}
+			related = append(related, rd.underLaterNames(o, other, folder)...)
 		}
 		if folder == nil && known {
 			continue
@@ -204,29 +197,24 @@ func notFollowed(why string) judge.Mark {
 }
 
 // underLaterNames returns an unproved origin as a state of the runs that its folder has become by a move or a rename,
-// since a verifier reports to those. Of a copy only a dissent counts: its other marks may be inherited from here.
-func (rd *reading) underLaterNames(o *pb.Origin, former *run, folder *notes.Folder) (states []*pb.Origin, refutedInCopy bool) {
-	allSteps := []notes.Doubt{{After: &pb.Point{}, LastAttempt: o.Lineage.Attempt}}
-	if len(rd.successors()[former.name]) == 0 || !former.notesReach(allSteps, o.Lineage) {
-		return nil, false
+// since a verifier reports to those. Of a copy only dissentsInCopies counts: its other marks may be inherited from here.
+func (rd *reading) underLaterNames(o *pb.Origin, former *run, folder *notes.Folder) (states []*pb.Origin) {
+	if len(rd.successors.of(former)) == 0 || !former.hasUnprovedSteps(o.Lineage) {
+		return nil
 	}
 	runs, isCopy := []*run{former}, map[*run]bool{}
 	for i := 0; i < len(runs); i++ {
-		for _, next := range rd.successors()[runs[i].name] {
+		for _, next := range rd.successors.of(runs[i]) {
 			if len(runs) > maxFollowed || slices.Contains(runs, next.run) {
 				continue
 			}
 			runs, isCopy[next.run] = append(runs, next.run), isCopy[runs[i]] || next.from.Folder != ""
-			if isCopy[next.run] {
-				next.entries.RLock()
-				refutedInCopy = refutedInCopy || next.judge.DissentReaches(next.from.At, o.Lineage)
-				next.entries.RUnlock()
-			} else if next.from.GetSameMembers() || rd.isLabelledAs(next.run, o, folder) {
+			if !isCopy[next.run] && (next.from.GetSameMembers() || rd.isLabelledAs(next.run, o, folder)) {
 				states = append(states, &pb.Origin{Run: next.name, Lineage: o.Lineage})
 			}
 		}
 	}
-	return states, refutedInCopy
+	return states
 }
 
 // isLabelledAs is for a move with no proof: an earlier release recorded it, or there is no TLS, and anyone could put
@@ -236,18 +224,6 @@ func (rd *reading) isLabelledAs(next *run, o *pb.Origin, folder *notes.Folder) b
 		folder = rd.read(&pb.Origin{Folder: next.describe().Folder, Key: o.Key})
 	}
 	return folder != nil && folder.Run == next.name
-}
-
-func (s *server) findSuccessors() map[string][]successor {
-	found := map[string][]successor{}
-	for _, r := range s.recordedRuns() {
-		for _, o := range r.origins() {
-			if o.GetSameMembers() || o.Folder == "" && (o.SameMembers == nil || s.Credential == nil) {
-				found[o.Run] = append(found[o.Run], successor{r, o})
-			}
-		}
-	}
-	return found
 }
 
 // notesReach lets the run's judge decide, as it knows of proofs whose copies are gone.
@@ -284,14 +260,18 @@ func (s *server) heedOrigins(r *run, found []*api.OriginNotes) (listed []*pb.Ori
 				if followed++; o.Folder != "" {
 					listed = append(listed, &pb.Origin{Folder: o.Folder, Lineage: o.Lineage})
 				}
-				theirs := slices.Clone(follow(other))
+				theirs, unseen := slices.Clone(follow(other)), false
 				for _, each := range found {
+					unseen = unseen || o.Folder != "" && each.Folder == o.Folder && each.Unseen
 					if o.Folder != "" && each.Folder == o.Folder && each.Key == o.Key {
 						theirs = append(theirs, asNotes(each.Noted)...)
 					}
 				}
 				if len(theirs) > 0 && other.isReached(theirs, o.Lineage) {
-					noted = append(noted, judge.NoteOn(origin))
+					noted = append(noted, judge.NoteOn(origin, ""))
+				} else if unseen && s.mayHideANote(o, other) {
+					noted = append(noted, judge.NoteOn(origin, fmt.Sprintf("which is not proved, and whose run's folder may hold a note against it. "+
+						"Make that visible at %s. If that job is over and its evidence has arrived, say so with 'replayaudit end %s'", o.Folder, identity.Exact(o.Run))))
 				}
 			}
 		}
@@ -300,6 +280,20 @@ func (s *server) heedOrigins(r *run, found []*api.OriginNotes) (listed []*pb.Ori
 	}
 	inherited = follow(r)
 	return listed, inherited
+}
+
+// mayHideANote reports whether this node does not see an unproved origin's folder either, though the job there may have
+// found more than it has reported. If the folder has gone on as another run, that one speaks for it.
+func (s *server) mayHideANote(o *pb.Origin, of *run) bool {
+	of.entries.RLock()
+	hasEnded := of.activity.GetState() == pb.Activity_ended && !isAfter(of.reached(), of.activity)
+	of.entries.RUnlock()
+	wasMoved := slices.ContainsFunc(s.successors.of(of), func(next successor) bool { return next.from.Folder == "" })
+	return !hasEnded && !wasMoved && of.hasUnprovedSteps(o.Lineage) && s.look(o.Folder, time.Now().Add(lookTimeout)).Run == ""
+}
+
+func (r *run) hasUnprovedSteps(l *pb.Lineage) bool {
+	return r.notesReach([]notes.Doubt{{After: &pb.Point{}, LastAttempt: l.Attempt}}, l)
 }
 
 // read returns the notes in an origin's folder, or nil if they cannot be had within the bounds.

@@ -47,11 +47,12 @@ func (s *server) NewestClean(ctx context.Context, request *api.NewestCleanReques
 	if request.NotedAttempt == 0 {
 		request.NotedAttempt, request.NotedTraining = s.newestLaunch(r)
 	}
+	marks := r.marks() // Before the search, which must have heeded them all.
 	origins, noted := s.heedOrigins(r, request.OriginNotes)
 	noted = append(noted, asNotes(request.Noted)...)
 	t := judge.Tolerance{Doubtful: request.AcceptDoubtful, Noted: noted, FirstAttempt: r.presentTraining(ctx, request)}
 	response := r.newest(ctx, t, accept, request)
-	if response.Origins = origins; accept == pb.Grade_clean {
+	if response.Origins, response.Marks = origins, &marks; accept == pb.Grade_clean {
 		response.Unproved = r.showUnproved(r.unprovedAfter(ctx, response, t, request.Unusable...))
 	}
 	if err := s.checkBacked(request.Run); err != nil { // Only now, or a certificate could slip in between.
@@ -133,6 +134,12 @@ func (r *run) holdsBackAfter(attempt uint32) bool {
 	r.entries.RLock()
 	defer r.entries.RUnlock()
 	return r.judge.HoldsBackAfter(&pb.Point{Attempt: attempt})
+}
+
+func (r *run) marks() uint32 {
+	r.entries.RLock()
+	defer r.entries.RUnlock()
+	return uint32(r.judge.Marks())
 }
 
 func (r *run) beganAgain() bool {

@@ -44,6 +44,8 @@ type run struct {
 	passedOn [2]int // guarded by entries
 	// inheritRound is the call of inherit that the judge has its marks from.
 	inheritRound uint64 // guarded by entries
+	// originsNoted is how many of its origins noteSuccessor has seen.
+	originsNoted int // guarded by entries
 
 	committing  chan struct{} // holds one token, so that one append at a time is in flight
 	queuedBytes atomic.Int64
@@ -61,6 +63,7 @@ func (s *server) newRun(name string) *run {
 		return r.members.bars(s.machines.hostsNamedElsewhere(serial, name, beforeS))
 	})
 	r.judge.Heed(s.faultyAt)
+	r.judge.HeedOthersSuspects(func(id judge.ChipID, at time.Time) string { return s.suspectAt(r, id, at) })
 	r.judge.HeedRepairs(s.machines.repairedAt)
 	r.judge.HeedSuspects(func(serial uint64) []*pb.Chip { return s.suspectedAs(r, serial) })
 	r.members.init(s, name)
@@ -70,6 +73,7 @@ func (s *server) newRun(name string) *run {
 		return func() {
 			end()
 			s.machines.setSuspicions(r, r.judge.Suspicions(), r.judge.MovedSuspects())
+			s.noteSuccessor(r)
 		}
 	}
 	r.entries.apply = func(entry *pb.Entry) {

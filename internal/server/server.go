@@ -56,6 +56,7 @@ type server struct {
 	lagging     chan struct{} // wakes follow when a read is waiting for it
 	watchers    atomic.Int32
 	machines    machines
+	successors  successors
 	hookSenders []*hookSender
 	repairs     stream[*api.Repair]
 	revocations revocations

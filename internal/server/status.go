@@ -158,6 +158,7 @@ func (r *run) status(fleet *machines) *api.RunStatus {
 		}
 	}
 	status.HaltId, status.EverUnresolved = r.judge.HaltID(), uint32(r.judge.Unresolved())
+	status.LiftId = r.judge.Lifted()
 	for _, lifted := range r.judge.LiftedHalts() {
 		status.LiftedHalts = append(status.LiftedHalts, showLiftedHalt(lifted))
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -35,6 +36,7 @@ const (
 // submitHere judges evidence on this node, which must be the leader. It never forwards, so requests cannot
 // loop.
 func (s *server) submitHere(ctx context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
+	aheadS := max(0, request.SentS-float64(time.Now().UnixMicro())/1e6)
 	if err := identity.CheckRun(request.Run); err != nil {
 		return nil, invalid(err)
 	}
@@ -76,6 +78,7 @@ func (s *server) submitHere(ctx context.Context, request *api.SubmitRequest) (*a
 			reject(response.Receipts[i], err)
 		} else {
 			evidence[response.Receipts[i]] = e
+			backdate(e.Launch, aheadS)
 		}
 	}
 	if len(evidence) > 0 {
@@ -124,6 +127,19 @@ func (s *server) submitHere(ctx context.Context, request *api.SubmitRequest) (*a
 		}
 	}
 	return response, nil
+}
+
+// backdate corrects a launch, which may be nil, for a clock that is ahead of this node's. Otherwise a chip's repair could
+// seem to have come before it. A clock that is behind only widens a doubt, and cannot be told from a slow call.
+func backdate(l *pb.Launch, aheadS float64) {
+	if l == nil || !(aheadS > 0) {
+		return
+	}
+	l.BeganS = max(0, l.BeganS-aheadS)
+	backdate(l.Earlier, aheadS)
+	for _, start := range l.Starts {
+		backdate(start, aheadS)
+	}
 }
 
 // errQueueFull makes an agent back off. Its records stay in its spool.

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/judge"
@@ -96,6 +98,29 @@ func (s *server) loneSuspicions(wanted func(*run, judge.Suspicion) bool) (found 
 		return cmp.Or(a.Time.AsTime().Compare(b.Time.AsTime()), cmp.Compare(a.RunFullName, b.RunFullName))
 	})
 	return found
+}
+
+// withNewHosts adds a copy of each suspicion that stands, for each other host that has said it has the chip.
+func (m *machines) withNewHosts(all []*api.Suspicion) (both []*api.Suspicion) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	hosts := map[string][]string{}
+	for _, moved := range m.moved {
+		for _, chip := range moved {
+			hosts[chip.Name] = append(hosts[chip.Name], chip.Host)
+		}
+	}
+	for _, each := range all {
+		if both = append(both, each); !isStanding(each) {
+			continue
+		}
+		for _, host := range slices.Compact(slices.Sorted(slices.Values(hosts[each.Id]))) {
+			moved := proto.CloneOf(each)
+			moved.Id, moved.Host = each.Id+"@"+host, host // Hooks take each id only once.
+			both = append(both, moved)
+		}
+	}
+	return both
 }
 
 // showSuspicion describes the part that one of its suspect hosts has in a case.

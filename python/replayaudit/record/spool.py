@@ -119,7 +119,7 @@ class Spool:
         self._waiting: deque[tuple[Evidence, int]] = deque()
         self._retry_at_s = 0.0
         self._dropped = 0
-        #: The id of the newest lifted halt in the service's answer to `newest_attempt`.
+        #: The id of the newest lift of a halt in the service's answer to `newest_attempt`.
         self.lifted_halt = ""
         #: The attempts whose reports of their ancestors this worker has sent again.
         self.repeated_attempts: set[int] = set()
@@ -284,7 +284,8 @@ class Spool:
                 answer = {} if is_unknown else json.loads(done.stdout)
                 for run in answer.get("runs", ()):
                     attempts.append(run.get("attempt", 0))
-                    self.lifted_halt = (run.get("lifted_halts") or [{}])[-1].get("halt", "")
+                    halt = (run.get("lifted_halts") or [{}])[-1].get("halt", "")
+                    self.lifted_halt = run.get("lift_id") or halt  # An older node has only that.
                 self.was_cut_off = answer.get("stale", not is_unknown)
         return max(attempts)
 

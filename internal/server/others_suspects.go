@@ -1,0 +1,75 @@
+package server
+
+import (
+	"cmp"
+	"maps"
+	"time"
+
+	"github.com/replayaudit/replayaudit/internal/judge"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// A lone suspect that is kept out of all runs also puts in doubt the unproved steps that its chips did in them.
+
+// suspectIndex has those chips. It is replaced, never modified.
+type suspectIndex struct {
+	bySerial map[uint64][]indexedSuspect // as in judge.ChipID
+	ids      map[string][]judge.ChipID   // by the suspicion's id
+}
+
+type indexedSuspect struct {
+	chip      *pb.Chip
+	id        judge.ChipID
+	suspicion judge.Suspicion
+	in        *run
+}
+
+// indexSuspects brings the index up to date, and returns the chips that have come or gone. Only catchUp calls it.
+func (s *server) indexSuspects() (changed []judge.ChipID) {
+	s.machines.mu.RLock()
+	byRun, old := maps.Clone(s.machines.suspicions), s.machines.doubting
+	s.machines.mu.RUnlock()
+	index := suspectIndex{map[uint64][]indexedSuspect{}, map[string][]judge.ChipID{}}
+	for r, all := range byRun {
+		for _, each := range all {
+			// The writer of a wrong checkpoint casts no doubt, since its storage may be at fault.
+			if each.BlamesScript || each.OnlyVerifiers || each.Work.Kind == pb.Work_shard || !r.members.has(each.Host) {
+				continue
+			}
+			ids := old.ids[each.ID]
+			if ids == nil {
+				for _, chip := range each.Suspects {
+					ids = append(ids, judge.IDOf(chip.Host, chip.Serial))
+				}
+				changed = append(changed, ids...)
+			}
+			for i, id := range ids {
+				index.bySerial[id.Serial] = append(index.bySerial[id.Serial], indexedSuspect{each.Suspects[i], id, each, r})
+			}
+			index.ids[each.ID] = ids
+		}
+	}
+	for suspicion, ids := range old.ids {
+		if index.ids[suspicion] == nil {
+			changed = append(changed, ids...)
+		}
+	}
+	s.machines.mu.Lock()
+	defer s.machines.mu.Unlock()
+	s.machines.doubting = index
+	return changed
+}
+
+// suspectAt is like faultyAt, for the lone suspects of other runs than r.
+func (s *server) suspectAt(r *run, id judge.ChipID, at time.Time) (name string) {
+	s.machines.mu.RLock()
+	all := s.machines.doubting.bySerial[id.Serial]
+	s.machines.mu.RUnlock()
+	for _, each := range all {
+		isSame := s.Credential == nil && each.chip.Serial != "" || each.id == id
+		if repair := s.machines.repairOfSuspicion(each.suspicion); isSame && each.in != r && (repair == nil || !repair.Time.AsTime().Before(at)) {
+			name = min(cmp.Or(name, each.chip.Name), each.chip.Name)
+		}
+	}
+	return name
+}
