@@ -14,6 +14,6 @@
 
 ## What stays
 
-- **A note that nobody can see.** If a dissent is only in a folder that neither the nodes nor `resume` see, the heir is offered as `screened`. That leaves the same evidence as a sound origin whose folder was moved or deleted, and [to doubt both](an-origin-that-cannot-be-followed.md) stopped healthy runs. `TestKnownBugAnHeirIsOfferedIfNobodySeesItsOriginsNote` shows it.
+- **A note that nobody can see** is [missed only if it follows the end of its run](bug-an-heir-is-offered-though-nobody-sees-its-origin.md).
 - **An heir of another shared service's run** is never recommended. Its folder looks the same whether or not that service has disputed it, and for services to ask each other is a feature. `TestKnownBugAnHeirOfAnotherSharedServicesRunIsNeverRecommended` shows it.
 - **Any host can name any run as its origin**, and so inherit its marks. That needs no fix. Another user's fine-tune has no token, and must inherit. Marks only add doubt, and only to the host's own run. Nor do they tell it anything: `rolesFor` lets every credential list any run's checkpoints.

@@ -13,9 +13,9 @@ A cap may cost detail, but should change no answer. We listed the constants that
 | 64 drafts, 256 launches, 1,024 postponed records | They stay with their agents | `TestReportsThatDoNotFitCountOnceTheyComeAgain` |
 | 16,384 unmatched reports, 4,096 relays, 256 moved suspects | The same | None |
 | 4,096 checkpoints | The oldest go, but not each grade's newest 64, or the last sound ones | `TestTheLastCleanCheckpointOutlivesAnyNumberOfTaintedOnes`, `TestTheLastSoundCheckpointOutlivesAnyNumberOfItsGradeThatAreHeldBack` |
-| 1,024 doubts of a kind | The oldest two are joined | `TestNoDissentIsForgottenAmongTooMany` |
+| 1,024 doubts of a kind | Another of a checkpoint's reasons may be shown | `TestNoDissentIsForgottenAmongTooMany`, `TestNoNumberOfDoubtsWithdrawsTheStepsBetweenThem` |
 | 1,024 origins of a run | Later attempts are in doubt | `TestNoOriginIsIgnoredAmongTooMany` |
-| 16,384 launches; 64 stays of a chip | The oldest two are joined | `TestManyLaunchesTakeBoundedMemoryAndLoseNoDoubt`, `TestAChipThatComesAndGoesTooOftenCastsDoubtOnEachStay` |
+| 16,384 launches | The oldest two are joined | `TestManyLaunchesTakeBoundedMemoryAndLoseNoDoubt` |
 | 524,288 indexed chips | They go to a plain list | `TestANamingReachesTheOldestOfMoreChipsThanTheIndexHolds` |
 | 100 listed cases | Lone suspects are listed all the same | `TestALoneSuspectStaysInStatusAndMetricsAfterManyCases` |
 | 8 watched lost checkpoints | They take turns | `TestACheckpointThatIsPutBackIsFoundBehindManyLostOnes` |
@@ -30,7 +30,7 @@ A cap may cost detail, but should change no answer. We listed the constants that
 | 32 origins of one start | The job is refused | None |
 | 1,024 open claims, and 4 steps, reopened at a start | The rest stay open until the next | None |
 
-**What is left.** The rows that join or widen can hold back sound steps: `TestKnownBugTooManyDissentsWithdrawTheStepsBetweenTheOldest` shows the lowest such bound. We tried no larger one, since the index of doubts takes the square of their number. And a finding that comes 4,096 checkpoints late may leave nothing to offer, where retention has usually deleted the older ones too. Nor can `lift-halt` trust so old a one: `TestKnownBugAnOperatorCannotTrustAForgottenCheckpoint`. That needs it read back from the ledger, which we have not tried.
+**What is left.** The rows that join or widen can hold back sound steps. And a finding that comes 4,096 checkpoints late may leave nothing to offer, where retention has usually deleted the older ones too.
 
 The others bound no history:
 

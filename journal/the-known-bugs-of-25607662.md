@@ -24,8 +24,8 @@ A reading of that commit's documents, tests and journal listed 115 bugs, limits 
 | 18 | A race in one batch of the first sample stops the job | mended, for three hosts or more | `test_nor_does_one_that_the_first_sample_sees_in_one_hosts_batch` | [entry](bug-a-late-race-stops-a-healthy-job.md) |
 | 19 | The variable for doubtful checkpoints also gives unproved ones | mended; the flag itself is an operator's order | - | - |
 | 20 | A named `clean` checkpoint escapes its doubt | mended | - | [entry](bug-loads-escape-the-check-of-grade-and-doubts.md) |
-| 21 | An heir of a refuted, unproved checkpoint is still offered as `screened` | mended for a dissent in a copy. No fix where nobody sees the origin's folder: that looks like a sound origin that was moved (expected failure). Evidence in an own service's spool: not tried | `TestADissentInACopyReachesThoseThatBeganFromTheOriginal`; `TestKnownBugAnHeirIsOfferedIfNobodySeesItsOriginsNote` | [entry](bug-an-outsider-poses-as-a-moved-run.md) |
-| 22 | Another run's naming casts no doubt on unheard starts, or under TLS on a renamed host; a suspect puts no other run in doubt | no fix under TLS, where a stranger can claim any serial, or for starts that nobody reported. Doubt from another run's suspect, and the order of a start and a repair: not tried | `TestOutsidersCannotPutARunInDoubtByNamingItsChips` | [entry](bug-a-naming-misses-some-starts.md) |
+| 21 | An heir of a refuted, unproved checkpoint is still offered as `screened` | mended for a dissent in a copy, and for an unseen folder whose job has not ended. No fix after its end: that looks like a sound origin that was deleted (expected failure). Evidence in an own service's spool: not tried | `TestADissentInACopyReachesThoseThatBeganFromTheOriginal`; `TestKnownBugAnHeirIsOfferedIfNobodySeesANoteFromAfterItsOriginsEnd` | [entry](bug-an-heir-is-offered-though-nobody-sees-its-origin.md) |
+| 22 | Another run's naming casts no doubt on unheard starts, or under TLS on a renamed host; a suspect puts no other run in doubt | no fix under TLS, where a stranger can claim any serial, or for starts that nobody reported. Mended for another run's suspect, and for a start whose host's clock stays ahead | `TestOutsidersCannotPutARunInDoubtByNamingItsChips` | [entry](bug-a-naming-misses-some-starts.md) |
 | 23 | The same damaged data, or the same defect twice, is `clean` | outside the model: failures are independent | - | - |
 | 24 | After an inexact clean copy a real fault is only refused | mended, also where the run itself restarted there | `test_a_start_that_is_known_to_be_inexact_hides_no_fault`, `test_a_fault_after_a_restart_within_an_epoch_is_withdrawn_from_its_step` | [entry](bug-a-fault-after-an-inexact-restart-is-misplaced.md) |
 | 25 | A fault in the step in which a timer first differs is never withdrawn | already gone, since proofs no longer compare variables; a guard test is added | `test_arguments_that_do_not_matter_excuse_no_fault`[mean, as a timer fires] | none |
