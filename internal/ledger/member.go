@@ -72,6 +72,7 @@ func (l *Ledger) serve(ctx context.Context, r roster) error {
 	if err != nil {
 		return err
 	}
+	defer files.close()
 	node, err := etcd.Start(etcd.Config{
 		Name: l.cfg.Name, Dir: l.disk.path(currentDir), URL: l.PeerURL(l.cfg.self()), Adapt: l.net.forRaft, Files: files,
 		HeartbeatMs: heartbeatMs, ElectionTicks: electionTicks, MaxWriteBytes: MaxAppendBytes, QuotaBytes: l.cfg.QuotaBytes, Log: l.disk.log,

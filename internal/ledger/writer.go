@@ -18,7 +18,7 @@ import (
 // have been deleted, so a node looks for its files after each read or write, before anybody hears of the result.
 
 // errReplaced is final. To start again could take the files from their new writer, or begin an empty ledger.
-var errReplaced = errors.New("its files were replaced while it ran; see that nothing else uses its folder, and restart it")
+var errReplaced = etcd.ErrReplaced
 
 // errAway lasts until the files are back. If every node went on without them, they would begin an empty ledger.
 var errAway = errors.New("its files cannot be found; put them back, or restart it to copy the ledger from the other nodes")
@@ -44,58 +44,89 @@ func (l *Ledger) leaveWithoutFiles(m *member) {
 	}
 }
 
-// openFiles are those that a member writes to. etcd keeps them open, so no others can get their identities.
+// openFiles are those that a member writes to. They stay open here too, so that a check needs no new descriptor.
 type openFiles struct {
 	dir string
 
 	mu       sync.Mutex
-	log      fs.FileInfo // the newest segment that has been seen
-	database fs.FileInfo
-	commits  uint64        // of that database; an older copy that is written over it has fewer
-	expected []fs.FileInfo // the leader's databases, which may take its place
-	replaced bool          // stays set, since etcd's next commits would hide an older copy
+	log      *etcd.LogEnd
+	database *os.File
+	commits  uint64   // of that database; an older copy that is written over it has fewer
+	expected []string // the leader's databases, which are to take its place
+	replaced bool     // stays set, since etcd's next commits would hide an older copy
 }
 
 func noteOpenFiles(dir string) (f *openFiles, err error) {
 	f = &openFiles{dir: dir}
-	if f.log, err = etcd.NewestSegment(dir); err == nil {
-		f.database, f.commits, err = etcd.DescribeDatabase(dir)
+	if f.log, err = etcd.OpenLogEnd(dir); err != nil {
+		return nil, err
 	}
-	return f, err
+	if f.database, err = os.Open(etcd.DatabasePath(dir)); err != nil {
+		f.log.Close()
+		return nil, err
+	}
+	return f, nil
+}
+
+func (f *openFiles) close() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.log.Close()
+	f.database.Close()
 }
 
 // Expect implements etcd.Files.
 func (f *openFiles) Expect(path string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if received, err := os.Stat(path); err == nil { // Otherwise it will count as a stranger's.
-		f.expected = append(f.expected, received)
+	if !isGone(path) {
+		f.expected = append(f.expected, path)
 	}
+}
+
+func isGone(path string) bool {
+	_, err := os.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// Logged implements etcd.Files. Check meets any other error again.
+func (f *openFiles) Logged() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.replaced = f.replaced || errors.Is(f.log.Follow(), errReplaced)
 }
 
 // Check returns nil if they are still in their places.
 func (f *openFiles) Check() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.replaced {
+	log, database := f.log.Check(), f.checkDatabase()
+	if f.replaced = f.replaced || errors.Is(errors.Join(log, database), errReplaced); f.replaced {
 		return errReplaced
-	}
-	now, err := noteOpenFiles(f.dir)
-	if err != nil { // Their storage may only be away.
+	} else if err := cmp.Or(log, database); err != nil { // Their storage may only be away.
 		return fmt.Errorf("its files cannot be found: %w", err)
 	}
-	if now.log.Name() > f.log.Name() { // etcd has begun another.
-		f.log = now.log
+	return nil
+}
+
+func (f *openFiles) checkDatabase() error {
+	misplaced := etcd.CheckInPlace(f.database) // First, as etcd may rename the leader's at any moment.
+	if waiting := slices.DeleteFunc(slices.Clone(f.expected), isGone); len(waiting) < len(f.expected) {
+		received, err := os.Open(f.database.Name())
+		if err != nil {
+			return err
+		}
+		f.database.Close()
+		f.database, f.commits, f.expected = received, 0, waiting
+	} else if misplaced != nil {
+		return misplaced
 	}
-	if i := slices.IndexFunc(f.expected, func(e fs.FileInfo) bool { return os.SameFile(e, now.database) }); i >= 0 {
-		f.database, f.commits, f.expected = now.database, now.commits, slices.Delete(f.expected, i, i+1)
-	}
-	if !os.SameFile(now.log, f.log) || !os.SameFile(now.database, f.database) || now.commits != 0 && now.commits < f.commits {
-		f.replaced = true
+	commits, err := etcd.LastCommit(f.database)
+	if commits != 0 && commits < f.commits {
 		return errReplaced
 	}
-	f.commits = max(f.commits, now.commits)
-	return nil
+	f.commits = max(f.commits, commits)
+	return err
 }
 
 // loss is Check, without the errors that say nothing of the files.

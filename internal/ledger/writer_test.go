@@ -51,12 +51,7 @@ func TestANodeWhoseFilesWereReplacedAcknowledgesNothing(t *testing.T) {
 func TestANewSegmentOfTheLogIsNoReplacement(t *testing.T) {
 	l, head := alone(t, nil)
 	for range 5 {
-		data := make([]byte, MaxAppendBytes/2)
-		eventually(t, "an entry is written", func() bool {
-			_, err := l.Append(t.Context(), "s", head, data)
-			return err == nil || errors.Is(err, ErrConflict)
-		})
-		head = head.Next("s", data)
+		head = appendTo(t, l, head, make([]byte, MaxAppendBytes/2))
 	}
 	must(l.confirm(l.runningMember()))
 }
@@ -140,12 +135,8 @@ func TestAnOlderDatabaseThatIsWrittenInPlaceIsAReplacement(t *testing.T) {
 	database := l.disk.path(currentDir, "member/snap/db")
 	older, err := os.ReadFile(database)
 	must(err)
-	eventually(t, "an entry is written", func() bool {
-		_, err := l.Append(t.Context(), "s", head, []byte("guilty"))
-		return err == nil || errors.Is(err, ErrConflict)
-	})
-	files := l.runningMember().files
-	l.Close()
+	appendTo(t, l, head, []byte("guilty"))
+	files := filesOfStopped(t, l)
 	must(errors.Join(files.Check(), os.WriteFile(database, older, 0o600)))
 	if err := files.Check(); !errors.Is(err, errReplaced) {
 		t.Errorf("the check gives %v", err)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -54,20 +53,6 @@ func DatabasePath(dir string) string { return datadir.ToBackendFileName(dir) }
 // ReceivedDatabasePath is where the leader's snapshot at index is stored until it replaces the database.
 func ReceivedDatabasePath(dir string, index uint64) string {
 	return filepath.Join(datadir.ToSnapDir(dir), fmt.Sprintf("%016x.snap.db", index))
-}
-
-// NewestSegment describes the file at the end of a node's log.
-func NewestSegment(dir string) (os.FileInfo, error) {
-	entries, err := os.ReadDir(datadir.ToWALDir(dir))
-	if err != nil {
-		return nil, err
-	}
-	for _, entry := range slices.Backward(entries) {
-		if filepath.Ext(entry.Name()) == ".wal" {
-			return entry.Info()
-		}
-	}
-	return nil, os.ErrNotExist
 }
 
 // Folders are those that hold the database, the innermost first.

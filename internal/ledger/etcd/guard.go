@@ -1,11 +1,12 @@
 package etcd
 
 import (
-	"context"
 	"slices"
+	"sync"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -13,15 +14,18 @@ import (
 type Files interface {
 	// Check returns nil if the next start will find all that has been written.
 	Check() error
-	// Expect is told of a database from the leader, before that may replace the node's.
+	// Expect is told of a database from the leader, before that is renamed to replace the node's. There may be none at path.
 	Expect(path string)
+	// Logged is called when raft has synced new entries, and before it writes more.
+	Logged()
 }
 
-// guard has raft vouch for no entry unless files holds it. Call it before the server starts, or makes its handler.
+// guard has raft vouch for no entry unless files holds it. Call it before the server starts.
 func guard(server *etcdserver.EtcdServer, files Files) {
 	transport := private[rafthttp.Transporter](server, "r", "transport")
-	(*transport).(*rafthttp.Transport).Raft = guardedReceiver{server, files}
 	*transport = &guardedSender{Transporter: *transport, files: files}
+	log := private[storage.Storage](server, "r", "storage")
+	*log = &guardedLog{Storage: *log, dir: server.Cfg.DataDir, files: files}
 }
 
 type guardedSender struct {
@@ -42,14 +46,26 @@ func (g *guardedSender) Send(messages []raftpb.Message) {
 	g.Transporter.Send(messages)
 }
 
-type guardedReceiver struct {
-	*etcdserver.EtcdServer
-	files Files
+type guardedLog struct {
+	storage.Storage
+	dir     string
+	files   Files
+	writing sync.Mutex // etcd logs its own snapshots from another goroutine
 }
 
-func (g guardedReceiver) Process(ctx context.Context, m raftpb.Message) error {
-	if m.Type == raftpb.MsgSnap && m.Snapshot != nil {
-		g.files.Expect(ReceivedDatabasePath(g.Cfg.DataDir, m.Snapshot.Metadata.Index))
+func (g *guardedLog) Save(state raftpb.HardState, entries []raftpb.Entry) error {
+	g.writing.Lock()
+	defer g.writing.Unlock()
+	err := g.Storage.Save(state, entries)
+	if err == nil && len(entries) > 0 {
+		g.files.Logged()
 	}
-	return g.EtcdServer.Process(ctx, m)
+	return err
+}
+
+func (g *guardedLog) SaveSnap(snapshot raftpb.Snapshot) error {
+	g.writing.Lock()
+	defer g.writing.Unlock()
+	g.files.Expect(ReceivedDatabasePath(g.dir, snapshot.Metadata.Index))
+	return g.Storage.SaveSnap(snapshot)
 }

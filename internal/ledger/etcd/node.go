@@ -4,7 +4,7 @@
 // node's files. etcd_test.go states what it relies on, and fails if an upgrade of etcd changes that.
 //
 // node.go controls a running etcd, dial.go its connections, guard.go what it vouches for, and applied.go reads its log.
-// files.go reads and writes a stopped one's files,
+// log_end.go follows that log on disk, files.go reads and writes a stopped one's files,
 // pages.go reads a database that may be damaged, and log.go adapts etcd's logger.
 package etcd
 

@@ -36,28 +36,20 @@ const (
 
 var native = binary.NativeEndian
 
-// DescribeDatabase returns the file of a running node's database, and the number of its last commit. That is 0 if the file
-// does not say, as in the middle of one.
-func DescribeDatabase(dir string) (info os.FileInfo, commits uint64, err error) {
-	f, err := os.Open(DatabasePath(dir))
-	if err != nil {
-		return nil, 0, err
-	}
-	defer f.Close()
-	if info, err = f.Stat(); err != nil {
-		return nil, 0, err
-	}
+// LastCommit returns the number of a running node's last commit to its database. That is 0 if the file does not say, as in
+// the middle of one.
+func LastCommit(f *os.File) (commits uint64, err error) {
 	for page := range 2 {
 		meta, sum := make([]byte, metaBytes), fnv.New64a()
 		if _, err := f.ReadAt(meta, int64(page*os.Getpagesize()+pageHeaderBytes)); err != nil {
-			return nil, 0, fmt.Errorf("reading its database: %w", err)
+			return 0, fmt.Errorf("reading its database: %w", err)
 		}
 		if sum.Write(meta[:metaBytes-8]); sum.Sum64() != native.Uint64(meta[metaBytes-8:]) {
-			return info, 0, nil
+			return 0, nil
 		}
 		commits = max(commits, native.Uint64(meta[metaBytes-16:]))
 	}
-	return info, commits, nil
+	return commits, nil
 }
 
 func withDatabase(path string, read func(database) error) error {
