@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Still open.** That node stays out, and a cold start waits for it, until its `revoked.json` is deleted (`TestKnownBugANodeWithAnOldListOfRevocationsStaysOut`). It cannot tell a node with a newer key from one with a revoked key, and must not copy a ledger from the latter.
+That node itself stayed out, [until a later fix](bug-a-node-with-an-old-list-stays-out.md).

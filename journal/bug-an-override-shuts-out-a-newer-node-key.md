@@ -1,13 +1,17 @@
-# Open: an override shuts out a newer node key
+# An override shut out a newer node key
 
-**How it showed.** The surviving disk was older than n1's second new key, and n2 was gone. After the override n0 refused n1, so no quorum could record that key.
+**How it showed.** The surviving disk was older than n1's second new key, and n2 was gone. After the override n0 refused n1, so no quorum could record that key. A restore without `--keep` did the same.
 
 **Found by** an independent review of the operator's tools.
 
-**Cause.** The disk's revocations keep an earlier key, and `override` has no `--keep`.
+**Cause.** The disk's revocations keep an earlier key, and nothing amended them before the cluster started.
 
-**Fix.** None yet, and we had no time to try one. It takes a `--keep` that changes both the node's list and the ledger that is chosen. The guide now gives a way on that loses nothing more: `backup --data`, `restore --keep`, and the override again.
+**Fix.** Each node reports its key. At an override, or the first start after a restore, the node that starts the cluster keeps each member's key that was issued after its holder's last revocation. That revocation cannot have been meant for it. A holder with no good key stays out.
 
-**Test.** `TestKnownBugAnOverrideShutsOutANodeKeyThatIsNewerThanItsDisk`, which also takes that way. Its first form failed 5 times in 10: a key issued in a later second than `revoked.json` is let in until the ledger is read. It now issues the key beforehand.
+We weighed keeping every key that a member shows. A node that still had the stolen key would then have made it good again. So an earlier key, and an operator's, are kept only by the new `override --keep`, which the node checks against its authority.
 
-**Cost.** The service is down until then.
+`restore --keep` now checks its credentials against each other and against `--credential`. A backup does not name its authority, so one `--keep` alone, without `--credential`, cannot be checked.
+
+**Test.** `cmd/replayaudit/old_list_test.go`, and `TestAnOverrideKeepsNoKeyThatARevocationMayHaveMeant`. The first form of the override's test failed 5 times in 10, because a certificate has its time in whole seconds.
+
+**Cost.** Two fields in the nodes' reports, which an earlier release ignores, and one flag.

@@ -90,7 +90,7 @@ A reading of that commit's documents, tests and journal listed 115 bugs, limits 
 | 84 | A wrong fingerprint stops the job where there is no spare copy | no fix: a flip just after a right fingerprint leaves the same readings, and trusting the later ones applied one | `test_a_wrong_fingerprint_that_nothing_can_correct_stops_no_job` | [entry](bug-wrong-fingerprint-stops-or-taints-a-sound-job.md) |
 | 85 | A wrong sum that always comes back holds the job up | feature | - | - |
 | 86 | A hung rank is given up late | no fix: it looks like a pause that the job would survive; the rendezvous already notices a lost coordinator | `test_a_worker_registers_again_when_the_coordinator_loses_power` | [entry](bug-limits-of-the-exact-library.md) |
-| 87 | A node with an old revoked.json stays out | open, not tried again: to ignore the list would let revoked nodes in | `TestKnownBugANodeWithAnOldListOfRevocationsStaysOut` | [entry](what-is-left-for-operators.md) |
+| 87 | A node with an old revoked.json stays out | mended: it takes the keys that a majority takes | `TestANodeWithAnOldListOfRevocationsTakesTheKeysThatAMajorityTakes` | [entry](bug-a-node-with-an-old-list-stays-out.md) |
 | 88 | After a power cut, the ledger waits for every node | no fix: a slow node and a lost one look the same | - | - |
 | 89 | A Megatron script killed just after its first save is refused | mended: it begins again, as without the audit, and the save is kept | `test_a_job_restarts_though_its_script_has_no_record_of_a_save` | [entry](bug-megatron-killed-after-its-first-save.md) |
 | 90 | A Lightning run with an object as a hyperparameter's key cannot be proved | mended: such a mapping is compared by its contents | `test_a_run_with_an_object_as_a_key_is_proved` | [entry](bug-an-object-as-a-key-cannot-be-proved.md) |

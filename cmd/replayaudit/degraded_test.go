@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -57,39 +56,4 @@ func TestTheDoctorFindsAStandingAgentThatIsDeadOrAnotherServices(t *testing.T) {
 	expect(t, doctor, exitFinding, "is not running")
 	expect(t, "agent --exit-when-idle 1ms --spool "+spool+c.service, 0) // A job's own agent is meant to end.
 	expect(t, doctor, 0)
-}
-
-func TestKnownBugAnOverrideShutsOutANodeKeyThatIsNewerThanItsDisk(t *testing.T) {
-	t.Parallel()
-	c, backup := startSecureCluster(t, 3), filepath.Join(t.TempDir(), "backup")
-	// A key that is issued after the revocation would be let in for a moment, until n0 has read the ledger.
-	key, next := filepath.Join(c.secrets, "node-n1"), c.reissue("node-n1")
-	expect(t, "revoke node-n1 --note rotated --timeout 1m --keep "+key+c.as("operator-ana"), 0)
-	for _, node := range c.nodes {
-		kill(node)
-	}
-	fixture.Must(t, errors.Join(os.RemoveAll(key), os.Rename(next, key)))
-	override := func() {
-		fixture.Must(t, os.RemoveAll(c.data(1)))
-		c.start(0)
-		c.start(1)
-		c.awaitProblem(0, "no answer from")
-		expect(t, "ledger override --accept-loss --data "+c.data(0), 0)
-	}
-	override()
-	status := 0
-	fixture.Eventually(t, "n0 answers n1", func() bool {
-		status = c.statusAs("node-n1", http.MethodGet, c.peerAddresses[0], "/ledger/report")
-		return status != 0
-	})
-	fixture.StillOpen(t, status != http.StatusOK)
-
-	// The guide's way on.
-	kill(c.nodes[0])
-	kill(c.nodes[1])
-	expect(t, "ledger backup "+backup+" --data "+c.data(0), 0)
-	fixture.Must(t, os.RemoveAll(c.data(0)))
-	expect(t, "ledger restore "+backup+" --data "+c.data(0)+" --keep "+key, 0)
-	override()
-	c.leader(1)
 }

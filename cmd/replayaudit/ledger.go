@@ -193,7 +193,10 @@ the best disk that answers. Verdicts and certificates that only the other disks 
 could be contradicted. Bring the missing nodes back instead if you can; if not, make sure that they are off.
 
 Run it on the machine of a running node. A node that waits cannot know whose credential is revoked, so it
-takes an override only from someone who can write in its data folder.`,
+takes an override only from someone who can write in its data folder.
+
+That disk's revocations may be old too. The nodes' credentials are kept if they were issued since. If a node
+refuses any other that is good, such as your own, run this on its machine, and give that folder as --keep.`,
 		Example: "  replayaudit ledger override --data /var/lib/replayaudit --accept-loss",
 		Args:    cobra.NoArgs,
 	}
@@ -203,11 +206,15 @@ takes an override only from someone who can write in its data folder.`,
 	accepted := cmd.Flags().Bool("accept-loss", false, "confirm that acknowledged entries may be lost")
 	data := cmd.Flags().String("data", "", "the --data of a node that runs on this machine")
 	cobra.CheckErr(cmd.MarkFlagRequired("data"))
+	toKeep := keepFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if !*accepted {
 			return errors.New("this may lose acknowledged verdicts; read 'replayaudit ledger override --help', and confirm with --accept-loss")
 		}
-		err := ledger.Override(cmd.Context(), ledgerDir(*data))
+		kept, err := toKeep()
+		if err == nil {
+			err = ledger.Override(cmd.Context(), ledgerDir(*data), kept...)
+		}
 		if err == nil {
 			fmt.Fprintln(cmd.OutOrStdout(), "The override holds for a minute; see 'replayaudit ledger members'.")
 		}

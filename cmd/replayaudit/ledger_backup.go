@@ -145,6 +145,30 @@ func download(cmd *cobra.Command, anyNode func(func(*ledger.Remote) error) error
 	})
 }
 
+// keepFlag returns a function that loads the credentials of --keep.
+func keepFlag(cmd *cobra.Command) func() ([]*credential.Credential, error) {
+	// Lets in a key that an older ledger refuses. Off, as that may be a stolen one. Give it for each holder whose
+	// credential is newer than that ledger. Gain not measured. See journal/bug-a-restore-shuts-out-newer-keys.md.
+	folders := cmd.Flags().StringArray("keep", nil, "the folder of a credential that is to be the only good one of its holder; may be repeated")
+	return func() (all []*credential.Credential, err error) {
+		for _, folder := range *folders {
+			kept, err := credential.Load(folder)
+			if kept == nil {
+				return nil, cmp.Or(err, errors.New("--keep takes a credential's folder"))
+			}
+			for _, other := range append(all, ownCredential) {
+				if !other.Accepts(kept) {
+					return nil, fmt.Errorf("%s is of another authority than %s, and no node accepts both", folder, other.Dir)
+				} else if other != ownCredential && other.Identity == kept.Identity && other.Fingerprint() != kept.Fingerprint() {
+					return nil, fmt.Errorf("%s and %s are both credentials of %s; keep one", other.Dir, folder, kept.Identity)
+				}
+			}
+			all = append(all, kept)
+		}
+		return all, nil
+	}
+}
+
 func restoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore FILE --data DIR",
@@ -155,29 +179,28 @@ Stop every node and move its data folder away. Restore on one node, and start al
 the others copy from it. Whatever was acknowledged after the backup is lost. This is for when most
 disks are gone; a single node needs no backup to recover.
 
-The revocations are those of the backup too. If a node or an operator has had a new credential since,
-give its folder as --keep, or an older 'revoke --keep' would shut it out before the cluster can record another.`,
+The revocations are those of the backup too, and an older 'revoke --keep' shuts out a newer credential.
+The nodes' own are kept if they were issued after that revocation. Give the folder of any other, such as
+your own, as --keep.`,
 		Args: cobra.ExactArgs(1),
 	}
 	data := cmd.Flags().String("data", "", "the --data folder of the node to restore on")
 	cobra.CheckErr(cmd.MarkFlagRequired("data"))
-	// Lets nodes with new keys form the cluster. Off, as most have the keys that they had. Give it for each holder whose
-	// credential is newer than the backup. Gain not measured. See journal/bug-a-restore-shuts-out-newer-keys.md.
-	keep := cmd.Flags().StringArray("keep", nil, "the folder of a credential that is to be the only good one of its holder; may be repeated")
+	toKeep := keepFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		var more []ledger.Addition
+		kept, err := toKeep()
+		if err != nil {
+			return err
+		}
+		var keys []credential.Key
 		said := ""
-		for _, folder := range *keep {
-			kept, err := credential.Load(folder)
-			if kept == nil {
-				return cmp.Or(err, errors.New("--keep takes a credential's folder"))
-			}
-			entry, err := server.Keeping(kept)
-			if err != nil {
-				return err
-			}
-			more = append(more, entry)
-			said += fmt.Sprintf("%s is revoked%s.\n", kept.Identity, except(kept.Fingerprint()))
+		for _, each := range kept {
+			keys = append(keys, each.Key())
+			said += fmt.Sprintf("%s is revoked%s.\n", each.Identity, except(each.Fingerprint()))
+		}
+		more, err := server.Keeping(keys, "ledger restore", "kept at a restore")
+		if err != nil {
+			return err
 		}
 		backup, err := os.Open(args[0])
 		if err != nil {

@@ -76,7 +76,7 @@ Start a node with the same flags every time, whatever state its disk is in.`,
 		if config.Hooks, err = hooks(); err != nil {
 			return err
 		}
-		node.Credential, config.Credential = ownCredential, ownCredential
+		node.Credential, config.Credential, node.Keys = ownCredential, ownCredential, server.KeyKeeper
 		if logJSON {
 			slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, nil)))
 		}
@@ -94,6 +94,7 @@ Start a node with the same flags every time, whatever state its disk is in.`,
 			return err
 		}
 		defer l.Close()
+		go server.ShareRevocations(cmd.Context(), l, ownCredential)
 		slog.Info("listening", "address", listener.Addr().String())
 		err = server.Serve(cmd.Context(), listener, l, config)
 		for errors.Is(err, server.ErrEntriesLost) { // The ledger stays up, or the cluster could lose its quorum again.

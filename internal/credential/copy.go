@@ -26,7 +26,8 @@ func (c *Credential) KeepRevocationsIn(file string) (err error) {
 	}
 	c.revoked.file = file
 	c.revoked.unconfirmed.Store(true)
-	if c.revoked.kept, c.revoked.copiedAt, err = readCopy(file); errors.Is(err, fs.ErrNotExist) {
+	c.revoked.kept, c.revoked.changedAt, err = readCopy(file)
+	if c.revoked.onlyFromFile = err == nil; errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	return err

@@ -2,7 +2,7 @@
 // connection uses mutual TLS, and each certificate carries its holder's role and name.
 //
 // credential.go loads a credential and checks callers' roles, issue.go is the certificate authority,
-// revoke.go and dial.go refuse revoked holders, copy.go keeps their list on disk,
+// revoke.go and dial.go refuse revoked holders, copy.go keeps their list on disk, outdated.go allows for an old list,
 // and token.go lets a browser read without a client certificate.
 package credential
 

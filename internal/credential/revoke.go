@@ -44,8 +44,10 @@ type revocations struct {
 	// unconfirmed says that kept has only come from file, which may have been lost or rolled back with its disk.
 	unconfirmed atomic.Bool
 	file        string
-	// copiedAt is when file was written, for as long as kept has only come from there.
-	copiedAt time.Time
+	// changedAt is when this node came by kept. onlyFromFile says that it has not had it from the ledger since it started.
+	changedAt    time.Time
+	onlyFromFile bool
+	leeway
 	// callers has the certificate, if any, of each connection that has made a request.
 	callers map[net.Conn]*x509.Certificate
 }
@@ -55,11 +57,7 @@ func (r *revocations) refuses(certificate *x509.Certificate) bool {
 		return false
 	}
 	kept, revoked := r.kept[identityOf(certificate).String()]
-	// An old copy cannot have heard of a node's later key. If it refused that, this node could never read the ledger.
-	if kept != "" && r.unconfirmed.Load() && !r.copiedAt.IsZero() && certificate.NotBefore.Add(backdating).After(r.copiedAt) {
-		return false
-	}
-	return revoked && kept != fingerprint(certificate)
+	return revoked && kept != fingerprint(certificate) && (kept == "" || !r.mayNotKnow(certificate))
 }
 
 // AwaitRevocations goes behind Require. From KeepRevocationsIn until ConfirmRevocations this node cannot know who is
@@ -106,7 +104,9 @@ func (c *Credential) SetRevoked(kept map[string]string) error {
 	r := &c.revoked
 	r.mu.Lock()
 	unchanged := maps.Equal(r.kept, kept)
-	r.kept, r.copiedAt = kept, time.Time{}
+	if r.kept, r.onlyFromFile, r.leeway = kept, false, (leeway{}); !unchanged {
+		r.changedAt = time.Now()
+	}
 	for conn, certificate := range r.callers {
 		if r.refuses(certificate) {
 			conn.(*tls.Conn).NetConn().Close() // Closing the TLS connection would wait for the caller.

@@ -100,7 +100,7 @@ func (l *Ledger) awaitAdmission(ctx context.Context, id raftID) (roster, error) 
 				l.notReady("listening for a cluster that it may belong to, before it starts a new ledger")
 			} else if l.claimBootstrap(ctx, rs) {
 				l.notReady("starting the cluster from its own disk, the best of all")
-				return plan.roster, l.disk.bootstrap(id, plan.roster, rs[l.cfg.Name].DiskState.End)
+				return plan.roster, l.disk.bootstrap(id, plan.roster, rs[l.cfg.Name].DiskState.End, l.cfg.Keys.amendment(plan, rs))
 			}
 		}
 	}

@@ -152,12 +152,6 @@ func BackupStopped(dir string, w io.Writer) error {
 	return damage
 }
 
-// Addition is an entry that Restore appends to those of a backup.
-type Addition struct {
-	Stream string
-	Data   []byte
-}
-
 // Restore makes dir, which must hold no ledger, the first disk of a new cluster with the backup's
 // entries. That cluster's nodes are the ones on the command line when it starts.
 func Restore(dir string, backup io.Reader, more ...Addition) error {
@@ -172,15 +166,8 @@ func Restore(dir string, backup io.Reader, more ...Addition) error {
 	r := roster{History: rand.Text()[:8]}
 	_, err = d.replace(newRaftID(), func(db string) (roster, error) {
 		return r, d.seed(db, r, func(add visitor) (position, error) {
-			heads := map[string]Head{}
-			follow := func(stream string, e Entry) error { heads[stream] = e.Head; return add(stream, e) }
-			err := ReadBackup(backup, follow)
-			for _, a := range more {
-				if err == nil {
-					err = follow(a.Stream, Entry{heads[a.Stream].Next(a.Stream, a.Data), a.Data})
-				}
-			}
-			return position{Term: seedTerm, Index: 1}, err
+			fill := filler(func(add visitor) error { return ReadBackup(backup, add) })
+			return position{Term: seedTerm, Index: 1}, fill.followedBy(func() ([]Addition, error) { return more, nil })(add)
 		})
 	})
 	return err

@@ -40,6 +40,8 @@ type diskState struct {
 type bootstrapPlan struct {
 	source string
 	roster roster
+	// mayLack says that acknowledged entries may be lost: this is an override, or the first start after a restore.
+	mayLack bool
 }
 
 const overrideHint = "if that cannot be mended, `replayaudit ledger override` on a node's machine starts from the best disk that answers, and may lose acknowledged entries"
@@ -97,7 +99,7 @@ func planBootstrap(rs reports, configured []Peer) (bootstrapPlan, error) {
 		}
 	}
 	next.In = voter{}
-	return bootstrapPlan{source: best.Name, roster: next}, nil
+	return bootstrapPlan{source: best.Name, roster: next, mayLack: rs.overridden() || best.DiskState.End.Term <= seedTerm}, nil
 }
 
 // chooseHistory returns the history that all disks share or that overrode theirs. Between unrelated

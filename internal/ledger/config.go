@@ -24,6 +24,8 @@ type Config struct {
 	Log        *slog.Logger // slog.Default() by default
 	// Credential secures the traffic between nodes. All nodes have one, or none has.
 	Credential *credential.Credential
+	// Keys is optional.
+	Keys KeyKeeper `json:"-"`
 	// Lease, if set, returns an error unless this process is still the only one that may write in Dir.
 	Lease func() error `json:"-"`
 }

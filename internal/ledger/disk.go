@@ -117,7 +117,7 @@ func (d *disk) checkRoomToBootstrap() error {
 // bootstrap rewrites this disk as the start of a new generation with roster r. It keeps every entry,
 // including those that raft had not yet committed. The new log still ends at end, so that an interrupted
 // bootstrap does not outrank other disks.
-func (d *disk) bootstrap(id raftID, r roster, end position) error {
+func (d *disk) bootstrap(id raftID, r roster, end position, amend func(filler) filler) error {
 	if err := d.checkRoomToBootstrap(); err != nil {
 		return err
 	}
@@ -126,11 +126,13 @@ func (d *disk) bootstrap(id raftID, r roster, end position) error {
 			if end == (position{}) {
 				return position{Term: seedTerm, Index: 1}, nil
 			}
-			h, err := d.scan(add)
-			if err == nil && h.End != end {
-				err = errors.New("the disk changed after it was compared")
-			}
-			return end, err
+			return end, amend(func(add visitor) error {
+				h, err := d.scan(add)
+				if err == nil && h.End != end {
+					err = errors.New("the disk changed after it was compared")
+				}
+				return err
+			})(add)
 		})
 	})
 	return err

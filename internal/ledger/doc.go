@@ -16,7 +16,8 @@
 //   - disk.go and seed.go write etcd's files, and scan.go reads them back without trusting them.
 //     holdings.go keeps what an old copy holds and its replacement lacks. writer.go notices files that were replaced.
 //   - admin.go serves operators' requests and remote.go sends them. backup.go is the format of a backup, and
-//     transfer.go sends backups and copies of the database. override.go takes an operator's override.
+//     transfer.go sends backups and copies of the database. override.go takes an operator's override,
+//     and amend.go keeps that from shutting out the nodes' newer keys.
 //
 // All use of etcd itself goes through the subpackage etcd.
 package ledger

@@ -42,6 +42,7 @@ type Ledger struct {
 	diskState     *diskState
 	member        *member
 	overrideUntil time.Time
+	named         []credential.Key   // by that override
 	callers       map[Peer]time.Time // when each last fetched our report
 	reaches       map[string]raftID  // as in report; replaced, never changed
 }

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/replayaudit/replayaudit/internal/credential"
 )
 
 // Outside raft, nodes never send each other commands. Each publishes a report, polls the others' reports, and
@@ -37,6 +39,9 @@ type report struct {
 	Reaches map[string]raftID `json:"reaches"`
 	// Namesakes have lately called it as members, from other addresses than its command line has for their names.
 	Namesakes []Peer `json:"namesakes,omitempty"`
+	// Key is its own credential, and Named are those that its override is to keep.
+	Key   credential.Key   `json:"key,omitzero"`
+	Named []credential.Key `json:"named,omitempty"`
 }
 
 // hasVoter reports whether the node's running member counts id as a voter.
@@ -172,7 +177,10 @@ func (l *Ledger) report() report {
 	defer l.mu.Unlock()
 	r := report{
 		voter: voter{l.cfg.self(), l.raftID}, Phase: l.phase, Status: l.status, DiskState: l.diskState,
-		Override: time.Now().Before(l.overrideUntil), Reaches: l.reaches,
+		Override: time.Now().Before(l.overrideUntil), Reaches: l.reaches, Key: l.cfg.Credential.Key(),
+	}
+	if r.Override {
+		r.Named = l.named
 	}
 	for p, at := range l.callers {
 		if hasName(l.cfg.Cluster, p.Name) && time.Since(at) <= callWithin {

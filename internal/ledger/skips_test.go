@@ -278,7 +278,7 @@ func TestBesideAnOlderReleaseUnreadEntriesAreStaleUntilTheCopyIsCompared(t *test
 		must(err)
 		defer d.close()
 		self := voter{Peer{"n0", "127.0.0.1:1"}, id}
-		must(d.bootstrap(id, roster{History: "a", Generation: 1, ClusterID: 1, Voters: []voter{self}}, position{}))
+		must(d.bootstrap(id, roster{History: "a", Generation: 1, ClusterID: 1, Voters: []voter{self}}, position{}, nil))
 		node, err := etcd.Start(etcd.Config{Name: "n0", Dir: d.path(currentDir), URL: "http://" + self.Addr, HeartbeatMs: 10, ElectionTicks: 5, Log: d.log})
 		must(err)
 		defer node.HardStop()

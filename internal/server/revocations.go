@@ -107,13 +107,36 @@ func (s *server) Revoke(ctx context.Context, request *api.RevokeRequest) (*api.R
 	return &api.RevokeResponse{Unconfirmed: s.nodesBehind(ctx, nodes, max(ledgerTimeout, revokeWithin-time.Since(began)))}, nil
 }
 
-// Keeping returns the entry that makes c the only good credential of its holder, for a restore.
-func Keeping(c *credential.Credential) (ledger.Addition, error) {
-	data, err := proto.Marshal(&api.Revocation{
-		Holder: c.Identity.String(), Keep: c.Fingerprint(), Note: "kept at a restore", Operator: "ledger restore", Time: timestamppb.Now(),
-	})
-	return ledger.Addition{Stream: revocationsStream, Data: data}, err
+// Keeping returns the entries that make each key the only good one of its holder, in a ledger that is not running.
+func Keeping(keys []credential.Key, operator, note string) (entries []ledger.Addition, err error) {
+	for _, key := range keys {
+		data, err := proto.Marshal(&api.Revocation{Holder: key.Holder, Keep: key.Fingerprint, Note: note, Operator: operator, Time: timestamppb.Now()})
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, ledger.Addition{Stream: revocationsStream, Data: data})
+	}
+	return entries, nil
 }
+
+// KeyKeeper keeps the keys that an override names. It also keeps one that a member uses, if it was issued after its holder's
+// last revocation, which cannot have been meant for it. An earlier one may be the very key that was stolen.
+var KeyKeeper = ledger.KeyKeeper{Stream: revocationsStream, Amend: func(entries [][]byte, inUse, named []credential.Key) ([]ledger.Addition, error) {
+	last := map[string]*api.Revocation{}
+	for _, data := range entries {
+		r := &api.Revocation{}
+		if err := proto.Unmarshal(data, r); err != nil {
+			return nil, err
+		}
+		last[r.Holder] = r
+	}
+	newer := slices.DeleteFunc(slices.Clone(inUse), func(key credential.Key) bool {
+		r := last[key.Holder]
+		return r.GetKeep() == "" || !key.Issued.After(r.Time.AsTime()) ||
+			slices.ContainsFunc(inUse, func(other credential.Key) bool { return other.Fingerprint == r.Keep })
+	})
+	return Keeping(append(newer, named...), "the ledger", "kept at an override or a restore")
+}}
 
 // nodesRefused counts the nodes whose credential a revocation would refuse, and names those that do not answer.
 // Nodes may share one, and its name need not be theirs.
