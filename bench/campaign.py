@@ -30,8 +30,8 @@ from replayaudit.standin.plan import OUTPUTS
 
 HOSTS, CHIPS, STEPS = 4, 2, 6
 HARMLESS = ("evidence", "tally", "checkpoint", "checker")
-#: One of these accuses a link, and it takes three to make its host's network path the lone suspect.
-MESSAGES = ("sent", "received")
+#: One of these accuses a link, and it takes several to make its host's network path the suspect.
+MESSAGES, MESSAGES_TO_SUSPECT = ("sent", "received"), 5
 BIT_RANGES = [(0, 0), (1, 7), (8, 15), (16, 22), (23, 30), (31, 31)]
 
 
@@ -65,7 +65,7 @@ class Trial:
     @property
     def to_be_suspected(self) -> set[str]:
         hits = [h for h in self.in_training if h["output"] in MESSAGES]
-        return {hit["chip"] for hit in hits if len(self.injected) > 2}
+        return {hit["chip"] for hit in hits if len(self.injected) >= MESSAGES_TO_SUSPECT}
 
     def unchecked(self, step: int) -> bool:
         """Under `continue`, a step is applied even if its checks ran with damaged keys."""
@@ -112,10 +112,10 @@ def inject(root: Path, seed: int, outputs: list[str], written: int, number: int)
         "on_recompute": rng.choice(["correct", "identical", "different"]),
     }
     if output in MESSAGES:
-        fault["steps"] = sorted(rng.sample(range(2, STEPS + 1), 3))
+        fault["steps"] = sorted(rng.sample(range(2, STEPS + 1), MESSAGES_TO_SUSPECT))
         fault["peers"] = rng.choice([1, 1, 2, 3, 7]) if output == "sent" else 1
     record = resumed = train(job, root / "spools", [fault], seed=number)
-    for _ in range(2 if output in MESSAGES else 0):
+    for _ in range(MESSAGES_TO_SUSPECT - 1 if output in MESSAGES else 0):
         if not resumed.of("stopped"):
             break
         rescue = Path(record.of("checkpoint")[-1]["path"])

@@ -74,7 +74,7 @@ def is_singled_out(seed, hosts, probes, senders, steps_per_fault, steps):
             world.step, world.chip = step, chips[world.rank]
             link = accused.link(world, sender, b"sent", b"arrived")
             accused.accuse(world, [link])
-            if chip := links.singled_out(accused.evidence_for(link)):
+            if chip := links.singled_out(accused.evidence_for(world, link)):
                 accused.drop(world, chip)
                 suspects.add(chip.serial)
                 if suspects >= set(map(str, senders)):

@@ -46,7 +46,7 @@ var checks = map[string]want{
 	"bad-replica":    {named: "h0w0 h2w0 h3w0", resumedFrom: []int{}},
 	"bad-checkpoint": {named: "h0w0", resumedFrom: []int{}},
 	"continue":       {named: "h2w0", resumePoint: 129, state: "other"},
-	"bad-links":      {suspectedPaths: "h0w0 h2w0", unresolved: true, resumedFrom: []int{59, 84, 109, 179, 204, 229}},
+	"bad-links":      {suspectedPaths: "h0w0 h2w0", unresolved: true, resumedFrom: []int{59, 84, 109, 134, 159, 179, 204, 229, 254, 279}},
 	"odd-data":       {state: "other", also: noAlarm},
 	"not-deterministic": {named: "h1w0", also: func(t *testing.T, s *drill.Summary, _ *history.History) {
 		if noisy := s.Runs[0]; !noisy.NotDeterministic || len(noisy.Named) > 0 || noisy.NewestClean.Step >= 60 {

@@ -94,6 +94,9 @@ func pausesFor(e scenario.Event) []string {
 	if e.On != "" {
 		kinds = append(kinds, "injected") // So that the history has a fault before any replay of it.
 	}
+	if e.On == "alarm" {
+		kinds = append(kinds, "alarm")
+	}
 	if e.On == "replay_started" || wantsAuditor(e) {
 		kinds = append(kinds, "replay_started")
 	}

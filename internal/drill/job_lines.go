@@ -96,6 +96,7 @@ func (j *job) recordLine(w *worker, l line) moment {
 		}
 	case "alarm":
 		j.logf("alarm", "alarm in step %d: %s", l.Step, l.Reason)
+		return moment{on: "alarm", step: l.Step}
 	case "stopped":
 		j.logf("stop", "the job stops before applying step %d", l.Step)
 	case "checkpoint":

@@ -25,6 +25,11 @@ MESSAGES = {"sent", "received"}
 FATAL = ("crash", "power_loss", "disk_loss", "remap_ranks")
 
 
+def messages_to_suspect(hosts):
+    """How many damaged messages make a chip's network path the lone suspect."""
+    return 5 if hosts < 6 else 4 if hosts < 15 else 3
+
+
 def load(path):
     with open(path) as lines:
         return [json.loads(line) for line in lines]
@@ -178,16 +183,20 @@ class Run:
             if i["output"] not in MESSAGES and i["chip"] not in named:
                 yield f"P3: {i['chip']} corrupted its {i['output']} and was never named"
 
-    def paths_suspected(self, cut_short=0):
-        """A chip's third damaged message must make its path the lone suspect, given 4 hosts.
+    def paths_suspected(self, hosts, cut_short=0):
+        """Enough damaged messages, and no fewer, make a chip's path the lone suspect.
 
         `cut_short` is how many of them a kill may have kept off the record.
         """
+        needed = messages_to_suspect(hosts)
+        for each in self.lines["path_suspected"]:
+            if point(each) in sorted(self.damaged_steps(each["chip"], MESSAGES))[: needed - 1]:
+                yield f"P1: {each['chip']} singled out at {point(each)}, though chance explains it"
         known = {line["chip"] for line in self.lines["path_suspected"]}
         known |= {v["chip"] for _, v in self.verdicts().values()}  # for other work
         for i in self.tainting:
             steps = self.damaged_steps(i["chip"], MESSAGES & {i["output"]})
-            if len(steps) >= 3 + cut_short and i["chip"] not in known:
+            if len(steps) >= needed + cut_short and i["chip"] not in known:
                 yield f"P3: {i['chip']} corrupted its {i['output']} and was never the lone suspect"
 
     def sound_checkpoints(self):

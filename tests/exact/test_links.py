@@ -1,6 +1,6 @@
 """Faults in the messages between chips, which name nobody.
 
-Each accuses a link, and the third makes the network path of one end the lone suspect.
+Each accuses a link. Once chance cannot explain them, one end's network path is the lone suspect.
 """
 
 import itertools
@@ -26,25 +26,10 @@ from tests.support.suspects import suspected_paths
 NAMES = itertools.count()
 
 
-class HealthySuspectError(Exception):
-    """It is no AssertionError, so that a test's other checks still count."""
-
-
-SUSPECTS_A_HEALTHY_HOST = pytest.mark.xfail(
-    strict=True, raises=HealthySuspectError, reason="a faulty host leaves the same three records"
-)
-
-
-def expect_no_suspect(suspects, known_bug):
-    if suspects == known_bug:
-        raise HealthySuspectError(suspects)
-    assert not suspects
-
-
 def finished(tmp_path, service, *faults, **job):
     """Runs a job, resuming it until it ends or stops on a culprit, and has it judged."""
     job, resume = {"id": f"links-{next(NAMES)}", "steps": 12, **job}, None
-    for _ in range(5):
+    for _ in range(7):
         run = Run(tmp_path, *faults, resume=resume, **job)
         if run.record.codes != {STOPPED}:
             break
@@ -99,36 +84,34 @@ def damage_in_transit(monkeypatch, chooses):
 def test_a_sender_that_damages_three_peers_is_the_lone_suspect(tmp_path, service, monkeypatch):
     def three_copies_of_its_sum(group, outgoing, _):
         one_sum = len({id(each) for each in outgoing.values()}) == 1
-        return list(outgoing)[: 3 * (one_sum and group.rank == 5 and group._step in (3, 6, 9))], ()
+        return list(outgoing)[: 3 * (one_sum and group.rank == 5 and group._step % 3 == 0)], ()
 
     damage_in_transit(monkeypatch, three_copies_of_its_sum)
     job = {"hosts": 8, "workers_per_host": 1, "on_named": "continue"}
-    assert traced(tmp_path, service, **job)[1] == [("h5w0", 9)]
+    assert traced(tmp_path, service, **job)[1] == [("h5w0", 12)]
 
 
 def test_a_bad_receive_buffer_is_the_lone_suspect(tmp_path, service, monkeypatch):
     struck = set()
 
     def first_arrival(group, _, incoming):
-        due = (
-            group.rank == 5 and group._step in (3, 6, 9) and group._step not in struck and incoming
-        )
+        due = group.rank == 5 and group._step in {3, 6, 9, 10, 11} - struck and incoming
         return (), [struck.add(group._step) or min(incoming)] if due else ()
 
     damage_in_transit(monkeypatch, first_arrival)
-    assert traced(tmp_path, service, on_named="continue")[1] == [("h2w1", 9)]
+    assert traced(tmp_path, service, on_named="continue")[1] == [("h2w1", 11)]
 
 
 @pytest.mark.parametrize("policy", ["continue", "repair", "replace_and_resume"])
 @pytest.mark.parametrize(("output", "peers"), [("received", 1), ("sent", 1), ("sent", 7)])
-def test_the_third_fault_makes_a_lone_suspect(tmp_path, service, fault_free, output, peers, policy):
-    thrice = fault(output, steps=[6, 8, 9], peers=peers)
-    run, suspects = traced(tmp_path, service, thrice, on_named=policy)
-    assert suspects == [("h2w1", 9)]
-    assert len(accused(run)) == peers + 2
+def test_the_fifth_fault_makes_a_lone_suspect(tmp_path, service, fault_free, output, peers, policy):
+    five = fault(output, steps=[6, 8, 9, 10, 11], peers=peers)
+    run, suspects = traced(tmp_path, service, five, on_named=policy)
+    assert suspects == [("h2w1", 11)]
+    assert len(accused(run)) == peers + 4
     clean = [name for name, grade in service.grades(run.name).items() if grade == "clean"]
     newest = max(int(name.rpartition("-")[2]) for name in clean)
-    assert newest == {"continue": 5, "repair": 12, "replace_and_resume": 8}[policy]
+    assert newest == {"continue": 5, "repair": 12, "replace_and_resume": 10}[policy]
     assert policy != "repair" or run.sha256 == fault_free
     status = service.command("status", run.name).stdout
     assert status.count("unresolved at") == 1  # Its peers are no longer suspects.
@@ -147,6 +130,14 @@ def test_one_fault_names_nobody_and_lists_both_ends(tmp_path, service, fault_fre
     assert run.sha256 == fault_free
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bad cable leaves the same records")
+def test_a_chip_that_keeps_damaging_messages_is_named(tmp_path, service):
+    run = finished(tmp_path, service, fault("sent", steps=[6, 7, 8, 9, 10]), on_named="repair")
+    if suspected_paths(service, run.name) + service.named(run.name) != [("h2w1", 10)]:
+        pytest.fail("it is not even the lone suspect")
+    assert service.named(run.name)
+
+
 def expect_suspects(service, run):
     """Nobody is named, and both ends of every accused link are shown to the operator."""
     ends = {end for _, *pair in accused(run) for end in pair}
@@ -159,20 +150,23 @@ def expect_suspects(service, run):
 
 
 @pytest.mark.parametrize(("output", "peers"), [("received", 1), ("sent", 1), ("sent", 7)])
-def test_two_faults_name_nobody_and_list_the_suspects(tmp_path, service, output, peers):
-    twice = fault(output, steps=[6, 9], peers=peers)
-    run, suspects = traced(tmp_path, service, twice, on_named="repair")
+def test_four_faults_name_nobody_and_list_the_suspects(tmp_path, service, output, peers):
+    four = fault(output, steps=[6, 9, 10, 11], peers=peers)
+    run, suspects = traced(tmp_path, service, four, on_named="repair")
     assert not suspects
-    assert len(accused(run)) == peers + 1
+    assert len(accused(run)) == peers + 3
     assert "h2w1" in expect_suspects(service, run)
 
 
 @pytest.mark.parametrize("output", ["received", "sent"])
-@pytest.mark.parametrize(("hosts", "chips"), [(4, 1), (4, 8), (16, 1)])
-def test_a_chip_is_singled_out_in_jobs_of_every_shape(tmp_path, service, output, hosts, chips):
-    job = {"hosts": hosts, "workers_per_host": chips, "steps": 4, "on_named": "repair"}
-    run, suspects = traced(tmp_path, service, fault(output, ["h1w0"], steps=[2, 3, 4]), **job)
-    assert suspects == [("h1w0", 4)]
+@pytest.mark.parametrize(("hosts", "chips", "faults"), [(4, 1, 5), (4, 8, 5), (16, 1, 3)])
+def test_a_chip_is_singled_out_in_jobs_of_every_shape(
+    tmp_path, service, output, hosts, chips, faults
+):
+    steps = list(range(2, 2 + faults))
+    job = {"hosts": hosts, "workers_per_host": chips, "steps": steps[-1], "on_named": "repair"}
+    run, suspects = traced(tmp_path, service, fault(output, ["h1w0"], steps=steps), **job)
+    assert suspects == [("h1w0", steps[-1])]
     assert run.record.codes == {FINISHED}
 
 
@@ -200,6 +194,25 @@ def test_a_chip_that_was_moved_to_another_host_counts_once():
     assert links.singled_out([link(3, "c", "first"), *earlier]) is None
 
 
+def faults_on(*pairs):
+    """One fault in each step, on the link between a pair of hosts."""
+    return [
+        Link(at=Point(attempt=1, step=step), sender=Chip(host=a), receiver=Chip(host=b))
+        for step, (a, b) in enumerate(pairs)
+    ]
+
+
+@pytest.mark.parametrize(
+    ("hosts", "one_way", "both_ways"), [(4, 5, 9), (6, 4, 6), (14, 4, 4), (15, 3, 4)]
+)
+def test_the_fewer_the_hosts_the_more_faults_chance_explains(hosts, one_way, both_ways):
+    for pairs, needed in (["ab"], one_way), (["ba"], one_way), (["ab", "ca"], both_ways):
+        faults = faults_on(*itertools.islice(itertools.cycle(pairs), needed))
+        assert links.beyond_chance("a", faults, hosts)
+        assert not links.beyond_chance("a", faults[1:], hosts)
+        assert not links.beyond_chance("d", faults, hosts)
+
+
 def switch_that_strikes(monkeypatch, senders):
     """A faulty network between healthy chips. `senders` has the rank that it hits in each step."""
     struck = set()
@@ -216,7 +229,7 @@ def switch_that_strikes(monkeypatch, senders):
 def test_a_faulty_switch_makes_no_lone_suspect_once_two_hosts_cannot_explain_it(
     tmp_path, service, monkeypatch
 ):
-    switch_that_strikes(monkeypatch, {1: 0, 2: 2, 3: 4, 5: 0, 7: 0, 9: 0})
+    switch_that_strikes(monkeypatch, {1: 0, 2: 2, 3: 4} | dict.fromkeys(range(5, 13), 0))
     run, suspects = traced(tmp_path, service, hosts=8, workers_per_host=1, on_named="repair")
     assert len({receiver for _, sender, receiver in accused(run) if sender == "h0w0"}) >= 3
     assert not suspects
@@ -229,7 +242,7 @@ def test_a_switch_that_has_shown_itself_is_remembered_for_longer_than_a_link(
 ):
     monkeypatch.setattr(links, "REMEMBERED_STEPS", 5)
     monkeypatch.setattr(links, "NETWORK_REMEMBERED_STEPS", remembered)
-    switch_that_strikes(monkeypatch, {1: 2, 2: 4, 3: 6, 12: 0, 14: 0, 16: 0})
+    switch_that_strikes(monkeypatch, {1: 2, 2: 4, 3: 6, 12: 0, 14: 0, 15: 0, 16: 0})
     reroute, relayed = Butterfly.reroute, {}
 
     def watch(group, relays):
@@ -242,13 +255,12 @@ def test_a_switch_that_has_shown_itself_is_remembered_for_longer_than_a_link(
     assert not relayed[9]
 
 
-@SUSPECTS_A_HEALTHY_HOST
 def test_a_faulty_switch_whose_first_faults_strike_one_chip_gets_nobody_named(
     tmp_path, service, monkeypatch
 ):
     switch_that_strikes(monkeypatch, {1: 0, 3: 0, 5: 0})
     _, suspects = traced(tmp_path, service, hosts=6, workers_per_host=1, on_named="repair")
-    expect_no_suspect(suspects, known_bug=[("h0w0", 5)])
+    assert not suspects
 
 
 def test_three_bad_cables_or_a_bad_switch_port_get_nobody_named(tmp_path, service, monkeypatch):
@@ -256,11 +268,11 @@ def test_three_bad_cables_or_a_bad_switch_port_get_nobody_named(tmp_path, servic
     switch_that_strikes(monkeypatch, dict.fromkeys(range(1, 12, 2), 0))
     run, suspects = traced(tmp_path, service, hosts=6, workers_per_host=1, on_named="repair")
     assert len(accused(run)) == 6
-    assert suspects == [("h0w0", 5), ("h0w0", 11)]
+    assert suspects == [("h0w0", 7)]
 
 
-def test_a_chip_that_damages_both_ways_is_singled_out_by_four_faults(tmp_path, service):
-    both = fault("sent", steps=[3, 7]), fault("received", steps=[5, 9])
+def test_a_chip_that_damages_both_ways_is_singled_out_by_six_faults(tmp_path, service):
+    both = fault("sent", steps=[3, 7, 10]), fault("received", steps=[5, 9, 11])
     _, suspects = traced(tmp_path, service, *both, hosts=6, on_named="repair")
     assert [chip for chip, _ in suspects] == ["h2w1"]
 
@@ -292,11 +304,10 @@ def test_faults_that_follow_the_traffic_are_traced_in_time(tmp_path, service, mo
     assert traced_by_traffic(tmp_path, service, monkeypatch, [3, 12, 23, 26, 33]) == ["h2w0"]
 
 
-@pytest.mark.parametrize("due", [(3, 7, 11), (3, 12, 23, 26)], ids=["three", "four"])
-def test_three_damaged_messages_single_out_a_chip_though_some_were_probes(
-    tmp_path, service, monkeypatch, due
+def test_five_damaged_messages_single_out_a_chip_though_some_were_probes(
+    tmp_path, service, monkeypatch
 ):
-    assert traced_by_traffic(tmp_path, service, monkeypatch, due) == ["h2w0"]
+    assert traced_by_traffic(tmp_path, service, monkeypatch, [3, 7, 11, 15, 19]) == ["h2w0"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="two links single out nobody")
@@ -339,28 +350,28 @@ def test_a_damaged_probe_singles_out_its_chip_and_spoils_nothing(
 ):
     damage_probes(monkeypatch, [5, 6, 8, 9])
     run, suspects = traced(tmp_path, service, on_named=policy)
-    assert suspects == [("h1w0", 7)]
+    assert suspects == [("h1w0", 10)]
     assert set(service.grades(run.name).values()) == {"clean"}
     if policy == "repair":
         assert run.sha256 == fault_free
     else:  # It stops only once the chip is singled out, and loses no step.
-        assert {line["step"] for line in run.record.of("stopped")} == {7}
-        assert max(run.grades) == 6
+        assert {line["step"] for line in run.record.of("stopped")} == {10}
+        assert max(run.grades) == 9
 
 
-@SUSPECTS_A_HEALTHY_HOST
 def test_probes_that_draw_a_networks_faults_to_one_chip_get_nobody_named(
     tmp_path, service, monkeypatch
 ):
-    """Without probes this job would have had one fault. They end at the third, on a third link."""
+    """Without probes this job would have had one fault."""
     damage_probes(monkeypatch, [4, 6, 8])
     run, suspects = traced(tmp_path, service, workers_per_host=1, on_named="repair")
-    assert len({receiver for _, _, receiver in accused(run)}) == len(accused(run)) == 3
-    expect_no_suspect(suspects, known_bug=[("h2w0", 7)])
+    assert len({receiver for _, _, receiver in accused(run)}) == 3
+    assert len(accused(run)) == 4
+    assert not suspects
 
 
 @pytest.mark.parametrize(
-    ("hosts", "faults", "last"), [(4, [], 6), (4, [3, 4, 5, 6], 4), (3, [], 0)]
+    ("hosts", "faults", "last"), [(4, [], 6), (6, [3, 4, 5, 6], 5), (3, [], 0)]
 )
 def test_probes_end_when_they_find_nothing_or_can_tell_no_more(
     tmp_path, monkeypatch, hosts, faults, last
@@ -371,12 +382,12 @@ def test_probes_end_when_they_find_nothing_or_can_tell_no_more(
     assert {step for step in exchanged if exchanged.count(step) > 1} == set(range(3, last + 1))
 
 
-@pytest.mark.parametrize(("steps", "suspected_at"), [(11, [7]), (16, [7, 14])])
+@pytest.mark.parametrize(("steps", "suspected_at"), [(11, [11]), (20, [11, 20])])
 def test_one_stray_fault_elsewhere_does_not_shield_a_chip_that_damages_probes(
     tmp_path, service, monkeypatch, steps, suspected_at
 ):
-    monkeypatch.setattr(links, "REMEMBERED_STEPS", 11)
-    damage_probes(monkeypatch, [4, 6, 8, 10, 13])
+    monkeypatch.setattr(links, "REMEMBERED_STEPS", 16)
+    damage_probes(monkeypatch, [4, 6, 8, 10, 13, 15, 17, 19])
     elsewhere = fault("sent", ["h6w0"], steps=[1])
     job = {"hosts": 8, "workers_per_host": 1, "steps": steps, "on_named": "repair"}
     run, found = traced(tmp_path, service, elsewhere, **job)
@@ -384,23 +395,24 @@ def test_one_stray_fault_elsewhere_does_not_shield_a_chip_that_damages_probes(
     assert found == [("h2w0", step) for step in suspected_at]
 
 
-@pytest.mark.parametrize("hosts", [4, 8])
-def test_a_chip_beside_a_bad_cable_is_singled_out(tmp_path, service, monkeypatch, hosts):
+@pytest.mark.parametrize(("hosts", "suspected_at"), [(4, [9]), (8, [7, 12])])
+def test_a_chip_beside_a_bad_cable_is_singled_out(
+    tmp_path, service, monkeypatch, hosts, suspected_at
+):
     switch_that_strikes(monkeypatch, {1: 0})
     damage_probes(monkeypatch, range(3, 12))
     run, suspects = traced(tmp_path, service, hosts=hosts, workers_per_host=1, on_named="repair")
     assert (1, "h0w0", "h1w0") in accused(run)
-    assert suspects == [("h2w0", 6), ("h2w0", 10)]
+    assert suspects == [("h2w0", step) for step in suspected_at]
 
 
-@SUSPECTS_A_HEALTHY_HOST
 def test_a_bad_cable_to_a_relay_gets_nobody_named(tmp_path, service, monkeypatch):
     """No chip is faulty. The network errs, thrice on one host's links, and then one cable does."""
     switch_that_strikes(monkeypatch, {1: 0})
     damage_probes(monkeypatch, range(3, 12), spares=lambda step, peer: step > 6 and peer != 3)
     run, suspects = traced(tmp_path, service, workers_per_host=1, on_named="repair")
     assert {step for step, _, _ in accused(run)} >= {1, 2, 4, 5, 6}
-    expect_no_suspect(suspects, known_bug=[("h2w0", 6)])
+    assert not suspects
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a faulty network looks the same")
@@ -428,16 +440,16 @@ def test_two_bad_senders_never_frame_a_receiver(tmp_path, service, monkeypatch):
 
     monkeypatch.setattr(Butterfly, "reroute", watch)
     damage_in_transit(monkeypatch, to_lowest_rank)
-    job = {"hosts": 8, "workers_per_host": 1, "steps": 20}
+    job = {"hosts": 8, "workers_per_host": 1, "steps": 36}
     run, suspects = traced(tmp_path, service, on_named="repair", **job)
     assert accused(run) >= {(3, "h3w0", "h0w0"), (5, f"h{senders[1]}w0", "h0w0")}
     assert {chip for chip, _ in suspects} == {f"h{rank}w0" for rank in senders}
 
 
-def test_a_faulty_relay_can_supply_the_third_link_only_of_a_faulty_chip(
+def test_a_faulty_relay_can_supply_the_last_link_only_of_a_faulty_chip(
     tmp_path, service, monkeypatch
 ):
-    """Rank 3 damages two messages. Then its relay damages one, which looks like a third."""
+    """Rank 3 damages three messages. Then its relay damages one, which looks like a fourth."""
     relay_of_3, reroute, struck = {}, Butterfly.reroute, set()
 
     def watch(group, relays):
@@ -446,7 +458,7 @@ def test_a_faulty_relay_can_supply_the_third_link_only_of_a_faulty_chip(
 
     def strike(group, outgoing, incoming):
         rank, step = group.rank, group._step
-        to = [min(outgoing)] if rank == 3 and step in (3, 6) and outgoing else []
+        to = [min(outgoing)] if rank == 3 and step in (3, 6, 7) and outgoing else []
         of = [3] if rank == relay_of_3.get(rank) and step == 9 and 3 in incoming else []
         if not (to or of) or step in struck:
             return (), ()
@@ -456,10 +468,9 @@ def test_a_faulty_relay_can_supply_the_third_link_only_of_a_faulty_chip(
     monkeypatch.setattr(Butterfly, "reroute", watch)
     damage_in_transit(monkeypatch, strike)
     _, suspects = traced(tmp_path, service, hosts=8, workers_per_host=1, on_named="repair")
-    assert (struck, suspects) == ({3, 6, 9}, [("h3w0", 9)])
+    assert (struck, suspects) == ({3, 6, 7, 9}, [("h3w0", 9)])
 
 
-@SUSPECTS_A_HEALTHY_HOST
 def test_three_bad_senders_never_get_a_receiver_named(tmp_path, service, monkeypatch):
     """Each damages one message to rank 0. The second and third are the relays that it is given."""
     relay_of_0, reroute, senders = {}, Butterfly.reroute, {}
@@ -480,7 +491,7 @@ def test_three_bad_senders_never_get_a_receiver_named(tmp_path, service, monkeyp
     damage_in_transit(monkeypatch, strike)
     _, suspects = traced(tmp_path, service, hosts=8, workers_per_host=1, on_named="repair")
     assert len(set(senders.values())) == 3
-    expect_no_suspect(suspects, known_bug=[("h0w0", 9)])
+    assert not suspects
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither has three healthy peers")
@@ -495,18 +506,19 @@ def test_two_bad_senders_among_four_hosts_are_singled_out(tmp_path, service):
 
 def test_a_second_link_that_was_not_chosen_does_not_count(tmp_path, service, monkeypatch):
     def to_lowest_rank(group, outgoing, _):
-        due = group.rank in (3, 5) and group._step in (3, 7, 11, 12)
+        due = group.rank in (3, 5) and (group._step in (3, 7) or group._step >= 11)
         return [min(outgoing)] if due and outgoing else (), ()
 
     damage_in_transit(monkeypatch, to_lowest_rank)
-    run, suspects = traced(tmp_path, service, hosts=8, workers_per_host=1, on_named="repair")
+    job = {"hosts": 8, "workers_per_host": 1, "steps": 16, "on_named": "repair"}
+    run, suspects = traced(tmp_path, service, **job)
     assert accused(run) >= {(3, "h3w0", "h0w0"), (3, "h5w0", "h0w0")}
     assert {chip for chip, _ in suspects} == {"h3w0", "h5w0"}
 
 
 @pytest.mark.parametrize("output", ["received", "sent"])
 def test_every_chip_of_a_bad_host_is_singled_out(tmp_path, service, output):
-    both = fault(output, ["h2w0", "h2w1"], steps=[3, 5, 7, 9])
+    both = fault(output, ["h2w0", "h2w1"], steps=[3, 5, 7, 9, 11])
     _, suspects = traced(tmp_path, service, both, on_named="repair")
     assert {chip for chip, _ in suspects} == {"h2w0", "h2w1"}
 
@@ -649,19 +661,20 @@ def test_a_case_needs_no_earlier_one_to_show_which_chips_were_convicted(tmp_path
         fault("sent", ["h1w0"], steps=[1], id="a"),
         fault("weight_grad", ["h1w0"], steps=[2]),
         fault("weights", ["h2w0"], steps=[3]),
-        fault("sent", ["h3w0"], steps=[4, 5], id="b"),
+        fault("sent", ["h3w0"], steps=[4, 5, 6, 7, 8], id="b"),
     )
-    run = Run(tmp_path, *faults, hosts=8, workers_per_host=1, steps=5, on_named="repair")
+    run = Run(tmp_path, *faults, hosts=8, workers_per_host=1, steps=8, on_named="repair")
     claims = [claim for case in run.case_files if case.work.step == 3 for claim in case.claims]
     assert {claim.chip.name for claim in claims if claim.barred} == {"h1w0"}
-    lists = [case.links[1:] for case in run.case_files if case.work.step == 5]
-    assert lists
+    lists = [case.links[1:] for case in run.case_files]
+    assert any(lists)
     assert all(link.at.step != 1 for each in lists for link in each)
 
 
 def test_a_link_is_forgotten_when_its_fault_stays_away(tmp_path, service, monkeypatch):
     monkeypatch.setattr(links, "REMEMBERED_STEPS", 3)
-    run, suspects = traced(tmp_path, service, fault("sent", steps=[3, 7, 11]), on_named="repair")
+    rare = fault("sent", steps=[3, 7, 11, 15, 19])
+    run, suspects = traced(tmp_path, service, rare, steps=20, on_named="repair")
     assert not suspects
     assert [len(h.links) for h in run.case_files] == [1] * len(run.case_files)
 

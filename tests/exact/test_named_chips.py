@@ -238,10 +238,10 @@ def test_a_repaired_chip_is_a_witness_again(tmp_path, service, policy):
 def test_messages_from_before_a_repair_do_not_count_against_a_chip(
     tmp_path, service, service_answers
 ):
-    """Two faults before the repair, and one on a link of that chip after it, are not three."""
+    """Four faults before the repair, and one on a link of that chip after it, are not five."""
     four, sent = (*HOSTS, "h3"), {"chips": ["h1w0"], "output": "sent", "bits": [30]}
     job = Job(tmp_path, service, on_named="repair")
-    job.train(sent | {"steps": [3, 6]}, hosts=four)
+    job.train(sent | {"steps": [3, 4, 5, 6]}, hosts=four)
     job.catch_up()
     resume = job.ask("resume")["path"]
     burn_in = Job(tmp_path, service, "burn-in")

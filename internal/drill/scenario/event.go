@@ -123,7 +123,7 @@ func (s *Scenario) checkEvent(p *problems, e *Event) {
 
 func (s *Scenario) checkTrigger(p *problems, e *Event) {
 	if e.On != "" {
-		p.oneOf("on", e.On, "injected", "replay_started", "first_replay_done", "verdict_proposed", "verdict_acked", "resumed")
+		p.oneOf("on", e.On, "injected", "alarm", "replay_started", "first_replay_done", "verdict_proposed", "verdict_acked", "resumed")
 	}
 	if e.Of != "" {
 		i := slices.IndexFunc(s.Corruptions, func(c Corruption) bool { return c.ID == e.Of })

@@ -4,13 +4,15 @@ A *link* is a sender and a receiver. When a message leaves as one thing and arri
 either of them may be at fault, and that one message cannot say which. So each end is given a
 *relay* on another host, through which all its traffic then passes. The faulty end's next error
 falls on the link to its relay. So does an error of a faulty relay, and therefore the end gets a
-second relay. If that link fails too, its host's network path is the lone suspect. Nobody is named,
-since a bad cable, port or card leaves the same records as a bad chip. See docs/protocol.md.
+second relay. If that link fails too, and chance does not explain its host's share of the faults,
+that host's network path is the lone suspect. Nobody is named, since a bad cable, port or card
+leaves the same records as a bad chip. See docs/protocol.md.
 """
 
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Sequence
 from itertools import combinations
+from math import comb
 
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import CaseFile, Chip, Link, Point
@@ -33,6 +35,8 @@ MAX_LINKS_IN_CASE = 512
 CANDIDATES = 64
 #: A suspect's own host, and one for each of its three links.
 HOSTS_TO_SINGLE_OUT = 4
+#: A host is singled out only if chance would give any host its faults less than once in so many.
+ODDS = 100
 
 SENDER, RECEIVER = range(2)
 
@@ -111,6 +115,31 @@ def _scattered(links: Iterable[Link]) -> bool:
     return len(explaining) - max(counts.values(), default=0) >= 2
 
 
+def beyond_chance(host: str, links: Sequence[Link], host_count: int) -> bool:
+    """Whether a host has more faults than a network that errs on all links would give any host.
+
+    Each host sends and receives about an equal share of the traffic between hosts. Faults in one
+    direction are tried apart, since they tell more: on four hosts it takes five, but nine in both.
+    """
+    for roles in (SENDER,), (RECEIVER,), (SENDER, RECEIVER):
+        # One fault may strike many links of a host.
+        faults = {
+            (_order(link.at), frozenset({host} if host in hosts else hosts))
+            for link in links
+            for hosts in [{_end(link, role).host for role in roles}]
+        }
+        total, own = len(faults), sum(host in hosts for _, hosts in faults)
+        # Of the host_count**total ways in which they could fall, those that give it as many.
+        ways = sum(
+            comb(total, k) * len(roles) ** k * (host_count - len(roles)) ** (total - k)
+            for k in range(own, total + 1)
+        )
+        candidates = 2 * host_count // len(roles)
+        if ways * candidates * ODDS < host_count**total:
+            return True
+    return False
+
+
 def singled_out(links: Sequence[Link]) -> Chip | None:
     """Returns the end of `links[0]` to suspect alone, or None. The judge applies the same rule.
 
@@ -152,7 +181,7 @@ class AccusedLinks:
     """
 
     def __init__(self, links: Iterable[Link]) -> None:
-        self._links = list(links)  # oldest first
+        self._links = list(links)  # oldest first, with a record for each of a link's faults
         self.relays = Relays({}, {})
         self._chosen = Point()
         # Relays are chosen again when a chip is named, or from this step on.
@@ -202,21 +231,23 @@ class AccusedLinks:
         )
 
     def accuse(self, world: World, links: Sequence[Link]) -> None:
-        """Adds newly damaged links. It keeps only the newest record of each."""
-        newest: dict[tuple[str, str], Link] = {}
-        for link in reversed(_unexplained([*self._links, *links], world.named)):
-            newest.setdefault((link.sender.serial, link.receiver.serial), link)
-        self._keep(world, list(newest.values())[:MAX_LINKS][::-1])
+        """Adds newly damaged links."""
+        self._keep(world, _unexplained([*self._links, *links], world.named)[-MAX_LINKS:])
         self._choose_at_step = 0
 
-    def evidence_for(self, link: Link) -> list[Link]:
-        """`link`, and all other accused links.
+    def evidence_for(self, world: World, link: Link) -> list[Link]:
+        """`link`, and the newest record of each other link, if they single out one of its ends.
 
-        It is `link` alone, which singles out nobody, if that is explained or is not to a relay, or
-        if the others are too many.
+        It is `link` alone, which singles out nobody, if they do not, if chance may explain them, or
+        if they are too many.
         """
-        if link in self._links and is_on_relay(link) and len(self._links) <= MAX_LINKS_IN_CASE:
-            return [link, *(each for each in self._links if each != link)]
+        if link not in self._links or not is_on_relay(link):
+            return [link]
+        newest = {(x.sender.serial, x.receiver.serial): x for x in self._links}
+        links = [link, *(each for each in newest.values() if each != link)]
+        chip = singled_out(links) if len(links) <= MAX_LINKS_IN_CASE else None
+        if chip and beyond_chance(chip.host, self._links, world.roster.host_count):
+            return links
         return [link]
 
     def drop(self, world: World, chip: Chip) -> None:

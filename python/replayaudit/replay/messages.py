@@ -85,7 +85,7 @@ class Messages:
         # If some links were dropped for lack of room, they may show that a relay is the faulty one.
         # So none may single out a chip.
         return [
-            self._case([link] if found.note else self._links.evidence_for(link))
+            self._case([link] if found.note else self._links.evidence_for(world, link))
             for link in on_relays + others[:MAX_CASES]
         ]
 

@@ -25,38 +25,43 @@ def scenario(seed):
         fault["peers"] = r.choice([1, 1, 2, 3])
     faults = [fault | {"output": output}]
     if output in MESSAGES and len(steps) >= 3:
-        faults = aim_at_the_third_message(drawn, faults[0])
+        # Two more, right after the third: on four or five hosts it takes five.
+        steps = sorted([*steps, steps[2] + 1, steps[2] + 2])
+        faults = aim_at_the_fifth_message(drawn, faults[0] | {"steps": steps})
     return drawn | {"name": f"messages-{seed}", "corruption": faults}
 
 
-def aim_at_the_third_message(drawn, fault):
+def aim_at_the_fifth_message(drawn, fault):
     """Messages bring no replay and no verdict, so events that wait for one would never happen.
 
-    They come as the third message is damaged, or once its step is done. If restarts meet the
-    first fault again, all three are in its step, and they come at a restart. Returns the faults.
+    They come in the inquest into the fifth message, or once its step is done. If restarts meet the
+    first fault again, all five are in its step, and they come in its first inquest or at a restart.
+    Returns the faults.
     """
     events, restarts = drawn["event"], drawn["run"][0]["on_named"] == "replace_and_resume"
-    third = fault | {"id": "third", "steps": fault["steps"][2:3]}
+    fifth = fault | {"id": "fifth", "steps": fault["steps"][4:5]}
     for event in events:
         if event.get("on") not in DURING_REPLAYS | AT_THE_VERDICT:
             continue
         if event.get("target") == "auditor":
             event["target"] = "worker:any"
         if restarts and fault["on_recompute"] != "correct":
-            event["on"] = "resumed"
+            event["on"] = "alarm" if event["on"] in DURING_REPLAYS else "resumed"
         elif event["on"] in DURING_REPLAYS:
-            event |= {"on": "injected", "of": "third"}
+            event |= {"on": "alarm", "of": "fifth"}
         else:
             del event["on"], event["of"]
-            event["at_step"] = third["steps"][0]
-    if not any(event.get("of") == "third" for event in events):
+            event["at_step"] = fifth["steps"][0]
+    if not any(event.get("of") == "fifth" for event in events):
         return [fault]
-    return [fault | {"steps": fault["steps"][:2] + fault["steps"][3:]}, third]
+    return [fault | {"steps": fault["steps"][:4] + fault["steps"][5:]}, fifth]
 
 
 def excuses(scenario, outcome):
     """A limit that docs/limits.md lists. It holds only if the record shows its cause."""
     run, (job,), (fault, *_) = Run(outcome.history, "r"), scenario["run"], scenario["corruption"]
+    if fault["output"] in MESSAGES and len(fault["steps"]) > 1:
+        assert "what it waits for never happened" not in outcome.output, "an event never came"
     if fault["output"] == "checker" and job["on_named"] == "continue":
         # A step that was checked with damaged keys taints the run, though it may be right. But
         # `clean` must still reach the last sound checkpoint before the first such step.

@@ -80,10 +80,11 @@ def run_findings(folder, scenario, spec, events, run):
     if not any(e["kind"].startswith(("checkpoint_", "rollback")) for e in events):
         yield from run.freshness()
     # A chip that is killed as it errs has had no time to put anything on record.
-    cut_short = sum(e.get("on") == "injected" and e["kind"] in FATAL for e in events)
-    if not cut_short:
+    kills = [e.get("on") for e in events if e["kind"] in FATAL]
+    if "injected" not in kills:
         yield from run.culprits_named()
-    yield from run.paths_suspected(cut_short)
+    # A damaged message is on record only once its inquest has compared the two ends.
+    yield from run.paths_suspected(spec["hosts"], kills.count("injected") + kills.count("alarm"))
     yield from run.ends_clean()
     if not run.lines["finished"]:
         yield "live: the job did not finish"

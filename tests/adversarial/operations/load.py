@@ -93,8 +93,8 @@ def train(run, on_named, injected):
     with socket.create_server(("127.0.0.1", 0)) as probe:
         coordinator = f"127.0.0.1:{probe.getsockname()[1]}"
     runs.append(run)
-    link = {"kind": random.choice(["send", "receive"]), "steps": steps[:3], "peers": 3}
-    kinds = link, {"kind": "product", "steps": steps[3:4]}
+    link = {"kind": random.choice(["send", "receive"]), "steps": steps[:4], "peers": 3}
+    kinds = link, {"kind": "product", "steps": steps[4:5]}
     broken, hosts = dict(zip(random.sample(range(HOSTS), 2), kinds, strict=True)), []
     for h in range(HOSTS):
         command = [sys.executable, "-m", "replayaudit.standin", home / "job.json", "--pack"]

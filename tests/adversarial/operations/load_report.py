@@ -17,7 +17,7 @@ found, waits, certified, states = [], [], [], set()
 for name in sorted({line["run"] for line in history}):
     run = Run(history, name)
     checks = [run.safety(), run.freshness(), run.culprits_named(), run.ends_clean()]
-    checks.append(run.paths_suspected())
+    checks.append(run.paths_suspected(hosts=6))  # as load.py has
     found += [f"{name}: {finding}" for findings in checks for finding in dict.fromkeys(findings)]
     if not run.lines["finished"]:
         found.append(f"{name}: did not finish")

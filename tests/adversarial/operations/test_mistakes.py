@@ -380,7 +380,7 @@ def test_only_an_operator_lifts_a_halt_and_it_stays_lifted(site):
 
 def test_a_faulty_sender_is_the_lone_suspect(site):
     job = Job(
-        site, broken={"h5": at("send", 30, 60, 90, peers=3)}, hosts=8, on_named="repair"
+        site, broken={"h5": at("send", 30, 60, 90, 120, peers=3)}, hosts=8, on_named="repair"
     ).wait()
     expect_suspected_path(site, "job", "h5w0")
     expect_offer(site, "job", job, 200)
@@ -392,9 +392,10 @@ def test_a_faulty_receiver_is_the_lone_suspect_across_restarts(site):
     expect_offer(site, "job", job, 29)
     expect_named(site, "job")
     others = ["h3", "h2", "h7", "h0"]
-    job = Job(site, site.resume("job"), {"h2": at("receive", 60)}, on=others).wait()
-    expect_offer(site, "job", job, 59)
-    expect_named(site, "job")
+    for step in 60, 70, 80:
+        job = Job(site, site.resume("job"), {"h2": at("receive", step)}, on=others).wait()
+        expect_offer(site, "job", job, step - 1)
+        expect_named(site, "job")
     Job(site, site.resume("job"), {"h2": at("receive", 90)}, on=others[::-1]).wait()
     expect_suspected_path(site, "job", "h2w0")
 
