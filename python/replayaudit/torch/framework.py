@@ -57,6 +57,8 @@ _NOT_OF_THIS_RUN = (
 #: In a run's folder: an empty file for each restart that `note_inexact_start` was told of. Its
 #: name has the suffix if nothing was lacking.
 _INEXACT_STARTS, _EXACT = "inexact-starts", ".exact"
+#: A key of `StepLog.setup` if the job was restarted in report-only mode.
+_REPORT_ONLY = "the restart is report-only"
 
 log = logging.getLogger("replayaudit")
 
@@ -145,6 +147,15 @@ class FrameworkAudit(StepAudit):
             return False
         # A repair begins an attempt too, but no launch.
         return self._world.folder.launches(attempt, Point())[-1].first_attempt > before
+
+    @property
+    def restart_is_report_only(self) -> bool:
+        """Whether an adapter must not make up the work that its framework skips at a restart.
+
+        That holds for a report-only job, and for a verifier that begins where such a job did.
+        """
+        run = self.log_of_next_step if self.run_was_restarted_here else None
+        return bool(run and _REPORT_ONLY in run.setup) if self.verifying else self.report_only
 
     @property
     def log_of_next_step(self) -> step_log.StepLog | None:
@@ -291,6 +302,8 @@ class FrameworkAudit(StepAudit):
             if world.rank == 0 and not self.verifying and (command := self._framework.command()):
                 since = world.lineage.attempt if name else restart.last_attempt(world) + 1
                 experiments.note(world.folder.path, command, self._agents, since, bool(name))
+            if path and self.restart_is_report_only:
+                self._setup[_REPORT_ONLY] = "yes"
             if not self._framework.saves_random_state:
                 self._keep_generators(name)
             # A script may resume from a checkpoint, and take only its weights.
@@ -362,7 +375,14 @@ class FrameworkAudit(StepAudit):
         if self._generators and not self.failure:
             with self._auditing():
                 self._generators.begin_step()
+        self._follow_late_loads()
         super().begin_step()
+
+    def _follow_late_loads(self) -> None:
+        """A hook may load the first weights. An attempt notes its origins as its step begins."""
+        if self._stage in ("between steps", "begun") and not (self.failure or self._steps_run):
+            with self._auditing():
+                self._inherit_from_late_loads()
 
     def proved_random_state(self) -> dict[str, Any]:
         """Gives this rank's random state as a verifier had it. All ranks call it together.
@@ -386,6 +406,7 @@ class FrameworkAudit(StepAudit):
 
     def _begin_micro_batch(self, function: Callable[..., Any] | None, call: Any) -> None:
         self._compare_as_a_rescue()
+        self._follow_late_loads()
         super()._begin_micro_batch(function, call)
 
     def _compare_as_a_rescue(self) -> None:
@@ -579,6 +600,8 @@ class FrameworkAudit(StepAudit):
         It also certifies checkpoints that were being written in the background.
         """
         super().end_step()
+        if self._generators:
+            self._generators.first_batch.end_step()
         if self._pending and not self.failure:
             with self._auditing():
                 self._certify(wait=False)
@@ -609,6 +632,8 @@ class FrameworkAudit(StepAudit):
             raise SystemExit(0)  # Skip the rest of the script, which may publish a model.
 
     def _unwatch(self) -> None:
+        if self._generators:
+            self._generators.first_batch.stop_lending()
         if isinstance(self.failure, StoppedError) and self._joined and not self.report_only:
             self._keeper.has_stopped = True
         # As in `finish`. After any other failure, the writer's peers may be gone.

@@ -1,7 +1,8 @@
 """Keeps the random state for a framework that saves none, so that its restarts repeat its bits.
 
 It is put back as a restart's first step begins, and no earlier: a script may count on its own seed
-to shuffle its data again. Each rank's state is in the run's folder, as trails/CHECKPOINT/RANK.rng.
+to shuffle its data again. first_batch.py deals with a batch that is drawn before that. Each rank's
+state is in the run's folder, as trails/CHECKPOINT/RANK.rng.
 
 No proof compares that, as a script may leave unseeded what it does not use. So a clean copy gets
 the verifier's own state, and the run's counts there only if further draws lead from that to it.
@@ -21,7 +22,7 @@ import torch
 from replayaudit.digest import digest
 from replayaudit.group.world import World
 from replayaudit.record.files import read_if_there, write_file
-from replayaudit.torch.checkpoint import formats, ownership
+from replayaudit.torch.checkpoint import first_batch, formats, ownership
 from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import refusing_io_errors
@@ -31,8 +32,11 @@ _NOT_RESTORED = "the generators are the script's"
 _DIGEST_BYTES = 16
 #: The folder for the verifier's states, among a clean copy's notes.
 _PROVED = "replayaudit-generators"
-#: How many draws may lie between a save and the next step, and how many show all of a state.
-_MAX_DRAWS, _STATE_DRAWS = 1 << 22, 2 * 624
+#: How many draws show all of a state.
+_STATE_DRAWS = 2 * 624
+#: Further keys of a state: `FirstBatch.gaps`, and PyTorch's state at the save. That is None if the
+#: next step had not begun, so that all is as it was at the save.
+_GAPS, _AT_SAVE = "gaps", "at save"
 
 log = logging.getLogger("replayaudit")
 
@@ -44,8 +48,10 @@ class Generators:
         self._world, self._state = world, state
         self._loaded: dict[str, Any] = {}
         self._proved: dict[str, Any] = {}
-        #: The checkpoints that the job has loaded or saved since its last step.
-        self._names: list[str] = []
+        self._is_early = False  # whether what is loaded is from before the next step began
+        #: The checkpoints that the job has saved since its last step, with PyTorch's state then.
+        self._saves: dict[str, torch.Tensor] = {}
+        self.first_batch = first_batch.FirstBatch()
 
     def load(
         self, name: str, path: Path, setup: dict[str, str], runs_setup: Mapping[str, str] | None
@@ -62,26 +68,44 @@ class Generators:
             setup[_NOT_RESTORED] = "yes"
             if runs_setup is not None and self._world.rank == 0:
                 log.warning("replayaudit: %s has no random state for these ranks", name)
+        self._is_early = self._loaded.get(_AT_SAVE, ()) is None
+        gaps, saved = self._loaded.pop(_GAPS, []), self._loaded.pop(_AT_SAVE, None)
+        begun = self._loaded["torch"]["cpu"] if self._loaded else None
+        if self._is_early:
+            saved, begun = begun, None
+        self.first_batch.resume(
+            gaps, self._proved["torch"]["cpu"] if self._proved else saved, begun
+        )
 
     def save(self, name: str) -> None:
         """Notes the state at a save, in case the job ends before its next step."""
-        self._names.append(name)
-        self._write(name)
+        self._saves[name] = self._state.rng_state()["torch"]["cpu"]
+        self._write(name, None)
 
     def begin_step(self) -> None:
         """The script may have drawn since the save, as for an epoch's iterator."""
-        if self._proved:
-            with unwatched():
-                self._loaded = _sound(self._loaded, self._proved, self._state.rng_state())
+        self.first_batch.begin_step()
         if self._loaded:
-            self._state.set_rng_state(self._loaded)
-        for name in () if self._loaded else self._names:
-            self._write(name)
-        self._loaded, self._proved, self._names = {}, {}, []
+            self._put_back()
+        for name, at_save in () if self._loaded else self._saves.items():
+            self._write(name, at_save)
+        self._loaded, self._proved, self._saves = {}, {}, {}
 
-    def _write(self, name: str) -> None:
+    def _put_back(self) -> None:
+        with unwatched():
+            scripts = self._state.rng_state()
+            states = _sound(self._loaded, self._proved, scripts) if self._proved else self._loaded
+            if self._is_early:  # What the script has drawn from there on, the run would have too.
+                for key in "python", "numpy":
+                    states[key] = _sound(scripts[key], states[key], None)
+                cpu = _sound(scripts["torch"]["cpu"], states["torch"]["cpu"], None)
+                states["torch"]["cpu"] = cpu
+        self._state.set_rng_state(states)
+
+    def _write(self, name: str, at_save: torch.Tensor | None) -> None:
+        more = {_GAPS: self.first_batch.gaps, _AT_SAVE: at_save}
         with contextlib.suppress(OSError):  # A restart says that it is missing.
-            _write(self._world, self._path(name), self._state.rng_state())
+            _write(self._world, self._path(name), self._state.rng_state() | more)
 
     def _path(self, name: str) -> Path:
         return self._world.folder.path / "trails" / name / f"{self._world.rank}.rng"
@@ -127,16 +151,15 @@ def _sound(runs: Any, verifiers: Any, scripts: Any) -> Any:
         each is not None and draws == _draws(each, _STATE_DRAWS) for each in (verifiers, scripts)
     ):
         return runs
-    return runs if draws in _draws(verifiers, _MAX_DRAWS) else verifiers
+    return runs if draws in _draws(verifiers, first_batch.MAX_DRAWS) else verifiers
 
 
 def _draws(state: Any, count: int) -> bytes:
     """The words that a generator will give next. For a GPU's, which only counts, it is the seed."""
     if isinstance(state, torch.Tensor):
-        if state.shape != (generator := torch.Generator()).get_state().shape:
+        if state.shape != torch.Generator().get_state().shape:
             return state.numpy().tobytes()[:-8]
-        words = torch.empty(count, dtype=torch.int32, device="cpu")
-        return words.random_(generator=generator.set_state(state)).numpy().tobytes()
+        return first_batch.words(state, count)
     if isinstance(state[0], str):
         (numpys := np.random.RandomState()).set_state(state)
         return numpys.bytes(4 * count)
