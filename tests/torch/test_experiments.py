@@ -12,7 +12,7 @@ from replayaudit.torch.checkpoint import built, experiments, loaders
 from replayaudit.torch.replay.arguments import Plan
 from tests.support.framework_jobs import EXAMPLES, Job, edited
 
-FIRST = "--profile --out out --lr 1e-3 --batch 8 --max_steps 8"
+FIRST = "--profile --out out --eval_fold 0 --lr 1e-3 --batch 8 --max_steps 8"
 
 
 def test_a_second_experiment_does_not_get_the_first_ones_weights(tmp_path, service):
@@ -43,6 +43,7 @@ def command(monkeypatch, arguments):
         ("--batch", "--save_steps 2 --batch", True),
         ("--profile ", "", True),
         ("1e-3", "1e-4", False),
+        ("fold 0", "fold 1", False),
         ("batch 8", "batch 12", False),
         ("--batch", "--data b --batch", False),
     ],
@@ -151,5 +152,7 @@ def test_experiments_are_told_apart_by_what_they_build(tmp_path, change, other, 
 
 def test_a_run_whose_note_has_only_its_script_and_arguments_goes_on(tmp_path, script):
     noted = json.loads((path := tmp_path / "commands.json").read_text())
-    path.write_text(json.dumps(noted | {"commands": [noted["commands"][0][:2]]}))
+    parts, lengths, *_ = noted["commands"][0]
+    parts = {name: each for name, each in parts.items() if not name.endswith("?")}
+    path.write_text(json.dumps(noted | {"commands": [(parts, lengths)]}))
     assert not script()

@@ -28,7 +28,15 @@ from replayaudit.torch.replay.script import is_the_scripts
 
 _NOTE, _MAX_NOTED = "commands.json", 16
 _NUMBER = re.compile(r"(?<![\w.-])\d[\d_]{0,14}(?:\.\d+)?(?![\w.-])")
-_IDLE = re.compile(r"(save|log|logging|eval|hub)_\w+|run_name|report_to|disable_tqdm|local_rank")
+#: Options that say when and where a job saves, logs and evaluates. `--eval_fold` is not one.
+_IDLE = re.compile(
+    r"(save|log|logging|eval)_(steps?|strategy|every\w*|interval|freq\w*|level\w*|first_step|delay"
+    r"|on_start|on_each_node|total_limit|top_k|last|accumulation_steps|batch_size)"
+    r"|(log|logging)_(dir|file|path)|hub_(token|private_repo|model_id|strategy|always_push)"
+    r"|run_name|report_to|disable_tqdm|local_rank"
+)
+#: A note without `variables` lacks all options that begin so. Their keys end in the mark.
+_ONCE_IDLE, _MARK = ("save_", "log_", "logging_", "eval_", "hub_"), "?"
 _IDLE_LINE = re.compile(rf"^[\s\"'-]*(#.*|(resume\w*|{_IDLE.pattern})\b[^,\n]*,?)$", re.MULTILINE)
 #: Files of settings. JSON is also used for data and results, so there the name must say so.
 _SETTINGS = re.compile(
@@ -96,7 +104,8 @@ class Command(NamedTuple):
         return self._replace(built={**self.built, **digests})
 
     def is_like(self, earlier: "Command") -> bool:
-        pairs = [(each, earlier.parts.get(name, ("", []))) for name, each in self.parts.items()]
+        names = (name for name in self.parts if earlier.variables or not name.endswith(_MARK))
+        pairs = [(self.parts[name], earlier.parts.get(name, ("", []))) for name in names]
         pairs += [(each, earlier.files.get(name, each)) for name, each in self.files.items()]
         return self._are_alike(pairs, earlier) and not self.builds_another(earlier)
 
@@ -201,7 +210,7 @@ def _texts(texts: Mapping[str, str], output: Path | str) -> dict[str, Text]:
     for name, text in sorted(texts.items()):
         text = text.replace(os.path.abspath(output), "")
         numbers = [float(each.replace("_", "")) for each in _NUMBER.findall(text)]
-        key = name and digest(os.fsencode(name)).hex()
+        key = name and digest(os.fsencode(name)).hex() + _MARK * name.startswith(_ONCE_IDLE)
         found[key] = digest(os.fsencode(_NUMBER.sub("0", text))).hex(), numbers
     return found
 
