@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 import torch
 
+from replayaudit.torch.adapters.megatron import AuditedLoop
 from replayaudit.torch.checkpoint import formats
 from tests.support.framework_jobs import Job, fault
 from tests.support.once import computed_once
@@ -136,15 +137,22 @@ def test_a_script_that_asks_for_a_tainted_checkpoint_gets_the_last_good_one(
     assert error.startswith("SetupError") and "the script must resume" in error
 
 
-def die_before_the_record():
-    write = Path.write_text
-    Path.write_text = lambda path, text: sys.exit(0) if path.name == "latest" else write(path, text)
+def die_before_the_record(iteration):
+    """All ranks end as that save returns to the script."""
+    save = AuditedLoop.save
+
+    def dying(*args, **call):
+        save(*args, **call)
+        if call["checkpoint_dir"].name == f"iter_{iteration}":
+            sys.exit(0)
+
+    AuditedLoop.save = dying
 
 
 def test_a_job_restarts_though_its_script_has_no_record_of_a_save(tmp_path, service):
     """It is killed between its first save and its write of `latest`."""
-    job = Megatron(tmp_path, service, ranks=1)
-    job.prepare = die_before_the_record
+    job = Megatron(tmp_path, service, ranks=2)
+    job.prepare = partial(die_before_the_record, 2)
     job.errors()
     assert job.grades == {"iter_2": "screened"}
     job.prepare = fill_padding
