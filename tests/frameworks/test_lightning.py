@@ -332,6 +332,22 @@ def test_nor_does_it_in_other_such_jobs(tmp_path, service, case):
     assert service.offer(job.run) == str(output / "step=6.ckpt")
 
 
+@pytest.mark.parametrize("case", WITHIN_AN_EPOCH)
+def test_with_default_settings_such_a_job_is_proved_and_never_withdrawn(tmp_path, service, case):
+    verify = after_a_first_proof(tmp_path, service, *WITHIN_AN_EPOCH[case])
+
+    def withdraws_nothing(_target):
+        error = verify()
+        assert service.offer(verify.run) == str(tmp_path / "out/step=6.ckpt")
+        return error
+
+    *refusals, last = verify_by_command(
+        service, verify.run, tmp_path / "out/step=4.ckpt", withdraws_nothing
+    )
+    assert last == "" and all("was saved within an epoch" in each for each in refusals)
+    assert len(refusals) == (case == "a stateful loader")
+
+
 def test_a_proof_within_an_epoch_withdraws_nothing_if_a_later_step_draws(tmp_path, service):
     saves = """max_epochs=2, callbacks=lightning.pytorch.callbacks.ModelCheckpoint(
         sys.argv[1], "{step}", save_top_k=-1, every_n_train_steps=2
@@ -882,10 +898,23 @@ def test_with_this_epochs_training_score_though_a_validation_saves(tmp_path, ser
     assert verify() == ""
 
 
+#: Only the epoch's last hook logs the score, and Lightning's restart skips that.
+LATE_SCORE = PLATEAU | {
+    "        pass": """        pass
+
+    def on_train_epoch_end(self):
+        self.log("v", 1.0)"""
+}
+
+
 def test_no_proof_begins_before_that_score_is_known(tmp_path, service):
-    edits = PLATEAU | {"        pass": '        self.log("v", 1.0)'}
-    verify = after_a_first_proof(tmp_path, service, "every_n_train_steps=3", 3, edits)
+    verify = after_a_first_proof(tmp_path, service, "every_n_train_steps=3", 3, LATE_SCORE)
     assert "before ReduceLROnPlateau's score" in verify()
+
+
+def test_a_proof_makes_up_the_validation_that_brings_a_plateaus_score(tmp_path, service):
+    edits = PLATEAU | {"        pass": '        self.log("v", 1.0)'}
+    assert after_a_first_proof(tmp_path, service, "every_n_train_steps=3", 3, edits)() == ""
 
 
 @pytest.mark.parametrize("left_a_note", [True, False])
@@ -895,7 +924,7 @@ def test_a_proof_begins_before_a_plateaus_score_if_the_run_was_restarted_there(
     saves = """max_epochs=int(sys.argv[2]), callbacks=lightning.pytorch.callbacks.ModelCheckpoint(
         sys.argv[1], "{step}", save_top_k=-1, every_n_train_steps=3
     ),"""
-    edits = PLATEAU | {"        pass": '        self.log("v", 1.0)', "max_epochs=4,": saves}
+    edits = LATE_SCORE | {"max_epochs=4,": saves}
     job, output = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits)), tmp_path / "out"
     for epochs in 1, 2:
         given = {"REPLAYAUDIT_RESUME": job.service.offer(job.run)} if epochs > 1 else {}
@@ -928,7 +957,7 @@ def test_a_proof_from_the_other_save_of_that_step_withdraws_nothing(
         ),
         lightning.pytorch.callbacks.ModelCheckpoint(sys.argv[1], "late{step}", save_top_k=-1),
     ],"""
-    edits = PLATEAU | {"        pass": '        self.log("v", 1.0)', "max_epochs=4,": saves}
+    edits = LATE_SCORE | {"max_epochs=4,": saves}
     job, output = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=2), tmp_path / "out"
     job.env["ACCUMULATE"] = "1"
     job.train(output, 1)
@@ -944,15 +973,15 @@ def test_a_proof_from_the_other_save_of_that_step_withdraws_nothing(
     assert "Remove that copy" in second
 
 
-def saving_before_the_score(tmp_path, service):
+def saving_before_the_score(tmp_path, service, edits):
     saves = """max_epochs=int(sys.argv[2]), limit_train_batches=2,
     callbacks=lightning.pytorch.callbacks.ModelCheckpoint(every_n_train_steps=1),"""
-    edits = PLATEAU | {"max_epochs=4,": saves, "        pass": '        self.log("v", 1.0)'}
+    edits = edits | {"max_epochs=4,": saves}
     return Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=1)
 
 
 def test_a_restart_that_would_lose_a_step_of_a_plateau_scheduler_needs_its_path(tmp_path, service):
-    job = saving_before_the_score(tmp_path, service)
+    job = saving_before_the_score(tmp_path, service, LATE_SCORE)
     job.train(output := tmp_path / "out", 1)
     [first] = output.glob("lightning_logs/**/*.ckpt")
     error = job.train(output, 3, **GO_ON)[0].error
@@ -961,9 +990,9 @@ def test_a_restart_that_would_lose_a_step_of_a_plateau_scheduler_needs_its_path(
     assert job.train(output, 3, REPLAYAUDIT_RESUME=str(first))[0].error == ""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the validation is not made up")
 def test_a_restart_before_its_epochs_score_loses_no_step_of_a_plateau_scheduler(tmp_path, service):
-    job = saving_before_the_score(tmp_path, service)
+    edits = PLATEAU | {"        pass": '        self.log("v", 1.0)'}
+    job = saving_before_the_score(tmp_path, service, edits)
     for epochs in 1, 3:
         assert job.train(tmp_path / "out", epochs, **GO_ON)[0].error == ""
     [last] = tmp_path.glob("out/lightning_logs/**/*step=3.ckpt")

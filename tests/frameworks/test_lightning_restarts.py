@@ -187,3 +187,55 @@ def test_a_job_with_another_optimizer_is_another_experiment(tmp_path, service):
     assert "another optimizer" in job.train(out, 3, RATE="0.2")[0].error
     assert job.train(out, 3, RATE="0.2", REPLAYAUDIT_RESUME="recommended")[0].error == ""
     assert job.grades["epoch=2-step=3.ckpt"] == "screened"
+
+
+RESUMES_ITSELF = """class Rest(torch.utils.data.Sampler):
+    done = 0
+
+    def __iter__(self):
+        yield from range(self.done, 12)
+
+    def __len__(self):
+        return 12
+
+
+class Data(lightning.LightningDataModule):
+    def train_dataloader(self):
+        masks = lambda rows: torch.stack(rows) * (torch.rand(16) < 0.9)
+        return DataLoader(TEXT.unfold(0, 16, 3), 2, sampler=Rest(), collate_fn=masks)
+
+    def state_dict(self):
+        return {"done": 4 * self.trainer.global_step}
+
+    def load_state_dict(self, state):
+        Rest.done = state["done"]
+
+
+trainer.fit(model, Data())  #"""
+
+
+def test_a_script_that_resumes_its_own_data_loses_no_batch(tmp_path, service):
+    saves = "ModelCheckpoint(sys.argv[1], '{step}', save_top_k=-1, every_n_train_steps=1)"
+    edits = {"max_epochs=4": f"max_epochs=1, callbacks=lightning.pytorch.callbacks.{saves}"}
+    script = edited(SCRIPT, tmp_path, edits | {"trainer.fit(": RESUMES_ITSELF})
+    job, out = Job(tmp_path, service, script, ranks=1), tmp_path / "out"
+    job.train(out)
+    unbroken = (out / "weights.pt").read_bytes()
+    assert job.train(out, REPLAYAUDIT_RESUME=f"{out}/step=1.ckpt")[0].error == ""
+    assert (out / "weights.pt").read_bytes() == unbroken
+
+
+def test_weights_that_a_hook_loads_before_the_first_step_bring_their_taint(tmp_path, service):
+    loads = """def load(*_):
+    model.load_state_dict(torch.load(os.environ["BASE"])["state_dict"])
+
+setattr(model, os.environ.get("HOOK", "none"), load)
+trainer.fit("""
+    edits = {"max_epochs=4": "max_steps=1", "trainer.fit(": loads}
+    first = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=1)
+    first.train(tmp_path / "a", faults=[fault(1, "h0", bits=[22])], REPLAYAUDIT_REPORT_ONLY="1")
+    [base] = tmp_path.glob("a/**/*.ckpt")
+    for hook in "on_train_start", "on_train_batch_start":
+        heir = Job(tmp_path, service, first.script, ranks=1)
+        heir.train(tmp_path / hook, BASE=str(base), HOOK=hook, ACCUMULATE="1", REPLAYAUDIT_HOST="b")
+        assert first.grades == heir.grades == {base.name: "tainted"}

@@ -144,9 +144,7 @@ class AuditedFit(Framework):
         self._random_states: dict[str, torch.Tensor] = {}
         #: Whether the run, at the loaded checkpoint, had made the iterator that a restart makes.
         self._has_iterator = False
-        self._plateaus: dict[int, float] = {}
         self._position = lightning_position.Position(trainer)
-        self._too_early = ""  # what the loaded checkpoint lacks that an unbroken job had
         #: The generators that a verifier can be sure to have as the run had them. Python's and
         #: NumPy's are not among them: they may be unseeded, or any thread may draw from them.
         self._provable = {"cpu", "cuda"}
@@ -182,7 +180,7 @@ class AuditedFit(Framework):
             (trainer.fit_loop, "on_run_start", self._begin_fit),
             (trainer.fit_loop, "on_run_end", self._end_fit),
             (trainer.fit_loop, "_load_combined_loader_states", position.before_first_iterator),
-            (epoch, "on_run_start", position.begin_epoch),
+            (epoch, "on_run_start", self._begin_epoch),
             (epoch, "advance", self._advance),
             (epoch.automatic_optimization, "_make_closure", self._make_closure),
             (epoch, "update_lr_schedulers", self._schedule),
@@ -388,18 +386,19 @@ class AuditedFit(Framework):
         }
         self._not_loaded = self._tensors().keys() - changed
         self._loaded = {n: weakref.ref(each) for n, each in self._tensors().items() if n in changed}
+        mends = not self.audit.restart_is_report_only
         if len(loaded.get(lightning_random.KEYS["cpu"], ())) == trainer.world_size:
             self._random_states = lightning_random.saved_for(loaded, trainer.global_rank)
             if sound := self.audit.proved_random_state():
                 self._random_states["host"] = lightning_random.host(sound["python"], sound["numpy"])
-            if not self.audit.report_only:
+            if mends:
                 self._position.load(loaded)
-        due = loaded.get(lightning_plateaus.KEY, {})
-        self._plateaus = {index: score for index, score in due.items() if score is not None}
-        if self._plateaus.keys() != due.keys():
-            score = "ReduceLROnPlateau's score for its epoch"
-            self._too_early = f"{path} was saved before {score} was known"
+        self._plateaus = lightning_plateaus.Restart(trainer, loaded, mends)
+        self._too_early = (
+            f"{path} was saved before ReduceLROnPlateau's score for its epoch was known"
+        )
         self._has_iterator = bool(loaded) and _goes_on_in_its_epoch(loaded["loops"]["fit_loop"])
+        self._has_iterator |= self._plateaus.is_in_batch  # The next epoch makes its own.
         self.lost_position = bool(loaded) and _is_within_epoch(loaded["loops"]["fit_loop"])
         progress = loaded and loaded["loops"]["fit_loop"].get("epoch_loop.val_loop.batch_progress")
         self._has_validated = progress and (
@@ -433,7 +432,9 @@ class AuditedFit(Framework):
         own = {name for name, each in untrained.items() if each not in loaded} - {*self._loaded}
         self._untrained = dict.fromkeys(untrained) | self._fingerprints(own)
         self.audit.start(trainer.strategy.model, trainer.optimizers, trainer.global_step, extra)
-        self.audit.note_inexact_start(self._too_early)
+        if not self._plateaus.is_in_batch:
+            self.audit.note_inexact_start(self._too_early * self._plateaus.lacks_a_score)
+        self._plateaus.before_loop()
         run()
         self._end_proof()
         self.audit.finish()
@@ -453,9 +454,10 @@ class AuditedFit(Framework):
                 lightning_random.restore(self._random_states, device)
             data = importlib.import_module("lightning.fabric.utilities.data")
             for each in loop._combined_loader.flattened:  # Its workers will fetch ahead at once.
-                if getattr(each, "num_workers", 0):
+                if getattr(each, "num_workers", 0) or self._position.is_behind:
                     data._set_sampler_epoch(each, loop.epoch_progress.current.processed)
-            if not reloads:
+            is_first = self._position.is_behind and not self._trainer.current_epoch
+            if not (reloads or is_first):  # The run's first iterator did draw a seed.
                 self._spare_seeds(loop._combined_loader)
             before_iterator()
 
@@ -480,14 +482,22 @@ class AuditedFit(Framework):
                 spare_a_seed(each)
 
     def _begin_fit(self, call_first_hooks: Callable[[], None]) -> None:
-        module, configs = self._trainer.lightning_module, self._trainer.lr_scheduler_configs
-        for index, score in self._plateaus.items():
-            module.lr_scheduler_step(
-                configs[index].scheduler, torch.tensor(score, dtype=torch.float64)
-            )
+        self._plateaus.begin_loop()
         call_first_hooks()  # What they draw, the run had drawn before its checkpoint.
         lightning_random.restore(self._random_states, self._trainer.strategy.root_device)
         self._random_states = {}
+        if self._plateaus.ends_epoch:
+            self._end_saved_batch()
+
+    def _begin_epoch(self, begin: Callable[[Any], None], fetcher: Any) -> None:
+        self._position.begin_epoch(begin, fetcher)
+        self._end_saved_batch()
+        self._plateaus.train()
+
+    def _end_saved_batch(self) -> None:
+        if self._plateaus.is_in_batch:
+            self._plateaus.end_batch()
+            self.audit.note_inexact_start(self._too_early * self._plateaus.lacks_a_score)
 
     def _end_fit(self, call_last_hooks: Callable[[], None]) -> None:
         self._end_proof()  # Those hooks may publish a model.
@@ -644,6 +654,8 @@ class AuditedFit(Framework):
         saved = dump(weights_only)
         if not weights_only and (due := lightning_plateaus.scores_due(self._trainer)):
             saved[lightning_plateaus.KEY] = due
+        if not weights_only and (scores := lightning_plateaus.after_batch(self._trainer)):
+            saved[lightning_plateaus.AFTER_BATCH] = scores
         if not weights_only and hasattr(self, "_scores"):
             saved |= self._scores.record()
         if self._pending and self._pending.expected:
@@ -714,9 +726,7 @@ def _leave_finished_epoch(loop: Any) -> None:
     epochs = loop.epoch_progress.current
     finished = epochs.ready == epochs.started == epochs.processed
     if loop.restarting and finished and loop.epoch_loop.batch_progress.is_last_batch:
-        # The setter of the loop's own class would ignore the value.
-        base = importlib.import_module("lightning.pytorch.loops.loop")._Loop
-        base.restarting.fset(loop, False)
+        lightning_plateaus.stop_restarting(loop)
 
 
 def _is_within_epoch(loop: dict[str, Any]) -> bool:

@@ -1,10 +1,117 @@
-"""Makes up the step of `ReduceLROnPlateau` that Lightning takes after an epoch's checkpoint."""
+"""Makes up the steps of `ReduceLROnPlateau` that Lightning loses at a restart.
+
+It takes them after its checkpoints, and does not save their scores. It also skips the validation
+that follows a save in a batch's own hook, and the step at the end of any epoch that it restarts in.
+"""
 
 import copy
+import importlib
+from collections.abc import Mapping
 from typing import Any
+
+import torch
 
 #: Under this key a checkpoint has `scores_due`.
 KEY = "replayaudit_plateau_scores"
+#: And under this one `after_batch`. Only from such a checkpoint is a batch's end made up.
+AFTER_BATCH = "replayaudit_plateau_batch"
+
+
+class Restart:
+    """What a job that has `loaded` a checkpoint still owes its schedulers."""
+
+    def __init__(self, trainer: Any, loaded: Mapping[str, Any], may_end_batch: bool) -> None:
+        self._trainer, self._due = trainer, loaded.get(KEY, {})
+        self._scores = loaded.get(AFTER_BATCH, {}) if may_end_batch else {}
+        batches = loaded["loops"]["fit_loop"]["epoch_loop.batch_progress"] if self._scores else {}
+        #: Whether it was saved in a batch's own hook, and whether that was its epoch's last batch.
+        self.is_in_batch = (
+            bool(batches) and batches["total"]["completed"] != batches["total"]["ready"]
+        )
+        self.ends_epoch = bool(batches) and batches["is_last_batch"]
+        #: Whether a step cannot be made up. If it `is_in_batch`, only `end_batch` shows that.
+        self.lacks_a_score = None in self._due.values() and not self.is_in_batch
+
+    def before_loop(self) -> None:
+        """Keeps Lightning from skipping the rest of the batch and its epoch."""
+        if self.is_in_batch:
+            self._trainer.fit_loop.epoch_loop.batch_progress.increment_completed()
+
+    def begin_loop(self) -> None:
+        trainer = self._trainer
+        for index, score in self._due.items():
+            if score is not None:
+                scheduler = trainer.lr_scheduler_configs[index].scheduler
+                trainer.lightning_module.lr_scheduler_step(scheduler, _tensor(score))
+        self._give("step")
+
+    def end_batch(self) -> None:
+        """Validates if that is due, and steps the schedulers, as an unbroken job has."""
+        trainer, loop = self._trainer, self._trainer.fit_loop
+        stop_restarting(loop)
+        loop.epoch_loop.on_iteration_done()
+        loop.epoch_loop.on_advance_end(loop._data_fetcher)
+        if self.ends_epoch:  # Lightning skips its hooks, which may count on having seen a batch.
+            loop.epoch_progress.increment_processed()
+            self._give("epoch")
+            names = {trainer.lr_scheduler_configs[index].monitor for index in self._due}
+            self.lacks_a_score = not names <= trainer.callback_metrics.keys()
+            if not self.lacks_a_score:
+                loop.epoch_loop.update_lr_schedulers("epoch", update_plateau_schedulers=True)
+            loop.epoch_progress.increment_completed()
+            loop.on_iteration_done()
+        self.is_in_batch = False
+
+    def train(self) -> None:
+        """Has Lightning take the step at the end of the epoch that the job goes on in."""
+        if self._scores and not self.ends_epoch:
+            self._trainer.fit_loop._restarting = False
+
+    def _give(self, interval: str) -> None:
+        for name, score in self._scores.get(interval, {}).items():
+            self._trainer.callback_metrics[name] = _tensor(score)
+
+
+def stop_restarting(loop: Any) -> None:
+    """The setter of the loop's own class would ignore the value."""
+    importlib.import_module("lightning.pytorch.loops.loop")._Loop.restarting.fset(loop, False)
+
+
+def after_batch(trainer: Any) -> dict[str, dict[str, float]]:
+    """By interval and name, the scores that this batch's end needs and no validation will bring.
+
+    It is empty without such a scheduler, or if the job has lost a step. All ranks call it.
+    """
+    loop, configs = trainer.fit_loop.epoch_loop, trainer.lr_scheduler_configs
+    batches = loop.batch_progress.total
+    if trainer.fit_loop.restarting or batches.processed != batches.ready:
+        return {}
+    found: dict[str, dict[str, float]] = {}
+    for each in (each for each in configs if each.reduce_on_plateau):
+        scores, in_hook = found.setdefault(each.interval, {}), batches.completed != batches.ready
+        if each.interval == "step":
+            is_due = (in_hook or trainer.validating) and (loop.batch_idx + 1) % each.frequency == 0
+        else:
+            is_due = in_hook and loop.batch_progress.is_last_batch
+            is_due = is_due and (trainer.current_epoch + 1) % each.frequency == 0
+        if is_due and not (in_hook and _comes_later(trainer, each.monitor)):
+            score = trainer.callback_metrics.get(each.monitor)
+            score = score if each.interval == "step" else _after_validation(trainer, each.monitor)
+            scores |= {} if score is None else {each.monitor: float(score)}
+    return found
+
+
+def _comes_later(trainer: Any, name: str) -> bool:
+    """Whether training does not log that score, and a validation follows this batch."""
+    loop = trainer.fit_loop
+    logged = (each.meta for each in loop.epoch_loop._results.values())
+    if any(name in (each.name, each.forked_name(True), each.forked_name(False)) for each in logged):
+        return False
+    return bool(loop.epoch_loop._should_check_val_fx(loop._data_fetcher))
+
+
+def _tensor(score: float) -> torch.Tensor:
+    return torch.tensor(score, dtype=torch.float64)
 
 
 def scores_due(trainer: Any) -> dict[int, float | None]:

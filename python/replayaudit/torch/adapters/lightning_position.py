@@ -2,45 +2,62 @@
 
 Lightning begins an ordinary loader again there. So a checkpoint gets the random states from which
 the epoch's order was drawn. A restart draws it again, and passes over the batches that are done.
+
+A script may resume its data by itself, as from its DataModule's state. So the checkpoint also has a
+digest of the epoch's first batch, and nothing is passed over unless the loader gives that again.
 """
 
-from collections.abc import Callable, Mapping
-from itertools import islice
+import os
+from collections.abc import Callable, Iterator, Mapping
+from itertools import chain, islice
 from typing import Any
 
+import numpy as np
+import torch
 from torch import Tensor
+from torch.utils.data import IterableDataset
 
+from replayaudit.digest import digest
 from replayaudit.torch.adapters import lightning_random
+from replayaudit.torch.checkpoint.state import fingerprint_of
+from replayaudit.torch.internals import is_plain, unwatched
 
 #: Under this key a checkpoint has the states, for each of the `_MOMENTS`.
 KEY = "replayaudit_epoch_start"
 _MOMENTS = _ITERATOR, _FIRST_BATCH = "iterator", "first batch"
+#: It has that digest among them, in the form of a state.
+_DIGEST = "digest"
+#: How deep in a batch its values are looked for.
+_MAX_DEPTH = 5
 
 
 class Position:
     """Its wrappers get the original method as their first argument."""
 
     def __init__(self, trainer: Any) -> None:
-        self._trainer, self._is_behind = trainer, False
+        self._trainer, self.is_behind = trainer, False
         #: This rank's random states, just before it made the iterator and drew the first batch.
         self.states: dict[str, dict[str, Tensor]] = {}
 
     def load(self, checkpoint: Mapping[str, Any]) -> None:
         self.states = saved_for(checkpoint, self._trainer.global_rank)
-        self._is_behind = bool(self.states)
+        self.is_behind = bool(self.states)
 
     def record(self) -> dict[str, Any]:
         """What to add to a checkpoint. All ranks call it."""
         loop, strategy = self._trainer.fit_loop, self._trainer.strategy
         batches = loop.epoch_loop.batch_progress
-        needed = len(self.states) == len(_MOMENTS) and not batches.is_last_batch
+        needed = self.states.keys() >= {*_MOMENTS} and not batches.is_last_batch
         needed = needed and batches.current.ready and not loop._combined_loader._state_dicts()
         if not strategy.reduce_boolean_decision(bool(needed)):
             return {}
-        return {KEY: {at: lightning_random.gathered(strategy, self.states[at]) for at in _MOMENTS}}
+        states = sorted(self.states.items())
+        return {KEY: {at: lightning_random.gathered(strategy, each) for at, each in states}}
 
     def before_first_iterator(self, load_states: Callable[[], None]) -> None:
         load_states()
+        if self.is_behind:
+            lightning_random.restore(self.states[_ITERATOR], self._trainer.strategy.root_device)
         self._note(_ITERATOR)
 
     def begin_epoch(self, begin: Callable[[Any], None], fetcher: Any) -> None:
@@ -49,26 +66,77 @@ class Position:
             self._note(_ITERATOR)  # Lightning makes a new one only then.
         begin(fetcher)
         if not (done := loop.epoch_loop.batch_progress.current.ready):
-            self._is_behind = False
+            self.is_behind = False
             self._note(_FIRST_BATCH)
-        elif self._is_behind:
-            self._is_behind = False
+            self.states[_DIGEST] = _digest_of(None)
+            if ahead := getattr(fetcher, "batches", None):
+                self._note_first(ahead[0])
+            else:
+                rest = iter(fetcher.iterator.__next__, None)  # Its own `iter` would begin again.
+                fetcher.iterator = chain(map(self._note_first, islice(rest, 1)), rest)
+        elif self.is_behind:
+            self.is_behind = False
             self._catch_up(fetcher, done)
 
     def _note(self, moment: str) -> None:
-        if not self._is_behind:
+        if not self.is_behind:
             self.states[moment] = lightning_random.current(self._trainer.strategy.root_device)
+
+    def _note_first(self, drawn: Any) -> Any:
+        self.states[_DIGEST] = _digest_of(drawn[0])
+        return drawn
 
     def _catch_up(self, fetcher: Any, batches: int) -> None:
         device = self._trainer.strategy.root_device
         now = lightning_random.current(device)
-        lightning_random.restore(self.states[_ITERATOR], device)
-        iter(fetcher)
-        lightning_random.restore(self.states[_FIRST_BATCH], device)
+        if _DIGEST not in self.states or not self._may_resume_itself():
+            lightning_random.restore(self.states[_FIRST_BATCH], device)
+        if (first := self.states.get(_DIGEST)) and not first["cpu"].equal(_peek(fetcher)["cpu"]):
+            return
         source = getattr(fetcher, "iterator_wrapper", fetcher)  # if the step takes an iterator
-        for _ in islice(iter(source.__next__, None), batches):  # Its own `iter` would begin again.
+        fetcher.fetched -= batches  # Lightning has counted them.
+        for _ in islice(iter(source.__next__, None), batches):
             pass
         lightning_random.restore(now, device)
+
+    def _may_resume_itself(self) -> bool:
+        """If it does, its first batch is the next step's, and must be drawn as that."""
+        data, loaders = self._trainer.datamodule, self._trainer.fit_loop._combined_loader.flattened
+        return bool(data and data.state_dict()) and not all(map(_has_a_stock_order, loaders))
+
+
+def _has_a_stock_order(loader: Any) -> bool:
+    parts = loader, getattr(loader, "sampler", None), getattr(loader, "batch_sampler", None)
+    homes = {type(each).__module__.partition(".")[0] for each in parts if each is not None}
+    return homes == {"torch"} and not isinstance(getattr(loader, "dataset", None), IterableDataset)
+
+
+def _peek(fetcher: Any) -> dict[str, Tensor]:
+    """The digest of the batch that it will give next."""
+    if not (ahead := getattr(fetcher, "batches", None)):
+        rest = iter(fetcher.iterator.__next__, None)
+        fetcher.iterator = chain(ahead := list(islice(rest, 1)), rest)
+    return _digest_of(ahead[0][0] if ahead else None)
+
+
+def _digest_of(batch: Any) -> dict[str, Tensor]:
+    with unwatched():  # A batch's keys may come from a set, in another order in each process.
+        values = digest(*sorted(map(digest, _values_in(batch))))
+        return {"cpu": torch.frombuffer(bytearray(values), dtype=torch.uint8)}
+
+
+def _values_in(batch: Any, depth: int = 0) -> Iterator[bytes | str | int]:
+    if isinstance(batch, Tensor):
+        yield fingerprint_of(batch.detach()) if is_plain(batch) else 0
+    elif isinstance(batch, np.ndarray):
+        yield b"" if batch.dtype.hasobject else batch.tobytes()
+    elif isinstance(batch, str):
+        yield ascii(os.path.basename(batch))  # A restart may have its data in another folder.
+    elif depth < _MAX_DEPTH:
+        if not isinstance(batch, Mapping | list | tuple):
+            batch = getattr(batch, "__dict__", ())
+        for each in batch.values() if isinstance(batch, Mapping) else batch:
+            yield from _values_in(each, depth + 1)
 
 
 def saved_for(checkpoint: Mapping[str, Any], rank: int) -> dict[str, dict[str, Tensor]]:
