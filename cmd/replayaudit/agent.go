@@ -36,6 +36,8 @@ says so and exits with 0.`,
 	cmd.Flags().BoolVar(&config.Shared, "shared", false, "the spool is a second spool, which other hosts can write to: ship only what this host has tagged")
 	cmd.Flags().StringVar(&config.Label, "label", "", "the library's label for the service, as in the names of records")
 	cobra.CheckErr(cmd.Flags().MarkHidden("label"))
+	cmd.Flags().StringVar(&config.OwnSpool, "own-spool", "", "with --shared, this host's own spool, whose keys outlast its credential")
+	cobra.CheckErr(cmd.Flags().MarkHidden("own-spool"))
 	cobra.CheckErr(cmd.MarkFlagRequired("spool"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		idle.UseOneCore()

@@ -39,7 +39,9 @@ const (
 	pollEvery = 50 * time.Millisecond
 	// activeFor is how long after its last record a run's feedback is kept up to date.
 	activeFor = 30 * time.Minute
-	maxRuns   = 256
+	// With more than maxRuns, that ends at once for those that have no record waiting. The others are bounded only by the
+	// spool, since a dead run's records may never settle.
+	maxRuns = 256
 	// heldIdleFactor multiplies ExitWhenIdle while records are held. A job that died may leave records that
 	// never settle; the agent waits longer in case the other hosts' arrive late, and then leaves them in the
 	// spool.
@@ -66,6 +68,8 @@ type Config struct {
 	CredentialDir string
 	// Shared says that other hosts can write to the spool.
 	Shared bool
+	// OwnSpool is then the path of this host's own spool, if known, whose keys outlast a credential.
+	OwnSpool string
 	// Label stands for Service, if the library started this agent. See labels.go.
 	Label string
 	// ExitWhenIdle, if not zero, stops the agent once the outbox has been empty for that long. It never stops
@@ -145,7 +149,9 @@ func Run(ctx context.Context, config Config) error {
 			return nil
 		}
 		if a.hasOutdatedKey() {
-			return ErrNewKey
+			cancel()
+			a.running.Wait()
+			return errors.Join(ErrNewKey, spool.retag())
 		}
 		select {
 		case <-changed:
@@ -264,7 +270,7 @@ func (a *agent) resumeFeedback(ctx context.Context) {
 	entries, _ := os.ReadDir(a.spool.runs)
 	for _, entry := range entries {
 		run, ok := strings.CutSuffix(entry.Name(), ".json")
-		if info, err := entry.Info(); ok && err == nil && identity.CheckRun(run) == nil && time.Since(info.ModTime()) < activeFor {
+		if info, err := entry.Info(); ok && err == nil && identity.CheckRun(run) == nil && time.Since(info.ModTime()) < activeFor && len(a.shippers) < maxRuns {
 			a.shipperOf(ctx, run, nil)
 		}
 	}
@@ -285,15 +291,14 @@ func (a *agent) dispatch(ctx context.Context, names []string) (busy bool) {
 			if identity.CheckMember(run, membership) != nil {
 				membership = nil
 			}
-			if s := a.shipperOf(ctx, run, membership); s != nil {
-				a.known.Store(name, nil)
-				report := e.GetReport()
-				s.add(name, e.Sender.GetHost(), senders(report.GetHosts()), report != nil && report.Checkpoint == nil && report.Dissent == nil && report.FailedSample == nil && !report.Ended)
-			}
+			s := a.shipperOf(ctx, run, membership)
+			a.known.Store(name, nil)
+			report := e.GetReport()
+			s.add(name, e.Sender.GetHost(), senders(report.GetHosts()), report != nil && report.Checkpoint == nil && report.Dissent == nil && report.FailedSample == nil && !report.Ended)
 		}
 	}
 	quietFor := activeFor
-	if len(a.shippers) == maxRuns {
+	if len(a.shippers) >= maxRuns {
 		quietFor = scanEvery
 	}
 	for run, s := range a.shippers {
@@ -307,15 +312,11 @@ func (a *agent) dispatch(ctx context.Context, names []string) (busy bool) {
 	return busy
 }
 
-// shipperOf returns a run's shipper, and starts one if need be. It returns nil if there are too many runs;
-// the record then waits for a later scan.
+// shipperOf returns a run's shipper, and starts one if need be.
 // membership, if known, is stored before the shipper starts, since the service refuses a call without it.
 func (a *agent) shipperOf(ctx context.Context, run string, membership *pb.Membership) *shipper {
 	s := a.shippers[run]
 	if s == nil {
-		if len(a.shippers) >= maxRuns {
-			return nil
-		}
 		ctx, stop := context.WithCancel(ctx)
 		s = &shipper{agent: a, spool: a.spool, run: run, stop: stop, wake: make(chan struct{}, 1), addedAt: time.Now(), newsAt: time.Now()}
 		s.membership.Store(a.spool.readMembership(run))

@@ -84,6 +84,13 @@ func (a *agent) noteTrouble(run, reason string) {
 	}
 }
 
+// isFailing does not go by errorFile, which a full disk cannot hold.
+func (a *agent) isFailing() bool {
+	a.troublesMu.Lock()
+	defer a.troublesMu.Unlock()
+	return len(a.troubles) > 0
+}
+
 // takeOver takes the spool's lock. If the agent that holds it cannot reach the service, the cause may be a
 // credential or an address that has since been corrected, so that agent is asked to exit.
 func takeOver(s *spool, dir string) error {
@@ -101,7 +108,7 @@ func takeOver(s *spool, dir string) error {
 // hasOutdatedKey reports whether this is a failing agent that a job started, whose credential has since been replaced
 // in place. The old one may be revoked, and no operator restarts such an agent.
 func (a *agent) hasOutdatedKey() bool {
-	if a.ExitWhenIdle == 0 || a.Key == nil || Trouble(a.home()) == "" {
+	if a.ExitWhenIdle == 0 || a.Key == nil || !a.isFailing() {
 		return false
 	}
 	path := filepath.Join(a.CredentialDir, credential.KeyFile)
@@ -114,5 +121,5 @@ func (a *agent) hasOutdatedKey() bool {
 // job started does so, and never one that an operator runs as a service.
 func (a *agent) shouldMakeWay() bool {
 	request, err := os.Stat(filepath.Join(a.home(), successorFile))
-	return a.ExitWhenIdle > 0 && err == nil && time.Since(request.ModTime()) < scanEvery && Trouble(a.home()) != ""
+	return a.ExitWhenIdle > 0 && err == nil && time.Since(request.ModTime()) < scanEvery && a.isFailing()
 }

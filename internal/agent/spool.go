@@ -82,7 +82,10 @@ type spool struct {
 	lock                *os.File
 	setAsideCount       atomic.Uint32
 	log                 *slog.Logger
-	// key, shared and label are as in Config.
+	// keysDir is the host's own spool, or "" if that is unknown.
+	keysDir string
+	// credentialDir, key, shared and label are as in Config.
+	credentialDir   string
 	key             []byte
 	shared          bool
 	label           string
@@ -95,7 +98,10 @@ type spool struct {
 func openSpool(config Config) (*spool, error) {
 	dir := config.Spool
 	s := &spool{dir: dir, outbox: filepath.Join(dir, "outbox"), runs: filepath.Join(config.home(), "runs"), aside: filepath.Join(dir, "set-aside"), log: config.Log}
-	s.key, s.shared, s.label = config.Key, config.Shared, config.Label
+	s.credentialDir, s.key, s.shared, s.label = config.CredentialDir, config.Key, config.Shared, config.Label
+	if s.keysDir = dir; s.shared {
+		s.keysDir = config.OwnSpool
+	}
 	s.overflowLinks = filepath.Join(dir, "overflow")
 	for _, folder := range []string{s.outbox, s.runs, s.aside} {
 		if err := os.MkdirAll(folder, 0o770); err != nil {

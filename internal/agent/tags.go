@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/replayaudit/replayaudit/internal/credential"
 )
 
 // Every host of a run can write to every other host's second spool. An agent that shipped whatever it found
@@ -56,11 +58,35 @@ func (s *spool) leaveKeys() (err error) {
 
 // readKey returns no key, and no error, if there is no such file or any host could have written it.
 func (s *spool) readKey(file string) ([]byte, error) {
-	if s.shared {
+	if s.keysDir == "" {
 		return nil, nil
 	}
-	key, err := os.ReadFile(filepath.Join(s.dir, file))
+	key, err := os.ReadFile(filepath.Join(s.keysDir, file))
 	return key, unlessAbsent(err)
+}
+
+// presentKey is the credential's key as workers now read it. It is empty if it cannot be read.
+func (s *spool) presentKey() []byte {
+	key, _ := os.ReadFile(filepath.Join(s.credentialDir, credential.KeyFile))
+	return key
+}
+
+// retag gives the records that have a tag of the agent's key one of the present key in its place. So the next agent
+// need not trust the old key, which may have been stolen.
+func (s *spool) retag() error {
+	names, failure := s.list()
+	for _, name := range names {
+		if !s.isInSecondSpool(name) {
+			continue
+		}
+		path := s.path(name)
+		contents, err := readRecordFile(path)
+		if key := s.presentKey(); err == nil && len(key) > 0 {
+			err = os.Rename(path, strings.Replace(path, tagOf(s.key, contents), tagOf(key, contents), 1))
+		}
+		failure = cmp.Or(failure, unlessAbsent(err))
+	}
+	return failure
 }
 
 // checkTag fails if a record is in a second spool and has no valid tag.
@@ -72,6 +98,9 @@ func (s *spool) checkTag(name string, contents []byte) error {
 	random, unread := s.readKey(keyFile)
 	if len(random) == len(rand.Text()) {
 		keys = append(keys, random)
+	}
+	if present := s.presentKey(); len(present) > 0 {
+		keys = append(keys, present)
 	}
 	for tag := range strings.SplitSeq(filepath.Base(name), ".") {
 		if slices.ContainsFunc(keys, func(key []byte) bool { return hmac.Equal([]byte(tag), []byte(tagOf(key, contents))) }) {

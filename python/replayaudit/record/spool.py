@@ -361,7 +361,7 @@ class Spool:
             if folder in self._agents or not (home / "agent.error").exists():
                 _try_lock(home / "agent.lock")
             command = [find_command(), "agent", "--spool", str(folder), "--label", self._label]
-            command += ["--shared"] * shared
+            command += ["--shared", "--own-spool", str(self._folder)] * shared
             # Appends, or an agent that gives up would overwrite the log of the one that runs.
             with open(folder / "agent.log", "a") as output:
                 if output.tell() > MAX_LOG_BYTES:
