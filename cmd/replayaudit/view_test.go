@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -55,5 +56,34 @@ func TestAnAgentThatAVerifierStartsIsNotAskedAboutFiles(t *testing.T) {
 		}
 	case <-time.After(time.Minute):
 		t.Fatal("the agent never called")
+	}
+}
+
+func TestAVerifierWithoutRootWritesBeneathAnotherGroupsFolder(t *testing.T) {
+	t.Parallel()
+	project := filepath.Join(t.TempDir(), "project")
+	run := filepath.Join(project, "runs", "first")
+	logs := filepath.Join(run, "logs", "today")
+	fixture.Must(t, os.MkdirAll(logs, 0o770))
+	for folder := logs; folder != filepath.Dir(project); folder = filepath.Dir(folder) {
+		if os.Chown(folder, -1, os.Getegid()+1) != nil {
+			t.Skip("only root can give a folder to any group")
+		}
+	}
+	job := command("private-view", "--run", run, "--", "sh", "-c", `echo >"$0/new" && echo >"$1/new"`, project, logs)
+	job.Env = append(job.Env, "REPLAYAUDIT_SPOOL="+t.TempDir())
+	job.SysProcAttr = &syscall.SysProcAttr{ // As MayMount has it for all but root.
+		Cloneflags:  syscall.CLONE_NEWUSER,
+		UidMappings: []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}},
+		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}},
+	}
+	job.Stdout, job.Stderr = nil, nil
+	if said, err := job.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, said)
+	}
+	for _, folder := range []string{project, logs} {
+		if _, err := os.Stat(filepath.Join(folder, "new")); err == nil {
+			t.Errorf("it has written in the real %s", folder)
+		}
 	}
 }

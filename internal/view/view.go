@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -97,8 +98,9 @@ func enter(p Places, command []string) error {
 			_ = unix.MountSetattr(unix.AT_FDCWD, filepath.Join(devices, "shm"), 0, writable)
 		}
 	}
+	foreign := foreignFolders(p.usual(here))
 	for _, place := range places {
-		if err := overlay(place); err != nil {
+		if err := overlay(place, foreign); err != nil {
 			return fmt.Errorf("%s: %w", place, err)
 		}
 	}
@@ -113,15 +115,20 @@ func enter(p Places, command []string) error {
 	return os.Chdir(here)
 }
 
-// scratchPlaces returns the folders that get an overlay. None is within another.
-func scratchPlaces(p Places, here string) ([]string, error) {
-	mounts, err := os.ReadFile("/proc/thread-self/mounts")
+// usual returns the folders where a script may be expected to write.
+func (p Places) usual(here string) []string {
 	usual := []string{p.Run, filepath.Dir(p.Run), p.Output, here, os.TempDir()}
 	for _, name := range []string{"HOME", "TORCH_EXTENSIONS_DIR", "TORCHINDUCTOR_CACHE_DIR", "TRITON_CACHE_DIR", "HF_HOME"} {
 		usual = append(usual, os.Getenv(name))
 	}
+	return existing(usual)
+}
+
+// scratchPlaces returns the folders that get an overlay. None is within another.
+func scratchPlaces(p Places, here string) ([]string, error) {
+	mounts, err := os.ReadFile("/proc/thread-self/mounts")
 	// An overlay would hide what is mounted beneath it. Such a place stays read-only.
-	places := slices.DeleteFunc(existing(usual), func(place string) bool {
+	places := slices.DeleteFunc(p.usual(here), func(place string) bool {
 		return place == "/" || strings.Contains(string(mounts), " "+strings.ReplaceAll(place, " ", `\040`)+"/")
 	})
 	return slices.DeleteFunc(slices.Clone(places), func(place string) bool {
@@ -180,7 +187,7 @@ func existing(paths []string) (found []string) {
 }
 
 // overlay keeps its own folders in a tmpfs, which it then covers.
-func overlay(place string) error {
+func overlay(place string, foreign map[string]fs.FileMode) error {
 	lower, err := unix.Open(place, unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return err
@@ -194,6 +201,13 @@ func overlay(place string) error {
 	}
 	if err := cmp.Or(os.Mkdir("upper", 0o777), os.Mkdir("work", 0o777)); err != nil {
 		return err
+	}
+	for _, folder := range slices.Sorted(maps.Keys(foreign)) {
+		if within, ok := strings.CutPrefix(folder, place+"/"); ok {
+			if err := os.MkdirAll(filepath.Join("upper", within), foreign[folder]|0o700); err != nil {
+				return err
+			}
+		}
 	}
 	return unix.Mount(source, place, "overlay", 0, fmt.Sprintf("lowerdir=/proc/self/fd/%d,upperdir=upper,workdir=work,userxattr", lower))
 }
