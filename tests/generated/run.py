@@ -7,7 +7,7 @@ import os
 import re
 import signal
 import uuid
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -26,6 +26,7 @@ _PR_SET_PDEATHSIG = 1
 class Launch:
     error: str  #: "" if the script ran to its end, and "killed" if it was
     bits: dict[int, list[str]]  #: each rank's weights, after each step that all have taken
+    draws: dict[int, list[str]] = field(compare=False)  #: and the state of its generator
 
     def first_difference(self, other: "Launch") -> int:
         return next((step for step, bits in self.bits.items() if bits != other.bits.get(step)), 0)
@@ -55,10 +56,8 @@ class Run:
             if (spools := self._job.root / "spools").exists():
                 self._job.service.catch_up(spools)
         said = [each.read_text(errors="replace") for each in sorted(logs.iterdir())]
-        ranks = [dict(re.findall(r"^STEP (\d+) (\w+)$", each, re.M)) for each in said]
-        steps = (step for step in ranks[0] if all(step in each for each in ranks))
-        bits = {int(step): [each[step] for each in ranks] for step in steps}
-        return Launch("killed" if "\nKILLED\n" in said[-1] else error, bits)
+        error = "killed" if "\nKILLED\n" in said[-1] else error
+        return Launch(error, _by_step("STEP", said), _by_step("DRAWS", said))
 
     def verify(self, path: str) -> list[str]:
         """How each try of `replayaudit verify` ended. The last is "" if it succeeded."""
@@ -82,14 +81,19 @@ class Run:
         return {c["step"]: c["path"] for c in self.checkpoints() if c["grade"] == "clean"}
 
     def withdrawn(self) -> set[int]:
-        """It leaves out the saves that have been replaced or pruned."""
-        kept = {each["path"]: each for each in self.checkpoints() if os.path.exists(each["path"])}
-        return {each["step"] for each in kept.values() if each.get("withdrawn")}
+        """That includes the saves that have been replaced or pruned."""
+        return {each["step"] for each in self.checkpoints() if each.get("withdrawn")}
 
     def suspects(self) -> list[str]:
         """It also asserts that no case is open, and nothing tainted."""
         named = [chip for chip, _ in self._job.named]
         return named + self._job.service.dissent_suspects(self._job.run)
+
+
+def _by_step(label: str, said: list[str]) -> dict[int, list[str]]:
+    ranks = [dict(re.findall(rf"^{label} (\d+) (\w+)$", each, re.M)) for each in said]
+    steps = (step for step in ranks[0] if all(step in each for each in ranks))
+    return {int(step): [each[step] for each in ranks] for step in steps}
 
 
 def _prepare(logs: Path) -> None:

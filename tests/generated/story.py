@@ -66,7 +66,9 @@ class Story:
         ends = run.verify(saves[self._draws.choice(sorted(bad))])
         seen = f"after a fault in step {fault}, and {ends}"
         assert bad.isdisjoint(run.copies()), f"a wrong checkpoint is clean {seen}"
-        assert run.withdrawn() == bad, f"{run.withdrawn()} of {set(saves)} are withdrawn {seen}"
+        spoiled = {each["step"] for each in run.checkpoints() if each["step"] >= fault}
+        assert run.withdrawn() == spoiled, f"{run.withdrawn()} of {set(saves)} are withdrawn {seen}"
+        assert not any(each.startswith("crashed") for each in ends), f"a verifier crashed {seen}"
         assert run.suspects() == ["f1/cpu1"], f"{run.suspects()} are suspects {seen}"
 
     def _survives_a_kill(self, run: Run, kill: int) -> Launch:
@@ -81,8 +83,16 @@ class Story:
             self._outcome.detours.add("a restart has other bits, as it has without the audit")
             plain = self._run("unaudited-restart")
             plain.launch(audited=False, KILL_AFTER=str(kill))
-            assert plain.launch(audited=False) == second, "the audit changes a restart's bits"
+            self._restarts_alike(second, plain.launch(audited=False))
         return second
+
+    def _restarts_alike(self, audited: Launch, plain: Launch) -> None:
+        """Only the audit keeps DDP's order of sums, which matters to more than two ranks."""
+        assert audited.draws == plain.draws, "the audit changes a restart's random numbers"
+        step = audited.first_difference(self._unbroken)
+        has_other_draws = step and audited.draws[step] != self._unbroken.draws.get(step)
+        is_explained = self._options["ranks"] > 2 and has_other_draws
+        assert audited == plain or is_explained, "the audit changes a restart's bits"
 
     def _is_unbroken(self, launch: Launch) -> bool:
         as_long = max(launch.bits) == max(self._unbroken.bits)

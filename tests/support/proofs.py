@@ -106,10 +106,10 @@ def following(job, errors):
 def verify_by_command(service, run, path, job):
     """Runs `verify`, and `job(target)` for each try. Returns their errors, with "" for a proof.
 
-    It leaves out those that only give back earlier checkpoints, after the last try of `path`.
+    Those that only give back earlier checkpoints count too, so none may fail after a success.
     """
     command = [BINARY, "verify", run, "--service", service.address, "--checkpoint", path, "--"]
-    ends, said, tries = [], [], 0
+    ends, said, last = [], [], None
     with tempfile.TemporaryDirectory() as folder:
         os.mkfifo(codes := Path(folder, "codes"))
         with Popen([*command, *RELAY, codes], stdout=PIPE, stderr=PIPE, text=True) as verify:
@@ -118,10 +118,11 @@ def verify_by_command(service, run, path, job):
                     said.append(line)
                     if " " not in line:
                         ends.append(job(line.strip()))
-                        tries = len(ends) if line == f"{path}\n" else tries
+                        last = len(ends) - 1 if line == f"{path}\n" else last
                         codes.write_text(f"{int(bool(ends[-1]))}\n")
                 verify.wait()
             finally:
                 verify.kill()
-    assert tries and (verify.returncode == 0) == (not ends[tries - 1]), (ends, said)
-    return ends[:tries]
+    assert last is not None and (verify.returncode == 0) == (not ends[last]), (ends, said)
+    assert ends[last] or not any(ends[last:]), (ends, said)
+    return ends

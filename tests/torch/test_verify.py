@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+from dataclasses import dataclass
 from functools import partial
 
 import torch
@@ -37,6 +38,13 @@ class FlipOnce(TorchDispatchMode):
                 out = args[0][0]
             out.view(torch.int32).view(-1)[1] ^= 1
         return result
+
+
+@dataclass
+class Refused:
+    """It is no text, so that a test which expects a stop fails on it."""
+
+    reason: str
 
 
 def job(rank, coordinator, root, flaw, verify, by_rank):
@@ -92,8 +100,10 @@ def job(rank, coordinator, root, flaw, verify, by_rank):
             dist.all_reduce(model.total.copy_(model.weight.grad.sum(0)))
             optimizer.step()
             optimizer.zero_grad()
-    except (SetupError, StoppedError) as stop:
+    except StoppedError as stop:
         return str(stop)
+    except SetupError as refusal:
+        return Refused(str(refusal))
     except SystemExit:
         pass
     return ""
@@ -109,11 +119,11 @@ def accusations(root):
 
 def test_nothing_on_the_verifiers_side_is_held_against_a_sound_run(tmp_path):
     assert run(tmp_path) == ""
-    assert "does not repeat its own step 1" in run(tmp_path, (1, "train"), verify=2)
+    assert "does not repeat its own step 1" in run(tmp_path, (1, "train"), verify=2).reason
     assert "written wrongly" in run(tmp_path, "file", verify=2)
     assert run(tmp_path, verify=2) == ""
     for flaw in "sine", (4, "train"), (4, "update"):
-        assert "does not repeat its own step 4" in run(tmp_path, flaw, verify=4), flaw
+        assert "does not repeat its own step 4" in run(tmp_path, flaw, verify=4).reason, flaw
     assert not list(tmp_path.glob("run/withdrawn/*"))
     for flaw in "option", "view", "operand", "table", "kernel":
         assert "are withdrawn" in run(tmp_path, flaw, verify=4), flaw

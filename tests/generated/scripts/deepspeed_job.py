@@ -38,5 +38,4 @@ for step in range(engine.global_steps + 1, STEPS + 1):
     if step % OPTIONS["save"] == 0:
         engine.save_checkpoint(OUTPUT, client_state={"batches": batches.state_dict(), "best": best})
     if OPTIONS["evaluate"] == "after the save" and step % 2 == 0:
-        with torch.random.fork_rng(devices=[]):  # A restart skips this.
-            print(parts.score(engine))
+        print(parts.score(engine))

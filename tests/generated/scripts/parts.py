@@ -33,13 +33,14 @@ TRAINING, HELD_OUT = texts(4 * BATCH * RANKS * OPTIONS["accumulate"], 1), texts(
 
 
 def note_step(step: int, weights: Iterable[torch.Tensor]) -> None:
-    """Records this rank's bits after an update.
+    """Records this rank's bits and random state after an update.
 
     The last rank then dies, if its time has come and the job has a checkpoint.
     """
     parts = (each.to_local() if isinstance(each, DTensor) else each for each in weights)
     bits = hashlib.sha256(b"".join(each.detach().float().numpy().tobytes() for each in parts))
-    print(f"\nSTEP {step} {bits.hexdigest()}", flush=True)
+    draws = hashlib.sha256(torch.get_rng_state().numpy().tobytes())
+    print(f"\nSTEP {step} {bits.hexdigest()}\nDRAWS {step} {draws.hexdigest()}", flush=True)
     is_due = RANK == RANKS - 1 and step >= int(os.environ.get("KILL_AFTER", step + 1))
     is_due &= any(any(OUTPUT.glob(each)) for each in CHECKPOINTS)
     if "KILL_AFTER" in os.environ and RANKS > 1:
