@@ -135,8 +135,10 @@ type verifier struct {
 	found, passedOver []string
 	firstState        string
 	// since is the step of the copy that its first try began at.
-	since      uint32
-	givingBack bool
+	since uint32
+	// matchedWithout is shared by all tries. It has the copies that the last one to match any steps passed over.
+	matchedWithout *[]string
+	givingBack     bool
 }
 
 // follow proves the newest checkpoint again and again. After a failure it moves every rank to another host, as
@@ -349,6 +351,7 @@ func (v verifier) try(ctx context.Context, target *api.CheckpointStatus) (*api.C
 		}
 	}
 	if sound, dissents := folder.Matched(); dissents && len(v.found) > 0 {
+		*v.matchedWithout = v.passedOver
 		v.giveBack(ctx, target, sound) // An earlier try may have withdrawn from an earlier step.
 	}
 	if failed != nil {
@@ -375,6 +378,7 @@ func (v verifier) try(ctx context.Context, target *api.CheckpointStatus) (*api.C
 		case c.Grade != pb.Grade_clean:
 			return nil, exitError{exitFinding, fmt.Errorf("%s is %s: %s", c.Path, c.Grade, c.Problem)}
 		case c.Available:
+			*v.matchedWithout = v.passedOver
 			folder.GiveBack()
 			fmt.Fprintf(v.q.err, "Other machines reproduced %s bit for bit. It is clean.\n", describeStep(c))
 			return c, nil

@@ -22,7 +22,7 @@ func (v verifier) prove(ctx context.Context, path string) (*api.CheckpointStatus
 	if err != nil {
 		return nil, err
 	}
-	v.since = run.ProvedBefore(target)
+	v.since, v.matchedWithout = run.ProvedBefore(target), new([]string)
 	proved, err := v.try(ctx, target)
 	if err == nil {
 		v.giveBack(ctx, proved, proved.Step)
@@ -79,7 +79,7 @@ func (v verifier) giveBack(ctx context.Context, heir *api.CheckpointStatus, matc
 	if err != nil || v.givingBack {
 		return
 	}
-	v.found, v.passedOver, v.givingBack = nil, nil, true
+	v.found, v.passedOver, v.givingBack = nil, *v.matchedWithout, true
 	for tried := map[string]bool{}; err == nil; {
 		left := slices.DeleteFunc(run.WithdrawnBefore(heir, v.since), func(c *api.CheckpointStatus) bool { return c.Step > matched || tried[c.Path] })
 		if len(left) == 0 {
