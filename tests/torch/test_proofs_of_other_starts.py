@@ -29,6 +29,19 @@ def test_its_fault_is_withdrawn_and_a_shorter_verifier_is_refused(job):
     assert "from step 4 are withdrawn" in prove(job, longer, 5)
 
 
+def test_settings_that_matter_are_refused_before_any_step(job):
+    stop = "if 'NO_STEP' in __import__('os').environ: trainer.compute_loss = None"
+    with_lines(job, f"{stop}\ntrainer.train()")
+    first = {"save_steps": 1, "max_steps": 2}
+    later = first | {"max_steps": 3, "max_grad_norm": 0.25}
+    assert train(job, first) == train(job, later, **GO_ON) == ""
+    assert "the run had eps=" in prove(job, first | {"adam_epsilon": 0.5}, 2, NO_STEP="1")
+    assert "the run had max_steps=2" in prove(job, first | {"max_steps": 1}, 2, NO_STEP="1")
+    for given in later, first | {"max_steps": 3}:
+        assert "First verify the checkpoint of step 2" in prove(job, given, 3, NO_STEP="1")
+    assert [prove(job, first, 2), prove(job, later, 3)] == ["clean", "clean"]
+
+
 def test_a_verifier_sees_an_input_as_it_was_before_the_run_wrote_it_again(job):
     (config := job.root / "out/config.json").parent.mkdir()
     config.write_text("{}")
@@ -50,6 +63,23 @@ def test_a_second_phase_in_another_folder_is_proved(job):
     with_lines(job, f"Trainer(trainer.model, {phase}, None, texts).train()\ntrainer.train()")
     assert train(job, given := {"max_steps": 2, "save_steps": 1}) == ""
     assert [prove(job, given, step) for step in (1, 2)] == ["clean", "clean"]
+
+
+def test_the_proofs_that_give_back_begin_where_the_retry_succeeded(job):
+    counts = """calls = __import__("itertools").count()  # No checkpoint holds it.
+trainer.model.register_forward_pre_hook(lambda *_: [torch.rand(next(calls)), None][1])
+"""
+    with_lines(job, counts + "trainer.train()")
+    job.env["REPLAYAUDIT_RERUNS"], given = "0", {"save_steps": 1, "max_steps": 3}
+    assert train(job, given) == ""
+    assert prove(job, given, 1) == "clean"
+
+    def verifier(target):
+        return train(job, given, REPLAYAUDIT_VERIFY=target, REPLAYAUDIT_HOST="v{rank}")
+
+    ends = verify_by_command(job.service, job.run, job.root / "out/checkpoint-3", verifier)
+    assert "step 2 differs" in ends[0] and ends[1:] == ["", ""]
+    assert job.grades["checkpoint-2"] == "clean"
 
 
 def test_a_retry_gives_back_what_was_withdrawn_before_the_restart_too(job):

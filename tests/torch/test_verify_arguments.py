@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import sys
 
 import pytest
@@ -10,6 +11,7 @@ import torch.distributed as dist
 from torch import nn
 
 from replayaudit.torch import Audit, SetupError, StoppedError
+from replayaudit.torch.replay.arguments import Arguments, Plan
 from tests.support.faulty_chip import RANKS, Chip, join
 from tests.support.ranks import on_ranks
 from tests.torch.test_verify import FlipOnce
@@ -19,8 +21,22 @@ USUAL = {"steps": 4, "rate": 0.01, "seed": 0, "scale": 1, "decays": False, "toke
 FLIPS = {"sum": ("allreduce_", "train"), "update": ("add_", "update")}
 
 
+class Progress:
+    """It has an optimizer and a `total_steps`, as a scheduler may. But that is a counter."""
+
+    def __init__(self, optimizer):
+        self.optimizer, self.total_steps, self.tokens = optimizer, 0, 0
+
+    def state_dict(self):
+        return {"total_steps": self.total_steps, "tokens": self.tokens}
+
+    def load_state_dict(self, state):
+        vars(self).update(state)
+
+
 def script(rank, coordinator, root, given, fault, target):
     sys.argv[1:] = [f"--{name}={value}" for name, value in given.items()]
+    os.environ["REPLAYAUDIT_RESUME"] = "verify-only" if target else "recommended"
     sys.modules["__main__"].__file__ = str(root / "train.py")
     join(rank, coordinator, root, "v" if target else "h")
     torch.manual_seed(given["seed"])
@@ -41,12 +57,15 @@ def script(rank, coordinator, root, given, fault, target):
 
     options = {"checkpoint_every": 2, "reruns": False, "screen": "light", "inner_mode": flip}
     options |= {"resume": given.get("resume", "recommended")}
+    progress, done = Progress(optimizer), None
+    options["extra"] = {"progress": progress} if given.get("counts") else {}
     try:
         with Chip() as chip:
             audit = Audit(model, optimizer, run="r", folder=root / "run", verify=target, **options)
             for done in audit.steps(given["steps"]):
                 rows = torch.randn(8, 8) * given["scale"]
-                with chip.wrong("mean", "mean" in fault and (rank, done) == (1, 2)):
+                is_due = (rank, done) == (1, 0 if fault == "first mean" else 2)
+                with chip.wrong("mean", "mean" in fault and is_due):
                     mean = rows.mean(0)
                 dist.all_reduce(mean)
                 audit.gradient(gradient)(rows - mean, done + 1)
@@ -54,8 +73,10 @@ def script(rank, coordinator, root, given, fault, target):
                 optimizer.param_groups[0]["lr"] = given["rate"] * share
                 optimizer.step()
                 optimizer.zero_grad()
+                progress.total_steps += 1
+                progress.tokens += len(rows) + ((fault, done) == ("count", 2))
     except (SetupError, StoppedError) as stop:
-        return str(stop)
+        return str(stop) + " (before any step)" * (done is None)
     except SystemExit:
         return "proved"
     return "finished"
@@ -85,7 +106,8 @@ def run(tmp_path):
 def test_arguments_that_matter_get_a_refusal_and_others_a_proof(run):
     run.train(decays=True)
     assert "the run had steps=4" in run.verify(decays=True, steps=8)
-    assert "the run had lr=0.01" in run.verify(decays=True, rate=0.02)
+    refusal = run.verify(decays=True, rate=0.02)
+    assert "the run had lr=0.01" in refusal and "before any step" in refusal
     assert "other arguments, as for --seed" in run.verify(decays=True, seed=1)
     assert "other arguments, as for --scale" in run.verify(decays=True, scale=2)
     assert not run.is_withdrawn()
@@ -97,6 +119,41 @@ def test_arguments_that_matter_get_a_refusal_and_others_a_proof(run):
 def test_arguments_that_do_not_matter_excuse_no_fault(run, fault):
     run.train(fault)
     assert "from step 3 are withdrawn" in run.verify(steps=8, token="another")
+
+
+def test_a_counter_with_the_name_of_a_setting_excuses_no_fault(run):
+    run.train("count", counts=True)
+    assert run.verify(name="attempt-1-step-2", counts=True) == "proved"
+    assert "from step 3 are withdrawn" in run.verify(counts=True)
+
+
+def test_an_argument_that_only_looks_like_the_order_to_resume_excuses_no_fault(run):
+    run.train("first mean", data="recommended-mix")
+    assert "from step 1 are withdrawn" in run.verify(data="recommended-mix")
+
+
+@pytest.mark.parametrize(
+    ("resume", "runs", "verifiers", "differ"),
+    [
+        ("out/4", "--resume out/4", "--resume verify-only", False),
+        ("out/4", "--resume=out/4 --teacher out/4", "--resume=verify-only --teacher out/4", False),
+        ("out/4", "--resume=out/4", "--resume=", False),
+        ("out/4", "--tokenizer out/4/words", "--tokenizer out/4/words", False),
+        ("", "--seed 1", "--resume verify-only --seed 1", False),
+        ("", "--seed 1", "--seed 1 --resume=verify-only", False),
+        ("", "--seed 1", "--resume verify-only --seed 2", True),
+        ("", "--seed 1", "--seed 1 --fast --resume=verify-only", True),
+    ],
+)
+def test_a_command_line_may_pass_on_the_order_to_resume(
+    monkeypatch, resume, runs, verifiers, differ
+):
+    def started(line, order):
+        monkeypatch.setattr(sys, "argv", ["train.py", *line.split()])
+        monkeypatch.setenv("REPLAYAUDIT_RESUME", order)
+        return Arguments.of(Plan(), [])
+
+    assert bool(started(runs, resume).other_words(started(verifiers, ""))) == differ
 
 
 def test_a_verifier_whose_own_update_is_wrong_withdraws_nothing(run):

@@ -168,12 +168,17 @@ class Stepper:
         self._watching = contextlib.ExitStack()
         self._has_updated, self._sampled_bytes, self._key = False, 0, world.folder.key()
         self._told_of_wavering = False
+        self._plan = arguments.Plan()
 
     def note_plan(self, plan: arguments.Plan) -> None:
-        """Is called before the first step."""
-        self.step_log.arguments = arguments.Arguments.of(plan, self._state.optimizers)
+        """All ranks call it, before the first step."""
+        self._plan = plan
+        self.step_log.arguments = self._arguments_now()
         if self._verifier:
-            self._verifier.note_plan(plan, self.step_log.arguments)
+            self._verifier.note_plan(plan, self._arguments_now)
+
+    def _arguments_now(self) -> arguments.Arguments:
+        return arguments.Arguments.of(self._plan, self._state.optimizers)
 
     def begin_loop(self, resumed: bool) -> None:
         """Deals with what the script has done to the state since the first tally."""
@@ -670,6 +675,7 @@ class Stepper:
         self._coverages.enter_in_lineage()
         if self._runner.forward_only:  # A proof must hear of it, even if nothing is screened.
             mark_racy(world.lineage.screening)
+        step_log.arguments.forget_changed(self._arguments_now())
         saved = True
         with self.held.reading():
             if not self.rescue:

@@ -1,15 +1,16 @@
 """What a start of the job was told, and no chip can change: its arguments, length and schedule.
 
-The step logs keep them. A verifier often has other arguments that do not matter, as to turn off
-its loggers, so a mismatch alone is no reason to refuse. But a difference that the mismatch would
-cause is no sign of a fault. Such a proof is refused, and withdraws nothing.
+The step logs keep them, and a verifier compares them before its first step. It refuses a mismatch
+that is known to matter. Others often do not, as one that turns off its loggers, so it goes on. But
+a difference that such a mismatch would cause is no sign of a fault, and is refused too.
 """
 
 import os
 import sys
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import pairwise
 from typing import Any
 
 from torch.optim import Optimizer
@@ -20,11 +21,12 @@ from replayaudit.digest import draw
 VERIFY_ONLY = "verify-only"
 #: What an optimizer's group may have that a schedule sets.
 _RATES = "lr", "weight_decay", "betas", "momentum", "eps"
-#: The settings of the stock schedulers of PyTorch and DeepSpeed. None changes as a job goes on.
+#: The settings of the stock schedulers of PyTorch and DeepSpeed, and their modules.
 _SCHEDULES = (
     *("T_max", "T_0", "total_steps", "total_iters", "step_size", "gamma", "eta_min", "_milestones"),
     *("total_num_steps", "warmup_num_steps", "warmup_max_lr"),
 )
+_STOCK = "torch.optim.lr_scheduler", "deepspeed.runtime.lr_schedules"
 #: What Transformers' schedules derive from a job's length.
 _TOTAL, _WARM_UP = "num_training_steps", "num_warmup_steps"
 
@@ -68,6 +70,28 @@ class Arguments:
         words = list(map(_hashed, _words()))
         return cls(words, _plain(plan.length), schedule, _plain(plan.options))
 
+    def forget_changed(self, now: "Arguments") -> None:
+        """What changes as the job goes on is no setting, whatever its name. A chip may spoil it."""
+        current = now.options | now.schedule
+        self.keep({n for n, was in (self.options | self.schedule).items() if current.get(n) == was})
+
+    def keep(self, names: Container[str]) -> None:
+        """Forgets all other settings."""
+        self.options, self.schedule = (
+            {name: value for name, value in each.items() if name in names}
+            for each in (self.options, self.schedule)
+        )
+
+    def sure_mismatch(self, mine: "Arguments", plan: Plan, is_new: bool) -> str:
+        """Lists those of `other_settings` that are known to matter.
+
+        An optimizer's own count only if it `is_new`, since a checkpoint replaces them.
+        """
+        stock = (each for each in _schedulers(plan.schedulers) if type(each).__module__ in _STOCK)
+        names = [name for each in stock for name in _some(vars(each), _SCHEDULES)]
+        theirs = self.options | _some(self.schedule, [*names, *_RATES * is_new])
+        return others(theirs, mine.options | _some(mine.schedule, [*names, *_RATES * is_new]))
+
     def follow_total(self, plan: Plan, run: "Arguments") -> None:
         """Gives a verifier's stock schedules the total of steps that the run had."""
         own = [each for each in _keywords(plan) if _TOTAL in each and _WARM_UP in each]
@@ -83,9 +107,11 @@ class Arguments:
 
     def other_words(self, mine: "Arguments") -> str:
         """Describes this start's command line, if it is not that of this process, or gives ""."""
-        if self.words is None or self.words == mine.words:
+        own = _words_without_the_order()
+        lines = mine.words or [], list(map(_hashed, own))
+        if self.words is None or any(_are_alike(self.words, each) for each in lines):
             return ""
-        more = [each.partition("=")[0] for each in _words() if _hashed(each) not in self.words]
+        more = [each.partition("=")[0] for each in own if _hashed(each) not in self.words]
         flags = " ".join(each for each in more if each.startswith("--"))
         return "other arguments" + f", as for {flags}" * bool(flags)
 
@@ -133,10 +159,24 @@ def _plain(values: Mapping[str, Any]) -> dict[str, Any]:
 
 
 def _words() -> list[str]:
-    """A command may pass on the checkpoint to resume from, which a verifier never has."""
-    resume = os.environ.get("REPLAYAUDIT_RESUME") or VERIFY_ONLY
-    return [each.replace(resume, "") for each in map(str, sys.argv[1:])]
+    return list(map(str, sys.argv[1:]))
+
+
+def _words_without_the_order() -> list[str]:
+    """A verifier's, without the option that its command adds only if REPLAYAUDIT_RESUME is set."""
+    return [
+        word
+        for word, after in pairwise([*_words(), ""])
+        if VERIFY_ONLY not in word and not (after == VERIFY_ONLY and word.startswith("-"))
+    ]
 
 
 def _hashed(word: str) -> str:
-    return f"{draw(os.fsencode(word)) % 2**16:04x}"
+    """A word that may pass on REPLAYAUDIT_RESUME gets two hashes: with that value, and without."""
+    bare = word.replace(os.environ.get("REPLAYAUDIT_RESUME") or VERIFY_ONLY, "")
+    return " ".join(f"{draw(os.fsencode(each)) % 2**16:04x}" for each in sorted({word, bare}))
+
+
+def _are_alike(theirs: list[str], mine: list[str]) -> bool:
+    shared = (set(a.split()) & set(b.split()) for a, b in zip(theirs, mine, strict=True))
+    return len(theirs) == len(mine) and all(shared)

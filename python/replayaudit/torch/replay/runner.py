@@ -493,7 +493,7 @@ def _weights_that_autograd_sees(state: State) -> dict[str, tuple[Tensor, Callabl
             each,
             partial(internals.gathered, sharded[id(each)])
             if id(each) in sharded
-            else partial(lambda w: w, each),
+            else partial(getattr, each, "ds_whole", each),  # A shard of ZeRO 3's has that.
         )
         for name, each in state.parameters.items()
     }

@@ -5,6 +5,7 @@ files are in the run's folder, as trails/CHECKPOINT/RANK.json. verify.py reads t
 """
 
 import base64
+import contextlib
 import logging
 import shlex
 from collections.abc import Container, Iterator
@@ -34,6 +35,10 @@ MAX_LINKS = 100_000
 _TRIES = 3
 
 log = logging.getLogger("replayaudit")
+
+
+class _LostError(ValueError):
+    """A step log is missing or damaged."""
 
 
 @dataclass(frozen=True)
@@ -87,6 +92,8 @@ class StepLog:
     earlier_phases: list[int] = field(default_factory=lambda: [0, 0])
     #: Its start's `Framework.lost_position`, if the log says.
     lost_position: bool | None = None
+    #: Whether it stands in for one that is lost. Its entries then have only their attempts.
+    is_lost: bool = False
     #: The earlier logs that could not be written yet. Every later proof needs them.
     unwritten: dict[Path, bytes] = field(default_factory=dict)
 
@@ -135,10 +142,10 @@ class StepLog:
                 folder / "trails" / name, f"{rank}.json"
             )
         except ValueError as error:
-            cause, state = error.__cause__, "is missing or damaged"
+            cause, which = error.__cause__, f"rank {rank}'s step log for {name}"
             if isinstance(cause, OSError) and not isinstance(cause, FileNotFoundError):
-                state = f"cannot be read: {cause}"
-            raise ValueError(f"rank {rank}'s step log for {name} {state}") from None
+                raise ValueError(f"{which} cannot be read: {cause}") from None
+            raise _LostError(f"{which} is missing or damaged") from None
         if any("claim" not in each for each in kept["entries"]):
             raise ValueError(
                 f"the step log for {name} is of an older version; verify with that one"
@@ -158,14 +165,34 @@ class StepLog:
         return cls(*start, chip, setup, entries, lineage, small_state, serials, found, **newer)
 
 
+def _read_or_stand_in(folder: Path, name: str, rank: int) -> StepLog:
+    """If it is lost, a peer's tells its steps, and its own others of that attempt tell its chip."""
+
+    def first_of(pattern: str) -> StepLog | None:
+        for each in sorted(folder.glob(f"trails/{pattern}.json")):
+            with contextlib.suppress(ValueError):
+                return StepLog.read(folder, each.parent.name, int(each.stem))
+        return None
+
+    try:
+        return StepLog.read(folder, name, rank)
+    except _LostError:
+        own, peer = first_of(f"{name.rpartition('-')[0]}-*/{rank}"), first_of(f"{name}/*")
+        if not (own and peer):
+            raise
+    own.previous, own.began, own.lineage = peer.previous, peer.began, peer.lineage
+    entries = [Entry(0, "", None, each.attempt) for each in peer.entries]
+    return replace(own, entries=entries, small_state=0, is_lost=True)
+
+
 def unproved(
     folder: Path, name: str, rank: int, proved: Container[str]
 ) -> Iterator[tuple[str, StepLog]]:
     """Yields each checkpoint and its log, from `name` back to just after the last `proved` one."""
-    for _ in range(MAX_LINKS):
+    for link in range(MAX_LINKS):
         if not name or name in proved or name != original_of(name):
             return
-        step_log = StepLog.read(folder, name, rank)
+        step_log = (_read_or_stand_in if link else StepLog.read)(folder, name, rank)
         if not (step_log.previous or step_log.entries):
             return
         yield name, step_log

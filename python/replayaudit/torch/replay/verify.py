@@ -62,6 +62,8 @@ class Proof:
         except (ValueError, OSError) as error:
             problem = str(error)
         preflight.refuse(world, problem)
+        lost = any(each.is_lost for each in self.step_logs)
+        self._has_lost_logs = bool(world.side_channel.all_reduce(b"y" * lost, max))
         first = self.step_logs[0]
         copy = origins.get(first.previous) or folder.starts.get(first.previous)
         #: Whether it begins in another run's copy, and the run took its first step from there with
@@ -90,10 +92,37 @@ class Proof:
         self.lacks = ""
         #: Whether the run itself went on from such a save, and so lacked the same.
         self.run_began_alike = False
-        #: The verifier's own.
-        self.arguments = Arguments()
+        #: The verifier's own as it started, and what reads them again.
+        self._arguments = Arguments()
+        self._arguments_now: Callable[[], Arguments] = Arguments
         #: Whether its own checks have failed in the newest step.
         self.verifier_erred = False
+
+    @property
+    def arguments(self) -> Arguments:
+        """The verifier's own, without those that have changed since it started."""
+        self._arguments.forget_changed(self._arguments_now())
+        return self._arguments
+
+    def compare_arguments(self, world: World, plan: Plan, read: Callable[[], Arguments]) -> None:
+        """Refuses a mismatch that is known to matter, before any step. All ranks call it."""
+        self._arguments, self._arguments_now = (mine := read()), read
+        starts = [each.arguments for each in self.step_logs if each.entries]
+        for each in starts:
+            if each.words is not None:  # What it lacks, the run has changed by itself.
+                mine.keep(each.options | each.schedule)
+        has_loaded = self.first_step or (self.step_logs[0].previous and self.begins_at_a_restart)
+        found = (e.sure_mismatch(mine, plan, not (n or has_loaded)) for n, e in enumerate(starts))
+        run_had = next(filter(None, found), "")
+        preflight.refuse(
+            world, f"the run had {run_had}. {self._way_past_arguments()}", when=run_had
+        )
+        own, runs = (e.length.get("max_steps", 0) for e in (mine, self.step_logs[-1].arguments))
+        too_short = self.with_advice(f"the script would end at step {own}")
+        preflight.refuse(world, too_short, when=0 < own < min(runs, self.lineage.step))
+
+    def follow_total(self, plan: Plan, step: int) -> None:
+        self._arguments.follow_total(plan, self.at(step)[0].arguments)
 
     def dissent(
         self,
@@ -120,14 +149,13 @@ class Proof:
         # One rank may hold a part of a framework's checkpoint for all.
         is_shared = of_checkpoint and FRAMEWORK in self.step_logs[-1].setup
         hosts, theirs = len({chip.host for chip in details.suspects}), self.at(step)[0].arguments
-        if is_shared or hosts > 1:
+        if is_shared or hosts > 1 or (not hosts and self._has_lost_logs):
             self._ask_for_another_start(step, draw(details.result, step))
         if is_shared or hosts != 1:
-            way_on = self._way_on(lambda each: each.arguments, "arguments")
             other = (
                 f"{reason.partition(':')[0]}. But the run had {run_had}, so nothing is withdrawn"
             )
-            preflight.refuse(world, f"{other}. {way_on}", when=run_had)
+            preflight.refuse(world, f"{other}. {self._way_past_arguments()}", when=run_had)
         if self.folder.passed_over:
             preflight.refuse(
                 world, f"{reason}. But a proof covers that step", when=step <= self.proved
@@ -248,6 +276,14 @@ class Proof:
         length = others(self.step_logs[-1].arguments.length, self.arguments.length)
         return f"{reason}; give it the run's arguments" + f": the run had {length}" * bool(length)
 
+    def _way_past_arguments(self) -> str:
+        def had(step_log: StepLog) -> object:
+            theirs = step_log.arguments
+            return theirs.other_words(mine), theirs.length, theirs.other_settings(mine)
+
+        mine = self.arguments
+        return self._way_on(had, "arguments")
+
     def _way_on(self, had: Callable[[StepLog], object], what: str) -> str:
         """Says what to verify first, if the run has not `had` the same all the way."""
         logs = [each for each in self.step_logs if each.entries] or self.step_logs
@@ -287,8 +323,10 @@ class Proof:
             return f"{self.target} is tainted; verify an earlier checkpoint"
         if RACY in self.step_logs[-1].lineage.screening.unseen:
             return NO_PROOF
-        if world.rank == 0 and len(self.step_logs[-1].serials) != world.group.size:
-            return "start as many ranks as the original job had"
+        sizes = (len(each.serials) for each in self.step_logs if world.rank == 0)
+        if other := next((each for each in sizes if each != world.group.size), None):
+            way_on = self._way_on(lambda each: len(each.serials), "number of ranks")
+            return f"start as many ranks as the original job had, which is {other}. {way_on}"
         if world.roster.host_count == 1:
             return "the service takes no proof from a single host; use several"
         for step_log in self.step_logs:
@@ -336,14 +374,17 @@ class Verifier:
         self._signs: dict[str, bool] = {}
         #: The first step of the first checkpoint on the way whose small state was not reproduced.
         self._suspect_since = 0
+        #: The first step since the last one that matched on all ranks, if some rank's log is lost.
+        self._blind_since = 0
         self._other_batch = False
         self._named = world.named.union(proof.lineage.convicted)
         self._plan = Plan()
         #: Whether its checks have failed in a step that matched, and so say nothing of a result.
         self._cries_wolf = False
 
-    def note_plan(self, plan: Plan, arguments: Arguments) -> None:
-        self._plan, self._proof.arguments = plan, arguments
+    def note_plan(self, plan: Plan, read_arguments: Callable[[], Arguments]) -> None:
+        self._plan = plan
+        self._proof.compare_arguments(self._world, plan, read_arguments)
 
     def recomputation(self) -> Recomputation:
         """What the original run had learned by this step, so that the same kernels run."""
@@ -365,7 +406,7 @@ class Verifier:
 
     def check(self, gradient: Gradient, run: Run) -> None:
         (step_log, entry), own = self._proof.at(gradient.step), run.about_me.portable()
-        self._proof.arguments.follow_total(self._plan, step_log.arguments)
+        self._proof.follow_total(self._plan, gradient.step)
         self._wrong_sum, self._rotted = exchange_failed(run.sums), bool(run.sums["changed"])
         logged = replace(own, values=entry.values())
         # The first step after a start may have other entries, such as those that fill a cache.
@@ -395,13 +436,14 @@ class Verifier:
         """
         world, proof, step = self._world, self._proof, self._world.step
         step_log, entry = proof.at(step)
-        signs = self._signs | {"state": reached != entry.reached}
+        signs = self._signs | {"state": reached != entry.reached and not step_log.is_lost}
         other_plan = plans.difference(found, step_log.plans, "the original run")
         sums = world.tally.take(
             **signs,
             value=self._other_value,
             data=self._other_batch,
             plan=bool(other_plan),
+            lost=step_log.is_lost,
             rates=entry.rates not in (0, rates),
         )
         if sums["plan"]:
@@ -410,6 +452,8 @@ class Verifier:
         erred = self._wrong_sum or any(each != "disputes" for each in alarms)
         erred = (self._rotted or (erred and not sums["value"])) and not self._cries_wolf
         proof.verifier_erred, self._cries_wolf = erred, self._cries_wolf or erred
+        blind_since = self._blind_since or (step if sums["lost"] else 0)
+        self._blind_since = blind_since if sums["lost"] else 0
         if sums["state"] or sums["value"]:
             preflight.refuse(world, _ERRED.format(step), when=erred)
             preflight.refuse(world, plans.slight_difference(found, step_log.plans))
@@ -421,7 +465,9 @@ class Verifier:
             if step > proof.first_step + 1 and entry.attempt != proof.at(step - 1)[1].attempt:
                 why += ". The job restarted here; first verify the checkpoint that it resumed from"
             suspect = next(mine for name, mine in signs.items() if sums[name])
-            since, result = self._suspect_since or step, draw(reached, self._claim)
+            suspect &= not blind_since  # The rank without a log may have caused it.
+            since = min(self._suspect_since or step, blind_since or step)
+            result = draw(reached, self._claim)
             run_had = proof.cause_in_arguments(step, bool(sums["rates"]), bool(sums["value"]))
             proof.dissent(world, f"{reason}: {why}", since, step, suspect, result, run_had=run_had)
         if proof.run_began_alike and not sums["data"]:
