@@ -94,7 +94,7 @@ A reading of that commit's documents, tests and journal listed 115 bugs, limits 
 | 88 | After a power cut, the ledger waits for every node | no fix: a slow node and a lost one look the same | - | - |
 | 89 | A Megatron script killed just after its first save is refused | mended: it begins again, as without the audit, and the save is kept | `test_a_job_restarts_though_its_script_has_no_record_of_a_save` | [entry](bug-megatron-killed-after-its-first-save.md) |
 | 90 | A Lightning run with an object as a hyperparameter's key cannot be proved | mended: such a mapping is compared by its contents | `test_a_run_with_an_object_as_a_key_is_proved` | [entry](bug-an-object-as-a-key-cannot-be-proved.md) |
-| 91 | After an edit of the script, verify refuses both versions with no way on | message mended; a lost step log, other ranks and EOVERFLOW were not attempted | `test_after_an_edit_of_the_script_it_says_what_to_verify_first` | [entry](bug-an-extended-run-is-withdrawn.md) |
+| 91 | After an edit of the script, verify refuses both versions with no way on | mended: that message, one rank's lost step log, a change of ranks, and EOVERFLOW beneath a folder; the loss of every rank's log was not attempted | `test_after_an_edit_of_the_script_it_says_what_to_verify_first`, test_proofs_across_gaps.py, `TestAVerifierWithoutRootWritesBeneathAnotherGroupsFolder` | [entry](bug-an-extended-run-is-withdrawn.md), [entry](bug-a-lost-step-log-ends-all-proofs.md), [entry](bug-a-change-of-ranks-withdraws-a-run.md), [entry](bug-a-verifier-cannot-write-beneath-another-groups-folder.md) |
 | 92 | A wait for an earlier message costs samples | feature | `test_a_wait_for_something_else_than_the_batch_costs_no_repair` | - |
 | 93 | Some healthy configurations are refused | feature | - | - |
 | 94 | Inductor's sine reads past its input | no fix here: that kernel's bits do depend on other memory. It names nobody | `test_a_kernel_that_reads_past_its_input_names_nobody` | - |

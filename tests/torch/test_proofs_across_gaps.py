@@ -34,11 +34,15 @@ def test_a_lost_step_log_ends_a_proof_if_no_other_says_which_chip_it_was(tmp_pat
 
 def test_a_run_that_came_back_on_fewer_ranks_is_proved_in_two_parts(tmp_path, service):
     job = Job(tmp_path, service, edited(EXAMPLES / "trainer.py", tmp_path, EDITS))
-    assert train(job, given := {"max_steps": 2, "save_steps": 1}) == ""
+    given = {"max_steps": 5, "save_steps": 1, "save_total_limit": 1}
+    given["lr_scheduler_type"] = "constant"
+    assert train(job, given | {"max_steps": 1}) == ""
     job.ranks = 2
-    assert train(job, given, REPLAYAUDIT_RESUME=str(tmp_path / "out/checkpoint-1")) == ""
-    assert "which is 3. First verify the checkpoint of step 1" in prove(job, given, 2)
+    for steps in 3, 5:  # The later start knows which checkpoints it may prune.
+        assert train(job, given | {"max_steps": steps}, REPLAYAUDIT_RESUME="recommended") == ""
+    assert not (tmp_path / "out/checkpoint-2").exists()
+    assert "which is 3. First verify the checkpoint of step 1" in prove(job, given, 5)
     job.ranks = 3
     assert prove(job, given, 1) == "clean"
     job.ranks = 2
-    assert prove(job, given, 2) == "clean"
+    assert prove(job, given, 5) == "clean"

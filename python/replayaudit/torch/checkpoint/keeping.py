@@ -274,12 +274,13 @@ class Keeper:
         return aside
 
     def _ends_another_schedule(self, saved: Lineage) -> bool:
-        """Whether the run's settings changed here. Later proofs may need this one's clean copy."""
+        """Whether the run's settings or ranks changed here. Later proofs may need its copy."""
         world = self._world
         if _point(saved) not in map(_point, world.lineage.ancestors):
             return False
         name = world.folder.checkpoint_path(*_point(saved)).name
-        had = StepLog.read(world.folder.path, name, 0).arguments.other_settings(self.arguments)
+        then = StepLog.read(world.folder.path, name, 0)
+        had = then.arguments.other_settings(self.arguments) or len(then.serials) != world.group.size
         return bool(had) and name not in finished_copies(world.folder.path)
 
     def _was_moved_from_its_verifier(self, path: Path, saved: Lineage) -> bool:
