@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -56,4 +57,24 @@ func TestTheDoctorFindsAStandingAgentThatIsDeadOrAnotherServices(t *testing.T) {
 	expect(t, doctor, exitFinding, "is not running")
 	expect(t, "agent --exit-when-idle 1ms --spool "+spool+c.service, 0) // A job's own agent is meant to end.
 	expect(t, doctor, 0)
+}
+
+func TestASecondNodesKeyIsNotReplacedBeforeTheFirstHasItsNewOne(t *testing.T) {
+	t.Parallel()
+	c := startSecureCluster(t, 3)
+	leader := c.leader(0)
+	first, second := (leader+1)%3, (leader+2)%3
+	replace := func(node int) (args, key string) {
+		key = c.reissue(fmt.Sprint("node-n", node))
+		return fmt.Sprintf("revoke node-n%d --note new --timeout 1m --keep %s%s", node, key, c.as("operator-ana")), key
+	}
+	replaceFirst, key := replace(first)
+	replaceSecond, _ := replace(second)
+	await(t, replaceFirst, "is revoked")
+	expect(t, replaceSecond, exitUsage, "no majority", fmt.Sprint("n", first))
+
+	kill(c.nodes[first])
+	c.args[first] = append(c.args[first], "--credential="+key)
+	c.start(first)
+	await(t, replaceSecond, "is revoked")
 }

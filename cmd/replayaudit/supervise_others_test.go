@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/replayaudit/replayaudit/internal/fixture"
 	"github.com/replayaudit/replayaudit/internal/pb"
@@ -99,13 +100,50 @@ func TestASpareThatARepairedHostDisplacesIsNoRemoval(t *testing.T) {
 	s.await("starts", "spare\nh2\n")
 }
 
-func TestKnownBugASupervisorStartsOverDirectlyBelowABareMountPoint(t *testing.T) {
+func TestASupervisorDoesNotStartOverDirectlyBelowABareMountPoint(t *testing.T) {
 	t.Parallel()
 	c, mount := startCluster(t, 1), filepath.Join(t.TempDir(), "mount")
 	folder := filepath.Join(mount, "run")
 	c.jobs["run"] = fixture.NewJob(t, "run", folder)
 	c.certify("run", 10, pb.Grade_clean)
 	fixture.Must(t, errors.Join(os.Rename(mount, mount+"-away"), os.Mkdir(mount, 0o777)))
-	said, _ := command(strings.Fields("supervise run --hosts h0 --need 1 --settle 0s --folder " + folder + c.service + " -- echo started")...).Output()
-	fixture.StillOpen(t, len(said) > 0)
+	supervise := func(flag string) string {
+		return "supervise run --hosts h0 --need 1 --settle 0s --grace 0s" + flag + c.service + " -- echo started"
+	}
+	for _, then := range []func() error{
+		func() error { return nil },
+		func() error { return os.Mkdir(filepath.Join(mount, "logs"), 0o777) },
+		func() error { // It had them long before.
+			return errors.Join(os.Chtimes(filepath.Join(mount, "logs"), time.Time{}, time.Unix(1e9, 0)), os.Chtimes(mount, time.Time{}, time.Unix(1e9, 0)))
+		},
+	} {
+		fixture.Must(t, then())
+		expect(t, supervise(" --folder "+folder), exitFinding, "Mount its storage")
+		expect(t, supervise(""), exitFinding, "resume="+folder) // The job's hosts may see it.
+	}
+	anew := command(strings.Fields(supervise(" --folder " + folder))...)
+	anew.Env = append(anew.Env, "REPLAYAUDIT_RESUME=from-scratch")
+	if said, _ := anew.Output(); string(said) != "started\n" {
+		t.Errorf("told to begin anew, the job says %q", said)
+	}
+}
+
+func TestASupervisorLeavesOutAHostThatOnlyTheRunsFolderConvicts(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.certify("run", 10, pb.Grade_clean)
+	folder := c.job("run").Membership.Folder
+	fixture.Must(t, errors.Join(os.Mkdir(folder+"/launches", 0o777), os.WriteFile(folder+"/launches/refused", []byte(`{"GPU-1": "h0"}`), 0o666),
+		os.WriteFile(folder+"/convicted", append(make([]byte, 16), "GPU-0\x00GPU-1"...), 0o666)))
+	startsOn := func(hosts, first string) {
+		t.Helper()
+		args := "supervise run --need 1 --settle 0s --grace 0s --hosts " + hosts + c.service + " -- printenv REPLAYAUDIT_HOSTS"
+		if said := expect(t, args, 0); said != first+"\n" {
+			t.Errorf("of %s, the job got %q", hosts, said)
+		}
+	}
+	startsOn("h0,spare", "spare")
+	startsOn("h0", "h0")
+	fixture.Must(t, os.Remove(folder+"/convicted"))
+	startsOn("h0,spare", "h0")
 }

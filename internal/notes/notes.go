@@ -130,7 +130,7 @@ func (r *reader) changedService() bool {
 // LeftOwnService reports whether a run's newest start had a shared service.
 func LeftOwnService(folder string) (bool, error) {
 	newest, _, err := ReadNewestLaunch(folder)
-	r := &reader{folder, err}
+	r := &reader{folder: folder, err: err}
 	left := r.exists("attempts", fmt.Sprint(newest, ".shared"))
 	return left, r.err
 }

@@ -21,13 +21,25 @@ func IsAbsent(err error) bool {
 type reader struct {
 	folder string
 	err    error
+	opened map[string]bool
 }
 
+// path also opens the folders on the way, once each. Until then NFS may go on saying that a new note is absent.
 func (r *reader) path(names []string) string {
-	if r.folder == "" {
+	path := r.folder
+	if path == "" {
 		return ""
+	} else if r.opened == nil {
+		r.opened = map[string]bool{}
 	}
-	return filepath.Join(r.folder, filepath.Join(names...))
+	for _, name := range names {
+		if !r.opened[path] {
+			folder, _ := os.OpenFile(path, os.O_RDONLY|syscall.O_DIRECTORY, 0) // The read that follows says what is wrong.
+			folder.Close()
+		}
+		r.opened[path], path = true, filepath.Join(path, name)
+	}
+	return path
 }
 
 func (r *reader) found(err error) bool {

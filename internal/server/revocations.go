@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
@@ -92,7 +91,7 @@ func (s *server) Revoke(ctx context.Context, request *api.RevokeRequest) (*api.R
 		return nil, unavailable("a revocation cannot be recorded now: %s", s.problem())
 	}
 	if refused > 0 && len(silent) > 0 && len(nodes)-refused-len(silent) <= len(nodes)/2 {
-		return nil, invalid(fmt.Errorf("that would leave no majority, with no answer from %s; first bring that back, or use 'replayaudit ledger remove'", strings.Join(silent, ", ")))
+		return nil, invalid(fmt.Errorf("that would leave no majority, with %s down or not ready; first bring that back, or use 'replayaudit ledger remove'", strings.Join(silent, ", ")))
 	}
 	after := s.revocations.end()
 	entry := &api.Revocation{Holder: request.Holder, Keep: request.Keep, Note: request.Note, Operator: caller.Name, Time: timestamppb.Now()}
@@ -138,7 +137,7 @@ var KeyKeeper = ledger.KeyKeeper{Stream: revocationsStream, Amend: func(entries 
 	return Keeping(append(newer, named...), "the ledger", "kept at an override or a restore")
 }}
 
-// nodesRefused counts the nodes whose credential a revocation would refuse, and names those that do not answer.
+// nodesRefused counts the nodes whose credential a revocation would refuse, and names the others that are not ready.
 // Nodes may share one, and its name need not be theirs.
 func (s *server) nodesRefused(ctx context.Context, nodes []ledger.Peer, holder credential.Identity, keep string) (int, []string) {
 	if s.Credential == nil || holder.Role != credential.Node {
@@ -148,19 +147,21 @@ func (s *server) nodesRefused(ctx context.Context, nodes []ledger.Peer, holder c
 	defer cancel()
 	var refused atomic.Int32
 	silent := awaitNodes(ctx, nodes, func(node ledger.Peer) (bool, error) {
-		identity, fingerprint := s.Credential.Identity, s.Credential.Fingerprint()
+		identity, fingerprint, ready := s.Credential.Identity, s.Credential.Fingerprint(), true
 		if node.Name != s.ledger.Status().Name {
-			conn, err := (&tls.Dialer{Config: s.Credential.Client()}).DialContext(ctx, "tcp", node.Addr)
+			response, err := getFromAnyNode(ctx, s.Credential, s.ledger.PeerURL(node)+"/readyz")
 			if err != nil {
 				return false, err
 			}
-			defer conn.Close()
-			identity, fingerprint = credential.OtherEnd(conn.(*tls.Conn).ConnectionState())
+			defer response.Body.Close()
+			identity, fingerprint = credential.OtherEnd(*response.TLS)
+			ready = response.StatusCode == http.StatusOK
 		}
 		if identity == holder && fingerprint != keep {
 			refused.Add(1)
+			return true, nil
 		}
-		return true, nil
+		return ready, nil
 	})
 	return int(refused.Load()), silent
 }

@@ -55,20 +55,16 @@ func ShareRevocations(ctx context.Context, l *ledger.Ledger, c *credential.Crede
 
 // listAt returns one node's list, or nil. If own came from the ledger, that node may be the one that lags, so it must be up to date.
 func listAt(ctx context.Context, c *credential.Credential, node string, own credential.List) map[string]string {
-	// Unlike the ledger's client, this one talks to a node whose key is refused. It tells that nothing.
-	asker := &http.Client{Transport: &http.Transport{TLSClientConfig: c.Client(), DisableKeepAlives: true}, Timeout: ledgerTimeout}
+	ctx, cancel := context.WithTimeout(ctx, 2*ledgerTimeout)
+	defer cancel()
 	get := func(path string) []byte {
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, node+path, nil)
-		if err != nil {
-			return nil
-		}
-		response, err := asker.Do(request)
+		response, err := getFromAnyNode(ctx, c, node+path)
 		if err != nil {
 			return nil
 		}
 		defer response.Body.Close()
 		body, err := io.ReadAll(io.LimitReader(response.Body, api.MaxMessageBytes))
-		if err != nil || response.StatusCode != http.StatusOK || response.TLS == nil {
+		if err != nil || response.StatusCode != http.StatusOK {
 			return nil
 		}
 		holder, _ := credential.OtherEnd(*response.TLS)
@@ -84,6 +80,15 @@ func listAt(ctx context.Context, c *credential.Credential, node string, own cred
 		return map[string]string{}
 	}
 	return list
+}
+
+// getFromAnyNode, unlike the ledger's client, also asks a node whose key is refused. url must be https.
+func getFromAnyNode(ctx context.Context, c *credential.Credential, url string) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	return (&http.Transport{TLSClientConfig: c.Client(), DisableKeepAlives: true, TLSHandshakeTimeout: ledgerTimeout}).RoundTrip(request)
 }
 
 func keepsANodeKey(list credential.List) bool {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/identity"
+	"github.com/replayaudit/replayaudit/internal/notes"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -193,7 +195,8 @@ func (c Config) goodHosts(ctx context.Context) (good []string, err error) {
 	if err != nil {
 		return nil, err
 	}
-	var suspected []string
+	var suspected, refused []string
+	unlisted := slices.Collect(maps.Values(notes.Refused(c.folderOf(status))))
 	suspects := map[string]*pb.Work{}
 	for _, host := range c.Hosts {
 		record, err := ask(ctx, c, apiconnect.AuditClient.Machine, &api.MachineRequest{Machine: host, HostOnly: true})
@@ -207,13 +210,17 @@ func (c Config) goodHosts(ctx context.Context) (good []string, err error) {
 		if isNamed(host, record) || slices.ContainsFunc(verdicts, func(v *api.Verdict) bool { return v.Host == host }) {
 			continue
 		}
-		if suspects[host] = suspicionOf(host, status, record); suspects[host] != nil {
+		if slices.Contains(unlisted, host) {
+			c.Log.Warn("the run has convicted a chip that the service does not list; if it is repaired, delete the run's note of that",
+				"host", host, "note", filepath.Join(c.folderOf(status), "convicted"))
+			refused = append(refused, host)
+		} else if suspects[host] = suspicionOf(host, status, record); suspects[host] != nil {
 			suspected = append(suspected, host)
 		} else {
 			good = append(good, host)
 		}
 	}
-	if unnamed := len(good) + len(suspected); unnamed < c.Need {
+	if unnamed := len(good) + len(suspected) + len(refused); unnamed < c.Need {
 		return nil, fmt.Errorf("the job needs %d hosts, and only %d are not named; add spares to --hosts", c.Need, unnamed)
 	}
 	for _, host := range suspected {
@@ -225,6 +232,8 @@ func (c Config) goodHosts(ctx context.Context) (good []string, err error) {
 			c.Log.Warn("leaving out the lone suspect of an unresolved case; there is no verdict against it", why...)
 		}
 	}
+	// Its chip may have been changed since, or the job be told to go on. If not, the job says so.
+	good = append(good, refused[:max(c.Need-len(good), 0)]...)
 	// A host that two verifiers agree against may be healthy too. It becomes the last spare, and is left out
 	// only if enough others remain to verify with.
 	if i := slices.Index(good, status.GetDoubtful().GetLoneSuspect()); i >= 0 {
@@ -275,6 +284,9 @@ func (c Config) resumePoint(ctx context.Context) (*api.NewestCleanResponse, erro
 		problem = answer.Problem
 		if certified := cmp.Or(lowest.Path, lowest.GetDoubtful().GetNewest().GetPath()); certified != "" {
 			if !lowest.Available && identity.Look(filepath.Dir(certified)).Missing && !hasCheckpoints {
+				if err := c.missingStorage(ctx, filepath.Dir(certified)); err != nil {
+					return nil, err
+				}
 				c.Log.Warn("the run's folder has been deleted; beginning a new run", "folder", filepath.Dir(certified))
 				return nil, nil
 			}
@@ -290,5 +302,5 @@ func (c Config) resumePoint(ctx context.Context) (*api.NewestCleanResponse, erro
 	if hasCheckpoints {
 		return nil, fmt.Errorf("there is nowhere to resume from: %s, though %s has checkpoints; start the job once by hand", problem, folder)
 	}
-	return nil, c.missingStorage(ctx)
+	return nil, c.missingStorage(ctx, c.Folder)
 }

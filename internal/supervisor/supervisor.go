@@ -2,7 +2,7 @@
 // or its training turns out to be tainted, and starts it again on healthy hosts from its newest
 // checkpoint that is not in doubt. It keeps no state on disk: who is named and where to resume come from the ledger.
 //
-// supervisor.go is the loop, plan.go chooses each start, and watch.go says when to stop it. job.go starts the
+// supervisor.go is the loop, plan.go and storage.go choose each start, and watch.go says when to stop it. job.go starts the
 // job under keeper.go, which ends all of its processes.
 package supervisor
 

@@ -251,27 +251,3 @@ func sameFolder(a, b string) bool {
 	there, _ := os.Stat(b)
 	return a == b || os.SameFile(here, there)
 }
-
-// missingStorage returns an error if the service has checkpoints of a run in a folder that shows none here, and that
-// is not known to have been deleted.
-func (c Config) missingStorage(ctx context.Context) error {
-	if c.Folder == "" || identity.Look(c.Folder).Missing || identity.Look(c.folder()).Run != "" {
-		return nil
-	}
-	runs, err := c.namesakes(ctx)
-	for _, r := range runs {
-		isHere := sameFolder(r.Folder, c.Folder) || filepath.Base(r.Folder) == identity.DefaultFolder && sameFolder(filepath.Dir(r.Folder), c.Folder)
-		if !isHere {
-			continue
-		}
-		listed, err := c.checkpoints(ctx, r)
-		if err != nil {
-			return err
-		}
-		if slices.ContainsFunc(listed.Checkpoints, func(each *api.CheckpointStatus) bool { return each.Step > 0 }) {
-			return fmt.Errorf("the service has checkpoints of %s in %s, but this machine sees no run there. Mount its storage. "+
-				"To begin anew, make sure that %s exists, and %s does not", r.FullName, r.Folder, filepath.Dir(c.Folder), c.Folder)
-		}
-	}
-	return err
-}

@@ -120,9 +120,11 @@ def _look_up(world: World, settings: Settings) -> tuple[list[str], str]:
     )
     world.folder.note_repaired_suspects(_repaired_suspects(machines, world.spool.run))
     if not own_service and (former := _named_by_former_service(world) - standing):
+        world.folder.note_refused({each: _chip_of(world, each).host for each in former})
         remark = f". The run's own service named it, so give repair --service {world.folder.path}/"
         return _in_job(world, standing | former), remark
     if unheard := set(_in_job(world, world.folder.convicted())) - standing:
+        world.folder.note_refused({each: _chip_of(world, each).host for each in unheard})
         remark = (
             ". This run convicted it, and the service does not list it yet: start its host's "
             f"agent. If that evidence is lost, delete {world.folder.path / 'convicted'} once the "

@@ -5,6 +5,7 @@ attempts/           one file for each attempt, so that no number is used twice, 
 launches/           the chips of each start of the job, and the last sample that they passed
 launches/newest     the newest start's attempt, and the first one of the training it went on with
 launches/shared-service   is there if any start had a service that was not the run's own
+launches/refused    the hosts of convicted chips that the service did not list, for `supervise`
 begun-from/         the checkpoints and clean copies that other runs began from, which are kept
 convicted           the chips that the run's inquests have convicted
 repairs             the verdicts whose chips the service has said are repaired

@@ -48,6 +48,14 @@ class Cases(Attempts):
         except OSError as error:
             log.warning("only the service knows which chips a restart must avoid: %s", error)
 
+    def note_refused(self, hosts: Mapping[str, str]) -> None:
+        """Tells `supervise` where convicted chips are, by serial, since its service cannot."""
+        path, known = self._launches / "refused", {}
+        with contextlib.suppress(OSError, ValueError):
+            known = json.loads(path.read_bytes())
+        with contextlib.suppress(OSError):  # The job is then refused again.
+            write_file(path, json.dumps({**known, **hosts}).encode())
+
     def note_repaired(self, verdicts: Mapping[str, str]) -> None:
         """Takes the serial of each repaired chip, by verdict. What came before no longer counts."""
         known = self._repairs()

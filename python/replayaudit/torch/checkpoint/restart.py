@@ -86,7 +86,10 @@ def _saved_since_the_order(
         points = _points(world)
         before = last_attempt(world)
         before = relaunch.first_use_of(_given(settings), world.folder.path, agents, before)
-        if OFFERED in os.environ:  # The order is in the script, and `supervise` has a newer one.
+        ordered = own_lineage(world, where_saved(Path(_given(settings))))
+        # `supervise` has a newer order than the script's, unless it passes on a person's own.
+        is_passed_on = ordered and os.environ.get("REPLAYAUDIT_RESUME") == _given(settings)
+        if OFFERED in os.environ and (os.environ[OFFERED] or not is_passed_on):
             before = 0
         if all(each[0] <= before or is_there(_failure_note(world, each)) for each in points):
             return "", ""
@@ -98,7 +101,6 @@ def _saved_since_the_order(
                     return str(last), ""
         path, problem, _ = _look_up(world, rules, None, True, origin)
         offered = own_lineage(world, Path(path)) if path else None
-        ordered = own_lineage(world, where_saved(Path(_given(settings))))
         # If those saves were cut short, the service offers the training that the order has left.
         is_ours = offered and (offered.attempt > before or _comes_before(offered, ordered))
         return path if is_ours else "", problem
