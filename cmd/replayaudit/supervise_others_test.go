@@ -105,7 +105,7 @@ func TestASupervisorDoesNotStartOverDirectlyBelowABareMountPoint(t *testing.T) {
 	c, mount := startCluster(t, 1), filepath.Join(t.TempDir(), "mount")
 	folder := filepath.Join(mount, "run")
 	c.jobs["run"] = fixture.NewJob(t, "run", folder)
-	c.certify("run", 10, pb.Grade_clean)
+	c.certifyIn(c.job("run"), 10)
 	fixture.Must(t, errors.Join(os.Rename(mount, mount+"-away"), os.Mkdir(mount, 0o777)))
 	supervise := func(flag string) string {
 		return "supervise run --hosts h0 --need 1 --settle 0s --grace 0s" + flag + c.service + " -- echo started"
@@ -119,7 +119,7 @@ func TestASupervisorDoesNotStartOverDirectlyBelowABareMountPoint(t *testing.T) {
 	} {
 		fixture.Must(t, then())
 		expect(t, supervise(" --folder "+folder), exitFinding, "Mount its storage")
-		expect(t, supervise(""), exitFinding, "resume="+folder) // The job's hosts may see it.
+		expect(t, supervise(""), exitFinding, "Mount its storage")
 	}
 	anew := command(strings.Fields(supervise(" --folder " + folder))...)
 	anew.Env = append(anew.Env, "REPLAYAUDIT_RESUME=from-scratch")

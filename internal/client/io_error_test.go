@@ -18,6 +18,10 @@ import (
 
 // whileFailing runs work on a thread on which one system call always gives EIO.
 func whileFailing(t *testing.T, call uint32, work func() error) (err error) {
+	// A kernel that has filters objects only to the missing one.
+	if err := unix.Prctl(unix.PR_SET_SECCOMP, unix.SECCOMP_MODE_FILTER, 0, 0, 0); errors.Is(err, unix.EINVAL) {
+		t.Skip("this kernel has no seccomp filters")
+	}
 	filter := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS}, // the call's number
 		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: call, Jf: 1},
@@ -35,7 +39,7 @@ func whileFailing(t *testing.T, call uint32, work func() error) (err error) {
 		setUp <- failure
 	}()
 	if failure := <-setUp; failure != nil {
-		t.Skip("this kernel takes no seccomp filter:", failure)
+		t.Fatal("the filter was refused:", failure)
 	}
 	return err
 }
