@@ -194,3 +194,120 @@ func TestATaintReachesThroughMoreAttemptsThanAreTraced(t *testing.T) {
 		})
 	}
 }
+
+func TestCheckpointsAreCertifiedBehindTooManyUnmatchedReports(t *testing.T) {
+	t.Parallel()
+	for _, limit := range []uint32{maxRelays, maxUnmatchedReports} {
+		bothSides(t, limit, func(s *session, count uint32) {
+			relaying := func(step uint32, host string) *pb.Evidence {
+				ev := reported(reportAt(&pb.Point{Attempt: 1, Step: step}), host)[0]
+				ev.RelayedFor = []string{"h2"}
+				return ev
+			}
+			var backlog []*pb.Evidence
+			for step := range count {
+				backlog = append(backlog, relaying(1+step, "h0"))
+			}
+			s.send(backlog...)
+			s.send(relaying(1, "h1"), relaying(count, "h1"))
+			s.resend()
+			s.expectAll(pb.Grade_clean, fmt.Sprint("1/", count), "1/1")
+		})
+	}
+}
+
+func TestNoMovedSuspectIsMissedAmongTooMany(t *testing.T) {
+	bothSides(t, maxHeldMoves, func(s *session, count uint32) {
+		s.judge.HeedSuspects(func(uint64, float64) []*pb.Chip { return []*pb.Chip{{Host: "former", Name: "suspicion"}} })
+		var reports []*pb.Evidence
+		for host := range count {
+			reports = append(reports, reported(reportAt(parsePoint("1/1")), fmt.Sprint("h", host))...)
+		}
+		s.send(reports...)
+		if s.resend(); len(s.judge.MovedSuspects()) != int(count) || len(s.spooled) > 0 {
+			s.Errorf("%d have moved, and %d records are held", len(s.judge.MovedSuspects()), len(s.spooled))
+		}
+	})
+}
+
+func TestNoRefutedCheckpointIsForgottenAmongTooMany(t *testing.T) {
+	bothSides(t, maxCheckpoints, func(s *session, count uint32) {
+		s.record(count, func(step uint32) *pb.Entry {
+			e := dissentAt(1, step)
+			e.GetDoubt().Dissent = &pb.Dissent{OfCheckpoint: true}
+			return e
+		})
+		s.judge.Apply(certificateAt(pb.Grade_screened, 1, 1))
+		s.judge.Apply(certificateAt(pb.Grade_clean, 1, count+1))
+		s.expectAll(pb.Grade_screened, fmt.Sprint("1/", count+1))
+		if unlisted := (&pb.Lineage{Attempt: 1, Step: 2, Grade: pb.Grade_screened}); !s.judge.MarksOn([]*pb.Lineage{unlisted})[0].Doubted {
+			s.Error("another run may begin from one that is not listed")
+		}
+	})
+}
+
+func TestTwoVerifiersLoneSuspectOutlastsAnyNumberOfDissents(t *testing.T) {
+	differsAt := func(attempt uint32, verifier string) *pb.Entry {
+		e := dissentAt(attempt, 5)
+		e.GetDoubt().Dissent = &pb.Dissent{Suspects: []*pb.Chip{chipNamed("h2w0")}, Verifiers: []*pb.Chip{chipNamed(verifier)}}
+		return e
+	}
+	bothSides(t, maxSpans, func(s *session, count uint32) {
+		s.judge.Apply(differsAt(1, "h7w0"))
+		s.record(count-1, func(attempt uint32) *pb.Entry { return differsAt(attempt, "h8w0") })
+		if got := s.judge.Suspicions(); len(got) != 1 || len(s.judge.doubts.heard) > maxSpans {
+			s.Errorf("of %d dissents, the lone suspects are %v", len(s.judge.doubts.heard), got)
+		}
+	})
+}
+
+func TestANamedChipsStepsAreInDoubtAmongTooManyChips(t *testing.T) {
+	bothSides(t, maxDoubtedChips, func(s *session, count uint32) {
+		s.record(count, func(i uint32) *pb.Entry {
+			return &pb.Entry{Body: &pb.Entry_Doubt{Doubt: &pb.Doubt{Chip: &pb.Chip{Name: fmt.Sprint(i)}, At: parsePoint("2/9"), FirstAttempt: 2}}}
+		})
+		s.judge.Apply(&pb.Entry{Body: &pb.Entry_Verdict{Verdict: &pb.Verdict{Chip: "1", Attempt: 2, Step: 9}}})
+		s.judge.Apply(certificateAt(pb.Grade_screened, 2, 5))
+		s.judge.Apply(certificateAt(pb.Grade_screened, 3, 5))
+		s.expectAll(pb.Grade_screened, "3/5")
+	})
+}
+
+func TestAProofAnswersADissentAmongTooManyProofs(t *testing.T) {
+	t.Parallel()
+	for _, perProof := range []uint32{1, maxAncestors} { // The first has too many copies, and the second too many attempts.
+		bothSides(t, map[uint32]uint32{1: 2 * maxCheckpoints, maxAncestors: maxSpoiledAttempts}[perProof], func(s *session, count uint32) {
+			at := func(grade pb.Grade, attempt, listed uint32) *pb.Entry {
+				e := certificateAt(grade, attempt, attempt)
+				for before := attempt - min(attempt-1, listed); before < attempt; before++ {
+					e.GetCertificate().Ancestors = append(e.GetCertificate().Ancestors, &pb.Point{Attempt: before, Step: before})
+				}
+				return e
+			}
+			s.judge.Apply(dissentAt(count, count))
+			s.judge.Apply(dissentAt(count+2, count+2))
+			s.record(count/perProof, func(i uint32) *pb.Entry { return at(pb.Grade_clean, i*perProof, perProof-1) })
+			s.judge.Apply(at(pb.Grade_screened, count+1, 1))
+			s.judge.Apply(at(pb.Grade_screened, count+2, 2))
+			if got := slices.Collect(s.judge.Resumable(pb.Grade_screened))[0]; got.Attempt != count+1 {
+				s.Errorf("%s is offered", got.Path)
+			}
+		})
+	}
+}
+
+func TestAJobThatHasHeardOfManyLiftsNeedsOnlyTheLast(t *testing.T) {
+	for _, count := range []uint32{maxHeardLifts, maxHeardLifts + 2} {
+		s := newSession(t)
+		job := s.chainFrom("1/10")
+		s.send(job.checkpoint()...)
+		for attempt := uint32(1); attempt <= count; attempt++ {
+			s.send(miss(fmt.Sprintf("h%dw0", 10+attempt), attempt, 100)...)
+			s.trust(fmt.Sprintf("/saved/%d-%d", attempt, job.lineage.Step))
+			job.hear().train(attempt+1, attempt+1)
+			job.lineage.Lifts = job.lineage.Lifts[max(0, len(job.lineage.Lifts)-maxHeardLifts):]
+			s.send(job.checkpoint()...)
+		}
+		s.expectOffer(fmt.Sprint(count+1, "/", job.lineage.Step))
+	}
+}

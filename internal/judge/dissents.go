@@ -77,6 +77,9 @@ func (j *Judge) recordDissent(d *pb.Doubt, time *timestamppb.Timestamp) {
 	}
 	if len(dissent.GetSuspects()) > 0 {
 		dissent.Confirmed = slices.ContainsFunc(ds.heard, dissent.confirms)
+		if first := cmp.Or(dissent.Since, d.At); first.Step > 0 {
+			ds.matched[first.Attempt] = max(ds.matched[first.Attempt], first.Step-1)
+		}
 		if len(ds.heard) == maxSpans {
 			j.forgetADissent()
 		}
@@ -196,19 +199,14 @@ func (d Dissent) confirms(other Dissent) bool {
 	return pointOf(d.At) == pointOf(other.At) && d.Result == other.Result && slices.EqualFunc(d.Verifiers, other.Verifiers, apart)
 }
 
-// Dissents returns the newest dissents that have suspects and that no proof or later try has answered, oldest first.
+// Dissents returns the newest dissents that have suspects and that no proof or other try has answered, oldest first.
 func (j *Judge) Dissents() (open []Dissent) {
-	matched := map[uint32]uint32{} // by attempt, the last step that a later try got past
-	for _, d := range slices.Backward(j.doubts.heard) {
+	for _, d := range j.doubts.heard {
 		proved, _ := j.doubts.proved.get(d.At.Attempt)
-		if proved < d.At.Step && (d.GetOfCheckpoint() || matched[d.At.Attempt] < d.At.Step) {
+		if proved < d.At.Step && (d.GetOfCheckpoint() || j.doubts.matched[d.At.Attempt] < d.At.Step) {
 			open = append(open, d)
 		}
-		if first := cmp.Or(d.GetSince(), d.At); first.Step > 0 {
-			matched[first.Attempt] = max(matched[first.Attempt], first.Step-1)
-		}
 	}
-	slices.Reverse(open)
 	return open
 }
 

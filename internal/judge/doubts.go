@@ -117,6 +117,8 @@ type doubts struct {
 	inCopies spans
 	// heard are the newest of the dissents that have suspects.
 	heard []Dissent
+	// matched has, by attempt, the last step that any of their verifiers got past.
+	matched map[uint32]uint32
 	// refuted are the steps whose checkpoint a verifier differs from. copied are the checkpoints that have a clean copy.
 	refuted map[point]bool
 	copied  *boundedMap[original, bool]
@@ -138,6 +140,7 @@ type doubts struct {
 func newDoubts() doubts {
 	return doubts{
 		firstAttempt: newBoundedMap[chipKey, uint32](maxDoubtedChips),
+		matched:      map[uint32]uint32{},
 		suspected:    map[chipKey]uint32{},
 		closed:       map[point]bool{},
 		refuted:      map[point]bool{},

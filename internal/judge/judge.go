@@ -235,6 +235,7 @@ func (j *Judge) applyVerdict(v *pb.Verdict) {
 	j.named[chipKey{v.Host, v.Chip, v.Serial}] = j.standing[v.Id]
 	hardware := cmp.Or(v.Serial, v.Chip)
 	j.namings[hardware] = append(j.namings[hardware], j.standing[v.Id])
+	j.moved.recall(v.Id, v.Attempt, &pb.Chip{Host: v.Host, Serial: v.Serial})
 	// Spoil the step now. The Case entry that would do so comes next, but the node may crash before it is
 	// appended.
 	if n := len(v.Witnesses); len(v.Claims) > n && inTraining(v.Claims[0].Work.GetKind()) && spoils(v.Claims[0], v.Claims[1:1+n]) {

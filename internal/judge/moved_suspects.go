@@ -6,13 +6,13 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-// A suspected chip may come back under another host's name. That host is then kept out too, so only its own word counts.
+// A suspected or named chip may come back under another host's name. That host is then kept out too, so only its own word counts.
 
 const maxHeldMoves = 256
 
-// SuspectedAs returns the unrepaired lone suspects whose serial has a hash, as in ChipID. Each has its suspicion's id as
-// its name.
-type SuspectedAs func(serial uint64) []*pb.Chip
+// SuspectedAs returns the unrepaired lone suspects and named chips whose serial has a hash, as in ChipID. Each has the id of
+// its suspicion or verdict as its name. It leaves out a verdict whose evidence is later than a time that is not 0.
+type SuspectedAs func(serial uint64, beforeS float64) []*pb.Chip
 
 type movedSuspects struct {
 	suspectedAs SuspectedAs
@@ -51,7 +51,7 @@ func (m *movedSuspects) sendersChips(ev *pb.Evidence) []ChipID {
 // newIn returns such a chip of a record's sender that the ledger lacks, or nil.
 func (m *movedSuspects) newIn(ev *pb.Evidence) *pb.Chip {
 	for _, id := range m.sendersChips(ev) {
-		for _, suspect := range m.suspectedAs(id.Serial) {
+		for _, suspect := range m.suspectedAs(id.Serial, ev.WrittenS) {
 			if chip := (&pb.Chip{Host: ev.Sender.Host, Name: suspect.Name, Serial: suspect.Serial}); suspect.Host != chip.Host && !listsChip(m.all, chip) {
 				return chip
 			}
@@ -68,18 +68,17 @@ func (m *movedSuspects) hold(ev *pb.Evidence) {
 	attempt := ev.GetReport().GetLineage().GetAttempt()
 	for _, id := range m.sendersChips(ev) {
 		// The word of a host that the ledger gets now is used up: a repair must let that host back in.
-		if last, _ := m.holders.get(id.Serial); last.attempt < attempt && len(m.suspectedAs(id.Serial)) == 0 {
+		if last, _ := m.holders.get(id.Serial); last.attempt < attempt && len(m.suspectedAs(id.Serial, ev.WrittenS)) == 0 {
 			m.holders.put(id.Serial, holder{ev.Sender.Host, attempt})
 		}
 	}
 }
 
-// recall holds the other hosts that have reported a new suspicion's chips in a later attempt.
-func (m *movedSuspects) recall(s Suspicion) {
-	for _, suspect := range s.Suspects {
-		last, _ := m.holders.get(hashOf(suspect.Serial))
-		if suspect.Serial != "" && !s.BlamesScript && last.attempt > s.Work.Attempt && last.host != s.Host {
-			m.held = append(m.held, &pb.Chip{Host: last.host, Name: s.ID, Serial: suspect.Serial})
+// recall holds the other hosts that have reported the chips of a new suspicion or verdict in a later attempt.
+func (m *movedSuspects) recall(id string, attempt uint32, chips ...*pb.Chip) {
+	for _, chip := range chips {
+		if last, _ := m.holders.get(hashOf(chip.Serial)); chip.Serial != "" && last.attempt > attempt && last.host != chip.Host {
+			m.held = append(m.held, &pb.Chip{Host: last.host, Name: id, Serial: chip.Serial})
 		}
 	}
 }

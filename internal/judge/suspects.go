@@ -73,8 +73,9 @@ func (j *Judge) noteSuspicion(c *pb.Case) {
 	case c.GetOutcome() == pb.Case_unresolved && LoneSuspect(c) != "":
 		s := j.SuspicionOf(c)
 		if !slices.ContainsFunc(ss.all, func(known Suspicion) bool { return known.ID == s.ID }) {
-			ss.all = append(ss.all, s)
-			j.moved.recall(s)
+			if ss.all = append(ss.all, s); !s.BlamesScript {
+				j.moved.recall(s.ID, s.Work.Attempt, s.Suspects...)
+			}
 		}
 		if chip := keyOfChip(c.Suspects[0]); c.Work.Kind == pb.Work_message {
 			ss.singledOutAt[chip] = later(ss.singledOutAt[chip], pointOf(c.Work))

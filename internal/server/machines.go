@@ -189,11 +189,16 @@ func (m *machines) hostsNamedElsewhere(serial, run string, beforeS float64) (hos
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	for _, v := range m.byName[serial] {
-		if v.Serial == serial && v.RunFullName != identity.Exact(run) && m.repaired[v.Id] == nil && !(beforeS > 0 && m.writtenS[v.Id] > beforeS) {
+		if v.Serial == serial && v.RunFullName != identity.Exact(run) && m.stoodAt(v, beforeS) {
 			hosts = append(hosts, v.Host)
 		}
 	}
 	return hosts
+}
+
+// stoodAt reports whether a verdict is unrepaired, and not for an error after a time that is not 0. The caller holds mu.
+func (m *machines) stoodAt(v *api.Verdict, seconds float64) bool {
+	return m.repaired[v.Id] == nil && !(seconds > 0 && m.writtenS[v.Id] > seconds)
 }
 
 func (m *machines) isEnrolled(host string) bool {
@@ -250,8 +255,8 @@ func (m *machines) markRepaired(verdicts []*api.Verdict) []*api.Verdict {
 	return verdicts
 }
 
-// record is server.record without the suspicions.
-func (m *machines) record(machine, run string, hostOnly bool) *api.MachineResponse {
+// record is server.record without the suspicions. moved is what movedTo returns.
+func (m *machines) record(machine, run string, hostOnly bool, moved []string) *api.MachineResponse {
 	record := &api.MachineResponse{}
 	m.mu.RLock()
 	verdicts := slices.DeleteFunc(slices.Clone(m.byName[machine]), func(v *api.Verdict) bool {
@@ -259,6 +264,11 @@ func (m *machines) record(machine, run string, hostOnly bool) *api.MachineRespon
 		// of its chips.
 		return run != "" && v.RunFullName != run || (hostOnly || m.hosts[machine]) && v.Host != machine
 	})
+	for _, v := range m.standing {
+		if slices.Contains(moved, v.Id) && (run == "" || v.RunFullName == run) && !slices.Contains(verdicts, v) {
+			verdicts = append(verdicts, v)
+		}
+	}
 	// Nodes read different runs' streams in different orders, but must give the same answer.
 	slices.SortStableFunc(verdicts, func(a, b *api.Verdict) int {
 		return cmp.Or(cmp.Compare(a.Run, b.Run), cmp.Compare(a.RunFullName, b.RunFullName))

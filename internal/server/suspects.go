@@ -54,7 +54,7 @@ func (m *machines) setSuspicions(r *run, all []judge.Suspicion, moved []*pb.Chip
 }
 
 // suspectedAs is a judge.SuspectedAs for a run. With TLS only its own count, since a stranger can give its chips any serial.
-func (s *server) suspectedAs(r *run, serial uint64) (chips []*pb.Chip) {
+func (s *server) suspectedAs(r *run, serial uint64, beforeS float64) (chips []*pb.Chip) {
 	s.machines.mu.RLock()
 	defer s.machines.mu.RUnlock()
 	for _, each := range s.machines.suspected[serial] {
@@ -62,10 +62,16 @@ func (s *server) suspectedAs(r *run, serial uint64) (chips []*pb.Chip) {
 			chips = append(chips, each.Chip)
 		}
 	}
+	for _, v := range s.machines.bySerial[serial] {
+		counts := v.Serial != "" && (s.Credential == nil || v.RunFullName == identity.Exact(r.name))
+		if counts && s.machines.stoodAt(v, beforeS) {
+			chips = append(chips, &pb.Chip{Host: v.Host, Name: v.Id, Serial: v.Serial})
+		}
+	}
 	return chips
 }
 
-// movedTo returns the ids of other hosts' suspicions whose chips this one has said it has.
+// movedTo returns the ids of other hosts' suspicions and verdicts whose chips this one has said it has.
 func (m *machines) movedTo(host string) (ids []string) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
@@ -145,12 +151,12 @@ func isStanding(s *api.Suspicion) bool { return s.Lone && s.Repair == nil }
 // record returns the verdicts, suspicions and repairs of a machine, given as a host, a chip or a serial. If ofRun is
 // not empty, it covers only that run. With hostOnly, machine is a host.
 func (s *server) record(machine, ofRun string, hostOnly bool) *api.MachineResponse {
-	record := s.machines.record(machine, ofRun, hostOnly)
+	moved := s.machines.movedTo(machine)
+	record := s.machines.record(machine, ofRun, hostOnly, moved)
 	record.Accusations = s.accusations(machine, ofRun)
 	record.Named = record.Named || ofRun != "" && len(record.Accusations) > 0
 	mayBeChip := !hostOnly && !s.machines.isEnrolled(machine)
 	isChip := func(chip *pb.Chip) bool { return chip.Name == machine || chip.Serial == machine }
-	moved := s.machines.movedTo(machine)
 	all := s.loneSuspicions(func(r *run, each judge.Suspicion) bool {
 		hasItsChip := slices.Contains(moved, each.ID)
 		return (ofRun == "" || identity.Exact(r.name) == ofRun) && (each.Host == machine || hasItsChip || mayBeChip && slices.ContainsFunc(each.Suspects, isChip))

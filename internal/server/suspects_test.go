@@ -42,6 +42,32 @@ func TestALateSuspicionKeepsOutTheHostThatHasSinceReportedItsChip(t *testing.T) 
 	}
 }
 
+func TestAHostFailsItsCheckWhileItHasANamedChip(t *testing.T) {
+	t.Parallel()
+	for _, order := range []string{"after the naming", "ahead of a late naming", "late, from before the error"} {
+		n, report, inquest := startNode(t, openLedger(t), server.Config{}), reportAsRenamed(2), fixture.Inquest("run", 7, 2)
+		want := order != "late, from before the error"
+		for _, e := range inquest {
+			e.WrittenS = 200
+		}
+		if report.WrittenS = map[bool]float64{true: 300, false: 100}[want]; order == "ahead of a late naming" {
+			n.submit(report)
+			n.submit(inquest...)
+		} else {
+			n.submit(inquest...)
+			n.submit(report)
+		}
+		if n.record("renamed").Named != want {
+			t.Fatalf("if it reports %s: %v", order, n.record("renamed"))
+		} else if want {
+			_, err := n.Repair(t.Context(), &api.RepairRequest{Machine: "renamed", Verdicts: []string{n.record("renamed").Verdicts[0].Id}, Note: "swapped"})
+			if fixture.Must(t, err); n.record("renamed").Named || n.record("h2").Named {
+				t.Error("a repair under the new name does not let it back in")
+			}
+		}
+	}
+}
+
 func TestKnownBugANewHostNamePassesIfAnotherNodeHeardItsReport(t *testing.T) {
 	t.Parallel()
 	l := openLedger(t)
