@@ -11,7 +11,7 @@ A cap may cost detail, but should change no answer. We listed the constants that
 | 1,024 cases in memory, 512 open; 32,768 held claims | Alarms are parked, and agents send the rest again | `overflow_test.go`, `floods_test.go` |
 | 128 single claims, and 256 records, of a case | The case file brings them | `TestACaseFileNamesItsChipBehindTooManyClaims` |
 | 64 drafts, 256 launches, 1,024 postponed records | They stay with their agents | `TestReportsThatDoNotFitCountOnceTheyComeAgain` |
-| 16,384 unmatched reports, 4,096 relays, 256 moved suspects | The same | None |
+| 16,384 unmatched reports, 4,096 relays, 256 moved suspects | The same | `TestCheckpointsAreCertifiedBehindTooManyUnmatchedReports`, `TestNoMovedSuspectIsMissedAmongTooMany` |
 | 4,096 checkpoints | The oldest go, but not each grade's newest 64, or the last sound ones | `TestTheLastCleanCheckpointOutlivesAnyNumberOfTaintedOnes`, `TestTheLastSoundCheckpointOutlivesAnyNumberOfItsGradeThatAreHeldBack` |
 | 1,024 doubts of a kind | Another of a checkpoint's reasons may be shown | `TestNoDissentIsForgottenAmongTooMany`, `TestNoNumberOfDoubtsWithdrawsTheStepsBetweenThem` |
 | 1,024 origins of a run | Later attempts are in doubt | `TestNoOriginIsIgnoredAmongTooMany` |
@@ -20,15 +20,17 @@ A cap may cost detail, but should change no answer. We listed the constants that
 | 100 listed cases | Lone suspects are listed all the same | `TestALoneSuspectStaysInStatusAndMetricsAfterManyCases` |
 | 8 watched lost checkpoints | They take turns | `TestACheckpointThatIsPutBackIsFoundBehindManyLostOnes` |
 | A folder's notes: 8,192 in all, or 2 MiB | It cannot be followed, so its heirs are in doubt | `TestAFolderTakesLittleMemoryWhateverAHostPutsInIt` |
-| 256 origins of origins | The same | None |
+| 256 origins of origins | The same | `TestAnHeirIsInDoubtIfItsOriginsAreTooManyToFollow` |
 | 32 forwarded calls for a run | The agent tries again | `TestAFullForwardQueueHoldsUpOnlyItsOwnRun` |
-| 32 MiB queued, 16 appends for a call, 1,024 new runs, 4,096 watchers; an agent's 256 runs | The same | None |
+| 32 MiB queued, 16 appends for a call, 1,024 new runs, 4,096 watchers; an agent's 256 runs | The same | `TestANodeThatIsFullRefusesOnlyUntilItHasRoom`, `TestRecordsThatNeedTooManyAppendsAreHeldUntilTheyComeAgain`, `TestRunsThatNeverSettleKeepNoNewRunWaiting` |
 | 20,000 records in a spool | They go to the second spool, then wait in memory, and are counted | `tests/library/test_storage.py` |
-| 4,096 named chips in the feedback; 1,024 in a lineage | A job may use an older one. The judge still bars it, and doubts its steps | None |
-| 4,096 refuted checkpoints; 1,024 dissents with suspects | The oldest is forgotten. Its steps stay withdrawn until proved | None |
-| 131,072 chips' first attempts; 65,536 proved attempts; 8,192 copies; 8 lifts; 8 former proofs | To forget one widens a doubt | None |
+| 4,096 named chips in the feedback; 1,024 in a lineage | A job may use an older one. The judge still bars it, and doubts its steps | `TestAChipStaysNamedBehindMoreThanTheFeedbackLists`; none for the lineage |
+| 1,024 dissents with suspects | The oldest that makes no lone suspect loses them. Its steps stay withdrawn | `TestTwoVerifiersLoneSuspectOutlastsAnyNumberOfDissents`, `TestNoRefutedCheckpointIsForgottenAmongTooMany` |
+| 131,072 chips' first attempts; 65,536 proved attempts; 8,192 copies; 8 lifts; 8 former proofs | To forget one widens a doubt | `TestANamedChipsStepsAreInDoubtAmongTooManyChips`, `TestAProofAnswersADissentAmongTooManyProofs`, `TestAJobThatHasHeardOfManyLiftsNeedsOnlyTheLast`; none for former proofs |
 | 32 origins of one start | The job is refused | None |
-| 1,024 open claims, and 4 steps, reopened at a start | The rest stay open until the next | None |
+| 1,024 open claims, and 4 steps, reopened at a start | The rest stay open until the next | `test_open_claims_that_do_not_fit_wait_for_the_next_start`; none for the steps |
+
+**With no caps.** `TestALongRunGetsTheSameAnswersAsWithNoCaps` builds the judge again with each of its caps at 2^24, but for the length of a lineage. Both builds get an exact run and a screened one, each of 3,000 attempts and cases. The second has 4,506 checkpoints, 1,500 dissents, 1,500 failed samples, and hosts that come and go. Their suspects, grades and resume points are the same. To make the caps variables would have put a switch for tests into the product.
 
 **What is left.** The rows that join or widen can hold back sound steps. And a finding that comes 4,096 checkpoints late may leave nothing to offer, where retention has usually deleted the older ones too.
 

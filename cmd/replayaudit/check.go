@@ -20,6 +20,7 @@ func init() {
 		Long: `Say whether a machine is named or a lone suspect, and show its record over all runs.
 MACHINE is a host, a chip or a chip's serial; by default, this host.
 The first line is short enough for a node's condition.
+With TLS it exits with 5 if a run names a host that has never called the service, since a stranger could do that.
 
 Exit codes:
   0  nothing stands against it; the answer says so if no run has had a host of that name
@@ -47,7 +48,11 @@ Exit codes:
 		if err := oneMachine(machine); err != nil && !record.Known {
 			return err
 		}
-		return q.print(record, func() { printRecord(q.out, machine, record) }, findingIf(record.Named || record.LoneSuspect))
+		finding := findingIf(record.Named || record.LoneSuspect)
+		if finding == nil && record.Undecided { // With 1, a stranger could have it drained.
+			finding = exitError{exitStale, fmt.Errorf("start the agent of %s. If it had no part in that run, say so with 'replayaudit repair'", machine)}
+		}
+		return q.print(record, func() { printRecord(q.out, machine, record) }, finding)
 	})
 }
 
@@ -56,6 +61,8 @@ func printRecord(out io.Writer, machine string, record *api.MachineResponse) {
 		fmt.Fprintf(out, "%s is named: it computed wrong numbers.\n", machine)
 	} else if record.LoneSuspect {
 		fmt.Fprintf(out, "%s is the lone suspect of an error. No verdict stands against it, but leave it out until it is tested.\n", machine)
+	} else if record.Undecided {
+		fmt.Fprintf(out, "The service CANNOT TELL whether %s computed wrong numbers.\n", machine)
 	} else if record.Known {
 		fmt.Fprintf(out, "No verdict stands against %s.\n", machine)
 	} else {

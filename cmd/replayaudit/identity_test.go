@@ -99,9 +99,12 @@ func TestOutsidersCanDoNothingToARun(t *testing.T) {
 		}
 	}
 	expect(t, "verdicts own"+reader, exitFinding, "h0w0 on host h0", "h1 on host x2")
-	expect(t, "check x2"+reader, 0, "No verdict")
+	expect(t, "check x2"+reader, exitStale, "CANNOT TELL")
 	accepted(c.submitAs("x2", own))
-	fixture.Eventually(t, "x2, a member at last, is named", func() bool { return command(strings.Fields("check x2"+reader)...).Run() != nil })
+	fixture.Eventually(t, "x2, a member at last, is named", func() bool {
+		said, _ := command(strings.Fields("check x2" + reader)...).Output()
+		return strings.Contains(string(said), "x2 is named")
+	})
 	c.restartAll()
 	expect(t, "check x2"+reader, exitFinding, "x2 is named")
 	expect(t, "check h0"+reader, 0, "No verdict")

@@ -2015,7 +2015,9 @@ type MachineResponse struct {
 	Suspicions []*Suspicion `protobuf:"bytes,7,rep,name=suspicions,proto3" json:"suspicions,omitempty"`
 	// With TLS: unrepaired verdicts of runs that this host is not known to be a member of; at most 100.
 	// Either its agent is down, or strangers accuse it. They set `named` only if the request gives their run.
-	Accusations   []*Verdict `protobuf:"bytes,20,rep,name=accusations,proto3" json:"accusations,omitempty"`
+	Accusations []*Verdict `protobuf:"bytes,20,rep,name=accusations,proto3" json:"accusations,omitempty"`
+	// It has accusations, and has never called the service in any run. So nothing shows whether they are true.
+	Undecided     bool `protobuf:"varint,40,opt,name=undecided,proto3" json:"undecided,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2104,6 +2106,13 @@ func (x *MachineResponse) GetAccusations() []*Verdict {
 		return x.Accusations
 	}
 	return nil
+}
+
+func (x *MachineResponse) GetUndecided() bool {
+	if x != nil {
+		return x.Undecided
+	}
+	return false
 }
 
 type MachinesRequest struct {
@@ -4720,7 +4729,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x0eMachineRequest\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x1b\n" +
-	"\thost_only\x18\x03 \x01(\bR\bhostOnly\"\xd7\x02\n" +
+	"\thost_only\x18\x03 \x01(\bR\bhostOnly\"\xf5\x02\n" +
 	"\x0fMachineResponse\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\x12\x14\n" +
 	"\x05named\x18\x02 \x01(\bR\x05named\x124\n" +
@@ -4731,7 +4740,8 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\n" +
 	"suspicions\x18\a \x03(\v2\x1a.replayaudit.api.SuspicionR\n" +
 	"suspicions\x12:\n" +
-	"\vaccusations\x18\x14 \x03(\v2\x18.replayaudit.api.VerdictR\vaccusations\"%\n" +
+	"\vaccusations\x18\x14 \x03(\v2\x18.replayaudit.api.VerdictR\vaccusations\x12\x1c\n" +
+	"\tundecided\x18( \x01(\bR\tundecided\"%\n" +
 	"\x0fMachinesRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\"\x7f\n" +
 	"\x10MachinesResponse\x12\x14\n" +

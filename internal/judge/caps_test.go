@@ -284,6 +284,7 @@ func TestAProofAnswersADissentAmongTooManyProofs(t *testing.T) {
 				}
 				return e
 			}
+			count -= count % perProof
 			s.judge.Apply(dissentAt(count, count))
 			s.judge.Apply(dissentAt(count+2, count+2))
 			s.record(count/perProof, func(i uint32) *pb.Entry { return at(pb.Grade_clean, i*perProof, perProof-1) })

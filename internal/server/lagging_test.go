@@ -143,15 +143,16 @@ func TestAHostThatNeverCallsIsNamedOnlyByHostsThatShareARunWithIt(t *testing.T) 
 	}
 }
 
-func TestKnownBugANamedHostThatNeverCalledPassesACheckUnderTLS(t *testing.T) {
+func TestKnownBugANamedHostThatNeverMetItsAccusersPassesACheckUnderTLS(t *testing.T) {
 	s, job := idleServers(t)[0], fixture.NewJob(t, "run", t.TempDir())
 	s.Credential = &credential.Credential{}
+	s.mustJudge(t, "h2", fixture.NewJob(t, "earlier", t.TempDir()).Own(fixture.Reports("earlier", 10, pb.Grade_clean, nil)...)[2])
 	for _, e := range job.Own(fixture.MissedError("run", 30, 2)...) {
 		s.mustJudge(t, e.Sender.Host, e)
 	}
 	s.admitVouchedHosts()
 	record := s.record("h2", "", false)
-	fixture.StillOpen(t, !record.Named)
+	fixture.StillOpen(t, !record.Named && !record.Undecided)
 	if s.mustJudge(t, "h2", job.Own(fixture.Reports("run", 10, pb.Grade_clean, nil)...)[2]); !s.record("h2", "", false).Named {
 		t.Error("it passes even after it has called")
 	}

@@ -79,6 +79,30 @@ def test_a_run_under_a_new_service_heeds_the_one_that_it_had(
     assert not refusal("new:1", {})
 
 
+@pytest.mark.parametrize("step", [0, 5000])
+def test_a_checkpoint_that_the_former_service_does_not_list_has_its_neighbours_mark(
+    refusal: Refusal, step: int
+) -> None:
+    sound, later = {"step": step}, DISPUTED | {"step": 6000}
+    assert "marked" in refusal("new:1", {OLD: [sound | DISPUTED], "new:1": []})
+    assert not refusal("new:1", {OLD: [later, sound] if step else [sound], "new:1": []})
+
+
+@pytest.mark.parametrize("doubt", ["", "h2w0 worked on it, and is named"])
+def test_a_doubt_that_only_the_former_service_has_is_noted_in_the_folder(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, doubt: str
+) -> None:
+    folder = RunFolder(tmp_path)
+    folder.identify("run")
+    folder.note_shared_service(OLD)
+    write_checkpoints(folder, folder.new_attempt(), [Grade.sampled])
+    entry = {"attempt": 1, "step": 1, "state": "", "path": "", "grade": "sampled", "doubt": doubt}
+    ledgers = {OLD: {"checkpoints": [entry]}}
+    monkeypatch.setattr(marks, "_ask", lambda service, *_: ledgers.get(service, {}))
+    assert not marks.taints(folder.checkpoint_path(1, 1), folder, "new:1")
+    assert folder.is_doubtful((1, 1)) == bool(doubt)
+
+
 def move_to_tls(tmp_path: Path, monkeypatch: pytest.MonkeyPatch, former_credential: str) -> None:
     """Raises ValueError if a job may not go on under a new service, though the former is up."""
     folder = RunFolder(tmp_path)

@@ -135,8 +135,8 @@ def _look_up(notes: Path, own: RunFolder, service: str) -> tuple[str, Launch]:
 def _former_services_mark(folder: RunFolder, notes: Path, lineage: Lineage, service: str) -> str:
     """A dispute or a halt that only the ledger which had a checkpoint's attempt knows of.
 
-    The run's folder has notes of the doubts about unproved steps. Raises OSError if that ledger
-    may hold such a mark, and is neither the job's own nor within reach.
+    A doubt about unproved steps is no mark, and is noted in the run's folder. Raises OSError if
+    that ledger may hold a mark, and is neither the job's own nor within reach.
     """
     run = folder.former_run(lineage.attempt) or str(folder.path)
     former, noted = folder.service_of(lineage.attempt), folder.ledger_notes(lineage.attempt)
@@ -165,8 +165,30 @@ def _former_services_mark(folder: RunFolder, notes: Path, lineage: Lineage, serv
         log.warning("replayaudit: %s cannot say whether %s is still sound", former, notes)
     if is_needed and noted.against and not _has_attempt(listed, lineage):
         raise _LostLedgerError("the service lacks a halt or a dispute of that run", noted.against)
-    final = (c for c in listed if c.get("disputed") or c.get("grade") in ("clean", "tainted"))
-    return _listed_mark(list(final), notes, lineage)
+    own = _alike(listed, lineage) or _in_its_place(listed, lineage)
+    final = [c for c in own if c.get("disputed") or c.get("grade") in ("clean", "tainted")]
+    if mark := _listed_mark(final, notes, lineage):
+        return mark
+    unproved = _unproved(lineage, listed)
+    is_doubted = own and unproved and all(c.get("doubt") for c in own)
+    if is_doubted and not noted_doubt(folder, lineage, listed):  # As for another run's naming.
+        folder.note_doubtful(unproved[-1][0], lineage.attempt)
+    return ""
+
+
+def _alike(listed: list[dict[str, Any]], lineage: Lineage) -> list[dict[str, Any]]:
+    wanted = lineage.attempt, lineage.step, lineage.state
+    return [c for c in listed if (c.get("attempt"), c.get("step"), c.get("state")) == wanted]
+
+
+def _in_its_place(listed: list[dict[str, Any]], lineage: Lineage) -> list[dict[str, Any]]:
+    """For a state that is too old to be listed, or was never certified: its attempt's next entry.
+
+    That has all of its marks. Failing that, the one before it has some.
+    """
+    others = [c for c in listed if c.get("attempt") == lineage.attempt]
+    others.sort(key=lambda c: ((gap := c.get("step", 0) - lineage.step) < 0, abs(gap)))
+    return [c | {"step": lineage.step, "state": lineage.state} for c in others[:1]]
 
 
 def _has_attempt(listed: list[dict[str, Any]], lineage: Lineage) -> bool:
@@ -271,8 +293,7 @@ def _ask(
 
 def _listed_mark(listed: list[dict[str, Any]], notes: Path, lineage: Lineage) -> str:
     """Goes by the checkpoint's own entry. If it was moved, one sound entry of its state will do."""
-    wanted = lineage.attempt, lineage.step, lineage.state
-    alike = [c for c in listed if (c.get("attempt"), c.get("step"), c.get("state")) == wanted]
+    alike = _alike(listed, lineage)
     if lineage.grade != Grade.clean:
         alike = [c for c in alike if c.get("grade") != "clean"]
     here = [c for c in alike if same_place(c["path"], str(notes).removesuffix(".audit"))]

@@ -1,14 +1,13 @@
 """What a run began from: other runs' checkpoints, and its own starts that a service ignores."""
 
 import contextlib
+import errno
 import itertools
 import logging
 import os
 import re
 import stat
 from pathlib import Path
-
-from google.protobuf.message import DecodeError
 
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import (
@@ -131,9 +130,14 @@ class Origins(Identity):
     def origins_of(self, lineage: Lineage) -> list[Origin]:
         """The other runs' checkpoints that led to a state, as of the last start that had any."""
         origins = []
-        for path in files_in(self.path / "origins", "*.origin"):
-            with contextlib.suppress(DecodeError):
-                origins.append(Origin.FromString(path.read_bytes()))
+        for path in files_in(self.path / "origins", "[0-9a-f]*.origin"):
+            if digest(body := path.read_bytes()).hex() != path.stem:
+                raise OSError(
+                    errno.EBADMSG,
+                    f"{path} is damaged. Restore it from a backup. Or delete it, and only the "
+                    "service will know which other run's checkpoint this one began from",
+                )
+            origins.append(Origin.FromString(body))
         led = [each for each in origins if led_to(each.at, lineage)]
         last = max((each.at for each in led), key=lambda at: (at.attempt, at.step), default=None)
         return [each for each in led if each.at == last]
