@@ -5,6 +5,7 @@ package notes
 
 import (
 	"cmp"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/replayaudit/replayaudit/internal/identity"
@@ -240,12 +242,19 @@ func (r *reader) origins() (origins []*pb.Origin, err error) {
 		if size += len(data); size > maxOriginsBytes || len(origins) == maxOrigins {
 			return nil, errors.New("there are too many origins")
 		}
-		if errors.Join(proto.Unmarshal(data, o), judge.ValidateOrigin(o)) != nil {
+		if isMisnamed(name, data) || errors.Join(proto.Unmarshal(data, o), judge.ValidateOrigin(o)) != nil {
 			return nil, fmt.Errorf("%s is damaged", name)
 		}
 		origins = append(origins, judge.Essentials(o))
 	}
 	return origins, nil
+}
+
+// isMisnamed reports whether a file is named after a digest, as in python/replayaudit/digest.py, that is not its own.
+func isMisnamed(name string, data []byte) bool {
+	sum := xxh3.Hash128(append(binary.LittleEndian.AppendUint64(nil, uint64(len(data))), data...)).Bytes()
+	named, _ := hex.DecodeString(strings.TrimSuffix(name, filepath.Ext(name)))
+	return len(named) == len(sum) && [16]byte(named) != sum
 }
 
 // Against tells whether a state has unproved steps, whether a note is about those, and which other runs'

@@ -21,10 +21,22 @@ def damage(path: Path, how: str) -> None:
 def test_a_damaged_note_of_an_origin_is_refused(tmp_path: Path, how: str) -> None:
     folder, origin = RunFolder(tmp_path), Origin(run="sound", at=Point(attempt=1, step=1))
     folder.note_heir_of(origin)
-    assert folder.origins_of(lineage := Lineage(attempt=1, step=5)) == [origin]
+    lineage = Lineage(attempt=1, step=5)
+    assert folder.origins_of(lineage) == [origin]
     damage(note := next(tmp_path.glob("origins/*")), how)
     with pytest.raises(OSError, match=f"{note.name} is damaged"):
         folder.origins_of(lineage)
+
+
+@pytest.mark.parametrize("how", DAMAGES)
+def test_a_damaged_open_claim_is_refused(tmp_path: Path, how: str) -> None:
+    folder = RunFolder(tmp_path)
+    folder.keep_open(Claim(work=Work(attempt=1), fingerprint="sound"))
+    damage(note := next(tmp_path.rglob("*.claim")), how)
+    with pytest.raises(OSError, match=f"{note.name} is damaged"):
+        folder.open_claims()
+    note.unlink()
+    assert folder.open_claims() == []
 
 
 @pytest.mark.parametrize("count", [MAX_OPEN_CLAIMS, MAX_OPEN_CLAIMS + 1])
@@ -35,7 +47,8 @@ def test_open_claims_that_do_not_fit_wait_for_the_next_start(
     folder = RunFolder(tmp_path)
     for attempt in range(count):
         folder.keep_open(Claim(work=Work(attempt=1 + attempt)))
-    assert len(first := folder.open_claims()) == MAX_OPEN_CLAIMS
+    first = folder.open_claims()
+    assert len(first) == MAX_OPEN_CLAIMS
     for claim in first:
         folder.close_claim(claim)
     assert len({claim.work.attempt for claim in first + folder.open_claims()}) == count

@@ -1,12 +1,11 @@
 """What a run's inquests leave behind: open claims, convicted chips, suspects, and their repairs."""
 
 import contextlib
+import errno
 import json
 import logging
 from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
-
-from google.protobuf.message import DecodeError
 
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import (
@@ -28,6 +27,11 @@ from replayaudit.record.folder.attempts import Attempts, joined
 MAX_OPEN_CLAIMS = 1024
 
 log = logging.getLogger("replayaudit")
+
+
+def _is_of_another_format(name: str, body: bytes) -> bool:
+    """A claim's name is a digest of its format's number, if it has one, and its contents."""
+    return name == digest(body).hex() or any(name == digest(n, body).hex() for n in range(100))
 
 
 class Cases(Attempts):
@@ -101,7 +105,7 @@ class Cases(Attempts):
         """Saves a disputed claim, so that its case can be decided even after a crash."""
         try:
             if self.keeps_claims:
-                write_file(self._claim_path(claim), claim.SerializeToString())
+                write_file(self._claim_path(claim), claim.SerializeToString(deterministic=True))
         except OSError as error:
             log.warning("this case cannot be reopened after a crash: %s", error)
 
@@ -121,11 +125,17 @@ class Cases(Attempts):
 
     def open_claims(self) -> list[Claim]:
         claims = []
-        for path in files_in(self._open, "*.claim")[::-1][:MAX_OPEN_CLAIMS]:
-            with contextlib.suppress(*ABSENT, DecodeError):
-                claim = Claim.FromString(path.read_bytes())
-                if self._claim_path(claim) == path:  # The name is a digest of the contents.
-                    claims.append(claim)
+        for path in files_in(self._open, "[0-9]*.claim")[::-1][:MAX_OPEN_CLAIMS]:
+            with contextlib.suppress(*ABSENT):
+                body, name = path.read_bytes(), path.stem.partition("-")[2]
+                if name == digest(formats.CLAIMS, body).hex():
+                    claims.append(Claim.FromString(body))
+                elif not _is_of_another_format(name, body):
+                    raise OSError(
+                        errno.EBADMSG,
+                        f"{path} is damaged. Restore it from a backup. Or delete it, and its case "
+                        "is never decided: `replayaudit status` lists the open ones",
+                    )
         return claims
 
     def keep_accused_links(self, links: Sequence[Link]) -> None:
