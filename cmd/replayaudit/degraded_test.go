@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/replayaudit/replayaudit/internal/agent"
@@ -77,4 +78,15 @@ func TestASecondNodesKeyIsNotReplacedBeforeTheFirstHasItsNewOne(t *testing.T) {
 	c.args[first] = append(c.args[first], "--credential="+key)
 	c.start(first)
 	await(t, replaceSecond, "is revoked")
+}
+
+func TestAReadersKeyDoesForAJobWhoseAgentIsRunning(t *testing.T) {
+	t.Parallel()
+	c := startSecureCluster(t, 1)
+	fixture.Eventually(t, "the agent has started", func() bool { return agent.IsRunning(c.spool("h0")) })
+	doctor := "doctor --json --timeout 1m --host h0" + c.as("reader-bo") + " --spool "
+	if said := expect(t, doctor+c.spool("h0"), exitFinding, "may have one"); strings.Contains(said, "failure") {
+		t.Errorf("the job would be refused: %s", said)
+	}
+	expect(t, doctor+t.TempDir(), exitFinding, "failure")
 }

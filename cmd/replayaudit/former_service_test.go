@@ -32,6 +32,8 @@ func TestAFormerServiceDoesNotSayThatAllIsWell(t *testing.T) {
 	for _, each := range []string{"status ", "verdicts ", "checkpoints "} {
 		expect(t, each+folder, exitStale, "gone on under a shared service")
 	}
+	expect(t, "verify "+folder+" -- true", exitStale, "gone on under a shared service")
+	expect(t, "end "+folder, exitStale, "gone on under a shared service")
 	expect(t, "verdicts job --service "+folder, 0)
 	if !t.Failed() { // It would serve for ever.
 		expect(t, "dashboard "+folder, exitStale, "gone on under a shared service")

@@ -99,6 +99,9 @@ func addQuery(cmd *cobra.Command, run func(ctx context.Context, q *query, args [
 		}
 		byFolder := takesRun && len(args) > 0 && strings.Contains(args[0], "/")
 		if byFolder && embedded.Exists(args[0]) && (noService || !cmd.Flags().Changed("service") && q.isUnknownTo(cmd.Context(), service, args[0])) {
+			if err := formerService(args[0]); err != nil && cmd.Name() == "verify" {
+				return err
+			}
 			service = args[0]
 			os.Unsetenv("REPLAYAUDIT_SERVICE") // A verifier's job must report there too.
 		}
@@ -127,8 +130,8 @@ func addQuery(cmd *cobra.Command, run func(ctx context.Context, q *query, args [
 	root.AddCommand(cmd)
 }
 
-// reportsOnARun are the commands that only say how a run stands. resume has a refusal of its own.
-var reportsOnARun = []string{"status", "verdicts", "checkpoints"}
+// reportsOnARun are the commands that are about how a run stands now. resume and verify refuse beforehand.
+var reportsOnARun = []string{"status", "verdicts", "checkpoints", "end"}
 
 // formerService returns an error unless a folder's own service is still that of its run.
 func formerService(folder string) error {

@@ -37,6 +37,7 @@ func TestASecondSupervisorOfARunIsRefusedUntilTheFirstHasEnded(t *testing.T) {
 	first.await("worker", "\n")
 	again := "supervise run --hosts h0,spare --need 1 --settle 0s --grace 0s" + c.service + " -- echo started"
 	expect(t, again, exitFinding, "another supervisor")
+	expect(t, strings.Replace(again, "run", "run --folder "+c.dir, 1), exitFinding, "another supervisor")
 	fixture.Must(t, first.Process.Signal(syscall.SIGTERM))
 	first.callsAPerson("the job has ended")
 	expect(t, again, exitFinding, "started\n")
@@ -146,4 +147,39 @@ func TestASupervisorLeavesOutAHostThatOnlyTheRunsFolderConvicts(t *testing.T) {
 	startsOn("h0", "h0")
 	fixture.Must(t, os.Remove(folder+"/convicted"))
 	startsOn("h0,spare", "h0")
+}
+
+func TestACrashAfterAPersonsPathDoesNotGoBackToTheLastGrade(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.certify("run", 40, pb.Grade_clean)
+	c.leave("attempt-1-step-60")
+	c.leave("attempt-1-step-80")
+	progress := fixture.Reports("run", 90, pb.Grade_clean, nil)
+	progress[0].GetReport().Lineage.Attempt = 2
+	c.write(progress...)
+	await(t, "status run --json"+c.service, `"step": 90`)
+	supervise := "supervise run --hosts h0 --need 1 --settle 0s --grace 0s" + c.service + " -- printenv REPLAYAUDIT_RESUME AND_FAIL"
+	if started := expect(t, supervise, exitFinding, "up to step 80"); started != "" {
+		t.Errorf("the job was started from %s", started)
+	}
+	cmd, begin := command(strings.Fields(supervise)...), filepath.Join(c.job("run").Membership.Folder, "attempt-1-step-80")
+	cmd.Env = append(cmd.Env, "REPLAYAUDIT_RESUME="+begin)
+	if said, _ := cmd.Output(); string(said) != strings.Repeat(begin+"\n", 3) {
+		t.Errorf("the job's three starts got %q", said)
+	}
+}
+
+func TestASupervisorWaitsForTheFirstEvidenceOfAJobThatHasTrained(t *testing.T) {
+	t.Parallel()
+	c, folder := startCluster(t, 1), t.TempDir()
+	job := fixture.NewJob(t, "run", folder)
+	fixture.Must(t, os.WriteFile(filepath.Join(folder, "training"), []byte("1"), 0o666))
+	s := c.supervised("--hosts h0 --need 1 --grace 10m --folder "+folder, "echo from $REPLAYAUDIT_RESUME >>starts; "+worker)
+	fixture.Must(t, s.Start())
+	s.await("supervise.log", "waiting for the run's first evidence")
+	fixture.Must(t, s.Process.Signal(syscall.SIGSTOP)) // It must not see only one host's report.
+	path := c.certifyIn(job, 10)
+	fixture.Must(t, s.Process.Signal(syscall.SIGCONT))
+	s.await("starts", "from "+path)
 }

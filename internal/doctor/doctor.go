@@ -66,8 +66,8 @@ type Finding struct {
 // folder if they are missing.
 func Examine(ctx context.Context, c Config) []Finding {
 	findings := slices.Concat(c.checkService(ctx), c.checkCredential())
-	// An agent that is running for this service has a credential of its own, and the job needs none.
-	if c.Credential == nil && c.Spool != "" && agent.IsRunning(c.Spool) && !c.hasForeignAgent() {
+	// An agent that is running for this service has a credential of its own, and the job needs none, or a reader's.
+	if (c.Credential == nil || c.Credential.Role != credential.Host) && c.Spool != "" && agent.IsRunning(c.Spool) && !c.hasForeignAgent() {
 		for i, f := range findings {
 			if f.Level == Failure {
 				findings[i] = Finding{f.Check, Warning, f.Text + " (the spool's agent is running, and may have one)"}

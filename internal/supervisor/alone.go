@@ -2,21 +2,26 @@ package supervisor
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 )
 
+var errNotAlone = errors.New("another supervisor of this run, or its job, is running on this machine; end that first")
+
 // beAlone keeps a second supervisor of this run from starting on this machine while the file is open in any process.
 // Its job would train in the same folder. The keeper of one that was killed has Grace to end its job.
 func (c Config) beAlone(ctx context.Context) (*os.File, error) {
-	run := fmt.Sprint(c.Run, slices.Sorted(slices.Values(c.Service.Addresses())))
+	run := c.nameAndService()
 	if c.Folder != "" {
 		run = resolved(c.Folder)
 	}
@@ -30,9 +35,27 @@ func (c Config) beAlone(ctx context.Context) (*os.File, error) {
 		} else if !errors.Is(err, syscall.EADDRINUSE) {
 			return nil, err
 		} else if time.Since(began) > c.Grace+2*retryPause || !sleep(ctx, pollPeriod) {
-			return nil, errors.New("another supervisor of this run, or its job, is running on this machine; end that first")
+			return nil, errNotAlone
 		}
 	}
+}
+
+// claimName does the same for two supervisors of one name, of which only one was given the folder.
+func (c Config) claimName() (io.Closer, error) {
+	stem := fmt.Sprintf("@replayaudit-name-%.12x-", sha256.Sum256([]byte(c.nameAndService())))
+	own, other := "bare", "folder"
+	if c.Folder != "" {
+		own, other = other, own
+	}
+	socket, err := net.Listen("unix", stem+own+rand.Text())
+	if sockets, _ := os.ReadFile("/proc/net/unix"); err == nil && strings.Contains(string(sockets), stem+other) {
+		return nil, errors.Join(errNotAlone, socket.Close())
+	}
+	return socket, err
+}
+
+func (c Config) nameAndService() string {
+	return fmt.Sprint(c.Run, slices.Sorted(slices.Values(c.Service.Addresses())))
 }
 
 // resolved follows the links in as much of an absolute path as exists.

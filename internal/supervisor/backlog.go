@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/replayaudit/replayaudit/internal/api"
@@ -18,9 +19,13 @@ import (
 // restart would give that training up. It returns the run's status.
 func (c Config) awaitBacklog(ctx context.Context) (*api.RunStatus, error) {
 	var progress string
+	var saySo sync.Once
 	for since := time.Now(); ; {
 		now, err := c.status(ctx)
-		if now == nil {
+		if now == nil && err == nil && c.hasTrained() && time.Since(since) < c.Grace && sleep(ctx, pollPeriod) {
+			saySo.Do(func() { c.Log.Warn("waiting for the run's first evidence") })
+			continue
+		} else if now == nil {
 			return nil, err
 		}
 		listed, err := c.checkpoints(ctx, now)
@@ -36,6 +41,27 @@ func (c Config) awaitBacklog(ctx context.Context) (*api.RunStatus, error) {
 			return now, nil
 		}
 	}
+}
+
+// hasTrained reports whether the run's folder shows that there is evidence to wait for.
+func (c Config) hasTrained() bool { return identity.Look(c.folder()).Attempt > 0 }
+
+// skippedBacklog returns an error if the newest attempt began beyond checkpoints that have no grade, as from a path that was
+// given after a restore, and has none of its own with a grade.
+func (c Config) skippedBacklog(ctx context.Context, now *api.RunStatus) error {
+	if now == nil {
+		return nil
+	}
+	listed, err := c.checkpoints(ctx, now)
+	later, unread := client.ListUngraded(c.folderOf(now), listed.GetCheckpoints())
+	skipped := slices.DeleteFunc(slices.Clone(later), func(p client.Point) bool {
+		return p.Step > now.Step || slices.ContainsFunc(later, func(own client.Point) bool { return own.Attempt >= now.Attempt && own.Step < p.Step })
+	})
+	if err = cmp.Or(err, unread); err != nil || !hasTwoSteps(skipped) {
+		return err
+	}
+	return fmt.Errorf("the job has gone on from beyond the checkpoints that the service has graded: %s has others up to step %d. "+
+		"Set REPLAYAUDIT_RESUME to the checkpoint to go on from", c.folderOf(now), skipped[len(skipped)-1].Step)
 }
 
 // lostBacklog returns an error if the run has trained for over one checkpoint's interval beyond all that the service has heard.

@@ -117,8 +117,8 @@ func (c Config) checkpoints(ctx context.Context, run *api.RunStatus) (*api.Check
 	return ask(ctx, c, apiconnect.AuditClient.Checkpoints, &api.CheckpointsRequest{Run: identity.Exact(run.FullName)})
 }
 
-// plan chooses the hosts and the checkpoint for the next start.
-func (c Config) plan(ctx context.Context, isFirst bool) (s start, err error) {
+// plan chooses the hosts and the checkpoint for the start after last, which is zero at first.
+func (c Config) plan(ctx context.Context, last start) (s start, err error) {
 	now, err := c.awaitBacklog(ctx)
 	if err != nil {
 		return s, err
@@ -126,8 +126,10 @@ func (c Config) plan(ctx context.Context, isFirst bool) (s start, err error) {
 	good, err := c.goodHosts(ctx)
 	if err == nil {
 		s.hosts, s.spares = good[:c.Need], good[c.Need:]
-		if lost := c.lostBacklog(now); lost != nil && isFirst && c.beginsAtItsOwn(now) {
-			s.accept = c.Accept
+		// A person's path holds through a crash, but not once a host has had to go.
+		holds := last.hosts == nil || last.ordered && slices.Equal(s.hosts, last.hosts) && now.GetFirstBad() == nil && c.lostBacklog(now) == nil
+		if lost := cmp.Or(c.lostBacklog(now), c.skippedBacklog(ctx, now)); lost != nil && holds && c.beginsAtItsOwn(now) {
+			s.accept, s.ordered = c.Accept, true
 			return s, nil
 		} else if lost != nil {
 			return s, lost

@@ -77,6 +77,7 @@ type start struct {
 	step          uint32   // That of resume, which shows progress where a path does not.
 	accept        pb.Grade // The lowest grade that the job may resume from, or client.Best.
 	withdrawn     bool     // resume is withdrawn, and was accepted all the same.
+	ordered       bool     // It is from Begin, which is beyond what the service has graded.
 
 	// As the job starts: the newest attempt that trained in the run's folder, the newest that is known at all, and that
 	// of each run with the same name.
@@ -92,10 +93,15 @@ func Run(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	defer c.lock.Close()
+	name, err := c.claimName()
+	if err != nil {
+		return err
+	}
+	defer name.Close()
 	var last start
 	var removedAt []time.Time
 	for fruitless := 0; ; {
-		next, err := c.plan(ctx, last.hosts == nil)
+		next, err := c.plan(ctx, last)
 		if err != nil {
 			return err
 		}
@@ -324,7 +330,7 @@ func (c Config) awaitLastGrade(ctx context.Context, before *api.RunStatus) {
 	for began := time.Now(); ; {
 		now, _ := c.status(ctx)
 		limit := c.Grace
-		if c.unheard(now) == nil {
+		if c.unheard(now) == nil && (now != nil || !c.hasTrained()) {
 			if limit = max(limit, shortestWaitForOthers); c.ungraded(ctx, before, now) == nil {
 				return
 			}
