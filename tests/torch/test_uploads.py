@@ -54,6 +54,7 @@ def output(tmp_path):
     for name in "replayaudit", "logs/my [audit]":
         RunFolder(output / name).secret()
     private = "spool/h0/outbox/1.ev", "spool/h0/claims/1.log", "replayaudit-previous/step-1/weights"
+    private += ("replayaudit-weights/manifest.json",)
     for name in *private, "replayaudit-unfinished-x/weights", "weights", "logs/replayaudit.txt":
         (output / name).parent.mkdir(parents=True, exist_ok=True)
         (output / name).write_text(name)
