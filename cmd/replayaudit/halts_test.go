@@ -297,3 +297,14 @@ func TestResumeGivesNothingFromALedgerThatHasLostAHalt(t *testing.T) {
 	c.certifyAt(3, 5, pb.Grade_clean) // It has begun again.
 	expect(t, "resume run"+c.service, 0, "step 5")
 }
+
+func TestResumeHeedsADissentThatTheLedgerHasLost(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.certify("run", 10, pb.Grade_screened)
+	c.certify("run", 20, pb.Grade_screened)
+	fixture.Must(t, os.MkdirAll(filepath.Join(c.job("run").Membership.Folder, "dissents", "1-14-3-at-1-15"), 0o700))
+	expect(t, "resume run --accept screened"+c.service, 0, "Resume from step 10")
+	c.certifyAt(2, 30, pb.Grade_screened, &pb.Point{Attempt: 1, Step: 10})
+	expect(t, "resume run --accept screened"+c.service, 0, "Resume from step 30")
+}

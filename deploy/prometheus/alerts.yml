@@ -45,6 +45,17 @@ groups:
           summary: "Evidence against a certified checkpoint of run {{ $labels.run }} came late; it is no longer offered"
           action: "If the job descends from it, stop it and restart from: replayaudit resume {{ $labels.run }}"
 
+      # The minutes let a job restart, or a second verifier give the steps back.
+      - alert: RunWithdrawn
+        expr: |
+          max by (run) (replayaudit_run_withdrawn) > 0
+          unless max by (run) (replayaudit_run_step) == max by (run) (replayaudit_run_step offset 1h)
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Run {{ $labels.run }} trains on from a step that a verifier or a failed sample has withdrawn"
+          action: "replayaudit status {{ $labels.run }} gives the step and the suspects"
+
       - alert: SpoolFull
         expr: |
           max by (run) (replayaudit_run_lost_records) > 0

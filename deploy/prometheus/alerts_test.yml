@@ -22,6 +22,7 @@ tests:
       - { series: 'replayaudit_machine_suspected{run="ill", host="h3"}', values: _x10 1x10 stale }
       - { series: 'replayaudit_run_lost_checkpoints{run="ill"}', values: 0x10 1x10 0x100 }
       - { series: 'replayaudit_run_tainted{run="ill"}', values: 0x10 1x10 0x100 }
+      - { series: 'replayaudit_run_withdrawn{run="ill"}', values: 0x10 1x10 0x100 }
       - { series: 'replayaudit_run_halted{run="ill"}', values: 0x120 }
       - { series: 'replayaudit_hook_waiting_verdicts{hook="command"}', values: 0x10 1x10 0x100 }
       - { series: 'replayaudit_run_silent{run="ill"}', values: 0x10 1x10 0x100 }
@@ -39,6 +40,7 @@ tests:
           - { labels: '{alertname="CaseUnresolved", run="ill"}', value: 1 }
           - { labels: '{alertname="CleanCheckpointAtRisk", run="ill"}', value: 1 }
           - { labels: '{alertname="RunNotCertified", run="ill"}', value: 1 }
+          - { labels: '{alertname="RunWithdrawn", run="ill"}', value: 1 }
           - { labels: '{alertname="HookBehind"}', value: 1 }
           - { labels: '{alertname="RunSilent", run="ill"}', value: 1 }
           - { labels: '{alertname="RunSilent", run="killed"}', value: 1 }

@@ -480,6 +480,12 @@ func worse(earlier, later Doubt) Doubt {
 	return cmp.Or(later, earlier)
 }
 
+// TrainsOnWithdrawn reports whether a withdrawn step led to the newest reported state.
+func (j *Judge) TrainsOnWithdrawn() bool {
+	l := j.Progress().report().GetLineage()
+	return l.GetGrade() != pb.Grade_clean && j.traceDoubts(j.stepsInDoubt()).of(l).Withdrawn
+}
+
 // Doubtful sums up a run's doubtful checkpoints.
 type Doubtful struct {
 	Checkpoints, Withdrawn uint32

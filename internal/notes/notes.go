@@ -59,12 +59,16 @@ func (r *reader) doubts(kind string) (doubts []Doubt) {
 		names = r.leftInProofs("dissent")
 	}
 	names = append(names, r.list(kind)...)
-	if kind == "withdrawn" && r.changedService() {
+	unheard := len(names)
+	if kind == "withdrawn" { // The ledger that heard of those may be another service's, or have been restored.
 		names = append(names, r.list("dissents")...)
 	}
-	for _, name := range names {
+	for i, name := range names {
 		d := Doubt{After: &pb.Point{}, Dissent: strings.Contains(name, "-at-"), Reopened: strings.HasSuffix(name, "-open-again")}
 		if _, err := fmt.Sscanf(name, "%d-%d-%d", &d.After.Attempt, &d.After.Step, &d.LastAttempt); err == nil {
+			if _, at, _ := strings.Cut(name, "-at-"); i >= unheard { // As in the ledger, which spares other branches.
+				_, _ = fmt.Sscanf(at, "%d", &d.LastAttempt)
+			}
 			doubts = append(doubts, d)
 		}
 	}

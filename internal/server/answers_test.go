@@ -231,3 +231,22 @@ func TestVerifyIsOfferedOnlyWhereAProofCanPass(t *testing.T) {
 		}
 	}
 }
+func TestTheMetricsSayWhileAJobTrainsOnAWithdrawnStep(t *testing.T) {
+	n, dissent := alone(t), fixture.Reports("run", 20, pb.Grade_screened, nil)[0]
+	expect := func(value string) {
+		t.Helper()
+		if !strings.Contains(n.scrape(), `replayaudit_run_withdrawn{run="run"} `+value) {
+			t.Error("it is not", value)
+		}
+	}
+	n.certify(t.TempDir(), 20, pb.Grade_screened)
+	expect("0")
+	dissent.GetReport().Dissent = &pb.Point{Attempt: 1, Step: 15}
+	n.submit(dissent)
+	expect("1")
+	restarted := fixture.Reports("run", 30, pb.Grade_screened, nil)
+	l := restarted[0].GetReport().Lineage
+	l.Attempt, l.Ancestors = 2, []*pb.Point{{Attempt: 1, Step: 10}}
+	n.submit(restarted...)
+	expect("0")
+}

@@ -76,6 +76,7 @@ func (s metrics) Collect(out chan<- prometheus.Metric) {
 		run.set("run_disputed_checkpoints", "Checkpoints that are no longer offered, because evidence against them came after their certificates.", float64(r.Disputes))
 		run.flag("run_silent", "Too few hosts are heard from to certify anything, and the job has not said that it ended.", r.Activity.GetState() == pb.Activity_silent)
 		run.flag("run_tainted", "The job has applied a step that was wrong or unresolved.", r.FirstBad != nil)
+		run.flag("run_withdrawn", "The job has applied a step that a failed sample or a verifier has withdrawn.", s.trainsOnWithdrawn(r.FullName))
 		run.flag("run_halted", "The run is certified no more, or is not deterministic.", r.Halted != "" || r.NotDeterministic)
 		if status.Stale || s.mayMissEvidence() { // A metric cannot be marked stale, so it then recommends nothing.
 			continue
@@ -91,6 +92,16 @@ func (s metrics) Collect(out chan<- prometheus.Metric) {
 			unproved.set("unproved_timestamp_seconds", "When that checkpoint was certified.", float64(c.Time.GetSeconds()))
 		}
 	}
+}
+
+func (s *server) trainsOnWithdrawn(fullName string) bool {
+	r, _ := s.resolve(fullName)
+	if r == nil {
+		return false
+	}
+	r.entries.RLock()
+	defer r.entries.RUnlock()
+	return r.judge.TrainsOnWithdrawn()
 }
 
 // gauges emits gauges that share their labels.
