@@ -15,3 +15,5 @@ If the job had ended before its next step, the restart had also put the generato
 **Test.** `tests/torch/test_first_batch.py`, and `test_a_deepspeed_script_that_draws_its_batches_restarts_as_it_is`.
 
 **Cost.** 5 KB more for each rank and checkpoint. Older checkpoints restart as before.
+
+**Since.** An independent review of this fix dropped all batches in one call, and restored the generator in the script. A call that draws more than the loan is now made again from the script's own state, and a script that sets the generator gets no loan.

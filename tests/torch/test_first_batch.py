@@ -21,6 +21,17 @@ def draws_and_drops_what_is_done(done):
     yield from (each for index, each in enumerate(draws(0)) if index >= done)
 
 
+def drops_them_in_one_call(done):
+    torch.randint(1000, (done, 3))
+    yield from draws(done)
+
+
+def sets_its_generator(done):
+    torch.randint(1000, (done, 3), generator=(own := torch.Generator().manual_seed(0)))
+    torch.set_rng_state(own.get_state())
+    yield from draws(done)
+
+
 def shuffles_from_its_seed(done):
     yield from torch.randperm(100)[done:].tolist()
 
@@ -63,6 +74,8 @@ def train(folder, script, done=0, dropout=0, evaluates=False, killed=False):
         (draws, 0),
         (draws, 7),
         (draws_and_drops_what_is_done, 0),
+        (drops_them_in_one_call, 0),
+        (sets_its_generator, 0),
         (shuffles_from_its_seed, 7),
         (drops_draws_of_numpy, 7),
     ],

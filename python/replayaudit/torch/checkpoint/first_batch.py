@@ -46,7 +46,8 @@ class FirstBatch:
             # An evaluation may have drawn in between, which a restart skips.
             skipped = 0 if begun is None else _distance(saved, begun) - self._draws
             if skipped >= 0 and len(gaps) > 1:
-                self._lending.enter_context(_Loan(_after(saved, skipped), self._draws))
+                self._lending.callback((loan := _Loan(_after(saved, skipped), self._draws)).settle)
+                self._lending.enter_context(loan)
 
     def stop_lending(self) -> None:
         self._lending.close()
@@ -58,22 +59,39 @@ class FirstBatch:
 
 
 class _Loan(TorchDispatchMode):
-    """Within it, the first `draws` come from `state`, and the rest as if they had not."""
+    """Within it, the first `draws` come from `state`.
+
+    Between calls the generator is where the script's own draws would have left it. The loan ends if
+    the script draws more, or sets the generator itself.
+    """
 
     def __init__(self, state: Tensor, draws: int) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
-        self._own, self._end = _after(_state(), draws), words(_after(state, draws), _PLACE_DRAWS)
-        torch.set_rng_state(state)
+        self._lent, self._left, self._own = state, draws, _state()
 
     def __torch_dispatch__(
         self, func: Callable[..., Any], types: Any, args: Any = (), kwargs: Any = None
     ) -> Any:
         draws = torch.Tag.nondeterministic_seeded in getattr(func, "tags", ())
-        draws = draws and (kwargs or {}).get("generator") is None
-        if draws and self._end and words(_state(), _PLACE_DRAWS) == self._end:
-            self._end = b""
+        if draws and self._left >= 0 and self._is_untouched():
+            torch.set_rng_state(self._lent)
+            result = func(*args, **kwargs or {})
+            if 0 <= (used := _distance(self._lent, _state())) <= self._left:
+                self._lent, self._left = _state(), self._left - used
+                self._own = _after(self._own, used)
+                torch.set_rng_state(self._own)
+                return result
+            self._left = -1
             torch.set_rng_state(self._own)
         return func(*args, **kwargs or {})
+
+    def settle(self) -> None:
+        """Leaves a script that has drawn just its batch where the run was then."""
+        if not self._left and self._is_untouched():
+            torch.set_rng_state(self._lent)
+
+    def _is_untouched(self) -> bool:
+        return words(_state(), _PLACE_DRAWS) == words(self._own, _PLACE_DRAWS)
 
 
 def words(state: Tensor, count: int) -> bytes:
