@@ -104,6 +104,20 @@ def test_an_edit_in_one_of_the_scripts_modules_makes_another_experiment(tmp_path
     assert script()
 
 
+def test_a_file_that_the_code_names_counts_unless_the_run_has_made_it(
+    tmp_path, monkeypatch, script
+):
+    monkeypatch.setattr(experiments, "_STARTED_S", math.inf)
+    (tmp_path / "losses.py").write_text("os.path.join('conf', 'a.yaml'), Path('conf') / 'b.yaml'")
+    (tmp_path / "conf").mkdir()
+    for name in "ab":
+        (tmp_path / f"conf/{name}.yaml").write_text("x: 1")
+        experiments.note(tmp_path, command(monkeypatch, FIRST), {}, 1, goes_on=name == "b")
+    for name in "ba":
+        (tmp_path / f"conf/{name}.yaml").write_text("x: 2")
+        assert bool(script()) == (name == "a")
+
+
 def test_a_run_that_has_ended_is_only_for_all_of_its_options_and_variables(
     tmp_path, monkeypatch, script
 ):

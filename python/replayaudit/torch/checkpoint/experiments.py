@@ -42,6 +42,7 @@ _IDLE_LINE = re.compile(rf"^[\s\"'-]*(#.*|(resume\w*|{_IDLE.pattern})\b[^,\n]*,?
 _SETTINGS = re.compile(
     r".*\.(ya?ml|toml|ini|cfg|conf|gin|args|py)|.*(conf|cfg|setting|param|arg|recipe)[^/]*\.json"
 )
+_RESULTS = re.compile(r"(.*[_-])?(metric|result|report|summary|status|progress|score)s?\.")
 _MAX_BYTES, _MAX_MODULES = 1 << 20, 200
 #: What launchers and schedulers set anew for each start, and secrets, which expire.
 _IDLE_VARIABLE = re.compile(
@@ -88,6 +89,8 @@ class Command(NamedTuple):
             files[name], more = _code_of(path)
             literals |= more
         for name in named | set(filter(_SETTINGS.fullmatch, literals)):
+            if _RESULTS.match(os.path.basename(name)):
+                continue
             if text := _settings_in(name, Path()) or _settings_in(name, script.parent):
                 files[name] = text
         options = {name: text for name, text in texts.items() if not _IDLE.fullmatch(name)}
@@ -138,6 +141,10 @@ def note(
         earlier, job = _read(folder)
         if goes_on := goes_on and since >= job.get("since", 0):
             since = job.get("since", 0)
+        for each in filter(command.is_like, earlier if goes_on else ()):
+            if each.variables:  # A file that an earlier start lacked is the run's own output.
+                files = {name: text for name, text in command.files.items() if name in each.files}
+                command = command._replace(files=files)
         commands = [*(each for each in earlier if goes_on and not each.is_like(command)), command]
         _write(folder, commands[-_MAX_NOTED:], relaunch.this_job(agents) | {"since": since})
 
@@ -182,9 +189,17 @@ def _code_of(path: Path) -> tuple[str, set[str]]:
     """A module's code without its comments, and its texts that may name a file or a variable."""
     with contextlib.suppress(OSError, SyntaxError, ValueError, RecursionError):
         tree = ast.parse(path.read_bytes())
-        values = (each.value for each in ast.walk(tree) if isinstance(each, ast.Constant))
-        return ast.unparse(tree), {v for v in values if isinstance(v, str) and len(v) < 256}
+        values = ("/".join(_parts_of(each)) for each in ast.walk(tree))
+        return ast.unparse(tree), {each for each in values if 0 < len(each) < 256}
     return "", set()
+
+
+def _parts_of(node: ast.AST) -> list[str]:
+    """A text, or those that a call or `/` may join to a path."""
+    if isinstance(node, ast.BinOp) and isinstance(node.op, ast.Div):
+        return _parts_of(node.left) + _parts_of(node.right)
+    parts = node.args if isinstance(node, ast.Call) else [node]
+    return [e.value for e in parts if isinstance(e, ast.Constant) and isinstance(e.value, str)]
 
 
 def _modules_beside(script: Path) -> Iterator[tuple[str, Path]]:
