@@ -2,14 +2,17 @@
 
 import contextlib
 import logging
+import shlex
 from collections.abc import Callable
 from pathlib import Path
 
 from replayaudit.group.world import World
 from replayaudit.job import PeerLostError
 from replayaudit.record import checkpoint
+from replayaudit.settings import FROM_SCRATCH
 from replayaudit.torch.preflight import refuse
 
+_ASK = "; ask `replayaudit resume` for another"
 _LONE_READER = (
     "The job's one host found a newer checkpoint damaged too, so it may be misreading them. Try "
     "another host, or move the damaged ones out of the folder"
@@ -36,12 +39,24 @@ def first_undamaged(
                 take_back.callback(_unmark, world, notes_of(path))
                 refuse(world, f"{damage}. {_LONE_READER}", when=passed_over)
             older = choose()
-            refuse(world, damage if older in (path, None) else "")
+            refuse(world, with_way_on(world, damage) if older in (path, None) else "")
             if world.rank == 0:
                 log.warning("%s. Falling back to %s", damage, older)
             path, passed_over = older, passed_over + 1
         take_back.pop_all()
     return path
+
+
+def how_to_get_another(world: World) -> str:
+    """Advice for a job whose checkpoint is of no use. A plain `resume` gives only a proved one."""
+    command = f"replayaudit resume {shlex.quote(str(world.folder.path))} --accept best"
+    none = f"if there is none to {FROM_SCRATCH}"
+    return f"Set REPLAYAUDIT_RESUME to the path that `{command}` gives, or {none}"
+
+
+def with_way_on(world: World, problem: str) -> str:
+    """Spells out the advice of `checkpoint.unusable`."""
+    return problem.replace(_ASK, f". {how_to_get_another(world)}")
 
 
 def _unmark(world: World, notes: Path) -> None:

@@ -28,6 +28,7 @@ from replayaudit.record.files import is_there, sync_folder, write_file
 from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, local
 from replayaudit.torch.checkpoint import copies, exports, ownership
 from replayaudit.torch.checkpoint.experiments import Command
+from replayaudit.torch.checkpoint.fallback import with_way_on
 from replayaudit.torch.checkpoint.objects import (
     fingerprints_once_loaded,
     is_opaque,
@@ -530,7 +531,7 @@ def find_damage(world: World, path: Path) -> str:
     try:
         manifest = checkpoint.read_manifest(sidecar_folder(path))
     except ValueError as error:
-        problem = str(error)
+        problem = with_way_on(world, str(error))
     refuse(world, problem)
     damage = manifest["problem"]
     for file in _hash_twice(world, path, list(manifest["files"])):

@@ -27,7 +27,7 @@ from replayaudit.record import checkpoint, reporting
 from replayaudit.record.files import sync_folder, write_file
 from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, local
 from replayaudit.torch.checkpoint import copies, failures, formats, metadata, shards
-from replayaudit.torch.checkpoint.fallback import first_undamaged
+from replayaudit.torch.checkpoint.fallback import first_undamaged, with_way_on
 from replayaudit.torch.checkpoint.metadata import Slots
 from replayaudit.torch.checkpoint.shards import Record
 from replayaudit.torch.checkpoint.state import TRIES, SmallState, State, resolved
@@ -382,7 +382,7 @@ def _find_damage(world: World, path: Path) -> str:
         if "slots" not in manifest:
             raise checkpoint.unusable(path, "an older replayaudit wrote it")
     except ValueError as error:
-        problem = str(error)
+        problem = str(error) if manifest else with_way_on(world, str(error))
     refuse(world, problem)
 
     def anyones(text: str) -> str:

@@ -17,16 +17,12 @@ from replayaudit.record import marks
 from replayaudit.record.files import is_there
 from replayaudit.record.folder import MAX_ORIGINS, RunFolder, led_to
 from replayaudit.record.screening import RACY
-from replayaudit.settings import ACCEPT_DOUBTFUL, FROM_SCRATCH
+from replayaudit.settings import ACCEPT_DOUBTFUL
 from replayaudit.torch.checkpoint import asking, foreign, keeping, outage, ownership
+from replayaudit.torch.checkpoint.fallback import how_to_get_another
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.replay.proof_folder import finished_copies
 from replayaudit.torch.settings import TorchSettings
-
-_ANOTHER = (
-    "Set REPLAYAUDIT_RESUME to the path that `replayaudit resume --accept best` gives, or if there "
-    f"is none to {FROM_SCRATCH}"
-)
 
 log = logging.getLogger("replayaudit")
 
@@ -95,7 +91,7 @@ def _taints(world: World, settings: TorchSettings, path: Path, use: Use) -> bool
         if manifest := ownership.manifest_of(path):
             lineage = ownership.lineage_in(manifest)
     if lineage and use == Use.NAMED and settings.accept != "best" and not settings.report_only:
-        _check_grade(path, lineage.grade, settings.accept)
+        _check_grade(world, path, lineage.grade, settings.accept)
     service = admission.shared_service(settings, world.spool)
     accepts = settings.report_only or settings.accept_doubtful
     tainted = marks.taints(foreign.sidecar_folder(path), world.folder, service, accepts)
@@ -110,10 +106,14 @@ def _taints(world: World, settings: TorchSettings, path: Path, use: Use) -> bool
     return tainted
 
 
-def _check_grade(path: Path, grade: Grade, accept: str) -> None:
+def _check_grade(world: World, path: Path, grade: Grade, accept: str) -> None:
     if grade < Grade.Value(accept):
         way_on = "Set REPLAYAUDIT_RESUME to the copy that `replayaudit verify` makes of it, or set "
-        way_on = _ANOTHER if grade == Grade.tainted else f"{way_on}REPLAYAUDIT_ACCEPT=best"
+        way_on = (
+            how_to_get_another(world)
+            if grade == Grade.tainted
+            else f"{way_on}REPLAYAUDIT_ACCEPT=best"
+        )
         name = Grade.Name(grade)
         raise ValueError(f"{path} is only {name}, and this job accepts only {accept}. {way_on}")
 
@@ -129,7 +129,7 @@ def _has_own_mark(
     if (flaw or doubt) and not silence and _led_on(world, settings, lineage):
         outage.forget(world)  # Only the service may know of that.
     if flaw and not settings.report_only:
-        raise ValueError(f"{path} {flaw}. {_ANOTHER}")
+        raise ValueError(f"{path} {flaw}. {how_to_get_another(world)}")
     way_on = "Prove it on other machines with `replayaudit verify`, or"
     way_on = "You can" if RACY in lineage.screening.unseen else way_on
     if silence and not (doubt or lineage.grade == Grade.clean or _led_on(world, settings, lineage)):
