@@ -20,3 +20,5 @@ A checkpoint now has the scores that no validation will bring, under a second ke
 Checkpoints without the key go on as before, so that a verifier repeats what their runs did. So does a report-only job, and its step log says so.
 
 `tests/frameworks/test_lightning_plateaus.py` compares five such restarts with unbroken jobs, bit for bit.
+
+An independent review of this fix showed that the epoch's step then used a mean of only the restart's own batches. A checkpoint within an epoch now has each rank's running totals of a monitored tensor. A monitored torchmetrics object still begins again.

@@ -6,8 +6,10 @@
 
 **Fix.** The checkpoint has a digest of the epoch's first batch. The restart looks at its own first batch, and passes over nothing unless they are equal. It also makes only one iterator, since a second would move a sampler that counts what its workers have fetched.
 
-That look draws a batch, perhaps with random masks. It uses the random state of the epoch's start, unless the DataModule has a state and the loader's order is not PyTorch's own.
+If that look draws random numbers, it is repeated on a second iterator with the random state of the epoch's start. Our first version guessed which state to use, by whether the DataModule had one of its own. An independent review of this fix broke both of its guesses.
 
 **Test.** `test_a_script_that_resumes_its_own_data_loses_no_batch`.
 
 **Cost.** One fingerprint of a batch in each epoch. A loader that cannot repeat its first batch begins again, as without the audit. A checkpoint of 0.4.0.dev4 has no digest, and is caught up as before.
+
+The same review found that persistent workers got another order in a restart within the first epoch, since our second iterator drew no seed for them. The single iterator mends that too (`test_a_restart_within_an_epoch_has_an_unbroken_jobs_bits`).

@@ -50,3 +50,17 @@ fired up to 7 s late. The nodes' heartbeats waited in that queue, and raft gives
 
 We did not change the readers, the limits or raft's timer. Proxies in a process of their own would probably help, and are not built. The summary now says
 how late the drill ran (2b12507), so that the next such miss explains itself. It remains true that **this ledger keeps no leader over links that take seconds**.
+
+## TorchTitan with tensor parallelism
+
+Its jobs take about 90 s of their 180 s under `make test`, and 31 s beside lighter work. We looked for a hang or a spin, and found neither.
+
+Each of the four ranks needs 17 to 22 s of processor time and 3,831 collectives, against 8 s and 2,121 without the audit. A third of the wall time is spent waiting in those, and a tenth in Dynamo. No other function has more than 4% by itself.
+
+| on 4 cores, beside six busy loops | seconds |
+|---|---|
+| At their priority | 87, 73, 73 |
+| With `SCHED_BATCH`, which halves the time of gloo's polling thread | 86, 76, 76 |
+| With the loops at `nice 19` | 54, 42, 43 |
+
+Python's collector takes 0.2 s. So the cause is the job's share of the cores: four busy ranks get a seat for three, at the lowest priority.

@@ -14,11 +14,13 @@ from replayaudit.torch import adapters
 
 def main(argv: list[str], **options: Any) -> None:
     """Runs the script as `python` would. `options` go to `FrameworkAudit`."""
+    rank = argv[:1] if argv and argv[0].startswith(("--local_rank=", "--local-rank=")) else []
+    argv = argv[len(rank) :]  # The `deepspeed` command puts that first, and it is the script's.
     is_module = argv[:1] == ["-m"]
     if len(argv) <= is_module or argv[0] in ("-h", "--help"):
         sys.exit(__doc__)
     adapters.install(**options)
-    sys.argv = argv[is_module:]
+    sys.argv = [argv[is_module], *rank, *argv[is_module + 1 :]]
     if is_module:
         runpy.run_module(sys.argv[0], run_name="__main__", alter_sys=True)
     else:

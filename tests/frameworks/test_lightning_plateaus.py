@@ -18,6 +18,7 @@ CASES = {
     "an epoch's last batch": (BY_BATCH, 2, VALIDATION),
     "within an epoch": (BY_BATCH, 1, VALIDATION),
     "a mean over training": (BY_BATCH, 2, {"return loss": MEAN}),
+    "within such a mean": (BY_BATCH, 1, {"return loss": MEAN}),
     "by steps, before a validation": (BY_BATCH, 1, BY_STEP),
     "by steps, after a validation": (BY_VALIDATION, 1, BY_STEP),
 }

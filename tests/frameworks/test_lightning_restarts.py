@@ -4,6 +4,7 @@ import sys
 
 import pytest
 
+from replayaudit.torch.adapters.lightning import _training_state
 from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
 
 SCRIPT = EXAMPLES / "lightning_fit.py"
@@ -152,7 +153,7 @@ def test_sigterm_ends_all_ranks_between_steps_with_a_certified_save(tmp_path, se
     assert job.grades == {"epoch=0-step=2.ckpt": "screened", "epoch=1-step=3.ckpt": "screened"}
 
 
-@pytest.mark.parametrize(("ranks", "step", "workers"), [(1, 4, 0), (1, 1, 1), (2, 4, 0)])
+@pytest.mark.parametrize(("ranks", "step", "workers"), [(1, 4, 0), (1, 1, 1), (1, 1, 2), (2, 4, 0)])
 def test_a_restart_within_an_epoch_has_an_unbroken_jobs_bits(
     tmp_path, service, ranks, step, workers
 ):
@@ -161,7 +162,8 @@ def test_a_restart_within_an_epoch_has_an_unbroken_jobs_bits(
     lightning.pytorch.callbacks.ModelCheckpoint(
         sys.argv[1], "{step}", save_top_k=-1,
         every_n_train_steps=1, enable_version_counter=False))"""
-    loader = "batch_size=2" + ", num_workers=1, multiprocessing_context='fork'" * workers
+    loader = "batch_size=2" + ", num_workers=1, multiprocessing_context='fork'" * (workers > 0)
+    loader += ", persistent_workers=True" * (workers == 2)
     script = edited(SCRIPT, tmp_path, {"max_epochs=4": saves, "batch_size=2": loader})
     job, out = Job(tmp_path, service, script, ranks=ranks), tmp_path / "out"
     job.train(out)
@@ -214,10 +216,15 @@ class Data(lightning.LightningDataModule):
 trainer.fit(model, Data())  #"""
 
 
-def test_a_script_that_resumes_its_own_data_loses_no_batch(tmp_path, service):
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [("", ""), ("(torch.rand(16) < 0.9)", "1"), ('state["done"]', "0")],
+    ids=["with masks", "without", "it only has a state"],
+)
+def test_a_script_that_resumes_its_own_data_loses_no_batch(tmp_path, service, old, new):
     saves = "ModelCheckpoint(sys.argv[1], '{step}', save_top_k=-1, every_n_train_steps=1)"
     edits = {"max_epochs=4": f"max_epochs=1, callbacks=lightning.pytorch.callbacks.{saves}"}
-    script = edited(SCRIPT, tmp_path, edits | {"trainer.fit(": RESUMES_ITSELF})
+    script = edited(SCRIPT, tmp_path, edits | {"trainer.fit(": RESUMES_ITSELF.replace(old, new)})
     job, out = Job(tmp_path, service, script, ranks=1), tmp_path / "out"
     job.train(out)
     unbroken = (out / "weights.pt").read_bytes()
@@ -239,3 +246,35 @@ trainer.fit("""
         heir = Job(tmp_path, service, first.script, ranks=1)
         heir.train(tmp_path / hook, BASE=str(base), HOOK=hook, ACCUMULATE="1", REPLAYAUDIT_HOST="b")
         assert first.grades == heir.grades == {base.name: "tainted"}
+
+
+def test_a_proof_compares_only_what_a_subclass_of_a_saver_adds():
+    from lightning.pytorch.callbacks import ModelCheckpoint
+
+    stock = ModelCheckpoint().state_dict()
+    saved = {"callbacks": {"Mine{'monitor': None}": stock | {"average": 1.5}}}
+    assert _training_state(saved)["callbacks"] == {"Mine{'monitor': None}": {"average": 1.5}}
+
+
+def test_a_restart_reloads_its_data_when_the_unbroken_job_did(tmp_path, service):
+    edits = {"max_epochs=2": "max_epochs=3, reload_dataloaders_every_n_epochs=2"}
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, SAVES_LAST | edits), ranks=1)
+    job.train(out := tmp_path / "out")
+    unbroken, [second] = (out / "weights.pt").read_bytes(), out.glob("**/*step=4.ckpt")
+    assert job.train(out, ASKS=str(second))[0].error == ""
+    assert (out / "weights.pt").read_bytes() == unbroken
+
+
+SAVES_FOLDERS = """class Folders(lightning.pytorch.plugins.TorchCheckpointIO):
+    def save_checkpoint(self, state, path, **options):
+        super().save_checkpoint(state, f"{path}/part", **options)
+
+
+lightning.seed_everything"""
+
+
+def test_a_report_only_job_deletes_old_checkpoints_that_are_folders(tmp_path, service):
+    edits = {"lightning.seed_everything": SAVES_FOLDERS, "devices=": "plugins=Folders(), devices="}
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=1)
+    assert job.train(tmp_path / "out", REPLAYAUDIT_REPORT_ONLY="1")[0].error == ""
+    assert [each.name for each in tmp_path.glob("out/**/*.ckpt")] == ["epoch=3-step=36.ckpt"]

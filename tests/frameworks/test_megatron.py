@@ -165,6 +165,18 @@ def test_a_job_restarts_though_its_script_has_no_record_of_a_save(tmp_path, serv
     assert "its own record of the latest" in error
 
 
+def test_a_tensor_parallel_job_that_dies_after_each_save_keeps_its_bits(tmp_path, service):
+    """Its script's record of the latest is missing, and then behind."""
+    plain, job = (Megatron(tmp_path / name, service, 2, (2,)) for name in ("plain", "audited"))
+    for iteration in 2, 4:
+        job.prepare = partial(die_before_the_record, iteration)
+        job.errors()
+    assert (job.output / "latest").read_text() == "iter_2"
+    job.prepare = fill_padding
+    assert job.errors() == plain.errors(audited=False) == {""}
+    assert job.outcome() == plain.outcome()
+
+
 def test_a_sample_catches_what_the_alarms_missed_and_leaves_no_trace(tmp_path, service):
     """The first step is sampled. Attention's dropout has a generator of Megatron's own."""
     dropout = {"TransformerConfig": {"hidden_dropout": 0.1, "attention_dropout": 0.1}}

@@ -56,6 +56,13 @@ _HAS_SEARCHED = "_replayaudit_has_searched"
 _CLASSES = (PosixPath,)
 #: How the name of the checkpoint begins that Lightning saves before Slurm requeues its job.
 _ON_REQUEUE = "hpc_ckpt_"
+#: What `ModelCheckpoint` and `Timer` save. lightning_scores.py compares the scores among it.
+_BOOKKEEPING = {
+    *("monitor", "dirpath", "best_model_path", "best_model_score", "current_score", "kth_value"),
+    *("best_k_models", "kth_best_model_path", "last_model_path", "time_elapsed"),
+}
+#: Under this key a checkpoint has the epoch of its loader's last reload, which Lightning forgets.
+_LAST_RELOAD = "replayaudit_last_reload"
 _STRATEGIES = ("SingleDeviceStrategy", "DDPStrategy")
 
 
@@ -393,7 +400,9 @@ class AuditedFit(Framework):
                 self._random_states["host"] = lightning_random.host(sound["python"], sound["numpy"])
             if mends:
                 self._position.load(loaded)
+        self._last_reload = loaded.get(_LAST_RELOAD) if mends else None
         self._plateaus = lightning_plateaus.Restart(trainer, loaded, mends)
+        self._stack.enter_context(self._plateaus.adding_up())
         self._too_early = (
             f"{path} was saved before ReduceLROnPlateau's score for its epoch was known"
         )
@@ -465,6 +474,8 @@ class AuditedFit(Framework):
             lightning_random.restore(self._random_states, device)
         with mock.patch.object(loop, "_load_combined_loader_states", restore_first):
             set_up()
+        if self._last_reload is not None:
+            loop._last_train_dl_reload_epoch = self._last_reload
         if not self._has_iterator:
             self._random_states = lightning_random.current(device)
 
@@ -656,6 +667,9 @@ class AuditedFit(Framework):
             saved[lightning_plateaus.KEY] = due
         if not weights_only and (scores := lightning_plateaus.after_batch(self._trainer)):
             saved[lightning_plateaus.AFTER_BATCH] = scores
+            saved[lightning_plateaus.TOTALS] = lightning_plateaus.totals(self._trainer)
+        if not weights_only and self._trainer.reload_dataloaders_every_n_epochs > 1:
+            saved[_LAST_RELOAD] = self._trainer.fit_loop._last_train_dl_reload_epoch
         if not weights_only and hasattr(self, "_scores"):
             saved |= self._scores.record()
         if self._pending and self._pending.expected:
@@ -689,6 +703,8 @@ class AuditedFit(Framework):
                 self._spared.append(each)
             elif Path(each).is_file():
                 shutil.rmtree(foreign.sidecar_folder(Path(each)), ignore_errors=True)
+                remove(each)
+            elif Path(each).is_dir():  # A report-only job may have a strategy that saves folders.
                 remove(each)
 
     def _log(
@@ -750,6 +766,9 @@ def _training_state(saved: dict[str, Any]) -> dict[str, Any]:
     """A checkpoint without what depends on the time or on restarts, and with the live weights."""
     callbacks = saved.get("callbacks", {})
     kept = {k: v for k, v in callbacks.items() if not k.startswith(("ModelCheckpoint", "Timer"))}
+    for name, state in kept.items():  # A subclass of those has a name of its own.
+        if isinstance(state, dict) and state.keys() & {"best_model_path", "time_elapsed"}:
+            kept[name] = {key: each for key, each in state.items() if key not in _BOOKKEEPING}
     loaders = saved.get("loops", {}).get("fit_loop", {}).get("state_dict", {})
     saved = saved | {"callbacks": kept, "loops": loaders}
     if "current_model_state" in saved:  # `WeightAveraging` puts its average in their place.

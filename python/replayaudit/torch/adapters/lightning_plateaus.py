@@ -4,10 +4,12 @@ It takes them after its checkpoints, and does not save their scores. It also ski
 that follows a save in a batch's own hook, and the step at the end of any epoch that it restarts in.
 """
 
+import contextlib
 import copy
 import importlib
 from collections.abc import Mapping
 from typing import Any
+from unittest import mock
 
 import torch
 
@@ -15,6 +17,8 @@ import torch
 KEY = "replayaudit_plateau_scores"
 #: And under this one `after_batch`. Only from such a checkpoint is a batch's end made up.
 AFTER_BATCH = "replayaudit_plateau_batch"
+#: And under this one `totals`.
+TOTALS = "replayaudit_plateau_totals"
 
 
 class Restart:
@@ -23,6 +27,8 @@ class Restart:
     def __init__(self, trainer: Any, loaded: Mapping[str, Any], may_end_batch: bool) -> None:
         self._trainer, self._due = trainer, loaded.get(KEY, {})
         self._scores = loaded.get(AFTER_BATCH, {}) if may_end_batch else {}
+        self._totals = loaded.get(TOTALS, {}) if self._scores else {}
+        self._epoch = loaded.get("epoch")
         batches = loaded["loops"]["fit_loop"]["epoch_loop.batch_progress"] if self._scores else {}
         #: Whether it was saved in a batch's own hook, and whether that was its epoch's last batch.
         self.is_in_batch = (
@@ -31,6 +37,27 @@ class Restart:
         self.ends_epoch = bool(batches) and batches["is_last_batch"]
         #: Whether a step cannot be made up. If it `is_in_batch`, only `end_batch` shows that.
         self.lacks_a_score = None in self._due.values() and not self.is_in_batch
+
+    def adding_up(self) -> contextlib.AbstractContextManager[Any]:
+        """Within it, a score over the epoch's batches also counts those before the restart."""
+        trainer, results = self._trainer, self._trainer.fit_loop.epoch_loop._results
+        update = results.update_metrics
+
+        def going_on(key: str, *args: Any) -> None:
+            metric = results[key]
+            if (
+                key in self._totals
+                and trainer.current_epoch == self._epoch
+                and not metric.update_count
+            ):
+                for name, rows in self._totals[key].items():
+                    mine = rows[trainer.global_rank % len(rows)]
+                    setattr(metric, name, mine.to(metric.device, copy=True))
+            update(key, *args)
+
+        if not self._totals:
+            return contextlib.nullcontext()
+        return mock.patch.object(results, "update_metrics", going_on)
 
     def before_loop(self) -> None:
         """Keeps Lightning from skipping the rest of the batch and its epoch."""
@@ -98,6 +125,18 @@ def after_batch(trainer: Any) -> dict[str, dict[str, float]]:
             score = trainer.callback_metrics.get(each.monitor)
             score = score if each.interval == "step" else _after_validation(trainer, each.monitor)
             scores |= {} if score is None else {each.monitor: float(score)}
+    return found
+
+
+def totals(trainer: Any) -> dict[str, dict[str, torch.Tensor]]:
+    """Within an epoch, each rank's running totals of the monitored scores. All ranks call it."""
+    loop, found = trainer.fit_loop.epoch_loop, {}
+    names = {each.monitor for each in trainer.lr_scheduler_configs if each.reduce_on_plateau}
+    for key, each in () if loop.batch_progress.is_last_batch else loop._results.items():
+        is_running = each.is_tensor and each.meta.on_epoch and not each.has_reset
+        if is_running and names & {each.meta.name, each.meta.forked_name(False)}:
+            rows = (trainer.strategy.all_gather(getattr(each, name)) for name in each._defaults)
+            found[key] = dict(zip(each._defaults, (r.cpu().flatten() for r in rows), strict=True))
     return found
 
 

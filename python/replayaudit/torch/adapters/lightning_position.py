@@ -15,7 +15,6 @@ from typing import Any
 import numpy as np
 import torch
 from torch import Tensor
-from torch.utils.data import IterableDataset
 
 from replayaudit.digest import digest
 from replayaudit.torch.adapters import lightning_random
@@ -89,26 +88,39 @@ class Position:
     def _catch_up(self, fetcher: Any, batches: int) -> None:
         device = self._trainer.strategy.root_device
         now = lightning_random.current(device)
-        if _DIGEST not in self.states or not self._may_resume_itself():
-            lightning_random.restore(self.states[_FIRST_BATCH], device)
-        if (first := self.states.get(_DIGEST)) and not first["cpu"].equal(_peek(fetcher)["cpu"]):
+        if _DIGEST in self.states and not self._begins_again(fetcher):
             return
+        if _is_current(now, device):  # The look has drawn nothing.
+            lightning_random.restore(self.states[_FIRST_BATCH], device)
         source = getattr(fetcher, "iterator_wrapper", fetcher)  # if the step takes an iterator
         fetcher.fetched -= batches  # Lightning has counted them.
         for _ in islice(iter(source.__next__, None), batches):
             pass
         lightning_random.restore(now, device)
 
-    def _may_resume_itself(self) -> bool:
-        """If it does, its first batch is the next step's, and must be drawn as that."""
-        data, loaders = self._trainer.datamodule, self._trainer.fit_loop._combined_loader.flattened
-        return bool(data and data.state_dict()) and not all(map(_has_a_stock_order, loaders))
+    def _begins_again(self, fetcher: Any) -> bool:
+        """If it does not, the fetcher and the generators are as a restart without us has them."""
+        device, first = self._trainer.strategy.root_device, self.states[_DIGEST]["cpu"]
+        now = lightning_random.current(device)
+        matches = first.equal(_peek(fetcher)["cpu"])
+        if _is_current(now, device):
+            return matches
+        # The batch depends on the generators. So look again, with those of the epoch's start.
+        now, loader = lightning_random.current(device), fetcher.combined_loader
+        own, iterator = dict(vars(fetcher)), loader._iterator
+        lightning_random.restore(self.states[_ITERATOR], device)
+        iter(fetcher)
+        fetcher.fetched = own["fetched"]
+        lightning_random.restore(self.states[_FIRST_BATCH], device)
+        if not (matches := first.equal(_peek(fetcher)["cpu"])):
+            vars(fetcher).update(own)
+            loader._iterator = iterator
+            lightning_random.restore(now, device)
+        return matches
 
 
-def _has_a_stock_order(loader: Any) -> bool:
-    parts = loader, getattr(loader, "sampler", None), getattr(loader, "batch_sampler", None)
-    homes = {type(each).__module__.partition(".")[0] for each in parts if each is not None}
-    return homes == {"torch"} and not isinstance(getattr(loader, "dataset", None), IterableDataset)
+def _is_current(states: Mapping[str, Tensor], device: torch.device) -> bool:
+    return all(each.equal(states[name]) for name, each in lightning_random.current(device).items())
 
 
 def _peek(fetcher: Any) -> dict[str, Tensor]:
