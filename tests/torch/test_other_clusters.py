@@ -69,3 +69,9 @@ def test_a_named_cpu_is_refused_under_another_rank(
     job = Settings(run="run", folder=tmp_path, spool=tmp_path / "spool")
     refusal = admission.meet_named(world, job, admission._in_job(world, [named]))
     assert (f"replayaudit repair {named} " in refusal) == is_refused
+
+
+def test_a_serials_prefix_that_is_no_host_refuses_no_other_chip() -> None:
+    chips = [Chip(host=f"h{n}", name=f"h{n}w0", serial=f"rack1/cpu{n}") for n in (0, 1)]
+    world: Any = SimpleNamespace(roster=Roster([greeting(chip, ("", 0), "") for chip in chips]))
+    assert admission._in_job(world, ["rack1/cpu1", "rack1/cpu2"]) == ["rack1/cpu1"]

@@ -205,7 +205,8 @@ def _in_job(world: World, serials: Collection[str]) -> list[str]:
     """A CPU's serial ends in a rank, which can change. So it is in any job on its host's CPUs."""
     ranks = world.roster.rank_of
     hosts = {_cpus_host(serial) for serial in serials} - {""}
-    hosts.intersection_update(map(_cpus_host, ranks) if hosts else ())
+    on_cpus = (chip.host for chip in world.roster.chips if _cpus_host(chip.serial) == chip.host)
+    hosts.intersection_update(on_cpus if hosts else ())
     return sorted(serial for serial in serials if serial in ranks or _cpus_host(serial) in hosts)
 
 
