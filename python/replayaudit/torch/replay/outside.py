@@ -1,7 +1,7 @@
 """Tells whether the marked function touches state outside Python, which no rerun could put back.
 
-That is files and native extensions. Logs and the caches of compilers are let pass: a replay may
-add to them, but the job does not compute from that.
+That is files, child processes and native extensions. Logs and the caches of compilers are let pass:
+a replay may add to them, but the job does not compute from that.
 """
 
 import builtins
@@ -11,6 +11,7 @@ import functools
 import importlib
 import io
 import os
+import subprocess
 import sys
 import threading
 from collections.abc import Callable, Iterator
@@ -54,10 +55,12 @@ _PASS_ON = (
 #: A marked function is called from one of these.
 _CALLERS = "replayaudit.torch.step_audit", "replayaudit.torch.replay.rerun"
 _WRITING_FLAGS = os.O_WRONLY | os.O_RDWR
+#: Stands for whatever a child process writes. No file has that path.
+BY_A_CHILD = "\0"
 
 
 class FileWrites:
-    """Hears the job's thread, and autograd's, open a file for writing or change a folder.
+    """Hears the job's thread, and autograd's, write a file, change a folder or start a process.
 
     It stands in for a few functions while a run lasts. An audit hook would be more thorough, but
     can never be removed, and makes every call of `id` in the process several times as slow.
@@ -75,6 +78,8 @@ class FileWrites:
             *((os, name, lambda path, *_, **__: path) for name in ("remove", "unlink", "truncate")),
             (torch.serialization, "_open_zipfile_writer", _saved_to),  # It opens a path natively.
             *((each, "serialize_file", _serialized_to) for each in _modules_of_safetensors()),
+            *((os, name, _by_a_child) for name in ("system", "posix_spawn", "posix_spawnp")),
+            (subprocess, "_fork_exec", _by_a_child),
         ]
         self._originals = {id(getattr(owner, name)) for owner, name, _ in writers}
         self._places = [
@@ -124,6 +129,10 @@ class _Unbound(functools.partial[Any]):
 
 def _opened(file: Any, mode: str = "r", *_: Any, **__: Any) -> object:
     return set(mode) & set("wax+") and file not in (1, 2, os.devnull) and file
+
+
+def _by_a_child(*_: Any, **__: Any) -> str:
+    return BY_A_CHILD
 
 
 def _saved_to(target: Any) -> object:

@@ -22,6 +22,7 @@ from replayaudit.torch.replay.batch import Batch
 from replayaudit.torch.replay.leaves import Leaves
 from replayaudit.torch.replay.lockstep import ReplayError
 from replayaudit.torch.replay.others import Theirs, putting_off_signals
+from replayaudit.torch.replay.outside import BY_A_CHILD
 from replayaudit.torch.replay.reach import Imports, Reach
 from replayaudit.torch.replay.script import Attributes, Change, Snapshot
 from replayaudit.torch.replay.threads import OtherThreads
@@ -226,11 +227,13 @@ class Gradient:
         """Call it just before the function writes a file.
 
         A file that a replay makes, such as a dump of a rare batch, takes nothing from the job.
+        Nor, as a rule, does a process that only a replay starts, as on a timer.
         """
+        act = "starts a process" if path == BY_A_CHILD else f"writes the file {path}"
         if self.replaying and not os.path.lexists(path):
             self._new_files.add(path)
         if self.replaying or len(self._ends) < len(self._starts):  # It is not drawing data.
-            self.obstacle = self.obstacle or f"writes the file {path}"
+            self.obstacle = self.obstacle or act
             self.left_a_trace |= self.replaying and path not in self._new_files
 
     def look_for_obstacle(self) -> None:
