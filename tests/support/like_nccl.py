@@ -3,6 +3,7 @@
 - It has `PREMUL_SUM`, and makes an average by multiplying each term first.
 - It coalesces. Nothing in a batch is launched until its end, and only the batch's handle counts.
 - A synchronous collective of the older backend returns no handle.
+- A group's calls run in turn, so a collective waits for a receive that was posted before it.
 - Its order of addition depends on the group's hosts, and on whether a buffer is registered.
 
 It shows what the audit does given those traits, and not that NCCL has them.
@@ -48,6 +49,8 @@ class LikeNccl(Backend):
         self.order: Callable = lambda terms, _given: terms
         #: Is given the name of each call and its result, as a faulty chip would be.
         self.strike: Callable = lambda _name, _result: None
+        #: Whether a collective behind a posted receive raises, where NCCL's might wait for ever.
+        self.in_turn, self._posted = False, 0
 
     def getBackendName(self):
         return "like_nccl"
@@ -69,7 +72,14 @@ class LikeNccl(Backend):
     def recv(self, tensors, by, tag):
         def launch():
             work = self._gloo.recv([message := torch.empty_like(tensors[0])], by, tag)
-            return lambda: _WAIT(work) and self._fill("recv", tensors[0], message)
+            self._posted += 1
+
+            def arrive():
+                _WAIT(work)
+                self._posted -= 1
+                self._fill("recv", tensors[0], message)
+
+            return arrive
 
         return self._call(launch)
 
@@ -97,6 +107,7 @@ class LikeNccl(Backend):
 
     def _collective(self, name, out, result, options):
         def launch():
+            assert not (self.in_turn and self._posted), f"{name} waits behind a posted receive"
             with torch._C._DisableTorchDispatch():
                 values = result()
             return lambda: self._fill(name, out, values)
@@ -133,11 +144,25 @@ class LikeNccl(Backend):
 
 def new_group(ranks=None, **traits):
     """All ranks call it, as they do `dist.new_group`. `traits` are attributes of `LikeNccl`."""
+    return dist.new_group(ranks, backend=_registered(traits))
+
+
+def replace_default_group(store, **traits):
+    """All ranks call it, with the path of one file that does not exist yet."""
+    rank, size = dist.get_rank(), dist.get_world_size()
+    dist.barrier()
+    dist.destroy_process_group()
+    store = dist.FileStore(str(store), size)
+    dist.init_process_group(_registered(traits), store=store, rank=rank, world_size=size)
+
+
+def _registered(traits):
+    """Its name avoids "nccl", with which the audit refuses weights on a CPU."""
 
     def create(*args):
         _BACKENDS.append(backend := LikeNccl(*args))  # C++ does not keep its Python half alive.
         vars(backend).update(traits)
         return backend
 
-    dist.Backend.register_backend(name := f"like_nccl{next(_NUMBERS)}", create, devices=["cpu"])
-    return dist.new_group(ranks, backend=name)
+    dist.Backend.register_backend(name := f"lookalike{next(_NUMBERS)}", create, devices=["cpu"])
+    return name

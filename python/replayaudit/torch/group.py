@@ -58,24 +58,25 @@ class GlooGroup:
         return list(map(_unpack, rows))
 
     def tally(self, phase: int, words: Array) -> Array:
-        """Sums up a tree and down again, since gloo's own ring takes two hops for each rank.
-
-        `phase` is not sent. A rank that is in another phase makes the tally's check word fail.
-        """
+        """`phase` is not sent. A rank in another phase makes the tally's check word fail."""
         # Gloo aborts the process if lengths differ, so all tallies have the same.
         total = np.zeros(2 * MAX_FIELDS + 2, np.int64)
         total[: len(words)] = words
+        self.add_up(total)
+        return total[: len(words)]
+
+    def add_up(self, total: Array) -> None:
+        """Sums in place, up a tree and down, since gloo's own ring takes two hops for each rank."""
         first, parent = self.rank * FAN_OUT + 1, (self.rank - 1) // FAN_OUT
         children = range(first, min(first + FAN_OUT, self.size))
         with raising_peer_lost():
-            own, parts = torch.from_numpy(total), np.zeros((len(children), len(total)), np.int64)
+            own, parts = torch.from_numpy(total), np.zeros((len(children), len(total)), total.dtype)
             _wait(self.raw.recv([torch.from_numpy(parts[c - first])], c, 0) for c in children)
             total += parts.sum(0)
             if self.rank:
                 self.raw.send([own], parent, 0).wait()
                 self.raw.recv([own], parent, 0).wait()
             _wait(self.raw.send([own], child, 0) for child in children)
-        return total[: len(words)]
 
     def barrier(self) -> None:
         """Call it before exiting, so that gloo's threads free their last tensors in time.

@@ -25,6 +25,7 @@ from replayaudit.group.world import World
 from replayaudit.torch.check.exchange import Exchange
 from replayaudit.torch.check.fingerprint import fingerprint
 from replayaudit.torch.check.sums import Kind, Lessons, tiled
+from replayaudit.torch.group import GlooGroup
 from replayaudit.torch.internals import group_named, unwatched
 from replayaudit.torch.preflight import refuse
 
@@ -45,7 +46,9 @@ class Plans:
 
     def __init__(self, world: World, peers: Collection[int]) -> None:
         self._world, self._peers = world, peers
-        self.lessons = Lessons()
+        self.lessons, group = Lessons(), world.group
+        if isinstance(group, GlooGroup) and group.size > 1 and dist.get_backend() != "gloo":
+            self.lessons.own_group = group
         #: This rank's plans, by a description of the sum that is the same in every start.
         self.found: dict[str, str] = {}
         #: The descriptions of sums within this rank's replica, whose results it claims.

@@ -22,6 +22,7 @@ from torch import Tensor
 from replayaudit.torch import internals
 from replayaudit.torch.check import streams
 from replayaudit.torch.check.fingerprint import Fingerprint, device_kernels, fold_on_host
+from replayaudit.torch.group import GlooGroup
 from replayaudit.torch.internals import group_named, unwatched
 from replayaudit.torch.record.collectives import AVERAGE, PREMUL_SUM, SUM
 
@@ -80,6 +81,9 @@ class Lessons:
     lengths: set[Kind] = field(default_factory=set)
     #: The families whose twins cannot cancel.
     twinless: set[str] = field(default_factory=set)
+    #: Adds up the buckets, unless the job's default group can. One of NCCL's runs its calls in
+    #: turn, so they would wait behind a receive whose sender is waiting in the same tally.
+    own_group: GlooGroup | None = None
 
 
 class Sums:
@@ -218,7 +222,7 @@ class Sums:
     def wrong(self) -> Fingerprint:
         """The number of buckets that exceed their bound. It also completes `differences`.
 
-        All ranks call it. On a GPU it does not wait.
+        All ranks call it. It waits for a GPU only if the job has several.
         """
         with unwatched():
             for kind, error in self._errors_of_known_sums(self._short_kinds):
@@ -230,7 +234,11 @@ class Sums:
         if not dist.is_initialized():  # The script has left its loop, and ended its groups.
             return 0
         with unwatched():
-            return _unbalanced(sum(map(self._total_of, self._balances), self._blank()), None)
+            balance = sum(map(self._total_of, self._balances), self._blank())
+            if not self.lessons.own_group:
+                return _unbalanced(balance, None)
+            self.lessons.own_group.add_up((balance := balance.cpu()).view(-1).numpy())
+            return int(_out_of_bounds(balance))
 
     def wrong_in_own_groups(self) -> bool:
         """Whether a sum was wrong in a group that this rank is in.
@@ -300,6 +308,10 @@ def _operation(how: int) -> Any:
 
 def _unbalanced(balance: Tensor, group: dist.ProcessGroup | None) -> Tensor:
     dist.all_reduce(balance, group=group)
+    return _out_of_bounds(balance)
+
+
+def _out_of_bounds(balance: Tensor) -> Tensor:
     excess, bound = balance
     return torch.sum(bound.isfinite() & ~(excess.abs() <= bound))
 
