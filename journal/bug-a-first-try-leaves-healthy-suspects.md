@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Open.** Under ZeRO 3 both ranks of a job differed in the faulty step itself. By reading, no claim holds a rank's own gradient there between samples, so only the summed shards differ. No fix was tried: `test_a_fault_under_zero_3_makes_no_healthy_suspect`.
+ZeRO 3's healthy suspects had [another cause](bug-a-fault-under-zero-3-has-healthy-suspects.md).

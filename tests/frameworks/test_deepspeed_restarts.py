@@ -105,11 +105,15 @@ def test_a_report_only_restart_keeps_the_scripts_generators_and_is_proved(tmp_pa
     assert [prove(job, "out", step) for step in (1, 2)] == ["clean", "clean"]
 
 
-def test_a_clean_copy_does_not_vouch_for_a_damaged_generator(tmp_path, service):
-    flips = """    losses.append(loss.item())
+@pytest.mark.parametrize(
+    "damage",
+    ["(state := torch.get_rng_state())[1000] ^= 1; torch.set_rng_state(state)", "torch.rand(64)"],
+    ids=["a word", "its position"],
+)
+def test_a_clean_copy_does_not_vouch_for_a_damaged_generator(tmp_path, service, damage):
+    flips = f"""    losses.append(loss.item())
     if len(losses) == 2 and engine.global_rank and "REPLAYAUDIT_VERIFY" not in os.environ:
-        (state := torch.get_rng_state())[1000] ^= 1
-        torch.set_rng_state(state)"""
+        {damage}"""
     job = job_with(tmp_path, service, DROPOUT | {"    losses.append(loss.item())": flips}, ranks=2)
     assert (begins_at(job, "out"), prove(job, "out", 1)) == (0, "clean")
     assert "from step 2 are withdrawn" in prove(job, "out", 2)

@@ -111,13 +111,10 @@ class Story:
         return launch
 
     def _may_lose_its_position(self) -> bool:
-        """Lightning may, before the end of an epoch's last validation.
-
-        So does a DeepSpeed script that draws its batch before the step restores the generator.
-        """
+        """Lightning may, before the end of an epoch's last validation."""
         options = self._options
         if options["kind"] != "lightning":
-            return (options["kind"], options["loader"]) == ("deepspeed", "random")
+            return False
         if "steps" in options["save"]:
             return True
         return options["evaluate"] == "twice an epoch" and options["save"] != "epoch's end"

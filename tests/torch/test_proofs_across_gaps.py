@@ -38,7 +38,7 @@ def test_a_run_that_came_back_on_fewer_ranks_is_proved_in_two_parts(tmp_path, se
     given["lr_scheduler_type"] = "constant"
     assert train(job, given | {"max_steps": 1}) == ""
     job.ranks = 2
-    for steps in 3, 5:  # The later start knows which checkpoints it may prune.
+    for steps in 2, 5:  # The later start knows which checkpoints it may prune.
         assert train(job, given | {"max_steps": steps}, REPLAYAUDIT_RESUME="recommended") == ""
     assert not (tmp_path / "out/checkpoint-2").exists()
     assert "which is 3. First verify the checkpoint of step 1" in prove(job, given, 5)

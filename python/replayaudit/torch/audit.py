@@ -181,7 +181,8 @@ class Audit(StepAudit):
         try:
             if self._may_go_on("steps", "between steps"):
                 with self._auditing():
-                    self._stepper.note_plan(Plan({"steps": count}, [*self._state.extra.values()]))
+                    plan = Plan({"steps": count}, [*self._state.extra.values()])
+                    self._stepper.note_plan(lambda: plan)
                     self._stepper.begin_loop(resumed)
                     self._inherit_from_late_loads()
             if proof and self._first_small_state:

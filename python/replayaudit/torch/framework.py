@@ -309,7 +309,7 @@ class FrameworkAudit(StepAudit):
             # A script may resume from a checkpoint, and take only its weights.
             self._start(name, [*weights_from, path] if path and not name else weights_from)
             self._stepper.rescue = self._rescue
-            self._stepper.note_plan(self._framework.plan())
+            self._stepper.note_plan(self._framework.plan)
             self._keeper.arguments = self._stepper.step_log.arguments
             self._stepper.step_log.lost_position = self._framework.lost_position
             if self._framework.reruns_lack_hooks:

@@ -168,17 +168,17 @@ class Stepper:
         self._watching = contextlib.ExitStack()
         self._has_updated, self._sampled_bytes, self._key = False, 0, world.folder.key()
         self._told_of_wavering = False
-        self._plan = arguments.Plan()
+        self._plan: Callable[[], arguments.Plan] = arguments.Plan
 
-    def note_plan(self, plan: arguments.Plan) -> None:
-        """All ranks call it, before the first step."""
+    def note_plan(self, plan: Callable[[], arguments.Plan]) -> None:
+        """Is called before the first step."""
         self._plan = plan
         self.step_log.arguments = self._arguments_now()
         if self._verifier:
-            self._verifier.note_plan(plan, self._arguments_now)
+            self._verifier.note_plan(plan(), self._arguments_now)
 
     def _arguments_now(self) -> arguments.Arguments:
-        return arguments.Arguments.of(self._plan, self._state.optimizers)
+        return arguments.Arguments.of(self._plan(), self._state.optimizers)
 
     def begin_loop(self, resumed: bool) -> None:
         """Deals with what the script has done to the state since the first tally."""
@@ -420,6 +420,8 @@ class Stepper:
         # A script's own code for resuming may load the newest checkpoint, which may be tainted.
         replaced = world.step > 1 and 2 * sum(changed) > len(changed)
         refuse(world, preflight.SECOND_RESUME, when=replaced)
+        if self._verifier:
+            self._verifier.compare_arguments()
         if world.rank == 0 and not (self._verifier or self._settings.embedded):
             for_verifiers.note_spool(world.folder.path, self._settings.spool, world.chip.host)
         if claims := [each for each in self._left_open if each.work.kind == Work.micro_batch]:

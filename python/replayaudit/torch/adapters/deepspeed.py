@@ -79,7 +79,7 @@ class _Masters(torch.optim.Optimizer):
             super().__init__(zero.fp32_groups_flat_partition, {})
         else:
             super().__init__(zero.single_partition_of_fp32_groups, {})
-        self.state = zero.optimizer.state
+        self.state, self.defaults = zero.optimizer.state, zero.optimizer.defaults
 
     def step(self, closure: Any = None) -> None:  # type: ignore[override]
         pass
@@ -283,6 +283,7 @@ class AuditedEngine(Framework):
                 shards = [nn.Parameter(each.ds_tensor, False) for each in model.parameters()]
                 for shard, whole in zip(shards, model.parameters(), strict=True):
                     vars(shard)["ds_shape"] = whole.ds_shape  # by which its exports are known
+                    vars(shard)["ds_whole"] = whole  # which gets this rank's own gradient
                 model = nn.ModuleDict({f"rank{engine.global_rank}": nn.ParameterList(shards)})
             self._at_start = self._frozen()
             sources = sources_of(engine.module.modules())

@@ -5,7 +5,8 @@ to shuffle its data again. first_batch.py deals with a batch that is drawn befor
 state is in the run's folder, as trails/CHECKPOINT/RANK.rng.
 
 No proof compares that, as a script may leave unseeded what it does not use. So a clean copy gets
-the verifier's own state, and the run's counts there only if further draws lead from that to it.
+the verifier's own state. The run's counts there only if the run saved with that same state, and
+further draws lead on from it.
 """
 
 import contextlib
@@ -37,6 +38,8 @@ _STATE_DRAWS = 2 * 624
 #: Further keys of a state: `FirstBatch.gaps`, and PyTorch's state at the save. That is None if the
 #: next step had not begun, so that all is as it was at the save.
 _GAPS, _AT_SAVE = "gaps", "at save"
+#: And every generator's state at the save.
+_ALL_AT_SAVE = "all at save"
 
 log = logging.getLogger("replayaudit")
 
@@ -48,9 +51,10 @@ class Generators:
         self._world, self._state = world, state
         self._loaded: dict[str, Any] = {}
         self._proved: dict[str, Any] = {}
+        self._as_saved: dict[str, Any] = {}
         self._is_early = False  # whether what is loaded is from before the next step began
-        #: The checkpoints that the job has saved since its last step, with PyTorch's state then.
-        self._saves: dict[str, torch.Tensor] = {}
+        #: The checkpoints that the job has saved since its last step, with the state then.
+        self._saves: dict[str, dict[str, Any]] = {}
         self.first_batch = first_batch.FirstBatch()
 
     def load(
@@ -70,6 +74,7 @@ class Generators:
                 log.warning("replayaudit: %s has no random state for these ranks", name)
         self._is_early = self._loaded.get(_AT_SAVE, ()) is None
         gaps, saved = self._loaded.pop(_GAPS, []), self._loaded.pop(_AT_SAVE, None)
+        self._as_saved = self._loaded.pop(_ALL_AT_SAVE, self._proved)
         begun = self._loaded["torch"]["cpu"] if self._loaded else None
         if self._is_early:
             saved, begun = begun, None
@@ -79,7 +84,7 @@ class Generators:
 
     def save(self, name: str) -> None:
         """Notes the state at a save, in case the job ends before its next step."""
-        self._saves[name] = self._state.rng_state()["torch"]["cpu"]
+        self._saves[name] = self._state.rng_state()
         self._write(name, None)
 
     def begin_step(self) -> None:
@@ -88,13 +93,14 @@ class Generators:
         if self._loaded:
             self._put_back()
         for name, at_save in () if self._loaded else self._saves.items():
-            self._write(name, at_save)
+            self._write(name, at_save["torch"]["cpu"])
         self._loaded, self._proved, self._saves = {}, {}, {}
 
     def _put_back(self) -> None:
         with unwatched():
-            scripts = self._state.rng_state()
-            states = _sound(self._loaded, self._proved, scripts) if self._proved else self._loaded
+            scripts, states = self._state.rng_state(), self._loaded
+            if self._proved:
+                states = _sound(states, self._proved, scripts, self._as_saved)
             if self._is_early:  # What the script has drawn from there on, the run would have too.
                 for key in "python", "numpy":
                     states[key] = _sound(scripts[key], states[key], None)
@@ -103,7 +109,7 @@ class Generators:
         self._state.set_rng_state(states)
 
     def _write(self, name: str, at_save: torch.Tensor | None) -> None:
-        more = {_GAPS: self.first_batch.gaps, _AT_SAVE: at_save}
+        more = {_GAPS: self.first_batch.gaps, _AT_SAVE: at_save, _ALL_AT_SAVE: self._saves[name]}
         with contextlib.suppress(OSError):  # A restart says that it is missing.
             _write(self._world, self._path(name), self._state.rng_state() | more)
 
@@ -142,15 +148,20 @@ def _read(world: World, path: Path) -> dict[str, Any]:
         return dict(formats.load(io.BytesIO(body)))
 
 
-def _sound(runs: Any, verifiers: Any, scripts: Any) -> Any:
-    """For each generator: the run's state, if draws or the script's own seeding explain it."""
+def _sound(runs: Any, verifiers: Any, scripts: Any, saved: Any = None) -> Any:
+    """For each generator: the run's state, if draws or the script's own seeding explain it.
+
+    Draws explain nothing if the run had `saved` another state than the verifier had there.
+    """
     if isinstance(runs, dict):
-        return {key: _sound(runs[key], verifiers[key], scripts.get(key)) for key in verifiers}
+        return {k: _sound(runs[k], verifiers[k], scripts.get(k), saved[k]) for k in verifiers}
     draws = _draws(runs, _STATE_DRAWS)
     if any(
         each is not None and draws == _draws(each, _STATE_DRAWS) for each in (verifiers, scripts)
     ):
         return runs
+    if saved is not None and _draws(saved, _STATE_DRAWS) != _draws(verifiers, _STATE_DRAWS):
+        return verifiers
     return runs if draws in _draws(verifiers, first_batch.MAX_DRAWS) else verifiers
 
 

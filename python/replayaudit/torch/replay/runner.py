@@ -436,6 +436,7 @@ class Runner:
             if (leaf := whole()) is None:
                 continue
             is_matrix = leaf.dim() > 1 and id(weight) not in self._lookups
+            is_matrix &= not hasattr(weight, "ds_whole")  # Its module, perhaps a table, is unknown.
             if leaf.requires_grad:
                 hook = partial(self._on_gradient, number := number_for(name), is_matrix)
                 self._hooks[number] = leaf.register_hook(hook)

@@ -104,13 +104,15 @@ class Proof:
         self._arguments.forget_changed(self._arguments_now())
         return self._arguments
 
-    def compare_arguments(self, world: World, plan: Plan, read: Callable[[], Arguments]) -> None:
-        """Refuses a mismatch that is known to matter, before any step. All ranks call it."""
-        self._arguments, self._arguments_now = (mine := read()), read
-        starts = [each.arguments for each in self.step_logs if each.entries]
-        for each in starts:
+    def note_arguments(self, read: Callable[[], Arguments]) -> None:
+        self._arguments, self._arguments_now = read(), read
+        for each in (step_log.arguments for step_log in self.step_logs):
             if each.words is not None:  # What it lacks, the run has changed by itself.
-                mine.keep(each.options | each.schedule)
+                self._arguments.keep(each.options | each.schedule)
+
+    def compare_arguments(self, world: World, plan: Plan) -> None:
+        """Refuses a mismatch that is known to matter. All ranks call it."""
+        mine, starts = self.arguments, [each.arguments for each in self.step_logs if each.entries]
         has_loaded = self.first_step or (self.step_logs[0].previous and self.begins_at_a_restart)
         found = (e.sure_mismatch(mine, plan, not (n or has_loaded)) for n, e in enumerate(starts))
         run_had = next(filter(None, found), "")
@@ -217,11 +219,14 @@ class Proof:
             details = Dissent(of_checkpoint=True)
             reporting.report_dissent(replace(world, lineage=self.lineage), each, details)
 
-    def refuse_if_inexact(self, world: World, found: str, has_position: bool = False) -> None:
+    def refuse_if_inexact(
+        self, world: World, found: str, has_position: bool = False, only_retry: bool = False
+    ) -> None:
         """Ends a proof that has `found` a difference which its start may explain.
 
         That is no dissent, and withdraws nothing. `has_position` says that the verifier is known to
-        have had the run's data and random state. All ranks call it.
+        have had the run's data and random state. `only_retry` is for a difference that points at
+        one chip, and so must withdraw even if no earlier start can be tried. All ranks call it.
         """
         lacks = self.lacks
         if self.lost_position and not has_position:
@@ -232,7 +237,7 @@ class Proof:
         )
         if world.tally.take(lacks=bool(lacks))["lacks"]:
             self.ask_for_an_earlier_start()
-        preflight.refuse(world, reason if lacks else "")
+        preflight.refuse(world, reason, when=lacks and not only_retry)
 
     def ask_for_an_earlier_start(self, found: int = 0) -> None:
         """Has the command try again without the copy that this proof began at."""
@@ -384,7 +389,11 @@ class Verifier:
 
     def note_plan(self, plan: Plan, read_arguments: Callable[[], Arguments]) -> None:
         self._plan = plan
-        self._proof.compare_arguments(self._world, plan, read_arguments)
+        self._proof.note_arguments(read_arguments)
+
+    def compare_arguments(self) -> None:
+        """Is called just before the first step, since the script may change them until then."""
+        self._proof.compare_arguments(self._world, self._plan)
 
     def recomputation(self) -> Recomputation:
         """What the original run had learned by this step, so that the same kernels run."""
@@ -416,6 +425,8 @@ class Verifier:
         self._signs = {
             "batch": differs and self._other_batch,
             "claim": differs and kind != Kind.RECEIVED,
+            "gradient": len(own.values) != len(logged.values)
+            and not {value for *_, value in own.gradients()} <= set(logged.values),
         }
         # What a named chip got wrong has been repaired, if the state is the same.
         computed = differs and kind not in (Kind.SENT, Kind.RECEIVED)
@@ -460,7 +471,8 @@ class Verifier:
             reason = f"step {step} differs from the original run"
             # A later step may also depend on what a restart loses of its epoch, such as a mean.
             has_position = step == proof.first_step + 1 and not sums["data"]
-            proof.refuse_if_inexact(world, reason, has_position)
+            is_one_ranks = sums["claim"] + sums["gradient"] == 1 and step > proof.first_step + 1
+            proof.refuse_if_inexact(world, reason, has_position, only_retry=is_one_ranks)
             why = "a chip erred, or the job's data, random state or code is not what it was"
             if step > proof.first_step + 1 and entry.attempt != proof.at(step - 1)[1].attempt:
                 why += ". The job restarted here; first verify the checkpoint that it resumed from"
