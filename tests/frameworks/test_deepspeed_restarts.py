@@ -119,6 +119,14 @@ def test_a_clean_copy_does_not_vouch_for_a_damaged_generator(tmp_path, service, 
     assert "from step 2 are withdrawn" in prove(job, "out", 2)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="in 'clean'"))
+def test_nor_for_a_position_that_moves_after_the_save(tmp_path, service):
+    moves = 'losses}), torch.rand(engine.global_rank * ("REPLAYAUDIT_VERIFY" not in os.environ))'
+    job = job_with(tmp_path, service, DROPOUT | {"losses})": moves}, ranks=2)
+    assert (begins_at(job, "out"), prove(job, "out", 1)) == (0, "clean")
+    assert "are withdrawn" in prove(job, "out", 2)
+
+
 def test_a_16_bit_model_has_a_note_under_any_name(tmp_path, service):
     saves = "engine.save_16bit_model(output / 'a'), engine.save_16bit_model(output / 'b', 'w.bin')"
     job = job_with(tmp_path, service, {"if engine.global_rank": f"{saves}\nif engine.global_rank"})

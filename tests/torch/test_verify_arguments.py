@@ -35,7 +35,7 @@ class Progress:
 
 
 def script(rank, coordinator, root, given, fault, target):
-    sys.argv[1:] = [f"--{name}={value}" for name, value in given.items()]
+    sys.argv[1:] = [f"--{name}={value}" for name, value in given.items() if name != "resume"]
     os.environ["REPLAYAUDIT_RESUME"] = "verify-only" if target else "recommended"
     sys.modules["__main__"].__file__ = str(root / "train.py")
     join(rank, coordinator, root, "v" if target else "h")
@@ -59,10 +59,22 @@ def script(rank, coordinator, root, given, fault, target):
     options |= {"resume": given.get("resume", "recommended")}
     progress, done = Progress(optimizer), None
     options["extra"] = {"progress": progress} if given.get("counts") else {}
+    if given.get("anneals"):
+        scheduler = options["extra"]["scheduler"] = torch.optim.lr_scheduler.StepLR(optimizer, 9)
+
+    def anneal(done):
+        if given.get("anneals") and done >= 4:
+            scheduler.gamma = 0.5
+
     try:
         with Chip() as chip:
             audit = Audit(model, optimizer, run="r", folder=root / "run", verify=target, **options)
+            anneal(audit.lineage.step)
             for done in audit.steps(given["steps"]):
+                if "preempted" in fault and done == 4:
+                    audit.finish()
+                    break
+                anneal(done)
                 rows = torch.randn(8, 8) * given["scale"]
                 is_due = (rank, done) == (1, 0 if fault == "first mean" else 2)
                 with chip.wrong("mean", "mean" in fault and is_due):
@@ -125,6 +137,12 @@ def test_a_counter_with_the_name_of_a_setting_excuses_no_fault(run):
     run.train("count", counts=True)
     assert run.verify(name="attempt-1-step-2", counts=True) == "proved"
     assert "from step 3 are withdrawn" in run.verify(counts=True)
+
+
+def test_a_setting_that_the_script_changes_where_it_restarted_excuses_no_fault(run):
+    run.train("mean, preempted", anneals=True, steps=6)
+    run.train(anneals=True, steps=6, resume=str(run.root / "run/attempt-1-step-4"))
+    assert "from step 3 are withdrawn" in run.verify(name="attempt-2-step-6", anneals=True, steps=6)
 
 
 def test_an_argument_that_only_looks_like_the_order_to_resume_excuses_no_fault(run):

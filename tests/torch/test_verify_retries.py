@@ -68,6 +68,8 @@ def train(rank, site, traits, steps, **options):
         with site("shared mean", "mean", done == 6):
             mean = rows.mean(0)
         dist.all_reduce(mean)
+        with site("own batch", "mul", done == 6):
+            rows = rows * 1.0
         gradient(rows - mean / RANKS + age * ("unsaved state" in traits) / 8)
         optimizer.step()
         optimizer.zero_grad()
@@ -155,6 +157,14 @@ def test_it_stays_withdrawn_if_no_earlier_start_can_be_tried(tmp_path, service):
     shutil.rmtree(tmp_path / "run/trails/attempt-1-step-2")
     ends = run.verify(8)
     assert run.outcome() == ([6], [8]), ends
+
+
+def test_one_chips_fault_withdraws_though_only_an_inexact_start_is_left(tmp_path, service):
+    run = Run(tmp_path, service, "inexact", fault="own batch")
+    assert run.verify(4) == ["proved"]
+    shutil.rmtree(tmp_path / "run/trails/attempt-1-step-2")
+    ends = run.verify(8)
+    assert run.outcome() == ([4], [8]), ends
 
 
 def test_a_start_that_is_known_to_be_inexact_hides_no_fault(tmp_path, service):

@@ -113,6 +113,8 @@ class Proof:
     def compare_arguments(self, world: World, plan: Plan) -> None:
         """Refuses a mismatch that is known to matter. All ranks call it."""
         mine, starts = self.arguments, [each.arguments for each in self.step_logs if each.entries]
+        # With the same words, the script may yet change a setting by itself, as its restart had.
+        starts[1:] = [e for e in starts[1:] if e.words != starts[0].words and e.other_words(mine)]
         has_loaded = self.first_step or (self.step_logs[0].previous and self.begins_at_a_restart)
         found = (e.sure_mismatch(mine, plan, not (n or has_loaded)) for n, e in enumerate(starts))
         run_had = next(filter(None, found), "")
