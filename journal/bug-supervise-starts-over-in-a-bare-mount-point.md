@@ -8,6 +8,8 @@
 
 **Fix.** The parent must now show that something has left it: it has changed since it was made, and since the run's first checkpoint. If it is not empty, it must also hold something that is older than the run's last checkpoint, since a launcher's logs change a bare mount point too. Otherwise `supervise` stops, and names `REPLAYAUDIT_RESUME=from-scratch`.
 
+At first that variable held for every later start too, so a later loss of the storage began at step 0 again. An independent review found that, and `TestAnOrderToBeginAnewDoesNotCoverALaterLossOfTheStorage` shows it.
+
 We weighed refusing every empty parent. That would also have refused each deleted run that was alone in its parent, and passed a mount point with logs in it.
 
 **Test.** `TestASupervisorDoesNotStartOverDirectlyBelowABareMountPoint`, beside `TestASupervisorBeginsAfreshOnceTheFolderIsDeleted`.

@@ -183,3 +183,15 @@ func TestASupervisorWaitsForTheFirstEvidenceOfAJobThatHasTrained(t *testing.T) {
 	fixture.Must(t, s.Process.Signal(syscall.SIGCONT))
 	s.await("starts", "from "+path)
 }
+
+func TestAnOrderToBeginAnewDoesNotCoverALaterLossOfTheStorage(t *testing.T) {
+	t.Parallel()
+	c, mount := startCluster(t, 1), filepath.Join(t.TempDir(), "mount")
+	s := c.supervised("--hosts h0 --need 1 --folder "+mount+"/run", "[ ! -e once ] || exit 1; touch once; "+worker+"; false")
+	s.Env = append(s.Env, "REPLAYAUDIT_RESUME=from-scratch")
+	fixture.Must(t, s.Start())
+	s.await("worker", "\n")
+	c.certifyIn(fixture.NewJob(t, "run", mount+"/run"), 10)
+	fixture.Must(t, errors.Join(os.Rename(mount, mount+"-away"), os.Remove(filepath.Join(c.dir, "worker"))))
+	s.await("supervise.log", "Mount its storage")
+}

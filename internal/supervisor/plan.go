@@ -119,6 +119,7 @@ func (c Config) checkpoints(ctx context.Context, run *api.RunStatus) (*api.Check
 
 // plan chooses the hosts and the checkpoint for the start after last, which is zero at first.
 func (c Config) plan(ctx context.Context, last start) (s start, err error) {
+	c.beginsAnew = c.Begin == fromScratch && last.hosts == nil
 	now, err := c.awaitBacklog(ctx)
 	if err != nil {
 		return s, err

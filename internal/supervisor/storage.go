@@ -23,7 +23,7 @@ const (
 // missingStorage returns an error if the service has checkpoints of a run in a folder that shows none here, and that
 // is not known to have been deleted.
 func (c Config) missingStorage(ctx context.Context, folder string) error {
-	if folder == "" || c.Begin == fromScratch || identity.Look(identity.AuditFolder(folder)).Run != "" {
+	if folder == "" || c.beginsAnew || identity.Look(identity.AuditFolder(folder)).Run != "" {
 		return nil
 	}
 	var graded []time.Time

@@ -68,6 +68,8 @@ type Config struct {
 	// pinned is the run that the running job was seen to have. Its folder need not be read again.
 	pinned string
 	lock   *os.File // See beAlone.
+	// beginsAnew says that a person has ordered this start to be at step 0. That is not said of a later one.
+	beginsAnew bool
 }
 
 // start is the hosts and the checkpoint for one start of the job.
