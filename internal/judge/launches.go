@@ -308,7 +308,15 @@ func (ls *launches) inDoubt() (steps spans) {
 	for i, l := range ls.all {
 		if l.faulty != "" {
 			steps = steps.then(namedSpan(l.faulty, l.first, ls.lastAttempt(i)))
-		} else if l.suspect != "" {
+		}
+	}
+	return steps
+}
+
+// onOthersSuspects returns the steps of the launches that had another run's lone suspect.
+func (ls *launches) onOthersSuspects() (steps spans) {
+	for i, l := range ls.all {
+		if l.suspect != "" {
 			s := namedSpan("", l.first, ls.lastAttempt(i))
 			s.reason = l.suspect + " worked on it, and is another run's lone suspect"
 			steps = steps.then(s)
