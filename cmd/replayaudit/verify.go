@@ -22,6 +22,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/notes"
 	"github.com/replayaudit/replayaudit/internal/pb"
 	"github.com/replayaudit/replayaudit/internal/proof"
+	"github.com/replayaudit/replayaudit/internal/supervisor"
 	"github.com/replayaudit/replayaudit/internal/typed"
 	"github.com/replayaudit/replayaudit/internal/view"
 )
@@ -30,6 +31,8 @@ const (
 	keptCopies  = 3
 	mostListed  = 4096
 	dissentWait = 5 * time.Second
+	// verifiersGrace is short, since a verifier has nothing to save.
+	verifiersGrace = 2 * time.Second
 )
 
 // entersView says that this process is about to become a verifier's job. It must leave SIGTERM alone, and stay on
@@ -439,7 +442,17 @@ func (v verifier) runJob(ctx context.Context, runFolder, target string, folder *
 		return err
 	}
 	inView := []string{"private-view", "--run", runFolder, "--output", filepath.Dir(target), "--proof", folder.Path, "--"}
-	job := exec.CommandContext(ctx, self, slices.Concat(inView, v.command)...)
+	job := exec.CommandContext(ctx, self, inView...)
+	if v.supervised { // All that a supervisor starts ends with it.
+		leash, ours, err := os.Pipe()
+		if err != nil {
+			return err
+		}
+		defer leash.Close()
+		defer ours.Close()
+		job.Stdin, job.Args = leash, append(job.Args, self, supervisor.KeeperCommand, "--grace", verifiersGrace.String(), "--")
+	}
+	job.Args = append(job.Args, v.command...)
 	job.SysProcAttr, job.WaitDelay = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}, time.Minute
 	view.MayMount(job.SysProcAttr)
 	job.Cancel = func() error { return syscall.Kill(-job.Process.Pid, syscall.SIGTERM) } // so that torchrun ends its workers
