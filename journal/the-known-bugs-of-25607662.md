@@ -20,7 +20,7 @@ A reading of that commit's documents, tests and journal listed 115 bugs, limits 
 | 14 | A faulty network makes a healthy lone suspect | attempted in simulation: 48% falls to 1.8% on 4 hosts, but it takes about nine faults, which ends the promise of three | four xfails in tests/exact/test_links.py | [entry](bug-faulty-network-makes-a-healthy-lone-suspect.md) |
 | 15 | A verifier that errs, or has other arguments or seeds, withdraws a healthy run | mended for errors that its checks or reruns show, known settings and unseeded scripts; no fix for other files, which leave the same evidence as a fault | test_verify_arguments.py, `test_a_script_that_does_not_repeat_its_first_weights_withdraws_nothing` | [entry](bug-a-verifiers-own-wrong-update-withdraws.md), [entry](bug-an-extended-run-is-withdrawn.md), [entry](bug-an-unseeded-run-is-withdrawn.md) |
 | 16 | Hosts that add a few elements in another order withdraw a healthy run | mended by trials at the real length; no fix for a registered buffer's order or an older log, which look like a small error in a sum | `test_a_proof_whose_plan_differs_in_a_few_elements_withdraws_nothing` | [entry](bug-a-plan-differs-past-the-trials-length.md) |
-| 17 | An unmet race, a metric that does not repeat, or unsaved state withdraws a healthy run | mended earlier for races that reruns show and for unsaved state (retries; tests now seen to fail at 25607662); a metric that does not repeat was not attempted | `test_a_proof_goes_back_until_it_begins_where_the_run_did` | [entry](bug-verify-takes-every-difference-for-a-fault.md) |
+| 17 | An unmet race, a metric that does not repeat, or unsaved state withdraws a healthy run | mended earlier for races that reruns show and for unsaved state (retries; tests now seen to fail at 25607662); a framework's monitored metric that does not repeat is now refused, and withdraws nothing unless it steers a scheduler | `test_a_proof_goes_back_until_it_begins_where_the_run_did`, `test_a_score_withdraws_only_if_the_verifier_repeats_its_own` | [entry](bug-verify-takes-every-difference-for-a-fault.md), [entry](bug-a-metric-that-does-not-repeat-withdraws.md) |
 | 18 | A race in one batch of the first sample stops the job | mended, for three hosts or more | `test_nor_does_one_that_the_first_sample_sees_in_one_hosts_batch` | [entry](bug-a-late-race-stops-a-healthy-job.md) |
 | 19 | The variable for doubtful checkpoints also gives unproved ones | mended; the flag itself is an operator's order | - | - |
 | 20 | A named `clean` checkpoint escapes its doubt | mended | - | [entry](bug-loads-escape-the-check-of-grade-and-doubts.md) |

@@ -53,7 +53,7 @@ func (v verifier) afterDifference(folder *proof.Folder) (_ verifier, again bool)
 // retry has next prove the target from another start. It returns nothing if there is none.
 func (v verifier) retry(ctx context.Context, next verifier, run proof.Run, target *api.CheckpointStatus) (*api.CheckpointStatus, error) {
 	if next.firstState != v.firstState {
-		fmt.Fprintln(v.q.err, "The script may not be seeded. Starting it once more.")
+		fmt.Fprintln(v.q.err, "The script may not repeat its own results. Starting it once more.")
 		return next.try(ctx, target)
 	}
 	earlier, isInexact := len(next.passedOver) > len(v.passedOver), len(next.found) == len(v.found)
@@ -79,7 +79,7 @@ func (v verifier) giveBack(ctx context.Context, heir *api.CheckpointStatus, matc
 	if err != nil || v.givingBack {
 		return
 	}
-	v.found, v.passedOver, v.givingBack = nil, *v.matchedWithout, true
+	v.found, v.passedOver, v.firstState, v.givingBack = nil, *v.matchedWithout, "", true
 	for tried := map[string]bool{}; err == nil; {
 		left := slices.DeleteFunc(run.WithdrawnBefore(heir, v.since), func(c *api.CheckpointStatus) bool { return c.Step > matched || tried[c.Path] })
 		if len(left) == 0 {

@@ -7,6 +7,7 @@ import os
 import re
 import signal
 import uuid
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -15,7 +16,7 @@ from typing import Any
 import torch
 
 from tests.generated.options import Options
-from tests.support.framework_jobs import Job
+from tests.support.framework_jobs import Job, edited
 from tests.support.proofs import verify_by_command
 from tests.support.service import Service
 
@@ -33,10 +34,15 @@ class Launch:
 
 
 class Run:
-    def __init__(self, root: Path, service: Service, options: Options) -> None:
+    def __init__(
+        self, root: Path, service: Service, options: Options, edits: dict[str, str] | None = None
+    ) -> None:
         self.output, self.options, self._launches = root / "out", options, 0
         self.output.mkdir(parents=True)
         script = Path(__file__).with_name("scripts") / f"{options['kind']}_job.py"
+        if edits:
+            (root / "parts.py").symlink_to(script.with_name("parts.py"))
+            script = edited(script, root, edits)
         self._job = Job(root, service, script, ranks=options["ranks"])
 
     def launch(self, audited: bool = True, flip_step: int = 0, **env: str) -> Launch:
@@ -59,11 +65,13 @@ class Run:
         error = "killed" if "\nKILLED\n" in said[-1] else error
         return Launch(error, _by_step("STEP", said), _by_step("DRAWS", said))
 
-    def verify(self, path: str) -> list[str]:
-        """How each try of `replayaudit verify` ended. The last is "" if it succeeded."""
+    def verify(self, path: str, variables: Iterable[dict[str, Any]] = ()) -> list[str]:
+        """How each try of `replayaudit verify` ended, with the next `variables`. "" is a proof."""
+        left = iter(variables)
 
         def job(target: str) -> str:
-            return self.launch(REPLAYAUDIT_VERIFY=target, REPLAYAUDIT_HOST="v{rank}").error
+            env = next(left, {}) | {"REPLAYAUDIT_VERIFY": target, "REPLAYAUDIT_HOST": "v{rank}"}
+            return self.launch(**env).error
 
         return verify_by_command(self._job.service, self._job.run, path, job)
 

@@ -94,3 +94,23 @@ def test_a_retry_gives_back_what_was_withdrawn_before_the_restart_too(job):
 
     ends = verify_by_command(job.service, job.run, job.root / "out/checkpoint-4", verifier)
     assert "The job restarted here" in ends[0] and job.grades["checkpoint-1"] == "clean", ends
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="was restarted"))
+def test_a_restart_of_an_earlier_phase_excuses_no_wrong_first_weights(job):
+    job.run, job.env["REPLAYAUDIT_RUN"] = "out", ""
+    phases = """import copy, os
+last = os.environ.get("PHASE_STEPS", "2")
+first = TrainingArguments(
+    sys.argv[1] + "-first", max_steps=int(last), use_cpu=True, lr_scheduler_type="constant"
+)
+Trainer(copy.deepcopy(trainer.model), first, None, texts).train()
+if "ERRS" in os.environ:
+    next(trainer.model.parameters()).data[0] *= 2
+if last == "2":
+    trainer.train()"""
+    with_lines(job, phases)
+    given = {"max_steps": 1}
+    assert train(job, given, PHASE_STEPS="1") == train(job, given, ERRS="1", **GO_ON) == ""
+    end = prove(job, given, 1)
+    assert "are withdrawn" in end, end

@@ -54,6 +54,8 @@ def train(rank, site, traits, steps, **options):
         model, optimizer, extra=extra, checkpoint_every=2, reruns=False, screen="light", **options
     )
 
+    if "sets a layer" in traits:
+        model[0].bias.detach().fill_(0.25)
     if "inexact" in traits and audit._proof and audit._proof.start:
         audit._proof.lacks = "its start lacks something"  # as an adapter may say
 
@@ -112,6 +114,12 @@ def test_a_proof_goes_back_until_it_begins_where_the_run_did(tmp_path, service):
     assert run.outcome() == ([2, 4, 8], [])
     assert not service.dissent_suspects(tmp_path.name)
     assert not list(tmp_path.glob("run/withdrawn/*"))
+
+
+def test_a_script_that_sets_a_layer_at_each_start_is_proved_from_step_0(tmp_path, service):
+    run = Run(tmp_path, service, "sets a layer")
+    assert [run.verify(step)[-1] for step in (2, 4)] == ["proved"] * 2
+    assert run.outcome() == ([2, 4], [])
 
 
 def test_it_first_proves_the_restart_on_its_way(tmp_path, service):

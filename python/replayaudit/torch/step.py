@@ -187,11 +187,16 @@ class Stepper:
         now = resolved(self.held.peek(list(map(local, tensors.values()))))
         changed = [n for n, each in zip(tensors, now, strict=True) if was.get(n) != each]
         if resumed:
-            refuse(world, preflight.SECOND_RESUME, when=was.keys() & changed)
+            self._refuse_second_resume(bool(was.keys() & changed))
         elif world.tally.take(changed=bool(changed))["changed"]:
             self.state_fingerprints, world.lineage.state = [], ""
             self.tally_state()
             self.step_log.began = world.lineage.state
+
+    def _refuse_second_resume(self, when: bool) -> None:
+        if self._verifier and self._world.tally.take(replaced=when)["replaced"]:
+            self._verifier.ask_for_an_earlier_start()  # The run may have done so only at step 0.
+        refuse(self._world, preflight.SECOND_RESUME, when=when)
 
     def note_state_between_steps(self) -> None:
         """The script may change the state before the next gradient, and so before the commit."""
@@ -419,7 +424,7 @@ class Stepper:
         changed = [a != b for t, a, b in zip(tensors, now, was, strict=False) if id(t) in trained]
         # A script's own code for resuming may load the newest checkpoint, which may be tainted.
         replaced = world.step > 1 and 2 * sum(changed) > len(changed)
-        refuse(world, preflight.SECOND_RESUME, when=replaced)
+        self._refuse_second_resume(replaced)
         if self._verifier:
             self._verifier.compare_arguments()
         if world.rank == 0 and not (self._verifier or self._settings.embedded):

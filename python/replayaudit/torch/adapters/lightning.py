@@ -240,9 +240,7 @@ class AuditedFit(Framework):
         whole = lightning_settings.comparable(whole)
         states = lightning_random.current(self._trainer.strategy.root_device)
         mine = {f"rng.{name}": each for name, each in states.items() if name in self._provable}
-        return (
-            (whole if self._trainer.is_global_zero else {}) | mine | {lightning_scores.AGREE: True}
-        )
+        return (whole if self._trainer.is_global_zero else {}) | mine | self._scores.remainder()
 
     def derived(self, name: str) -> bool:
         """A verifier may not list a frozen weight, even if an optimizer has it."""

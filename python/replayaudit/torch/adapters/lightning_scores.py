@@ -91,6 +91,10 @@ class Scores:
     def leave_notes(self, copy: Path) -> None:
         write_file(sidecar_folder(copy) / _FILE, json.dumps(self._notes).encode())
 
+    def remainder(self) -> dict[str, Any]:
+        """What `compare` should give, and the scores that another try of the proof should get."""
+        return {AGREE: True, f"{AGREE} of the verifier": repr(sorted(self._got))}
+
     def compare(self, saved: Mapping[str, Any]) -> dict[str, Any]:
         """What to add to a checkpoint's contents. A key with a float is one that nothing proves."""
         since, ranked = _recorded(saved, self._trainer.global_rank)

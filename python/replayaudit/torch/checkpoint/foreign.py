@@ -462,18 +462,23 @@ def mismatch(
 
 
 def unproved_part(
-    world: World, now: Pending, framework: Framework, device: torch.device
+    world: World,
+    now: Pending,
+    framework: Framework,
+    device: torch.device,
+    left_out: tuple[str, ...] = (),
 ) -> tuple[str, str]:
     """For a verifier: looks at the values in the files beyond `contents`. All ranks call it.
 
     Returns how they differ from this rank's, and one that the verifier has nothing to compare with.
-    The latter is the same on all ranks.
+    The latter is the same on all ranks. Keys that begin with one of `left_out` are not compared.
     """
     remainder, listed = framework.remainder(), {each.key for each in now.expected}
     contents = framework.contents()
     with unwatched():
         found = dict(leaves_of("", framework.read(now.path, world.rank)))
     others = {k: v for k, v in leaves_of("", remainder) if k in found and k not in listed}
+    others = {k: v for k, v in others.items() if not k.startswith(left_out)}
     plain = expect({k: v for k, v in others.items() if is_plain(v)}, world.rank)
     problem = mismatch(now.path, world.rank, plain, framework.read, device)
     for key, mine in (*leaves_of("", contents), *others.items()):

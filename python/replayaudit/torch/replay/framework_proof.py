@@ -19,10 +19,19 @@ from replayaudit.manager import StoppedError
 from replayaudit.record import checkpoint
 from replayaudit.replay.inquest import Finding
 from replayaudit.torch.checkpoint import foreign, keeping, ownership
+from replayaudit.torch.checkpoint.objects import is_plain
+from replayaudit.torch.checkpoint.state import leaves_of
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.replay import isolation, private_files
 from replayaudit.torch.replay.proof_folder import OWN_FILES, ProofFolder
 from replayaudit.torch.replay.verify import Proof
+
+#: How the keys of a `Framework.remainder` begin that only follow a monitored metric.
+_SCORES = "best_metric", "callbacks.EarlyStopping", "ModelCheckpoint scores"
+_UNREPEATABLE = (
+    "all steps match, but the checkpoint holds a monitored metric that does not repeat, so nothing "
+    "is proved or withdrawn. Monitor one that repeats; if this one should, use other hosts"
+)
 
 
 def folder_for(world: World, target: Path) -> ProofFolder:
@@ -110,12 +119,23 @@ class CopyToProve:
         differs, unknown = foreign.unproved_part(world, pending, framework, device)
         if early and world.side_channel.all_reduce(b"y" * bool(differs or unknown)):
             return False
+        if world.side_channel.all_reduce(b"y" * bool(differs)):
+            rest = foreign.unproved_part(world, pending, framework, device, _SCORES)[0]
+            if not world.side_channel.all_reduce(b"y" * bool(rest)):
+                self._refuse_unless_scores_repeat(framework)
         self.proof.compare_ends(world, differs, result)
         if unknown:
             reason = f"all steps match, but the copy also holds {unknown}, which nothing proves"
             raise StoppedError(Finding(unresolved=reason))
         self._matched = pending
         return True
+
+    def _refuse_unless_scores_repeat(self, framework: foreign.Framework) -> None:
+        leaves = leaves_of("", framework.remainder())
+        scores = {k: v for k, v in leaves if k.startswith(_SCORES) and is_plain(v)}
+        found = draw(repr(foreign.expect(scores, self._world.rank)))
+        differs = "all steps match, but a monitored metric differs; it must be computed again"
+        self.proof.refuse_unless_it_repeats(self._world, found, differs, _UNREPEATABLE)
 
     def certify(self, framework: foreign.Framework, device: torch.device) -> None:
         """Certifies the copy `clean`, once `compare` has said yes."""

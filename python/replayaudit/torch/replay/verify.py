@@ -191,16 +191,23 @@ class Proof:
             theirs = self.at(1)[0].arguments
             run_had = theirs.other_settings(self.arguments) or theirs.other_words(self.arguments)
             if not world.tally.take(explained=bool(run_had))["explained"]:
-                self._refuse_unless_it_repeats(world, draw(world.lineage.state, result))
+                first = (
+                    "the state at step 0 differs from the original run's; it must be built again"
+                )
+                built = draw(world.lineage.state, result)
+                self.refuse_unless_it_repeats(world, built, first, _UNSEEDED)
             self.dissent(world, reason, 1, 1, suspect, result, run_had=run_had)
 
-    def _refuse_unless_it_repeats(self, world: World, built: int) -> None:
-        """Has the command start the script once more, to see whether it builds the same state."""
+    def refuse_unless_it_repeats(self, world: World, built: int, first: str, second: str) -> None:
+        """Has the command start the script once more, to see whether it gets the same `built`.
+
+        The other arguments are the reasons with which the two tries may end. All ranks call it.
+        """
         found, problem = world.tally.take(built=draw(world.rank, built))["built"], ""
         if self.folder.first_state:
-            problem = _UNSEEDED * (self.folder.first_state != str(found))
+            problem = second * (self.folder.first_state != str(found))
         elif self.folder.note_retry(found, AGAIN):
-            problem = "the state at step 0 differs from the original run's; it must be built again"
+            problem = first
         preflight.refuse(world, problem)
 
     def compare_ends(self, world: World, differs: str, result: int) -> None:
@@ -396,6 +403,9 @@ class Verifier:
     def compare_arguments(self) -> None:
         """Is called just before the first step, since the script may change them until then."""
         self._proof.compare_arguments(self._world, self._plan)
+
+    def ask_for_an_earlier_start(self) -> None:
+        self._proof.ask_for_an_earlier_start()
 
     def recomputation(self) -> Recomputation:
         """What the original run had learned by this step, so that the same kernels run."""
