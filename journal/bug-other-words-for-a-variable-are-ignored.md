@@ -6,8 +6,8 @@
 
 **Cause.** Only near misses were refused.
 
-**Fix.** A job also refuses the usual other words for a variable that is not set, and warns of any other name with the prefix. To refuse them all would stop working jobs whose scripts use the prefix for their own variables.
+**Fix.** Jobs and commands refuse any name with the prefix that neither the product nor Kubernetes uses. For the usual other words, a job says which variable was meant. Our first fix only warned of the rest, to spare scripts with variables of their own, but a warning among a job's output is not seen. `check` refuses only near misses, since the Slurm prolog passes a host that it cannot check.
 
-**Test.** `test_a_misspelt_variable_is_refused` and `test_a_variable_that_nothing_reads_is_mentioned`.
+**Test.** `test_a_variable_that_nothing_reads_is_refused` and `TestAMisspeltVariableIsRefusedAndAnUnrelatedOneIsNot`.
 
-**Cost.** A script that has its own variable of such a name must rename it.
+**Cost.** A script that has its own variable with the prefix must rename it.

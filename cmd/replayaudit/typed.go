@@ -17,11 +17,14 @@ import (
 // readElsewhere are the flags that take free text or addresses, which are checked where they are read.
 var readElsewhere = []string{"note", "webhook", "service", "peer", "cluster"}
 
-// checkTyped runs before every command. It refuses a misspelt variable, and a URL or stray characters in any
+// checkTyped runs before every command. It refuses an unknown variable, and a URL or stray characters in any
 // other flag or argument, so that a new flag is covered too.
 func checkTyped(cmd *cobra.Command, args []string) error {
 	check := func(value string) error { return cmp.Or(typed.NotURL(value), typed.NoStrays(value)) }
 	err := typed.Spelt("REPLAYAUDIT_SERVICE", "REPLAYAUDIT_CREDENTIAL", "REPLAYAUDIT_WEBHOOK", client.AcceptDoubtful)
+	if cmd.Name() != "check" { // A prolog passes a host that it cannot check.
+		err = cmp.Or(err, typed.AllKnown())
+	}
 	cmd.Flags().VisitAll(func(flag *pflag.Flag) {
 		if problem := check(flag.Value.String()); problem != nil && !slices.Contains(readElsewhere, flag.Name) {
 			err = fmt.Errorf("--%s %w", flag.Name, problem)

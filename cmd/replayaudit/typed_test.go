@@ -68,6 +68,7 @@ func TestAMisspeltVariableIsRefusedAndAnUnrelatedOneIsNot(t *testing.T) {
 	for name, code := range map[string]int{
 		"REPLAYAUDIT_SERVICES": exitUsage, "REPLAY_AUDIT_WEBHOOK": exitUsage, "replayaudit_credential": exitUsage,
 		"REPLAYAUDIT_ACCEPT_DOUBTFULL": exitUsage, "REPLAYAUDIT_SERVICE_HOST": exitUnreachable, "REPLAYAUDIT_SERIAL": exitUnreachable,
+		"REPLAYAUDIT_ENDPOINT": exitUsage,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Setenv(name, "1")

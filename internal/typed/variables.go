@@ -9,8 +9,23 @@ import (
 
 const prefix = "REPLAYAUDIT_"
 
-// Spelt returns an error if one of these variables is not set, but one with nearly its name is. Other names
-// with the prefix are left alone, since scripts and Kubernetes set their own.
+// known matches, without the prefix, the variables that the product reads or sets, and those that Kubernetes sets for a service.
+var known = regexp.MustCompile(`^(ACCEPT|ACCEPT_DOUBTFUL|ANY_VERSION|CHECK_DATA|COMPILE_FOREIGN|CREDENTIAL|FOLDER|HOST|HOSTS|ISA|ON_ERROR|` +
+	`REPLAY_SHARE|REPORT_ONLY|RERUNS|RESUME|RUN|SCREEN|SERVICE|SPOOL|VERIFY|OFFERED(_BY|_LATER)?|MAY_MOUNT|WEBHOOK|ENV|EVENT|VERDICT|` +
+	`CHIP|SERIAL|STEP|TEST_MAIN|(.*_)?(SERVICE_HOST|PORT(_.*)?))$`)
+
+// AllKnown returns an error if a variable has the prefix, and means nothing.
+func AllKnown() error {
+	for _, entry := range os.Environ() {
+		name, _, _ := strings.Cut(entry, "=")
+		if rest, isOurs := strings.CutPrefix(name, prefix); isOurs && !known.MatchString(rest) {
+			return fmt.Errorf("%s is set, but replayaudit does not read it; rename or unset it", name)
+		}
+	}
+	return nil
+}
+
+// Spelt returns an error if one of these variables is not set, but one with nearly its name is.
 // python/replayaudit/environment.py has the same rule.
 func Spelt(variables ...string) error {
 	for _, meant := range variables {

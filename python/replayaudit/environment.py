@@ -1,6 +1,5 @@
 """Reads environment variables strictly. A name or a value that is not understood is refused."""
 
-import logging
 import os
 import re
 from difflib import SequenceMatcher
@@ -25,7 +24,7 @@ _SYNONYMS = {
 }
 #: Those that the product sets or reads elsewhere, and those that Kubernetes sets for a service.
 _NOT_FOR_A_JOB = re.compile(
-    "OFFERED(_BY|_LATER)?|MAY_MOUNT|WEBHOOK|ENV|EVENT|VERDICT|CHIP|SERIAL|STEP"
+    "OFFERED(_BY|_LATER)?|MAY_MOUNT|WEBHOOK|ENV|EVENT|VERDICT|CHIP|SERIAL|STEP|TEST_MAIN"
     "|(.*_)?(SERVICE_HOST|PORT(_.*)?)"
 )
 #: Those in which any text would pass for a path.
@@ -34,14 +33,11 @@ _PATHS = "CREDENTIAL", "FOLDER", "RESUME", "SPOOL", "VERIFY"
 _SWITCH = dict.fromkeys(("1", "true", "yes", "on"), True)
 _SWITCH |= dict.fromkeys(("0", "false", "no", "off"), False)
 
-log = logging.getLogger("replayaudit")
-
 
 def check_variables() -> None:
-    """Raises ValueError for a misspelt name, or a path with stray characters.
+    """Raises ValueError for a misspelt or unknown name, or a path with stray characters.
 
-    Other names with the prefix get only a warning, since scripts may set their own.
-    internal/typed checks spelling and paths in the same way for the command.
+    internal/typed checks names and paths in the same way for the command.
     """
     known = [_PREFIX + each for each in VARIABLES]
     for name in os.environ.keys() - set(known):
@@ -49,7 +45,7 @@ def check_variables() -> None:
             if meant not in os.environ and _resembles(name, meant):
                 raise ValueError(f"{name!r} is set, but replayaudit reads only {meant}; rename it")
         if name.startswith(_PREFIX) and not _NOT_FOR_A_JOB.fullmatch(name, len(_PREFIX)):
-            log.warning("replayaudit: %s is set, but replayaudit does not read it", name)
+            raise ValueError(f"{name} is set, but replayaudit does not read it; rename or unset it")
     paths = {_PREFIX + each: os.environ.get(_PREFIX + each, "") for each in _PATHS}
     if problem := stray_among(**paths):
         raise ValueError(problem)

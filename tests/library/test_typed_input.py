@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from replayaudit.environment import VARIABLES
+from replayaudit.environment import _NOT_FOR_A_JOB, VARIABLES
 from replayaudit.settings import Settings
 from replayaudit.standin.config import Config
 from replayaudit.standin.local import train
@@ -96,18 +96,24 @@ def test_a_misspelt_variable_is_refused(monkeypatch, name, meant):
         settings()
 
 
-def test_variables_that_the_product_kubernetes_or_a_script_sets_are_left_alone(monkeypatch):
+def test_variables_that_the_product_or_kubernetes_sets_are_left_alone(monkeypatch):
     others = "SERVICE_HOST PORT OFFERED OFFERED_BY MAY_MOUNT WEBHOOK VERDICT CHIP SERIAL STEP"
-    for name in *others.split(), "DEVICE", "SECRET", "VERSION", "ENV", "INJECT":
+    for name in *others.split(), "ENV", "PORT_7300_TCP", "SERVICE_PORT_API", "AGENT_PORT":
         monkeypatch.setenv(f"REPLAYAUDIT_{name}", "1")
     assert settings().run == "r"
 
 
-def test_a_variable_that_nothing_reads_is_mentioned(monkeypatch, caplog):
-    for name in "SAMPLE_RATE", "PORT_7300_TCP":
-        monkeypatch.setenv(f"REPLAYAUDIT_{name}", "1")
-    settings()
-    assert "SAMPLE_RATE is set" in caplog.text and "PORT" not in caplog.text
+@pytest.mark.parametrize("name", ["REPLAYAUDIT_SAMPLE_RATE", "REPLAYAUDIT_DEVICE"])
+def test_a_variable_that_nothing_reads_is_refused(monkeypatch, name):
+    monkeypatch.setenv(name, "1")
+    with pytest.raises(ValueError, match=f"{name} is set, but replayaudit does not read it"):
+        settings()
+
+
+def test_the_command_knows_the_same_variables():
+    source = (Path(__file__).parents[2] / "internal/typed/variables.go").read_text()
+    known = "".join(re.findall("`(.*)`", source.partition("var known")[2].partition("\n\n")[0]))
+    assert known == f"^({'|'.join(VARIABLES)}|{_NOT_FOR_A_JOB.pattern})$"
 
 
 def test_every_variable_that_the_library_reads_is_known_to_the_check():

@@ -13,7 +13,7 @@ from replayaudit import Chip, RunFolder, Settings
 from replayaudit.group import admission
 from replayaudit.group.roster import Roster, greeting
 from replayaudit.group.side_channel import SideChannel
-from replayaudit.torch import settings
+from replayaudit.torch import network
 from replayaudit.torch.checkpoint import metadata
 
 
@@ -24,7 +24,7 @@ def test_ranks_reach_each_other_over_ipv6(monkeypatch: pytest.MonkeyPatch) -> No
         pytest.skip("this machine has no IPv6 loopback")
     monkeypatch.setenv("MASTER_ADDR", "::1")
     group: Any = SimpleNamespace(gather=lambda item: [item])
-    channel = SideChannel(settings._own_address(group), b"secret", 60)
+    channel = SideChannel(network.own_address(group.gather), b"secret", 60)
     try:
         channel.post("key", b"value")
         assert (channel.address[0], channel.fetch(0, "key")) == ("::1", b"value")

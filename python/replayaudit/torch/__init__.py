@@ -13,7 +13,7 @@ code:
 5. replay/: samples, inquests and `verify`.
 6. checkpoint/: finding the job's state, saving it, and loading it.
 
-settings.py, preflight.py and group.py set the audit up. estimate/ predicts its cost.
+settings.py, preflight.py, network.py and group.py set the audit up. estimate/ predicts its cost.
 stopping.py has the last lines of a job that is stopped. imports.py wraps libraries as they load.
 uploads.py keeps the audit's files out of a framework's uploads.
 """

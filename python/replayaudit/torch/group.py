@@ -16,6 +16,7 @@ from replayaudit.group.side_channel import FAN_OUT
 from replayaudit.group.tally import MAX_FIELDS
 from replayaudit.job import Array, PeerLostError
 from replayaudit.torch import internals
+from replayaudit.torch.network import gloo_on_own_address
 
 _LENGTH_BYTES = 8
 _DESCRIPTION = "replayaudit"
@@ -42,7 +43,7 @@ class GlooGroup:
         if not dist.is_initialized():
             raise ValueError("call torch.distributed.init_process_group before the audit starts")
         self.rank, self.size = dist.get_rank(), dist.get_world_size()
-        with raising_peer_lost():
+        with raising_peer_lost(), gloo_on_own_address():
             self.raw: Any = dist.new_group(
                 backend="gloo", timeout=timedelta(seconds=deadline_s), group_desc=_DESCRIPTION
             )

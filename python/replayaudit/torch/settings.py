@@ -5,7 +5,6 @@ import re
 import socket
 import stat
 from dataclasses import dataclass, field, fields
-from ipaddress import ip_address
 from pathlib import Path
 from typing import Any
 
@@ -15,11 +14,11 @@ import torch.distributed as dist
 from replayaudit import embedded
 from replayaudit.environment import VARIABLES, switch
 from replayaudit.evidence_pb2 import Chip
-from replayaudit.group.side_channel import address_towards
 from replayaudit.job import Ranks
 from replayaudit.paths import refuse_urls
 from replayaudit.settings import ACCEPT_DOUBTFUL, OFFERED_BY, Settings
 from replayaudit.torch.check.levels import DEFAULT_LEVEL, Level
+from replayaudit.torch.network import own_address
 from replayaudit.torch.record.compiled import COMPILE_FOREIGN
 
 DEFAULT_SPOOLS = Path(f"/var/tmp/replayaudit-{os.getuid()}")
@@ -159,7 +158,7 @@ class TorchSettings(Settings):
         elif "spool" not in options and "REPLAYAUDIT_SPOOL" not in os.environ:
             _make_private(DEFAULT_SPOOLS)
         if "listen_host" not in options:
-            defaults["listen_host"] = _own_address(group)
+            defaults["listen_host"] = own_address(group.gather)
         return cls(folder=Path(folder).absolute(), **defaults | options)
 
 
@@ -206,11 +205,3 @@ def this_chip(device: torch.device) -> Chip:
         return Chip(host=host, name=f"{host}/gpu{device.index}", serial=f"GPU-{uuid}")
     name = f"{host}/cpu{os.environ.get('LOCAL_RANK', dist.get_rank())}"
     return Chip(host=host, name=name, serial=name)
-
-
-def _own_address(group: Ranks) -> str:
-    """This machine's address on the route to rank 0, or from rank 0's machine to any other."""
-    address = address_towards(os.environ.get("MASTER_ADDR", "127.0.0.1").strip("[]"))
-    everyones = [each.decode() for each in group.gather(address.encode())]
-    remote = next((each for each in everyones if not ip_address(each).is_loopback), "")
-    return address_towards(remote) if remote and ip_address(address).is_loopback else address

@@ -773,6 +773,11 @@ def cpp_compiler() -> str:
     return f"{get_compiler_version_info(get_cpp_compiler())} {build}"
 
 
+def default_store() -> Any:
+    """The store in which the job's ranks met."""
+    return torch.distributed.distributed_c10d._get_default_store()
+
+
 def group_timeouts_s(but: str) -> Iterator[float]:
     """The time-outs of all process groups, but for those with that description."""
     for group in list(torch.distributed.distributed_c10d._world.pg_map):
