@@ -16,6 +16,7 @@ from replayaudit.torch.record.call import Call
 from replayaudit.torch.record.operator import operator_of
 from replayaudit.torch.record.recorder import Recorder
 from tests.adversarial.pytorch.single_calls import CPU, overrides_for, watching
+from tests.torch.test_spilled_values import spills
 
 DTYPES = [torch.bfloat16, torch.float32]
 KERNELS = pytest.mark.parametrize("how", [{"foreach": False}, {"foreach": True}, {"fused": True}])
@@ -93,6 +94,8 @@ ODD = {
 @pytest.mark.parametrize("dtype", [*DTYPES, torch.float16])
 @pytest.mark.parametrize("odd", ODD)
 def test_odd_but_right_values_raise_no_alarm(odd, dtype):
+    if odd == "not finite" and spills(dtype):
+        pytest.skip("this kernel's own values are wrong")
     x, y = (ODD[odd](random(70, 130, dtype=dtype)).requires_grad_() for _ in range(2))
 
     def work():

@@ -12,6 +12,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 
 from replayaudit.torch.check import products
 from replayaudit.torch.check.products import multiply, native, sums
+from tests.torch.test_spilled_values import spills
 
 aten = torch.ops.aten
 BF16, F16, F32, F8 = torch.bfloat16, torch.float16, torch.float32, torch.float8_e4m3fn
@@ -194,6 +195,8 @@ ODD = {
 @pytest.mark.parametrize("odd", ODD)
 @pytest.mark.parametrize("dtype", [BF16, F16, F32])
 def test_odd_but_right_values_raise_no_alarm(odd, dtype, path):
+    if odd == "inf" and spills(dtype):
+        pytest.skip("this kernel's own values are wrong")
     func, args, kwargs = call("mm", dtype)
     ODD[odd](*args)
     for checked in on_sums, multiply:
