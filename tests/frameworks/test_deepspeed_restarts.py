@@ -119,7 +119,11 @@ def test_a_clean_copy_does_not_vouch_for_a_damaged_generator(tmp_path, service, 
     assert "from step 2 are withdrawn" in prove(job, "out", 2)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="in 'clean'"))
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="in 'clean'"),
+    reason="it looks like the script's draws",
+)
 def test_nor_for_a_position_that_moves_after_the_save(tmp_path, service):
     moves = 'losses}), torch.rand(engine.global_rank * ("REPLAYAUDIT_VERIFY" not in os.environ))'
     job = job_with(tmp_path, service, DROPOUT | {"losses})": moves}, ranks=2)

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.support.framework_jobs import EXAMPLES, Job, edited
+from tests.support.proofs import verify_by_command
 from tests.support.service import spooled
 from tests.torch.test_trainer_epochs import EDITS, prove, train
 from tests.torch.test_verify_arguments import Run
@@ -32,17 +33,25 @@ def test_a_lost_step_log_ends_a_proof_if_no_other_says_which_chip_it_was(tmp_pat
     assert "is missing or damaged" in run.verify(name="attempt-2-step-4")
 
 
-def test_a_run_that_came_back_on_fewer_ranks_is_proved_in_two_parts(tmp_path, service):
+@pytest.mark.parametrize("restart", [2, 3])
+def test_a_run_that_came_back_on_fewer_ranks_is_proved_in_two_parts(tmp_path, service, restart):
+    """A restart after step 3 skips an evaluation, so the command must prove that step first."""
     job = Job(tmp_path, service, edited(EXAMPLES / "trainer.py", tmp_path, EDITS))
-    given = {"max_steps": 5, "save_steps": 1, "save_total_limit": 1}
+    given = {"max_steps": 5, "save_steps": 1, "save_total_limit": 1 if restart == 2 else 3}
     given["lr_scheduler_type"] = "constant"
     assert train(job, given | {"max_steps": 1}) == ""
     job.ranks = 2
-    for steps in 2, 5:  # The later start knows which checkpoints it may prune.
+    for steps in restart, 5:  # The later start knows which checkpoints it may prune.
         assert train(job, given | {"max_steps": steps}, REPLAYAUDIT_RESUME="recommended") == ""
     assert not (tmp_path / "out/checkpoint-2").exists()
     assert "which is 3. First verify the checkpoint of step 1" in prove(job, given, 5)
     job.ranks = 3
     assert prove(job, given, 1) == "clean"
     job.ranks = 2
-    assert prove(job, given, 5) == "clean"
+
+    def verifier(target):
+        return train(job, given, REPLAYAUDIT_VERIFY=target, REPLAYAUDIT_HOST="v{rank}")
+
+    ends = verify_by_command(service, job.run, tmp_path / "out/checkpoint-5", verifier)
+    assert job.grades["checkpoint-5"] == "clean" and not service.dissent_suspects(job.run)
+    assert restart == 3 or ends == [""]

@@ -1,5 +1,7 @@
 """Proofs of `Trainer` runs whose verifier does not find things as the run's first start did."""
 
+import shutil
+
 import pytest
 
 from tests.support.framework_jobs import EXAMPLES, Job, edited
@@ -96,7 +98,11 @@ def test_a_retry_gives_back_what_was_withdrawn_before_the_restart_too(job):
     assert "The job restarted here" in ends[0] and job.grades["checkpoint-1"] == "clean", ends
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="was restarted"))
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="was restarted"),
+    reason="the earlier phase is not compared",
+)
 def test_a_restart_of_an_earlier_phase_excuses_no_wrong_first_weights(job):
     job.run, job.env["REPLAYAUDIT_RUN"] = "out", ""
     phases = """import copy, os
@@ -114,3 +120,20 @@ if last == "2":
     assert train(job, given, PHASE_STEPS="1") == train(job, given, ERRS="1", **GO_ON) == ""
     end = prove(job, given, 1)
     assert "are withdrawn" in end, end
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="The job restarted here"),
+    reason="only a verifier that loads that checkpoint skips the evaluation too",
+)
+def test_a_restart_that_skips_an_evaluation_is_proved_though_its_checkpoint_is_pruned(job):
+    given = {"save_steps": 3, "max_steps": 4}
+    assert train(job, given | {"max_steps": 3}) == train(job, given, **GO_ON) == ""
+    shutil.rmtree(job.root / "out/checkpoint-3")
+
+    def verifier(target):
+        return train(job, given, REPLAYAUDIT_VERIFY=target, REPLAYAUDIT_HOST="v{rank}")
+
+    ends = verify_by_command(job.service, job.run, job.root / "out/checkpoint-4", verifier)
+    assert job.grades["checkpoint-4"] == "clean", ends[0]
