@@ -27,6 +27,9 @@ const (
 	pollPeriod = 250 * time.Millisecond
 	// maxFruitless is how many times in a row the job may start from the same step on the same hosts.
 	maxFruitless = 3
+	// maxTracing is how many more times it may, if each ends with a damaged message. It takes up to nine of those to
+	// single out one of four hosts, and more beside stray faults.
+	maxTracing = 16
 )
 
 // Config describes a supervised run.
@@ -102,7 +105,8 @@ func Run(ctx context.Context, c Config) (err error) {
 	defer name.Close()
 	var last start
 	var removedAt []time.Time
-	for fruitless := 0; ; {
+	var accusedIn uint32
+	for fruitless, tracing := 0, 0; ; {
 		next, err := c.plan(ctx, last)
 		if err != nil {
 			return err
@@ -125,10 +129,17 @@ func Run(ctx context.Context, c Config) (err error) {
 			return fmt.Errorf("%d hosts would be left out within an hour, and the limit is %d; look at 'replayaudit verdicts %s', then start again",
 				len(removedAt), c.RemovalsPerHour, c.Run)
 		}
-		if fruitless++; next.step != last.step || !slices.Equal(next.hosts, last.hosts) {
-			fruitless = 0
-		} else if fruitless == maxFruitless {
-			if status, _ := c.status(ctx); status == nil {
+		status, err := c.status(ctx)
+		if err != nil {
+			return err
+		}
+		known := accusedIn
+		if accusedIn = lastDamagedMessage(status); next.step != last.step || !slices.Equal(next.hosts, last.hosts) {
+			fruitless, tracing = 0, 0
+		} else if accusedIn > known && tracing < maxTracing {
+			tracing++
+		} else if fruitless++; fruitless == maxFruitless {
+			if status == nil {
 				return fmt.Errorf("the job failed %d times, and none of its evidence reached the service; see its output, and run 'replayaudit doctor' on its hosts", fruitless)
 			}
 			return fmt.Errorf("the job failed %d times with no newer checkpoint and nobody named; see its output, and 'replayaudit status %s'", fruitless, c.Run)
@@ -139,6 +150,16 @@ func Run(ctx context.Context, c Config) (err error) {
 		}
 		last = next
 	}
+}
+
+// lastDamagedMessage returns the newest attempt in which a link was accused, or 0.
+func lastDamagedMessage(status *api.RunStatus) (attempt uint32) {
+	for _, each := range status.GetUnresolved() {
+		if each.Work.GetKind() == pb.Work_message {
+			attempt = max(attempt, each.Work.Attempt)
+		}
+	}
+	return attempt
 }
 
 // attempt runs the job once, and leaves none of its processes behind.
