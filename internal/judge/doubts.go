@@ -354,7 +354,7 @@ func (j *Judge) updateDoubts(from point) {
 }
 
 func (j *Judge) stepsInDoubt() inDoubt {
-	ds, named := &j.doubts, slices.Concat(j.stepsOfFaultyChips(), j.launches.originsInDoubt(), j.launches.onOthersSuspects())
+	ds, named := &j.doubts, append(j.stepsOfFaultyChips(), j.launches.originsInDoubt()...)
 	return inDoubt{missed: overlapsOf(ds.missed), open: overlapsOf(ds.open), dissents: overlapsOf(slices.Concat(ds.dissents, ds.inCopies)), named: overlapsOf(named)}
 }
 

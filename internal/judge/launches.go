@@ -308,15 +308,7 @@ func (ls *launches) inDoubt() (steps spans) {
 	for i, l := range ls.all {
 		if l.faulty != "" {
 			steps = steps.then(namedSpan(l.faulty, l.first, ls.lastAttempt(i)))
-		}
-	}
-	return steps
-}
-
-// onOthersSuspects returns the steps of the launches that had another run's lone suspect.
-func (ls *launches) onOthersSuspects() (steps spans) {
-	for i, l := range ls.all {
-		if l.suspect != "" {
+		} else if l.suspect != "" {
 			s := namedSpan("", l.first, ls.lastAttempt(i))
 			s.reason = l.suspect + " worked on it, and is another run's lone suspect"
 			steps = steps.then(s)

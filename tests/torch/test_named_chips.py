@@ -300,7 +300,7 @@ def test_a_lone_suspect_of_later_steps_puts_the_heir_in_doubt_too(start, offer):
     assert offer("heir")["step"] == 6
     assert start("first", fault(5, "one1"), hosts="one")[0]
     assert not offer("heir")["available"]
-    assert "no longer trusts" in offer("heir", "--accept-doubtful")["doubt"]
+    assert "another run's lone suspect" in offer("heir", "--accept-doubtful")["doubt"]
 
 
 def test_or_if_only_the_first_runs_folder_has_the_doubt(tmp_path, start, offer):
