@@ -154,13 +154,15 @@ func TestACrashAfterAPersonsPathDoesNotGoBackToTheLastGrade(t *testing.T) {
 	c := startCluster(t, 1)
 	c.certify("run", 40, pb.Grade_clean)
 	c.leave("attempt-1-step-60")
-	c.leave("attempt-1-step-80")
+	c.leave("attempt-2-step-85")
 	progress := fixture.Reports("run", 90, pb.Grade_clean, nil)
 	progress[0].GetReport().Lineage.Attempt = 2
 	c.write(progress...)
 	await(t, "status run --json"+c.service, `"step": 90`)
 	supervise := "supervise run --hosts h0 --need 1 --settle 0s --grace 0s" + c.service + " -- printenv REPLAYAUDIT_RESUME AND_FAIL"
-	if started := expect(t, supervise, exitFinding, "up to step 80"); started != "" {
+	expect(t, supervise, exitFinding, "step-40\n") // Two saves that were cut short are no sign of that.
+	c.leave("attempt-1-step-80")
+	if started := expect(t, supervise, exitFinding, "up to step 85"); started != "" {
 		t.Errorf("the job was started from %s", started)
 	}
 	cmd, begin := command(strings.Fields(supervise)...), filepath.Join(c.job("run").Membership.Folder, "attempt-1-step-80")

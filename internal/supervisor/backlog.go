@@ -57,7 +57,10 @@ func (c Config) skippedBacklog(ctx context.Context, now *api.RunStatus) error {
 	skipped := slices.DeleteFunc(slices.Clone(later), func(p client.Point) bool {
 		return p.Step > now.Step || slices.ContainsFunc(later, func(own client.Point) bool { return own.Attempt >= now.Attempt && own.Step < p.Step })
 	})
-	if err = cmp.Or(err, unread); err != nil || !hasTwoSteps(skipped) {
+	isOneOfTwo := func(p client.Point) bool { // Each attempt may have been killed as it wrote one.
+		return slices.ContainsFunc(skipped, func(other client.Point) bool { return other.Attempt == p.Attempt && other != p })
+	}
+	if err = cmp.Or(err, unread); err != nil || !slices.ContainsFunc(skipped, isOneOfTwo) {
 		return err
 	}
 	return fmt.Errorf("the job has gone on from beyond the checkpoints that the service has graded: %s has others up to step %d. "+
