@@ -17,7 +17,10 @@ func hookFlags(cmd *cobra.Command) func() ([]hook.Hook, error) {
 	// journal/the-operators-side.md.
 	webhook := cmd.Flags().String("webhook", "", "POST each verdict and lone suspect to this URL, at least once (default $REPLAYAUDIT_WEBHOOK)")
 	program := cmd.Flags().String("hook", "", "run this program for each verdict and lone suspect, at least once; see docs/operations.md")
-	limit := cmd.Flags().Int("hook-hosts-per-hour", 4, "run --hook for at most this many hosts in any hour; the others wait")
+	// Keeps new pods off a named host unattended. Off, as it takes the right to change every node. The Helm chart gives it for
+	// service.cordon. Gain not measured. See journal/bug-the-chart-cannot-cordon.md.
+	cordon := cmd.Flags().Bool("cordon", false, "in a Kubernetes pod, cordon the node of each verdict and lone suspect")
+	limit := cmd.Flags().Int("hook-hosts-per-hour", 4, "run --hook or --cordon for at most this many hosts in any hour; the others wait")
 	return func() (hooks []hook.Hook, failure error) {
 		add := func(h hook.Hook, err error) { hooks, failure = append(hooks, h), cmp.Or(failure, err) }
 		if *limit < 1 {
@@ -28,6 +31,9 @@ func hookFlags(cmd *cobra.Command) func() ([]hook.Hook, error) {
 		}
 		if *program != "" {
 			add(hook.Command(*program, *limit))
+		}
+		if *cordon {
+			add(hook.Cordon(hook.ServiceAccount, *limit))
 		}
 		return hooks, failure
 	}

@@ -62,8 +62,7 @@ func Webhook(address string) (Hook, error) {
 	if u, err := url.Parse(address); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 		return Hook{}, errors.New("a webhook's address must begin with http:// or https://")
 	}
-	// Following a redirect would turn the POST into a GET, whose success means nothing.
-	client := &http.Client{Timeout: webhookTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	client := newClient(nil)
 	return Hook{Name: "webhook", Target: crc32.ChecksumIEEE([]byte(address)), Tell: func(ctx context.Context, e Event) error {
 		body, err := api.JSON(e)
 		if err != nil {
@@ -77,17 +76,26 @@ func Webhook(address string) (Hook, error) {
 		request.Header.Set("Idempotency-Key", e.GetId())
 		kind, _ := kindOf(e)
 		request.Header.Set("Replayaudit-Event", kind)
-		response, err := client.Do(request)
-		if err != nil {
-			return errors.Unwrap(err) // Without the address, which may hold a secret.
-		}
-		defer response.Body.Close()
-		if response.StatusCode/100 != 2 {
-			text, _ := io.ReadAll(io.LimitReader(response.Body, 200))
-			return fmt.Errorf("the webhook answered %s: %q", response.Status, text)
-		}
-		return nil
+		return deliver(client, request, "the webhook")
 	}}, nil
+}
+
+// newClient follows no redirect, which would turn the request into a GET, whose success means nothing.
+func newClient(transport http.RoundTripper) *http.Client {
+	return &http.Client{Transport: transport, Timeout: webhookTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+}
+
+func deliver(client *http.Client, request *http.Request, to string) error {
+	response, err := client.Do(request)
+	if err != nil {
+		return errors.Unwrap(err) // Without the address, which may hold a secret.
+	}
+	defer response.Body.Close()
+	if response.StatusCode/100 != 2 {
+		text, _ := io.ReadAll(io.LimitReader(response.Body, 200))
+		return fmt.Errorf("%s answered %s: %q", to, response.Status, text)
+	}
+	return nil
 }
 
 // Command returns a hook that runs program for each event, for at most hostsPerHour different hosts in any

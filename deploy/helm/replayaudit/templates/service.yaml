@@ -37,6 +37,9 @@ spec:
       labels: {{ $labels }}
     spec:
       enableServiceLinks: false
+      {{- if .Values.service.cordon }}
+      serviceAccountName: {{ .Release.Name }}
+      {{- end }}
       securityContext: {runAsNonRoot: true, fsGroup: 65532}
       affinity:
         podAntiAffinity:
@@ -56,6 +59,9 @@ spec:
             - --peer-listen=:7301
             - --cluster={{ include "replayaudit.cluster" . }}
             - --log-json
+            {{- if .Values.service.cordon }}
+            - --cordon
+            {{- end }}
             {{- range .Values.service.flags }}
             - {{ quote . }}
             {{- end }}
