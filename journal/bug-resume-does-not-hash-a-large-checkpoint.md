@@ -10,6 +10,6 @@
 
 Of a large checkpoint of the audit's own, `.metadata` is still checked only by its size, since the manifest has no digest of it.
 
-**Test.** `test_a_job_that_finds_rot_falls_back_by_itself_and_the_service_learns_of_it` and `test_a_large_checkpoint_that_has_lost_a_file_is_not_offered`. The I/O error has no test.
+**Test.** `test_a_job_that_finds_rot_falls_back_by_itself_and_the_service_learns_of_it` and `test_a_large_checkpoint_that_has_lost_a_file_is_not_offered`. `TestResumeRefusesOnAnIOError` has the I/O error.
 
 **Cost.** One read of the checkpoint, by one process.

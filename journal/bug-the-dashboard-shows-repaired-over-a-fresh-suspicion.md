@@ -8,7 +8,7 @@
 
 **Fix.** A repair answers a run's suspicion or verdict only if the record lists one of that run.
 
-**Test.** `TestAnEarlierRepairHidesNoFreshComplaint`, for the suspicion.
+**Test.** `TestAnEarlierRepairHidesNoFreshComplaint`, for both.
 
 **Left as it is.** A repair that is recorded after a suspicion of several hosts still outranks it.
 

@@ -40,7 +40,7 @@ A reading of that commit's documents, tests and journal listed 115 bugs, limits 
 | 34 | A former service's proof answers no note; an heir of another shared service's run is never recommended | first case mended. Second is a feature: services would have to ask each other (expected failure) | `TestAFrameworksProofUnderAFormerServiceAnswersANoteForItsDescendantsOnly`; `TestKnownBugAnHeirOfAnotherSharedServicesRunIsNeverRecommended` | [entry](bug-former-services-proof-answers-no-note.md); [entry](bug-an-outsider-poses-as-a-moved-run.md) |
 | 35 | An older release's node can skip a verdict | no fix: it is that release's code | - | - |
 | 36 | The guide said that the audit turns fill_uninitialized_memory back on | mended: the guide was wrong, and the code handles it being off | none (a document) | [entry](what-is-left-for-operators.md) |
-| 37 | A variable far from any known name is ignored | no fix: scripts, hooks and Kubernetes set their own with that prefix | none | [entry](what-is-left-for-operators.md) |
+| 37 | A variable far from any known name is ignored | mended: it is refused | `test_a_variable_that_nothing_reads_is_refused` | [entry](bug-other-words-for-a-variable-are-ignored.md) |
 | 38 | A crafted call from a job's own host reaches a witness's memory | attempted earlier, in five ways: only a sandbox is left; back in the README | `test_a_call_reaches_no_other_memory_of_a_witness` | [entry](bug-a-crafted-call-reaches-other-memory.md) |
 | 39 | Clients never learn of a revoked node key | feature: it needs a signed list of revocations on every host; not tried | none | [entry](what-is-left-for-operators.md) |
 | 40 | A node that lost its disk takes a revoked node's key until it has read the ledger | feature: it needs the same list, outside the disk; not tried | none | [entry](what-is-left-for-operators.md) |
@@ -98,7 +98,7 @@ A reading of that commit's documents, tests and journal listed 115 bugs, limits 
 | 92 | A wait for an earlier message costs samples | feature | `test_a_wait_for_something_else_than_the_batch_costs_no_repair` | - |
 | 93 | Some healthy configurations are refused | feature | - | - |
 | 94 | Inductor's sine reads past its input | no fix here: that kernel's bits do depend on other memory. It names nobody | `test_a_kernel_that_reads_past_its_input_names_nobody` | - |
-| 95 | The shipped hook cannot cordon a node under the Helm chart | feature: the guide says to use --webhook there | none | [entry](what-is-left-for-operators.md) |
+| 95 | The shipped hook cannot cordon a node under the Helm chart | mended: `service.cordon` gives a role and a hook | `TestAPodCordonsANamedHostWithoutAShell` | [entry](bug-the-chart-cannot-cordon.md) |
 | 96 | The tests of races draw real random numbers | mended: they count their calls | `test_it_is_told_once_and_goes_on` | [entry](bug-a-late-race-stops-a-healthy-job.md) |
 | 97 | A test of wrong fingerprints failed in CI | that commit lacks the cause | - | [entry](the-work-that-did-not-land.md) |
 | 98 | A test of TorchTitan's saves hung in CI | that commit refuses the option | - | [entry](the-work-that-did-not-land.md) |

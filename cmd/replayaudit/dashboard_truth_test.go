@@ -95,7 +95,8 @@ func TestTheCommandsOfAFoldersDashboardWorkAsCopied(t *testing.T) {
 		t.Helper()
 		copied := p.eval(`document.querySelector("#` + section + ` .command code").innerText`)
 		if !strings.Contains(copied, filepath.Dir(folder)) { // It would go to whatever listens at the default address.
-			t.Fatalf("%s lacks the folder", copied)
+			t.Errorf("%s lacks the folder", copied)
+			return
 		}
 		shell := exec.Command("sh", "-c", `replayaudit() { "$0" "$@"; }; `+copied, os.Args[0])
 		shell.Env = cmd.Env
@@ -123,8 +124,13 @@ func TestAnEarlierRepairHidesNoFreshComplaint(t *testing.T) {
 	c.awaitVerdict(0, "first")
 	c.drain()
 	expect(t, "repair h2 --note swapped"+c.as("operator-ana"), 0)
-	// h2 has not called as a member of this run, so its record over all runs leaves the case out.
+	// h2 has not called as a member of these runs, so its record over all runs leaves their cases out.
 	c.write(untraced("second", 17, 2, 3)...)
+	expect(t, "credentials --host x0,x1 "+c.secrets, 0)
+	for _, host := range []string{"x0", "x1"} {
+		_, err := c.submitAs(host, c.job("third"), framing(fixture.Chip("third", 2)))
+		fixture.Must(t, err)
+	}
 	c.drain()
 
 	p.do(chromedp.Navigate("https://" + c.addresses[0] + "/#run=first"))
@@ -135,4 +141,6 @@ func TestAnEarlierRepairHidesNoFreshComplaint(t *testing.T) {
 	p.shows("hosts", "h2\t✔ Repaired")
 	p.eval(`location.hash = "run=second"`)
 	p.shows("hosts", "h2\t⚠ Suspected: h2w0")
+	p.eval(`location.hash = "run=third"`)
+	p.shows("hosts", "h2\t✖ Named: h2w0")
 }
