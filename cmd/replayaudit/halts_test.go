@@ -307,4 +307,9 @@ func TestResumeHeedsADissentThatTheLedgerHasLost(t *testing.T) {
 	expect(t, "resume run --accept screened"+c.service, 0, "Resume from step 10")
 	c.certifyAt(2, 30, pb.Grade_screened, &pb.Point{Attempt: 1, Step: 10})
 	expect(t, "resume run --accept screened"+c.service, 0, "Resume from step 30")
+
+	c.leave("attempt-1-step-16-verified/proved") // Its evidence came late, so the note is still there.
+	c.certify("run", 16, pb.Grade_clean)
+	c.certifyAt(3, 40, pb.Grade_screened, &pb.Point{Attempt: 1, Step: 20})
+	expect(t, "resume run --accept screened"+c.service, 0, "Resume from step 40")
 }

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
@@ -61,7 +62,7 @@ func (r *reader) doubts(kind string) (doubts []Doubt) {
 	names = append(names, r.list(kind)...)
 	unheard := len(names)
 	if kind == "withdrawn" { // The ledger that heard of those may be another service's, or have been restored.
-		names = append(names, r.list("dissents")...)
+		names = append(names, r.unprovedDissents()...)
 	}
 	for i, name := range names {
 		d := Doubt{After: &pb.Point{}, Dissent: strings.Contains(name, "-at-"), Reopened: strings.HasSuffix(name, "-open-again")}
@@ -73,6 +74,17 @@ func (r *reader) doubts(kind string) (doubts []Doubt) {
 		}
 	}
 	return doubts
+}
+
+// unprovedDissents leaves out those that a proof has passed. It does not delete them if its evidence comes late.
+func (r *reader) unprovedDissents() []string {
+	proofs := sync.OnceValue(r.proofs)
+	return slices.DeleteFunc(r.list("dissents"), func(name string) bool {
+		var attempt, step uint32
+		_, at, _ := strings.Cut(name, "-at-")
+		_, err := fmt.Sscanf(at, "%d-%d", &attempt, &step)
+		return err == nil && !r.changedService() && slices.ContainsFunc(proofs(), func(p proof) bool { return p.attempt == attempt && p.step >= step })
+	})
 }
 
 // Vetted returns the last attempt before a folder was moved, copied or renamed to become a run, or 0. That run's
