@@ -117,12 +117,18 @@ class Run:
         seen = (
             min((x["t"] for x in self.of["verify has seen it"]), default=math.inf) if blind else 0
         )
+        # Only a checkpoint that says so may, and only while no client has had a verdict.
+        named = min((t for t, _ in self.verdicts.values()), default=math.inf)
         for answer in self.offers if self.of["struck"] else ():
             offer = answer["body"]
-            if offer.get("available") and point(offer) in corrupt and answer["sent"] > seen:
+            is_unmarked = answer["sent"] > named and not offer.get("doubt")
+            counts = answer["sent"] > seen or is_unmarked or offer.get("grade") != "screened"
+            if offer.get("available") and point(offer) in corrupt and counts:
                 yield 48 if blind else 32, "a checkpoint is offered despite a fault that was seen"
         for each in self.of["offered"] if self.of["struck"] else ():
-            if point(each) in corrupt and (each["t"] > seen or self.verdicts):
+            if point(each) in corrupt and (
+                each["t"] > seen or self.verdicts or each["grade"] != "screened"
+            ):
                 yield 51 if self.verdicts else 48, "`resume` offers a corrupt checkpoint"
         for each in self.of["finished"]:
             if each["t"] > seen and self.differs(each["state"], self.job["steps"]):

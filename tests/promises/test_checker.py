@@ -149,6 +149,7 @@ DOCTORED = [
         {"files.state": "wrong", "armed.kind": "screen is blind"}
         | {"restart.kind": "verify has seen it", "restart.run": "run"},
     ),
+    (48, "despite a fault", {"files.state": "wrong", "armed.kind": "screen is blind"}),
     (51, "offers a corrupt", {"offered.state": "wrong", "armed.kind": "screen is blind"}),
     (73, "in place of later work", {"settled.recommendation.step": 0}),
     (

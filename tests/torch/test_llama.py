@@ -402,6 +402,26 @@ def test_a_bit_that_flips_on_its_way_into_a_sum_is_not_applied_and_shows_its_chi
         assert job.named == [("h1w0", 2)]
 
 
+@pytest.mark.parametrize(
+    ("parallel", "output", "elements"),
+    [
+        ("fsdp", "grad_after_evidence", 1),
+        ("tp", "grad_after_evidence", 1),
+        ("fsdp", "reduction_sum", 64),
+    ],
+)
+def test_a_job_that_repairs_redoes_a_wrong_sum_between_samples(
+    tmp_path, service, parallel, output, elements
+):
+    job = Job(tmp_path, service, parallel, replay_share=0, on_named="repair")
+    spare_from_samples(job, 3)
+    wrong = fault("h1w0", 3, output=output, bits=[0], elements=elements, on_recompute="correct")
+    record = job.train(wrong)
+    assert {line["step"] for line in record.of("alarm")} == {3}
+    assert job.suspects == ({"h0w0", "h1w0", "h2w0"} if output == "reduction_sum" else {"h1w0"})
+    assert (job.named, final(record)) == ([], job.unaudited())
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other host had that summand")
 @pytest.mark.parametrize("parallel", ["fsdp", "tp"])
 @pytest.mark.parametrize("again", ["correct", "identical"])

@@ -19,6 +19,7 @@ from collections import UserDict, UserList
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import cache, lru_cache, partial
+from pathlib import Path
 from types import MappingProxyType, ModuleType
 
 import numpy as np
@@ -599,12 +600,12 @@ def test_a_wait_for_something_else_than_the_batch_costs_no_repair(tmp_path):
     assert run(tmp_path, waits_for_a_count_and_clamps_its_batch).error == ""
 
 
-def waits_for_its_batch(me, root):
+def waits_for_its_batch(me, root, mark):
     """Step 3's batch leaves rank 0 only once the others are in the marked function."""
     model, group, late = DDP(mlp()), dist.new_group(), Outside()
 
     def gradient(rows):
-        (root / f"{NOW['step']}-{me.rank}").mkdir(exist_ok=True)  # A file would end all reruns.
+        mark(root / f"{NOW['step']}-{me.rank}", exist_ok=True)
         late["handle"].wait()
         model(rows).square().mean().backward()
 
@@ -620,8 +621,9 @@ def waits_for_its_batch(me, root):
         optimizer.zero_grad()
 
 
-def test_a_step_whose_batch_was_still_on_its_way_is_not_run_again(tmp_path):
-    got = run(tmp_path, waits_for_its_batch, tmp_path)
+@pytest.mark.parametrize("mark", [Path.mkdir, Path.touch])  # A file ends all reruns.
+def test_a_step_whose_batch_was_still_on_its_way_is_not_run_again(tmp_path, mark):
+    got = run(tmp_path, waits_for_its_batch, tmp_path, mark)
     assert (got.error, got.recommended, got.listed_suspects) == ("", 4, set())
 
 
@@ -991,6 +993,32 @@ def others_write_meanwhile(me):
 
 def test_a_function_that_makes_others_write_is_not_run_again(tmp_path):
     assert not run(tmp_path, others_write_meanwhile, ranks=1).error
+
+
+def others_write_during_a_sample(me):
+    """The same writes, but a kernel stands for their timer, so the function is run again."""
+    model, fetched, signals = DDP(mlp()), Outside(count=0), Outside(count=0)
+    asked, answered, runs = threading.Semaphore(0), threading.Semaphore(0), []
+
+    def fetch(into):
+        while asked.acquire():
+            into["count"] += 1
+            FETCHED["count"] += 1
+            answered.release()
+
+    def tick(_):
+        runs.append(bool(me.audit and me.audit.replaying))
+        asked.release(), answered.acquire(), signal.raise_signal(signal.SIGUSR1)
+
+    signal.signal(signal.SIGUSR1, lambda *_: signals.update(count=len(runs)))
+    threading.Thread(target=fetch, args=[fetched], daemon=True).start()
+    override("aten::gelu_backward", after=tick)
+    me.train(model, count=1)
+    assert any(runs) and fetched["count"] == FETCHED["count"] == signals["count"] == len(runs)
+
+
+def test_what_others_write_during_a_sample_is_left_alone(tmp_path):
+    assert not run(tmp_path, others_write_during_a_sample, ranks=1).error
 
 
 def reach_of(*roots):

@@ -133,6 +133,12 @@ def test_a_wrong_value_that_training_sees_stops_the_job_in_its_first_step(tmp_pa
     assert [each.name for each in tmp_path.glob("run/attempt-*")] == ["attempt-1-step-0"]
 
 
+def test_a_wrong_number_that_training_sees_is_in_no_checkpoint_without_reruns(tmp_path):
+    """So the counter as a plain number can reach no proof, whether or not the job is sampled."""
+    assert "finished" not in on_ranks(RANKS, script, tmp_path, SEEN_IN_A_NUMBER, None, False)
+    assert [each.name for each in tmp_path.glob("run/attempt-*")] == ["attempt-1-step-0"]
+
+
 def test_a_proof_of_an_earlier_checkpoint_does_not_give_back_a_refuted_one(tmp_path, service):
     ends, clean = train_and_verify(tmp_path, service, "last mean", 4, 2)
     assert "all steps match, but not" in ends[0] and clean == ["attempt-1-step-2-verified"]

@@ -9,7 +9,6 @@ import subprocess
 import tempfile
 import time
 import traceback
-from datetime import timedelta
 from pathlib import Path
 
 import torch
@@ -52,9 +51,9 @@ def rank_main(job, rank, root, start, hosts, options):
     torch.set_num_threads(1)
     torch.manual_seed(0)
     store = dist.FileStore(str(root / f"{start}.store"), job.ranks)
-    # The audit waits at least as long as the job's group.
-    timeout = timedelta(seconds=job.options.get("deadline_s", 300))
-    dist.init_process_group("gloo", store=store, rank=rank, world_size=job.ranks, timeout=timeout)
+    dist.init_process_group(
+        "gloo", store=store, rank=rank, world_size=job.ranks, timeout=job.timeout
+    )
     job.rank, job.host = rank, f"{hosts}{rank}"
     try:
         ending = "finished " + train(job, options)

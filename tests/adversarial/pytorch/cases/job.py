@@ -65,6 +65,8 @@ class Job:
 
     ranks, steps, rank, host, step = 4, 6, 0, "", 0
     options: ClassVar = {}
+    #: Of its process group. With None it has gloo's own, as a user's job does.
+    timeout = None
 
     def layers(self):
         return nn.Sequential(nn.Linear(16, 16), nn.Tanh(), nn.Linear(16, 4))

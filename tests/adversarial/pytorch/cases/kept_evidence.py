@@ -1,5 +1,6 @@
 """The witnesses die as a one-off is heard. The next job, on other hosts, gets its evidence."""
 
+from datetime import timedelta
 from typing import ClassVar
 
 from torch.distributed.fsdp import fully_shard
@@ -11,6 +12,7 @@ class KeptEvidenceOnOtherHosts(Job):
     """It starts again from step 0, and no chip of the first job is left."""
 
     options: ClassVar = {"deadline_s": 15}
+    timeout = timedelta(seconds=15)  # The accused waits for its witnesses so long: a known issue.
     struck, named = False, True
 
     def wrap(self, layers):

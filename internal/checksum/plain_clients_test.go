@@ -1,0 +1,35 @@
+package checksum_test
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/replayaudit/replayaudit/internal/checksum"
+	"github.com/replayaudit/replayaudit/internal/fixture"
+)
+
+func TestKnownBugAPlainClientsDamagedCallIsServed(t *testing.T) {
+	node := checksum.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { _, _ = io.Copy(w, r.Body) }), 1<<20)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		r.Body = io.NopCloser(strings.NewReader(strings.Replace(string(body), "h1", "h3", 1))) // one bit
+		node.ServeHTTP(w, r)
+	}))
+	defer server.Close()
+	isServed := func(transport http.RoundTripper) bool {
+		response, err := (&http.Client{Transport: transport}).Post(server.URL, "application/json", strings.NewReader(`{"machine": "h1"}`))
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		got, _ := io.ReadAll(response.Body)
+		return strings.Contains(string(got), "h3")
+	}
+	if isServed(checksum.Transport{Transport: &http.Transport{}}) {
+		t.Fatal("so is a command's")
+	}
+	fixture.StillOpen(t, isServed(&http.Transport{}))
+}
