@@ -22,7 +22,7 @@ A cap may cost detail, but should change no answer. We listed the constants that
 | A folder's notes: 8,192 in all, or 2 MiB | It cannot be followed, so its heirs are in doubt | `TestAFolderTakesLittleMemoryWhateverAHostPutsInIt` |
 | 256 origins of origins | The same | `TestAnHeirIsInDoubtIfItsOriginsAreTooManyToFollow` |
 | 32 forwarded calls for a run | The agent tries again | `TestAFullForwardQueueHoldsUpOnlyItsOwnRun` |
-| 32 MiB queued, 16 appends for a call, 1,024 new runs, 4,096 watchers; an agent's 256 runs | The same | `TestANodeThatIsFullRefusesOnlyUntilItHasRoom`, `TestRecordsThatNeedTooManyAppendsAreHeldUntilTheyComeAgain`, `TestRunsThatNeverSettleKeepNoNewRunWaiting` |
+| 32 MiB queued, 16 appends for a call, 1,024 new runs, 4,096 watchers | The same | `TestANodeThatIsFullRefusesOnlyUntilItHasRoom`, `TestRecordsThatNeedTooManyAppendsAreHeldUntilTheyComeAgain`, `TestRunsThatNeverSettleKeepNoNewRunWaiting` |
 | 20,000 records in a spool | They go to the second spool, then wait in memory, and are counted | `tests/library/test_storage.py` |
 | 4,096 named chips in the feedback; 1,024 in a lineage | A job may use an older one. The judge still bars it, and doubts its steps | `TestAChipStaysNamedBehindMoreThanTheFeedbackLists`; none for the lineage |
 | 1,024 dissents with suspects | The oldest that makes no lone suspect loses them. Its steps stay withdrawn | `TestTwoVerifiersLoneSuspectOutlastsAnyNumberOfDissents`, `TestNoRefutedCheckpointIsForgottenAmongTooMany` |
