@@ -28,6 +28,8 @@ func checkTyped(cmd *cobra.Command, args []string) error {
 	cmd.Flags().VisitAll(func(flag *pflag.Flag) {
 		if problem := check(flag.Value.String()); problem != nil && !slices.Contains(readElsewhere, flag.Name) {
 			err = fmt.Errorf("--%s %w", flag.Name, problem)
+		} else if flag.Changed && flag.Value.String() == "" && (flag.Name == "data" || flag.Name == "spool" && cmd.Name() == "agent") {
+			err = fmt.Errorf("--%s is empty; give a folder", flag.Name) // It would mean the current one.
 		}
 	})
 	if dash := cmd.ArgsLenAtDash(); dash >= 0 && strings.Contains(cmd.Use, "COMMAND") {

@@ -76,3 +76,10 @@ func TestAMisspeltVariableIsRefusedAndAnUnrelatedOneIsNot(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEmptyFolderIsNotTheCurrentOne(t *testing.T) {
+	t.Parallel()
+	expect(t, "ledger restore missing --data=", exitUsage, "--data is empty")
+	expect(t, "serve --data= --listen=nowhere", exitUsage, "--data is empty")
+	expect(t, "agent --spool= --service=nowhere", exitUsage, "--spool is empty")
+}
