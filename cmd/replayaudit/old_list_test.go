@@ -125,3 +125,15 @@ func TestARestoreKeepsNoCredentialsThatCannotAllBeGood(t *testing.T) {
 	expect(t, restore+" --keep "+strangers+"/node-n1 --keep "+c.secrets+"/node-n0", exitUsage, "another authority")
 	expect(t, restore+" --keep "+c.reissue("node-n0")+" --keep "+c.secrets+"/node-n0", exitUsage, "keep one")
 }
+
+func TestKnownBugANodeThatMissedARevokedNodesReturnStaysOut(t *testing.T) {
+	t.Parallel()
+	c := startSecureCluster(t, 3)
+	c.returnWithAnOldList("")
+	c.awaitProblem(2, "no answer from n0, n1")
+	fixture.StillOpen(t, c.statusAs("node-n0", http.MethodGet, c.peerAddresses[2], "/ledger/report") != http.StatusOK)
+	kill(c.nodes[2])
+	fixture.Must(t, os.Remove(filepath.Join(c.data(2), "revoked.json")))
+	c.start(2)
+	c.leader(2)
+}
