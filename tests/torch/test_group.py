@@ -1,6 +1,7 @@
 """The audit's own process group."""
 
 import os
+import resource
 import socket
 import time
 from unittest import mock
@@ -99,3 +100,22 @@ def hand_over_meanwhile(rank, coordinator, root):
 
 def test_nor_a_pipe_that_is_being_handed_to_a_child(tmp_path):
     assert on_ranks(2, hand_over_meanwhile, tmp_path) == [(-1, b"a")] * 2
+
+
+def close_at_the_limit(rank, coordinator, root):
+    """The copies of the sockets take the last free descriptors."""
+    start_rank(rank, coordinator, root, 2)
+    group = GlooGroup(DEADLINE_S)
+    live = [connection() for _ in range(64)]
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (live[-1][1].fileno() + 64, limits[1]))
+    group.close()
+    resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+    for near, far in live:
+        near.sendall(b"a")
+        assert far.recv(1) == b"a"
+    dist.barrier()
+
+
+def test_nor_any_when_no_more_files_can_be_opened(tmp_path):
+    on_ranks(2, close_at_the_limit, tmp_path)
