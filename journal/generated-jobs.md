@@ -18,3 +18,19 @@
 | of the 99: the faulty run had healthy suspects too, from a try with an inexact start | 5 |
 
 In the one, job 74, a first try had withdrawn the checkpoint of the run's restart, so no retry began there. With that mended it is proved. The other 99 were not run again. The checker now fails the five with [healthy suspects](bug-a-first-try-leaves-healthy-suspects.md).
+
+**Two more runs of 100 jobs,** each with a new seed. The first was of 0.4.0.dev4. The second had the fixes for ZeRO 3 and DeepSpeed's first batch, and came before those for [scores](bug-a-metric-that-does-not-repeat-withdraws.md), [a layer that is set](bug-a-script-that-sets-a-layer-gets-only-one-proof.md) and a setting that changes at a restart.
+
+| outcome | seed 445164108 | seed 720737511 |
+|---|---|---|
+| proved, with the fault withdrawn from the right step | 98 | 100 |
+| refused | 0 | 0 |
+| a healthy checkpoint stayed withdrawn | 0 | 0 |
+| healthy suspects | 1, [under ZeRO 3](bug-a-fault-under-zero-3-has-healthy-suspects.md) | 0 |
+| wrongly `clean` | 0 | 0 |
+| stopped by a wrong check, before any proof | 1 | 0 |
+| of the proved: a first try withdrew, and a later one gave back | 7 | 4 |
+| of the proved: a restart needed `REPLAYAUDIT_CHECK_DATA=0` | 6 | 1 |
+| of the proved: a `Trainer`'s restart had other bits, as without the audit | 2 | 2 |
+
+The wrong check demanded an unaudited restart's weights of three ranks, though only the audit keeps DDP's order of sums. It now compares their random states. The second run's checker was also stricter: it counts pruned saves, sees [the tries that give checkpoints back](bug-giving-back-begins-at-a-failed-start.md), and lets DeepSpeed's evaluation draw.

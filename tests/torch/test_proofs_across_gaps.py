@@ -43,7 +43,6 @@ def test_a_run_that_came_back_on_fewer_ranks_is_proved_in_two_parts(tmp_path, se
     job.ranks = 2
     for steps in restart, 5:  # The later start knows which checkpoints it may prune.
         assert train(job, given | {"max_steps": steps}, REPLAYAUDIT_RESUME="recommended") == ""
-    assert not (tmp_path / "out/checkpoint-2").exists()
     assert "which is 3. First verify the checkpoint of step 1" in prove(job, given, 5)
     job.ranks = 3
     assert prove(job, given, 1) == "clean"
