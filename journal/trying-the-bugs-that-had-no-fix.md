@@ -13,7 +13,7 @@ These stay open. Each has an expected failure, and a line in the README.
 | A verifier with other files withdraws a sound run | Reproduced; no fix was built | Its batch differs from the log's, as it does if the run's own loader erred |
 | A plain client's damaged call is served without TLS | Reproduced; no fix was built | `h1` became `h3` by one bit, which is a valid call with nothing to check it by |
 | A one-off's chip dies before its alarm is stored | Reproduced; no fix was built | The restart redoes the step rightly, and nothing differs from a healthy crash |
-| A hung rank is given up late | The attacks with gloo's own timeout | The eight cases that set a deadline passed, but three whose witnesses exit in a replay took 414 s. A shorter wait would end jobs that survive a pause without the audit |
+| A hung rank is given up late | The attacks with gloo's own timeout | Eight cases that set a deadline passed, but the three whose witnesses exit in a replay took 414 s. A shorter wait would end jobs that survive a pause without the audit |
 | A late race on two hosts | Reproduced; no fix was built | An earlier trial of that rule trained on through two erratic chips. A race that is lost just once stops no job |
 | DDP's order is unknown on a coarse clock | Equal times for all gradients | A restart keeps its bits with reruns, or after two steps. Only a job without reruns that had one step does not. No fix was built |
 
@@ -28,5 +28,5 @@ These stay open. Each has an expected failure, and a line in the README.
 | `others_write_meanwhile` | A second job has the same writes in real samples |
 | `waits_for_its_batch` | Both workloads run |
 | "counter" | As a plain number it can reach no proof: training stops in step 1, with reruns or without |
-| gloo's timeout in the attacks | Its own again, but for those three cases |
+| gloo's timeout in the attacks | Its own again, but for those three cases and the flips in memory, which we did not run without it |
 | One seed for hashes | A restart with a seed for each rank must keep an unbroken job's bits, with every step sampled |
