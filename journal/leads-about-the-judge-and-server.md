@@ -25,3 +25,19 @@ Independent reviews left these untried. Each one that is mended has a test that 
 | A made-up `page_token` gets an empty page | True by reading, and left: a token that has since left the list looks the same |
 | `Watch` has no event for a suspension or an overwrite | Not tried. It would be a feature |
 | A change of service skips the former one if the new one has that attempt | Not tried |
+| A new run at an origin's old path hides that its folder is gone | True by reading, and not mended |
+
+## Under load
+
+Two independent loads ran real jobs on three nodes, while nodes, agents and workers failed. Each has its own checker of all that clients sent and got back. At 5cabce98 neither found anything.
+
+| load | seed | answers | faults | runs |
+|---|---|---|---|---|
+| The record of all promises, strict | 5804 | 9,772 | 90 | 57 |
+| | 5805 | 6,784 | 70 | 27 |
+| | 5806 | 6,357 | 86 | 42 |
+| Disputes, damaged files and revocations, under TLS | 5814 | 8,406 | 107 | 42 |
+| | 5815 | 6,959 | 98 | 20 |
+| | 5816 | 9,044 | 103 | 38 |
+
+Seeds 5801 to 5803 and 5811 to 5813 had passed at 0e268ceb. That commit missed another run's suspect in earlier checkpoints, which a test showed and the loads did not.
