@@ -25,6 +25,7 @@ from transformers import modeling_utils, trainer_utils
 from transformers.trainer_callback import ExportableState
 
 from replayaudit.paths import url_among
+from replayaudit.record.files import is_there
 from replayaudit.torch import adapters
 from replayaudit.torch.adapters import trainer_preemption
 from replayaudit.torch.check.fingerprint import local
@@ -216,7 +217,9 @@ class AuditedTrainer(Framework):
     def read(self, path: Path, rank: int) -> Mapping[str, Any]:
         rng = path / (f"rng_state_{rank}.pth" if self._args.world_size > 1 else "rng_state.pth")
         state = json.loads((path / "trainer_state.json").read_text())
-        found = {"rng": read_torch(rng), "step": state["global_step"], "model": {}}
+        found = {"step": state["global_step"], "model": {}}
+        if is_there(rng):  # A job may come back on more ranks.
+            found["rng"] = read_torch(rng)
         found["callbacks"] = state["stateful_callbacks"] | {"TrainerControl": {}}
         found["best_metric"] = state.get("best_metric")
         for name in "optimizer", "scheduler", "scaler":
