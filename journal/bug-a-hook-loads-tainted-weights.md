@@ -4,7 +4,7 @@
 
 **Cause.** [The fix for late loads](bug-weights-that-are-loaded-late-lose-their-marks.md) was only in `Audit`.
 
-**Fix.** `FrameworkAudit` reads the weights' sources again as its first step begins, and at its first micro-batch. A load as late as the second gets its grade and its refusals. But the attempt has begun by then, so a mark that its origin gets later may not reach it.
+**Fix.** `FrameworkAudit` reads the weights' sources again as its first step begins, and at its first micro-batch. By then an attempt has begun, so a load that late begins another, which notes its origins.
 
 **Test.** `test_weights_that_a_hook_loads_before_the_first_step_bring_their_taint`.
 

@@ -155,7 +155,8 @@ class Megatron(Asker):
         asks = """main.__globals__.update(STEPS=3, SAVE_EVERY=1)
     (latest := Path(sys.argv[1], "latest")).parent.mkdir(exist_ok=True)
     latest.unlink(missing_ok=True)
-    if asks := os.environ["ASKS"]:
+    has_newest = latest.with_name("iter_3").exists() or "REPLAYAUDIT_RESUME" in os.environ
+    if (asks := os.environ["ASKS"]) and (asks != "newest" or has_newest):
         latest.write_text("iter_3" if asks == "newest" else asks)
     try:"""
         edits = {"try:": asks, "Path(__file__).parents[2]": f"Path({str(EXAMPLES.parent)!r})"}
@@ -167,10 +168,11 @@ class Megatron(Asker):
         importlib.import_module("torch.jit").script = lambda function: function
 
 
-def loading(coordinator, asker):
+def loading(coordinator, asker, trains=False):
     """Gives a function that says what a job loads, or why it is refused.
 
     Each job is forked from this process, which imports the framework once, and ends as it loads.
+    One that `trains` ends after its first step instead, and gives that.
     """
     asker.prepare()
     owner = importlib.import_module(asker.loader[0])
@@ -190,8 +192,15 @@ def loading(coordinator, asker):
     def loader(*call, **named):
         end(Path(asker.path_in(*call, *named.values())))
 
-    setattr(owner, name, loader)
-    StepAudit._start = lambda *_: end(None)
+    def end_step(audit, original=StepAudit.end_step):
+        original(audit)
+        end(audit._world.step)
+
+    if trains:
+        StepAudit.end_step = end_step
+    else:
+        setattr(owner, name, loader)
+        StepAudit._start = lambda *_: end(None)
     (plan := asker.job.root / "no-faults.json").write_text('{"corruptions": []}')
 
     def start(rank, argv, env):

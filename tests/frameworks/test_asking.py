@@ -4,6 +4,7 @@ A run has saved steps 1 to 3. The state is that of the last two, and a job that 
 """
 
 import re
+import shlex
 from pathlib import Path
 
 import pytest
@@ -13,35 +14,33 @@ from replayaudit.torch.checkpoint.ownership import sidecar_folder
 from tests.frameworks import asking_jobs
 from tests.support.ranks import on_ranks
 
+FRAMEWORKS = "Loop", "Trainer", "Lightning", "DeepSpeed", "TorchTitan", "Megatron"
 WAYS = "nothing", "the newest", "by name", "by REPLAYAUDIT_RESUME", "by name, if it is clean"
-#: The step that each way loads, where "c" is the clean copy of step 1. "no" is a refusal, and "+"
-#: says that the variable which it advises is tried, and gets the checkpoint. "-" is not asked.
+#: The step that each way loads, where "c" is the clean copy of step 1, and 0 is none. "no>2" is a
+#: refusal whose advice, once followed, leads to step 2.
 TABLE = {
-    "screened": "3 3 2 2 no+",
-    "doubtful": "no no+ no no+ -",
-    "withdrawn": "1 1 no+ no -",
-    "another run's": "- - 2 2 no",
-    "another run's, withdrawn": "- - no no+ -",
+    "screened": "3 3 2 2 no>2",
+    "doubtful": "no>3 no>3 no>2 no>2 no>no>2",
+    "withdrawn": "1 1 no>2 no>2 no>no>2",
+    "another run's": "0 0 2 2 no>2",
+    "another run's, withdrawn": "0 0 no>2 no>2 no>no>2",
     "clean": "c c c c c",
-    "damaged": "c c no no -",
-    "unaudited": "c c no no -",
-    "another run's, unaudited": "- - 2 2 -",
+    "damaged": "c c no>c no>c no>c",
+    "unaudited": "c c no>c no>c no>c",
+    "another run's, unaudited": "0 0 2 2 2",
 }
-#: By framework, and the index of a way: what it gets instead in some states, or in "any".
+#: Only their scripts can load.
+MUST_LOAD = {state: "no>0" for state in TABLE if "another" not in state} | {"doubtful": "no>no>0"}
+#: By framework, and the index of a way: what it gets instead in some states.
 EXCEPTIONS = {
-    # Only their scripts can load.
-    ("DeepSpeed", 0): {"screened": "no", "any": "-"},
-    ("Megatron", 0): {"screened": "no", "any": "-"},
-    # It always asks for the newest.
-    ("TorchTitan", 0): {"any": "-"},
+    ("DeepSpeed", 0): MUST_LOAD,
+    ("Megatron", 0): MUST_LOAD,
     # Its script names even the newest, which is known for that only by its manifest.
-    ("Megatron", 1): {"unaudited": "no"},
-    # It has no name for a checkpoint outside its folder, once that has any.
-    ("TorchTitan", 2): {"clean": "-"},
-    ("TorchTitan", 4): {"clean": "-"},
+    ("Megatron", 1): {"unaudited": "no>c"},
     # Only the audit writes such checkpoints.
-    ("Loop", 2): {"another run's, unaudited": "no"},
-    ("Loop", 3): {"another run's, unaudited": "no"},
+    ("Loop", 2): {"another run's, unaudited": "no>0"},
+    ("Loop", 3): {"another run's, unaudited": "no>0"},
+    ("Loop", 4): {"another run's, unaudited": "no>0", "damaged": "no>no>c"},
 }
 #: What a refusal says, by the state's last word.
 REASONS = {
@@ -54,9 +53,7 @@ REASONS = {
 
 def wanted(framework, state):
     for index, (way, usual) in enumerate(zip(WAYS, TABLE[state].split(), strict=True)):
-        others = EXCEPTIONS.get((framework, index), {})
-        if "-" not in (usual, outcome := others.get(state, others.get("any", usual))):
-            yield way, outcome
+        yield way, EXCEPTIONS.get((framework, index), {}).get(state, usual)
 
 
 def spoil(path):
@@ -84,9 +81,7 @@ def bring_about(state, asker, output, saved):
             (sidecar_folder(each) / checkpoint.MANIFEST).unlink()
 
 
-@pytest.mark.parametrize(
-    "framework", ["Loop", "Trainer", "Lightning", "DeepSpeed", "TorchTitan", "Megatron"]
-)
+@pytest.mark.parametrize("framework", FRAMEWORKS)
 def test_a_job_gets_the_checkpoint_that_it_asks_for_or_a_refusal(tmp_path, service, framework):
     asker, own = getattr(asking_jobs, framework)(tmp_path, service), tmp_path / "out"
     asker.train(own)
@@ -97,27 +92,60 @@ def test_a_job_gets_the_checkpoint_that_it_asks_for_or_a_refusal(tmp_path, servi
         assert got == {state: dict(wanted(framework, state)) for state in states}
 
 
+@pytest.mark.parametrize("framework", FRAMEWORKS)
+def test_a_job_that_follows_a_refusals_advice_trains(tmp_path, service, framework):
+    asker, own = getattr(asking_jobs, framework)(tmp_path, service), tmp_path / "out"
+    asker.train(own)
+    asker.ranks = asker.job.ranks
+    saved = {str(step): own / asker.saves.format(step) for step in (1, 2, 3)}
+    [got] = on_ranks(1, outcomes_of_training, asker, own, saved)
+    assert got == ["no>3", "no>3", "no>2"]
+
+
+def outcomes_of_training(_rank, coordinator, asker, own, saved):
+    """For each kind of advice, the first step that the job trains."""
+    load, got = asking_jobs.loading(coordinator, asker, trains=True), []
+    for state, way in ("screened", 4), ("another run's, withdrawn", 3), ("damaged", 2):
+        bring_about(state, asker, own, saved)
+        got.append(ask(load, asker, own, saved, state, WAYS[way]))
+    return got
+
+
 def outcomes(_rank, coordinator, asker, own, saved, states):
     load, got = asking_jobs.loading(coordinator, asker), {}
-    steps = {path: step for step, path in saved.items()}
     for state in states:
         if state != states[0]:
             bring_about(state, asker, own, saved)
-        output = own.with_name("new") if "another run's" in state else own
-        named, got[state] = saved["c" if state == "clean" else "2"], {}
-        for way, want in wanted(type(asker).__name__, state):
-            asks = named if "name" in way else "" if way == "nothing" else "newest"
-            env = asker.asking(output, asks)
-            env |= {"REPLAYAUDIT_RUN": f"{asker.job.run}-new"} if output != own else {}
-            env |= {"REPLAYAUDIT_RESUME": str(named)} if "RESUME" in way else {}
-            env |= {"REPLAYAUDIT_ACCEPT": "clean"} if "clean" in f"{way} {state}" else {}
-            loaded = load(output, env)
-            reason = "only screened" if "clean" in way else REASONS.get(state.split()[-1])
-            refused = re.match(f"(?s)SetupError.*({reason}|the script must resume)", str(loaded))
-            outcome = "no" if refused else steps.get(loaded, loaded)
-            if (outcome, want) == ("no", "no+"):
-                advice = dict(re.findall(r"(REPLAYAUDIT_ACCEPT\w*)=(\w+)", loaded))
-                meant = saved["3"] if way == "the newest" else named
-                outcome += "+" * (load(output, env | advice) == meant)
-            got[state][way] = outcome if outcome == want else loaded
+        got[state] = {way: ask(load, asker, own, saved, state, way) for way in WAYS}
     return got
+
+
+def ask(load, asker, own, saved, state, way):
+    """One cell of the table, or else a refusal that gives the wrong reason or no way on."""
+    output = own.with_name("new") if "another run's" in state else own
+    named = saved["c" if state == "clean" else "2"]
+    env = asker.asking(output, named if "name" in way else "" if way == "nothing" else "newest")
+    env |= {"REPLAYAUDIT_RUN": f"{asker.job.run}-new"} if output != own else {}
+    env |= {"REPLAYAUDIT_RESUME": str(named)} if "RESUME" in way else {}
+    env |= {"REPLAYAUDIT_ACCEPT": "clean"} if "clean" in f"{way} {state}" else {}
+    reasons = REASONS.get(state.split()[-1]), "only screened" * ("clean" in way)
+    reason = "|".join(filter(None, (*reasons, "the script must resume" * (way == "nothing"))))
+    for refusals in range(3):
+        if not isinstance(loaded := load(output, env), str):
+            steps = {path: step for step, path in saved.items()} | {None: "0"}
+            return "no>" * refusals + steps.get(loaded, str(loaded))
+        if not re.match(f"(?s)SetupError.*({reason})", loaded):
+            break
+        env |= advice_in(loaded, asker.job.service)
+        if "in place of any `resume` option" in loaded and isinstance(asker, asking_jobs.Loop):
+            env["ASKS"] = ""
+    return loaded
+
+
+def advice_in(refusal, service):
+    if variables := dict(re.findall(r"(REPLAYAUDIT_ACCEPT\w*)=(\w+)", refusal)):
+        return variables
+    command = re.search("REPLAYAUDIT_RESUME to the path that `replayaudit (.*?)`", refusal)
+    if command and (path := service.command(*shlex.split(command[1])).stdout.strip()):
+        return {"REPLAYAUDIT_RESUME": path}
+    return {"REPLAYAUDIT_RESUME": "from-scratch"} if "to from-scratch" in refusal else {}

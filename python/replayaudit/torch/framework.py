@@ -33,7 +33,7 @@ from replayaudit.torch.checkpoint import (
     relaunch,
     restart,
 )
-from replayaudit.torch.checkpoint.fallback import first_undamaged
+from replayaudit.torch.checkpoint.fallback import first_undamaged, how_to_get_another
 from replayaudit.torch.checkpoint.foreign import Framework, Pending
 from replayaudit.torch.checkpoint.generators import Generators
 from replayaudit.torch.checkpoint.keeping import Keeper
@@ -51,8 +51,7 @@ _SECOND_FIT = (
 )
 _NOT_OF_THIS_RUN = (
     "{} was not audited as part of this run, which has begun. To begin from it, use a new output "
-    "folder. To go on with this run, set REPLAYAUDIT_RESUME to the path that `replayaudit resume "
-    "--accept best` gives"
+    "folder. Or go on with this run. {}"
 )
 #: In a run's folder: an empty file for each restart that `note_inexact_start` was told of. Its
 #: name has the suffix if nothing was lacking.
@@ -382,7 +381,12 @@ class FrameworkAudit(StepAudit):
         """A hook may load the first weights. An attempt notes its origins as its step begins."""
         if self._stage in ("between steps", "begun") and not (self.failure or self._steps_run):
             with self._auditing():
+                world, before = self._world, len(self._sources)
                 self._inherit_from_late_loads()
+                is_late = self._watching and world.took_weights and not world.lineage.step
+                if is_late and self.any_rank(len(self._sources) > before):
+                    world.launch = None
+                    rendezvous.begin_attempt(world)
 
     def proved_random_state(self) -> dict[str, Any]:
         """Gives this rank's random state as a verifier had it. All ranks call it together.
@@ -764,7 +768,7 @@ class FrameworkAudit(StepAudit):
         with contextlib.suppress(ValueError):  # `find_damage` has dealt with that.
             origin, run = self._keeper.origin(), ownership.manifest_of(path).get("run")
             if run != foreign.run_of(world) and not (origin and same_place(origin[1], path)):
-                return _NOT_OF_THIS_RUN.format(path)
+                return _NOT_OF_THIS_RUN.format(path, how_to_get_another(world))
         return ""
 
     def _adopt(self, path: Path | None, step: int) -> None:
@@ -780,7 +784,8 @@ class FrameworkAudit(StepAudit):
             origin = self._keeper.origin()
             known = bool(origin and origin[0] == step and same_place(origin[1], str(path)))
         known = bool(world.side_channel.all_reduce(b"y" * known))
-        refuse(world, _NOT_OF_THIS_RUN.format(path), when=not (known or self.report_only))
+        problem = _NOT_OF_THIS_RUN.format(path, how_to_get_another(world))
+        refuse(world, problem, when=not (known or self.report_only))
         world.lineage.step = step
         audited = foreign.as_rank_0_sees(world, lambda: bool(path and ownership.is_audited(path)))
         world.lineage.taken_as_given = bool(step and not audited)

@@ -56,7 +56,7 @@ def how_to_get_another(world: World) -> str:
 
 def with_way_on(world: World, problem: str) -> str:
     """Spells out the advice of `checkpoint.unusable`."""
-    return problem.replace(_ASK, f". {how_to_get_another(world)}")
+    return problem.replace(_ASK, f". {how_to_get_another(world)}, in place of any `resume` option")
 
 
 def _unmark(world: World, notes: Path) -> None:
