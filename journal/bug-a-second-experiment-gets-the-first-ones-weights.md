@@ -27,3 +27,5 @@ The last refusal costs no training, since such a job would take no step. A Light
 **What no rule can close.** Take an unfinished run whose script reads a variable only inside its steps. `CRASH_AFTER=4` and then none is a restart, and `FOCAL_AFTER=4` and then none is another experiment. Before the first step the two pairs differ only in that name. One could refuse both, but the documents promise that the same command restarts a job, and schedulers set variables that we cannot list. To compare first weights and a first step would refuse every unseeded script. `test_a_variable_that_builds_nothing_else_tells_an_unfinished_run_apart` is the expected failure.
 
 An independent review of the connectors also gave `--eval_fold 1` the weights of fold 0, since every option that began with `eval_` was ignored. Only known names are now.
+
+An independent review of this fix had a restart with `BackboneFinetuning` refused, since that callback restores the optimizer's groups early. The description no longer depends on that.

@@ -22,3 +22,5 @@ Checkpoints without the key go on as before, so that a verifier repeats what the
 `tests/frameworks/test_lightning_plateaus.py` compares five such restarts with unbroken jobs, bit for bit.
 
 An independent review of this fix showed that the epoch's step then used a mean of only the restart's own batches. A checkpoint within an epoch now has each rank's running totals of a monitored tensor. A monitored torchmetrics object still begins again.
+
+It also restarted after an epoch's last validation, and the step failed for lack of a score. The checkpoint now has that score. If only an earlier epoch has logged one, the step is skipped, as Lightning does.

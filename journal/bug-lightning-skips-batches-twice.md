@@ -13,3 +13,7 @@ If that look draws random numbers, it is repeated on a second iterator with the 
 **Cost.** One fingerprint of a batch in each epoch. A loader that cannot repeat its first batch begins again, as without the audit. A checkpoint of 0.4.0.dev4 has no digest, and is caught up as before.
 
 The same review found that persistent workers got another order in a restart within the first epoch, since our second iterator drew no seed for them. The single iterator mends that too (`test_a_restart_within_an_epoch_has_an_unbroken_jobs_bits`).
+
+That review of the fix also had persistent workers draw, so that no first batch repeats, and the restart trained on its epoch's first rows again. A loader in PyTorch's own order is now caught up without a look, if it shuffles or has such workers.
+
+And the second look cost a stream that keeps its own place one batch. There is none if the first has moved the DataModule's state. A stream that keeps its place elsewhere, and draws from the global generators, still loses it.

@@ -4,6 +4,7 @@ import sys
 
 import pytest
 
+from replayaudit.record.folder import RunFolder
 from replayaudit.torch.adapters.lightning import _training_state
 from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
 
@@ -17,6 +18,14 @@ SAVES_LAST = {
         open(f"{sys.argv[1]}/began", "w").write(f"{self.global_step} {self.trainer.ckpt_path}")
 
     def training_step""",
+}
+LOADS_IN_A_HOOK = {
+    "max_epochs=4": "max_steps=1",
+    "trainer.fit(": """def load(*_):
+    model.load_state_dict(torch.load(os.environ["BASE"])["state_dict"])
+
+setattr(model, os.environ.get("HOOK", "none"), load)
+trainer.fit(""",
 }
 
 
@@ -191,6 +200,16 @@ def test_a_job_with_another_optimizer_is_another_experiment(tmp_path, service):
     assert job.grades["epoch=2-step=3.ckpt"] == "screened"
 
 
+def test_a_job_notes_the_origin_of_weights_that_its_first_batchs_hook_loads(tmp_path, service):
+    first = Job(tmp_path, service, edited(SCRIPT, tmp_path, LOADS_IN_A_HOOK), ranks=1)
+    first.train(tmp_path / "a")
+    [base], heir = tmp_path.glob("a/**/*.ckpt"), Job(tmp_path, service, first.script, ranks=1)
+    heir.train(tmp_path / "b", BASE=str(base), HOOK="on_train_batch_start", ACCUMULATE="1")
+    assert service.resume(heir.run).returncode == 0
+    RunFolder(tmp_path / "a/replayaudit").note_doubtful(1, 1)
+    assert service.resume(heir.run).returncode == 1
+
+
 RESUMES_ITSELF = """class Rest(torch.utils.data.Sampler):
     done = 0
 
@@ -222,9 +241,13 @@ trainer.fit(model, Data())  #"""
     ids=["with masks", "without", "it only has a state"],
 )
 def test_a_script_that_resumes_its_own_data_loses_no_batch(tmp_path, service, old, new):
+    check_a_restart_of(RESUMES_ITSELF.replace(old, new), tmp_path, service)
+
+
+def check_a_restart_of(fits, tmp_path, service):
     saves = "ModelCheckpoint(sys.argv[1], '{step}', save_top_k=-1, every_n_train_steps=1)"
     edits = {"max_epochs=4": f"max_epochs=1, callbacks=lightning.pytorch.callbacks.{saves}"}
-    script = edited(SCRIPT, tmp_path, edits | {"trainer.fit(": RESUMES_ITSELF.replace(old, new)})
+    script = edited(SCRIPT, tmp_path, edits | {"trainer.fit(": fits})
     job, out = Job(tmp_path, service, script, ranks=1), tmp_path / "out"
     job.train(out)
     unbroken = (out / "weights.pt").read_bytes()
@@ -233,13 +256,7 @@ def test_a_script_that_resumes_its_own_data_loses_no_batch(tmp_path, service, ol
 
 
 def test_weights_that_a_hook_loads_before_the_first_step_bring_their_taint(tmp_path, service):
-    loads = """def load(*_):
-    model.load_state_dict(torch.load(os.environ["BASE"])["state_dict"])
-
-setattr(model, os.environ.get("HOOK", "none"), load)
-trainer.fit("""
-    edits = {"max_epochs=4": "max_steps=1", "trainer.fit(": loads}
-    first = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=1)
+    first = Job(tmp_path, service, edited(SCRIPT, tmp_path, LOADS_IN_A_HOOK), ranks=1)
     first.train(tmp_path / "a", faults=[fault(1, "h0", bits=[22])], REPLAYAUDIT_REPORT_ONLY="1")
     [base] = tmp_path.glob("a/**/*.ckpt")
     for hook in "on_train_start", "on_train_batch_start":
@@ -278,3 +295,70 @@ def test_a_report_only_job_deletes_old_checkpoints_that_are_folders(tmp_path, se
     job = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=1)
     assert job.train(tmp_path / "out", REPLAYAUDIT_REPORT_ONLY="1")[0].error == ""
     assert [each.name for each in tmp_path.glob("out/**/*.ckpt")] == ["epoch=3-step=36.ckpt"]
+
+
+def test_persistent_workers_that_draw_repeat_no_rows(tmp_path, service):
+    saves = "ModelCheckpoint(sys.argv[1], '{step}', save_top_k=-1, every_n_train_steps=1)"
+    fits = """def note(rows, _):
+    print(int(rows[0, 0]), file=open(f"{sys.argv[1]}/rows", "a"))
+
+model.on_train_batch_start = note
+noisy = lambda rows: torch.cat([torch.tensor([rows]), torch.randint(99, (1, 7))], 1)
+workers = {"num_workers": 1, "persistent_workers": True, "multiprocessing_context": "fork"}
+trainer.fit(model, DataLoader(range(4), collate_fn=noisy, **workers))  #"""
+    edits = {"max_epochs=4": f"max_epochs=2, callbacks=lightning.pytorch.callbacks.{saves}"}
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits | {"trainer.fit(": fits}), ranks=1)
+    job.train(out := tmp_path / "out")
+    job.train(out, REPLAYAUDIT_RESUME=f"{out}/step=3.ckpt", REPLAYAUDIT_CHECK_DATA="0")
+    assert (out / "rows").read_text().split()[8:] == ["2", "3"]
+
+
+def test_a_callback_that_restores_the_optimizers_groups_makes_no_other_experiment(
+    tmp_path, service
+):
+    edits = {
+        "CSVLogger(sys.argv[1])": "False",
+        "max_epochs=4": "max_epochs=int(sys.argv[2]), limit_train_batches=2,\n"
+        "    callbacks=lightning.pytorch.callbacks.BackboneFinetuning(1)",
+        "LlamaForCausalLM(config)": "LlamaForCausalLM(config); self.backbone = self.llama.model",
+        "AdamW(self.parameters()": "AdamW(self.llama.lm_head.parameters()",
+        ', [{"scheduler": schedule, "interval": "step"}]': "",
+    }
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=1)
+    assert [job.train(tmp_path / "out", epochs)[0].error for epochs in (2, 3)] == ["", ""]
+
+
+KEEPS_ITS_PLACE = """class Stream(torch.utils.data.IterableDataset):
+    at = 0
+
+    def __len__(self):
+        return 12
+
+    def __iter__(self):
+        while Stream.at < 12:
+            Stream.at += 1
+            yield TEXT.unfold(0, 16, 3)[Stream.at] * (torch.rand(16) < 0.9)
+
+
+class Data(lightning.LightningDataModule):
+    def train_dataloader(self):
+        return DataLoader(Stream(), 2)
+
+    def state_dict(self):
+        return {"at": Stream.at}
+
+    def load_state_dict(self, state):
+        Stream.at = state["at"]
+
+
+trainer.fit(model, Data())  #"""
+
+
+def test_a_stream_that_keeps_its_own_place_loses_no_batch(tmp_path, service):
+    check_a_restart_of(KEEPS_ITS_PLACE, tmp_path, service)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a look at its batch moves it on")
+def test_a_stream_whose_place_no_state_shows_loses_no_batch(tmp_path, service):
+    fits = KEEPS_ITS_PLACE.replace('"at": Stream.at', '"at": 4 * self.trainer.global_step')
+    check_a_restart_of(fits, tmp_path, service)

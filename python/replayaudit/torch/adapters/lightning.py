@@ -180,7 +180,7 @@ class AuditedFit(Framework):
         wrappers: list[tuple[Any, str, Callable[..., Any]]] = [
             (checkpoints, "_select_ckpt_path", self._select),
             (checkpoints, "_restore_modules_and_callbacks", self._restore),
-            (checkpoints, "restore_training_state", self._restore_optimizers),
+            (trainer.strategy, "setup", self._set_up_optimizers),
             (checkpoints, "dump_checkpoint", self._dump),
             (trainer.fit_loop, "run", self._fit),
             (trainer.fit_loop, "setup_data", self._set_up_data),
@@ -419,11 +419,11 @@ class AuditedFit(Framework):
             self._provable &= self._random_states.keys()
             self._scores.take_notes(path)
 
-    def _restore_optimizers(self, restore: Callable[[], None]) -> None:
-        trainer = self._trainer
+    def _set_up_optimizers(self, set_up: Callable[[Any], None], trainer: Any) -> None:
+        """A callback may restore their groups in the very next hook."""
+        set_up(trainer)
         if not hasattr(trainer, _HAS_SEARCHED):
             self._built = built.of_optimizers(trainer.optimizers, self.plan(), trainer.world_size)
-        restore()
 
     def _fit(self, run: Callable[[], None]) -> None:
         trainer = self._trainer

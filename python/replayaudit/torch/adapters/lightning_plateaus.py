@@ -6,8 +6,9 @@ that follows a save in a batch's own hook, and the step at the end of any epoch 
 
 import contextlib
 import copy
+import functools
 import importlib
-from collections.abc import Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 from unittest import mock
 
@@ -38,8 +39,9 @@ class Restart:
         #: Whether a step cannot be made up. If it `is_in_batch`, only `end_batch` shows that.
         self.lacks_a_score = None in self._due.values() and not self.is_in_batch
 
-    def adding_up(self) -> contextlib.AbstractContextManager[Any]:
-        """Within it, a score over the epoch's batches also counts those before the restart."""
+    @contextlib.contextmanager
+    def adding_up(self) -> Iterator[None]:
+        """Within it, the step of the restarted epoch also counts the batches before the restart."""
         trainer, results = self._trainer, self._trainer.fit_loop.epoch_loop._results
         update = results.update_metrics
 
@@ -55,9 +57,14 @@ class Restart:
                     setattr(metric, name, mine.to(metric.device, copy=True))
             update(key, *args)
 
-        if not self._totals:
-            return contextlib.nullcontext()
-        return mock.patch.object(results, "update_metrics", going_on)
+        loop = trainer.fit_loop.epoch_loop
+        skipping = functools.partial(self._skip_if_unscored, loop._update_learning_rates)
+        with contextlib.ExitStack() as stack:
+            if self._totals:
+                stack.enter_context(mock.patch.object(results, "update_metrics", going_on))
+            if self._scores and not self.ends_epoch:
+                stack.enter_context(mock.patch.object(loop, "_update_learning_rates", skipping))
+            yield
 
     def before_loop(self) -> None:
         """Keeps Lightning from skipping the rest of the batch and its epoch."""
@@ -71,6 +78,8 @@ class Restart:
                 scheduler = trainer.lr_scheduler_configs[index].scheduler
                 trainer.lightning_module.lr_scheduler_step(scheduler, _tensor(score))
         self._give("step")
+        if not self.ends_epoch:
+            self._give("epoch")
 
     def end_batch(self) -> None:
         """Validates if that is due, and steps the schedulers, as an unbroken job has."""
@@ -94,6 +103,17 @@ class Restart:
         if self._scores and not self.ends_epoch:
             self._trainer.fit_loop._restarting = False
 
+    def _skip_if_unscored(self, update: Callable[..., None], interval: str, **how: bool) -> None:
+        """Lightning would fail on a score that only an epoch before the restart has logged."""
+        trainer = self._trainer
+        plateaus = (each for each in trainer.lr_scheduler_configs if each.reduce_on_plateau)
+        names = {each.monitor for each in plateaus if each.interval == "epoch"}
+        is_ours = interval == "epoch" and trainer.current_epoch == self._epoch
+        if not (
+            is_ours and how["update_plateau_schedulers"] and names - trainer.callback_metrics.keys()
+        ):
+            update(interval, **how)
+
     def _give(self, interval: str) -> None:
         for name, score in self._scores.get(interval, {}).items():
             self._trainer.callback_metrics[name] = _tensor(score)
@@ -105,7 +125,7 @@ def stop_restarting(loop: Any) -> None:
 
 
 def after_batch(trainer: Any) -> dict[str, dict[str, float]]:
-    """By interval and name, the scores that this batch's end needs and no validation will bring.
+    """By interval and name, the scores that a restart needs and no validation will bring.
 
     It is empty without such a scheduler, or if the job has lost a step. All ranks call it.
     """
@@ -120,6 +140,9 @@ def after_batch(trainer: Any) -> dict[str, dict[str, float]]:
             is_due = (in_hook or trainer.validating) and (loop.batch_idx + 1) % each.frequency == 0
         else:
             is_due = in_hook and loop.batch_progress.is_last_batch
+            if not loop.batch_progress.is_last_batch:  # The epoch may have had its last validation.
+                has_validated = loop.val_loop.batch_progress.total.completed > 0
+                is_due = has_validated and not _is_logged_in_training(trainer, each.monitor)
             is_due = is_due and (trainer.current_epoch + 1) % each.frequency == 0
         if is_due and not (in_hook and _comes_later(trainer, each.monitor)):
             score = trainer.callback_metrics.get(each.monitor)
@@ -143,10 +166,15 @@ def totals(trainer: Any) -> dict[str, dict[str, torch.Tensor]]:
 def _comes_later(trainer: Any, name: str) -> bool:
     """Whether training does not log that score, and a validation follows this batch."""
     loop = trainer.fit_loop
-    logged = (each.meta for each in loop.epoch_loop._results.values())
-    if any(name in (each.name, each.forked_name(True), each.forked_name(False)) for each in logged):
-        return False
-    return bool(loop.epoch_loop._should_check_val_fx(loop._data_fetcher))
+    validates = loop.epoch_loop._should_check_val_fx(loop._data_fetcher)
+    return bool(validates) and not _is_logged_in_training(trainer, name)
+
+
+def _is_logged_in_training(trainer: Any, name: str) -> bool:
+    logged = (each.meta for each in trainer.fit_loop.epoch_loop._results.values())
+    return any(
+        name in (each.name, each.forked_name(True), each.forked_name(False)) for each in logged
+    )
 
 
 def _tensor(score: float) -> torch.Tensor:

@@ -15,6 +15,7 @@ from typing import Any
 import numpy as np
 import torch
 from torch import Tensor
+from torch.utils.data import DataLoader, IterableDataset, SequentialSampler
 
 from replayaudit.digest import digest
 from replayaudit.torch.adapters import lightning_random
@@ -88,7 +89,8 @@ class Position:
     def _catch_up(self, fetcher: Any, batches: int) -> None:
         device = self._trainer.strategy.root_device
         now = lightning_random.current(device)
-        if _DIGEST in self.states and not self._begins_again(fetcher):
+        is_sure = all(map(_surely_begins_again, fetcher.combined_loader.flattened))
+        if _DIGEST in self.states and not (is_sure or self._begins_again(fetcher)):
             return
         if _is_current(now, device):  # The look has drawn nothing.
             lightning_random.restore(self.states[_FIRST_BATCH], device)
@@ -101,9 +103,11 @@ class Position:
     def _begins_again(self, fetcher: Any) -> bool:
         """If it does not, the fetcher and the generators are as a restart without us has them."""
         device, first = self._trainer.strategy.root_device, self.states[_DIGEST]["cpu"]
-        now = lightning_random.current(device)
+        now, place = lightning_random.current(device), self._own_place()
         matches = first.equal(_peek(fetcher)["cpu"])
-        if _is_current(now, device):
+        if (
+            _is_current(now, device) or self._own_place() != place
+        ):  # Another look would cost a batch.
             return matches
         # The batch depends on the generators. So look again, with those of the epoch's start.
         now, loader = lightning_random.current(device), fetcher.combined_loader
@@ -117,6 +121,26 @@ class Position:
             loader._iterator = iterator
             lightning_random.restore(now, device)
         return matches
+
+    def _own_place(self) -> str:
+        data = self._trainer.datamodule
+        return repr(data and data.state_dict())
+
+
+def _surely_begins_again(loader: Any) -> bool:
+    """Its first batch may differ all the same, as by what persistent workers draw.
+
+    A data set that is read in order might have an offset of its own.
+    """
+    sampler = getattr(loader, "sampler", None)
+    inner = getattr(getattr(sampler, "dataset", None), "_sampler", sampler)  # if Lightning wraps it
+    parts = loader, inner, getattr(loader, "batch_sampler", None)
+    homes = {type(each).__module__.partition(".")[0] for each in parts if each is not None}
+    if homes != {"torch"} or not isinstance(loader, DataLoader):
+        return False
+    shuffles = getattr(inner, "shuffle", not isinstance(inner, SequentialSampler))
+    is_indexed = not isinstance(loader.dataset, IterableDataset)
+    return is_indexed and bool(shuffles or loader.persistent_workers)
 
 
 def _is_current(states: Mapping[str, Tensor], device: torch.device) -> bool:
