@@ -16,4 +16,4 @@ The same review found that persistent workers got another order in a restart wit
 
 That review of the fix also had persistent workers draw, so that no first batch repeats, and the restart trained on its epoch's first rows again. A loader in PyTorch's own order is now caught up without a look, if it shuffles or has such workers.
 
-And the second look cost a stream that keeps its own place one batch. There is none if the first has moved the DataModule's state. A stream that keeps its place elsewhere, and draws from the global generators, still loses it.
+And the second look cost a stream that keeps its own place one batch. We first watched whether a look moves the DataModule's state, but that may be computed from the step. Now a stream gets no second look if its DataModule has any state. If such a stream does not resume itself, it begins again, as without the audit. One that keeps its place elsewhere, and draws from the global generators, still loses a batch, and has an expected failure.

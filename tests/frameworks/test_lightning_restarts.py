@@ -360,5 +360,6 @@ def test_a_stream_that_keeps_its_own_place_loses_no_batch(tmp_path, service):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a look at its batch moves it on")
 def test_a_stream_whose_place_no_state_shows_loses_no_batch(tmp_path, service):
-    fits = KEEPS_ITS_PLACE.replace('"at": Stream.at', '"at": 4 * self.trainer.global_step')
+    goes_on = "Stream.at = 4 * self.trainer.global_step; return DataLoader"
+    fits = KEEPS_ITS_PLACE.replace('"at": Stream.at', "").replace("return DataLoader", goes_on)
     check_a_restart_of(fits, tmp_path, service)

@@ -103,11 +103,9 @@ class Position:
     def _begins_again(self, fetcher: Any) -> bool:
         """If it does not, the fetcher and the generators are as a restart without us has them."""
         device, first = self._trainer.strategy.root_device, self.states[_DIGEST]["cpu"]
-        now, place = lightning_random.current(device), self._own_place()
+        now = lightning_random.current(device)
         matches = first.equal(_peek(fetcher)["cpu"])
-        if (
-            _is_current(now, device) or self._own_place() != place
-        ):  # Another look would cost a batch.
+        if _is_current(now, device) or self._may_restore_a_stream(fetcher):
             return matches
         # The batch depends on the generators. So look again, with those of the epoch's start.
         now, loader = lightning_random.current(device), fetcher.combined_loader
@@ -122,9 +120,12 @@ class Position:
             lightning_random.restore(now, device)
         return matches
 
-    def _own_place(self) -> str:
+    def _may_restore_a_stream(self, fetcher: Any) -> bool:
+        """Another look would cost such a stream a batch."""
         data = self._trainer.datamodule
-        return repr(data and data.state_dict())
+        sets = (getattr(each, "dataset", None) for each in fetcher.combined_loader.flattened)
+        is_stream = any(isinstance(each, IterableDataset) for each in sets)
+        return is_stream and bool(data and data.state_dict())
 
 
 def _surely_begins_again(loader: Any) -> bool:
