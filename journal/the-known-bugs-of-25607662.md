@@ -29,7 +29,7 @@ A reading of that commit's documents, tests and journal listed 115 bugs, limits 
 | 23 | The same damaged data, or the same defect twice, is `clean` | outside the model: a replay compares two results, and equal errors leave nothing to compare | - | - |
 | 24 | After an inexact clean copy a real fault is only refused | mended, also where the run itself restarted there | `test_a_start_that_is_known_to_be_inexact_hides_no_fault`, `test_a_fault_after_a_restart_within_an_epoch_is_withdrawn_from_its_step` | [entry](bug-a-fault-after-an-inexact-restart-is-misplaced.md) |
 | 25 | A fault in the step in which a timer first differs is never withdrawn | already gone, since proofs no longer compare variables; a guard test is added | `test_arguments_that_do_not_matter_excuse_no_fault`[mean, as a timer fires] | none |
-| 26 | A second experiment in one output folder gets the first one's weights | mended in part: another script, argument or framework setting is refused; a difference only in another file, a variable or a left-out option stays open, as restarts change those too | `test_a_second_experiment_does_not_get_the_first_ones_weights`; expected failure `test_experiments_that_differ_only_in_a_file_of_settings_are_told_apart` | [entry](bug-a-second-experiment-gets-the-first-ones-weights.md) |
+| 26 | A second experiment in one output folder gets the first one's weights | mended for other files, modules, models, optimizers and schedules, and for variables and left-out options once the run has ended; before that, those cannot be told from a restart's | `test_experiments_that_differ_only_in_a_file_of_settings_are_told_apart`; expected failure `test_a_variable_that_builds_nothing_else_tells_an_unfinished_run_apart` | [entry](bug-a-second-experiment-gets-the-first-ones-weights.md) |
 | 27 | A job resumes just before a case arrives | no fix: it costs time, and the verdict reaches it later | - | - |
 | 28 | A hidden setting makes a healthy lone suspect | no fix: a hidden setting and a chip that is wrong from the start give the same results on the fixed inputs | - | [entry](comparing-hosts.md) |
 | 29 | A naming depends on the order of two cases | no fix: each answer is right for what was known, and verdicts are final | `TestKnownBugOrderMattersIfTheWorkersDidNotKnowOfTheNaming` | - |
@@ -102,7 +102,7 @@ A reading of that commit's documents, tests and journal listed 115 bugs, limits 
 | 96 | The tests of races draw real random numbers | mended: they count their calls | `test_it_is_told_once_and_goes_on` | [entry](bug-a-late-race-stops-a-healthy-job.md) |
 | 97 | A test of wrong fingerprints failed in CI | that commit lacks the cause | - | [entry](the-work-that-did-not-land.md) |
 | 98 | A test of TorchTitan's saves hung in CI | that commit refuses the option | - | [entry](the-work-that-did-not-land.md) |
-| 99 | Tests that run by the clock time out under load | not mended. Beside other work, at a load of 190, a TorchTitan job took 17 to 86 s a step and passed its 180 s. It had not hung | - | [entry](starved-cores.md) |
+| 99 | Tests that run by the clock time out under load | not mended. Beside other work, at a load of 190, a TorchTitan job took 17 to 86 s a step and passed its 180 s. It had not hung: its four ranks need 80 s of processor time, at the lowest priority | - | [entry](starved-cores.md) |
 | 100 | One hang of the stand-in's rendezvous | attempted: no port is let go; one hang of that look is mended, not shown to be the same | `test_every_rank_hears_of_failing_storage_though_the_first_exits_at_once` | [entry](bug-limits-of-the-exact-library.md) |
 | 101 | A port may be taken between its choice and its use in the Go tests and drills | attempted: it could, and that is mended (a forked child kept Reserve's probe, seen in 10 runs of 10; the ledger's tests assumed where the kernel's range begins), but neither is shown to be the cause of the old failures | `TestAReservedPortIsFreeThoughProcessesAreBeingStarted` | [entry](bug-a-reserved-port-is-held-by-its-own-probe.md) |
 | 102 | A Megatron test failed on a processor with AMX | mended: on AMX the old fault names its chip but never reaches the weights, so the test was wrong; the larger fault passes there, and the old one stays in a test that ties the grade to the weights | `test_a_script_that_asks_for_a_tainted_checkpoint_gets_the_last_good_one`, `test_report_only_taints_just_what_a_fault_has_changed` | [entry](a-faster-ci.md) |
@@ -117,5 +117,5 @@ A reading of that commit's documents, tests and journal listed 115 bugs, limits 
 | 111 | No PyTorch job had tried promise 3 at its rate | run once, at `replay_share=1`: one-offs in `gelu_backward` at steps 2,500 and 7,500 got their chip named at the second. Separate machines and other file systems are not tried | `test_a_one_off_outside_products_is_not_applied_if_sampled_and_the_next_is_named` | - |
 | 112 | Raft's messages have no checksum | mended | `TestADamagedProposalReachesNoDisk` | [entry](bug-damaged-proposal-ruins-every-disk.md) |
 | 113 | A reopened case's note is ignored after a move; an origin recorded during an answer; pruned copies | the first two reproduced and mended; the third no longer holds, by reading | `TestTheNoteOfACaseThatIsReopenedAfterAMoveCounts`; `TestACheckpointIsNotOfferedBeforeItsOriginHasBeenLookedAt` | [entry](bug-two-late-findings-miss-an-answer.md) |
-| 114 | Five configurations were never tried | a second chip's miss in a halt is mended; the rest is not tried | - | - |
+| 114 | Five configurations were never tried | a second chip's miss in a halt is mended; Megatron's tensor parallelism under kills, and late sums into views, held; planted links and a GPU are not tried | tests/torch/test_late_views.py | [entry](leads-of-the-frameworks-and-restarts.md) |
 | 115 | Graphs from C++, coarse clocks and one hash seed | hash seeds: tried, no bug. Coarse clocks: reproduced only without reruns after one step, and open. Graphs from C++: not tried, as it takes a GPU | tests/torch/test_unlike_processes.py | [entry](trying-the-bugs-that-had-no-fix.md) |
