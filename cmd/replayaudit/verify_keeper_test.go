@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/exec"
 	"syscall"
 	"testing"
 
@@ -39,5 +40,13 @@ func TestASupervisedVerifiersWorkerEndsThoughItIgnoresSIGTERM(t *testing.T) {
 		t.Fatalf("the worker never began: %v", err)
 	} else if syscall.Kill(pid, syscall.SIGKILL) == nil {
 		t.Error("the worker has outlived its verifier")
+	}
+}
+
+func TestAVerifierStartsAfterAnUpgradeHasRemovedThisProgram(t *testing.T) {
+	t.Parallel()
+	const runsRemoved = `cp "$0" "$1" && exec 3<"$1" && rm "$1" && exec /proc/self/fd/3 -test.run '^TestASupervisedVerifiersWorkerEnds'`
+	if said, err := exec.Command("sh", "-c", runsRemoved, os.Args[0], t.TempDir()+"/old").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, said)
 	}
 }
