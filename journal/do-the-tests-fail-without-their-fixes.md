@@ -13,3 +13,5 @@ Many tests of 0.4.0.dev4 were written after their fixes, and nobody had seen the
 | 10 | They mend no bug: comments, versions, a split file, or tests |
 
 A commit often holds several fixes, and we stopped at its fourth failure. So this does not show that every single fix has such a test. A Python test may also have failed only for a name that the old source lacks.
+
+The new test of the limit then failed once in 15 runs. One rank closed its group while the other was still joining, which rightly gave a lost peer. Two older tests beside it had the same race. All three now wait until both ranks have joined.

@@ -66,10 +66,16 @@ def connection():
         return socket.create_connection(server.getsockname()), server.accept()[0]
 
 
-def close_beside_a_thread(rank, coordinator, root):
-    """Other threads close sockets after the group has listed all descriptors."""
+def joined_by_both(rank, coordinator, root):
     start_rank(rank, coordinator, root, 2)
     group = GlooGroup(DEADLINE_S)
+    dist.barrier()  # A rank that is still joining would lose its peer.
+    return group
+
+
+def close_beside_a_thread(rank, coordinator, root):
+    """Other threads close sockets after the group has listed all descriptors."""
+    group = joined_by_both(rank, coordinator, root)
     live = [connection() for _ in range(4)]
     closing, dup = [socket.socket() for _ in range(64)], os.dup
     with mock.patch("os.dup", lambda fd: [each.close() for each in closing] and dup(fd)):
@@ -86,8 +92,7 @@ def test_closing_it_ends_no_other_connection_whose_copy_takes_a_freed_number(tmp
 
 def hand_over_meanwhile(rank, coordinator, root):
     """Another thread closes its end of a pipe that a child has inherited, as a data loader does."""
-    start_rank(rank, coordinator, root, 2)
-    group, (mine, childs) = GlooGroup(DEADLINE_S), socket.socketpair()
+    group, (mine, childs) = joined_by_both(rank, coordinator, root), socket.socketpair()
     if not os.fork():
         mine.close()
         os._exit(childs.send(childs.recv(1)))
@@ -103,13 +108,14 @@ def test_nor_a_pipe_that_is_being_handed_to_a_child(tmp_path):
 
 
 def close_at_the_limit(rank, coordinator, root):
-    """The copies of the sockets take the last free descriptors."""
-    start_rank(rank, coordinator, root, 2)
-    group = GlooGroup(DEADLINE_S)
-    live = [connection() for _ in range(64)]
+    """The descriptors run out after the group has copied the sockets."""
+    group = joined_by_both(rank, coordinator, root)
+    live = [connection() for _ in range(4)]
     limits = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (live[-1][1].fileno() + 64, limits[1]))
-    group.close()
+    with mock.patch("replayaudit.torch.group.internals.unwatched") as unwatched:
+        enter = unwatched.return_value.__enter__
+        enter.side_effect = lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
+        group.close()
     resource.setrlimit(resource.RLIMIT_NOFILE, limits)
     for near, far in live:
         near.sendall(b"a")
