@@ -6,7 +6,7 @@
 
 **Cause.** It looked for lost checkpoints only beyond the newest attempt that the service had heard of, and a person's path held for one start.
 
-**Fix.** It also stops if the newest attempt has passed two ungraded checkpoints without saving its own before them. The path holds through a crash on the same hosts.
+**Fix.** It also stops if the newest attempt has passed two ungraded checkpoints of one attempt, or the one that was given, without saving its own before them. The path holds through a crash on the same hosts.
 
 **Test.** `TestACrashAfterAPersonsPathDoesNotGoBackToTheLastGrade`.
 

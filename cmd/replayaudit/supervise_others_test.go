@@ -165,6 +165,7 @@ func TestACrashAfterAPersonsPathDoesNotGoBackToTheLastGrade(t *testing.T) {
 	if started := expect(t, supervise, exitFinding, "up to step 85"); started != "" {
 		t.Errorf("the job was started from %s", started)
 	}
+	fixture.Must(t, os.Remove(filepath.Join(c.job("run").Membership.Folder, "attempt-1-step-60"))) // The path alone is enough.
 	cmd, begin := command(strings.Fields(supervise)...), filepath.Join(c.job("run").Membership.Folder, "attempt-1-step-80")
 	cmd.Env = append(cmd.Env, "REPLAYAUDIT_RESUME="+begin)
 	if said, _ := cmd.Output(); string(said) != strings.Repeat(begin+"\n", 3) {

@@ -60,7 +60,8 @@ func (c Config) skippedBacklog(ctx context.Context, now *api.RunStatus) error {
 	isOneOfTwo := func(p client.Point) bool { // Each attempt may have been killed as it wrote one.
 		return slices.ContainsFunc(skipped, func(other client.Point) bool { return other.Attempt == p.Attempt && other != p })
 	}
-	if err = cmp.Or(err, unread); err != nil || !slices.ContainsFunc(skipped, isOneOfTwo) {
+	isLost := slices.ContainsFunc(skipped, isOneOfTwo) || c.beginsAtItsOwn(now) && slices.ContainsFunc(skipped, c.beginsAt)
+	if err = cmp.Or(err, unread); err != nil || !isLost {
 		return err
 	}
 	return fmt.Errorf("the job has gone on from beyond the checkpoints that the service has graded: %s has others up to step %d. "+
@@ -91,4 +92,10 @@ func (c Config) beginsAtItsOwn(now *api.RunStatus) bool {
 	begin, err := filepath.Abs(c.Begin)
 	folder := strings.TrimSuffix(resolved(c.folderOf(now)), "/"+identity.DefaultFolder)
 	return err == nil && c.Begin != "" && strings.HasPrefix(resolved(begin), folder+"/")
+}
+
+// beginsAt reports whether Begin is named after the step of a checkpoint.
+func (c Config) beginsAt(p client.Point) bool {
+	numbers := strings.FieldsFunc(filepath.Base(c.Begin), func(r rune) bool { return r < '0' || r > '9' })
+	return len(numbers) > 0 && strings.TrimLeft(numbers[len(numbers)-1], "0") == fmt.Sprint(p.Step)
 }
