@@ -115,6 +115,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A Lightning restart gave `ReduceLROnPlateau` a stale score](bug-lightning-plateau-stale-score.md)
 - [A Lightning restart lost a step of `ReduceLROnPlateau`](bug-lightning-restart-loses-a-plateau-step.md)
 - [A Lightning restart lost all random state but PyTorch's on the CPU](bug-lightning-restart-loses-numpy-state.md)
+- [A Lightning restart skipped batches that its script had skipped already](bug-lightning-skips-batches-twice.md)
 - [A Lightning run with an object as a key of its hyperparameters could not be proved](bug-an-object-as-a-key-cannot-be-proved.md)
 - [A Megatron job that was killed just after its first save did not restart by itself](bug-megatron-killed-after-its-first-save.md)
 - [A Megatron-Core run that fine-tuned could resume from none of its checkpoints](bug-megatron-fine-tuning-cannot-resume.md)
@@ -136,6 +137,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A brief outage hid the proved checkpoint](bug-brief-outage-hides-the-proved-checkpoint.md)
 - [A caller with no credential could exhaust a node's memory](bug-no-credential-needed-to-exhaust-a-nodes-memory.md)
 - [A case from before a repair barred the repaired chip](bug-old-case-bars-a-repaired-chip.md)
+- [A change of service dropped some marks](bug-a-change-of-service-drops-some-marks.md)
 - [A change of weights before the gradient was counted to the step before](bug-a-change-before-the-gradient-counts-to-the-step-before.md)
 - [A changed frozen weight that a Lightning module's `state_dict` leaves out was not missed](bug-a-weight-that-state-dict-leaves-out.md)
 - [A changed hook heard of no standing verdict](bug-changed-hook-hears-of-no-standing-verdict.md)
@@ -158,11 +160,16 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A collective that was never awaited stopped a healthy job](bug-a-collective-that-is-never-awaited-stops-a-healthy-job.md)
 - [A command on another machine took a running job's ledger](bug-second-writer-of-an-own-ledger.md)
 - [A conviction inside a gap of the ancestry tainted nothing](bug-a-conviction-inside-a-gap-taints-nothing.md)
+- [A copy from within an epoch excused a fault that showed on one chip](bug-an-inexact-start-excuses-one-chips-fault.md)
+- [A counter in `extra` passed for a setting, and excused a fault](bug-a-counter-passes-for-a-setting.md)
+- [A crash after the advised path sent `supervise` back](bug-a-crash-after-the-advised-path-goes-back.md)
 - [A crash in the inquest forgot a PyTorch sample that had failed](bug-a-crash-forgets-a-failed-pytorch-sample.md)
 - [A crashed job could not restart without the service](bug-a-crashed-job-waits-for-the-service.md)
 - [A damaged `secret` made the folder another run](bug-a-damaged-secret-cuts-a-folder-off-from-its-run.md)
 - [A damaged call was repeated on the damaged connection](bug-a-damaged-call-is-repeated-on-the-damaged-connection.md)
 - [A damaged generator passed through a `clean` copy](bug-an-unproved-generator-becomes-clean.md)
+- [A damaged position of a generator passed for further draws](bug-a-generators-position-passes-for-further-draws.md)
+- [A dissent in a copy missed the original](bug-a-dissent-in-a-copy-misses-the-original.md)
 - [A dissent's note was removed before the service had heard of it](bug-a-dissents-note-is-removed-unheard.md)
 - [A failed checksum in the second run after a restart named nobody](bug-an-alarm-in-a-restarts-second-run-is-dropped.md)
 - [A failed first save blocks every restart](bug-failed-first-checkpoint-blocks-restarts.md)
@@ -170,11 +177,13 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A failed sample whose case was still open left no note in the folder](bug-an-open-failed-sample-leaves-no-note.md)
 - [A failed start added an error at exit](bug-a-failed-start-adds-an-error-at-exit.md)
 - [A failover forgot a member](bug-failover-forgets-a-member.md)
+- [A fast clock put a start after a repair](bug-a-fast-clock-puts-a-start-after-a-repair.md)
 - [A fault after a restart within an epoch was withdrawn from the wrong step](bug-a-fault-after-an-inexact-restart-is-misplaced.md)
 - [A fault hides in a first run that never repeats](bug-fault-hides-in-a-first-run-that-never-repeats.md)
 - [A fault in a compiled kernel that only one stage has named nobody](bug-a-fault-in-one-stages-compiled-kernel-names-nobody.md)
 - [A fault in a pipeline's first step was seen, and applied](bug-fault-in-a-pipelines-first-step-is-applied.md)
 - [A fault in the verifier got a chip of the run named](bug-faulty-verifier-gets-a-healthy-chip-named.md)
+- [A fault under ZeRO 3 made every rank a suspect](bug-a-fault-under-zero-3-has-healthy-suspects.md)
 - [A faulty chip was taken for the script](bug-faulty-chip-is-taken-for-the-script.md)
 - [A faulty switch got healthy chips named](bug-faulty-switch-gets-a-healthy-chip-named.md)
 - [A fine-tune of a tainted run's final model was `clean`](bug-a-fine-tune-of-a-tainted-model-is-clean.md)
@@ -202,6 +211,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A grown cluster became two ledgers after a disk swap](bug-grown-cluster-splits-after-a-disk-swap.md)
 - [A halt was lost with its ledger, and a healthy run could not leave one](bug-halt-is-lost-with-its-ledger.md)
 - [A hangup or a closed log left the job unwatched](bug-supervise-dies-and-leaves-its-job.md)
+- [A healthy `Trainer` run stays withdrawn if an inexact restart's checkpoint is pruned](bug-a-pruned-inexact-restart-cannot-be-proved.md)
 - [A healthy pipeline was suspected on an older PyTorch](bug-healthy-pipeline-is-suspected-on-old-pytorch.md)
 - [A healthy run lost its checkpoints when its origin's proof was pruned](bug-pruned-proof-doubts-the-heir.md)
 - [A healthy step was redone as another step](bug-step-is-redone-with-other-bits.md)
@@ -211,6 +221,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A host's certificate can make a node read without end](bug-a-certificate-makes-a-node-read-without-end.md)
 - [A job could hang as its audit ended during a background save](bug-a-job-hangs-as-it-ends-during-a-background-save.md)
 - [A job crashed on storage without hard links](bug-storage-without-hard-links.md)
+- [A job on NCCL could not start if its hosts' names led to loopback](bug-gloo-binds-by-the-hosts-name.md)
 - [A job that had ended was shown as silent](bug-last-report-is-lost-after-a-backlog.md)
 - [A job trained on a chip that its reopened case had convicted](bug-job-trains-on-a-chip-that-its-reopened-case-convicts.md)
 - [A job without a credential could never ask the service](bug-job-without-a-credential-cannot-ask.md)
@@ -226,6 +237,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A label in an optimizer's group kept a wrong update from naming its chip](bug-a-label-excuses-a-wrong-update.md)
 - [A large checkpoint that had lost its files was recommended](bug-large-rotten-checkpoint-is-recommended.md)
 - [A late alarm made `resume` give step 0](bug-late-alarm-gives-step-0.md)
+- [A late dissent kept a healthy suspect](bug-a-late-dissent-keeps-a-healthy-suspect.md)
 - [A late repair cleared a newer suspicion](bug-late-repair-clears-a-newer-suspicion.md)
 - [A later dissent, dispute or lone suspect did not reach the run that had gone on from the checkpoint](bug-a-later-dissent-does-not-reach-a-new-run.md)
 - [A later doubt did not reach a run with another service](bug-a-later-doubt-does-not-reach-another-service.md)
@@ -234,7 +246,9 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A library that set itself up in a replay was half put back](bug-library-sets-itself-up-in-a-replay.md)
 - [A lift that was held up replaced a later choice](bug-late-lift-replaces-a-later-choice.md)
 - [A lift trusted the steps that were trained during the halt](bug-lift-trusts-the-steps-of-the-halt.md)
+- [A live run that was withdrawn paged nobody](bug-a-withdrawn-live-run-pages-nobody.md)
 - [A lone DDP replica failed its first sample](bug-a-lone-ddp-replica-fails-its-first-sample.md)
+- [A lone suspect cast no doubt on other runs](bug-a-suspect-casts-no-doubt-on-other-runs.md)
 - [A lone suspect's later steps were recommended](bug-kept-suspects-steps-are-recommended.md)
 - [A loop that began from another run's `clean` copy could not be proved](bug-an-heir-of-a-clean-copy-cannot-be-proved.md)
 - [A loop that changed its optimizer could not be resumed](bug-loop-new-group-cannot-resume.md)
@@ -243,21 +257,25 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A mark that came later did not reach the run that had gone on from the checkpoint](bug-a-later-mark-does-not-reach-a-new-run.md)
 - [A meta tensor in a batch crashed the audit](bug-a-batch-without-memory-crashes.md)
 - [A moment that changed just before its call left a wrong weight in the rescue checkpoint](bug-a-moment-that-rots-before-its-call-is-rescued.md)
+- [A monitored metric that does not repeat withdrew a healthy run](bug-a-metric-that-does-not-repeat-withdraws.md)
 - [A moved checkpoint was taken for a second job](bug-a-moved-checkpoint-is-taken-for-a-second-job.md)
 - [A moved run was in doubt again, though its doubt was proved](bug-a-moved-run-is-in-doubt-again.md)
 - [A named CPU trains again under another rank](bug-named-cpu-trains-under-another-rank.md)
 - [A named chip's earlier error was recommended](bug-named-chips-earlier-error-is-recommended.md)
+- [A named chip's new host passed `check`](bug-a-named-chips-new-host-passes-check.md)
 - [A named witness hid another chip's error](bug-named-witness-hides-another-chips-error.md)
-- [A network that errs on all links makes a healthy host the lone suspect (open)](bug-faulty-network-makes-a-healthy-lone-suspect.md)
+- [A network that errs on all links made a healthy host the lone suspect](bug-faulty-network-makes-a-healthy-lone-suspect.md)
 - [A new leader could judge before it had read of a repair](bug-new-leader-misses-a-repair.md)
 - [A new node key stopped a degraded service](bug-a-new-node-key-stops-a-degraded-service.md)
 - [A new run lost the mark on another run's checkpoint](bug-new-run-loses-another-runs-mark.md)
+- [A node acknowledged entries into a log that had been overwritten](bug-an-overwritten-log-goes-unnoticed.md)
 - [A node that may not read a checkpoint called it lost](bug-node-that-may-not-read-calls-checkpoints-lost.md)
 - [A node that outlived an override answered from what was lost](bug-a-node-outlives-an-override.md)
 - [A node that sees no folders missed a doubt about a run's origin](bug-a-node-that-sees-no-folders-misses-an-origins-note.md)
 - [A node that was behind failed a backup](bug-a-node-that-is-behind-fails-a-backup.md)
 - [A node that was behind served revoked credentials, and took an override from one](bug-revoked-credential-is-served-by-a-node-that-is-behind.md)
 - [A node whose stream head had rotted skipped a verdict, and answered as if current](bug-a-rotten-head-skips-a-verdict.md)
+- [A node with an old list of revocations stayed out](bug-a-node-with-an-old-list-stays-out.md)
 - [A node without its files stayed in its cluster](bug-a-node-without-files-stays-in-its-cluster.md)
 - [A note in the spool gave the agent's key away](bug-a-spools-note-gives-the-agents-key-away.md)
 - [A note with a bad checksum read as empty](bug-a-damaged-note-reads-as-empty.md)
@@ -267,6 +285,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A product that only one rank computes stopped a healthy job](bug-one-ranks-extra-product-stops-a-healthy-job.md)
 - [A product that resized its `out` had no checksum](bug-a-product-that-resizes-its-out-has-no-checksum.md)
 - [A prolog that could not check its host told nobody](bug-an-unchecked-prolog-is-silent.md)
+- [A proof across a change of ranks differed from a healthy run](bug-a-change-of-ranks-withdraws-a-run.md)
 - [A proof cleared another save of the same step and name](bug-a-proof-clears-another-save-of-the-same-name.md)
 - [A proof from the other save of a restart's step withdrew a healthy Lightning run](bug-proof-from-the-other-save-of-a-restart.md)
 - [A proof of an earlier checkpoint gave back a refuted one](bug-earlier-proof-gives-back-a-refuted-checkpoint.md)
@@ -277,6 +296,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A race in the backward pass stopped a healthy job if it showed late, or in one batch](bug-a-late-race-stops-a-healthy-job.md)
 - [A rank with other settings, or a thread's write, got a healthy chip named](bug-a-rank-with-other-settings-is-named.md)
 - [A rare augmentation got a healthy chip named](bug-rare-augmentation-gets-a-healthy-chip-named.md)
+- [A reader's key stopped a verifier](bug-a-readers-key-stops-a-verifier.md)
 - [A reopened vote named a healthy chip](bug-reopened-vote-names-a-healthy-chip.md)
 - [A repair counted a step twice in a library's object](bug-repair-counts-twice-in-a-library.md)
 - [A repair crashed on a total that was read-only](bug-repair-crashes-on-a-read-only-total.md)
@@ -287,6 +307,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A repaired chip that was named again stopped no job](bug-chip-that-is-named-again-stops-no-job.md)
 - [A repeated `ledger add` said that the node was not running](bug-adding-a-node-twice-fails.md)
 - [A repeated `revoke` let a late `--keep` in](bug-a-repeated-revoke-lets-a-late-keep-in.md)
+- [A replaced key set a second spool's evidence aside](bug-a-new-key-sets-a-second-spool-aside.md)
 - [A replaced machine answered for its successor, and a verdict was lost](bug-replaced-machine-answers-for-its-successor.md)
 - [A replaced worker needed a checkpoint that retention had deleted](bug-replaced-worker-needs-a-deleted-checkpoint.md)
 - [A report-only job died in a replay](bug-report-only-job-dies-in-a-replay.md)
@@ -305,6 +326,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A restart from a `clean` copy took other data](bug-a-restart-from-a-clean-copy-takes-other-data.md)
 - [A restart from a tainted checkpoint overwrote the good one](bug-report-only-restart-overwrites-the-kept-checkpoint.md)
 - [A restart from earlier training was forgotten if it was killed before its first checkpoint](bug-a-restart-from-earlier-training-is-forgotten.md)
+- [A restart in a script's earlier phase excuses wrong first weights of a later one](bug-a-restarted-phase-excuses-wrong-first-weights.md)
 - [A restart or a repair lost a count in the script's own `training_step`](bug-a-kept-rerun-loses-a-trainers-count.md)
 - [A restart overwrote training that had no manifest](bug-unaudited-training-is-overwritten.md)
 - [A restart took a checkpoint that a verifier had just refuted](bug-restart-outruns-a-verifiers-dissent.md)
@@ -312,6 +334,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A restart's attempts skipped ahead if the service had not heard of its run](bug-unknown-run-counts-as-no-answer.md)
 - [A restart's pass of zeros ran hooks on a weight's accumulator](bug-a-restarts-pass-of-zeros-runs-hooks.md)
 - [A restart's second run went on without enough memory](bug-restart-is-run-again-without-enough-memory.md)
+- [A restore lost a dissent](bug-a-restore-loses-a-dissent.md)
 - [A restore shut out the nodes whose keys were newer than the backup](bug-a-restore-shuts-out-newer-keys.md)
 - [A restored folder reused an attempt's number](bug-restored-folder-reuses-an-attempt.md)
 - [A retry after running out of memory stopped a healthy job](bug-retry-after-out-of-memory-stops-a-healthy-job.md)
@@ -348,6 +371,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A save on an exception left no resume point](bug-save-on-exception-leaves-no-resume-point.md)
 - [A score that ranks shared by chance withdrew a healthy run](bug-score-shared-by-chance-withdraws-a-healthy-run.md)
 - [A script that sets `fp32_precision` crashed the convicted rank](bug-a-backends-precision-crashes-the-convicted-rank.md)
+- [A script that sets a layer after `Audit(...)` got only its first proof](bug-a-script-that-sets-a-layer-gets-only-one-proof.md)
 - [A script's exports were deleted with an old checkpoint](bug-a-scripts-exports-are-pruned.md)
 - [A script's second model was replaced by its first](bug-second-fit-takes-the-first-ones-weights.md)
 - [A script's second phase could not be proved](bug-a-second-phase-cannot-be-proved.md)
@@ -358,6 +382,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A second experiment in one output folder got the first one's weights](bug-a-second-experiment-gets-the-first-ones-weights.md)
 - [A second model in one script got the first one's weights](bug-a-second-model-gets-the-first-ones-weights.md)
 - [A second network that joined in late stopped a healthy job](bug-a-second-network-that-joins-late-stops-a-job.md)
+- [A second new node key stopped the service](bug-a-second-new-node-key-stops-the-service.md)
 - [A second phase of one script forgot the first one's taint](bug-a-second-phase-forgets-the-first-ones-taint.md)
 - [A second proof said `clean`, but its copy was unusable](bug-second-proof-says-clean-but-is-unusable.md)
 - [A second spool was never shipped if the disk was full at the start](bug-second-spool-is-never-shipped.md)
@@ -367,6 +392,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A slower verifier destroyed the clean copy](bug-slower-verifier-destroys-the-clean-copy.md)
 - [A small error in a sum was never seen](bug-small-error-in-a-sum-is-never-seen.md)
 - [A sparse, nested or quantized batch crashed the job](bug-an-unusual-batch-crashes-the-job.md)
+- [A stale node exported a resume point](bug-a-stale-node-exports-a-resume-point.md)
 - [A standing agent never saw a PyTorch job's evidence](bug-standing-agent-never-sees-a-pytorch-jobs-spool.md)
 - [A start at step 0 destroyed a framework's earlier checkpoints](bug-starting-again-destroys-a-frameworks-checkpoints.md)
 - [A start at step 0 trained over what lay behind a bad save](bug-step-0-trains-over-what-lies-behind-a-bad-save.md)
@@ -375,9 +401,12 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A step that was redone without enough memory had other bits](bug-step-is-redone-without-enough-memory.md)
 - [A step's second checkpoint was compared with its first](bug-second-save-of-a-step-is-compared-with-the-first.md)
 - [A stopped job's corrupt rescue checkpoint was recommended](bug-job-is-stopped-and-its-corrupt-rescue-is-recommended.md)
+- [A subclass of `ModelCheckpoint` got a healthy run withdrawn](bug-a-savers-subclass-withdraws-a-run.md)
 - [A sum that only some ranks watch crashes a healthy job](bug-a-sum-that-only-some-ranks-watch.md)
+- [A supervised PyTorch job ignored the path that `supervise` had advised](bug-a-supervised-job-ignores-the-advised-path.md)
 - [A supervised verifier trained a second job](bug-supervised-verifier-trains-a-second-job.md)
 - [A supervisor of release 0.3 started over once the service was upgraded](bug-an-old-supervisor-starts-over.md)
+- [A supervisor without `--folder` got past one with it](bug-a-supervisor-without-a-folder-gets-past-the-lock.md)
 - [A suspect escaped by a new host name](bug-renamed-suspect-casts-no-doubt.md)
 - [A suspect in a compiled job ran its products only once](bug-a-compiled-suspects-products-run-once.md)
 - [A suspect in a host's second slot passed `check`](bug-suspect-in-a-hosts-second-slot-passes-a-check.md)
@@ -397,11 +426,13 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A verifier overwrote the script's own files](bug-verifier-overwrites-the-scripts-own-files.md)
 - [A verifier that was started by hand left no note of its dissent](bug-hand-started-verifier-leaves-no-note.md)
 - [A verifier trained if its script passed an empty `verify`](bug-script-takes-a-verifiers-order-away.md)
+- [A verifier with other settings was refused only once a step differed](bug-other-settings-are-refused-late.md)
 - [A verifier without the launcher trained over the run](bug-verify-without-the-launcher-trains-over-the-run.md)
 - [A verifier's dissent did not reach a run with another service](bug-a-dissent-does-not-reach-another-service.md)
 - [A verifier's job outlived its command](bug-a-verifiers-job-outlives-its-command.md)
 - [A verifier's own wrong update or sum withdrew a healthy run](bug-a-verifiers-own-wrong-update-withdraws.md)
 - [A verifier's script could write in the audit's folder](bug-verifier-writes-in-the-audits-folder.md)
+- [A verifier's workers outlived `supervise --verify`](bug-a-verifier-outlives-its-supervisor.md)
 - [A wait for any earlier message costs a step that changes its batch its reruns](bug-any-earlier-wait-costs-a-changed-batch-its-reruns.md)
 - [A witness's later error in another run cleared the accused](bug-later-error-of-a-witness-clears-the-accused.md)
 - [A write that moves no version stops a job which waits in the next step](bug-a-write-without-a-version-stops-a-late-wait.md)
@@ -422,16 +453,19 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [After an outage, a chip of a racy job was named](bug-outage-names-a-chip-of-a-racy-job.md)
 - [After an outage, a run recommended what descended from another run's refuted checkpoint](bug-an-outage-cuts-a-run-off-from-its-origin.md)
 - [An agent forgot the named chips](bug-agent-forgets-the-named-chips.md)
+- [An agent shipped no new run after 256 dead ones](bug-an-agent-ships-no-new-run-after-256-dead-ones.md)
 - [An agent that a job had started kept a revoked key](bug-a-jobs-agent-keeps-a-revoked-key.md)
 - [An agent that a verifier had started reported sound checkpoints as lost](bug-verifiers-agent-reports-sound-checkpoints-lost.md)
 - [An answer that lacked the verdict cleared a convicted chip](bug-service-without-the-verdict-clears-a-convicted-chip.md)
 - [An argument such as a `BlockMask` ended the job](bug-an-odd-argument-ends-the-job.md)
 - [An empty NumPy array tainted a Lightning checkpoint](bug-an-empty-array-taints-a-checkpoint.md)
+- [An empty `--data` or `--spool` meant the current folder](bug-an-empty-folder-meant-the-current-one.md)
 - [An empty mount point made every checkpoint count as deleted](bug-empty-mount-point-loses-every-checkpoint.md)
 - [An error in a second network was taken for harmless](bug-an-error-in-a-second-network-is-excused.md)
 - [An evaluation stopped a healthy FSDP2 job](bug-an-uneven-evaluation-makes-a-suspect.md)
 - [An exact run that began through a symbolic link skipped the other run's marks](bug-an-exact-run-through-a-link-skips-marks.md)
 - [An exact trainer that is given no path begins at step 0 beside its checkpoints](bug-exact-trainer-starts-over-without-a-path.md)
+- [An heir was offered though nobody saw its origin's folder](bug-an-heir-is-offered-though-nobody-sees-its-origin.md)
 - [An heir's folder of pins shut out the run's owner](bug-heirs-pins-shut-out-their-runs-owner.md)
 - [An inquest left a healthy job's gradients in buckets that DDP had given up](bug-inquest-leaves-gradients-in-old-buckets.md)
 - [An inquest that ran out of memory excused a fault](bug-inquest-without-memory-excuses-a-fault.md)
@@ -443,8 +477,10 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [An outage could lose the list of a start's chips](bug-an-outage-loses-a-starts-chips.md)
 - [An outage of the storage lost checkpoints for good](bug-storage-outage-loses-checkpoints-for-good.md)
 - [An outsider could pose as a moved run, and a copy's dissent reached nobody](bug-an-outsider-poses-as-a-moved-run.md)
+- [An override shut out a newer node key](bug-an-override-shuts-out-a-newer-node-key.md)
 - [An unfinished collective hid every wrong message of its step](bug-an-unfinished-collective-hides-wrong-messages.md)
 - [An unreadable record of training passed for none](bug-an-unreadable-record-of-training-passes-for-none.md)
+- [An upgrade ended all proofs of a running follower](bug-an-upgrade-ends-a-followers-proofs.md)
 - [Another folder's checkpoint destroyed earlier training](bug-another-folders-checkpoint-destroys-earlier-training.md)
 - [Another run's finding misses some starts](bug-a-naming-misses-some-starts.md)
 - [Another run's old repair cleared a new conviction](bug-old-repair-clears-a-new-conviction.md)
@@ -454,11 +490,13 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Any thread, even an idle one, kept a wrong update from naming its chip](bug-an-idle-thread-excuses-a-wrong-update.md)
 - [Any user of the machine controlled a job's own service](bug-another-user-controls-a-jobs-own-service.md)
 - [At the quota, `status` and `checkpoints` were not stale](bug-status-is-fresh-at-the-quota.md)
+- [Caps on doubts changed answers](bug-caps-on-doubts-change-answers.md)
 - [Checkpoints kept an order of buckets that no longer fitted](bug-a-stale-order-of-buckets.md)
 - [Clocks decided which steps belonged to a halt](bug-clocks-place-the-steps-of-a-halt.md)
 - [Closing the audit's group could cut any other connection of the job](bug-closing-the-group-cuts-other-connections.md)
 - [Commands exited with 0 for what they had not understood](bug-commands-succeed-without-understanding.md)
 - [Commands took what they could not read, or a stale answer, for nothing](bug-unreadable-is-taken-for-absent-by-commands.md)
+- [Damaged notes were taken for absent](bug-damaged-notes-are-taken-for-absent.md)
 - [DeepSpeed restarts without its random state](bug-deepspeed-restarts-without-its-random-state.md)
 - [DeepSpeed's ZeRO 1 with float32 sums was refused](bug-deepspeed-with-float32-sums-is-refused.md)
 - [Exit code 0, though nothing was done](bug-exit-code-0-though-nothing-was-done.md)
@@ -466,12 +504,14 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Failed saves pushed out the second good checkpoint](bug-failed-saves-push-out-good-checkpoints.md)
 - [Faults from before its repair got a healthy chip named](bug-old-faults-name-a-repaired-chip.md)
 - [Five limits of the exact library that we looked at again (open)](bug-limits-of-the-exact-library.md)
+- [Four small gaps in frameworks' starts and restarts](bug-small-gaps-in-frameworks-starts.md)
 - [Full spools hid the service's feedback](bug-full-spools-hide-the-feedback.md)
 - [Generating kernels for witnesses could end a healthy job](bug-generating-kernels-ends-a-healthy-job.md)
 - [Gloo aborts a job that has ended well](bug-gloo-aborts-a-job-at-its-exit.md)
 - [Healthy Trainer jobs with some adapters had no usable checkpoint](bug-healthy-jobs-with-adapters-have-no-checkpoint.md)
 - [Healthy jobs deadlocked now and then on PyTorch 2.11](bug-healthy-jobs-deadlock-on-pytorch-2-11.md)
 - [Hidden state that reruns agree on changed a job](bug-hidden-state-that-reruns-agree-on.md)
+- [Hooks missed a suspect's new host name](bug-hooks-miss-a-suspects-new-host-name.md)
 - [Lightning deleted the newest certified checkpoint to make a link](bug-lightning-link-deletes-last.md)
 - [Lightning experiments that differ only in `version_N` look like a restart](bug-lightning-versions-look-like-a-restart.md)
 - [Lightning resumed from a withdrawn `last.ckpt`](bug-lightning-resumes-from-withdrawn-last-ckpt.md)
@@ -481,6 +521,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Megatron's asynchronous save lost all training](bug-megatron-async-save-loses-all-training.md)
 - [Moving a node lost the quorum](bug-moving-a-node-loses-the-quorum.md)
 - [NFS could hide a new note from a restart](bug-nfs-hides-a-new-note-from-a-restart.md)
+- [News of a lift that a restore had undone counted for the next one](bug-news-of-an-undone-lift-counts-for-the-next.md)
 - [No alert fired for a lone suspect](bug-lone-suspect-fires-no-alert.md)
 - [No checkpoint could be trusted after a move](bug-no-trust-after-a-move.md)
 - [No rescue was written after a spoilt checkpoint](bug-no-rescue-after-a-spoilt-checkpoint.md)
@@ -489,6 +530,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Odd sums crashed a healthy job](bug-odd-sums-crash-a-healthy-job.md)
 - [Old disks could start without nodes that were added again](bug-old-disks-start-without-nodes-added-again.md)
 - [Old hosts confirmed a folder that was rolled back](bug-hosts-confirm-a-rolled-back-folder.md)
+- [On NCCL, a tally waited behind a posted receive](bug-a-tally-waits-behind-a-posted-receive.md)
 - [On Python 3.11.2 every sharded checkpoint of a framework was tainted](bug-debians-python-taints-sharded-checkpoints.md)
 - [On a GPU, a healthy job's products failed their checksums](bug-healthy-products-fail-their-checksums-on-a-gpu.md)
 - [On a GPU, two streams could lose a term of a sum's check](bug-two-streams-lose-a-term-of-a-sums-check.md)
@@ -504,18 +546,20 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [One node with an old list of revocations stopped the cluster](bug-an-old-list-of-revocations-stops-the-cluster.md)
 - [One old disk erased the other two](bug-one-old-disk-erases-the-other-two.md)
 - [One outsider can have its path given for another job's name](bug-one-outsider-has-its-path-given-for-anothers-run-name.md)
+- [One rank's lost step log ended all later proofs](bug-a-lost-step-log-ends-all-proofs.md)
 - [One rotten bit under a running node cut a backup short](bug-a-rotten-key-cuts-a-backup-short.md)
 - [One run's folder could take a node's memory, and make `status` doubt other runs](bug-one-folder-takes-a-nodes-memory.md)
 - [One run's recovery deleted `agent.error` while another's calls failed](bug-another-runs-recovery-deletes-agent-error.md)
 - [Open: a bad switch port gets its host's chip named](bug-a-bad-switch-port-gets-its-hosts-chip-named.md)
 - [Open: a crafted call reaches a witness's other memory](bug-a-crafted-call-reaches-other-memory.md)
 - [Open: a fault in a kernel that witnesses cannot generate names nobody](bug-a-fault-in-a-kernel-that-witnesses-cannot-generate-names-nobody.md)
-- [Open: an override shuts out a newer node key](bug-an-override-shuts-out-a-newer-node-key.md)
+- [Other services missed a halt's unreported steps](bug-other-services-miss-a-halts-unreported-steps.md)
 - [Outsiders can fail `check` for a host that has not trained](bug-outsiders-fail-check-for-a-host-that-has-not-trained.md)
 - [Past 524,288 chips, a run forgot the oldest](bug-a-run-forgets-its-oldest-chips.md)
 - [Persistent loader workers gave a restart or a proof other dropout](bug-persistent-workers-shift-the-generator.md)
 - [Probes got a healthy chip named more often](bug-probes-get-a-healthy-chip-named-more-often.md)
 - [Putting back hidden state broke healthy jobs](bug-putting-back-breaks-a-healthy-job.md)
+- [PyTorch 2.11 spills an infinite operand into another row](bug-an-old-kernel-spills-infinity.md)
 - [Ranks could write to one page of `.metadata`](bug-ranks-share-a-large-page-of-metadata.md)
 - [Ranks were left waiting after a refusal for a damaged note](bug-first-rank-exits-before-others-hear-of-failing-storage.md)
 - [Records under a wrong host name blocked a run for good](bug-misnamed-records-block-a-run.md)
@@ -525,6 +569,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Replays of a V-shaped pipeline counted a gradient twice](bug-replays-of-a-v-shaped-pipeline-count-a-gradient-twice.md)
 - [Replicas on one host passed each other's samples](bug-replicas-on-one-host-pass-each-others-samples.md)
 - [Reruns changed a context variable, and so the job](bug-reruns-change-a-context-variable.md)
+- [Reruns repeated a child process's work](bug-reruns-repeat-a-child-process.md)
 - [Retention broke an archived checkpoint through its link](bug-retention-follows-a-link.md)
 - [Retention deleted a pin after a restart by another path](bug-retention-deletes-a-pin-after-a-restart-by-another-path.md)
 - [Retention deleted checkpoints during a halt that it had not heard of](bug-retention-deletes-during-a-halt.md)
@@ -533,15 +578,19 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Revoking the credential that the nodes share stops the cluster](bug-revoking-the-charts-node-credential-stops-the-cluster.md)
 - [SIGTERM put Lightning's ranks out of step](bug-sigterm-hangs-lightning.md)
 - [Saving under one name overwrote the pinned checkpoint](bug-one-name-overwrites-the-pinned-checkpoint.md)
+- [Serials that look like a CPU's got healthy hosts refused](bug-serials-like-a-cpus-refuse-healthy-hosts.md)
 - [Settling an old case brought back abandoned training](bug-settling-brings-back-earlier-training.md)
 - [Slow storage kept a job from restarting](bug-slow-storage-makes-resume-stale.md)
 - [Some exports of a tainted run had no note, or a stale one](bug-some-exports-have-no-note.md)
+- [Some exports of a tainted run were taken as given](bug-odd-exports-lose-their-taint.md)
 - [Some loads escaped the check of grade and doubts](bug-loads-escape-the-check-of-grade-and-doubts.md)
 - [Steps that one host trained alone became `clean`](bug-one-hosts-steps-become-clean.md)
 - [Stock options kept a framework's healthy run from being proved](bug-stock-options-fail-a-frameworks-proof.md)
 - [Sums after the optimizer's step kept their buffers](bug-sums-after-the-step-keep-their-buffers.md)
+- [The Helm chart could not cordon a node](bug-the-chart-cannot-cordon.md)
 - [The PyTorch audit costs more than 5% (open)](bug-the-pytorch-audit-costs-more-than-5-percent.md)
 - [The `verify` command in a job's log did not work](bug-the-logged-verify-command-fails.md)
+- [The advice for a damaged or unaudited checkpoint led nowhere](bug-advice-for-a-bad-checkpoint-leads-nowhere.md)
 - [The audit ended report-only DeepSpeed jobs](bug-the-audit-ends-a-report-only-deepspeed-job.md)
 - [The audit's own reading changed the job](bug-the-audits-own-reading-changes-the-job.md)
 - [The backup of an emptied ledger replaced a damaged one that had the verdicts](bug-a-damaged-backup-is-replaced.md)
@@ -554,7 +603,9 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [The ledger's quota had no alert](bug-the-quota-has-no-alert.md)
 - [The library took notes that it could not read for none](bug-unreadable-notes-pass-for-none-in-the-library.md)
 - [The note of a failed save condemned later files of that name](bug-a-failed-saves-note-condemns-later-files.md)
+- [The order to resume made equal arguments differ, which excused a fault](bug-the-order-to-resume-excuses-a-fault.md)
 - [The prolog ran a systemd file as a script](bug-the-prolog-runs-a-systemd-file-as-a-script.md)
+- [The proofs that give checkpoints back began where the first try had failed](bug-giving-back-begins-at-a-failed-start.md)
 - [The rehearsal crashed on PyTorch 2.11](bug-rehearsal-crashes-on-pytorch-2-11.md)
 - [The runbook shipped a second spool unchecked](bug-runbook-ships-a-second-spool-unchecked.md)
 - [The side channel stopped accepting, or accepted another's callers](bug-side-channel-stops-accepting.md)
@@ -575,6 +626,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Two ranks that scaled their own gradients were stopped as suspects](bug-two-ranks-with-their-own-numbers-are-stopped.md)
 - [Two verifiers' word got a host drained](bug-verifiers-get-a-host-drained.md)
 - [Under `supervise`, torchrun's own restart went back to the launch](bug-supervise-with-max-restarts-goes-back-to-step-0.md)
+- [Weights that a framework's hook loaded lost their taint](bug-a-hook-loads-tainted-weights.md)
 - [Weights that a script loaded after `Audit(...)` lost their run's marks](bug-weights-that-are-loaded-late-lose-their-marks.md)
 - [Weights that a script saved with `torch.save` lost their run's taint](bug-a-bare-export-loses-its-taint.md)
 - [Weights that were set between `Audit(...)` and the loop made suspects, or undid training](bug-weights-that-are-set-before-the-loop.md)
@@ -587,6 +639,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [With an empty host name, nothing was certified and nothing said so](bug-an-empty-host-name-silently-certifies-nothing.md)
 - [With standing agents a framework deleted what awaited a certificate](bug-standing-agents-let-a-framework-delete-what-awaits-a-certificate.md)
 - [Without a quorum the Slurm prolog passed a named host](bug-the-prolog-passes-a-named-host.md)
+- [Without root, a verifier could not write beneath another group's folder](bug-a-verifier-cannot-write-beneath-another-groups-folder.md)
 - [Workers still barred a repaired chip as a witness](bug-workers-bar-a-repaired-witness.md)
 - [`Audit(verify=...)` got no private view of the files](bug-verify-as-an-option-gets-no-view.md)
 - [`Machine` cleared a host in a run that it did not know](bug-machine-in-an-unknown-run.md)
@@ -596,12 +649,14 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`agent --shared` set a dead host's evidence aside](bug-shared-agent-sets-a-dead-hosts-evidence-aside.md)
 - [`agent --shared` with the wrong credential threw a second spool out](bug-wrong-credential-discards-a-second-spool.md)
 - [`check` did not know a host that had trained](bug-check-does-not-know-a-host.md)
+- [`check` passed an accused host that had never called](bug-check-passes-an-accused-host-that-never-called.md)
 - [`doctor` passed a host without its agent](bug-doctor-passes-without-an-agent.md)
 - [`end` did not end a run whose last start was never heard](bug-end-does-not-end-a-silent-run.md)
 - [`export` gave the vendor the run's paths](bug-export-gives-the-vendor-the-runs-paths.md)
 - [`export` ran code that a host had chosen](bug-export-runs-code-from-a-saved-call.md)
 - [`ledger backup` replaced a backup that it could not read](bug-backup-replaces-what-it-cannot-read.md)
 - [`ledger members` missed an old address in a node's `--cluster`](bug-ledger-members-misses-an-old-address.md)
+- [`lift-halt` could not trust an unlisted checkpoint](bug-lift-halt-cannot-trust-an-unlisted-checkpoint.md)
 - [`lift-halt` said that it trusted one checkpoint, and trusted another](bug-lift-halt-says-it-trusts-another.md)
 - [`push_to_hub` published the run's secret, its ledger and real training inputs](bug-push-to-hub-publishes-the-runs-secret.md)
 - [`resume` gave step 0 for a job with convolutions](bug-resume-gives-step-0-for-a-convolutional-job.md)
@@ -609,24 +664,29 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`resume` gave the training that was given up](bug-resume-gives-the-training-that-was-given-up.md)
 - [`resume` passed over an I/O error of a checkpoint's folder](bug-resume-passes-over-an-io-error-of-a-checkpoints-folder.md)
 - [`resume` recommended a large checkpoint that had rotted](bug-resume-does-not-hash-a-large-checkpoint.md)
+- [`resume` trusted a ledger that had lost a halt](bug-resume-trusts-a-ledger-that-lost-a-halt.md)
 - [`status` missed records that were set aside in a second spool](bug-status-misses-records-set-aside-in-a-second-spool.md)
 - [`supervise --verify` passed a corrupt final model](bug-verify-passes-a-last-save-without-a-grade.md)
 - [`supervise --verify` succeeded without a clean last checkpoint](bug-supervise-succeeds-without-a-clean-last-checkpoint.md)
 - [`supervise --verify` tainted a healthy run and dropped a healthy host](bug-supervise-rolls-back-a-healthy-run.md)
+- [`supervise` began at step 0 directly below a bare mount point](bug-supervise-starts-over-in-a-bare-mount-point.md)
 - [`supervise` began at step 0 while the storage was away](bug-supervise-starts-over-without-its-storage.md)
 - [`supervise` called a doubtful result a success](bug-supervise-calls-a-doubtful-result-a-success.md)
 - [`supervise` called a job that it never heard of a success](bug-supervise-calls-an-unheard-job-a-success.md)
 - [`supervise` can exit with 0 for a bad result](bug-supervise-succeeds-though-the-result-is-bad.md)
 - [`supervise` changed the grade that a job accepts](bug-supervise-changes-the-accepted-grade.md)
 - [`supervise` could not see its run, and did not say so](bug-supervise-goes-blind.md)
+- [`supervise` did not wait for a run's first evidence](bug-supervise-waits-for-no-first-evidence.md)
 - [`supervise` dropped the checkpoint that a run was to begin from](bug-supervise-drops-the-checkpoint-to-begin-from.md)
 - [`supervise` exited with 0 though the run was halted, or its last save was tainted](bug-supervise-succeeds-with-a-halt-or-a-tainted-save.md)
+- [`supervise` gave up before a bad network path was singled out](bug-supervise-gives-up-before-a-path-is-singled-out.md)
 - [`supervise` gives its verifier other arguments](bug-supervise-gives-its-verifier-other-arguments.md)
 - [`supervise` gives up on a job that saves under one name](bug-supervise-gives-up-on-a-job-that-advances.md)
 - [`supervise` kept a chip that another run had named](bug-supervise-keeps-a-chip-that-another-run-named.md)
 - [`supervise` kept a lone suspect with spares idle](bug-supervise-keeps-a-lone-suspect.md)
 - [`supervise` left the old job training](bug-supervise-leaves-the-old-job-training.md)
 - [`supervise` restarted a broken job for ever](bug-supervise-restarts-a-broken-job-for-ever.md)
+- [`supervise` retried a chip that only the run's folder convicts](bug-supervise-retries-a-chip-that-only-the-folder-convicts.md)
 - [`supervise` started over among checkpoints](bug-supervise-starts-over-and-destroys-checkpoints.md)
 - [`supervise` starts over if the run's folder lies directly in a mount point that is bare](bug-supervise-starts-over-below-a-bare-mount-point.md)
 - [`supervise` succeeded for a last checkpoint that had no grade, or was in doubt](bug-supervise-succeeds-on-one-hosts-report.md)
@@ -642,6 +702,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`verify --follow` hung once the job's own service ended](bug-follow-hangs-once-the-jobs-own-service-ends.md)
 - [`verify --follow` never got past a restart](bug-follow-never-gets-past-a-restart.md)
 - [`verify --follow` proved nothing beside `save_last=True`](bug-follow-proves-nothing-beside-save-last.md)
+- [`verify` and `end` answered from a run's former service](bug-verify-answers-from-a-former-service.md)
 - [`verify` called a checkpoint the newest on a stale answer](bug-verify-takes-a-stale-answer.md)
 - [`verify` deleted files that were not its own, and took unreadable ones for none](bug-proofs-delete-what-they-did-not-write.md)
 - [`verify` failed if the output path had two dots](bug-verify-fails-if-the-output-path-has-two-dots.md)
