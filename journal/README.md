@@ -93,6 +93,12 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [What we assumed of other systems](what-we-assumed-of-other-systems.md) |
 | | [The bounds, and what happens past each](the-bounds.md) |
 | | [The known bugs of 25607662, and what became of each](the-known-bugs-of-25607662.md) |
+| | [What became of the leads on frameworks and restarts](leads-of-the-frameworks-and-restarts.md) |
+| | [Leads about the judge and server](leads-about-the-judge-and-server.md) |
+| | [The leads of the ledger and the tools](the-leads-of-the-ledger-and-the-tools.md) |
+| | [Trying the bugs that had "no fix"](trying-the-bugs-that-had-no-fix.md) |
+| | [Do the tests fail without their fixes?](do-the-tests-fail-without-their-fixes.md) |
+| | [An independent review of the tests changed since 7bf9c6d6](independent-review-of-the-tests-changed-since-7bf9c6d6.md) |
 
 ## Bugs
 
