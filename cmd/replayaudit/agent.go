@@ -14,6 +14,9 @@ import (
 	"github.com/replayaudit/replayaudit/internal/idle"
 )
 
+// self leads to this program even after an upgrade has removed its file.
+const self = "/proc/self/exe"
+
 func init() {
 	var config agent.Config
 	cmd := &cobra.Command{
@@ -56,7 +59,6 @@ says so and exits with 0.`,
 		if err = agent.Run(cmd.Context(), config); errors.Is(err, agent.ErrRunning) {
 			return exitError{code: 0, err: err}
 		} else if errors.Is(err, agent.ErrNewKey) {
-			self, _ := os.Executable() // Without it, Exec fails.
 			return errors.Join(err, syscall.Exec(self, os.Args, os.Environ()))
 		}
 		return err

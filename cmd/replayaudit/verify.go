@@ -437,7 +437,6 @@ func findCheckpoint(run proof.Run, path string) (*api.CheckpointStatus, error) {
 
 // runJob runs the command in its private view of the files.
 func (v verifier) runJob(ctx context.Context, runFolder, target string, folder *proof.Folder) error {
-	const self = "/proc/self/exe" // It leads to this program even after an upgrade.
 	inView := []string{"private-view", "--run", runFolder, "--output", filepath.Dir(target), "--proof", folder.Path, "--"}
 	job := exec.CommandContext(ctx, self, inView...)
 	job.Args[0] = os.Args[0]
