@@ -180,11 +180,6 @@ func suspicionOf(host string, run *api.RunStatus, record *api.MachineResponse) *
 	return nil
 }
 
-// isNamed goes only by the host's own verdicts, since another host chooses what its chips are called.
-func isNamed(host string, record *api.MachineResponse) bool {
-	return slices.ContainsFunc(record.Verdicts, func(v *api.Verdict) bool { return v.Host == host && !v.Repaired })
-}
-
 // goodHosts lists the job's hosts and then the spares, skipping those that are named in any run. One named in this
 // run stays out even after a repair, because its chip can no longer be a witness in this run.
 //
@@ -210,7 +205,7 @@ func (c Config) goodHosts(ctx context.Context) (good []string, err error) {
 		if slices.ContainsFunc(status.GetTrainingOnNamed(), isHere) {
 			continue
 		}
-		if isNamed(host, record) || slices.ContainsFunc(verdicts, func(v *api.Verdict) bool { return v.Host == host }) {
+		if record.Named || slices.ContainsFunc(verdicts, func(v *api.Verdict) bool { return v.Host == host }) {
 			continue
 		}
 		if slices.Contains(unlisted, host) {

@@ -150,7 +150,7 @@ func (c Config) otherRunsComplaint(ctx context.Context, s start, now *api.RunSta
 			return "", err
 		}
 		record.Suspicions = slices.DeleteFunc(record.Suspicions, func(each *api.Suspicion) bool { return each.RunFullName == now.GetFullName() })
-		if isNamed(host, record) {
+		if record.Named {
 			return "another run has named a chip of " + host, nil
 		} else if len(s.spares) > 0 && suspicionOf(host, nil, record) != nil {
 			return host + " is another run's lone suspect", nil
