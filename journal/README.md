@@ -93,6 +93,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [What we assumed of other systems](what-we-assumed-of-other-systems.md) |
 | | [The bounds, and what happens past each](the-bounds.md) |
 | | [The known bugs of 25607662, and what became of each](the-known-bugs-of-25607662.md) |
+| | [Independent reviews for 0.4.0.dev5](independent-reviews-for-0.4.0.dev5.md) |
 | | [What became of the leads on frameworks and restarts](leads-of-the-frameworks-and-restarts.md) |
 | | [Leads about the judge and server](leads-about-the-judge-and-server.md) |
 | | [The leads of the ledger and the tools](the-leads-of-the-ledger-and-the-tools.md) |
@@ -122,7 +123,9 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A Lightning restart lost a step of `ReduceLROnPlateau`](bug-lightning-restart-loses-a-plateau-step.md)
 - [A Lightning restart lost all random state but PyTorch's on the CPU](bug-lightning-restart-loses-numpy-state.md)
 - [A Lightning restart skipped batches that its script had skipped already](bug-lightning-skips-batches-twice.md)
+- [A Lightning restart skipped twice with persistent workers](bug-persistent-workers-skip-an-own-offset-twice.md)
 - [A Lightning run with an object as a key of its hyperparameters could not be proved](bug-an-object-as-a-key-cannot-be-proved.md)
+- [A Lightning stream that begins again is refused beside other state](bug-a-stream-beside-other-state-is-refused.md)
 - [A Megatron job that was killed just after its first save did not restart by itself](bug-megatron-killed-after-its-first-save.md)
 - [A Megatron-Core run that fine-tuned could resume from none of its checkpoints](bug-megatron-fine-tuning-cannot-resume.md)
 - [A PEFT adapter with a name of its own lost its checkpoint's marks](bug-a-named-adapter-drops-its-taint.md)
@@ -476,6 +479,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [An inquest left a healthy job's gradients in buckets that DDP had given up](bug-inquest-leaves-gradients-in-old-buckets.md)
 - [An inquest that ran out of memory excused a fault](bug-inquest-without-memory-excuses-a-fault.md)
 - [An older node ignored `lift-halt --trust`](bug-old-node-ignores-trust.md)
+- [An older run that changed its schedule could not be proved from a copy](bug-an-older-runs-changed-schedule-is-refused.md)
 - [An older version's Lightning run could not be proved past a restart](bug-an-older-lightning-restart-cannot-be-proved.md)
 - [An operator's trust stopped at a gap that was filled later](bug-trust-stops-at-a-gap.md)
 - [An outage at a run's first start lost the chips that it inherits](bug-an-outage-loses-inherited-chips.md)
@@ -486,6 +490,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [An override shut out a newer node key](bug-an-override-shuts-out-a-newer-node-key.md)
 - [An unfinished collective hid every wrong message of its step](bug-an-unfinished-collective-hides-wrong-messages.md)
 - [An unreadable record of training passed for none](bug-an-unreadable-record-of-training-passes-for-none.md)
+- [An upgrade ended a job's agent at its next key](bug-an-upgrade-ends-an-agent-at-its-next-key.md)
 - [An upgrade ended all proofs of a running follower](bug-an-upgrade-ends-a-followers-proofs.md)
 - [Another folder's checkpoint destroyed earlier training](bug-another-folders-checkpoint-destroys-earlier-training.md)
 - [Another run's finding misses some starts](bug-a-naming-misses-some-starts.md)
@@ -690,6 +695,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`supervise` gives up on a job that saves under one name](bug-supervise-gives-up-on-a-job-that-advances.md)
 - [`supervise` kept a chip that another run had named](bug-supervise-keeps-a-chip-that-another-run-named.md)
 - [`supervise` kept a lone suspect with spares idle](bug-supervise-keeps-a-lone-suspect.md)
+- [`supervise` kept a named chip's new host](bug-supervise-keeps-a-named-chips-new-host.md)
 - [`supervise` left the old job training](bug-supervise-leaves-the-old-job-training.md)
 - [`supervise` restarted a broken job for ever](bug-supervise-restarts-a-broken-job-for-ever.md)
 - [`supervise` retried a chip that only the run's folder convicts](bug-supervise-retries-a-chip-that-only-the-folder-convicts.md)

@@ -13,6 +13,8 @@ Six more models that had written none of the code tried the real programs, after
 
 The fixes for the last three rows have had no review. Two further reviews read the changed tests. They found one checker that had been loosened, [which we restored](bug-a-first-try-leaves-healthy-suspects.md).
 
+The lists below are as of d984b150. Their outcomes are with the leads of [the judge](leads-about-the-judge-and-server.md), [the tools](the-leads-of-the-ledger-and-the-tools.md) and [the frameworks](leads-of-the-frameworks-and-restarts.md).
+
 ## Open, without a test
 
 - If a restore loses both a verdict and its repair, the run's folder still refuses that chip, and `supervise` gives up. The job's message and the guide give the way on.

@@ -313,6 +313,31 @@ trainer.fit(model, DataLoader(range(4), collate_fn=noisy, **workers))  #"""
     assert (out / "rows").read_text().split()[8:] == ["2", "3"]
 
 
+def rows_after_a_restart_at_an_own_offset(tmp_path, service, step):
+    saves = "ModelCheckpoint(sys.argv[1], '{step}', save_top_k=-1, every_n_train_steps=1)"
+    fits = """def note(rows, _):
+    print(int(rows[0, 0]), file=open(f"{sys.argv[1]}/rows", "a"))
+
+model.on_train_batch_start = note
+rows = torch.arange(4).roll(-int(sys.argv[2]))[:, None].repeat(1, 8)
+workers = {"num_workers": 1, "persistent_workers": True, "multiprocessing_context": "fork"}
+trainer.fit(model, DataLoader(rows, **workers))  #"""
+    edits = {"max_epochs=4": f"max_epochs=2, callbacks=lightning.pytorch.callbacks.{saves}"}
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits | {"trainer.fit(": fits}), ranks=1)
+    job.train(out := tmp_path / "out", 0)
+    job.train(out, 2, REPLAYAUDIT_RESUME=f"{out}/step={step}.ckpt")
+    return (out / "rows").read_text().split()[8:10]
+
+
+def test_persistent_workers_go_on_from_the_scripts_own_offset(tmp_path, service):
+    assert rows_after_a_restart_at_an_own_offset(tmp_path, service, 1) == ["2", "3"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker's draws look the same")
+def test_so_do_they_in_a_later_epoch(tmp_path, service):
+    assert rows_after_a_restart_at_an_own_offset(tmp_path, service, 3) == ["2", "3"]
+
+
 def test_a_callback_that_restores_the_optimizers_groups_makes_no_other_experiment(
     tmp_path, service
 ):
@@ -363,3 +388,9 @@ def test_a_stream_whose_place_no_state_shows_loses_no_batch(tmp_path, service):
     goes_on = "Stream.at = 4 * self.trainer.global_step; return DataLoader"
     fits = KEEPS_ITS_PLACE.replace('"at": Stream.at', "").replace("return DataLoader", goes_on)
     check_a_restart_of(fits, tmp_path, service)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that state might be its place")
+def test_a_stream_that_begins_again_beside_other_state_repeats_no_batch(tmp_path, service):
+    fits = KEEPS_ITS_PLACE.replace('Stream.at = state["at"]', "pass")
+    check_a_restart_of(fits.replace('"at": Stream.at', '"fold": 1'), tmp_path, service)

@@ -89,7 +89,8 @@ class Position:
     def _catch_up(self, fetcher: Any, batches: int) -> None:
         device = self._trainer.strategy.root_device
         now = lightning_random.current(device)
-        is_sure = all(map(_surely_begins_again, fetcher.combined_loader.flattened))
+        loaders, epoch = fetcher.combined_loader.flattened, self._trainer.current_epoch
+        is_sure = all(_surely_begins_again(each, epoch) for each in loaders)
         if _DIGEST in self.states and not (is_sure or self._begins_again(fetcher)):
             return
         if _is_current(now, device):  # The look has drawn nothing.
@@ -128,8 +129,8 @@ class Position:
         return is_stream and bool(data and data.state_dict())
 
 
-def _surely_begins_again(loader: Any) -> bool:
-    """Its first batch may differ all the same, as by what persistent workers draw.
+def _surely_begins_again(loader: Any, epoch: int) -> bool:
+    """Its first batch may differ all the same, as by what workers drew in earlier epochs.
 
     A data set that is read in order might have an offset of its own.
     """
@@ -141,7 +142,7 @@ def _surely_begins_again(loader: Any) -> bool:
         return False
     shuffles = getattr(inner, "shuffle", not isinstance(inner, SequentialSampler))
     is_indexed = not isinstance(loader.dataset, IterableDataset)
-    return is_indexed and bool(shuffles or loader.persistent_workers)
+    return is_indexed and bool(shuffles or (epoch and loader.persistent_workers))
 
 
 def _is_current(states: Mapping[str, Tensor], device: torch.device) -> bool:

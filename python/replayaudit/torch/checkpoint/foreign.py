@@ -10,6 +10,7 @@ import abc
 import contextlib
 import json
 import logging
+import re
 import shutil
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field, replace
@@ -466,19 +467,19 @@ def unproved_part(
     now: Pending,
     framework: Framework,
     device: torch.device,
-    left_out: tuple[str, ...] = (),
+    left_out: re.Pattern[str] | None = None,
 ) -> tuple[str, str]:
     """For a verifier: looks at the values in the files beyond `contents`. All ranks call it.
 
     Returns how they differ from this rank's, and one that the verifier has nothing to compare with.
-    The latter is the same on all ranks. Keys that begin with one of `left_out` are not compared.
+    The latter is the same on all ranks. Keys that match `left_out` are not compared.
     """
     remainder, listed = framework.remainder(), {each.key for each in now.expected}
     contents = framework.contents()
     with unwatched():
         found = dict(leaves_of("", framework.read(now.path, world.rank)))
     others = {k: v for k, v in leaves_of("", remainder) if k in found and k not in listed}
-    others = {k: v for k, v in others.items() if not k.startswith(left_out)}
+    others = {k: v for k, v in others.items() if not (left_out and left_out.match(k))}
     plain = expect({k: v for k, v in others.items() if is_plain(v)}, world.rank)
     problem = mismatch(now.path, world.rank, plain, framework.read, device)
     for key, mine in (*leaves_of("", contents), *others.items()):

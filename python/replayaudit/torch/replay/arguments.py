@@ -55,6 +55,8 @@ class Arguments:
     length: dict[str, Any] = field(default_factory=dict)
     schedule: dict[str, Any] = field(default_factory=dict)
     options: dict[str, Any] = field(default_factory=dict)
+    #: Whether its job calls `forget_changed`. If not, the values hold only at its start.
+    forgets: bool = False
 
     @classmethod
     def of(cls, plan: Plan, optimizers: Iterable[Optimizer]) -> "Arguments":
@@ -68,7 +70,7 @@ class Arguments:
         if any(each != "transformers.optimization" for each in homes):
             schedule |= _plain(plan.length)  # The script's own function may read it.
         words = list(map(_hashed, _words()))
-        return cls(words, _plain(plan.length), schedule, _plain(plan.options))
+        return cls(words, _plain(plan.length), schedule, _plain(plan.options), forgets=True)
 
     def forget_changed(self, now: "Arguments") -> None:
         """What changes as the job goes on is no setting, whatever its name. A chip may spoil it."""
@@ -87,6 +89,8 @@ class Arguments:
 
         An optimizer's own count only if it `is_new`, since a checkpoint replaces them.
         """
+        if not (self.forgets or is_new):
+            return ""
         stock = (each for each in _schedulers(plan.schedulers) if type(each).__module__ in _STOCK)
         names = [name for each in stock for name in _some(vars(each), _SCHEDULES)]
         theirs = self.options | _some(self.schedule, [*names, *_RATES * is_new])

@@ -5,6 +5,7 @@ prune it. If the copy holds what the verifier would have saved, it is certified 
 """
 
 import copy
+import re
 import shutil
 from dataclasses import replace
 from fnmatch import fnmatch
@@ -27,7 +28,11 @@ from replayaudit.torch.replay.proof_folder import OWN_FILES, ProofFolder
 from replayaudit.torch.replay.verify import Proof
 
 #: How the keys of a `Framework.remainder` begin that only follow a monitored metric.
-_SCORES = "best_metric", "callbacks.EarlyStopping", "ModelCheckpoint scores"
+_SCORES = re.compile(
+    r"best_metric|callbacks\.EarlyStopping|ModelCheckpoint scores|replayaudit_plateau_scores"
+    r"|callbacks\..*\.(best_score|wait_count)$"
+    r"|(scheduler|lr_schedulers\.\d+)\.(best|num_bad_epochs)$"
+)
 _UNREPEATABLE = (
     "all steps match, but the checkpoint holds a monitored metric that does not repeat, so nothing "
     "is proved or withdrawn. Monitor one that repeats; if this one should, use other hosts"
@@ -111,12 +116,16 @@ class CopyToProve:
         lineage.ClearField("screening")
         pending = replace(now, path=self.path, lineage=lineage, rescue=False, nth=self._nth)
         problem = now.problem if world.lineage.state == lineage.state else "its state differs"
-        problem = problem or foreign.mismatch(self.path, world.rank, now.expected, read, device)
+        scores = [each for each in now.expected if _SCORES.match(each.key)]
+        state = [each for each in now.expected if not _SCORES.match(each.key)]
+        problem = problem or foreign.mismatch(self.path, world.rank, state, read, device)
         result, early = draw(repr(now.expected)), now.nth < self._nth
         if early and world.side_channel.all_reduce(b"y" * bool(problem)):
             return False
         self.proof.compare_ends(world, problem, result)
         differs, unknown = foreign.unproved_part(world, pending, framework, device)
+        if scores:
+            differs = differs or foreign.mismatch(self.path, world.rank, scores, read, device)
         if early and world.side_channel.all_reduce(b"y" * bool(differs or unknown)):
             return False
         if world.side_channel.all_reduce(b"y" * bool(differs)):
@@ -131,8 +140,8 @@ class CopyToProve:
         return True
 
     def _refuse_unless_scores_repeat(self, framework: foreign.Framework) -> None:
-        leaves = leaves_of("", framework.remainder())
-        scores = {k: v for k, v in leaves if k.startswith(_SCORES) and is_plain(v)}
+        leaves = *leaves_of("", framework.contents()), *leaves_of("", framework.remainder())
+        scores = {k: v for k, v in leaves if _SCORES.match(k) and is_plain(v)}
         found = draw(repr(foreign.expect(scores, self._world.rank)))
         differs = "all steps match, but a monitored metric differs; it must be computed again"
         self.proof.refuse_unless_it_repeats(self._world, found, differs, _UNREPEATABLE)
