@@ -8,6 +8,6 @@
 
 **Fix.** None yet. To refuse an empty parent would also refuse whoever deletes their only run to begin anew, as the guide allows: both leave an empty folder. The run's own checkpoints are not touched.
 
-**Test.** `TestKnownBugASupervisorStartsOverDirectlyBelowABareMountPoint`.
+**Test.** See [the later fix](bug-supervise-starts-over-in-a-bare-mount-point.md).
 
 **Cost.** None.
