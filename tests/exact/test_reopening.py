@@ -120,7 +120,7 @@ def news_in(*feedback: Feedback) -> list[list[str]]:
         old_feedback={"chip"},
         first_attempt=2,
         trains_on=(),
-        roster=SimpleNamespace(rank_of={"chip": 0}),
+        roster=SimpleNamespace(rank_of={"chip": 0}, chips=[]),
         spool=SimpleNamespace(feedback=iter(feedback).__next__),
     )
     return [admission.news_of_named(world) for _ in feedback]
