@@ -25,6 +25,8 @@ Most finds of the last four rows were regressions, above all in Lightning's posi
 | `make test-oldest` | [Three failures of one cause](bug-an-old-kernel-spills-infinity.md) |
 | Without root: `make demo`, the Go tests but the judge's, ledger's and drills', and 183 Python tests about permissions and mounts | Passed, with two skipped |
 
+**Changed since the review of the tests.** The pauses of tests/torch/test_pauses.py are ended by a process that starts before the job trains, since one that the marked function starts now ends reruns. They are as long, and in the same places. Nobody else has checked that.
+
 ## Open, without a test
 
 These are known by reading.

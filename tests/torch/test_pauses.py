@@ -19,6 +19,9 @@ from tests.torch.test_no_trace import keeps_its_bits
 
 #: It is far below the pause, which is far below the timeout of the job's group.
 DEADLINE_S, PAUSE_S = 0.5, 2
+WAKES = f"""while sleep 0.05 && kill -0 $PPID; do
+    grep -q '^State:.T' /proc/$PPID/status && sleep {PAUSE_S} && kill -CONT $PPID
+done"""
 
 
 def pauses_everywhere(me, marks):
@@ -28,7 +31,6 @@ def pauses_everywhere(me, marks):
     def pause(where):
         if me.audit and (me.rank, NOW["step"]) == (1, 2) and not (marks / where).exists():
             (marks / where).mkdir()
-            subprocess.Popen(["sh", "-c", f"sleep {PAUSE_S}; kill -CONT {os.getpid()}"])
             os.kill(os.getpid(), signal.SIGSTOP)
 
     def posting(*args):
@@ -42,7 +44,11 @@ def pauses_everywhere(me, marks):
         pause("before a tally")
 
     post, SideChannel.post = SideChannel.post, posting
+    # A marked function that started a process itself would get no replay.
+    waker = subprocess.Popen(["sh", "-c", WAKES if me.rank == 1 else "true"])
     me.train(model, gradient, count=3, replay_share=1)
+    waker.kill()
+    waker.wait()
     assert not me.audit or (not me.audit.failure and len(list(marks.iterdir())) == 3)
 
 
