@@ -1,5 +1,6 @@
 """Which checkpoint a Lightning job gets as it starts again."""
 
+import shutil
 import sys
 
 import pytest
@@ -244,14 +245,16 @@ def test_a_script_that_resumes_its_own_data_loses_no_batch(tmp_path, service, ol
     check_a_restart_of(RESUMES_ITSELF.replace(old, new), tmp_path, service)
 
 
-def check_a_restart_of(fits, tmp_path, service):
+def check_a_restart_of(fits, tmp_path, service, before=lambda job, out: None):
     saves = "ModelCheckpoint(sys.argv[1], '{step}', save_top_k=-1, every_n_train_steps=1)"
     edits = {"max_epochs=4": f"max_epochs=1, callbacks=lightning.pytorch.callbacks.{saves}"}
     script = edited(SCRIPT, tmp_path, edits | {"trainer.fit(": fits})
     job, out = Job(tmp_path, service, script, ranks=1), tmp_path / "out"
     job.train(out)
     unbroken = (out / "weights.pt").read_bytes()
-    assert job.train(out, REPLAYAUDIT_RESUME=f"{out}/step=1.ckpt")[0].error == ""
+    job.env["REPLAYAUDIT_RESUME"] = f"{out}/step=1.ckpt"
+    before(job, out)
+    assert job.train(out)[0].error == ""
     assert (out / "weights.pt").read_bytes() == unbroken
 
 
@@ -333,7 +336,6 @@ def test_persistent_workers_go_on_from_the_scripts_own_offset(tmp_path, service)
     assert rows_after_a_restart_at_an_own_offset(tmp_path, service, 1) == ["2", "3"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker's draws look the same")
 def test_so_do_they_in_a_later_epoch(tmp_path, service):
     assert rows_after_a_restart_at_an_own_offset(tmp_path, service, 3) == ["2", "3"]
 
@@ -383,14 +385,60 @@ def test_a_stream_that_keeps_its_own_place_loses_no_batch(tmp_path, service):
     check_a_restart_of(KEEPS_ITS_PLACE, tmp_path, service)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a look at its batch moves it on")
+HIDES_ITS_PLACE = KEEPS_ITS_PLACE.replace('"at": Stream.at', "").replace(
+    "return DataLoader", "Stream.at = 4 * self.trainer.global_step; return DataLoader"
+)
+HAS_OTHER_STATE = KEEPS_ITS_PLACE.replace('Stream.at = state["at"]', "pass").replace(
+    '"at": Stream.at', '"fold": 1'
+)
+
+
+def with_separate_iterators(fits):
+    shared = "while Stream.at < 12:\n            Stream.at += 1"
+    return fits.replace(shared, "for at in range(Stream.at, 12):").replace("[Stream.at]", "[at]")
+
+
+def forget_next_batches(_job, out):
+    """As if the job had ended with its save."""
+    shutil.rmtree(out / "replayaudit/batches")
+
+
 def test_a_stream_whose_place_no_state_shows_loses_no_batch(tmp_path, service):
-    goes_on = "Stream.at = 4 * self.trainer.global_step; return DataLoader"
-    fits = KEEPS_ITS_PLACE.replace('"at": Stream.at', "").replace("return DataLoader", goes_on)
+    check_a_restart_of(HIDES_ITS_PLACE, tmp_path, service)
+
+
+def test_a_job_whose_stream_our_looks_have_moved_is_started_again(tmp_path, service):
+    def is_refused(job, out):
+        forget_next_batches(job, out)
+        assert "Start the job again" in job.train(out)[0].error
+
+    check_a_restart_of(HIDES_ITS_PLACE, tmp_path, service, is_refused)
+
+
+def test_a_stream_that_no_look_moves_needs_no_record_of_its_next_batch(tmp_path, service):
+    fits = with_separate_iterators(HIDES_ITS_PLACE)
+    check_a_restart_of(fits, tmp_path, service, forget_next_batches)
+
+
+@pytest.mark.parametrize("edit", [str, with_separate_iterators])
+def test_a_stream_that_begins_again_beside_other_state_repeats_no_batch(tmp_path, service, edit):
+    check_a_restart_of(edit(HAS_OTHER_STATE), tmp_path, service)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="our second look takes its batch")
+def test_a_stream_whose_iterators_share_a_place_is_caught_up_by_one_batch(tmp_path, service):
+    fits = f"trainer.accumulate_grad_batches = 1\n{HAS_OTHER_STATE}"
     check_a_restart_of(fits, tmp_path, service)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that state might be its place")
-def test_a_stream_that_begins_again_beside_other_state_repeats_no_batch(tmp_path, service):
-    fits = KEEPS_ITS_PLACE.replace('Stream.at = state["at"]', "pass")
-    check_a_restart_of(fits.replace('"at": Stream.at', '"fold": 1'), tmp_path, service)
+def test_a_stream_that_never_repeats_a_batch_gets_past_its_refusals(tmp_path, service):
+    saves = "ModelCheckpoint(sys.argv[1], '{step}', save_top_k=-1, every_n_train_steps=1)"
+    edits = {"max_epochs=4": f"max_steps=2, callbacks=lightning.pytorch.callbacks.{saves}"}
+    edits["trainer.fit("] = KEEPS_ITS_PLACE.replace("0.9", "torch.tensor([*os.urandom(16)]) / 256")
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=1)
+    job.env["ACCUMULATE"] = "1"
+    job.train(out := tmp_path / "out")
+    job.env["REPLAYAUDIT_RESUME"] = f"{out}/step=1.ckpt"
+    assert "Start the job again" in job.train(out)[0].error
+    assert "set REPLAYAUDIT_CHECK_DATA=0" in job.train(out)[0].error
+    assert job.train(out, REPLAYAUDIT_CHECK_DATA="0")[0].error == ""

@@ -95,6 +95,8 @@ class FrameworkAudit(StepAudit):
         #: Whether a person has named the checkpoint that the job resumes from.
         self._was_given = False
         self._resumed: Path | None = None
+        #: Its name in the run's folder, or "" if this run has not audited it.
+        self._resumed_name = ""
         #: How that checkpoint came to be chosen, and the best grade that it lets the job keep.
         self._use, self._best_grade = Use.NAMED, Grade.clean
         #: Whether this is a verifier that has found its target to be right. `finish` certifies it.
@@ -294,7 +296,7 @@ class FrameworkAudit(StepAudit):
             elif path or step:
                 self._adopt(path, step)
             world.lineage.grade = min(world.lineage.grade, self._best_grade)
-            self._first_step = step
+            self._first_step, self._resumed_name = step, name
             outage.note(world, self._settings, path)
             if self._framework.guessed_folder and world.rank == 0 and not self._proof:
                 relaunch.note_start(world.folder.path, self._agents)
@@ -398,6 +400,20 @@ class FrameworkAudit(StepAudit):
             with self._auditing():
                 return generators.proved(self._world, self._resumed)
         return {}
+
+    def note_on_loader(self, saved: Pending | None = None) -> Path:
+        """Names a file in which this rank may note what its loader gave after a checkpoint.
+
+        Args:
+            saved: The checkpoint, if it is not the one that the job began from.
+
+        Returns:
+            A path in the run's folder, whose parent may not exist. A verifier can read it.
+        """
+        folder, name = self._world.folder, self._resumed_name or "origin"
+        if saved:
+            name = folder.checkpoint_path(saved.lineage.attempt, saved.lineage.step).name
+        return folder.path / "batches" / name / f"{self._world.rank}.loader"
 
     def _keep_generators(self, loaded: str) -> None:
         self._generators = Generators(self._world, self._state)

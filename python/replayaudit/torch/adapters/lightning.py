@@ -500,6 +500,12 @@ class AuditedFit(Framework):
 
     def _begin_epoch(self, begin: Callable[[Any], None], fetcher: Any) -> None:
         self._position.begin_epoch(begin, fetcher)
+        if self._position.is_behind:
+            problem = self._position.catch_up(fetcher, self.audit.note_on_loader())
+            # Any other verifier begins again earlier if its batches differ from the run's.
+            if not self.audit.verifying or self.audit.run_was_restarted_here:
+                self.audit.refuse(problem)
+        self._position.watch(fetcher)
         self._end_saved_batch()
         self._plateaus.train()
 
@@ -679,6 +685,7 @@ class AuditedFit(Framework):
             if position:
                 began = {lightning_position.KEY: self._position.states}
                 self._pending.expect_too(began, self._trainer.global_rank)
+                self._position.notes_due.add(self.audit.note_on_loader(self._pending))
             if self._trainer.is_global_zero:
                 renamed = {_HOOKS_RNG if key == "rng" else key: state[key] for key in state}
                 self._pending.expect_too(renamed, 0, _CLASSES)

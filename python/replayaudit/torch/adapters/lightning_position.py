@@ -5,11 +5,14 @@ the epoch's order was drawn. A restart draws it again, and passes over the batch
 
 A script may resume its data by itself, as from its DataModule's state. So the checkpoint also has a
 digest of the epoch's first batch, and nothing is passed over unless the loader gives that again.
+The run's folder has a digest of the batch that came next. A loader that gives that is left alone.
 """
 
+import contextlib
 import os
 from collections.abc import Callable, Iterator, Mapping
 from itertools import chain, islice
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -18,6 +21,7 @@ from torch import Tensor
 from torch.utils.data import DataLoader, IterableDataset, SequentialSampler
 
 from replayaudit.digest import digest
+from replayaudit.record.files import write_file
 from replayaudit.torch.adapters import lightning_random
 from replayaudit.torch.checkpoint.state import fingerprint_of
 from replayaudit.torch.internals import is_plain, unwatched
@@ -27,8 +31,24 @@ KEY = "replayaudit_epoch_start"
 _MOMENTS = _ITERATOR, _FIRST_BATCH = "iterator", "first batch"
 #: It has that digest among them, in the form of a state.
 _DIGEST = "digest"
+#: And that of the first batch after `_ITERATOR`, which may be an earlier epoch's.
+_SEEDED_DIGEST = "digest after the seed"
+#: A job adds this to the note on the next batch if its looks have moved the loader on.
+_LOOK_ONCE = b"look only once"
+_MOVED = (
+    "looking for the checkpoint's position in the data may have moved the loader on, and lost "
+    "batches. Start the job again as it is: the loader is then left where the script puts it"
+)
 #: How deep in a batch its values are looked for.
 _MAX_DEPTH = 5
+
+
+class _MovedError(Exception):
+    """The loader's iterators share one place, and our looks have taken batches from it."""
+
+
+class _NoteError(Exception):
+    """Its cause is an OSError of ours, and not of the script's loader."""
 
 
 class Position:
@@ -38,6 +58,8 @@ class Position:
         self._trainer, self.is_behind = trainer, False
         #: This rank's random states, just before it made the iterator and drew the first batch.
         self.states: dict[str, dict[str, Tensor]] = {}
+        #: The files that are waiting for the digest of the next batch.
+        self.notes_due: set[Path] = set()
 
     def load(self, checkpoint: Mapping[str, Any]) -> None:
         self.states = saved_for(checkpoint, self._trainer.global_rank)
@@ -62,75 +84,129 @@ class Position:
 
     def begin_epoch(self, begin: Callable[[Any], None], fetcher: Any) -> None:
         loop = self._trainer.fit_loop
-        if self._trainer.current_epoch and not (loop.is_resuming or loop.epoch_loop.restarting):
-            self._note(_ITERATOR)  # Lightning makes a new one only then.
+        is_new = loop.is_resuming or loop.epoch_loop.restarting or not self._trainer.current_epoch
+        if not (is_new or all(map(_keeps_its_seed, fetcher.combined_loader.flattened))):
+            self._note(_ITERATOR)  # Lightning is about to make another.
         begin(fetcher)
-        if not (done := loop.epoch_loop.batch_progress.current.ready):
+        if not loop.epoch_loop.batch_progress.current.ready:
             self.is_behind = False
             self._note(_FIRST_BATCH)
             self.states[_DIGEST] = _digest_of(None)
             if ahead := getattr(fetcher, "batches", None):
                 self._note_first(ahead[0])
             else:
-                rest = iter(fetcher.iterator.__next__, None)  # Its own `iter` would begin again.
+                rest = _rest_of(fetcher)
                 fetcher.iterator = chain(map(self._note_first, islice(rest, 1)), rest)
-        elif self.is_behind:
-            self.is_behind = False
-            self._catch_up(fetcher, done)
+
+    def catch_up(self, fetcher: Any, note: Path) -> str:
+        """Returns why the job must not go on, or "". `note` is on the checkpoint's next batch."""
+        self.is_behind, device = False, self._trainer.strategy.root_device
+        now, done = lightning_random.current(device), self._batches_done
+        try:
+            if not self._begins_again(fetcher, note):
+                return ""
+        except _MovedError:
+            return _MOVED
+        except _NoteError as error:
+            return f"cannot find the position in the data: {error.__cause__}"
+        if _is_current(now, device):  # The look has drawn nothing.
+            lightning_random.restore(self.states[_FIRST_BATCH], device)
+        source = getattr(fetcher, "iterator_wrapper", fetcher)  # if the step takes an iterator
+        fetcher.fetched -= done  # Lightning has counted them.
+        for _ in islice(iter(source.__next__, None), done):
+            pass
+        lightning_random.restore(now, device)
+        return ""
+
+    def watch(self, fetcher: Any) -> None:
+        """Has the epoch's batches noted as that becomes due."""
+        self.notes_due.clear()
+        if not getattr(fetcher, "batches", None):  # One that fetches ahead has it already.
+            fetcher.iterator = map(self._note_next, _rest_of(fetcher))
+
+    @property
+    def _batches_done(self) -> int:
+        return int(self._trainer.fit_loop.epoch_loop.batch_progress.current.ready)
 
     def _note(self, moment: str) -> None:
         if not self.is_behind:
             self.states[moment] = lightning_random.current(self._trainer.strategy.root_device)
+            if moment == _ITERATOR:
+                self.states.pop(_SEEDED_DIGEST, None)
 
     def _note_first(self, drawn: Any) -> Any:
         self.states[_DIGEST] = _digest_of(drawn[0])
+        self.states.setdefault(_SEEDED_DIGEST, self.states[_DIGEST])
         return drawn
 
-    def _catch_up(self, fetcher: Any, batches: int) -> None:
-        device = self._trainer.strategy.root_device
-        now = lightning_random.current(device)
-        loaders, epoch = fetcher.combined_loader.flattened, self._trainer.current_epoch
-        is_sure = all(_surely_begins_again(each, epoch) for each in loaders)
-        if _DIGEST in self.states and not (is_sure or self._begins_again(fetcher)):
-            return
-        if _is_current(now, device):  # The look has drawn nothing.
-            lightning_random.restore(self.states[_FIRST_BATCH], device)
-        source = getattr(fetcher, "iterator_wrapper", fetcher)  # if the step takes an iterator
-        fetcher.fetched -= batches  # Lightning has counted them.
-        for _ in islice(iter(source.__next__, None), batches):
-            pass
-        lightning_random.restore(now, device)
+    def _note_next(self, drawn: Any) -> Any:
+        while self.notes_due:
+            with contextlib.suppress(_NoteError):  # as if the job had ended before this batch
+                _write(self.notes_due.pop(), _bytes_of(_digest_of(drawn[0])), sync=False)
+        return drawn
 
-    def _begins_again(self, fetcher: Any) -> bool:
-        """If it does not, the fetcher and the generators are as a restart without us has them."""
-        device, first = self._trainer.strategy.root_device, self.states[_DIGEST]["cpu"]
-        now = lightning_random.current(device)
-        matches = first.equal(_peek(fetcher)["cpu"])
-        if _is_current(now, device) or self._may_restore_a_stream(fetcher):
-            return matches
+    def _begins_again(self, fetcher: Any, note: Path) -> bool:
+        """If it does not, the batch that the fetcher gives next is the one to train on."""
+        loaders, device = fetcher.combined_loader.flattened, self._trainer.strategy.root_device
+        # An older version's checkpoint cannot show what such workers gave first.
+        is_blind = self._trainer.current_epoch and _SEEDED_DIGEST not in self.states
+        is_sure = all(_shuffles(each) or (is_blind and _keeps_its_seed(each)) for each in loaders)
+        if is_sure or _DIGEST not in self.states:
+            return True
+        firsts = {_bytes_of(v) for k, v in self.states.items() if k in (_DIGEST, _SEEDED_DIGEST)}
+        saved, given = lightning_random.current(device), _peek(fetcher)
+        if _is_current(saved, device):
+            return given in firsts
+        noted = _read(note)
+        if given in noted and given not in firsts:
+            return False
+        is_needless = given in firsts or not noted  # Nothing shows that this batch is wrong.
+        if _LOOK_ONCE in noted or (is_needless and self._may_restore_a_stream(fetcher)):
+            return given in firsts
         # The batch depends on the generators. So look again, with those of the epoch's start.
         now, loader = lightning_random.current(device), fetcher.combined_loader
         own, iterator = dict(vars(fetcher)), loader._iterator
-        lightning_random.restore(self.states[_ITERATOR], device)
-        iter(fetcher)
-        fetcher.fetched = own["fetched"]
-        lightning_random.restore(self.states[_FIRST_BATCH], device)
-        if not (matches := first.equal(_peek(fetcher)["cpu"])):
+        if self._peek_anew(fetcher, self.states[_FIRST_BATCH]) in firsts:
+            return True
+        if (third := self._peek_anew(fetcher, saved)) == given:  # So no look has moved it.
             vars(fetcher).update(own)
             loader._iterator = iterator
             lightning_random.restore(now, device)
-        return matches
+            return False
+        if self._batches_done > 2:  # If it began again, its iterators have given two of those.
+            for _ in islice(fetcher.iterator, self._batches_done - 2):
+                pass
+            lightning_random.restore(saved, device)
+            third = _peek(fetcher)
+        if third not in noted:
+            _write(note, noted + _LOOK_ONCE, sync=True)
+            raise _MovedError
+        return False
+
+    def _peek_anew(self, fetcher: Any, states: Mapping[str, Tensor]) -> bytes:
+        """Gives it another iterator, whose first batch is drawn with those `states`."""
+        device, fetched = self._trainer.strategy.root_device, fetcher.fetched
+        lightning_random.restore(self.states[_ITERATOR], device)
+        iter(fetcher)
+        fetcher.fetched = fetched
+        lightning_random.restore(states, device)
+        return _peek(fetcher)
 
     def _may_restore_a_stream(self, fetcher: Any) -> bool:
-        """Another look would cost such a stream a batch."""
+        """Another look might move such a stream on."""
         data = self._trainer.datamodule
         sets = (getattr(each, "dataset", None) for each in fetcher.combined_loader.flattened)
         is_stream = any(isinstance(each, IterableDataset) for each in sets)
         return is_stream and bool(data and data.state_dict())
 
 
-def _surely_begins_again(loader: Any, epoch: int) -> bool:
-    """Its first batch may differ all the same, as by what workers drew in earlier epochs.
+def _keeps_its_seed(loader: Any) -> bool:
+    """Whether only its first iterator draws, for its workers. They go on from epoch to epoch."""
+    return _shuffles(loader) is False and bool(loader.persistent_workers)
+
+
+def _shuffles(loader: Any) -> bool | None:
+    """None unless the order is PyTorch's own. If that is shuffled, it surely begins again.
 
     A data set that is read in order might have an offset of its own.
     """
@@ -139,22 +215,48 @@ def _surely_begins_again(loader: Any, epoch: int) -> bool:
     parts = loader, inner, getattr(loader, "batch_sampler", None)
     homes = {type(each).__module__.partition(".")[0] for each in parts if each is not None}
     if homes != {"torch"} or not isinstance(loader, DataLoader):
-        return False
+        return None
     shuffles = getattr(inner, "shuffle", not isinstance(inner, SequentialSampler))
-    is_indexed = not isinstance(loader.dataset, IterableDataset)
-    return is_indexed and bool(shuffles or (epoch and loader.persistent_workers))
+    return None if isinstance(loader.dataset, IterableDataset) else bool(shuffles)
+
+
+def _read(note: Path) -> bytes:
+    try:
+        return note.read_bytes()
+    except FileNotFoundError:
+        return b""
+    except OSError as error:
+        raise _NoteError from error
+
+
+def _write(note: Path, digests: bytes, sync: bool) -> None:
+    try:
+        note.parent.mkdir(parents=True, exist_ok=True)
+        write_file(note, digests, sync=sync)
+    except OSError as error:
+        raise _NoteError from error
 
 
 def _is_current(states: Mapping[str, Tensor], device: torch.device) -> bool:
     return all(each.equal(states[name]) for name, each in lightning_random.current(device).items())
 
 
-def _peek(fetcher: Any) -> dict[str, Tensor]:
+def _rest_of(fetcher: Any) -> Iterator[Any]:
+    """Its iterator's own `iter` would begin again."""
+    return iter(fetcher.iterator.__next__, None)
+
+
+def _peek(fetcher: Any) -> bytes:
     """The digest of the batch that it will give next."""
     if not (ahead := getattr(fetcher, "batches", None)):
-        rest = iter(fetcher.iterator.__next__, None)
+        rest = _rest_of(fetcher)
         fetcher.iterator = chain(ahead := list(islice(rest, 1)), rest)
-    return _digest_of(ahead[0][0] if ahead else None)
+    return _bytes_of(_digest_of(ahead[0][0] if ahead else None))
+
+
+def _bytes_of(state: Mapping[str, Tensor]) -> bytes:
+    with unwatched():
+        return state["cpu"].numpy().tobytes()
 
 
 def _digest_of(batch: Any) -> dict[str, Tensor]:
