@@ -18,7 +18,7 @@ func init() {
 		Use:   "check [MACHINE]",
 		Short: "Say whether a machine is named or a lone suspect, and show its record",
 		Long: `Say whether a machine is named or a lone suspect, and show its record over all runs.
-MACHINE is a host, a chip or a chip's serial; by default, this host.
+MACHINE is a host, a chip or a chip's serial; by default REPLAYAUDIT_HOST, or this host.
 The first line is short enough for a node's condition.
 With TLS it exits with 5 if a run names a host that has never called the service, since a stranger could do that.
 
@@ -35,7 +35,7 @@ Exit codes:
 	addQuery(cmd, func(ctx context.Context, q *query, args []string) (err error) {
 		machine := strings.Join(args, "")
 		if len(args) == 0 {
-			if machine, err = os.Hostname(); err != nil {
+			if machine, err = thisHost(); err != nil {
 				return err
 			}
 		} else if machine == "" {
@@ -54,6 +54,14 @@ Exit codes:
 		}
 		return q.print(record, func() { printRecord(q.out, machine, record) }, finding)
 	})
+}
+
+// thisHost is what this machine's workers call it, unless each poses as a host.
+func thisHost() (string, error) {
+	if host := os.Getenv("REPLAYAUDIT_HOST"); host != "" && !strings.Contains(host, "{rank}") {
+		return host, nil
+	}
+	return os.Hostname()
 }
 
 func printRecord(out io.Writer, machine string, record *api.MachineResponse) {

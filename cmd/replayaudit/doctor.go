@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"fmt"
-	"os"
 	"slices"
 	"text/tabwriter"
 	"time"
@@ -32,7 +31,7 @@ Exit codes:
 		Args:    cobra.NoArgs,
 	}
 	service, flags := serviceFlag(cmd), cmd.Flags()
-	flags.StringVar(&config.Host, "host", "", "what the workers call this host (default: its host name)")
+	flags.StringVar(&config.Host, "host", "", "what the workers call this host (default: REPLAYAUDIT_HOST, or its host name)")
 	// Each of the next three adds a check. Off, as doctor cannot guess the value; give them on a training host. Gain
 	// not measured; no journal entry.
 	flags.StringVar(&config.Spool, "spool", "", "this host's spool")
@@ -44,7 +43,7 @@ Exit codes:
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		nodes, err := service()
 		if err == nil && config.Host == "" && config.Spool+config.Folder != "" {
-			config.Host, err = os.Hostname()
+			config.Host, err = thisHost()
 		}
 		if err != nil {
 			return err
