@@ -12,4 +12,4 @@
 
 **Cost.** The record is twice as large, at some tens of kilobytes.
 
-**Open.** A position that moves between the save and the next step still looks like the script's own draws, as does any in a record of 0.4.0.dev4. A verifier would have to run on past its target to the next step, which was not tried: `test_nor_for_a_position_that_moves_after_the_save`.
+[A position that moves after the save](bug-a-position-that-moves-after-a-save-is-proved.md) needed a fix of its own.

@@ -11,3 +11,5 @@
 **Cost.** A wrong score is withdrawn one proof later. No weight depends on it, since all steps have matched.
 
 **What is left.** Such a run is refused and not proved, since a clean copy would hold a score that nothing proves. An independent review found that a subclass of `EarlyStopping` and an idle plateau scheduler still withdrew; both now count. A metric that changes a learning rate, or that a script keeps in its own state, still withdraws: the audit cannot tell it from the rest of that state.
+
+So does a score with few values that two tries share by chance. More tries would only make that rarer. To try twice after every difference would mend the other two, but would delay each real withdrawal by a whole proof. Neither was tried. All three are expected failures in `tests/frameworks/test_unrepeatable_scores.py`.

@@ -119,16 +119,25 @@ def test_a_clean_copy_does_not_vouch_for_a_damaged_generator(tmp_path, service, 
     assert "from step 2 are withdrawn" in prove(job, "out", 2)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="in 'clean'"),
-    reason="it looks like the script's draws",
-)
-def test_nor_for_a_position_that_moves_after_the_save(tmp_path, service):
-    moves = 'losses}), torch.rand(engine.global_rank * ("REPLAYAUDIT_VERIFY" not in os.environ))'
+MOVED = 'engine.global_rank * ("REPLAYAUDIT_VERIFY" not in os.environ)'
+
+
+@pytest.mark.parametrize("own", ["0", "3"], ids=["alone", "among the script's draws"])
+def test_nor_for_a_position_that_moves_after_the_save(tmp_path, service, own):
+    moves = f"losses}}), torch.rand({own} + {MOVED})"
     job = job_with(tmp_path, service, DROPOUT | {"losses})": moves}, ranks=2)
     assert (begins_at(job, "out"), prove(job, "out", 1)) == (0, "clean")
-    assert "are withdrawn" in prove(job, "out", 2)
+    assert "from step 2 are withdrawn" in prove(job, "out", 2)
+
+
+def test_a_proof_begins_at_a_copy_after_which_only_one_rank_draws(tmp_path, service):
+    draws = {"losses})": "losses}), torch.rand(engine.global_rank)"}
+    second = "os.environ.get('REPLAYAUDIT_VERIFY', '').endswith('step2')"
+    draws["for tokens in"] = f"assert engine.global_steps == {second}\nfor tokens in"
+    job = job_with(tmp_path, service, DROPOUT | draws, ranks=2)
+    assert begins_at(job, "out") == 0
+    assert [prove(job, "out", step) for step in (1, 2)] == ["clean", "clean"]
+    assert job.service.dissent_suspects(job.run) == []
 
 
 def test_a_16_bit_model_has_a_note_under_any_name(tmp_path, service):

@@ -52,3 +52,47 @@ def test_a_score_in_a_trainers_plateau_scheduler_withdraws_nothing(tmp_path, ser
     assert not run.launch(SHIFT="0").error
     *_, refusal = run.verify(run.saves()[4], [{"SHIFT": "1"}, {"SHIFT": "2"}])
     assert "does not repeat" in refusal and not run.withdrawn()
+
+
+def healthy_run_is_not_withdrawn(tmp_path, service, score, shifts, more="", **changes):
+    """The run has the first of the `shifts`, and the verifier's tries have the others."""
+    options = {name: each[0] for name, each in CHOICES["trainer"].items()}
+    options |= {"kind": "trainer", "save": "epoch", "evaluate": "steps"} | changes
+    line, shift = SHIFTS["trainer"]
+    shift = shift.replace("float(", f"{score} * float(")
+    run = Run(tmp_path, service, options, {line: f"import os\n{shift}{more}{line}"})
+    assert not run.launch(SHIFT=shifts[0]).error
+    ends = run.verify(run.saves()[4], [{"SHIFT": each} for each in shifts[1:]])
+    assert not run.withdrawn(), ends
+
+
+def withdraws(reason):
+    raises = pytest.RaisesExc(AssertionError, match="are withdrawn")
+    return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
+
+
+@withdraws("two tries that agree look like a wrong score in the run")
+def test_a_score_that_repeats_by_chance_withdraws_nothing(tmp_path, service):
+    healthy_run_is_not_withdrawn(tmp_path, service, "1", "0110")
+
+
+@withdraws("another learning rate may be a chip's error")
+def test_an_unrepeatable_score_that_steers_a_scheduler_withdraws_nothing(tmp_path, service):
+    plateau, shifts = {"schedule": "reduce_lr_on_plateau"}, ["-1", "1", "2"]
+    healthy_run_is_not_withdrawn(tmp_path, service, "trainer.state.global_step", shifts, **plateau)
+
+
+KEEPS_SCORE = """
+class Keeps(transformers.TrainerCallback, transformers.trainer_callback.ExportableState):
+    last = 0.0
+    def on_evaluate(self, *_, metrics, **__):
+        self.last = metrics["eval_time"]
+    def state(self):
+        return {"args": {}, "attributes": {"last": self.last}}
+trainer.add_callback(Keeps())
+"""
+
+
+@withdraws("nothing says that the value is a score")
+def test_an_unrepeatable_score_in_a_scripts_own_state_withdraws_nothing(tmp_path, service):
+    healthy_run_is_not_withdrawn(tmp_path, service, "1", "012", KEEPS_SCORE)

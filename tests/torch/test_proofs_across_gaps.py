@@ -33,9 +33,22 @@ def test_a_lost_step_log_ends_a_proof_if_no_other_says_which_chip_it_was(tmp_pat
     assert "is missing or damaged" in run.verify(name="attempt-2-step-4")
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="is missing or damaged"),
+    reason="only a step log says which steps and attempts led to its checkpoint",
+)
+def test_a_run_is_proved_past_a_step_log_that_every_rank_has_lost(tmp_path):
+    (run := Run(tmp_path)).train(steps=4)
+    for each in tmp_path.glob("run/trails/attempt-1-step-2/*.json"):
+        each.unlink()
+    end = run.verify(name="attempt-1-step-4", steps=4)
+    assert end == "proved", end
+
+
 @pytest.mark.parametrize("restart", [2, 3])
 def test_a_run_that_came_back_on_fewer_ranks_is_proved_in_two_parts(tmp_path, service, restart):
-    """A restart after step 3 skips an evaluation, so the command must prove that step first."""
+    """A restart after step 3 skips an evaluation, and so must the verifier."""
     job = Job(tmp_path, service, edited(EXAMPLES / "trainer.py", tmp_path, EDITS))
     given = {"max_steps": 5, "save_steps": 1, "save_total_limit": 1 if restart == 2 else 3}
     given["lr_scheduler_type"] = "constant"

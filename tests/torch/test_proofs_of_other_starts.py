@@ -86,7 +86,9 @@ trainer.model.register_forward_pre_hook(lambda *_: [torch.rand(next(calls)), Non
 
 def test_a_retry_gives_back_what_was_withdrawn_before_the_restart_too(job):
     """The restart has other dropout than an unbroken job, so the proof must begin again there."""
-    with_lines(job, DRAWS + "trainer.train()")
+    draws = "trainer.add_callback(extra := __import__('transformers').TrainerCallback())\n"
+    draws += "extra.on_epoch_end = lambda *_, **__: [torch.rand(1), None][1]\n"
+    with_lines(job, DRAWS + draws + "trainer.train()")
     given = {"save_steps": 1, "max_steps": 4}
     assert train(job, given | {"max_steps": 3}) == train(job, given, **GO_ON) == ""
     assert "from step 1 are withdrawn" in prove(job, given | {"max_steps": 3}, 3, DRAWS="1")
@@ -98,42 +100,83 @@ def test_a_retry_gives_back_what_was_withdrawn_before_the_restart_too(job):
     assert "The job restarted here" in ends[0] and job.grades["checkpoint-1"] == "clean", ends
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="was restarted"),
-    reason="the earlier phase is not compared",
-)
-def test_a_restart_of_an_earlier_phase_excuses_no_wrong_first_weights(job):
+def proof_after_a_restarted_phase(job, model, options="", **env):
     job.run, job.env["REPLAYAUDIT_RUN"] = "out", ""
-    phases = """import copy, os
+    phases = f"""import copy, os
 last = os.environ.get("PHASE_STEPS", "2")
 first = TrainingArguments(
-    sys.argv[1] + "-first", max_steps=int(last), use_cpu=True, lr_scheduler_type="constant"
+    sys.argv[1] + "-first", max_steps=int(last), use_cpu=True, lr_scheduler_type="constant",
+    {options}
 )
-Trainer(copy.deepcopy(trainer.model), first, None, texts).train()
+Trainer({model}, first, None, texts).train()
 if "ERRS" in os.environ:
     next(trainer.model.parameters()).data[0] *= 2
 if last == "2":
     trainer.train()"""
     with_lines(job, phases)
     given = {"max_steps": 1}
-    assert train(job, given, PHASE_STEPS="1") == train(job, given, ERRS="1", **GO_ON) == ""
-    end = prove(job, given, 1)
+    assert train(job, given, PHASE_STEPS="1") == train(job, given, **env, **GO_ON) == ""
+    return prove(job, given, 1)
+
+
+def test_a_restart_of_an_earlier_phase_excuses_no_wrong_first_weights(job):
+    end = proof_after_a_restarted_phase(job, "copy.deepcopy(trainer.model)", ERRS="1")
     assert "are withdrawn" in end, end
+
+
+def test_an_earlier_phase_whose_restart_had_other_bits_withdraws_nothing(job):
+    end = proof_after_a_restarted_phase(job, "trainer.model", "ignore_data_skip=True")
+    assert "was restarted" in end and job.grades["checkpoint-1"] == "screened"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="was restarted"),
+    reason="nothing shows that the later model is independent of it",
+)
+def test_an_inexact_restart_of_an_earlier_phase_excuses_no_wrong_first_weights(job):
+    other = "copy.deepcopy(trainer.model)"
+    end = proof_after_a_restarted_phase(job, other, "ignore_data_skip=True", ERRS="1")
+    assert "are withdrawn" in end, end
+
+
+def proofs_past_a_pruned_restart(job, given, restart, **how):
+    """An epoch has three steps here."""
+    given = given | {"save_steps": restart}
+    assert train(job, given | {"max_steps": restart}) == train(job, given, **how, **GO_ON) == ""
+    shutil.rmtree(job.root / f"out/checkpoint-{restart}")
+
+    def verifier(target):
+        return train(job, given, REPLAYAUDIT_VERIFY=target, REPLAYAUDIT_HOST="v{rank}")
+
+    last = job.root / f"out/checkpoint-{given['max_steps']}"
+    return verify_by_command(job.service, job.run, last, verifier)
+
+
+@pytest.mark.parametrize("saves", ["steps", "epoch"], ids=["saved before it", "saved after it"])
+def test_a_restart_that_skips_an_evaluation_is_proved_though_its_checkpoint_is_pruned(job, saves):
+    assert proofs_past_a_pruned_restart(job, {"max_steps": 4, "save_strategy": saves}, 3) == [""]
+    assert job.grades["checkpoint-4"] == "clean"
+
+
+def test_a_fault_after_a_skipped_evaluation_is_withdrawn_from_its_own_step(job):
+    how = {"flip_step": 5, "REPLAYAUDIT_REPLAY_SHARE": "0"}
+    [end] = proofs_past_a_pruned_restart(job, {"max_steps": 5}, 3, **how)
+    assert "from step 5 are withdrawn" in end
+    assert job.service.dissent_suspects(job.run) == ["h1/cpu1"]
+
+
+def test_a_pruned_restart_that_seeded_its_persistent_workers_again_is_proved(job):
+    with_lines(job, "__import__('multiprocessing').set_start_method('fork', True)\ntrainer.train()")
+    given = {"dataloader_num_workers": 1, "dataloader_persistent_workers": True, "max_steps": 7}
+    assert proofs_past_a_pruned_restart(job, given | {"save_strategy": "epoch"}, 3) == [""]
 
 
 @pytest.mark.xfail(
     strict=True,
     raises=pytest.RaisesExc(AssertionError, match="The job restarted here"),
-    reason="only a verifier that loads that checkpoint skips the evaluation too",
+    reason="only a verifier that loads that checkpoint begins the epoch again too",
 )
-def test_a_restart_that_skips_an_evaluation_is_proved_though_its_checkpoint_is_pruned(job):
-    given = {"save_steps": 3, "max_steps": 4}
-    assert train(job, given | {"max_steps": 3}) == train(job, given, **GO_ON) == ""
-    shutil.rmtree(job.root / "out/checkpoint-3")
-
-    def verifier(target):
-        return train(job, given, REPLAYAUDIT_VERIFY=target, REPLAYAUDIT_HOST="v{rank}")
-
-    ends = verify_by_command(job.service, job.run, job.root / "out/checkpoint-4", verifier)
-    assert job.grades["checkpoint-4"] == "clean", ends[0]
+def test_a_pruned_restart_that_read_other_data_is_proved(job):
+    ends = proofs_past_a_pruned_restart(job, {"max_steps": 2, "ignore_data_skip": True}, 1)
+    assert job.grades["checkpoint-2"] == "clean", ends[0]

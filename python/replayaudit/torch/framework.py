@@ -40,9 +40,9 @@ from replayaudit.torch.checkpoint.keeping import Keeper
 from replayaudit.torch.checkpoint.vetting import Use, own_lineage, vet
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import SetupError, refuse
-from replayaudit.torch.replay import for_verifiers, private_files, step_log
+from replayaudit.torch.replay import for_verifiers, phases, private_files, step_log
 from replayaudit.torch.replay.framework_proof import CopyToProve, folder_for
-from replayaudit.torch.step_audit import Models, StepAudit
+from replayaudit.torch.step_audit import Models, StepAudit, as_list
 
 _SECOND_FIT = (
     "this process has trained before, and its next model would be replaced by a checkpoint of that "
@@ -105,6 +105,9 @@ class FrameworkAudit(StepAudit):
         self._generators: Generators | None = None
         #: A verifier's random state, as it compared its target.
         self._last_random_state: dict[str, Any] = {}
+        #: And as the next step began, if it had to go on until then.
+        self._next_random_state: dict[str, Any] = {}
+        self._models: list[torch.nn.Module] = []
         #: Whether the job has asked for no checkpoint, so that any would be a guess.
         self._is_unasked = False
         self._written: tuple[Path, int] | None = None
@@ -148,6 +151,15 @@ class FrameworkAudit(StepAudit):
             return False
         # A repair begins an attempt too, but no launch.
         return self._world.folder.launches(attempt, Point())[-1].first_attempt > before
+
+    @property
+    def run_skipped_epoch_end(self) -> bool:
+        """Whether `run_was_restarted_here`, from a save that came before its epoch's end."""
+        if not self.run_was_restarted_here:
+            return False
+        step = self._first_step + self._steps_run
+        saves = [each for each in self._copy.proof.step_logs if each.lineage.step == step]
+        return bool(saves) and saves[-1].before_epoch_end
 
     @property
     def restart_is_report_only(self) -> bool:
@@ -260,6 +272,7 @@ class FrameworkAudit(StepAudit):
             SetupError: If the job cannot be audited, or its state is not that of the checkpoint.
                 Also if nobody asked for the `resume_point`, and there is one.
         """
+        self._models = as_list(model)
         if not self._has_chosen:
             missed = self.resume_point()
             if missed and self.any_rank(self._framework.may_begin_again()):
@@ -372,6 +385,7 @@ class FrameworkAudit(StepAudit):
     def begin_step(self) -> None:
         """As `StepAudit.begin_step`."""
         if self.has_matched:
+            self._next_random_state = self._state.rng_state() if self._generators else {}
             self.finish()
         if self._generators and not self.failure:
             with self._auditing():
@@ -479,7 +493,7 @@ class FrameworkAudit(StepAudit):
                         device = self._state.device
                         self._last_random_state = self._state.rng_state()
                         self.has_matched = self._copy.compare(pending, self._framework, device)
-                if self.has_matched and not self._framework.proves_to_step_end:
+                if self.has_matched and not self._goes_on_to_next_step():
                     self.finish()
             elif self._proof and self._proof.has_checkpoint_at(self._first_step + self._steps_run):
                 self.check_update()
@@ -507,6 +521,17 @@ class FrameworkAudit(StepAudit):
             yield pending
         with self._auditing():
             self._certify(wait=self._rescuing)
+
+    def _goes_on_to_next_step(self) -> bool:
+        """Whether a verifier whose target has matched must see more of the script."""
+        if self._generators and not self._rescuing:
+            with self._auditing(), unwatched():
+                name = self._copy.proof.target.name
+                if generators.needs_next_step(self._world, name, self._last_random_state):
+                    if self._world.rank == 0:
+                        log.warning("replayaudit: this proof ends as the script's next step begins")
+                    return True
+        return self._framework.proves_to_step_end
 
     def check_update(self) -> None:
         """Verifies the last update, before weights alone are saved. Call it on every rank.
@@ -638,13 +663,17 @@ class FrameworkAudit(StepAudit):
         if self.has_matched and not self.failure:
             with self._auditing(), self._stepper.held.reading():
                 if not (self._framework.saves_random_state and self._framework.proves_random_state):
-                    generators.leave_proved(self._world, self._copy.path, self._last_random_state)
+                    states = self._last_random_state, self._next_random_state
+                    generators.leave_proved(self._world, self._copy.path, *states)
                 self._copy.certify(self._framework, self._state.device)
         # Ending the audit takes its kernels out of the dispatcher, which a writer may be using.
         if self._pending and not self.failure:
             with self._auditing():
                 self._certify(wait=True)
         super().finish()
+        if not self.failure or isinstance(self.failure, phases.EarlierPhase):
+            phases.end(sum(self._earlier_phases), self._models)
+        self._models = []
         is_noted = self._joined and not (self.verifying or self._world.rank)
         if is_noted and self._framework.has_trained_its_length():
             experiments.note_end(self._world.folder.path)
@@ -832,8 +861,10 @@ class FrameworkAudit(StepAudit):
                 # new files for damage to the old.
                 rendezvous.begin_attempt(world)
             self._note_failed(world.lineage, pending.path)  # until it is complete
+            stepper.step_log.before_epoch_end = self._framework.before_epoch_end
             if not stepper.manager.save():
                 pending.problem = "the state is not as it was verified"
+            stepper.step_log.before_epoch_end = False  # A rescue may end the next log.
         self._written = pending.path, world.lineage.step
         if self._generators:
             point = world.lineage.attempt, world.lineage.step

@@ -21,6 +21,7 @@ import torch
 import transformers.trainer
 from torch.distributed.checkpoint.state_dict import get_optimizer_state_dict
 from torch.distributed.fsdp import FSDPModule
+from torch.utils.data import DataLoader
 from transformers import modeling_utils, trainer_utils
 from transformers.trainer_callback import ExportableState
 
@@ -36,7 +37,7 @@ from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.checkpoint.formats import read_distributed, read_torch
 from replayaudit.torch.checkpoint.state import fingerprint_of, first_difference
 from replayaudit.torch.framework import FrameworkAudit
-from replayaudit.torch.internals import WRAPPED, unwatched
+from replayaudit.torch.internals import MAKES_ITERATOR, WRAPPED, unwatched
 from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.replay.arguments import Plan
 from replayaudit.torch.replay.script import is_the_scripts
@@ -423,6 +424,15 @@ class AuditedTrainer(Framework):
         names = data if isinstance(data, dict) else [None] * (data is not None)
         return list(map(trainer.get_eval_dataloader, names))
 
+    def _drop_workers_as_the_run_did(self) -> None:
+        """A restart on a verifier's way started new persistent workers, and drew their seeds."""
+        if self._args.dataloader_persistent_workers and self.audit.run_was_restarted_here:
+            evaluating = getattr(self._trainer, "_eval_dataloaders", {}).values()
+            for loader in self._trainer.callback_handler.train_dataloader, *evaluating:
+                if isinstance(own := getattr(loader, "base_dataloader", loader), DataLoader):
+                    own._iterator = None
+                    vars(own).pop(MAKES_ITERATOR, None)  # from `spare_a_seed`
+
     def _end_as_the_run_did(self) -> None:
         """If a start of the run has ended here, and the proof too, a longer verifier ends as well.
 
@@ -492,10 +502,14 @@ class AuditedTrainer(Framework):
             self._in_step = False
             self.audit.end_step()
             self._end_as_the_run_did()
+        elif self.audit.run_skipped_epoch_end:
+            self._trainer.control.should_evaluate = False
         if not self._preemption.has_saved:  # The epoch that it cut short has not ended.
-            after(*args, **kwargs)
+            with mock.patch.object(self, "before_epoch_end", ends_step):
+                after(*args, **kwargs)
             if not ends_step or self._trainer.state.epoch % 1:  # Or the epoch's own call follows.
                 self._preemption.save_if_signalled()
+                self._drop_workers_as_the_run_did()
         self.audit.begin_step()
 
     def _save_checkpoint(self, save: Callable[..., None], model: Any, trial: Any) -> None:

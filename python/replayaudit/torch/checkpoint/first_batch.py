@@ -18,7 +18,7 @@ from torch import Tensor
 from replayaudit.torch.internals import TorchDispatchMode, unwatched
 
 #: How many draws may lie between two steps, and how many tell where in its sequence a generator is.
-MAX_DRAWS, _PLACE_DRAWS = 1 << 22, 4
+MAX_DRAWS, PLACE_DRAWS = 1 << 22, 4
 #: How many gaps before a run's first steps are counted.
 _GAPS = 8
 
@@ -91,7 +91,7 @@ class _Loan(TorchDispatchMode):
             torch.set_rng_state(self._lent)
 
     def _is_untouched(self) -> bool:
-        return words(_state(), _PLACE_DRAWS) == words(self._own, _PLACE_DRAWS)
+        return words(_state(), PLACE_DRAWS) == words(self._own, PLACE_DRAWS)
 
 
 def words(state: Tensor, count: int) -> bytes:
@@ -112,8 +112,8 @@ def _after(state: Tensor, draws: int) -> Tensor:
 
 def _distance(earlier: Tensor, later: Tensor) -> int:
     """How many draws lead from one to the other, or -1."""
-    place = words(later, _PLACE_DRAWS)
-    for count in _PLACE_DRAWS, 1 << 12, MAX_DRAWS:
+    place = words(later, PLACE_DRAWS)
+    for count in PLACE_DRAWS, 1 << 12, MAX_DRAWS:
         if (found := words(earlier, count).find(place)) >= 0:
             break
     return found // 4

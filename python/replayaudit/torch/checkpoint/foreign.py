@@ -75,6 +75,8 @@ class Framework(abc.ABC):
     proves_random_state = True
     #: Whether the checkpoint that it has loaded may not lead to the run's next batch.
     lost_position = False
+    #: Whether a save now comes before what it does at an epoch's end, which a restart then skips.
+    before_epoch_end = False
     #: Whether reruns leave out code that may change the gradient, or undo its writes. Then they are
     #: only compared call by call, and no step is repaired.
     reruns_lack_hooks = False

@@ -6,7 +6,8 @@ state is in the run's folder, as trails/CHECKPOINT/RANK.rng.
 
 No proof compares that, as a script may leave unseeded what it does not use. So a clean copy gets
 the verifier's own state. The run's counts there only if the run saved with that same state, and
-further draws lead on from it.
+further draws lead on from it. A damaged position looks like such draws. So a proof begins there
+only if all ranks made equally many, or if the copy's verifier went on and made the same.
 """
 
 import contextlib
@@ -67,7 +68,7 @@ class Generators:
         """
         if runs_setup is not None and _NOT_RESTORED not in runs_setup:
             self._proved = proved(self._world, path)
-            self._loaded = _read(self._world, self._path(name)) or self._proved
+            self._loaded = _read(self._world, _record(self._world, name)) or self._proved
         if not self._loaded:
             setup[_NOT_RESTORED] = "yes"
             if runs_setup is not None and self._world.rank == 0:
@@ -111,22 +112,83 @@ class Generators:
     def _write(self, name: str, at_save: torch.Tensor | None) -> None:
         more = {_GAPS: self.first_batch.gaps, _AT_SAVE: at_save, _ALL_AT_SAVE: self._saves[name]}
         with contextlib.suppress(OSError):  # A restart says that it is missing.
-            _write(self._world, self._path(name), self._state.rng_state() | more)
-
-    def _path(self, name: str) -> Path:
-        return self._world.folder.path / "trails" / name / f"{self._world.rank}.rng"
+            _write(self._world, _record(self._world, name), self._state.rng_state() | more)
 
 
-def leave_proved(world: World, copy: Path, states: Mapping[str, Any]) -> None:
+def _record(world: World, name: str) -> Path:
+    return world.folder.path / "trails" / name / f"{world.rank}.rng"
+
+
+def leave_proved(
+    world: World, copy: Path, states: Mapping[str, Any], at_next_step: Mapping[str, Any]
+) -> None:
     """Adds a verifier's states to the copy that it is about to certify. All ranks call it."""
     with refusing_io_errors(world):
         (folder := ownership.sidecar_folder(copy) / _PROVED).mkdir(exist_ok=True)
         _write(world, folder / f"{world.rank}.rng", states)
+        if at_next_step:
+            _write(world, folder / f"{world.rank}.next", at_next_step)
 
 
 def proved(world: World, path: Path) -> dict[str, Any]:
     """What `leave_proved` has added to a checkpoint, or {}. All ranks call it."""
     return _read(world, ownership.sidecar_folder(path) / _PROVED / f"{world.rank}.rng")
+
+
+def needs_next_step(world: World, name: str, verifiers: Mapping[str, Any]) -> bool:
+    """Whether a verifier must go on from that save to prove the run's draws. All ranks call it."""
+    record = _read(world, _record(world, name))
+    if not record or world.side_channel.all_reduce(b"y" * (record.get(_AT_SAVE) is None), max):
+        return False  # The run took no further step, so the script may be about to end.
+    return not _is_unanimous(world, _moves(verifiers, record, record))
+
+
+def can_begin_proof(world: World, name: str, copy: Path, restarts_setup: Mapping[str, str]) -> bool:
+    """Whether the draws that a job would take from the run's record are known to be the script's.
+
+    `restarts_setup` is that of the run's job which began there, if any. All ranks call it.
+    """
+    verifiers, record = proved(world, copy), _read(world, _record(world, name))
+    if _NOT_RESTORED in restarts_setup or not (verifiers and record):
+        return True
+    if _is_unanimous(world, moves := _moves(verifiers, record, record)):
+        return True
+    later = _read(world, ownership.sidecar_folder(copy) / _PROVED / f"{world.rank}.next")
+    differs = not later or moves != _moves(verifiers, later, record)
+    return not world.side_channel.all_reduce(b"y" * differs, max)
+
+
+def _is_unanimous(world: World, moves: dict[str, int]) -> bool:
+    mine = repr(sorted(moves.items())).encode()
+    return world.side_channel.all_reduce(mine, min) == world.side_channel.all_reduce(mine, max)
+
+
+def _moves(
+    verifiers: Mapping[str, Any], later: Mapping[str, Any], record: Mapping[str, Any]
+) -> dict[str, int]:
+    """How many draws lead from the verifier's states at a save to `later` ones, where any do."""
+    saved = record.get(_ALL_AT_SAVE, verifiers)
+    pairs = {k: (v, later["torch"].get(k, v)) for k, v in verifiers["torch"].items()}
+    for key in "python", "numpy":  # Otherwise `_sound` takes no draws. A logger may use these.
+        if _draws(saved[key], _STATE_DRAWS) == _draws(verifiers[key], _STATE_DRAWS):
+            pairs[key] = verifiers[key], later[key]
+    return {key: count for key, pair in pairs.items() if (count := _draws_between(*pair))}
+
+
+def _draws_between(earlier: Any, later: Any) -> int:
+    """It is 0 if none lead from one to the other."""
+    if _only_counts(earlier):
+        first, last = (int.from_bytes(e.numpy().tobytes()[-8:], "little") for e in (earlier, later))
+        return last - first
+    place = _draws(later, first_batch.PLACE_DRAWS)
+    if place == _draws(earlier, first_batch.PLACE_DRAWS):
+        return 0
+    return max(_draws(earlier, first_batch.MAX_DRAWS).find(place), 0) // 4
+
+
+def _only_counts(state: Any) -> bool:
+    """Whether it is a GPU's, which is a seed and an offset."""
+    return isinstance(state, torch.Tensor) and state.shape != torch.Generator().get_state().shape
 
 
 def _write(world: World, path: Path, states: Mapping[str, Any]) -> None:
@@ -167,9 +229,9 @@ def _sound(runs: Any, verifiers: Any, scripts: Any, saved: Any = None) -> Any:
 
 def _draws(state: Any, count: int) -> bytes:
     """The words that a generator will give next. For a GPU's, which only counts, it is the seed."""
+    if _only_counts(state):
+        return bytes(state.numpy().tobytes()[:-8])
     if isinstance(state, torch.Tensor):
-        if state.shape != torch.Generator().get_state().shape:
-            return state.numpy().tobytes()[:-8]
         return first_batch.words(state, count)
     if isinstance(state[0], str):
         (numpys := np.random.RandomState()).set_state(state)

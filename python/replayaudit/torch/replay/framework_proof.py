@@ -19,7 +19,7 @@ from replayaudit.group.world import World
 from replayaudit.manager import StoppedError
 from replayaudit.record import checkpoint
 from replayaudit.replay.inquest import Finding
-from replayaudit.torch.checkpoint import foreign, keeping, ownership
+from replayaudit.torch.checkpoint import foreign, generators, keeping, ownership
 from replayaudit.torch.checkpoint.objects import is_plain
 from replayaudit.torch.checkpoint.state import leaves_of
 from replayaudit.torch.preflight import refuse
@@ -71,11 +71,25 @@ class CopyToProve:
         refuse(world, _keep_only_compared(path, framework) if world.rank == 0 else "")
         self._nth = checkpoint.read_manifest(foreign.sidecar_folder(path)).get("nth", 1)
         #: The checkpoint that the framework must load, or None to start at step 0.
-        self.start = None
-        if proved := self.proof.start:
+        self.start = self._find_start(framework)
+
+    def _find_start(self, framework: foreign.Framework) -> Path | None:
+        """Passes over each copy after which the run's random state is unproved."""
+        world, folder = self._world, self.proof.folder
+        while proved := self.proof.start:
             private_files.share(proved, writable=False)
             # A single file sorts before the folder of its notes.
-            self.start = min(each for each in proved.iterdir() if each.name not in OWN_FILES)
+            start = min(each for each in proved.iterdir() if each.name not in OWN_FILES)
+            first = self.proof.step_logs[0]
+            name, setup = first.previous, first.setup if self.proof.begins_at_a_restart else {}
+            if framework.saves_random_state or generators.can_begin_proof(
+                world, name, start, setup
+            ):
+                return start
+            del folder.starts[name]
+            folder.passed_over.add(name)
+            self.proof = Proof(world, folder, {})
+        return None
 
     def begin_at_origin(self, keeper: keeping.Keeper) -> None:
         """Has a first proof load what the run began from: a clean copy, or weights alone."""
