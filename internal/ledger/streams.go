@@ -154,6 +154,15 @@ func (l *Ledger) Barrier(ctx context.Context) (Revision, error) {
 	return m.revision(), nil
 }
 
+// ConfirmLead fails unless a majority confirms, during the call, that this node leads. Status may be out of date.
+func (l *Ledger) ConfirmLead(ctx context.Context) error {
+	m, err := l.current(ctx)
+	if err == nil && m.etcd.Leader() != m.etcd.ID() {
+		return fmt.Errorf("%w: %s no longer leads", ErrUnavailable, l.cfg.Name)
+	}
+	return err
+}
+
 // Changed returns a channel that is closed when a stream next grows, or the leader or this node's
 // readiness changes. Take the channel first and read afterwards, so that no change is missed.
 func (l *Ledger) Changed() <-chan struct{} {

@@ -21,6 +21,9 @@ import (
 // ends.
 const forwardTimeout = 10 * time.Second
 
+// leadConfirmedFor is far less than the others wait for a silent leader before they elect another.
+const leadConfirmedFor = 100 * time.Millisecond
+
 // leader is the ledger's leader, which is also the node that judges, as far as this node knows.
 type leader struct {
 	ledger.Peer
@@ -28,6 +31,8 @@ type leader struct {
 	since time.Time
 	// upToDate says that this node, as the leader, has read all that was acknowledged before it led.
 	upToDate atomic.Bool
+	// confirmedAt is when this node last asked a majority, and found that it leads.
+	confirmedAt atomic.Pointer[time.Time]
 	// client is nil if the leader is this node, or if there is none.
 	client apiconnect.AuditClient
 	// ctx is cancelled when this node learns of another leader.
@@ -60,6 +65,19 @@ func (s *server) setLeader(peer ledger.Peer) {
 	if old := s.leader.Swap(l); old != nil {
 		old.cancel()
 	}
+}
+
+// mustStillLead fails if another node may have led since l began. One that wakes from a pause has not heard of that yet.
+func (s *server) mustStillLead(ctx context.Context, l *leader) error {
+	now := time.Now()
+	if at := l.confirmedAt.Load(); at != nil && now.Sub(*at) < leadConfirmedFor {
+		return nil
+	}
+	if err := s.ledger.ConfirmLead(ctx); err != nil {
+		return unavailable("%w", err)
+	}
+	l.confirmedAt.Store(&now)
+	return nil
 }
 
 // Submit implements the API. It checks the caller, and then judges the evidence here or forwards it to the

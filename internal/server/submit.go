@@ -125,6 +125,9 @@ func (s *server) submitHere(ctx context.Context, request *api.SubmitRequest) (*a
 		if response.Feedback.Named, response.NamedVersion = r.members.barredSerials(&s.machines); response.NamedVersion == request.NamedVersion {
 			response.Feedback.Named = nil
 		}
+		if err := s.mustStillLead(ctx, l); err != nil { // The agent may have a successor's feedback already.
+			return nil, err
+		}
 	}
 	return response, nil
 }
