@@ -33,6 +33,7 @@ type hookSender struct {
 	begun     map[string]bool      // by the event's id
 	done      map[string]bool      // by the event's id
 	countedAt map[string]time.Time // by host
+	overdue   map[string]bool      // by host: it was last counted for a delivery that had failed for an hour
 	// Before 0.4.0.dev4 a delivery did not say to which program it went, so it is made again. Those repeats
 	// have a limit of their own, so that they hold up no news.
 	untargeted map[string]bool      // by the event's id
@@ -42,9 +43,10 @@ type hookSender struct {
 func (s *server) newHookSender(h hook.Hook) *hookSender {
 	hs := &hookSender{Hook: h, server: s, begun: map[string]bool{}, done: map[string]bool{}, countedAt: map[string]time.Time{}}
 	hs.sent.ledger, hs.sent.name = s.ledger, sentPrefix+h.Name
-	hs.untargeted, hs.repeatedAt = map[string]bool{}, map[string]time.Time{}
+	hs.overdue, hs.untargeted, hs.repeatedAt = map[string]bool{}, map[string]bool{}, map[string]time.Time{}
 	hs.sent.apply = func(d *api.Delivery) {
 		hs.counts(d.Verdict)[d.Host] = d.Time.AsTime() // The limit holds across a change of program.
+		hs.overdue[d.Host] = hs.begun[d.Verdict] && !d.Done
 		if d.Done {
 			hs.untargeted[d.Verdict] = d.Target == 0
 		}
@@ -104,8 +106,9 @@ func (hs *hookSender) round(ctx context.Context) (failure error) {
 	if err != nil {
 		return err
 	}
+	began := time.Now()
 	for _, e := range hs.due() {
-		if err := hs.deliver(ctx, e); err != nil {
+		if err := hs.deliver(ctx, e, began); err != nil {
 			failure = fmt.Errorf("%s on %s: %w", e.GetChip(), e.GetHost(), err)
 		} else {
 			hs.waiting.Add(-1)
@@ -142,7 +145,27 @@ func (hs *hookSender) due() (due []hook.Event) {
 	return due
 }
 
-func (hs *hookSender) deliver(ctx context.Context, e hook.Event) error {
+// checkRoom fails if the hourly limit has no place for an event's host. A place that ends during a round is free only in
+// the next, or it would go back to the host that had it, whose turn comes after those that wait.
+func (hs *hookSender) checkRoom(e hook.Event, roundBegan time.Time) error {
+	taken, overdue := 0, 0
+	for host, at := range hs.counts(e.GetId()) {
+		if isOwn := host == e.GetHost() && time.Since(at) < time.Hour; !isOwn && roundBegan.Sub(at) < time.Hour {
+			if taken++; hs.overdue[host] {
+				overdue++
+			}
+		}
+	}
+	if taken >= hs.HostsPerHour {
+		return fmt.Errorf("the limit of %d hosts an hour is reached", hs.HostsPerHour)
+	}
+	if hs.begun[e.GetId()] && overdue >= max(1, hs.HostsPerHour/2) { // It may fail for good, as for a deleted node.
+		return errors.New("the hook has failed for it for over an hour, and other such hosts have their half of the hourly limit")
+	}
+	return nil
+}
+
+func (hs *hookSender) deliver(ctx context.Context, e hook.Event, roundBegan time.Time) error {
 	id, ownHost := e.GetId(), e.GetHost()
 	if hs.server.machines.repairOf(id) != nil {
 		return nil // It was repaired since this round began.
@@ -153,14 +176,8 @@ func (hs *hookSender) deliver(ctx context.Context, e hook.Event) error {
 	// Record the host against the rate limit before running the hook, because the node may die right
 	// afterwards. That covers an hour of tries, and a host that is taken counts for an hour from then.
 	if hs.HostsPerHour > 0 && (!hs.begun[id] || time.Since(hs.counts(id)[ownHost]) >= time.Hour) {
-		others := 0
-		for host, at := range hs.counts(id) {
-			if host != ownHost && time.Since(at) < time.Hour {
-				others++
-			}
-		}
-		if others >= hs.HostsPerHour {
-			return fmt.Errorf("the limit of %d hosts an hour is reached", hs.HostsPerHour)
+		if err := hs.checkRoom(e, roundBegan); err != nil {
+			return err
 		}
 		if err := note(false); err != nil {
 			return err
