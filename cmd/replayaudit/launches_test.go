@@ -347,6 +347,42 @@ func TestAnHeirIsInDoubtIfNobodySeesTheFolderOfAnOriginThatMayHaveMoreToReport(t
 	expect(t, "resume --accept screened heir"+c.service, 0)
 }
 
+func TestANewRunAtAnOriginsPathDoesNotStandForItsFolder(t *testing.T) {
+	t.Parallel()
+	for _, blind := range []bool{false, true} {
+		c := startCluster(t, 1, fmt.Sprint("--no-file-checks=", blind))
+		first := c.job("first")
+		c.certify("first", 20, pb.Grade_screened)
+		if c.isStillOffered(first, pb.Grade_screened, func() {
+			c.hideANote(first)
+			c.jobs["next"] = fixture.NewJob(t, "next", first.Membership.Folder)
+			// A run that goes on from another's checkpoint has its key.
+			fixture.Must(t, os.WriteFile(filepath.Join(first.Membership.Folder, "key"), []byte("k"), 0o600))
+		}) {
+			t.Fatal("it is offered")
+		}
+		c.certify("next", 20, pb.Grade_screened)
+		reports := fixture.Reports("both", 30, pb.Grade_screened, fixture.Checkpoint(t, c.job("both").Membership.Folder, 30))
+		at, lineage := &pb.Point{Attempt: 1, Step: 20}, reports[0].GetReport().Lineage
+		lineage.Attempt, lineage.Ancestors = 2, []*pb.Point{at}
+		origin := func(run string) *pb.Origin {
+			return &pb.Origin{Run: c.job(run).Run, Lineage: lineageAt(20, pb.Grade_screened), At: at, Folder: first.Membership.Folder, Key: "6b"}
+		}
+		for _, e := range reports {
+			e.Launch = &pb.Launch{FirstAttempt: 2, Origin: origin("next"), FurtherOrigins: []*pb.Origin{origin("first")}}
+		}
+		c.write(reports...)
+		c.drain()
+		expect(t, "resume --accept screened both"+c.service, exitFinding, "replayaudit end "+first.Run)
+
+		c.finish("first")
+		expect(t, "resume --accept screened heir"+c.service, 0)
+		expect(t, "resume --accept screened both"+c.service, 0)
+		fixture.Must(t, os.MkdirAll(filepath.Join(first.Membership.Folder, "withdrawn", "1-15-1"), 0o700))
+		expect(t, "resume --accept screened both"+c.service, exitFinding, "no longer trusts")
+	}
+}
+
 // Only a verifier can have written such a note, and its report must be lost too.
 func TestKnownBugAnHeirIsOfferedIfNobodySeesANoteFromAfterItsOriginsEnd(t *testing.T) {
 	t.Parallel()

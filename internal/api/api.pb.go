@@ -727,7 +727,9 @@ type OriginNotes struct {
 	Key   string        `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Noted []*NotedDoubt `protobuf:"bytes,3,rep,name=noted,proto3" json:"noted,omitempty"`
 	// The caller sees the folder of the run that it asks about, but not this one.
-	Unseen        bool `protobuf:"varint,4,opt,name=unseen,proto3" json:"unseen,omitempty"`
+	Unseen bool `protobuf:"varint,4,opt,name=unseen,proto3" json:"unseen,omitempty"`
+	// With `unseen`: the run whose folder that was. Another may have its path now. Empty means any.
+	Run           string `protobuf:"bytes,5,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -788,6 +790,13 @@ func (x *OriginNotes) GetUnseen() bool {
 		return x.Unseen
 	}
 	return false
+}
+
+func (x *OriginNotes) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
 }
 
 // NotedDoubt puts the steps that follow `after` in doubt, up to the end of an attempt. Its case may
@@ -4612,12 +4621,13 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x05noted\x18? \x03(\v2\x1b.replayaudit.api.NotedDoubtR\x05noted\x12#\n" +
 	"\rnoted_attempt\x18A \x01(\rR\fnotedAttempt\x12%\n" +
 	"\x0enoted_training\x18B \x01(\rR\rnotedTraining\x12?\n" +
-	"\forigin_notes\x18C \x03(\v2\x1c.replayaudit.api.OriginNotesR\voriginNotes\"\x82\x01\n" +
+	"\forigin_notes\x18C \x03(\v2\x1c.replayaudit.api.OriginNotesR\voriginNotes\"\x94\x01\n" +
 	"\vOriginNotes\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x121\n" +
 	"\x05noted\x18\x03 \x03(\v2\x1b.replayaudit.api.NotedDoubtR\x05noted\x12\x16\n" +
-	"\x06unseen\x18\x04 \x01(\bR\x06unseen\"\xa3\x01\n" +
+	"\x06unseen\x18\x04 \x01(\bR\x06unseen\x12\x10\n" +
+	"\x03run\x18\x05 \x01(\tR\x03run\"\xa3\x01\n" +
 	"\n" +
 	"NotedDoubt\x12(\n" +
 	"\x05after\x18\x01 \x01(\v2\x12.replayaudit.PointR\x05after\x12!\n" +

@@ -87,8 +87,10 @@ const (
 	maxOriginNotes = 64
 )
 
-// originFolders has each folder that was looked at, by its path.
-type originFolders map[string]originFolder
+// originFolders has each folder that was looked at, by its path and the run that had it.
+type originFolders map[originPlace]originFolder
+
+type originPlace struct{ path, run string }
 
 type originFolder struct {
 	doubts []notes.Doubt
@@ -103,14 +105,14 @@ type originFolder struct {
 // it knows of proofs whose copies are gone. With an error there may be more. withUnseen also lists those that are not here.
 func (all originFolders) notesAgainst(origins []*pb.Origin, withUnseen bool) (found []*api.OriginNotes, err error) {
 	for _, o := range origins {
-		f := all.read(o.Folder)
+		f := all.read(originPlace{o.Folder, o.Run})
 		if f.err != nil {
 			return found, f.err
 		}
-		isListed := slices.ContainsFunc(found, func(n *api.OriginNotes) bool { return n.Folder == o.Folder })
-		if f.unseen && withUnseen && !isListed {
-			found = append(found, &api.OriginNotes{Folder: o.Folder, Unseen: true})
+		if f.unseen && withUnseen && !slices.ContainsFunc(found, func(n *api.OriginNotes) bool { return n.Folder == o.Folder && n.Run == o.Run }) {
+			found = append(found, &api.OriginNotes{Folder: o.Folder, Unseen: true, Run: o.Run})
 		}
+		isListed := slices.ContainsFunc(found, func(n *api.OriginNotes) bool { return n.Folder == o.Folder && !n.Unseen })
 		if len(f.doubts) == 0 || o.Lineage == nil || isListed {
 			continue
 		}
@@ -125,23 +127,24 @@ func (all originFolders) notesAgainst(origins []*pb.Origin, withUnseen bool) (fo
 	return found, nil
 }
 
-func (all originFolders) read(path string) originFolder {
-	if _, asked := all[path]; !asked {
+func (all originFolders) read(at originPlace) originFolder {
+	if _, asked := all[at]; !asked {
 		seen := make(chan originFolder, 1)
-		go func() { seen <- readOriginFolder(path) }()
+		go func() { seen <- readOriginFolder(at.path, at.run) }()
 		select {
-		case all[path] = <-seen:
+		case all[at] = <-seen:
 		case <-time.After(originsTimeout):
-			all[path] = originFolder{err: fmt.Errorf("%s has not answered in %v", path, originsTimeout)}
+			all[at] = originFolder{err: fmt.Errorf("%s has not answered in %v", at.path, originsTimeout)}
 		}
 	}
-	return all[path]
+	return all[at]
 }
 
-func readOriginFolder(path string) originFolder {
+func readOriginFolder(path, run string) originFolder {
 	doubtful, err1 := notes.Doubts(path, "doubtful")
 	withdrawn, err2 := notes.Doubts(path, "withdrawn")
-	f := originFolder{doubts: append(doubtful, withdrawn...), err: cmp.Or(err1, err2), unseen: isUnseen(path)}
+	isTheRuns, _ := notes.HasBeen(path, run) // If that cannot be told, the service decides as if it were not here.
+	f := originFolder{doubts: append(doubtful, withdrawn...), err: cmp.Or(err1, err2), unseen: !isTheRuns}
 	if f.err == nil && len(f.doubts) > 0 {
 		f.key, f.err = notes.Key(path)
 		f.whole = notes.Read(path, f.key)

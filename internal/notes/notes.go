@@ -108,6 +108,19 @@ func Vetted(folder, run string) (attempt uint32) {
 	return attempt
 }
 
+// HasBeen reports whether a folder is a run's, or was before it became another. Neither the path nor the key shows that:
+// a new run can have both. A name without an ID says too little, so any run's folder will do for it.
+func HasBeen(folder, run string) (bool, error) {
+	r := &reader{folder: folder}
+	label, err := identity.ReadLabel(folder)
+	if !r.found(err) {
+		return false, r.err
+	}
+	was := label.Run == run || !identity.HasID(run) ||
+		slices.ContainsFunc(r.list("former-runs"), func(name string) bool { return string(r.read("former-runs", name)) == run })
+	return was, r.err
+}
+
 // PastFormerProofs makes each of the job's own doubts begin after the last step of its attempt that the folder has a proof
 // of, and lists the newest proved states. That is only for a run that has changed its service, since the present one knows only the proofs that it certified.
 func PastFormerProofs(folder string, doubts []Doubt) {

@@ -1,10 +1,12 @@
 package notes
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -52,5 +54,18 @@ func must(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestAFolderHasBeenOnlyItsPresentAndFormerRuns(t *testing.T) {
+	folder, id := t.TempDir(), "@"+strings.Repeat("1", 23)
+	if err := errors.Join(os.WriteFile(folder+"/run.json", []byte(`{"run": "renamed`+id+`2"}`), 0o600),
+		os.Mkdir(folder+"/former-runs", 0o700), os.WriteFile(folder+"/former-runs/3", []byte("first"+id+"1"), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	for run, want := range map[string]bool{"renamed" + id + "2": true, "first" + id + "1": true, "first" + id + "0": false, "without-an-id": true} {
+		if got, err := HasBeen(folder, run); got != want || err != nil {
+			t.Errorf("%s: %v, %v", run, got, err)
+		}
 	}
 }

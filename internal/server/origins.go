@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -258,11 +259,11 @@ func (s *server) heedOrigins(r *run, found []*api.OriginNotes) (listed []*pb.Ori
 					continue
 				}
 				if followed++; o.Folder != "" {
-					listed = append(listed, &pb.Origin{Folder: o.Folder, Lineage: o.Lineage})
+					listed = append(listed, &pb.Origin{Run: o.Run, Folder: o.Folder, Lineage: o.Lineage})
 				}
 				theirs, unseen := slices.Clone(follow(other)), false
 				for _, each := range found {
-					unseen = unseen || o.Folder != "" && each.Folder == o.Folder && each.Unseen
+					unseen = unseen || o.Folder != "" && each.Folder == o.Folder && each.Unseen && cmp.Or(each.Run, o.Run) == o.Run
 					if o.Folder != "" && each.Folder == o.Folder && each.Key == o.Key {
 						theirs = append(theirs, asNotes(each.Noted)...)
 					}
@@ -289,7 +290,18 @@ func (s *server) mayHideANote(o *pb.Origin, of *run) bool {
 	hasEnded := of.activity.GetState() == pb.Activity_ended && !isAfter(of.reached(), of.activity)
 	of.entries.RUnlock()
 	wasMoved := slices.ContainsFunc(s.successors.of(of), func(next successor) bool { return next.from.Folder == "" })
-	return !hasEnded && !wasMoved && of.hasUnprovedSteps(o.Lineage) && s.look(o.Folder, time.Now().Add(lookTimeout)).Run == ""
+	return !hasEnded && !wasMoved && of.hasUnprovedSteps(o.Lineage) && !s.seesFolderOf(o)
+}
+
+func (s *server) seesFolderOf(o *pb.Origin) bool {
+	if s.NoFileChecks || !filepath.IsAbs(o.Folder) {
+		return false
+	}
+	seen, _ := s.looks.await(o.Folder+"\x00"+o.Run, time.Now().Add(lookTimeout), func() any {
+		was, _ := notes.HasBeen(o.Folder, o.Run)
+		return was
+	}).(bool)
+	return seen
 }
 
 func (r *run) hasUnprovedSteps(l *pb.Lineage) bool {
