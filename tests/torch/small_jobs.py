@@ -100,8 +100,10 @@ class Ending:
 
     @property
     def recommended(self):
-        """The step of the checkpoint that `resume` gives at the job's own grade, or 0."""
-        found = re.search(r"step-(\d+)", self._command("resume"))
+        """The step that `resume` gives with `--accept screened` and with `--accept best`, or 0."""
+        path = self._command("resume", accept="screened")
+        assert path == self._command("resume")
+        found = re.search(r"step-(\d+)", path)
         return int(found[1]) if found else 0
 
     @property
@@ -110,9 +112,9 @@ class Ending:
         offer = json.loads(self._command("resume", "--accept-doubtful", "--json"))
         return offer["step"] if offer["available"] and not offer["withdrawn"] else 0
 
-    def _command(self, verb, *more):
+    def _command(self, verb, *more, accept="best"):
         if verb == "resume":  # By default it refuses all that is unproved, whatever the job did.
-            more = "--accept", "best", *more
+            more = "--accept", accept, *more
         return subprocess.run(
             [BINARY, verb, self.folder, *more], capture_output=True
         ).stdout.decode()

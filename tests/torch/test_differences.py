@@ -480,14 +480,20 @@ def test_nor_does_one_whose_result_is_written_before_its_wait(tmp_path):
     assert not run(tmp_path, with_a_further_sum, written_before_its_wait, ["gradient"]).error
 
 
-def sums_in_changing_order(me):
-    """In each sum the ranks pass their terms one place further round, which changes no term."""
+def sums_in_changing_order(me, bit=None):
+    """In each sum the ranks pass their terms one place further round, which changes no term.
+
+    Rank 1 may get that `bit` of many terms wrong, once, in step 4.
+    """
 
     def rotate(tensors, *_):
         if (mine := tensors[0]).dtype == torch.float32:
             NOW["strikes"] += 1
             dist.all_gather(terms := [torch.empty_like(mine) for _ in range(me.size)], mine)
             mine.copy_(terms[(me.rank + NOW["strikes"]) % me.size])
+            if bit is not None and (me.rank, NOW["step"]) == (1, 4) and "erred" not in NOW:
+                NOW["erred"] = True
+                mine.numpy().view("int32")[:1024] ^= 1 << bit
 
     override("c10d::allreduce_", rotate)
     me.train(DDP(mlp()))
@@ -498,6 +504,12 @@ def test_a_library_that_changes_its_order_of_addition_stops_no_healthy_job(tmp_p
     got = run(tmp_path, sums_in_changing_order, screen=level)
     assert (got.error, got.recommended, got.listed_suspects) == ("", 6, set())
     assert "a small error in a sum" in " ".join(got.ask("resume")["screening"]["unseen"])
+
+
+def test_a_changing_order_of_addition_hides_no_large_error(tmp_path):
+    got = run(tmp_path, sums_in_changing_order, 22)
+    assert got.error.startswith("StoppedError")
+    assert (list(got.states), got.named) == ([1, 2, 3], set())
 
 
 def small_error_in_the_update(me):

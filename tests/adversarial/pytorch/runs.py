@@ -57,14 +57,15 @@ def rank_main(job, rank, root, start, hosts, options):
     job.rank, job.host = rank, f"{hosts}{rank}"
     try:
         ending = "finished " + train(job, options)
-    except SystemExit:
-        ending = "proved"
+    except SystemExit as leaving:
+        ending = "exited" if leaving.code else "proved"
     except Exception as error:
         traceback.print_exc()
         ending = f"{type(error).__name__}: {error}"
     (root / f"{start}-{rank}.tmp").write_text(ending)
     (root / f"{start}-{rank}.tmp").rename(root / f"{start}-{rank}.end")
-    time.sleep(PATIENCE_S)  # slower ranks may still need this one's sockets
+    if ending != "exited":
+        time.sleep(PATIENCE_S)  # slower ranks may still need this one's sockets
 
 
 class Run:

@@ -12,8 +12,7 @@ class KeptEvidenceOnOtherHosts(Job):
     """It starts again from step 0, and no chip of the first job is left."""
 
     options: ClassVar = {"deadline_s": 15}
-    timeout = timedelta(seconds=15)  # The accused waits for its witnesses so long: a known issue.
-    struck, named = False, True
+    struck, named, exit_code = False, True, 1
 
     def wrap(self, layers):
         return fully_shard(layers)
@@ -23,7 +22,7 @@ class KeptEvidenceOnOtherHosts(Job):
             self.struck = True
             return Flip("mm", 30)
         if self.host in ("h0", "h1", "h3") and (step, during) == (5, "replay"):
-            raise SystemExit
+            raise SystemExit(self.exit_code)
 
     def meanwhile(self, file):
         pass
@@ -41,6 +40,12 @@ class KeptEvidenceOnOtherHosts(Job):
         if self.named and ended != plain:
             yield "healthy chips did not finish the job"
         yield from innocents(run, "h2")
+
+
+class KeptEvidenceWhileWitnessesHang(KeptEvidenceOnOtherHosts):
+    """They leave the loop, but their processes stay. Only the job's own timeout ends that wait."""
+
+    timeout, exit_code = timedelta(seconds=15), None
 
 
 class KeptEvidenceRots(KeptEvidenceOnOtherHosts):

@@ -9,7 +9,6 @@ For other flips: --seeds 1-10.
 import ctypes
 import random
 import weakref
-from datetime import timedelta
 
 import torch
 import torch.distributed as dist
@@ -84,7 +83,6 @@ class Rotting(Job):
             draws = random.Random(f"{type(self).__name__} {run.seed} {flip}")
             self.when = draws.choice([2, 3, 4, 5]), draws.choice(["train", "update"])
             self.options = {"on_error": draws.choice(["stop", "repair"]), "deadline_s": 30}
-            self.timeout = timedelta(seconds=30)  # A flip may hang its rank: a known issue.
             seed = draws.random()
             for share in {}, {"replay_share": 1}:
                 self.options |= share
