@@ -11,3 +11,5 @@
 **One hang of the stand-in's rendezvous** is still unexplained. It is not a port that was let go. `free_address` binds nothing: it takes port 7400, below those that the system assigns, on one of 16 million loopback addresses. Every other port is held from its choice on, and a taken coordinator's port is an error after 30 s. [A rank that exited before the others had its news](bug-first-rank-exits-before-others-hear-of-failing-storage.md) did leave them in that rendezvous, but we cannot show that this was the same.
 
 **An heir that cannot write in its origin's folder** leaves no pin there, and warns that the checkpoint may be deleted. An agent's reserve serves two new runs on a full disk, after which a job that names no service is refused at its start. Step logs are purged along with the checkpoints of their age, at which their proof would have to begin.
+
+**Cost.** None in time or formats, since nothing was changed. The limits themselves can cost a run's unproved checkpoints, a one-off's naming, or the job's timeout of 30 minutes by default.

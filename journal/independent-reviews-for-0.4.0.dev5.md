@@ -42,4 +42,4 @@ These are known by reading.
 ## Not explained
 
 - The control of one script about short host names hung once under load, and then passed ten times.
-- The accused seems not to notice witnesses that leave by `SystemExit`, and waits for gloo's timeout.
+- Since explained: the accused seemed not to notice witnesses that leave by `SystemExit`. The test's harness caught it, and kept their processes alive. Once they exit, it notices without gloo's timeout.

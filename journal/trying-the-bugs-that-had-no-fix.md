@@ -28,5 +28,7 @@ These stay open. Each has an expected failure, and a line in the README.
 | `others_write_meanwhile` | A second job has the same writes in real samples |
 | `waits_for_its_batch` | Both workloads run |
 | "counter" | As a plain number it can reach no proof: training stops in step 1, with reruns or without |
-| gloo's timeout in the attacks | Its own again, but for those three cases and the flips in memory, which we did not run without it |
+| gloo's timeout in the attacks | Its own again. Those three cases were slow because the harness kept their witnesses' processes alive. They now exit, and one more case keeps the witnesses that hang, with a short timeout |
+| `Ending.recommended`, `service.resume` | They ask with `--accept screened` and `--accept best`, and both must give the same |
+| A changing order of addition | A large error in such a job must be caught. A small one is an expected failure |
 | One seed for hashes | A restart with a seed for each rank must keep an unbroken job's bits, with every step sampled |
