@@ -191,3 +191,14 @@ def test_a_supervised_job_does_not_start_over_among_checkpoints(job, monkeypatch
     job("run", 2)
     with pytest.raises(ValueError, match="was given no checkpoint"):
         job("run", 2)
+
+
+def test_a_new_run_after_a_lost_secret_knows_the_one_before(tmp_path):
+    folder = RunFolder(tmp_path)
+    before, attempt = folder.identify("name")[0], folder.new_attempt()
+    (tmp_path / "secret").unlink()
+    with pytest.raises(ValueError, match=r"delete .*run\.json"):
+        folder.identify("name")
+    (tmp_path / "run.json").unlink()
+    assert folder.identify("name")[0] == folder.identify("name")[0] == folder.full_name() != before
+    assert folder.former_run(attempt) == before

@@ -114,3 +114,46 @@ def test_what_another_run_began_from_is_kept_until_that_has_its_own(
     assert kept(folder, certifying(folder, 6)) == [2, 5, 6]
     write_checkpoints(heir, 2, [Grade.clean] * 3)
     assert kept(folder, certifying(folder, 6)) == [5, 6]
+
+
+@pytest.mark.parametrize(
+    "spoil",
+    [
+        lambda heir: heir.note_one_host(2),
+        lambda heir: heir.note_miss(Point(attempt=2, step=3), "chip"),
+        lambda heir: (heir.path / "attempts/2.marks-1").touch(),
+    ],
+    ids=["one host", "a miss", "a halt"],
+)
+def test_a_pin_outlasts_an_heirs_checkpoints_that_are_clean_only_by_their_manifests(
+    folder: RunFolder, tmp_path: Path, spoil: Callable[[RunFolder], None]
+) -> None:
+    folder.identify("run")
+    heir = RunFolder(tmp_path / "heir")
+    assert not marks.taints(folder.checkpoint_path(1, 2), heir, "")
+    write_checkpoints(heir, heir.new_attempt(after=1, confirmed=True), [Grade.clean] * 3)
+    spoil(heir)
+    assert kept(folder, certifying(folder, 6)) == [2, 5, 6]
+
+
+def kept_after_a_renaming(folder: RunFolder, grade: Grade) -> list[int]:
+    """The former run's steps that are left once the new one has certified step 9."""
+    for name in "run", "renamed":
+        folder.identify(name)
+    write_checkpoints(folder, new := folder.new_attempt(confirmed=True), [grade] * 9)
+    pinned, job = [str(folder.checkpoint_path(new, 9))], Lineage(attempt=new, step=9)
+    job.ancestors.add(attempt=1, step=6)
+    folder.prune(1, Feedback(pinned=pinned, certified=Point(attempt=new, step=9)), job)
+    return [step for attempt, step in folder.checkpoints() if attempt == 1]
+
+
+@pytest.mark.parametrize(("grade", "left"), [(Grade.sampled, [6]), (Grade.clean, [])])
+def test_a_renamed_run_keeps_its_clean_checkpoint_until_it_has_another(
+    folder: RunFolder, grade: Grade, left: list[int]
+) -> None:
+    assert kept_after_a_renaming(folder, grade) == left
+
+
+def test_a_renamed_run_keeps_all_that_a_halt_of_its_former_name_may_need(folder: RunFolder) -> None:
+    folder.note_miss(Point(attempt=1, step=5), "chip")
+    assert kept_after_a_renaming(folder, Grade.clean) == [1, 2, 3, 4, 5, 6]

@@ -34,6 +34,7 @@ inherited           the checkpoint last loaded, if another run's, and its unprov
 origins/            each such checkpoint, for later starts and for the runs that begin from this one
 resumed-from        the other folder whose attempts this run's descend from
 former-runs/        the runs that this folder was before it was moved, copied or renamed
+refused-run.json    a copy of run.json, while the secret does not fit that
 key, secret         random bytes, which are made once for the run
 
 Each module of this package has one subject of `RunFolder`.

@@ -60,7 +60,8 @@ class Identity(Attempts):
         Raises ValueError if the run has begun, and the secret no longer fits that label.
         """
         label, folder, old = self.path / "run.json", str(self.path), {}
-        noted = read_if_there(label)
+        spare = self.path / "refused-run.json"  # It outlasts the label, if that is deleted.
+        noted = (labelled := read_if_there(label)) or read_if_there(spare)
         # The folder that this one was copied from may be another user's.
         with contextlib.suppress(*ABSENT, PermissionError, ValueError, KeyError, TypeError):
             old = json.loads(noted)
@@ -69,9 +70,10 @@ class Identity(Attempts):
         secret = self.secret()
         run, token = _identity(name, folder, secret)
         new = {"run": run, "folder": folder}
-        if isinstance(old, dict) and old.get("folder") == folder and self.has_begun():
+        if labelled and isinstance(old, dict) and old.get("folder") == folder and self.has_begun():
             earlier = str(old.get("run"))
             if _identity(earlier.rpartition("@")[0], folder, secret)[0] != earlier:
+                write_file(spare, noted)
                 raise ValueError(
                     f"{self.path / 'secret'} was lost or damaged, and no longer gives the run "
                     f"{earlier}. Restore it. Or note what `replayaudit resume {self.path}` prints, "
@@ -84,8 +86,9 @@ class Identity(Attempts):
                 last = str(max(self._taken()))
                 write_file(former / last, str(old["run"]).encode(), replace=False)
                 write_file(former / f"{last}.folder", os.fsencode(old.get("folder", "")))
-        if new != old:
+        if new != old or is_there(spare):
             write_file(label, json.dumps(new).encode())
+            spare.unlink(missing_ok=True)
         return new["run"], Membership(folder=folder, token=token)
 
     def former_run(self, attempt: int) -> str:

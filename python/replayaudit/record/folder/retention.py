@@ -32,13 +32,13 @@ from replayaudit.record.files import (
     write_file,
 )
 from replayaudit.record.folder.cases import Cases
-from replayaudit.record.folder.identity import Identity
 from replayaudit.record.folder.lineages import attempts_of, led_to
+from replayaudit.record.folder.services import Services
 
 log = logging.getLogger("replayaudit")
 
 
-class Retention(Identity, Cases):
+class Retention(Services, Cases):
     def __init__(self, path: Path | str) -> None:
         super().__init__(path)
         self._unwritten_misses: set[Path] = set()
@@ -64,6 +64,7 @@ class Retention(Identity, Cases):
         began from, until it has a clean one. With the service's `feedback`:
 
         - those that it has pinned, and the one that is being verified;
+        - those of a run that the folder was before, if that may be halted. No feedback says so;
         - if the job `waits`, those that no certificate in its past has overtaken. Their own may be
           on its way, or they are withdrawn and could be proved.
 
@@ -92,6 +93,8 @@ class Retention(Identity, Cases):
             return True
         if feedback is None or not (waits and self.can_be_certified(saved)):
             return False
+        if self._former_end(saved.attempt) and self.ledger_notes(saved.attempt).against:
+            return True
         newest = feedback.certified
         older = (saved.attempt, saved.step) < (newest.attempt, newest.step)
         return not (older and saved.step <= newest.step and led_to(newest, job))
@@ -169,10 +172,25 @@ class Retention(Identity, Cases):
             spared.update([path for path in before if saved[path].attempt <= work.attempt][-1:])
         if feedback is not None:
             spared.update([path for path in whole if self.can_be_certified(saved[path])][-2:])
+            spared.update(self._best_of_former_runs({p: saved[p] for p in whole}, job, feedback))
             if not any(same_place(Path(each).parent, self.path) for each in feedback.pinned):
                 feedback = Feedback(pinned=feedback.pinned)  # Its certificates are of other files.
         others = (path for path in saved if path not in spared)
         return [path for path in others if not self._needs(path, saved[path], job, feedback, True)]
+
+    def _best_of_former_runs(
+        self, whole: dict[Path, Lineage], job: Lineage, feedback: Feedback
+    ) -> Collection[Path]:
+        """The newest of each grade above all pinned ones. The pins do not reach behind a move."""
+        pinned = (
+            v for path, v in whole.items() if any(same_place(path, p) for p in feedback.pinned)
+        )
+        best = max((each.grade for each in pinned), default=Grade.tainted)
+        return {
+            (each.grade, led_to(each, job)): path
+            for path, each in whole.items()
+            if each.grade > best and self._former_end(each.attempt) and self.can_be_certified(each)
+        }.values()
 
     def _write_misses(self) -> None:
         for note in self._unwritten_misses:
@@ -193,7 +211,8 @@ class Retention(Identity, Cases):
             attempt, step, chip = note.stem.split("-")
             unnamed = {digest(each).hex() for each in self.convicted()}
             if newest >= (int(attempt), int(step)) and chip not in unnamed:
-                note.unlink(missing_ok=True)
+                if not self._former_end(int(attempt)):  # The feedback is not that run's.
+                    note.unlink(missing_ok=True)
             elif not held:
                 held = True
                 log.warning("keeping all checkpoints, as the self-check missed an error: %s", note)
@@ -223,11 +242,18 @@ class Retention(Identity, Cases):
 
 
 def _heir_needs(origin: Lineage, pin: Path) -> bool:
-    """Whether the run that left a pin is not known to have a clean checkpoint of its own since."""
+    """Whether the run that left a pin is not known to have a clean checkpoint of its own since.
+
+    A manifest says `clean` even if its run is halted, or had too few hosts for a certificate.
+    """
     with contextlib.suppress(OSError, ValueError):
-        theirs = files_in(Path(os.fsdecode(pin.read_bytes())), "attempt-*-step-*")
-        lineages = (read_lineage(path) for path in theirs if looks_whole(path))
-        return not any(each.grade == Grade.clean and each.step > origin.step for each in lineages)
+        heir = Retention(os.fsdecode(pin.read_bytes()))
+        theirs = filter(looks_whole, files_in(heir.path, "attempt-*-step-*"))
+        return not any(
+            heir.can_be_certified(each) and not heir.ledger_notes(each.attempt).against
+            for each in map(read_lineage, theirs)
+            if each.grade == Grade.clean and each.step > origin.step
+        )
     return True
 
 
