@@ -31,12 +31,10 @@ Most finds of the last four rows were regressions, above all in Lightning's posi
 
 These are known by reading.
 
-- A report-only Lightning restart gets its random state back, so it has an unbroken job's bits, and not an unaudited restart's.
 - A finding that comes 4,096 checkpoints late may leave nothing to offer. Other caps, such as 16,384 launches, can widen a doubt.
 - A new run at an origin's old path hides that the origin's folder is gone.
 - A leader that wakes from a pause sends old pins once.
 - A score with few values may repeat by chance in two tries, and withdraw a healthy run.
-- `exports/note-lost` is never cleared, and covers unrelated weights nearby.
 - A hook that fails for good, as for a deleted node, keeps one of the hour's places. Four such could starve the rest.
 
 ## Not explained

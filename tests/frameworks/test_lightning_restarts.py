@@ -442,3 +442,19 @@ def test_a_stream_that_never_repeats_a_batch_gets_past_its_refusals(tmp_path, se
     assert "Start the job again" in job.train(out)[0].error
     assert "set REPLAYAUDIT_CHECK_DATA=0" in job.train(out)[0].error
     assert job.train(out, REPLAYAUDIT_CHECK_DATA="0")[0].error == ""
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="other bits"),
+    reason="without its random state, a proof across the restart would withdraw it",
+)
+def test_a_report_only_restart_has_an_unaudited_restarts_bits(tmp_path, service):
+    job, weights = Job(tmp_path, service, edited(SCRIPT, tmp_path, SAVES_LAST), ranks=1), set()
+    job.env["REPLAYAUDIT_REPORT_ONLY"] = "1"
+    job.train(out := tmp_path / "out")
+    [first] = out.glob("**/*step=2.ckpt")
+    for audited in True, False:
+        assert job.train(out, audited=audited, ASKS=str(first))[0].error == ""
+        weights.add((out / "weights.pt").read_bytes())
+    assert len(weights) == 1, "other bits"

@@ -101,6 +101,15 @@ def test_a_file_that_a_full_disk_left_without_a_note_is_refused(trained, tmp_pat
     follow_the_advice(final)
 
 
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="a full disk holds no note of which file")
+def test_a_lost_note_refuses_no_unrelated_weights(trained, tmp_path, monkeypatch):
+    model, _ = trained("screened")
+    fill_the_disk(monkeypatch)
+    torch.save(model.state_dict(), tmp_path / "screened/final.pt")
+    torch.save(torch.nn.Linear(64, 64).state_dict(), other := tmp_path / "screened/other.pt")
+    assert not inherited(other)
+
+
 def test_a_taint_reaches_an_export_on_a_full_disk(trained, tmp_path, monkeypatch):
     model, job = trained("screened")
     job.begin_update(Grade.screened)
