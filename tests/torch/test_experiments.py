@@ -135,6 +135,12 @@ def test_a_variable_that_builds_nothing_else_tells_an_unfinished_run_apart(monke
     assert script()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it noted nothing to compare with")
+def test_a_second_experiment_is_told_from_an_old_releases_run(tmp_path, script):
+    (tmp_path / "commands.json").unlink()
+    assert script(FIRST.replace("1e-3", "1e-4"))
+
+
 def building(dropout=0.1, rate=0.1, decay=0.5, steps=8, ranks=2, base=1.0):
     model = torch.nn.Sequential(torch.nn.Linear(2, 2), torch.nn.Dropout(dropout))
     torch.nn.init.constant_(model[0].weight, base)
