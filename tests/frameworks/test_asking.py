@@ -99,13 +99,14 @@ def test_a_job_that_follows_a_refusals_advice_trains(tmp_path, service, framewor
     asker.ranks = asker.job.ranks
     saved = {str(step): own / asker.saves.format(step) for step in (1, 2, 3)}
     [got] = on_ranks(1, outcomes_of_training, asker, own, saved)
-    assert got == ["no>3", "no>3", "no>2"]
+    assert got == ["no>3", "no>3", "no>3", "no>2", "no>2"]
 
 
 def outcomes_of_training(_rank, coordinator, asker, own, saved):
     """For each kind of advice, the first step that the job trains."""
     load, got = asking_jobs.loading(coordinator, asker, trains=True), []
-    for state, way in ("screened", 4), ("another run's, withdrawn", 3), ("damaged", 2):
+    cells = ("screened", 4), ("doubtful", 2), ("another run's, withdrawn", 3)
+    for state, way in *cells, ("damaged", 2), ("unaudited", 3):
         bring_about(state, asker, own, saved)
         got.append(ask(load, asker, own, saved, state, WAYS[way]))
     return got
