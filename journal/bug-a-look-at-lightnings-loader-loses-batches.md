@@ -6,19 +6,18 @@
 
 **Cause.** Without a state, the audit took it that a second look could not move the stream. And it took every loader with persistent workers to begin again, since their draws keep a later epoch's first batch from repeating.
 
-**Fix.** Evidence replaces both guesses.
+**Fix.** Evidence comes before both guesses.
 
 | evidence | what follows |
 |---|---|
 | The run's folder has a digest of the batch after each such save, and the restart gets that batch | The loader has resumed itself, and gets no second look |
 | A second look fails, and a third repeats the first | No look has moved the loader, so the job goes on |
 | The third differs | The job is refused once, and notes that the next start must look only once |
-| Unshuffled persistent workers, given the seed that the run's had, repeat the first batch that those ever gave, or this epoch's | The loader begins again |
-
-A loader that matches nothing stays where unaudited Lightning has it.
 
 To look in a forked process was rejected: it shares the offsets of open files, and may hang. To look just once, with the random state of the epoch's start, would give a stream that resumes itself other draws than the run had.
 
 **Test.** `test_a_stream_whose_place_no_state_shows_loses_no_batch`, `test_a_job_whose_stream_our_looks_have_moved_is_started_again` and `test_so_do_they_in_a_later_epoch`.
 
-**Cost.** One fingerprint of a batch and one small file, for each rank and each save within an epoch. A loader that draws from both a global generator and an unseeded one looks moved, and is refused once. Unshuffled persistent workers whose draws do not repeat now begin a later epoch again, as they did the first, and as without the audit.
+**Cost.** One fingerprint of a batch and one small file, for each rank and each save within an epoch. A loader that draws from both a global generator and an unseeded one looks moved, and is refused once.
+
+**Still open.** If the run never drew its next batch, or its workers draw, such an offset is still skipped twice: `test_an_own_offset_in_a_later_epoch_needs_no_record_of_the_next_batch`. We tried giving the workers the run's first seed, and catching up only if they repeated their very first batch. An independent review showed three ordinary jobs that then trained their done batches again: with two loaders, with unseeded augmentation, and after an upgrade. So we undid that.

@@ -316,7 +316,7 @@ trainer.fit(model, DataLoader(range(4), collate_fn=noisy, **workers))  #"""
     assert (out / "rows").read_text().split()[8:] == ["2", "3"]
 
 
-def rows_after_a_restart_at_an_own_offset(tmp_path, service, step):
+def rows_after_a_restart_at_an_own_offset(tmp_path, service, step, before=lambda job, out: None):
     saves = "ModelCheckpoint(sys.argv[1], '{step}', save_top_k=-1, every_n_train_steps=1)"
     fits = """def note(rows, _):
     print(int(rows[0, 0]), file=open(f"{sys.argv[1]}/rows", "a"))
@@ -328,6 +328,7 @@ trainer.fit(model, DataLoader(rows, **workers))  #"""
     edits = {"max_epochs=4": f"max_epochs=2, callbacks=lightning.pytorch.callbacks.{saves}"}
     job = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits | {"trainer.fit(": fits}), ranks=1)
     job.train(out := tmp_path / "out", 0)
+    before(job, out)
     job.train(out, 2, REPLAYAUDIT_RESUME=f"{out}/step={step}.ckpt")
     return (out / "rows").read_text().split()[8:10]
 
@@ -338,6 +339,12 @@ def test_persistent_workers_go_on_from_the_scripts_own_offset(tmp_path, service)
 
 def test_so_do_they_in_a_later_epoch(tmp_path, service):
     assert rows_after_a_restart_at_an_own_offset(tmp_path, service, 3) == ["2", "3"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker's draws look the same")
+def test_an_own_offset_in_a_later_epoch_needs_no_record_of_the_next_batch(tmp_path, service):
+    rows = rows_after_a_restart_at_an_own_offset(tmp_path, service, 3, forget_next_batches)
+    assert rows == ["2", "3"]
 
 
 def test_a_callback_that_restores_the_optimizers_groups_makes_no_other_experiment(

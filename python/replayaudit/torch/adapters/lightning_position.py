@@ -31,8 +31,6 @@ KEY = "replayaudit_epoch_start"
 _MOMENTS = _ITERATOR, _FIRST_BATCH = "iterator", "first batch"
 #: It has that digest among them, in the form of a state.
 _DIGEST = "digest"
-#: And that of the first batch after `_ITERATOR`, which may be an earlier epoch's.
-_SEEDED_DIGEST = "digest after the seed"
 #: A job adds this to the note on the next batch if its looks have moved the loader on.
 _LOOK_ONCE = b"look only once"
 _MOVED = (
@@ -84,9 +82,8 @@ class Position:
 
     def begin_epoch(self, begin: Callable[[Any], None], fetcher: Any) -> None:
         loop = self._trainer.fit_loop
-        is_new = loop.is_resuming or loop.epoch_loop.restarting or not self._trainer.current_epoch
-        if not (is_new or all(map(_keeps_its_seed, fetcher.combined_loader.flattened))):
-            self._note(_ITERATOR)  # Lightning is about to make another.
+        if self._trainer.current_epoch and not (loop.is_resuming or loop.epoch_loop.restarting):
+            self._note(_ITERATOR)  # Lightning makes a new one only then.
         begin(fetcher)
         if not loop.epoch_loop.batch_progress.current.ready:
             self.is_behind = False
@@ -131,12 +128,9 @@ class Position:
     def _note(self, moment: str) -> None:
         if not self.is_behind:
             self.states[moment] = lightning_random.current(self._trainer.strategy.root_device)
-            if moment == _ITERATOR:
-                self.states.pop(_SEEDED_DIGEST, None)
 
     def _note_first(self, drawn: Any) -> Any:
         self.states[_DIGEST] = _digest_of(drawn[0])
-        self.states.setdefault(_SEEDED_DIGEST, self.states[_DIGEST])
         return drawn
 
     def _note_next(self, drawn: Any) -> Any:
@@ -148,25 +142,27 @@ class Position:
     def _begins_again(self, fetcher: Any, note: Path) -> bool:
         """If it does not, the batch that the fetcher gives next is the one to train on."""
         loaders, device = fetcher.combined_loader.flattened, self._trainer.strategy.root_device
-        # An older version's checkpoint cannot show what such workers gave first.
-        is_blind = self._trainer.current_epoch and _SEEDED_DIGEST not in self.states
-        is_sure = all(_shuffles(each) or (is_blind and _keeps_its_seed(each)) for each in loaders)
-        if is_sure or _DIGEST not in self.states:
+        if _DIGEST not in self.states:
             return True
-        firsts = {_bytes_of(v) for k, v in self.states.items() if k in (_DIGEST, _SEEDED_DIGEST)}
+        first, is_later = _bytes_of(self.states[_DIGEST]), self._trainer.current_epoch > 0
+        # What persistent workers drew in earlier epochs may keep the first batch from repeating.
+        if is_later and all(map(_has_workers_in_order, loaders)):
+            return (given := _peek(fetcher)) == first or given not in _read(note)
+        if all(_shuffles(each) or (is_later and _has_workers_in_order(each)) for each in loaders):
+            return True
         saved, given = lightning_random.current(device), _peek(fetcher)
         if _is_current(saved, device):
-            return given in firsts
+            return given == first
         noted = _read(note)
-        if given in noted and given not in firsts:
+        if given in noted and given != first:
             return False
-        is_needless = given in firsts or not noted  # Nothing shows that this batch is wrong.
+        is_needless = given == first or not noted  # Nothing shows that this batch is wrong.
         if _LOOK_ONCE in noted or (is_needless and self._may_restore_a_stream(fetcher)):
-            return given in firsts
+            return given == first
         # The batch depends on the generators. So look again, with those of the epoch's start.
         now, loader = lightning_random.current(device), fetcher.combined_loader
         own, iterator = dict(vars(fetcher)), loader._iterator
-        if self._peek_anew(fetcher, self.states[_FIRST_BATCH]) in firsts:
+        if self._peek_anew(fetcher, self.states[_FIRST_BATCH]) == first:
             return True
         if (third := self._peek_anew(fetcher, saved)) == given:  # So no look has moved it.
             vars(fetcher).update(own)
@@ -200,8 +196,8 @@ class Position:
         return is_stream and bool(data and data.state_dict())
 
 
-def _keeps_its_seed(loader: Any) -> bool:
-    """Whether only its first iterator draws, for its workers. They go on from epoch to epoch."""
+def _has_workers_in_order(loader: Any) -> bool:
+    """Whether it is unshuffled, and has persistent workers."""
     return _shuffles(loader) is False and bool(loader.persistent_workers)
 
 
