@@ -11,4 +11,6 @@
 | A start and a repair are ordered by two clocks | [Mended](bug-a-fast-clock-puts-a-start-after-a-repair.md) for a clock that stays ahead |
 | The chip is only a lone suspect | [Mended](bug-a-suspect-casts-no-doubt-on-other-runs.md) |
 
-**Test.** `TestASuspectPutsItsStepsInOtherRunsInDoubt`.
+**Test.** `TestASuspectPutsItsStepsInOtherRunsInDoubt`. `TestKnownBugANamingUnderTLSMissesTheChipsStepsUnderAnotherHostName` shows the second case.
+
+**Cost.** The entries of the two fixes have theirs. In the other two cases, `resume --accept screened` can give a checkpoint that the chip worked on.

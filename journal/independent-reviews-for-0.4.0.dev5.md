@@ -31,11 +31,11 @@ Most finds of the last four rows were regressions, above all in Lightning's posi
 
 These are known by reading.
 
-- A finding that comes 4,096 checkpoints late may leave nothing to offer. Other caps, such as 16,384 launches, can widen a doubt.
-- A new run at an origin's old path hides that the origin's folder is gone.
-- A leader that wakes from a pause sends old pins once.
+- A finding that comes 4,096 checkpoints late may leave nothing to offer. Other caps, such as 16,384 launches, can widen a doubt. [Since shown](bug-limits-of-the-service-that-stay.md).
+- A new run at an origin's old path hides that the origin's folder is gone. [Since mended](bug-a-new-run-hides-that-an-origins-folder-is-gone.md).
+- A leader that wakes from a pause sends old pins once. [Since mended](bug-a-woken-leader-sends-old-pins.md).
 - A score with few values may repeat by chance in two tries, and withdraw a healthy run.
-- A hook that fails for good, as for a deleted node, keeps one of the hour's places. Four such could starve the rest.
+- A hook that fails for good, as for a deleted node, keeps one of the hour's places. Four such could starve the rest. [Since mended](bug-failing-hosts-take-all-of-a-hooks-places.md).
 
 ## Not explained
 

@@ -5,13 +5,13 @@ A reading of that commit's documents, tests and journal listed 115 bugs, limits 
 | row | what | outcome | test | journal |
 |---|---|---|---|---|
 | 1 | A replaced ledger machine starts the cluster without its successor, when most disks are bad | attempted: mended if the successor is on or one list is corrected; the rest looks byte for byte like a power cut that must start | `TestASuccessorThatCallsIsHeededThoughNoDiskOrCommandLineKnowsIt`; `TestKnownBugAReplacedMachineCountsIfNoDiskRemembersItsSuccessor` | [entry](bug-replaced-machine-answers-for-its-successor.md) |
-| 2 | Empty or rolled-back disks in the majority, or a list without the other nodes, begin a new or old ledger | no fix: the same bytes and command lines as a first start or a power cut | none | [entry](what-is-left-for-operators.md) |
+| 2 | Empty or rolled-back disks in the majority, or a list without the other nodes, begin a new or old ledger | no fix: the same bytes and command lines as a first start or a power cut | `TestKnownBugAClusterWhoseDisksAreAllEmptyForgetsItsVerdicts` | [entry](what-is-left-for-operators.md) |
 | 3 | A verifier on another machine can overwrite the run's files | mended for every Python that has the package and the variables; no fix for a shell's own commands or a job with neither variable, which looks like a restart | `test_a_script_that_never_imports_the_library_can_write_only_its_proof`; `test_a_remote_verifiers_shell_cannot_change_the_runs_files` (xfail) | [entry](bug-a-remote-verifier-writes-before-its-import.md); [entry](trying-the-bugs-that-had-no-fix.md) |
 | 4 | Megatron's and DeepSpeed's scripts delete their own checkpoints | no bug: the script deletes its own files, and neither adapter deletes any. `resume` checks the files, and gives no checkpoint that is gone | - | - |
 | 5 | A large checkpoint that has rotted is recommended | mended | `test_a_job_that_finds_rot_falls_back_by_itself_and_the_service_learns_of_it` | [entry](bug-resume-does-not-hash-a-large-checkpoint.md) |
 | 6 | A chip that returns after weeks withdraws all since it left | attempted: a kept checkpoint for each departure mends it, but left 41 after 40 replaced hosts | `test_a_checkpoint_is_left_if_a_chip_fails_a_sample_long_after_it_left` (xfail) | [entry](trying-the-bugs-that-had-no-fix.md) |
 | 7 | Step 0 is given in place of a lone checkpoint | mended | `TestStepZeroIsNotGivenInPlaceOfALoneCheckpointThatWasReported` | [entry](bug-step-0-in-place-of-a-lone-checkpoint.md) |
-| 8 | An override or a restore loses what came later | outside the model: an operator orders it, once the disks that held the later entries are gone † | - | - |
+| 8 | An override or a restore loses what came later | outside the model: an operator orders it, once the disks that held the later entries are gone | - | - |
 | 9 | A one-off's evidence is lost before it reaches a disk | no fix: what is left equals a healthy crash, and a reserve is finite | `test_a_chip_that_dies_as_it_errs_once_is_named` (xfail) | [entry](trying-the-bugs-that-had-no-fix.md) |
 | 10 | A thread that `threading` did not start gets a healthy chip named | mended for Python's threads; attempted for native code, whose threads' clocks do not tell it from PyTorch's workers | `test_a_thread_that_threading_did_not_start_is_noted`; `test_a_native_threads_write_during_the_update_names_nobody` (xfail) | [entry](bug-a-rank-with-other-settings-is-named.md); [entry](trying-the-bugs-that-had-no-fix.md) |
 | 11 | A hidden setting that changes only some kernels gets a healthy chip named | attempted: with that kernel among the fixed inputs the host is still drained, and a chip that really errs there is no longer named | `test_a_hidden_setting_of_a_backward_kernel_names_nobody` | [entry](trying-the-bugs-that-had-no-fix.md) |
@@ -24,8 +24,8 @@ A reading of that commit's documents, tests and journal listed 115 bugs, limits 
 | 18 | A race in one batch of the first sample stops the job | mended, for three hosts or more | `test_nor_does_one_that_the_first_sample_sees_in_one_hosts_batch` | [entry](bug-a-late-race-stops-a-healthy-job.md) |
 | 19 | The variable for doubtful checkpoints also gives unproved ones | mended; the flag itself is an operator's order | - | - |
 | 20 | A named `clean` checkpoint escapes its doubt | mended | - | [entry](bug-loads-escape-the-check-of-grade-and-doubts.md) |
-| 21 | An heir of a refuted, unproved checkpoint is still offered as `screened` | mended for a dissent in a copy, and for an unseen folder whose job has not ended. No fix after its end: that looks like a sound origin that was deleted (expected failure). Evidence in an own service's spool: not tried | `TestADissentInACopyReachesThoseThatBeganFromTheOriginal`; `TestKnownBugAnHeirIsOfferedIfNobodySeesANoteFromAfterItsOriginsEnd` | [entry](bug-an-heir-is-offered-though-nobody-sees-its-origin.md) |
-| 22 | Another run's naming casts no doubt on unheard starts, or under TLS on a renamed host; a suspect puts no other run in doubt | no fix under TLS, where a stranger can claim any serial, or for starts that nobody reported. Mended for another run's suspect, and for a start whose host's clock stays ahead | `TestOutsidersCannotPutARunInDoubtByNamingItsChips` | [entry](bug-a-naming-misses-some-starts.md) |
+| 21 | An heir of a refuted, unproved checkpoint is still offered as `screened` | mended for a dissent in a copy, and for an unseen folder whose job has not ended. No fix after its end: that looks like a sound origin that was deleted (expected failure). Evidence in an own service's spool: [attempted](bug-limits-of-the-service-that-stay.md) | `TestADissentInACopyReachesThoseThatBeganFromTheOriginal`; `TestKnownBugAnHeirIsOfferedIfNobodySeesANoteFromAfterItsOriginsEnd`; `TestKnownBugEvidenceInAStoppedOwnServicesSpoolReachesNoHeir` | [entry](bug-an-heir-is-offered-though-nobody-sees-its-origin.md) |
+| 22 | Another run's naming casts no doubt on unheard starts, or under TLS on a renamed host; a suspect puts no other run in doubt | no fix under TLS, where a stranger can claim any serial, or for starts that nobody reported. Mended for another run's suspect, and for a start whose host's clock stays ahead | `TestOutsidersCannotPutARunInDoubtByNamingItsChips`; `TestKnownBugANamingUnderTLSMissesTheChipsStepsUnderAnotherHostName` | [entry](bug-a-naming-misses-some-starts.md) |
 | 23 | The same damaged data, or the same defect twice, is `clean` | outside the model: a replay compares two results, and equal errors leave nothing to compare | - | - |
 | 24 | After an inexact clean copy a real fault is only refused | mended, also where the run itself restarted there | `test_a_start_that_is_known_to_be_inexact_hides_no_fault`, `test_a_fault_after_a_restart_within_an_epoch_is_withdrawn_from_its_step` | [entry](bug-a-fault-after-an-inexact-restart-is-misplaced.md) |
 | 25 | A fault in the step in which a timer first differs is never withdrawn | already gone, since proofs no longer compare variables; a guard test is added | `test_arguments_that_do_not_matter_excuse_no_fault`[mean, as a timer fires] | none |
@@ -42,16 +42,16 @@ A reading of that commit's documents, tests and journal listed 115 bugs, limits 
 | 36 | The guide said that the audit turns fill_uninitialized_memory back on | mended: the guide was wrong, and the code handles it being off | none (a document) | [entry](what-is-left-for-operators.md) |
 | 37 | A variable far from any known name is ignored | mended: it is refused | `test_a_variable_that_nothing_reads_is_refused` | [entry](bug-other-words-for-a-variable-are-ignored.md) |
 | 38 | A crafted call from a job's own host reaches a witness's memory | attempted earlier, in five ways: only a sandbox is left; back in the README | `test_a_call_reaches_no_other_memory_of_a_witness` | [entry](bug-a-crafted-call-reaches-other-memory.md) |
-| 39 | Clients never learn of a revoked node key | feature: it needs a signed list of revocations on every host; not tried | none | [entry](what-is-left-for-operators.md) |
-| 40 | A node that lost its disk takes a revoked node's key until it has read the ledger | feature: it needs the same list, outside the disk; not tried | none | [entry](what-is-left-for-operators.md) |
+| 39 | Clients never learn of a revoked node key | feature: it needs a signed list of revocations on every host; not tried | `TestKnownBugClientsAndEmptyNodesTakeARevokedNodesKey` | [entry](what-is-left-for-operators.md) |
+| 40 | A node that lost its disk takes a revoked node's key until it has read the ledger | feature: it needs the same list, outside the disk; not tried | `TestKnownBugClientsAndEmptyNodesTakeARevokedNodesKey` | [entry](what-is-left-for-operators.md) |
 | 41 | One member can hold a run up, and two can frame a third | outside the model: two hosts' agreeing replays are the brief's own proof, so two that lie have one † | - | - |
 | 42 | An outsider can pose as a moved run | mended: it must prove the former token | `TestWhatIsFoundInAMovedRunReachesThoseThatBeganFromItBefore` | [entry](bug-an-outsider-poses-as-a-moved-run.md) |
-| 43 | Any host's credential reads all runs, and can fill the ledger | outside the model: it takes a host's credential, which `revoke` ends † | - | - |
-| 44 | A host chooses its chips' serials | outside the model: only a host can read its chips' serials, and `check --host` does not use them † | - | - |
+| 43 | Any host's credential reads all runs, and can fill the ledger | outside the model: it takes a host's credential, which `revoke` ends | - | - |
+| 44 | A host chooses its chips' serials | outside the model: only a host can read its chips' serials, and `check --host` does not use them | - | - |
 | 45 | Whoever can write in a folder or spool can delete evidence | outside the model: the job itself must write and delete there, and tags only show who wrote a record | - | - |
-| 46 | Without TLS, tokens are readable | outside the model: the operator has turned TLS off, which beyond loopback takes `--insecure` † | - | - |
+| 46 | Without TLS, tokens are readable | outside the model: the operator has turned TLS off, which beyond loopback takes `--insecure` | - | - |
 | 47 | Compiling others' kernels runs their code | no bug: compiling a kernel is running its author's code, so it takes `REPLAYAUDIT_COMPILE_FOREIGN=1` or `--compile` | - | - |
-| 48 | A host can have another run's marks apply to its own run | no fix: another user's heir has no token and must inherit; marks only add doubt, to the host's own run |  | [entry](bug-an-outsider-poses-as-a-moved-run.md) |
+| 48 | A host can have another run's marks apply to its own run | no bug: another user's heir has no token and must inherit; marks only add doubt, to the host's own run | - | [entry](bug-an-outsider-poses-as-a-moved-run.md) |
 | 49 | A one-off outside products is applied unseen at the default share | no fix within 5%: naming it 99 times in 100 takes a share of 68% | `test_a_one_off_outside_products_is_not_applied_at_the_default_share` | - |
 | 50 | A very small error hides in a product's rounding | feature: a checksum rounds otherwise than its product, so only a second product sees less | `test_an_error_that_no_alarm_covers_is_not_applied` (xfail) | - |
 | 51 | An error that repeats in one sum is applied between samples | no fix: its twin has the same error | `test_nor_is_one_that_repeats_in_just_one_sum_between_samples` | - |
@@ -74,7 +74,7 @@ A reading of that commit's documents, tests and journal listed 115 bugs, limits 
 | 68 | Fewer outliers are caught at scale | feature: the bar rises so that false alarms stay as rare as the share, and 480 names fill a case file | `test_other_ranks_false_alarms_hide_no_outlier` (xfail) | - |
 | 69 | A crashed job cannot restart without the service | mended for PyTorch jobs: it goes on where an unbroken job would be; an exact job still needs a path | tests/torch/test_outage.py | [entry](bug-a-crashed-job-waits-for-the-service.md) |
 | 70 | Slow storage makes answers stale | mended | `TestACallerThatChecksTheFilesDoesNotWaitForSlowStorage` | [entry](bug-slow-storage-makes-resume-stale.md) |
-| 71 | A node rejoins slowly after a long history | speed work: every start of a node copies all entries † | - | - |
+| 71 | A node rejoins slowly after a long history | speed work: every start of a node copies all entries | `TestKnownBugANodeWithASoundDiskCopiesTheWholeLedgerToRejoin` | - |
 | 72 | The PyTorch library would not pass about 1,000 ranks | speed work: the audit's gloo group connects every pair of ranks, and its gathers have a row for each | `test_the_audit_does_not_connect_each_rank_to_all_others` (xfail) | - |
 | 73 | The cost misses 5% | speed work, which this round has none of | `test_the_pytorch_audit_adds_at_most_5_percent` | - |
 | 74 | A naming needs a proof of the whole run | feature: only a replay shows whether a named chip had erred before | `test_a_naming_leaves_a_checkpoint_without_a_proof_of_the_whole_run` (xfail) | - |

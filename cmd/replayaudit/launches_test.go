@@ -563,3 +563,14 @@ func TestADissentInACopyReachesThoseThatBeganFromTheOriginal(t *testing.T) {
 	c.certify("first", 30, pb.Grade_clean)
 	expect(t, "resume --accept screened heir"+c.service, 0)
 }
+
+// TestOutsidersCannotPutARunInDoubtByNamingItsChips sends the same evidence about a healthy chip.
+func TestKnownBugANamingUnderTLSMissesTheChipsStepsUnderAnotherHostName(t *testing.T) {
+	t.Parallel()
+	c := startSecureCluster(t, 1)
+	c.certifyOn("run", 1, time.Now(), &pb.Chip{Host: "pod7", Serial: fixture.Chip("other", 2).Serial})
+	c.write(fixture.Inquest("other", 25, 2)...)
+	c.drain()
+	c.awaitVerdict(0, "other")
+	fixture.StillOpen(t, command(strings.Fields("resume --accept screened "+c.job("run").Run+c.as("reader-bo"))...).Run() == nil)
+}

@@ -137,3 +137,26 @@ func TestKnownBugANodeThatMissedARevokedNodesReturnStaysOut(t *testing.T) {
 	c.start(2)
 	c.leader(2)
 }
+
+func TestKnownBugClientsAndEmptyNodesTakeARevokedNodesKey(t *testing.T) {
+	t.Parallel()
+	c := startSecureCluster(t, 3)
+	expect(t, "credentials --node old "+c.secrets, 0)
+	expect(t, "revoke node-old --note retired --timeout 1m"+c.as("operator-ana"), 0)
+	isTaken := func() bool {
+		return c.statusAs("node-old", http.MethodGet, c.peerAddresses[2], "/ledger/report") == http.StatusOK
+	}
+	if c.leader(2); isTaken() {
+		t.Error("a node that has read the ledger takes it")
+	}
+
+	address := freeAddresses(t, 1)[0]
+	background(t, "serve", "--data", t.TempDir(), "--listen", address, "--credential", filepath.Join(c.secrets, "node-old"))
+	fixture.StillOpen(t, command("check", "h0", "--timeout=1m", "--service", address, "--credential", filepath.Join(c.secrets, "host-h0")).Run() == nil)
+
+	c.keepAndStop(t)
+	fixture.Must(t, os.RemoveAll(c.data(2)))
+	c.start(2)
+	c.awaitProblem(2, "no answer from n0, n1")
+	fixture.StillOpen(t, isTaken())
+}

@@ -136,3 +136,13 @@ func TestNoProofIsAdvisedForADoubtThatItCannotEnd(t *testing.T) {
 	}
 	expect(t, "resume heir --accept screened"+c.service, exitFinding, "No proof ends that doubt")
 }
+
+func TestKnownBugEvidenceInAStoppedOwnServicesSpoolReachesNoHeir(t *testing.T) {
+	t.Parallel()
+	first := beginOwnRun(t, "first", nil)
+	second := beginOwnRun(t, "second", first)
+	first.spool(fixture.Inquest(first.Run, 15, 2)...)
+	fixture.StillOpen(t, command("resume", second.folder).Run() == nil)
+	expect(t, "status "+first.folder, exitFinding)
+	expect(t, "resume "+second.folder, exitFinding, "disputed")
+}

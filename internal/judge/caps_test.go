@@ -312,3 +312,11 @@ func TestAJobThatHasHeardOfManyLiftsNeedsOnlyTheLast(t *testing.T) {
 		s.expectOffer(fmt.Sprint(count+1, "/", job.lineage.Step))
 	}
 }
+
+func TestKnownBugAFindingThatIsOlderThanTheListLeavesNothingToOffer(t *testing.T) {
+	s := newSession(t)
+	s.record(maxCheckpoints+100, func(step uint32) *pb.Entry { return certificateAt(pb.Grade_screened, 1, step) })
+	s.judge.Apply(dissentAt(1, 50))
+	offered := slices.Collect(s.judge.Resumable(pb.Grade_screened))
+	stillOpen(t, len(offered) == 0)
+}

@@ -183,8 +183,24 @@ func (j *Judge) wentBackPast() func(*Checkpoint) bool {
 	}
 }
 
-// AwaitsTrust reports whether a checkpoint is in doubt for a halt of this run.
-func (j *Judge) AwaitsTrust(c Checkpoint) bool { return j.halts.doubt.reach(j.history)(c) }
+// AwaitsTrust reports whether a checkpoint is in doubt for a halt of this run, or of the one that its folder was before.
+func (j *Judge) AwaitsTrust(c Checkpoint) bool {
+	var halted []*origin
+	for i, o := range j.launches.origins {
+		if o.Folder == "" && o.mark == haltedMark {
+			halted = append(halted, &j.launches.origins[i])
+		}
+	}
+	return j.halts.doubt.reach(j.history)(c) || len(halted) > 0 && firstOrigin(j.history, halted)(c) != nil
+}
+
+// HaltMarkOn returns what this run's own halts hold against a state, which may be from before its folder was moved.
+func (j *Judge) HaltMarkOn(l *pb.Lineage) Mark {
+	if j.halts.doubt.reach(j.history)(l) {
+		return haltedMark
+	}
+	return Mark{}
+}
 
 // Halt returns the halt that stops the run's certification, with the reasons of all its misses, or nil if there is none.
 func (j *Judge) Halt() *pb.Halt {

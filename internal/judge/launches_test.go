@@ -83,3 +83,14 @@ func TestANewJudgeKnowsTheHostsInTheLedger(t *testing.T) {
 		t.Error("it should know h2 and h7, and not h8")
 	}
 }
+
+func TestKnownBugTheOldestOfTooManyLaunchesShareTheirDoubts(t *testing.T) {
+	t.Parallel()
+	ls := newLaunches()
+	ls.faultyAt = func(ChipID, time.Time) string { return "faulty" }
+	ls.apply(&pb.Entry{Launch: &pb.Launch{FirstAttempt: 2, Chips: make([]byte, chipIDBytes)}})
+	for attempt := range uint32(maxLaunches + 1) {
+		ls.apply(&pb.Entry{Launch: &pb.Launch{FirstAttempt: 1 + attempt}})
+	}
+	stillOpen(t, ls.inDoubt().cover(namedSpan("", 1, 1)))
+}

@@ -24,6 +24,16 @@ func ReadMarks(folder string, vetted uint32) (Marks, error) {
 	return m, r.err
 }
 
+// MarksSince returns the most halts and disputes that a ledger was seen to have for the run, from an attempt on.
+func (f *Folder) MarksSince(attempt uint32) (most uint32) {
+	for each, count := range f.marks.byAttempt {
+		if each >= attempt {
+			most = max(most, count)
+		}
+	}
+	return most
+}
+
 // Lost reports whether a ledger that holds some marks lacks one that may concern a checkpoint of an attempt. Earlier
 // attempts count if they are of the training that began with another, and had the same service.
 func (m Marks) Lost(held, attempt, trainingBegan uint32) (bool, error) {

@@ -108,6 +108,16 @@ func Vetted(folder, run string) (attempt uint32) {
 	return attempt
 }
 
+// lastFormerAttempt is like Vetted, but also for a folder that was moved back.
+func lastFormerAttempt(folder string) (attempt uint32) {
+	for _, name := range (&reader{folder: folder}).list("former-runs") {
+		if last, err := strconv.ParseUint(name, 10, 32); err == nil {
+			attempt = max(attempt, uint32(last))
+		}
+	}
+	return attempt
+}
+
 // HasBeen reports whether a folder is a run's, or was before it became another. Neither the path nor the key shows that:
 // a new run can have both. A name without an ID says too little, so any run's folder will do for it.
 func HasBeen(folder, run string) (bool, error) {
@@ -190,6 +200,7 @@ type Folder struct {
 	proofs   []proof
 	origins  []*pb.Origin
 	distrust []judge.Distrust
+	marks    Marks
 }
 
 type proof struct {
@@ -221,6 +232,7 @@ func Read(folder, key string) *Folder {
 		refuted:    append(r.leftInProofs("refuted"), r.list("refuted")...), // Likewise.
 		proofs:     r.proofs(),
 	}
+	f.marks, _ = ReadMarks(folder, lastFormerAttempt(folder)) // They only add doubt, so the other notes must count without them.
 	var damaged error
 	f.origins, damaged = r.origins()
 	if f.distrust, err = distrustIn(folder); cmp.Or(r.err, damaged, err) != nil || f.Size() > MaxSize {

@@ -154,8 +154,15 @@ func (rd *reading) noted(origin *pb.Origin) (mark judge.Mark, related []*pb.Orig
 			continue
 		}
 		folder, clean := rd.read(o), o.Lineage.Grade == pb.Grade_clean
-		if known && !clean {
-			related = append(related, rd.underLaterNames(o, other, folder)...)
+		if known {
+			for _, later := range rd.laterNames(o, other, folder) {
+				if halted := later.haltMarkOn(o.Lineage); halted != (judge.Mark{}) {
+					return halted, nil
+				}
+				if !clean && other.hasUnprovedSteps(o.Lineage) {
+					related = append(related, &pb.Origin{Run: later.name, Lineage: o.Lineage})
+				}
+			}
 		}
 		if folder == nil && known {
 			continue
@@ -166,6 +173,10 @@ func (rd *reading) noted(origin *pb.Origin) (mark judge.Mark, related []*pb.Orig
 		if distrust != (judge.Mark{}) {
 			return distrust, nil
 		}
+		if known && folder.Run == o.Run && folder.MarksSince(o.Lineage.Attempt) > other.marks() {
+			return notFollowed("whose run has a halt or a dispute that this service lacks. If its ledger is lost, and you know that checkpoint to be sound, delete " +
+				filepath.Join(o.Folder, "attempts", "*.marks-*")), nil
+		}
 		var unproved, doubted bool
 		if !clean {
 			var more []*pb.Origin
@@ -174,7 +185,7 @@ func (rd *reading) noted(origin *pb.Origin) (mark judge.Mark, related []*pb.Orig
 		}
 		// A run's own service may be only a copy, made with the folder, of one that goes on elsewhere.
 		if known && rd.OwnFolder == "" {
-			doubted, earlier = doubted && other.notesReach(folder.Doubts, o.Lineage), nil
+			doubted, earlier = doubted && other.notesReach(folder.Doubts, o.Lineage), slices.DeleteFunc(earlier, other.hasOrigin)
 		}
 		for _, e := range earlier {
 			if !slices.Contains(queue, e) && len(queue) <= maxFollowed {
@@ -197,12 +208,9 @@ func notFollowed(why string) judge.Mark {
 	return judge.Mark{Doubted: true, EvenIfClean: true, Why: why}
 }
 
-// underLaterNames returns an unproved origin as a state of the runs that its folder has become by a move or a rename,
-// since a verifier reports to those. Of a copy only dissentsInCopies counts: its other marks may be inherited from here.
-func (rd *reading) underLaterNames(o *pb.Origin, former *run, folder *notes.Folder) (states []*pb.Origin) {
-	if len(rd.successors.of(former)) == 0 || !former.hasUnprovedSteps(o.Lineage) {
-		return nil
-	}
+// laterNames returns the runs that an origin's folder has become by a move or a rename, since its job and
+// verifiers report to those. Of a copy only dissentsInCopies counts: its other marks may be inherited from here.
+func (rd *reading) laterNames(o *pb.Origin, former *run, folder *notes.Folder) (later []*run) {
 	runs, isCopy := []*run{former}, map[*run]bool{}
 	for i := 0; i < len(runs); i++ {
 		for _, next := range rd.successors.of(runs[i]) {
@@ -211,11 +219,24 @@ func (rd *reading) underLaterNames(o *pb.Origin, former *run, folder *notes.Fold
 			}
 			runs, isCopy[next.run] = append(runs, next.run), isCopy[runs[i]] || next.from.Folder != ""
 			if !isCopy[next.run] && (next.from.GetSameMembers() || rd.isLabelledAs(next.run, o, folder)) {
-				states = append(states, &pb.Origin{Run: next.name, Lineage: o.Lineage})
+				later = append(later, next.run)
 			}
 		}
 	}
-	return states
+	return later
+}
+
+func (r *run) haltMarkOn(l *pb.Lineage) judge.Mark {
+	r.entries.RLock()
+	defer r.entries.RUnlock()
+	return r.judge.HaltMarkOn(l)
+}
+
+// hasOrigin reports whether the ledger has heard of an origin that the run's folder notes.
+func (r *run) hasOrigin(noted *pb.Origin) bool {
+	return slices.ContainsFunc(r.origins(), func(o *pb.Origin) bool {
+		return o.Run == noted.Run && o.Lineage.Attempt == noted.Lineage.Attempt && o.Lineage.Step == noted.Lineage.Step
+	})
 }
 
 // isLabelledAs is for a move with no proof: an earlier release recorded it, or there is no TLS, and anyone could put

@@ -3,6 +3,7 @@ package server
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,4 +43,25 @@ func TestStorageThatHangsPutsNoOtherRunInDoubt(t *testing.T) {
 			t.Error("every answer waits for the storage that hangs")
 		}
 	})
+}
+
+func TestKnownBugARunThatMovedBackKeepsAnEndedDoubtForOneAnswer(t *testing.T) {
+	s, folder := idleServers(t)[0], t.TempDir()
+	state := &pb.Lineage{Attempt: 1, Step: 10, Grade: pb.Grade_clean}
+	origin := &pb.Origin{Run: "elsewhere", Folder: folder, Key: "6b"}
+	for _, name := range []string{"home", "away", "home"} {
+		origin.Lineage, origin.At = state, &pb.Point{Attempt: state.Attempt, Step: state.Step}
+		state = &pb.Lineage{Attempt: state.Attempt + 1, Step: state.Step + 10, Grade: pb.Grade_clean, Ancestors: append(slices.Clone(state.Ancestors), origin.At)}
+		s.recordedRun(name).judge.Apply(&pb.Entry{Body: &pb.Entry_Facts{Facts: &pb.Facts{}}, Launch: &pb.Launch{FirstAttempt: state.Attempt, Origin: origin}})
+		origin = &pb.Origin{Run: name}
+	}
+	isDoubted := func() bool {
+		s.inherit(s.findRun("home"))
+		return s.findRun("home").judge.MarksOn([]*pb.Lineage{state})[0].Doubted
+	}
+	fixture.Eventually(t, "the unseen origin puts it in doubt", isDoubted)
+	fixture.Must(t, os.WriteFile(filepath.Join(folder, "key"), []byte("k"), 0o600))
+	fixture.Must(t, os.MkdirAll(filepath.Join(folder, "service", "spools"), 0o700))
+	fixture.StillOpen(t, isDoubted())
+	fixture.Eventually(t, "the doubt ends", func() bool { return !isDoubted() })
 }

@@ -1,0 +1,122 @@
+package main
+
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/fixture"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+func (c *cluster) note(run, name string, data []byte) string {
+	path := filepath.Join(c.job(run).Membership.Folder, name)
+	fixture.Must(c.t, os.MkdirAll(filepath.Dir(path), 0o700))
+	fixture.Must(c.t, os.WriteFile(path, data, 0o600))
+	return path
+}
+
+// withAMovedRun has the run "first" certify step 20, and go on to step 30 as "moved".
+func withAMovedRun(t *testing.T, grade pb.Grade) *cluster {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.certify("first", 20, grade)
+	c.certifyHeir("moved", "first", lineageAt(20, grade), grade, c.job("first").Membership)
+	return c
+}
+
+func (c *cluster) halt(run string, attempt uint32) {
+	claims := missedError(run, 50, 2)
+	cmp.Or(claims[0].GetClaim().GetWork(), claims[0].GetCaseFile().GetWork()).Attempt = attempt // They all share it.
+	c.write(claims...)
+	c.drain()
+}
+
+func TestAHaltAfterAMoveReachesThoseThatBeganFromTheRunBefore(t *testing.T) {
+	c := withAMovedRun(t, pb.Grade_clean)
+	if c.isStillOffered(c.job("first"), pb.Grade_clean, func() { c.halt("moved", 2) }) {
+		t.Error("the heir is recommended")
+	}
+	expect(t, "lift-halt moved --note rerun --trust "+filepath.Join(c.job("moved").Membership.Folder, "step-30")+c.service, 0)
+	expect(t, "resume heir"+c.service, 0)
+}
+
+func TestAHaltUnderARunsFormerNameStopsItsRetention(t *testing.T) {
+	c := withAMovedRun(t, pb.Grade_clean)
+	awaitCertified := func(step uint32) {
+		fixture.Eventually(t, "retention is told", func() bool {
+			answer, _ := client.Node(c.addresses[0]).Submit(t.Context(), &api.SubmitRequest{Run: c.job("moved").Run, Membership: c.job("moved").Membership})
+			return answer.GetFeedback() != nil && answer.Feedback.Certified.GetStep() == step
+		})
+	}
+	awaitCertified(30)
+	c.halt("first", 1)
+	awaitCertified(0)
+	expect(t, "lift-halt first --note rerun --trust "+filepath.Join(c.job("first").Membership.Folder, "step-20")+c.service, 0)
+	awaitCertified(30)
+}
+
+func TestAnHeirIsInDoubtIfTheLedgerLacksAMarkOfItsOrigin(t *testing.T) {
+	t.Parallel()
+	c, note := startCluster(t, 1), ""
+	c.certify("first", 20, pb.Grade_clean)
+	if c.isStillOffered(c.job("first"), pb.Grade_clean, func() { note = c.note("first", "attempts/2.marks-1", nil) }) {
+		t.Error("the heir is recommended")
+	}
+	fixture.Must(t, os.Remove(note))
+	expect(t, "resume heir"+c.service, 0)
+
+	c.halt("first", 1)
+	c.note("first", "attempts/1.marks-1", nil)
+	expect(t, "lift-halt first --note rerun --trust "+filepath.Join(c.job("first").Membership.Folder, "step-20")+c.service, 0)
+	expect(t, "resume heir"+c.service, 0)
+}
+
+func TestAHaltReachesAnHeirThroughAStartThatOnlyAFolderKnows(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.certify("first", 10, pb.Grade_clean)
+	c.certify("second", 5, pb.Grade_clean)
+	noted, err := proto.Marshal(&pb.Origin{Run: c.job("first").Run, Lineage: lineageAt(10, pb.Grade_clean), At: &pb.Point{Attempt: 1, Step: 10}})
+	fixture.Must(t, err)
+	c.note("second", "origins/1.origin", noted)
+	if !c.isStillOffered(c.job("second"), pb.Grade_clean, func() {}) {
+		t.Error("a sound heir is refused")
+	}
+	c.halt("first", 1)
+	expect(t, "resume heir"+c.service, exitFinding, "halted")
+}
+
+func TestKnownBugAMovedOriginsNotesAreNotRead(t *testing.T) {
+	c := withAMovedRun(t, pb.Grade_screened)
+	fixture.StillOpen(t, c.isStillOffered(c.job("first"), pb.Grade_screened, func() {
+		fixture.Must(t, os.RemoveAll(c.job("first").Membership.Folder))
+		c.note("moved", "key", []byte("k"))
+		c.note("moved", "doubtful/1-0-2", nil)
+		expect(t, "resume --accept screened moved"+c.service, exitFinding)
+	}))
+}
+
+func TestKnownBugNoCheckpointFromBeforeAMoveCanBeTrusted(t *testing.T) {
+	c := withAMovedRun(t, pb.Grade_clean)
+	c.halt("moved", 2)
+	old := fixture.Checkpoint(t, c.job("moved").Membership.Folder, 20)
+	fixture.StillOpen(t, command("lift-halt", "moved", "--note=rerun", "--trust", old.Path, c.service[1:]).Run() != nil)
+}
+
+func TestKnownBugAHaltBeforeAMoveIsReportedMissesEarlierHeirs(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.certify("first", 20, pb.Grade_clean)
+	fixture.StillOpen(t, c.isStillOffered(c.job("first"), pb.Grade_clean, func() {
+		fixture.Must(t, os.RemoveAll(c.job("first").Membership.Folder))
+		c.note("moved", "key", []byte("k"))
+		c.note("moved", "former-runs/1", []byte(c.job("first").Run))
+		c.halt("moved", 2)
+	}))
+}
