@@ -180,3 +180,10 @@ def test_a_pruned_restart_that_seeded_its_persistent_workers_again_is_proved(job
 def test_a_pruned_restart_that_read_other_data_is_proved(job):
     ends = proofs_past_a_pruned_restart(job, {"max_steps": 2, "ignore_data_skip": True}, 1)
     assert job.grades["checkpoint-2"] == "clean", ends[0]
+
+
+def test_a_pruned_restart_that_evaluates_first_keeps_those_workers(job):
+    with_lines(job, "__import__('multiprocessing').set_start_method('fork', True)\ntrainer.train()")
+    given = {"dataloader_num_workers": 1, "dataloader_persistent_workers": True, "max_steps": 7}
+    given |= {"eval_on_start": True, "save_strategy": "epoch"}
+    assert proofs_past_a_pruned_restart(job, given, 3) == [""]

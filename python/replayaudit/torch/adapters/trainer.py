@@ -127,6 +127,8 @@ class AuditedTrainer(Framework):
         self._loss_before: Any = None
         #: For a verifier: the `max_steps` that the run had in this step.
         self._runs_end = 0
+        #: Whether each start evaluates before it loads the random state.
+        self._evaluates_first = bool(self._args.eval_on_start or self._kept_eval_loaders())
         self._preemption = trainer_preemption.Preemption(trainer, self.audit)
         #: For a verifier: each callback that `Trainer` does not restore, and its state at a start.
         self._fresh: list[tuple[Any, dict[str, Any]]] = []
@@ -424,10 +426,13 @@ class AuditedTrainer(Framework):
         names = data if isinstance(data, dict) else [None] * (data is not None)
         return list(map(trainer.get_eval_dataloader, names))
 
+    def _kept_eval_loaders(self) -> list[Any]:
+        return list(getattr(self._trainer, "_eval_dataloaders", {}).values())
+
     def _drop_workers_as_the_run_did(self) -> None:
         """A restart on a verifier's way started new persistent workers, and drew their seeds."""
         if self._args.dataloader_persistent_workers and self.audit.run_was_restarted_here:
-            evaluating = getattr(self._trainer, "_eval_dataloaders", {}).values()
+            evaluating = [] if self._evaluates_first else self._kept_eval_loaders()
             for loader in self._trainer.callback_handler.train_dataloader, *evaluating:
                 if isinstance(own := getattr(loader, "base_dataloader", loader), DataLoader):
                     own._iterator = None
