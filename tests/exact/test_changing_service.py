@@ -193,9 +193,8 @@ def test_a_dispute_holds_up_no_job_whose_own_service_has_it_or_is_away(
     assert not refusal(OLD, {OLD: [DISPUTED]}) and not refusal(OLD, {})
 
 
-def test_a_real_agent_notes_a_halt_that_only_its_own_service_can_answer_for(
-    tmp_path: Path, service: Service, monkeypatch: pytest.MonkeyPatch
-) -> None:
+@pytest.fixture
+def blind_check(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(marks, "ATTEMPTS_TIMEOUT", "60s")  # for a busy machine
     claim = World.claim
 
@@ -203,10 +202,18 @@ def test_a_real_agent_notes_a_halt_that_only_its_own_service_can_answer_for(
         return claim(world, work, replace(outcome, checks=Claim.passed), replay)
 
     monkeypatch.setattr(World, "claim", passed)  # The self-check has a hole.
+
+
+def test_a_real_agent_notes_a_halt_that_only_its_own_service_can_answer_for(
+    tmp_path: Path, service: Service, blind_check: None
+) -> None:
     missed = fault("bias_grad", ["h1w0"], bits=[22])
     run = Run(tmp_path, missed, workers_per_host=1, audit="replay", replay_share=1)
     folder, start = RunFolder(tmp_path / "r"), tmp_path / "r/attempt-1-step-4"
     (addresses := folder.path / "attempts/1.shared").write_text(service.address)
+    with pytest.raises(ValueError, match="lacks a halt or a dispute"):  # It is only in the spools.
+        marks.taints(start, folder, service.address)
+    (folder.path / "attempts/1.marks-1").unlink()  # The job's own note.
     service.catch_up(run.spools)
     command = [BINARY, "agent", "--spool", str(run.spools / "h0"), "--service", service.address]
     with subprocess.Popen(command) as agent:
@@ -226,3 +233,22 @@ def test_a_dispute_that_no_agent_could_note_outlasts_a_lost_ledger(refusal: Refu
     if not refusal("new:1", {OLD: [DISPUTED], "new:1": []}):
         pytest.fail("the dispute does not count even while its service answers")
     assert refusal(OLD, {OLD: []})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a conviction halts a run")
+def test_a_miss_that_names_nobody_halts_the_run_too(
+    tmp_path: Path, service: Service, blind_check: None
+) -> None:
+    missed = fault("bias_grad", ["h1w0"], bits=[22])
+    run = Run(tmp_path, missed, hosts=["h0", "h1"], audit="replay", replay_share=1)
+    if not list(tmp_path.glob("r/misses/*")):
+        pytest.fail("no sample differed")
+    service.catch_up(run.spools)
+    assert marks._marks_held(str(tmp_path / "r"), service.address)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job notes only a first halt")
+def test_a_halt_after_a_dispute_outlasts_its_spools(refusal: Refusal, tmp_path: Path) -> None:
+    leave_notes(tmp_path, "1.marks-1")
+    RunFolder(tmp_path).note_halt(1)
+    assert refusal(OLD, {OLD: [DISPUTED]})

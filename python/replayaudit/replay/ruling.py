@@ -33,6 +33,16 @@ class Ruling:
         return any(not claim.replay and not self._misreported(claim) for claim in self.convicted)
 
     @property
+    def halts(self) -> bool:
+        """Whether the exact self-check passed a wrong result, for which the judge halts the run."""
+        return any(
+            claim.work.kind in (Work.micro_batch, Work.gradient)
+            and claim.checks == Claim.passed
+            and not (claim.replay or claim.result_unconfirmed or self._misreported(claim))
+            for claim in self.convicted
+        )
+
+    @property
     def unresolved(self) -> bool:
         return not self.complete and not self.spoils_training
 

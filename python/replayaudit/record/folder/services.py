@@ -3,6 +3,7 @@
 The hosts' agents leave these notes beside each attempt's file; see internal/agent/ledger_notes.go.
 """
 
+import contextlib
 import re
 from dataclasses import dataclass
 from pathlib import Path
@@ -24,6 +25,11 @@ class LedgerNotes:
 
 
 class Services(Identity):
+    def note_halt(self, attempt: int) -> None:
+        """Says that the ledger needs a halt, in case the evidence for that never gets there."""
+        with contextlib.suppress(OSError):
+            (self._attempts / f"{attempt}.marks-1").touch()
+
     def ledger_notes(self, attempt: int) -> LedgerNotes:
         names = [path.name for path in files_in(self._attempts)]
         found = filter(None, (re.fullmatch(r"(\d+)\.marks-(\d+)", name) for name in names))
