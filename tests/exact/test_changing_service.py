@@ -240,7 +240,7 @@ def test_a_miss_that_names_nobody_halts_the_run_too(
     tmp_path: Path, service: Service, blind_check: None
 ) -> None:
     missed = fault("bias_grad", ["h1w0"], bits=[22])
-    run = Run(tmp_path, missed, hosts=["h0", "h1"], audit="replay", replay_share=1)
+    run = Run(tmp_path, missed, hosts=2, audit="replay", replay_share=1)
     if not list(tmp_path.glob("r/misses/*")):
         pytest.fail("no sample differed")
     service.catch_up(run.spools)
