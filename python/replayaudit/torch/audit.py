@@ -142,9 +142,12 @@ class Audit(StepAudit):
         if not self.failure:
             with self._auditing():
                 self._inspect(model, optimizer, extra)
+                given = len(self._state.ddps)
                 self._state.find_other_ddps()
                 self._state.buckets = [None for _ in self._state.ddps]
                 start = self._load()
+                if self._proof and self._proof.begins_at_an_old_restart:  # That found no others.
+                    del self._state.ddps[given:], self._state.buckets[given:]
                 if start and not self._first_small_state:
                     self._loaded_rng_state = self._state.rng_state()
                 self._start(start.name if start else "")

@@ -413,6 +413,7 @@ class AuditedFit(Framework):
         )
         run = self.audit.log_of_next_step if self.audit.run_was_restarted_here else None
         self._spares_seeds = not (run and run.lost_position is None)  # An older version did not.
+        self._shuffles_early = not (run and run.arguments.words is None)  # Nor a still older one.
         self._scores = lightning_scores.Scores(trainer, loaded, self.lost_position)
         self._stack.enter_context(self._scores.watching(self.audit.verifying))
         if self.audit.verifying and path:
@@ -461,7 +462,8 @@ class AuditedFit(Framework):
                 lightning_random.restore(self._random_states, device)
             data = importlib.import_module("lightning.fabric.utilities.data")
             for each in loop._combined_loader.flattened:  # Its workers will fetch ahead at once.
-                if getattr(each, "num_workers", 0) or self._position.is_behind:
+                is_early = self._shuffles_early and bool(getattr(each, "num_workers", 0))
+                if is_early or self._position.is_behind:
                     data._set_sampler_epoch(each, loop.epoch_progress.current.processed)
             is_first = self._position.is_behind and not self._trainer.current_epoch
             if not (reloads or is_first):  # The run's first iterator did draw a seed.

@@ -69,6 +69,10 @@ class Proof:
         #: Whether it begins in another run's copy, and the run took its first step from there with
         #: no record of DDP's buckets. The record that it made later would round otherwise.
         self.had_no_buckets = first.previous in origins and not first.found_buckets
+        #: Whether the run was restarted there, by a release that logged no arguments.
+        self.begins_at_an_old_restart = first.arguments.words is None and any(
+            each.step == first.lineage.step - len(first.entries) for each in first.lineage.ancestors
+        )
         #: The clean copy that it begins at, or None for step 0.
         self.start = world.folder.path / copy if copy else None
         self.lineage = self.step_logs[-1].lineage
