@@ -6,8 +6,10 @@ import sys
 from pathlib import Path
 
 import pytest
+from google.protobuf.json_format import ParseDict
 
-from replayaudit.record.checkpoint import read_lineage
+from replayaudit.evidence_pb2 import Lineage
+from replayaudit.record.checkpoint import manifest_text, read_lineage, read_manifest
 from tests.support.framework_jobs import EXAMPLES, Job, edited
 
 #: It saves after each of two steps, and notes where it began.
@@ -146,3 +148,40 @@ def test_a_16_bit_model_has_a_note_under_any_name(tmp_path, service):
     assert begins_at(job, "out") == 0
     for notes in "a", "b/w.bin.audit":
         assert read_lineage(tmp_path / "out" / notes / "replayaudit-weights").step == 2
+
+
+def test_a_restart_of_a_release_that_kept_no_generators_is_proved(tmp_path, service):
+    job = job_with(tmp_path, service, DROPOUT, ranks=2)
+    assert begins_at(job, "out") == 0
+    for each in tmp_path.glob("out/replayaudit/trails/*/*.rng"):
+        each.unlink()
+    assert begins_at(job, "out", tag="global_step1") == 1
+    for each in tmp_path.glob("out/replayaudit/trails/*/*.json"):
+        old = read_manifest(each.parent, each.name)
+        old["setup"].pop("the generators are the script's", None)
+        kept = "previous", "began", "chip", "setup", "entries", "small_state", "plans", "serials"
+        lineage = ParseDict(old["lineage"], Lineage())
+        each.write_bytes(manifest_text(lineage, **{key: old[key] for key in kept}))
+    assert [prove(job, "out", step) for step in (1, 2)] == ["clean", "clean"]
+
+
+LOADS_LATE = """if "EXPORT" in os.environ:
+    with deepspeed.zero.GatheredParameters(list(model.parameters()), modifier_rank=0):
+        model.load_state_dict(torch.load(os.environ["EXPORT"]))
+for tokens in"""
+
+
+def test_zero_3_knows_the_origin_of_weights_that_are_loaded_late(tmp_path, service):
+    edits = {
+        "for tokens in": LOADS_LATE,
+        '"stage": stage,': '"stage": stage, "stage3_gather_16bit_weights_on_model_save": True,',
+        "if engine.global_rank": "engine.save_16bit_model(output / 'end')\nif engine.global_rank",
+    }
+    base = job_with(tmp_path, service, edits, ranks=2)
+    assert base.train(tmp_path / "base", 3)[0].error == ""
+    heir = Job(tmp_path, service, base.script, ranks=2)
+    heir.env["EXPORT"] = str(tmp_path / "base/end/pytorch_model.bin")
+    assert heir.train(tmp_path / "heir", 3)[0].error == ""
+    order = {"REPLAYAUDIT_VERIFY": str(tmp_path / "heir/global_step1")}
+    end = heir.train(tmp_path / "heir", 3, REPLAYAUDIT_HOST="v{rank}", **order)[0].error
+    assert "base/end" in end and heir.grades["global_step1"] == "screened"

@@ -393,6 +393,9 @@ class FrameworkAudit(StepAudit):
         self._follow_late_loads()
         super().begin_step()
 
+    def _modules(self) -> list[torch.nn.Module]:
+        return [*super()._modules(), *self._framework.other_modules]
+
     def _follow_late_loads(self) -> None:
         """A hook may load the first weights. An attempt notes its origins as its step begins."""
         if self._stage in ("between steps", "begun") and not (self.failure or self._steps_run):
@@ -433,10 +436,11 @@ class FrameworkAudit(StepAudit):
         self._generators = Generators(self._world, self._state)
         if loaded and self._resumed:
             proof = self._proof if self.run_was_restarted_here else None
-            runs = proof.at(self._first_step + 1)[0].setup if proof else {}
-            self._generators.load(
-                loaded, self._resumed, self._setup, None if self.report_only else runs
-            )
+            run = proof.at(self._first_step + 1)[0] if proof else None
+            runs = run.setup if run else {}
+            # A release that logged no arguments put back no generators either.
+            leaves = self.report_only or (run and run.arguments.words is None)
+            self._generators.load(loaded, self._resumed, self._setup, None if leaves else runs)
 
     def _begin_micro_batch(self, function: Callable[..., Any] | None, call: Any) -> None:
         self._compare_as_a_rescue()

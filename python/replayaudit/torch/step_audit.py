@@ -401,7 +401,7 @@ class StepAudit:
         """
         world, chip = self._world, self._world.chip
         world.bar_convicted()
-        self._sources = {*weights_from, *weights.sources_of(self._state.modules)}
+        self._sources = {*weights_from, *weights.sources_of(self._modules())}
         if not world.lineage.step:
             weights.inherit(world, self._settings, self._sources)
             self._inherit_from_earlier_audits()
@@ -422,9 +422,13 @@ class StepAudit:
             each.register_step_post_hook(self._stepped)
         self._stage = "between steps"
 
+    def _modules(self) -> list[nn.Module]:
+        """Those that may know where the weights came from."""
+        return self._state.modules
+
     def _inherit_from_late_loads(self) -> None:
         """A script may load its first weights after the audit has started. All ranks call it."""
-        new = set(weights.sources_of(self._state.modules)) - self._sources
+        new = set(weights.sources_of(self._modules())) - self._sources
         if not self.lineage.step and self._world.tally.take(new=bool(new))["new"]:
             self._sources |= new
             weights.inherit(self._world, self._settings, self._sources)
@@ -432,7 +436,7 @@ class StepAudit:
     def _inherit_from_earlier_audits(self) -> None:
         """A script may train one model in several phases, each a run of its own."""
         lineage = self._world.lineage
-        mine = min(self._grades.get(each, lineage.grade) for each in self._state.modules)
+        mine = min(self._grades.get(each, lineage.grade) for each in self._modules())
         worst = self._world.side_channel.all_reduce(bytes([mine]), min)[0]
         lineage.grade = min(lineage.grade, cast(Grade, worst))
 

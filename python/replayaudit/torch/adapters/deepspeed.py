@@ -24,7 +24,6 @@ from replayaudit.torch.checkpoint import exports
 from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.checkpoint.formats import read_torch
 from replayaudit.torch.checkpoint.state import fingerprint_of
-from replayaudit.torch.checkpoint.weights import sources_of
 from replayaudit.torch.framework import FrameworkAudit
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import SetupError
@@ -285,9 +284,9 @@ class AuditedEngine(Framework):
                     vars(shard)["ds_shape"] = whole.ds_shape  # by which its exports are known
                     vars(shard)["ds_whole"] = whole  # which gets this rank's own gradient
                 model = nn.ModuleDict({f"rank{engine.global_rank}": nn.ParameterList(shards)})
+                self.other_modules = list(engine.module.modules())
             self._at_start = self._frozen()
-            sources = sources_of(engine.module.modules())
-            self.audit.start(model, self._masters, engine.global_steps, {"engine": self}, sources)
+            self.audit.start(model, self._masters, engine.global_steps, {"engine": self})
 
     def _given_folder(self) -> Any:
         folder = adapters.chosen_folder(self._options)

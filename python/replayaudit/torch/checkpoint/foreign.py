@@ -96,6 +96,8 @@ class Framework(abc.ABC):
     descriptive_files: tuple[str, ...] = ()
     #: The names of tensors that `contents` must hold, even if they are frozen or `derived`.
     needed: Collection[str] = ()
+    #: The script's own modules, if the audit is given only their shards. It loads weights there.
+    other_modules: Collection[torch.nn.Module] = ()
 
     @abc.abstractmethod
     def contents(self) -> Mapping[str, Any]:
