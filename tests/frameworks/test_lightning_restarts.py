@@ -465,3 +465,20 @@ def test_a_report_only_restart_has_an_unaudited_restarts_bits(tmp_path, service)
         assert job.train(out, audited=audited, ASKS=str(first))[0].error == ""
         weights.add((out / "weights.pt").read_bytes())
     assert len(weights) == 1, "other bits"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="step=4.*wrong position"),
+    reason="the first restart leaves Lightning's count of epochs one short",
+)
+def test_a_second_restart_after_a_last_batchs_save_finds_its_place(tmp_path, service):
+    saves = "ModelCheckpoint(sys.argv[1], '{step}', save_top_k=-1, every_n_train_steps=1"
+    saves = f"callbacks=lightning.pytorch.callbacks.{saves}, enable_version_counter=False)"
+    edits = {"max_epochs=4": f"max_epochs=2, limit_train_batches=3, {saves}"}
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=1)
+    job.env["ACCUMULATE"] = "1"
+    job.train(out := tmp_path / "out")
+    for name in "step=3.ckpt", "step=4.ckpt":
+        error = job.train(out, REPLAYAUDIT_RESUME=str(out / name))[0].error
+        assert not error, f"{name}: {error}"
