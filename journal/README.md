@@ -728,6 +728,23 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`verify` withdrew a `Trainer` run that evaluates by epochs](bug-verify-withdraws-a-trainer-that-evaluates-by-epochs.md)
 - [`verify` withdrew a healthy run whose script is not seeded](bug-an-unseeded-run-is-withdrawn.md)
 - [`~` in an option became a local folder](bug-tilde-becomes-a-local-folder.md)
+- [A halt was lost with its spools](bug-a-halt-is-lost-with-its-spools.md)
+- [A halt missed some heirs](bug-a-halt-misses-some-heirs.md)
+- [Two guesses about a Lightning loader lost batches](bug-a-look-at-lightnings-loader-loses-batches.md)
+- [A lost note refuses unrelated weights](bug-a-lost-note-refuses-unrelated-weights.md)
+- [A new run hid that an origin's folder was gone](bug-a-new-run-hides-that-an-origins-folder-is-gone.md)
+- [A generator's position that moved after a save was proved](bug-a-position-that-moves-after-a-save-is-proved.md)
+- [A report-only Lightning restart has other bits than an unaudited one](bug-a-report-only-lightning-restart-has-other-bits.md)
+- [The new run after a lost secret forgot its past](bug-a-run-after-a-lost-secret-forgets-its-past.md)
+- [A second experiment gets the weights of an old release's run](bug-a-second-experiment-gets-an-old-releases-weights.md)
+- [A second Lightning restart begins its epoch again](bug-a-second-lightning-restart-begins-its-epoch-again.md)
+- [A leader that woke from a pause sent old pins](bug-a-woken-leader-sends-old-pins.md)
+- [`verify` withdrew a healthy run that an older release had restarted](bug-an-older-releases-restart-is-withdrawn.md)
+- [`doctor` and `check` ignored what the workers call their host](bug-commands-ignore-the-workers-host-name.md)
+- [Hosts that a hook always refused took all of its places](bug-failing-hosts-take-all-of-a-hooks-places.md)
+- [Limits of the service that stay](bug-limits-of-the-service-that-stay.md)
+- [Retention deleted what a moved run, or a halted heir, still needed](bug-retention-forgets-a-folders-former-run.md)
+- [ZeRO 3 forgot the origin of weights that were loaded late](bug-zero-3-forgets-weights-that-are-loaded-late.md)
 
 ## Replaced
 
