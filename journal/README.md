@@ -94,6 +94,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [The bounds, and what happens past each](the-bounds.md) |
 | | [The known bugs of 25607662, and what became of each](the-known-bugs-of-25607662.md) |
 | | [Independent reviews for 0.4.0.dev5](independent-reviews-for-0.4.0.dev5.md) |
+| | [Independent reviews for 0.4.0.dev6](independent-reviews-for-0.4.0.dev6.md) |
 | | [What the fixes of 0.4.0.dev5 cost](what-the-fixes-of-0.4.0.dev5-cost.md) |
 | | [What became of the leads on frameworks and restarts](leads-of-the-frameworks-and-restarts.md) |
 | | [Leads about the judge and server](leads-about-the-judge-and-server.md) |
@@ -745,6 +746,10 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Limits of the service that stay](bug-limits-of-the-service-that-stay.md)
 - [Retention deleted what a moved run, or a halted heir, still needed](bug-retention-forgets-a-folders-former-run.md)
 - [ZeRO 3 forgot the origin of weights that were loaded late](bug-zero-3-forgets-weights-that-are-loaded-late.md)
+- [A damaged cached normal number is proved](bug-a-damaged-cached-normal-is-proved.md)
+- [A Lightning restart that augments its rows is refused](bug-a-lightning-restart-that-augments-is-refused.md)
+- [Weights that are loaded late, or by way of another model, lose their origin](bug-late-or-copied-weights-lose-their-origin.md)
+- [`verify` passes over a copy that a restart needs](bug-verify-passes-over-a-copy-that-a-restart-needs.md)
 
 ## Replaced
 

@@ -6,11 +6,10 @@ import sys
 from pathlib import Path
 
 import pytest
-from google.protobuf.json_format import ParseDict
 
-from replayaudit.evidence_pb2 import Lineage
-from replayaudit.record.checkpoint import manifest_text, read_lineage, read_manifest
+from replayaudit.record.checkpoint import read_lineage
 from tests.support.framework_jobs import EXAMPLES, Job, edited
+from tests.support.old_step_logs import age_step_logs
 
 #: It saves after each of two steps, and notes where it began.
 EDITS = {
@@ -156,12 +155,7 @@ def test_a_restart_of_a_release_that_kept_no_generators_is_proved(tmp_path, serv
     for each in tmp_path.glob("out/replayaudit/trails/*/*.rng"):
         each.unlink()
     assert begins_at(job, "out", tag="global_step1") == 1
-    for each in tmp_path.glob("out/replayaudit/trails/*/*.json"):
-        old = read_manifest(each.parent, each.name)
-        old["setup"].pop("the generators are the script's", None)
-        kept = "previous", "began", "chip", "setup", "entries", "small_state", "plans", "serials"
-        lineage = ParseDict(old["lineage"], Lineage())
-        each.write_bytes(manifest_text(lineage, **{key: old[key] for key in kept}))
+    age_step_logs(tmp_path / "out/replayaudit")
     assert [prove(job, "out", step) for step in (1, 2)] == ["clean", "clean"]
 
 

@@ -6,8 +6,9 @@ import sys
 import pytest
 
 from replayaudit.record.folder import RunFolder
-from replayaudit.torch.adapters.lightning import _training_state
+from replayaudit.torch.adapters.lightning import AuditedFit, _training_state
 from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
+from tests.support.old_step_logs import age_step_logs
 
 SCRIPT = EXAMPLES / "lightning_fit.py"
 #: It has two epochs of two steps, and notes where it began.
@@ -482,3 +483,18 @@ def test_a_second_restart_after_a_last_batchs_save_finds_its_place(tmp_path, ser
     for name in "step=3.ckpt", "step=4.ckpt":
         error = job.train(out, REPLAYAUDIT_RESUME=str(out / name))[0].error
         assert not error, f"{name}: {error}"
+
+
+def shuffle_late():
+    AuditedFit._shuffles_early = property(lambda _: False, lambda *_: None)
+
+
+def test_a_restart_with_loader_workers_by_an_old_release_is_proved(tmp_path, service):
+    workers = {"batch_size=2": "batch_size=2, num_workers=1, multiprocessing_context='fork'"}
+    workers["max_epochs=2"] = "max_epochs=int(os.environ.get('EPOCHS', 3))"
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, SAVES_LAST | workers), shuffle_late, 2)
+    job.train(out := tmp_path / "out", EPOCHS="2")
+    assert job.train(out, REPLAYAUDIT_RESUME="recommended")[0].error == ""
+    age_step_logs(next(out.rglob("trails")).parent)
+    job.prepare = None
+    assert [prove(job, out, step) for step in (4, 6)] == ["clean", "clean"]

@@ -16,6 +16,7 @@ from replayaudit.evidence_pb2 import Grade
 from replayaudit.torch import Audit, StoppedError, Variables
 from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.replay import step_log
+from tests.support.old_step_logs import age_step_logs
 from tests.torch.small_jobs import DDP, NOW, batch, flip, mlp, override, run
 from tests.torch.test_whole_updates import sharded
 
@@ -48,8 +49,8 @@ def loop(me, habit, count=4, hosts="h"):
                 optimizer.zero_grad()
 
 
-def proves(root, habit, step=4):
-    target = root / f"run/attempt-1-step-{step}"
+def proves(root, habit, step=4, attempt=1):
+    target = root / f"run/attempt-{attempt}-step-{step}"
     assert run(root, loop, habit, 4, "v", verify=str(target)).error == ""
     return Path(f"{target}-verified/proved").exists()
 
@@ -224,3 +225,14 @@ def test_a_second_phase_is_tainted_if_the_first_has_tainted_its_model(tmp_path, 
     assert run(tmp_path, has_two_phases, same, ranks=1, report_only=True).error == ""
     restarted = run(tmp_path, has_two_phases, same, "third", ranks=1, report_only=True)
     assert (restarted.error, restarted.strikes) == ("", 0)
+
+
+def finds_no_wrapper(me, count):
+    State.find_other_ddps = lambda _: None
+    loop(me, "bare", count)
+
+
+def test_a_bare_models_restart_by_an_old_release_is_proved(tmp_path):
+    assert [run(tmp_path, finds_no_wrapper, count).error for count in (2, 4)] == ["", ""]
+    age_step_logs(tmp_path / "run")
+    assert proves(tmp_path, "bare", 2) and proves(tmp_path, "bare", attempt=2)

@@ -365,15 +365,16 @@ def test_it_reaches_their_heirs_too_until_the_first_run_is_proved(tmp_path):
     assert ask("resume", third)["step"] == 8
 
 
-def _heir_of_weights(rank, coordinator, root, source, steps, resume):
+def _heir_of_weights(rank, coordinator, root, source, steps, resume, late=False):
     start_rank(rank, coordinator, root, host="a{rank}")
     del os.environ["REPLAYAUDIT_SPOOL"]
     torch.manual_seed(0)
     model = DistributedDataParallel(nn.Linear(8, 8))
-    model.module.name_or_path = source
+    model.module.name_or_path = "" if late else source
     optimizer = torch.optim.SGD(model.parameters(), 0.01)
     audit = Audit(model, optimizer, run="r", folder=root / "run", checkpoint_every=2, resume=resume)
     for _ in audit.steps(steps):
+        model.module.name_or_path = source
         audit.gradient(lambda batch: model(batch).square().mean().backward())(torch.ones(4, 8))
         optimizer.step()
         optimizer.zero_grad()
@@ -386,6 +387,16 @@ def test_a_second_attempt_from_step_0_keeps_the_origin_of_its_weights(tmp_path):
     on_ranks(3, _heir_of_weights, tmp_path, "", 2, tmp_path / "run/attempt-1-step-0")
     assert ask("resume", tmp_path)["step"] == 2
     assert "h1" in train(first, fault(3))[0]
+    assert "no longer trusts" in ask("checkpoints", tmp_path)["checkpoints"][0].get("doubt", "")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="origins are noted before the loop")
+def test_weights_that_are_loaded_within_the_loop_keep_their_origin(tmp_path):
+    (first := tmp_path / "first").mkdir()
+    train(first, steps=2)
+    on_ranks(3, _heir_of_weights, tmp_path, ask("resume", first)["path"], 2, None, True)
+    if "h1" not in train(first, fault(3))[0]:
+        pytest.fail("no chip was named")
     assert "no longer trusts" in ask("checkpoints", tmp_path)["checkpoints"][0].get("doubt", "")
 
 

@@ -40,9 +40,9 @@ from replayaudit.torch.checkpoint.keeping import Keeper
 from replayaudit.torch.checkpoint.vetting import Use, own_lineage, vet
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import SetupError, refuse
-from replayaudit.torch.replay import for_verifiers, phases, private_files, step_log
+from replayaudit.torch.replay import for_verifiers, private_files, step_log
 from replayaudit.torch.replay.framework_proof import CopyToProve, folder_for
-from replayaudit.torch.step_audit import Models, StepAudit, as_list
+from replayaudit.torch.step_audit import Models, StepAudit
 
 _SECOND_FIT = (
     "this process has trained before, and its next model would be replaced by a checkpoint of that "
@@ -107,7 +107,6 @@ class FrameworkAudit(StepAudit):
         self._last_random_state: dict[str, Any] = {}
         #: And as the next step began, if it had to go on until then.
         self._next_random_state: dict[str, Any] = {}
-        self._models: list[torch.nn.Module] = []
         #: Whether the job has asked for no checkpoint, so that any would be a guess.
         self._is_unasked = False
         self._written: tuple[Path, int] | None = None
@@ -272,7 +271,6 @@ class FrameworkAudit(StepAudit):
             SetupError: If the job cannot be audited, or its state is not that of the checkpoint.
                 Also if nobody asked for the `resume_point`, and there is one.
         """
-        self._models = as_list(model)
         if not self._has_chosen:
             missed = self.resume_point()
             if missed and self.any_rank(self._framework.may_begin_again()):
@@ -675,9 +673,6 @@ class FrameworkAudit(StepAudit):
             with self._auditing():
                 self._certify(wait=True)
         super().finish()
-        if not self.failure or isinstance(self.failure, phases.EarlierPhase):
-            phases.end(sum(self._earlier_phases), self._models)
-        self._models = []
         is_noted = self._joined and not (self.verifying or self._world.rank)
         if is_noted and self._framework.has_trained_its_length():
             experiments.note_end(self._world.folder.path)

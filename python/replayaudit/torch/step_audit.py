@@ -409,7 +409,6 @@ class StepAudit:
         since = StepLog(checkpoint, world.lineage.state, chip, self._setup)
         elsewhere, here = self._earlier_phases
         since.earlier_phases = [elsewhere, 0 if world.lineage.step else here]
-        since.earlier_ends = phases.ends()
         since.found_buckets = buckets.are_recorded(world)
         self._stepper = Stepper(*parts, since, self._proof)
         self._position = restart.DataPosition(world, self._settings, checkpoint)

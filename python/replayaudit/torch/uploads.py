@@ -23,7 +23,7 @@ _SIGNS = ({"attempts", "open-claims"}, {"outbox", "claims"})
 #: What is private in those, in case the script keeps its own files there too.
 _PRIVATE = (
     *("secret", "service", "spools", "evidence", "open-claims", "suspects", "trails", "batches"),
-    *("attempt-*-step-*", "launches", "convicted", "suspect-hosts", "run.json"),
+    *("attempt-*-step-*", "launches", "convicted", "suspect-hosts", "run.json", "refused-run.json"),
     *("outbox", "claims", "runs", "reserve", "overflow", "set-aside", "agent.*"),
 )
 

@@ -90,8 +90,6 @@ class StepLog:
     arguments: Arguments = field(default_factory=Arguments)
     #: How many audits its process had made before: in other folders, and before step 0 in its own.
     earlier_phases: list[int] = field(default_factory=lambda: [0, 0])
-    #: How each of those ended on this rank. See `phases.ends`.
-    earlier_ends: list[int] = field(default_factory=list)
     #: `Framework.before_epoch_end`, at the save that ends it.
     before_epoch_end: bool = False
     #: Its start's `Framework.lost_position`, if the log says.
@@ -120,7 +118,6 @@ class StepLog:
             plans=self.plans,
             lost_position=self.lost_position,
             earlier_phases=self.earlier_phases,
-            earlier_ends=self.earlier_ends,
             before_epoch_end=self.before_epoch_end,
             arguments=vars(self.arguments),
             serials=[chip.serial for chip in world.roster.chips] if world.rank == 0 else [],
@@ -164,7 +161,7 @@ class StepLog:
         start = original_of(kept["previous"]), kept["began"]
         small_state, found = kept.get("small_state", 0), kept.get("found_buckets")
         setup, serials = kept["setup"], kept["serials"]
-        optional = {"plans", "earlier_phases", "earlier_ends", "before_epoch_end", "lost_position"}
+        optional = {"plans", "earlier_phases", "before_epoch_end", "lost_position"}
         newer = {key: kept[key] for key in kept.keys() & optional}
         newer["arguments"] = Arguments(**kept.get("arguments", {}))
         return cls(*start, chip, setup, entries, lineage, small_state, serials, found, **newer)

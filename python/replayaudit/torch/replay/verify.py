@@ -190,7 +190,7 @@ class Proof:
                 "is not seeded, or it or its files have changed, or a chip erred at start-up, then "
                 "or now"
             )
-            phase = phases.one_that_was_restarted(world.folder.path, self.step_logs[0].earlier_ends)
+            phase = phases.one_that_was_restarted(world.folder.path) if world.rank == 0 else None
             preflight.refuse(world, _AFTER_A_RESTART.format(phase), when=phase)
             theirs = self.at(1)[0].arguments
             run_had = theirs.other_settings(self.arguments) or theirs.other_words(self.arguments)

@@ -1,0 +1,33 @@
+"""Open bugs: state that a proof takes on trust."""
+
+import numpy as np
+import pytest
+
+from replayaudit.torch.checkpoint import generators, loaders, weights
+from tests.support.ranks import on_ranks
+
+
+def sources_of_a_model_and_its_copy(_rank, _coordinator, root):
+    from transformers import GPT2Config, GPT2Model
+
+    loaders.follow()
+    config = GPT2Config(n_layer=1, n_embd=8, n_head=1, vocab_size=8)
+    GPT2Model(config).save_pretrained(root)
+    loaded, copy = GPT2Model.from_pretrained(root), GPT2Model(config)
+    copy.load_state_dict(loaded.state_dict())
+    return [set(weights.sources_of(each.modules())) for each in (loaded, copy)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its modules know their source")
+def test_a_loaded_models_state_dict_keeps_its_origin(tmp_path):
+    [(loaded, copy)] = on_ranks(1, sources_of_a_model_and_its_copy, tmp_path)
+    if not loaded:
+        pytest.fail("not even the loaded model has an origin")
+    assert copy == loaded
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its next words are compared")
+def test_a_clean_copy_does_not_vouch_for_a_damaged_cached_normal():
+    (generator := np.random.RandomState(0)).standard_normal()
+    proved = generator.get_state()
+    assert generators._sound((*proved[:-1], 100.0), proved, None)[-1] == proved[-1]
