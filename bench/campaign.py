@@ -9,7 +9,6 @@ import json
 import multiprocessing
 import os
 import random
-import shutil
 import subprocess
 import sys
 import tempfile
@@ -25,7 +24,7 @@ os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
 from replayaudit.standin.config import ANOMALIES, FEATURES
 from replayaudit.standin.damage import OPS, PICKS
-from replayaudit.standin.local import Record, free_address, train
+from replayaudit.standin.local import Record, discard, free_address, train
 from replayaudit.standin.plan import OUTPUTS
 
 HOSTS, CHIPS, STEPS = 4, 2, 6
@@ -126,8 +125,8 @@ def inject(root: Path, seed: int, outputs: list[str], written: int, number: int)
         plain = train(job | {"audit": "off", "folder": job["folder"] + "-off"}, root / "spools")
         shas = [[line["sha256"] for line in each.of("finished")] for each in (record, plain)]
         same_state = shas[0] == shas[1]
-        shutil.rmtree(job["folder"] + "-off")
-    shutil.rmtree(job["folder"])
+        discard(Path(job["folder"] + "-off"))
+    discard(Path(job["folder"]))
     attempts = {a["attempt"]: (a["from_attempt"], a["from_step"]) for a in record.of("attempt")}
     saved = {(line["attempt"], line["step"]) for line in record.of("checkpoint")}
     return Trial(job["id"], fault, policy, record.of("injected"), attempts, saved, same_state)

@@ -750,6 +750,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [A Lightning restart that augments its rows is refused](bug-a-lightning-restart-that-augments-is-refused.md)
 - [Weights that are loaded late, or by way of another model, lose their origin](bug-late-or-copied-weights-lose-their-origin.md)
 - [`verify` passes over a copy that a restart needs](bug-verify-passes-over-a-copy-that-a-restart-needs.md)
+- [The campaign deleted a folder that an agent still wrote in](bug-the-campaign-deletes-a-folder-that-an-agent-writes-in.md)
 
 ## Replaced
 

@@ -37,8 +37,16 @@ class Service:
             return json.load(answer)
 
     def resume(self, run, *options):
-        """Runs `resume` at the job's own grade. By default it refuses all that is unproved."""
-        return self.command("resume", run, "--accept", "best", *options)
+        """Runs `resume --accept best`, which must give what `--accept screened` does, or its copy.
+
+        A plain `resume` refuses all that is unproved, and `best` hides it behind any proved one.
+        """
+        best, screened = (
+            self.command("resume", run, "--accept", grade, *options)
+            for grade in ("best", "screened")
+        )
+        assert _choice(best) == _choice(screened), (best, screened)
+        return best
 
     def offer(self, run, grade="screened"):
         """The path that `resume --accept-doubtful` prints, or "" if that is a withdrawn one."""
@@ -83,6 +91,11 @@ class Service:
         for each in listed:  # newest first
             grades.setdefault(Path(each["path"]).name, each["grade"])
         return grades
+
+
+def _choice(said):
+    path = json.loads(said.stdout).get("path") if "--json" in said.args else said.stdout
+    return said.returncode, (path or "").strip().removesuffix("-verified")
 
 
 @contextlib.contextmanager

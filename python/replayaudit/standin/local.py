@@ -1,6 +1,8 @@
 """Runs a whole job as threads of this process, over real sockets. For tests and campaigns."""
 
 import json
+import shutil
+import tempfile
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -24,6 +26,13 @@ class Record:
 def free_address() -> Address:
     """A fresh loopback address, with a port below the range that the system assigns."""
     return loopback_address(), 7400
+
+
+def discard(folder: Path) -> None:
+    """Takes a folder away at once, though an agent may still be adding a note to it."""
+    aside = Path(tempfile.mkdtemp(dir=folder.parent))
+    folder.rename(aside / folder.name)
+    shutil.rmtree(aside, ignore_errors=True)
 
 
 def train(

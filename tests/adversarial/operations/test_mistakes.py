@@ -16,6 +16,7 @@ import pytest
 from replayaudit import RunFolder
 from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Work
 from replayaudit.record.spool import Spool
+from replayaudit.standin.local import discard
 from tests.adversarial.operations.cluster import HOSTS, Job, Site, eventually
 from tests.support.service import BINARY
 from tests.support.suspects import paths_in
@@ -120,7 +121,7 @@ def test_a_second_job_in_the_same_folder_is_noticed(site):
 def test_a_deleted_folder_leaves_no_taint_behind(site):
     Job(site, broken={"h2": at("product", 70)}, on_named="continue").wait()
     site.offers("job", 69)
-    shutil.rmtree(site.home / "run")
+    discard(site.home / "run")
     expect_offer(site, "job", Job(site, model_seed=2, on=HOSTS[4:]).wait(), 200)
 
 
@@ -130,7 +131,7 @@ def test_deleted_attempts_leave_no_taint_behind(site):
     site.offers("job", 69)
     repair_once_named(site, "h2w0")
     for each in (site.home / "run").glob("attempt*"):
-        shutil.rmtree(each)
+        discard(each)
     expect_offer(site, "job", Job(site, model_seed=2).wait(), 200)
 
 
@@ -146,7 +147,7 @@ def test_a_restored_folder_inherits_no_taint(site):
     shutil.copytree(run, snapshot)
     Job(site, start, broken={"h2": at("product", 130)}, on_named="continue").wait()
     site.offers("job", 129)
-    shutil.rmtree(run)
+    discard(run)
     snapshot.rename(run)
     job = Job(site, start, steps=300, on=HOSTS[4:]).wait()
     expect_offer(site, "job", job, 300)
@@ -161,7 +162,7 @@ def test_a_restored_folder_inherits_no_certificate(site):
     shutil.copytree(run, snapshot)
     Job(site, start).wait()
     assert site.offers("job", 200)
-    shutil.rmtree(run)
+    discard(run)
     snapshot.rename(run)
     broken = {"h6": at("product", 130)}
     job = Job(site, start, broken, steps=300, on=HOSTS[4:], on_named="continue").wait()
