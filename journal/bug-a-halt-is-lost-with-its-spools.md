@@ -8,8 +8,8 @@
 
 **Fix.** The job leaves that note itself, at the conviction. `resume` and a restart then refuse until the ledger has a halt.
 
-**Still open.** The note says "at least one", so it does not cover a halt after an earlier halt or dispute. The job cannot just add one to the count, since the judge joins a second miss to a halt that stands. And on two hosts a miss convicts nobody, so it halts nothing. To halt there is a change to the judge that we did not try.
+**Left open then.** [A halt after an earlier halt or dispute](bug-a-second-halt-is-lost-with-its-spools.md), and [a miss on two hosts](bug-a-miss-on-two-hosts-halts-nothing.md). Both are mended since.
 
-**Test.** `test_a_real_agent_notes_a_halt_that_only_its_own_service_can_answer_for`. The last two tests of its file are expected failures for what is open.
+**Test.** `test_a_real_agent_notes_a_halt_that_only_its_own_service_can_answer_for`.
 
 **Cost.** A restart is refused while that evidence is on its way. If the judge sets the witnesses aside and records no halt, an operator must delete the note, as the refusal says.

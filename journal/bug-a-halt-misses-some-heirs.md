@@ -17,10 +17,7 @@
 
 ## Still open
 
-- **The review's own case of a move still fails.** Its job is halted a few steps after the move. By reading, no report has then told the ledger whose folder that was. `TestKnownBugAHaltBeforeAMoveIsReportedMissesEarlierHeirs`. Each record would have to carry that link.
+A halt just after a move, and a moved origin's notes, have [their own entry](bug-findings-just-after-a-move-miss-its-heirs.md). There was no time to try these:
 
-There was no time to try these:
-
-- A moved origin's notes are looked for only at its old path. `TestKnownBugAMovedOriginsNotesAreNotRead`.
 - `lift-halt --trust` knows only the present name's checkpoints. `TestKnownBugNoCheckpointFromBeforeAMoveCanBeTrusted`.
 - A run that was moved back forms a circle, in which one answer uses the marks of the one before. `TestKnownBugARunThatMovedBackKeepsAnEndedDoubtForOneAnswer`.

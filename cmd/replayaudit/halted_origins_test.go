@@ -2,8 +2,10 @@ package main
 
 import (
 	"cmp"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -92,14 +94,68 @@ func TestAHaltReachesAnHeirThroughAStartThatOnlyAFolderKnows(t *testing.T) {
 	expect(t, "resume heir"+c.service, exitFinding, "halted")
 }
 
-func TestKnownBugAMovedOriginsNotesAreNotRead(t *testing.T) {
-	c := withAMovedRun(t, pb.Grade_screened)
-	fixture.StillOpen(t, c.isStillOffered(c.job("first"), pb.Grade_screened, func() {
-		fixture.Must(t, os.RemoveAll(c.job("first").Membership.Folder))
-		c.note("moved", "key", []byte("k"))
+// move has the folder of "first" become that of "moved", as far as the folders show.
+func (c *cluster) move() {
+	fixture.Must(c.t, os.RemoveAll(c.job("first").Membership.Folder))
+	c.note("moved", "key", []byte("k"))
+	c.note("moved", "former-runs/1", []byte(c.job("first").Run))
+}
+
+func TestAMovedOriginsNotesAreReadAtItsNewPlace(t *testing.T) {
+	t.Parallel()
+	for _, blind := range []bool{false, true} {
+		c := startCluster(t, 1, fmt.Sprint("--no-file-checks=", blind))
+		c.certify("first", 20, pb.Grade_screened)
+		c.certifyHeir("moved", "first", lineageAt(20, pb.Grade_screened), pb.Grade_screened, c.job("first").Membership)
+		if !c.isStillOffered(c.job("first"), pb.Grade_screened, func() { c.move(); c.note("moved", "doubtful/2-0-2", nil) }) {
+			t.Error("the heir is doubted for steps that came after its origin")
+		}
 		c.note("moved", "doubtful/1-0-2", nil)
-		expect(t, "resume --accept screened moved"+c.service, exitFinding)
-	}))
+		expect(t, "resume --accept screened heir"+c.service, exitFinding, "no longer trusts")
+		if said, _ := command("checkpoints", "heir", c.service[1:]).Output(); !blind && !strings.Contains(string(said), "no longer trusts") {
+			t.Errorf("a node that sees the folder does not read it: %s", said)
+		}
+		proof := fixture.Reports("moved", 40, pb.Grade_clean, fixture.Checkpoint(t, c.job("moved").Membership.Folder, 40))
+		l := proof[0].GetReport().Lineage
+		l.Attempt, l.Ancestors = 2, []*pb.Point{{Attempt: 1, Step: 20}}
+		c.write(proof...)
+		c.drain()
+		expect(t, "resume --accept screened heir"+c.service, 0)
+	}
+}
+
+func TestAnHeirIsInDoubtIfTheLedgerLacksAHaltOfItsMovedOrigin(t *testing.T) {
+	c, note := withAMovedRun(t, pb.Grade_clean), ""
+	if c.isStillOffered(c.job("first"), pb.Grade_clean, func() { c.move(); note = c.note("moved", "attempts/2.marks-1-at-50", nil) }) {
+		t.Error("the heir is recommended")
+	}
+	fixture.Must(t, os.Remove(note))
+	expect(t, "resume heir"+c.service, 0)
+}
+
+func TestAMissThatOnlyTheFolderKnowsIsNotAnsweredByAnEarlierHalt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	both := func(code int, wanted ...string) {
+		t.Helper()
+		expect(t, "resume first"+c.service, code, wanted...)
+		expect(t, "resume heir"+c.service, code, wanted...)
+	}
+	lift := func(note string) {
+		expect(t, "lift-halt first --note "+note+" --trust "+filepath.Join(c.job("first").Membership.Folder, "step-20")+c.service, 0)
+	}
+	c.certify("first", 20, pb.Grade_clean)
+	c.isStillOffered(c.job("first"), pb.Grade_clean, func() {})
+	c.note("first", "attempts/1.marks-1-at-50", nil)
+	both(exitFinding, "*.marks-*")
+	c.halt("first", 1)
+	lift("once")
+	both(0)
+	c.note("first", "attempts/2.marks-1-at-50", nil)
+	both(exitFinding, "*.marks-*")
+	c.halt("first", 2)
+	lift("again")
+	both(0)
 }
 
 func TestKnownBugNoCheckpointFromBeforeAMoveCanBeTrusted(t *testing.T) {
@@ -109,14 +165,26 @@ func TestKnownBugNoCheckpointFromBeforeAMoveCanBeTrusted(t *testing.T) {
 	fixture.StillOpen(t, command("lift-halt", "moved", "--note=rerun", "--trust", old.Path, c.service[1:]).Run() != nil)
 }
 
-func TestKnownBugAHaltBeforeAMoveIsReportedMissesEarlierHeirs(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
+// isOfferedAfterAnUnreportedMove halts the run "moved" before it has said whose folder it has.
+func (c *cluster) isOfferedAfterAnUnreportedMove() bool {
 	c.certify("first", 20, pb.Grade_clean)
-	fixture.StillOpen(t, c.isStillOffered(c.job("first"), pb.Grade_clean, func() {
-		fixture.Must(t, os.RemoveAll(c.job("first").Membership.Folder))
-		c.note("moved", "key", []byte("k"))
-		c.note("moved", "former-runs/1", []byte(c.job("first").Run))
-		c.halt("moved", 2)
-	}))
+	c.halt("unrelated", 2)
+	c.note("unrelated", "key", []byte("k"))
+	if !c.isStillOffered(c.job("first"), pb.Grade_clean, c.move) {
+		c.t.Error("the heir is doubted for another run's halt")
+	}
+	c.halt("moved", 2)
+	return command("resume", "heir", c.service[1:]).Run() == nil
+}
+
+func TestAHaltBeforeAMoveIsReportedReachesEarlierHeirs(t *testing.T) {
+	t.Parallel()
+	if startCluster(t, 1).isOfferedAfterAnUnreportedMove() {
+		t.Error("the heir is recommended")
+	}
+}
+
+func TestKnownBugAHaltBeforeAMoveIsReportedMissesEarlierHeirsIfNoFolderCounts(t *testing.T) {
+	t.Parallel()
+	fixture.StillOpen(t, startCluster(t, 1, "--no-file-checks").isOfferedAfterAnUnreportedMove())
 }

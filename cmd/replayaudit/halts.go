@@ -21,7 +21,7 @@ func init() {
 	lift := &cobra.Command{
 		Use:   "lift-halt RUN --trust CHECKPOINT --note TEXT",
 		Short: "Record which checkpoint of a halted run you trust, and let it be certified again",
-		Long: `A run is halted when witnesses confirm an error that the exact self-check had passed. Earlier errors
+		Long: `A run is halted when replays show an error that the exact self-check had passed. Earlier errors
 of that chip may have passed too, so every step until the lift is in doubt, and so is all that it led to, in this
 run and in those that began from it. Follow docs/runbook.md, and give --trust the newest checkpoint that
 you have reason to trust, such as one from before the chip joined. The steps that led to it are then in

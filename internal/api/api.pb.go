@@ -913,7 +913,9 @@ type NewestCleanResponse struct {
 	// Only if `clean` was asked for. A clean checkpoint of step 0 is not given in place of unproved work.
 	Unproved *Unproved `protobuf:"bytes,72,opt,name=unproved,proto3" json:"unproved,omitempty"`
 	// As in Feedback. If the run's folder has a note of more, this ledger has lost some.
-	Marks         *uint32 `protobuf:"varint,73,opt,name=marks,proto3,oneof" json:"marks,omitempty"`
+	Marks *uint32 `protobuf:"varint,73,opt,name=marks,proto3,oneof" json:"marks,omitempty"`
+	// As in RunStatus, but empty if the run was never halted. Only an older node leaves it unset.
+	HaltedUpTo    *pb.Point `protobuf:"bytes,74,opt,name=halted_up_to,json=haltedUpTo,proto3" json:"halted_up_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1100,6 +1102,13 @@ func (x *NewestCleanResponse) GetMarks() uint32 {
 		return *x.Marks
 	}
 	return 0
+}
+
+func (x *NewestCleanResponse) GetHaltedUpTo() *pb.Point {
+	if x != nil {
+		return x.HaltedUpTo
+	}
+	return nil
 }
 
 // Unproved is the newest usable `screened` checkpoint, or else `sampled` one, if it is in no doubt and
@@ -4036,7 +4045,9 @@ type RunStatus struct {
 	// How many cases have ever been left unresolved, listed or not.
 	EverUnresolved uint32 `protobuf:"varint,90,opt,name=ever_unresolved,json=everUnresolved,proto3" json:"ever_unresolved,omitempty"`
 	// The id of the newest lift of a halt, for a job to note in its lineage.
-	LiftId        string `protobuf:"bytes,91,opt,name=lift_id,json=liftId,proto3" json:"lift_id,omitempty"`
+	LiftId string `protobuf:"bytes,91,opt,name=lift_id,json=liftId,proto3" json:"lift_id,omitempty"`
+	// The last step that the run's halts cover, lifted or not. If its folder notes a later miss, this ledger lacks that.
+	HaltedUpTo    *pb.Point `protobuf:"bytes,92,opt,name=halted_up_to,json=haltedUpTo,proto3" json:"halted_up_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4286,6 +4297,13 @@ func (x *RunStatus) GetLiftId() string {
 		return x.LiftId
 	}
 	return ""
+}
+
+func (x *RunStatus) GetHaltedUpTo() *pb.Point {
+	if x != nil {
+		return x.HaltedUpTo
+	}
+	return nil
 }
 
 type Case struct {
@@ -4633,7 +4651,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\v2\x12.replayaudit.PointR\x05after\x12!\n" +
 	"\flast_attempt\x18\x02 \x01(\rR\vlastAttempt\x12\x1c\n" +
 	"\twithdrawn\x18\x03 \x01(\bR\twithdrawn\x12*\n" +
-	"\x06proved\x18\x04 \x03(\v2\x12.replayaudit.PointR\x06proved\"\xb9\x06\n" +
+	"\x06proved\x18\x04 \x03(\v2\x12.replayaudit.PointR\x06proved\"\xef\x06\n" +
 	"\x13NewestCleanResponse\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12(\n" +
@@ -4658,7 +4676,9 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\bunhashed\x18F \x01(\bR\bunhashed\x12-\n" +
 	"\aorigins\x18G \x03(\v2\x13.replayaudit.OriginR\aorigins\x125\n" +
 	"\bunproved\x18H \x01(\v2\x19.replayaudit.api.UnprovedR\bunproved\x12\x19\n" +
-	"\x05marks\x18I \x01(\rH\x00R\x05marks\x88\x01\x01B\b\n" +
+	"\x05marks\x18I \x01(\rH\x00R\x05marks\x88\x01\x01\x124\n" +
+	"\fhalted_up_to\x18J \x01(\v2\x12.replayaudit.PointR\n" +
+	"haltedUpToB\b\n" +
 	"\x06_marksJ\x04\b\x1e\x10\x1f\"t\n" +
 	"\bUnproved\x12A\n" +
 	"\n" +
@@ -4902,7 +4922,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x18\n" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12\x18\n" +
-	"\arelease\x18\x04 \x01(\tR\arelease\"\xc5\t\n" +
+	"\arelease\x18\x04 \x01(\tR\arelease\"\xfb\t\n" +
 	"\tRunStatus\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1b\n" +
 	"\tfull_name\x18( \x01(\tR\bfullName\x12\x16\n" +
@@ -4939,7 +4959,9 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\bdoubtful\x18< \x01(\v2\x19.replayaudit.api.DoubtfulR\bdoubtful\x12=\n" +
 	"\x11training_on_named\x18= \x03(\v2\x11.replayaudit.ChipR\x0ftrainingOnNamed\x12'\n" +
 	"\x0fever_unresolved\x18Z \x01(\rR\x0eeverUnresolved\x12\x17\n" +
-	"\alift_id\x18[ \x01(\tR\x06liftIdJ\x04\b3\x104\"\xb3\x01\n" +
+	"\alift_id\x18[ \x01(\tR\x06liftId\x124\n" +
+	"\fhalted_up_to\x18\\ \x01(\v2\x12.replayaudit.PointR\n" +
+	"haltedUpToJ\x04\b3\x104\"\xb3\x01\n" +
 	"\x04Case\x12%\n" +
 	"\x04work\x18\x01 \x01(\v2\x11.replayaudit.WorkR\x04work\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12-\n" +
@@ -5089,106 +5111,108 @@ var file_replayaudit_api_proto_depIdxs = []int32{
 	14,  // 19: replayaudit.api.NewestCleanResponse.doubtful:type_name -> replayaudit.api.Doubtful
 	61,  // 20: replayaudit.api.NewestCleanResponse.origins:type_name -> replayaudit.Origin
 	12,  // 21: replayaudit.api.NewestCleanResponse.unproved:type_name -> replayaudit.api.Unproved
-	13,  // 22: replayaudit.api.Unproved.checkpoint:type_name -> replayaudit.api.CheckpointStatus
-	56,  // 23: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
-	59,  // 24: replayaudit.api.CheckpointStatus.time:type_name -> google.protobuf.Timestamp
-	57,  // 25: replayaudit.api.CheckpointStatus.resumed_from:type_name -> replayaudit.Point
-	60,  // 26: replayaudit.api.CheckpointStatus.screening:type_name -> replayaudit.Screening
-	13,  // 27: replayaudit.api.Doubtful.oldest:type_name -> replayaudit.api.CheckpointStatus
-	13,  // 28: replayaudit.api.Doubtful.newest:type_name -> replayaudit.api.CheckpointStatus
-	62,  // 29: replayaudit.api.Doubtful.suspects:type_name -> replayaudit.Chip
-	17,  // 30: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
-	14,  // 31: replayaudit.api.VerdictsResponse.doubtful:type_name -> replayaudit.api.Doubtful
-	18,  // 32: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
-	63,  // 33: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
-	64,  // 34: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
-	59,  // 35: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
-	13,  // 36: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
-	14,  // 37: replayaudit.api.CheckpointsResponse.doubtful:type_name -> replayaudit.api.Doubtful
-	17,  // 38: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
-	32,  // 39: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
-	26,  // 40: replayaudit.api.MachineResponse.suspicions:type_name -> replayaudit.api.Suspicion
-	17,  // 41: replayaudit.api.MachineResponse.accusations:type_name -> replayaudit.api.Verdict
-	25,  // 42: replayaudit.api.MachinesResponse.machines:type_name -> replayaudit.api.MachineHistory
-	1,   // 43: replayaudit.api.MachineHistory.state:type_name -> replayaudit.api.MachineHistory.State
-	59,  // 44: replayaudit.api.MachineHistory.since:type_name -> google.protobuf.Timestamp
-	17,  // 45: replayaudit.api.MachineHistory.verdicts:type_name -> replayaudit.api.Verdict
-	32,  // 46: replayaudit.api.MachineHistory.repairs:type_name -> replayaudit.api.Repair
-	26,  // 47: replayaudit.api.MachineHistory.suspicions:type_name -> replayaudit.api.Suspicion
-	63,  // 48: replayaudit.api.Suspicion.work:type_name -> replayaudit.Work
-	59,  // 49: replayaudit.api.Suspicion.time:type_name -> google.protobuf.Timestamp
-	32,  // 50: replayaudit.api.Suspicion.repair:type_name -> replayaudit.api.Repair
-	17,  // 51: replayaudit.api.VerdictResponse.verdict:type_name -> replayaudit.api.Verdict
-	65,  // 52: replayaudit.api.VerdictResponse.claims:type_name -> replayaudit.Claim
-	14,  // 53: replayaudit.api.VerdictResponse.doubtful:type_name -> replayaudit.api.Doubtful
-	59,  // 54: replayaudit.api.HelloResponse.time:type_name -> google.protobuf.Timestamp
-	59,  // 55: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
-	59,  // 56: replayaudit.api.LiftHaltRequest.replaces:type_name -> google.protobuf.Timestamp
-	59,  // 57: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
-	59,  // 58: replayaudit.api.Revocation.time:type_name -> google.protobuf.Timestamp
-	37,  // 59: replayaudit.api.RevocationsResponse.revocations:type_name -> replayaudit.api.Revocation
-	59,  // 60: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
-	66,  // 61: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
-	45,  // 62: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
-	48,  // 63: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
-	49,  // 64: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
-	13,  // 65: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
-	12,  // 66: replayaudit.api.RunStatus.unproved:type_name -> replayaudit.api.Unproved
-	13,  // 67: replayaudit.api.RunStatus.rival:type_name -> replayaudit.api.CheckpointStatus
-	50,  // 68: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
-	50,  // 69: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
-	34,  // 70: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
-	57,  // 71: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
-	13,  // 72: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
-	56,  // 73: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
-	13,  // 74: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
-	66,  // 75: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
-	14,  // 76: replayaudit.api.RunStatus.doubtful:type_name -> replayaudit.api.Doubtful
-	62,  // 77: replayaudit.api.RunStatus.training_on_named:type_name -> replayaudit.Chip
-	63,  // 78: replayaudit.api.Case.work:type_name -> replayaudit.Work
-	62,  // 79: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
-	17,  // 80: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
-	13,  // 81: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
-	50,  // 82: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
-	13,  // 83: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
-	66,  // 84: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
-	2,   // 85: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
-	8,   // 86: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
-	15,  // 87: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
-	19,  // 88: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
-	21,  // 89: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
-	23,  // 90: replayaudit.api.Audit.Machines:input_type -> replayaudit.api.MachinesRequest
-	27,  // 91: replayaudit.api.Audit.Verdict:input_type -> replayaudit.api.VerdictRequest
-	29,  // 92: replayaudit.api.Audit.Hello:input_type -> replayaudit.api.HelloRequest
-	31,  // 93: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
-	33,  // 94: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
-	41,  // 95: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
-	35,  // 96: replayaudit.api.Audit.Revoke:input_type -> replayaudit.api.RevokeRequest
-	38,  // 97: replayaudit.api.Audit.Revocations:input_type -> replayaudit.api.RevocationsRequest
-	43,  // 98: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
-	46,  // 99: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
-	51,  // 100: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
-	5,   // 101: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
-	11,  // 102: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
-	16,  // 103: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
-	20,  // 104: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
-	22,  // 105: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
-	24,  // 106: replayaudit.api.Audit.Machines:output_type -> replayaudit.api.MachinesResponse
-	28,  // 107: replayaudit.api.Audit.Verdict:output_type -> replayaudit.api.VerdictResponse
-	30,  // 108: replayaudit.api.Audit.Hello:output_type -> replayaudit.api.HelloResponse
-	22,  // 109: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
-	34,  // 110: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
-	42,  // 111: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
-	36,  // 112: replayaudit.api.Audit.Revoke:output_type -> replayaudit.api.RevokeResponse
-	39,  // 113: replayaudit.api.Audit.Revocations:output_type -> replayaudit.api.RevocationsResponse
-	44,  // 114: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
-	47,  // 115: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
-	52,  // 116: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
-	101, // [101:117] is the sub-list for method output_type
-	85,  // [85:101] is the sub-list for method input_type
-	85,  // [85:85] is the sub-list for extension type_name
-	85,  // [85:85] is the sub-list for extension extendee
-	0,   // [0:85] is the sub-list for field type_name
+	57,  // 22: replayaudit.api.NewestCleanResponse.halted_up_to:type_name -> replayaudit.Point
+	13,  // 23: replayaudit.api.Unproved.checkpoint:type_name -> replayaudit.api.CheckpointStatus
+	56,  // 24: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
+	59,  // 25: replayaudit.api.CheckpointStatus.time:type_name -> google.protobuf.Timestamp
+	57,  // 26: replayaudit.api.CheckpointStatus.resumed_from:type_name -> replayaudit.Point
+	60,  // 27: replayaudit.api.CheckpointStatus.screening:type_name -> replayaudit.Screening
+	13,  // 28: replayaudit.api.Doubtful.oldest:type_name -> replayaudit.api.CheckpointStatus
+	13,  // 29: replayaudit.api.Doubtful.newest:type_name -> replayaudit.api.CheckpointStatus
+	62,  // 30: replayaudit.api.Doubtful.suspects:type_name -> replayaudit.Chip
+	17,  // 31: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
+	14,  // 32: replayaudit.api.VerdictsResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	18,  // 33: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
+	63,  // 34: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
+	64,  // 35: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
+	59,  // 36: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
+	13,  // 37: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
+	14,  // 38: replayaudit.api.CheckpointsResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	17,  // 39: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
+	32,  // 40: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
+	26,  // 41: replayaudit.api.MachineResponse.suspicions:type_name -> replayaudit.api.Suspicion
+	17,  // 42: replayaudit.api.MachineResponse.accusations:type_name -> replayaudit.api.Verdict
+	25,  // 43: replayaudit.api.MachinesResponse.machines:type_name -> replayaudit.api.MachineHistory
+	1,   // 44: replayaudit.api.MachineHistory.state:type_name -> replayaudit.api.MachineHistory.State
+	59,  // 45: replayaudit.api.MachineHistory.since:type_name -> google.protobuf.Timestamp
+	17,  // 46: replayaudit.api.MachineHistory.verdicts:type_name -> replayaudit.api.Verdict
+	32,  // 47: replayaudit.api.MachineHistory.repairs:type_name -> replayaudit.api.Repair
+	26,  // 48: replayaudit.api.MachineHistory.suspicions:type_name -> replayaudit.api.Suspicion
+	63,  // 49: replayaudit.api.Suspicion.work:type_name -> replayaudit.Work
+	59,  // 50: replayaudit.api.Suspicion.time:type_name -> google.protobuf.Timestamp
+	32,  // 51: replayaudit.api.Suspicion.repair:type_name -> replayaudit.api.Repair
+	17,  // 52: replayaudit.api.VerdictResponse.verdict:type_name -> replayaudit.api.Verdict
+	65,  // 53: replayaudit.api.VerdictResponse.claims:type_name -> replayaudit.Claim
+	14,  // 54: replayaudit.api.VerdictResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	59,  // 55: replayaudit.api.HelloResponse.time:type_name -> google.protobuf.Timestamp
+	59,  // 56: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
+	59,  // 57: replayaudit.api.LiftHaltRequest.replaces:type_name -> google.protobuf.Timestamp
+	59,  // 58: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
+	59,  // 59: replayaudit.api.Revocation.time:type_name -> google.protobuf.Timestamp
+	37,  // 60: replayaudit.api.RevocationsResponse.revocations:type_name -> replayaudit.api.Revocation
+	59,  // 61: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
+	66,  // 62: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
+	45,  // 63: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
+	48,  // 64: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
+	49,  // 65: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
+	13,  // 66: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
+	12,  // 67: replayaudit.api.RunStatus.unproved:type_name -> replayaudit.api.Unproved
+	13,  // 68: replayaudit.api.RunStatus.rival:type_name -> replayaudit.api.CheckpointStatus
+	50,  // 69: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
+	50,  // 70: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
+	34,  // 71: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
+	57,  // 72: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
+	13,  // 73: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
+	56,  // 74: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
+	13,  // 75: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
+	66,  // 76: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
+	14,  // 77: replayaudit.api.RunStatus.doubtful:type_name -> replayaudit.api.Doubtful
+	62,  // 78: replayaudit.api.RunStatus.training_on_named:type_name -> replayaudit.Chip
+	57,  // 79: replayaudit.api.RunStatus.halted_up_to:type_name -> replayaudit.Point
+	63,  // 80: replayaudit.api.Case.work:type_name -> replayaudit.Work
+	62,  // 81: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
+	17,  // 82: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
+	13,  // 83: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
+	50,  // 84: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
+	13,  // 85: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
+	66,  // 86: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
+	2,   // 87: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
+	8,   // 88: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
+	15,  // 89: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
+	19,  // 90: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
+	21,  // 91: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
+	23,  // 92: replayaudit.api.Audit.Machines:input_type -> replayaudit.api.MachinesRequest
+	27,  // 93: replayaudit.api.Audit.Verdict:input_type -> replayaudit.api.VerdictRequest
+	29,  // 94: replayaudit.api.Audit.Hello:input_type -> replayaudit.api.HelloRequest
+	31,  // 95: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
+	33,  // 96: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
+	41,  // 97: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
+	35,  // 98: replayaudit.api.Audit.Revoke:input_type -> replayaudit.api.RevokeRequest
+	38,  // 99: replayaudit.api.Audit.Revocations:input_type -> replayaudit.api.RevocationsRequest
+	43,  // 100: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
+	46,  // 101: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
+	51,  // 102: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
+	5,   // 103: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
+	11,  // 104: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
+	16,  // 105: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
+	20,  // 106: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
+	22,  // 107: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
+	24,  // 108: replayaudit.api.Audit.Machines:output_type -> replayaudit.api.MachinesResponse
+	28,  // 109: replayaudit.api.Audit.Verdict:output_type -> replayaudit.api.VerdictResponse
+	30,  // 110: replayaudit.api.Audit.Hello:output_type -> replayaudit.api.HelloResponse
+	22,  // 111: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
+	34,  // 112: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
+	42,  // 113: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
+	36,  // 114: replayaudit.api.Audit.Revoke:output_type -> replayaudit.api.RevokeResponse
+	39,  // 115: replayaudit.api.Audit.Revocations:output_type -> replayaudit.api.RevocationsResponse
+	44,  // 116: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
+	47,  // 117: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
+	52,  // 118: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
+	103, // [103:119] is the sub-list for method output_type
+	87,  // [87:103] is the sub-list for method input_type
+	87,  // [87:87] is the sub-list for extension type_name
+	87,  // [87:87] is the sub-list for extension extendee
+	0,   // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_api_proto_init() }

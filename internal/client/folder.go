@@ -63,11 +63,11 @@ func errUnread(cause error) error {
 
 // heedMarks takes an offer back if the ledger has lost a halt or a dispute, as in a restore.
 func heedMarks(folder string, marks notes.Marks, request *api.NewestCleanRequest, answer *api.NewestCleanResponse) error {
-	held := answer.Marks
-	if answer.Marks = nil; held == nil || answer.Stale || !answer.Available || answer.Step == 0 {
+	count, haltedUpTo := answer.Marks, answer.HaltedUpTo
+	if answer.Marks, answer.HaltedUpTo = nil, nil; count == nil || answer.Stale || !answer.Available || answer.Step == 0 {
 		return nil
 	}
-	if lost, err := marks.Lost(*held, answer.Attempt, request.NotedTraining); err != nil {
+	if lost, err := marks.Lost(notes.Held{Count: *count, HaltedUpTo: haltedUpTo}, answer.Attempt, request.NotedTraining); err != nil {
 		return errUnread(err)
 	} else if !lost {
 		return nil

@@ -108,6 +108,14 @@ func (j *Judge) decide(c *pb.Case, writtenS float64) (findings []*pb.Entry) {
 			c.Outcome, c.Reason = pb.Case_unresolved, votes.whyUnresolved()
 		}
 	}
+	if c.Outcome == pb.Case_unresolved && !notDeterministic {
+		if pair := votes.unresolvedMiss(disqualified); pair != nil && !j.halts.covers(pair[0]) {
+			findings = append(findings, &pb.Entry{Body: &pb.Entry_Halt{Halt: &pb.Halt{
+				Reason: fmt.Sprintf("the self-check passed different results of %s and %s at %s", pair[0].Chip.Name, pair[1].Chip.Name, pointOf(c.Work)),
+				Claims: pair,
+			}}})
+		}
+	}
 	return findings
 }
 

@@ -89,6 +89,25 @@ func checksMissed(c *pb.Claim, witnesses []*pb.Claim) bool {
 	return exactlyChecked(c) && !c.ResultUnconfirmed && !sameResult(c, witnesses)
 }
 
+// unresolvedMiss returns a claim for training and another host's replay, if the exact self-check passed both and their
+// results differ. One is then wrong, though nobody can be named. It returns nil if only the replay is in doubt, or if
+// the replays differ among themselves too, which is how a job looks that is not deterministic.
+func (v *vote) unresolvedMiss(disqualified func(*pb.Claim) bool) []*pb.Claim {
+	i := slices.IndexFunc(v.heard, func(c *pb.Claim) bool { return exactlyChecked(c) && !c.ResultUnconfirmed })
+	if i < 0 {
+		return nil
+	}
+	trained := v.heard[i]
+	replays := slices.DeleteFunc(slices.Clone(v.heard), func(w *pb.Claim) bool { return !canWitness(w, trained) || disqualified(w) })
+	unanimous := !slices.ContainsFunc(replays, func(w *pb.Claim) bool { return w.Result != replays[0].Result })
+	for _, w := range replays {
+		if w.Checks == pb.Claim_passed && w.Result != trained.Result && (unanimous || slices.Contains(v.shared, w.Fingerprint)) {
+			return []*pb.Claim{trained, w}
+		}
+	}
+	return nil
+}
+
 // covers reports whether a claim's chip has halted the run, or an operator has lifted a halt that covers the claim.
 func (h *halts) covers(c *pb.Claim) bool {
 	sameChip := func(miss *pb.Halt) bool { return keyOfChip(miss.Claims[0].Chip) == keyOfChip(c.Chip) }
@@ -108,7 +127,7 @@ func (h *halts) reason() string {
 		reasons = append(reasons, miss.Reason)
 	}
 	if more := len(h.misses) - len(reasons); more > 0 {
-		reasons = append(reasons, fmt.Sprintf("so it did for %d more of the chips that are named", more))
+		reasons = append(reasons, fmt.Sprintf("so it did for %d more chips", more))
 	}
 	return strings.Join(reasons, ", and ")
 }

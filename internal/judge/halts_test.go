@@ -228,3 +228,40 @@ func TestAnotherServiceDoubtsAHaltsUnreportedStepsToo(t *testing.T) {
 	after.train(5, 5)
 	expect(after.lineage, Mark{})
 }
+
+func TestAMissHaltsTheRunEvenIfNobodyCanBeNamed(t *testing.T) {
+	for name, c := range map[string]struct {
+		claims string
+		halts  bool
+	}{
+		"two hosts":                  {"h1w0 trained A passed\nh0w0 replayed B passed", true},
+		"its neighbour differs too":  {"h1w0 trained A passed\nh0w0 replayed B passed\nh1w1 replayed B passed\nh0w1 replayed C passed", true},
+		"two against two":            {"h1w0 trained A passed\nh0w0 replayed B passed\nh2w0 replayed A passed\nh3w0 replayed B passed", true},
+		"only a replay is wrong":     {"h1w0 trained A passed\nh0w0 replayed B passed\nh0w1 replayed A passed", false},
+		"only a fingerprint differs": {"h1w0 trained GARBLED/B passed\nh0w0 replayed B passed", false},
+		"the tally differs":          {"h1w0 trained A passed unconfirmed\nh0w0 replayed B passed", false},
+		"the check caught it":        {"h1w0 trained A failed\nh0w0 replayed B passed", false},
+		"the check caught a replay":  {"h1w0 trained A passed\nh0w0 replayed B failed", false},
+		"the replay is unchecked":    {"h1w0 trained A passed\nh0w0 replayed B", false},
+		"no two agree":               {"h1w0 trained A passed\nh0w0 replayed B passed\nh2w0 replayed C passed", false},
+		"the witness is named":       {"h1w0 trained A passed\nh2w1 replayed B passed", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSession(t)
+			s.certify(parsePoint("1/49"))
+			s.send(inquest(2, 40, wrongChip)...)
+			evidence := inquest(2, 50, c.claims)
+			s.send(evidence...)
+			if s.failover(); (s.judge.Halt() != nil) != c.halts {
+				t.Fatalf("the halt is %v", s.judge.Halt())
+			}
+			if c.halts {
+				s.trust("/saved/1-49")
+			}
+			if again := s.send(evidence...); len(again) > 0 || !s.judge.Settled(evidence[len(evidence)-1]) {
+				t.Errorf("the same evidence gives %v, or is not settled", again)
+			}
+			s.expectOffer("1/49")
+		})
+	}
+}

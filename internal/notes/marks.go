@@ -2,45 +2,59 @@ package notes
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"slices"
+
+	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-// Marks are the agents' notes of how many halts and disputes a run's ledger had, by attempt. See internal/agent.
+// Marks are the notes of what a run's ledger must have. Agents note how many halts and disputes it had; see
+// internal/agent. A job notes the step of a miss, since its evidence may never get there.
 type Marks struct {
-	folder    string
-	byAttempt map[uint32]uint32
+	folder string
+	all    []mark
+}
+
+// mark has a step only if a job noted it.
+type mark struct{ attempt, count, step uint32 }
+
+// Held is what a ledger has of a run's halts and disputes. HaltedUpTo is nil if the node is too old to say.
+type Held struct {
+	Count      uint32
+	HaltedUpTo *pb.Point
+}
+
+func (h Held) lacks(m mark) bool {
+	return m.count > h.Count || m.step > 0 && h.HaltedUpTo != nil &&
+		cmp.Or(cmp.Compare(m.attempt, h.HaltedUpTo.Attempt), cmp.Compare(m.step, h.HaltedUpTo.Step)) > 0
 }
 
 // ReadMarks leaves out the attempts up to vetted, which were another run's.
 func ReadMarks(folder string, vetted uint32) (Marks, error) {
-	r, m := &reader{folder: folder}, Marks{folder, map[uint32]uint32{}}
+	r, m := &reader{folder: folder}, Marks{folder: folder}
 	r.visit([]string{"attempts"}, func(name string) bool { // There is no bound on a run's attempts.
-		var attempt, count uint32
-		if _, err := fmt.Sscanf(name, "%d.marks-%d", &attempt, &count); err == nil && attempt > vetted && count > 0 {
-			m.byAttempt[attempt] = max(m.byAttempt[attempt], count)
+		var each mark
+		if n, _ := fmt.Sscanf(name, "%d.marks-%d-at-%d", &each.attempt, &each.count, &each.step); n >= 2 && each.attempt > vetted && each.count > 0 {
+			m.all = append(m.all, each)
 		}
 		return true
 	})
 	return m, r.err
 }
 
-// MarksSince returns the most halts and disputes that a ledger was seen to have for the run, from an attempt on.
-func (f *Folder) MarksSince(attempt uint32) (most uint32) {
-	for each, count := range f.marks.byAttempt {
-		if each >= attempt {
-			most = max(most, count)
-		}
-	}
-	return most
+// HasMoreMarks reports whether a ledger lacks a halt or a dispute that the run's folder notes, from an attempt on.
+func (f *Folder) HasMoreMarks(than Held, attempt uint32) bool {
+	return slices.ContainsFunc(f.marks.all, func(each mark) bool { return each.attempt >= attempt && than.lacks(each) })
 }
 
-// Lost reports whether a ledger that holds some marks lacks one that may concern a checkpoint of an attempt. Earlier
-// attempts count if they are of the training that began with another, and had the same service.
-func (m Marks) Lost(held, attempt, trainingBegan uint32) (bool, error) {
+// Lost reports whether a ledger lacks a mark that may concern a checkpoint of an attempt. Earlier attempts count if
+// they are of the training that began with another, and had the same service.
+func (m Marks) Lost(held Held, attempt, trainingBegan uint32) (bool, error) {
 	r := &reader{folder: m.folder}
 	service := func(attempt uint32) []byte { return r.read("attempts", fmt.Sprint(attempt, ".shared")) }
-	for each, count := range m.byAttempt {
-		if count > held && (each >= attempt || each >= trainingBegan && bytes.Equal(service(each), service(attempt))) {
+	for _, each := range m.all {
+		if held.lacks(each) && (each.attempt >= attempt || each.attempt >= trainingBegan && bytes.Equal(service(each.attempt), service(attempt))) {
 			return true, r.err
 		}
 	}

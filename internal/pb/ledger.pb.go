@@ -1582,13 +1582,13 @@ func (x *Overwrite) GetState() string {
 	return ""
 }
 
-// Halt stops certification for a run, until an operator lifts it: witnesses confirmed a wrong result
-// that the exact self-check had passed, so the fault model does not hold. Each further chip with such a
+// Halt stops certification for a run, until an operator lifts it: replays showed that the exact
+// self-check had passed a wrong result, so the fault model does not hold. Each further chip with such a
 // result adds an entry, and gives the halt a new id.
 type Halt struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Reason string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
-	// The wrong claim, then the witnesses'.
+	// The claim for training, then the replays that differ from it.
 	Claims        []*Claim               `protobuf:"bytes,2,rep,name=claims,proto3" json:"claims,omitempty"`
 	Time          *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields

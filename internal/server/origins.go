@@ -154,14 +154,27 @@ func (rd *reading) noted(origin *pb.Origin) (mark judge.Mark, related []*pb.Orig
 			continue
 		}
 		folder, clean := rd.read(o), o.Lineage.Grade == pb.Grade_clean
+		var laterNames []*run
 		if known {
-			for _, later := range rd.laterNames(o, other, folder) {
-				if halted := later.haltMarkOn(o.Lineage); halted != (judge.Mark{}) {
-					return halted, nil
-				}
-				if !clean && other.hasUnprovedSteps(o.Lineage) {
-					related = append(related, &pb.Origin{Run: later.name, Lineage: o.Lineage})
-				}
+			if halted := rd.unreportedSuccessorsHalt(o, folder); halted != (judge.Mark{}) {
+				return halted, nil
+			}
+			laterNames = rd.laterNames(o, other, folder)
+		}
+		for _, later := range laterNames {
+			if halted := later.haltMarkOn(o.Lineage); halted != (judge.Mark{}) {
+				return halted, nil
+			}
+			if !clean && other.hasUnprovedSteps(o.Lineage) {
+				related = append(related, &pb.Origin{Run: later.name, Lineage: o.Lineage})
+			}
+			place := later.describe().Folder
+			moved := rd.read(&pb.Origin{Folder: place, Key: o.Key})
+			if moved != nil && moved.Run == later.name && moved.HasMoreMarks(later.marks(), 0) {
+				return lacksAMark(place), nil
+			}
+			if rd.OwnFolder == "" { // Only then do the judges say which of its notes a proof has answered.
+				folder = cmp.Or(folder, moved)
 			}
 		}
 		if folder == nil && known {
@@ -173,9 +186,8 @@ func (rd *reading) noted(origin *pb.Origin) (mark judge.Mark, related []*pb.Orig
 		if distrust != (judge.Mark{}) {
 			return distrust, nil
 		}
-		if known && folder.Run == o.Run && folder.MarksSince(o.Lineage.Attempt) > other.marks() {
-			return notFollowed("whose run has a halt or a dispute that this service lacks. If its ledger is lost, and you know that checkpoint to be sound, delete " +
-				filepath.Join(o.Folder, "attempts", "*.marks-*")), nil
+		if known && folder.Run == o.Run && folder.HasMoreMarks(other.marks(), o.Lineage.Attempt) {
+			return lacksAMark(o.Folder), nil
 		}
 		var unproved, doubted bool
 		if !clean {
@@ -185,7 +197,9 @@ func (rd *reading) noted(origin *pb.Origin) (mark judge.Mark, related []*pb.Orig
 		}
 		// A run's own service may be only a copy, made with the folder, of one that goes on elsewhere.
 		if known && rd.OwnFolder == "" {
-			doubted, earlier = doubted && other.notesReach(folder.Doubts, o.Lineage), slices.DeleteFunc(earlier, other.hasOrigin)
+			isProved := func(r *run) bool { return !r.notesReach(folder.Doubts, o.Lineage) }
+			doubted = doubted && !isProved(other) && !slices.ContainsFunc(laterNames, isProved)
+			earlier = slices.DeleteFunc(earlier, other.hasOrigin)
 		}
 		for _, e := range earlier {
 			if !slices.Contains(queue, e) && len(queue) <= maxFollowed {
@@ -206,6 +220,29 @@ func (rd *reading) noted(origin *pb.Origin) (mark judge.Mark, related []*pb.Orig
 
 func notFollowed(why string) judge.Mark {
 	return judge.Mark{Doubted: true, EvenIfClean: true, Why: why}
+}
+
+func lacksAMark(folder string) judge.Mark {
+	return notFollowed("whose run has a halt or a dispute that this service lacks. If its ledger is lost, and you know that checkpoint to be sound, delete " +
+		filepath.Join(folder, "attempts", "*.marks-*"))
+}
+
+// unreportedSuccessorsHalt goes by the folders alone, since a run can be halted before it has reported whose folder it
+// has. Under TLS only the origin's own folder counts: a stranger can write anything in another.
+func (rd *reading) unreportedSuccessorsHalt(o *pb.Origin, folder *notes.Folder) judge.Mark {
+	if rd.NoFileChecks || !identity.HasID(o.Run) || folder == nil && rd.Credential != nil {
+		return judge.Mark{}
+	}
+	for _, next := range rd.successors.everHalted() {
+		if next.name == o.Run || folder != nil && folder.Run != next.name {
+			continue
+		}
+		mark, place := next.haltMarkOn(o.Lineage), next.describe().Folder
+		if mark != (judge.Mark{}) && rd.hasBeen(place, o.Run, rd.deadline) {
+			return mark
+		}
+	}
+	return judge.Mark{}
 }
 
 // laterNames returns the runs that an origin's folder has become by a move or a rename, since its job and
@@ -279,17 +316,27 @@ func (s *server) heedOrigins(r *run, found []*api.OriginNotes) (listed []*pb.Ori
 				if other == nil || o.Lineage.Grade == pb.Grade_clean {
 					continue
 				}
+				var places []string
+				var moves []*run
 				if followed++; o.Folder != "" {
+					places, moves = []string{o.Folder}, s.successors.provedMoves(other)
 					listed = append(listed, &pb.Origin{Run: o.Run, Folder: o.Folder, Lineage: o.Lineage})
+				}
+				for _, later := range slices.Backward(moves) {
+					if place := later.describe().Folder; followed < maxOriginsListed && !slices.Contains(places, place) {
+						places, followed = append(places, place), followed+1
+						listed = append(listed, &pb.Origin{Run: later.name, Folder: place, Lineage: o.Lineage})
+					}
 				}
 				theirs, unseen := slices.Clone(follow(other)), false
 				for _, each := range found {
 					unseen = unseen || o.Folder != "" && each.Folder == o.Folder && each.Unseen && cmp.Or(each.Run, o.Run) == o.Run
-					if o.Folder != "" && each.Folder == o.Folder && each.Key == o.Key {
+					if slices.Contains(places, each.Folder) && each.Key == o.Key {
 						theirs = append(theirs, asNotes(each.Noted)...)
 					}
 				}
-				if len(theirs) > 0 && other.isReached(theirs, o.Lineage) {
+				isProved := func(r *run) bool { return !r.isReached(theirs, o.Lineage) }
+				if len(theirs) > 0 && !isProved(other) && !slices.ContainsFunc(moves, isProved) {
 					noted = append(noted, judge.NoteOn(origin, ""))
 				} else if unseen && s.mayHideANote(o, other) {
 					noted = append(noted, judge.NoteOn(origin, fmt.Sprintf("which is not proved, and whose run's folder may hold a note against it. "+
@@ -315,11 +362,15 @@ func (s *server) mayHideANote(o *pb.Origin, of *run) bool {
 }
 
 func (s *server) seesFolderOf(o *pb.Origin) bool {
-	if s.NoFileChecks || !filepath.IsAbs(o.Folder) {
+	return !s.NoFileChecks && s.hasBeen(o.Folder, o.Run, time.Now().Add(lookTimeout))
+}
+
+func (s *server) hasBeen(folder, run string, deadline time.Time) bool {
+	if !filepath.IsAbs(folder) {
 		return false
 	}
-	seen, _ := s.looks.await(o.Folder+"\x00"+o.Run, time.Now().Add(lookTimeout), func() any {
-		was, _ := notes.HasBeen(o.Folder, o.Run)
+	seen, _ := s.looks.await(folder+"\x00"+run, deadline, func() any {
+		was, _ := notes.HasBeen(folder, run)
 		return was
 	}).(bool)
 	return seen

@@ -14,6 +14,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/checkpoint"
 	"github.com/replayaudit/replayaudit/internal/judge"
+	"github.com/replayaudit/replayaudit/internal/notes"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -47,12 +48,12 @@ func (s *server) NewestClean(ctx context.Context, request *api.NewestCleanReques
 	if request.NotedAttempt == 0 {
 		request.NotedAttempt, request.NotedTraining = s.newestLaunch(r)
 	}
-	marks := r.marks() // Before the search, which must have heeded them all.
+	held := r.marks() // Before the search, which must have heeded them all.
 	origins, noted := s.heedOrigins(r, request.OriginNotes)
 	noted = append(noted, asNotes(request.Noted)...)
 	t := judge.Tolerance{Doubtful: request.AcceptDoubtful, Noted: noted, FirstAttempt: r.presentTraining(ctx, request)}
 	response := r.newest(ctx, t, accept, request)
-	if response.Origins, response.Marks = origins, &marks; accept == pb.Grade_clean {
+	if response.Origins, response.Marks, response.HaltedUpTo = origins, &held.Count, held.HaltedUpTo; accept == pb.Grade_clean {
 		response.Unproved = r.showUnproved(r.unprovedAfter(ctx, response, t, request.Unusable...))
 	}
 	if err := s.checkBacked(request.Run); err != nil { // Only now, or a certificate could slip in between.
@@ -136,10 +137,10 @@ func (r *run) holdsBackAfter(attempt uint32) bool {
 	return r.judge.HoldsBackAfter(&pb.Point{Attempt: attempt})
 }
 
-func (r *run) marks() uint32 {
+func (r *run) marks() notes.Held {
 	r.entries.RLock()
 	defer r.entries.RUnlock()
-	return uint32(r.judge.Marks())
+	return notes.Held{Count: uint32(r.judge.Marks()), HaltedUpTo: cmp.Or(r.judge.HaltedUpTo(), &pb.Point{})}
 }
 
 func (r *run) beganAgain() bool {

@@ -13,6 +13,8 @@ import (
 type successors struct {
 	mu     sync.Mutex
 	byName map[string][]successor // Readers keep the slices, so they are only appended to.
+	// halted are the runs that have had a halt. One may be a successor that has not yet said so.
+	halted []*run
 }
 
 // successor is a run, and its origin in the one that its folder was before.
@@ -27,13 +29,35 @@ func (all *successors) of(r *run) []successor {
 	return all.byName[r.name]
 }
 
-// noteSuccessor takes in a run's new origins. The caller holds the lock of its entries.
+func (all *successors) everHalted() []*run {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return all.halted
+}
+
+// provedMoves returns the runs that have proved that a run's folder has become theirs, by one move or more.
+func (all *successors) provedMoves(r *run) []*run {
+	runs := []*run{r}
+	for i := 0; i < len(runs); i++ {
+		for _, next := range all.of(runs[i]) {
+			if next.from.GetSameMembers() && next.from.Folder == "" && len(runs) <= maxOriginsListed && !slices.Contains(runs, next.run) {
+				runs = append(runs, next.run)
+			}
+		}
+	}
+	return runs[1:]
+}
+
+// noteSuccessor takes in a run's new origins, and its first halt. The caller holds the lock of its entries.
 func (s *server) noteSuccessor(r *run) {
 	all := &s.successors
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if all.byName == nil {
 		all.byName = map[string][]successor{}
+	}
+	if r.judge.HaltedUpTo() != nil && !slices.Contains(all.halted, r) {
+		all.halted = append(all.halted, r)
 	}
 	for _, o := range r.judge.Origins()[r.originsNoted:] {
 		if r.originsNoted++; o.GetSameMembers() || o.Folder == "" && (o.SameMembers == nil || s.Credential == nil) {

@@ -14,7 +14,7 @@ import pytest
 from replayaudit import Claim, RunFolder
 from replayaudit.evidence_pb2 import Grade, Point
 from replayaudit.group.world import World
-from replayaudit.record import marks
+from replayaudit.record import marks, reporting
 from tests.exact.runs import Run, fault
 from tests.library.test_storage import write_checkpoints
 from tests.support.service import BINARY, Service, running_service
@@ -54,7 +54,9 @@ def refusal(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Refusal:
                 return {}
             if service not in ledgers or (env or os.environ).get("REPLAYAUDIT_CREDENTIAL"):
                 raise OSError("no answer")
-            status = {"disputes": ledgers[service].count(DISPUTED)}
+            status: dict[str, Any] = {"disputes": sum("disputed" in c for c in ledgers[service])}
+            for step in (c["halted_up_to"] for c in ledgers[service] if "halted_up_to" in c):
+                status |= {"lifted_halts": [{}], "halted_up_to": {"attempt": 1, "step": step}}
             return {"checkpoints": [entry | mark for mark in ledgers[service]], "runs": [status]}
 
         monkeypatch.setattr(marks, "_ask", answer)
@@ -213,7 +215,7 @@ def test_a_real_agent_notes_a_halt_that_only_its_own_service_can_answer_for(
     (addresses := folder.path / "attempts/1.shared").write_text(service.address)
     with pytest.raises(ValueError, match="lacks a halt or a dispute"):  # It is only in the spools.
         marks.taints(start, folder, service.address)
-    (folder.path / "attempts/1.marks-1").unlink()  # The job's own note.
+    (folder.path / "attempts/1.marks-1-at-6").unlink()  # The job's own note.
     service.catch_up(run.spools)
     command = [BINARY, "agent", "--spool", str(run.spools / "h0"), "--service", service.address]
     with subprocess.Popen(command) as agent:
@@ -235,20 +237,46 @@ def test_a_dispute_that_no_agent_could_note_outlasts_a_lost_ledger(refusal: Refu
     assert refusal(OLD, {OLD: []})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a conviction halts a run")
+@pytest.mark.parametrize("workers_per_host", [1, 2])
 def test_a_miss_that_names_nobody_halts_the_run_too(
-    tmp_path: Path, service: Service, blind_check: None
+    tmp_path: Path, service: Service, blind_check: None, workers_per_host: int
 ) -> None:
-    missed = fault("bias_grad", ["h1w0"], bits=[22])
-    run = Run(tmp_path, missed, hosts=2, audit="replay", replay_share=1)
-    if not list(tmp_path.glob("r/misses/*")):
-        pytest.fail("no sample differed")
+    missed, folder = fault("bias_grad", ["h1w0"], bits=[22]), RunFolder(tmp_path / "r")
+    job = {"hosts": 2, "workers_per_host": workers_per_host, "audit": "replay", "replay_share": 1}
+    run = Run(tmp_path, missed, **job)
+    assert not run.convicted and folder.ledger_notes(1).last_miss == (1, 6)
     service.catch_up(run.spools)
-    assert marks._marks_held(str(tmp_path / "r"), service.address)
+    held, halted_up_to = marks._marks_held(str(folder.path), service.address)
+    assert held == 1 and halted_up_to >= (1, 6)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job notes only a first halt")
-def test_a_halt_after_a_dispute_outlasts_its_spools(refusal: Refusal, tmp_path: Path) -> None:
+@pytest.mark.parametrize("service", [OLD, "new:1"])
+@pytest.mark.parametrize("earlier", [DISPUTED | {"step": 9}, {"step": 9, "halted_up_to": 9}])
+def test_a_halt_after_a_dispute_outlasts_its_spools(
+    refusal: Refusal, tmp_path: Path, service: str, earlier: dict[str, Any]
+) -> None:
+    ledgers = {OLD: [{}, earlier], "new:1": []}
     leave_notes(tmp_path, "1.marks-1")
-    RunFolder(tmp_path).note_halt(1)
-    assert refusal(OLD, {OLD: [DISPUTED]})
+    assert not refusal(service, ledgers)
+    for step in (10, 300):
+        RunFolder(tmp_path).note_halt(1, step)
+    assert not refusal(service, ledgers | {OLD: [{}, {"step": 9, "halted_up_to": 10}]})
+    follow_advice(refusal(service, ledgers))
+    assert not refusal(service, ledgers)
+
+
+def test_a_halt_just_after_a_move_reaches_the_runs_that_began_before_it(
+    tmp_path: Path, service: Service, blind_check: None, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(reporting, "HEARTBEAT_S", 3600)
+    job = {"workers_per_host": 1, "audit": "replay", "replay_share": 1, "rescue": False}
+    first = Run(tmp_path, steps=4, **job)
+    service.catch_up(first.spools)
+    moved = (tmp_path / "r").rename(tmp_path / "moved")
+    start, missed = moved / "attempt-1-step-4", fault("bias_grad", ["h1w0"], bits=[22])
+    run = Run(tmp_path / "again", missed, folder=str(moved), resume=start, **job)
+    told = [each.launch.origin.run for each in run.evidence if each.former_memberships]
+    assert run.convicted and set(told) == {first.evidence[0].run}
+    service.catch_up(run.spools)
+    with pytest.raises(ValueError, match="it is halted"):
+        marks.taints(start, RunFolder(tmp_path / "heir"), service.address)

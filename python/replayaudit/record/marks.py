@@ -9,8 +9,9 @@ import json
 import logging
 import os
 import subprocess
+from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 from replayaudit.environment import switch
 from replayaudit.evidence_pb2 import Grade, Launch, Lineage, Origin
@@ -24,6 +25,8 @@ _TIMEOUT = "30s"
 _CREDENTIAL = "REPLAYAUDIT_CREDENTIAL"
 #: The command bounds its own waits, to less than this. But the storage may hang under it.
 _COMMAND_LIMIT_S = 15 * 60
+
+_T = TypeVar("_T")
 
 log = logging.getLogger("replayaudit")
 
@@ -105,10 +108,13 @@ def _look_up(notes: Path, own: RunFolder, service: str) -> tuple[str, Launch]:
         return "it is withdrawn, since a sample or a proof failed", Launch()
     # A run may have had its own service in some attempts, and a shared one in others.
     its_own = str(folder.path) if is_there(folder.path / "service" / "spools") else ""
-    answers = [_listed(run or str(folder.path), each) for each in dict.fromkeys((its_own, service))]
+    services = dict.fromkeys((its_own, service))
+    answers = [_listed(run or str(folder.path), each) for each in services]
     listed = [each for answer in answers for each in answer]
     mark = max(_listed_mark(answer, notes, lineage) for answer in answers)
     mark = mark or noted_doubt(folder, lineage, listed)
+    if run and not is_own and (present := folder.full_name()) not in ("", run):
+        mark = mark or max(_standing_halt(present, each) for each in services)
     if not is_own and folder.key() == own.key():  # The other may be a backup, with fewer notes.
         mark = mark or noted_doubt(own, lineage, listed)
     if is_own or folder.ledger_notes(lineage.attempt).against:  # Other heirs' services doubt it.
@@ -139,15 +145,16 @@ def _former_services_mark(folder: RunFolder, notes: Path, lineage: Lineage, serv
     that ledger may hold a mark, and is neither the job's own nor within reach.
     """
     run = folder.former_run(lineage.attempt) or str(folder.path)
-    former, noted = folder.service_of(lineage.attempt), folder.ledger_notes(lineage.attempt)
+    began = lineage.first_attempt or (lineage.ancestors or [lineage])[0].attempt
+    former, noted = folder.service_of(lineage.attempt), folder.ledger_notes(lineage.attempt, began)
     moved = bool(former) and not nodes_of(former) & nodes_of(service or str(folder.path))
     if not (moved or (service and noted.against)):
         return ""
     # Other addresses may lead to the same service. So an outage alone holds up no job.
     is_needed = moved and bool(noted.against)
     with contextlib.suppress(OSError):
-        held = _marks_held(run, service)
-        is_needed = held < noted.marks
+        held, halted_up_to = _marks_held(run, service)
+        is_needed = held < noted.marks or halted_up_to < noted.last_miss
         if not is_needed and (moved or not held):
             is_needed = not _has_attempt(_listed(run, service, ATTEMPTS_TIMEOUT), lineage)
         if held and not is_needed:
@@ -156,8 +163,11 @@ def _former_services_mark(folder: RunFolder, notes: Path, lineage: Lineage, serv
     try:
         if moved:
             timeout = _TIMEOUT if is_needed and not noted.is_clear else ATTEMPTS_TIMEOUT
-            ask = _listed_by_plain if folder.had_plain_service(lineage.attempt) else _listed
-            listed = ask(run, former, timeout)
+            plain = folder.had_plain_service(lineage.attempt)
+            listed = _ask_former(_listed, run, former, timeout, plain)
+            if is_needed and any(noted.last_miss):
+                _, halted_up_to = _ask_former(_marks_held, run, former, timeout, plain)
+                listed = [] if halted_up_to < noted.last_miss else listed
     except OSError as error:
         if is_needed and not noted.is_clear:
             lost = [*noted.against, *noted.of_service]
@@ -249,12 +259,14 @@ def _folder_of(notes: Path, manifest: dict[str, Any], own: RunFolder) -> RunFold
     return None
 
 
-def _listed_by_plain(run: str, service: str, timeout: str) -> list[dict[str, Any]]:
-    """Asks a service that had no TLS. It may have got TLS since."""
+def _ask_former(ask: Callable[..., _T], run: str, service: str, timeout: str, plain: bool) -> _T:
+    """Asks a service that the run had before. If that was `plain`, it may have got TLS since."""
+    if not plain:
+        return ask(run, service, timeout)
     if os.environ.get(_CREDENTIAL):
         with contextlib.suppress(OSError):
-            return _listed(run, service, ATTEMPTS_TIMEOUT)
-    return _listed(run, service, timeout, {**os.environ, _CREDENTIAL: ""})
+            return ask(run, service, ATTEMPTS_TIMEOUT)
+    return ask(run, service, timeout, {**os.environ, _CREDENTIAL: ""})
 
 
 def _listed(
@@ -265,11 +277,22 @@ def _listed(
     return list(answer.get("checkpoints", ()))
 
 
-def _marks_held(run: str, service: str) -> int:
-    """How many halts and disputes a service knows the run to have had."""
-    runs = _ask(service, ["status", run], ATTEMPTS_TIMEOUT).get("runs", ())
+def _standing_halt(run: str, service: str) -> str:
+    """Once it is lifted, the heir's service works out whether its origin is trusted."""
+    runs = _ask(service, ["status", run], _TIMEOUT).get("runs", ())
+    return next((f"it is halted: {each['halted']}" for each in runs if each.get("halted")), "")
+
+
+def _marks_held(
+    run: str, service: str, timeout: str = "", env: dict[str, str] | None = None
+) -> tuple[int, tuple[int, int]]:
+    """How many halts and disputes a service knows the run to have had, and the last halted step."""
+    runs = _ask(service, ["status", run], timeout or ATTEMPTS_TIMEOUT, env).get("runs", ())
     halts = sum(bool(each.get("halt_id")) + len(each.get("lifted_halts", ())) for each in runs)
-    return halts + sum(int(each.get("disputes", 0)) for each in runs)
+    up_to = (2**32 if halts else 0, 0)  # An older node does not say.
+    for point in filter(None, (each.get("halted_up_to") for each in runs)):
+        up_to = point.get("attempt", 0), point.get("step", 0)
+    return halts + sum(int(each.get("disputes", 0)) for each in runs), up_to
 
 
 def _ask(

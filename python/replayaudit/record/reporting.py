@@ -73,6 +73,9 @@ def start_heartbeat(world: World) -> None:
 
     A thread does it, so that a long step, checkpoint or evaluation does not look like silence. It
     also looks in the service's feedback for chips of this job that have been named.
+
+    A folder that was another run reports at once, so that a finding in its first steps reaches
+    the runs that began from that one.
     """
 
     def beat() -> None:
@@ -86,6 +89,8 @@ def start_heartbeat(world: World) -> None:
     if world.rank == 0:
         world.folder.note_training(world.lineage.attempt)
     if world.roster.reporters.get(world.rank, HEARTBEAT_HOSTS) < HEARTBEAT_HOSTS:
+        if world.spool.former_memberships:
+            report(world, chips_counted=0)
         threading.Thread(target=beat, name="replayaudit heartbeat", daemon=True).start()
 
 

@@ -33,18 +33,32 @@ class Ruling:
         return any(not claim.replay and not self._misreported(claim) for claim in self.convicted)
 
     @property
-    def halts(self) -> bool:
+    def unresolved(self) -> bool:
+        return not self.complete and not self.spoils_training
+
+    def halts(self, named: Collection[str]) -> bool:
         """Whether the exact self-check passed a wrong result, for which the judge halts the run."""
+        wrong = [claim for claim in self.convicted if not self._misreported(claim)]
+        wrong += [claim for claim in self.unproven if self._is_contradicted(claim, named)]
         return any(
             claim.work.kind in (Work.micro_batch, Work.gradient)
             and claim.checks == Claim.passed
-            and not (claim.replay or claim.result_unconfirmed or self._misreported(claim))
-            for claim in self.convicted
+            and not (claim.replay or claim.result_unconfirmed)
+            for claim in wrong
         )
 
-    @property
-    def unresolved(self) -> bool:
-        return not self.complete and not self.spoils_training
+    def _is_contradicted(self, claim: Claim, named: Collection[str]) -> bool:
+        """As `unresolvedMiss` in internal/judge/halts.go."""
+        sound = [c for c in self.right + self.convicted + self.unproven if c.checks != Claim.failed]
+        replays = [c for c in sound if c.replay and c.chip.host != claim.chip.host]
+        replays = [c for c in replays if c.chip.serial not in named]
+        unanimous = len({c.result for c in replays}) == 1
+
+        def is_shared(replay: Claim) -> bool:
+            return len({c.chip.host for c in sound if c.fingerprint == replay.fingerprint}) > 1
+
+        rivals = (c for c in replays if c.checks == Claim.passed and c.result != claim.result)
+        return any(unanimous or is_shared(each) for each in rivals)
 
     def _misreported(self, claim: Claim) -> bool:
         """Whether only the fingerprint is wrong: exact checks passed, and the output matches."""

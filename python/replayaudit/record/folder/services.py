@@ -16,6 +16,8 @@ from replayaudit.record.folder.identity import Identity
 class LedgerNotes:
     #: How many halts and disputes of the run that ledger is known to hold.
     marks: int
+    #: The attempt and step of the last miss for which it must hold a halt, or zeros.
+    last_miss: tuple[int, int]
     #: Patterns for the notes which say that it holds some, or that it may.
     against: list[Path]
     #: Whether it held none of those, nor a bad step of the attempt, when it was last heard from.
@@ -25,25 +27,37 @@ class LedgerNotes:
 
 
 class Services(Identity):
-    def note_halt(self, attempt: int) -> None:
-        """Says that the ledger needs a halt, in case the evidence for that never gets there."""
-        with contextlib.suppress(OSError):
-            (self._attempts / f"{attempt}.marks-1").touch()
+    def note_halt(self, attempt: int, step: int) -> None:
+        """Says that the ledger needs a halt, in case the evidence for that never gets there.
 
-    def ledger_notes(self, attempt: int) -> LedgerNotes:
+        An attempt's first miss will do: all that follows is tainted, and the judge may skip it.
+        """
+        with contextlib.suppress(OSError):
+            if not files_in(self._attempts, f"{attempt}.marks-1-at-*"):
+                (self._attempts / f"{attempt}.marks-1-at-{step}").touch()
+
+    def ledger_notes(self, attempt: int, training_began: int = 2**32) -> LedgerNotes:
+        """Misses before `attempt` count from `training_began` on, if they had its service."""
         names = [path.name for path in files_in(self._attempts)]
-        found = filter(None, (re.fullmatch(r"(\d+)\.marks-(\d+)", name) for name in names))
         after, last = self.vetted(attempt), self._former_end(attempt) or 2**32
-        noted = sorted((int(m[1]), int(m[2])) for m in found if after < int(m[1]) <= last)
+        matches = (re.fullmatch(r"(\d+)\.marks-(\d+)(?:-at-(\d+))?", name) for name in names)
+        found = [m for m in matches if m and after < int(m[1]) <= last]
+        noted = sorted((int(m[1]), int(m[2])) for m in found)
         service = self.service_of(attempt)
         since = [(each, count) for each, count in noted if each >= attempt]
         # A ledger that never heard of this attempt may hold something against its ancestors.
         before = [count for each, count in noted[-1:] if self.service_of(each) == service]
         marks = max([*before, *(count for _, count in since)], default=0)
-        against = [self._attempts / "*.marks-*"] if marks else []
+        misses = [
+            (each, step)
+            for each, step in ((int(m[1]), int(m[3])) for m in found if m[3])
+            if each >= attempt or (each >= training_began and self.service_of(each) == service)
+        ]
+        against = [self._attempts / "*.marks-*"] if marks or misses else []
         missed = files_in(self.path / "misses", "[0-9]*-*.miss")
         if any(after < int(note.name.partition("-")[0]) <= last for note in missed):
             against.append(self.path / "misses" / "*")
         was_heard = bool(since) and self.service_of(since[0][0]) == service
         is_clear = was_heard and not against and f"{attempt}.tainted" not in names
-        return LedgerNotes(marks, against, is_clear, files_in(self._attempts, f"{attempt}.shared"))
+        of_service = files_in(self._attempts, f"{attempt}.shared")
+        return LedgerNotes(marks, max(misses, default=(0, 0)), against, is_clear, of_service)
