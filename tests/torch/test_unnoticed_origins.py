@@ -1,9 +1,8 @@
 """Open bugs: state that a proof takes on trust."""
 
-import numpy as np
 import pytest
 
-from replayaudit.torch.checkpoint import generators, loaders, weights
+from replayaudit.torch.checkpoint import loaders, weights
 from tests.support.ranks import on_ranks
 
 
@@ -24,10 +23,3 @@ def test_a_loaded_models_state_dict_keeps_its_origin(tmp_path):
     if not loaded:
         pytest.fail("not even the loaded model has an origin")
     assert copy == loaded
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its next words are compared")
-def test_a_clean_copy_does_not_vouch_for_a_damaged_cached_normal():
-    (generator := np.random.RandomState(0)).standard_normal()
-    proved = generator.get_state()
-    assert generators._sound((*proved[:-1], 100.0), proved, None)[-1] == proved[-1]

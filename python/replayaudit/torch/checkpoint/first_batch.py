@@ -46,7 +46,7 @@ class FirstBatch:
             # An evaluation may have drawn in between, which a restart skips.
             skipped = 0 if begun is None else _distance(saved, begun) - self._draws
             if skipped >= 0 and len(gaps) > 1:
-                self._lending.callback((loan := _Loan(_after(saved, skipped), self._draws)).settle)
+                self._lending.callback((loan := _Loan(after(saved, skipped), self._draws)).settle)
                 self._lending.enter_context(loan)
 
     def stop_lending(self) -> None:
@@ -54,8 +54,12 @@ class FirstBatch:
 
     @property
     def _draws(self) -> int:
-        """Those of a batch, or 0 if the script draws otherwise."""
-        return self.gaps[0] if self.gaps and self.gaps[0] == min(self.gaps) else 0
+        return draws_of_a_batch(self.gaps)
+
+
+def draws_of_a_batch(gaps: list[int]) -> int:
+    """It is 0 if the script draws otherwise."""
+    return gaps[0] if gaps and gaps[0] == min(gaps) else 0
 
 
 class _Loan(TorchDispatchMode):
@@ -78,7 +82,7 @@ class _Loan(TorchDispatchMode):
             result = func(*args, **kwargs or {})
             if 0 <= (used := _distance(self._lent, _state())) <= self._left:
                 self._lent, self._left = _state(), self._left - used
-                self._own = _after(self._own, used)
+                self._own = after(self._own, used)
                 torch.set_rng_state(self._own)
                 return result
             self._left = -1
@@ -105,7 +109,7 @@ def _draw(generator: torch.Generator, count: int) -> bytes:
         return drawn.random_(generator=generator).numpy().tobytes()
 
 
-def _after(state: Tensor, draws: int) -> Tensor:
+def after(state: Tensor, draws: int) -> Tensor:
     _draw(generator := torch.Generator().set_state(state), draws)
     return generator.get_state()
 

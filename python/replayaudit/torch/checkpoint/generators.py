@@ -7,13 +7,16 @@ state is in the run's folder, as trails/CHECKPOINT/RANK.rng.
 No proof compares that, as a script may leave unseeded what it does not use. So a clean copy gets
 the verifier's own state. The run's counts there only if the run saved with that same state, and
 further draws lead on from it. A damaged position looks like such draws. So a proof begins there
-only if all ranks made equally many, or if the copy's verifier went on and made the same.
+only if all ranks made equally many, or if the copy's verifier went on and made the same. A resumed
+verifier may also seed persistent workers, which the run had started before.
 """
 
 import contextlib
 import io
 import logging
 import random
+import struct
+from collections import Counter
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
@@ -26,7 +29,7 @@ from replayaudit.group.world import World
 from replayaudit.record.files import read_if_there, write_file
 from replayaudit.torch.checkpoint import first_batch, formats, ownership
 from replayaudit.torch.checkpoint.state import State
-from replayaudit.torch.internals import unwatched
+from replayaudit.torch.internals import persistent_workers_seeds, unwatched
 from replayaudit.torch.preflight import refusing_io_errors
 
 #: A key of `StepLog.setup` if the job has left its generators as they were at its restart.
@@ -41,6 +44,8 @@ _STATE_DRAWS = 2 * 624
 _GAPS, _AT_SAVE = "gaps", "at save"
 #: And every generator's state at the save.
 _ALL_AT_SAVE = "all at save"
+#: A further key of a verifier's state at the next step: its draws since the save to seed workers.
+_FOR_WORKERS = "for workers"
 
 log = logging.getLogger("replayaudit")
 
@@ -127,7 +132,15 @@ def leave_proved(
         (folder := ownership.sidecar_folder(copy) / _PROVED).mkdir(exist_ok=True)
         _write(world, folder / f"{world.rank}.rng", states)
         if at_next_step:
-            _write(world, folder / f"{world.rank}.next", at_next_step)
+            seeds = _draws_for_workers(states["torch"]["cpu"], at_next_step["torch"]["cpu"])
+            _write(world, folder / f"{world.rank}.next", {**at_next_step, _FOR_WORKERS: seeds})
+
+
+def _draws_for_workers(earlier: torch.Tensor, later: torch.Tensor) -> int:
+    """How many of the draws between the two have seeded persistent workers of a loader."""
+    drawn = _draws(earlier, _draws_between(earlier, later))
+    pairs = (struct.pack("=2I", e >> 32, e & 0x7FFFFFFF) for e in persistent_workers_seeds())
+    return 2 * sum(each in drawn for each in pairs)
 
 
 def proved(world: World, path: Path) -> dict[str, Any]:
@@ -154,25 +167,40 @@ def can_begin_proof(world: World, name: str, copy: Path, restarts_setup: Mapping
     if _is_unanimous(world, moves := _moves(verifiers, record, record)):
         return True
     later = _read(world, ownership.sidecar_folder(copy) / _PROVED / f"{world.rank}.next")
-    differs = not later or moves != _moves(verifiers, later, record)
-    return not world.side_channel.all_reduce(b"y" * differs, max)
+    if not later:
+        return False
+    moves.subtract(_moves(verifiers, later, record))
+    if _is_unanimous(world, moves):
+        return True
+    moves["cpu"] += later.get(_FOR_WORKERS, 0)
+    return _is_unanimous(world, moves)
 
 
-def _is_unanimous(world: World, moves: dict[str, int]) -> bool:
-    mine = repr(sorted(moves.items())).encode()
+def _is_unanimous(world: World, moves: Counter[str]) -> bool:
+    mine = repr(sorted(each for each in moves.items() if each[1])).encode()
     return world.side_channel.all_reduce(mine, min) == world.side_channel.all_reduce(mine, max)
 
 
 def _moves(
     verifiers: Mapping[str, Any], later: Mapping[str, Any], record: Mapping[str, Any]
-) -> dict[str, int]:
-    """How many draws lead from the verifier's states at a save to `later` ones, where any do."""
-    saved = record.get(_ALL_AT_SAVE, verifiers)
-    pairs = {k: (v, later["torch"].get(k, v)) for k, v in verifiers["torch"].items()}
-    for key in "python", "numpy":  # Otherwise `_sound` takes no draws. A logger may use these.
-        if _draws(saved[key], _STATE_DRAWS) == _draws(verifiers[key], _STATE_DRAWS):
-            pairs[key] = verifiers[key], later[key]
-    return {key: count for key, pair in pairs.items() if (count := _draws_between(*pair))}
+) -> Counter[str]:
+    """How many draws lead from the verifier's states at a save to `later` ones.
+
+    To use up a cached normal number takes no draw, so that is counted by itself.
+    """
+    saved, moves = _by_name(record.get(_ALL_AT_SAVE, verifiers)), Counter[str]()
+    for key, own in _by_name(verifiers).items():
+        # Otherwise `_sound` takes no draws, though the first batch may.
+        is_alike, end = _are_alike(saved.get(key, own), own), _by_name(later).get(key, own)
+        if is_alike or (key == "cpu" and first_batch.draws_of_a_batch(record.get(_GAPS, []))):
+            moves[key] = _draws_between(own, end)
+        if is_alike:
+            moves[f"{key}'s normal"] = _has_a_normal(end) - _has_a_normal(own)
+    return moves
+
+
+def _by_name(states: Mapping[str, Any]) -> dict[str, Any]:
+    return {**states["torch"], "python": states["python"], "numpy": states["numpy"]}
 
 
 def _draws_between(earlier: Any, later: Any) -> int:
@@ -217,14 +245,46 @@ def _sound(runs: Any, verifiers: Any, scripts: Any, saved: Any = None) -> Any:
     """
     if isinstance(runs, dict):
         return {k: _sound(runs[k], verifiers[k], scripts.get(k), saved[k]) for k in verifiers}
-    draws = _draws(runs, _STATE_DRAWS)
-    if any(
-        each is not None and draws == _draws(each, _STATE_DRAWS) for each in (verifiers, scripts)
-    ):
+    if any(each is not None and _are_alike(runs, each) for each in (verifiers, scripts)):
         return runs
-    if saved is not None and _draws(saved, _STATE_DRAWS) != _draws(verifiers, _STATE_DRAWS):
+    if saved is not None and not _are_alike(saved, verifiers):
         return verifiers
-    return runs if draws in _draws(verifiers, first_batch.MAX_DRAWS) else verifiers
+    place = _draws(verifiers, first_batch.MAX_DRAWS).find(_draws(runs, _STATE_DRAWS))
+    if place < 0 or saved is None:
+        return verifiers if place < 0 else runs
+    # Its cached normal is the verifier's, or is made of four words on the way.
+    [normal] = _normals(runs, 1)
+    on_the_way = (_normals(verifiers, place // 8 + 3, skip) for skip in range(4))
+    return runs if any(normal in each for each in on_the_way) else verifiers
+
+
+def _are_alike(one: Any, other: Any) -> bool:
+    same_words = _draws(one, _STATE_DRAWS) == _draws(other, _STATE_DRAWS)
+    return same_words and _normals(one, 1) == _normals(other, 1)
+
+
+def _has_a_normal(state: Any) -> bool:
+    return not _only_counts(state) and _normals(state, 1) == _normals(state, 1, skip=1)
+
+
+def _normals(state: Any, count: int, skip: int = 0) -> list[float]:
+    """The next normal numbers after `skip` words, beginning with the cached one. A GPU has none."""
+    if _only_counts(state):
+        return [0.0]
+    if isinstance(state, torch.Tensor):
+        with unwatched():
+            generator = torch.Generator().set_state(first_batch.after(state, skip))
+            drawn = torch.empty(count, dtype=torch.float64, device="cpu")
+            for each in drawn.split(8):  # A larger tensor is filled without the cache.
+                each.normal_(generator=generator)
+            return drawn.tolist()
+    if isinstance(state[0], str):
+        (numpys := np.random.RandomState()).set_state(state)
+        numpys.randint(1 << 32, size=skip, dtype=np.uint32)
+        return list(numpys.standard_normal(count))
+    (pythons := random.Random()).setstate(state)
+    pythons.randbytes(4 * skip)
+    return [pythons.gauss(0.0, 1.0) for _ in range(count)]
 
 
 def _draws(state: Any, count: int) -> bytes:

@@ -795,6 +795,15 @@ def uncoalesced_parts(tensor: Tensor) -> list[Tensor]:
 MAKES_ITERATOR = "_get_iterator"
 
 
+def persistent_workers_seeds() -> list[int]:
+    """The seed of each loader in this process whose persistent workers have started."""
+    kinds: list[type] = [torch.utils.data.dataloader._BaseDataLoaderIter]
+    for kind in kinds:
+        kinds += kind.__subclasses__()
+    found = (vars(each) for each in gc.get_referrers(*kinds) if type(each) in kinds)
+    return [each["_base_seed"] for each in found if each.get("_persistent_workers")]
+
+
 def all_ddps(modules: Sequence[nn.Module]) -> list[DistributedDataParallel]:
     """Those of this process. `replicate` would make its own only in the first forward pass."""
     if composable := sys.modules.get("torch.distributed._composable.replicate"):
