@@ -124,6 +124,32 @@ if last == "2":
     assert "are withdrawn" in end, end
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="state at step 0 differs"),
+    reason="the verifier loads the earlier phase's last checkpoint",
+)
+def test_a_phase_that_begins_from_an_unsaved_average_is_proved(job):
+    job.run, job.env["REPLAYAUDIT_RUN"] = "out", ""
+    phases = """import os
+from transformers import TrainerCallback
+average = torch.optim.swa_utils.AveragedModel(trainer.model)
+(averages := TrainerCallback()).on_step_end = lambda *_, **__: average.update_parameters(
+    trainer.model
+)
+has_begun = os.path.isdir(sys.argv[1] + "-first")
+first = TrainingArguments(sys.argv[1] + "-first", max_steps=2, use_cpu=True)
+Trainer(trainer.model, first, None, texts, callbacks=[averages]).train(has_begun)
+trainer.model.load_state_dict(average.module.state_dict())
+trainer.train()"""
+    with_lines(job, phases)
+    assert train(job, given := {"max_steps": 1}) == ""
+    order = {"REPLAYAUDIT_VERIFY": str(job.root / "out-first/checkpoint-2")}
+    assert train(job, given, REPLAYAUDIT_HOST="v{rank}", **order) == ""
+    end = prove(job, given, 1)
+    assert end == "clean", end
+
+
 def proofs_past_a_pruned_restart(job, given, restart, **how):
     """An epoch has three steps here."""
     given = given | {"save_steps": restart}
