@@ -1,13 +1,18 @@
-# `verify` passes over a copy that a restart needs
+# `verify` passed over a copy that a restart needs
 
 **How it showed.** A healthy DeepSpeed job validated with persistent workers, drew on rank 0 after each save, and read its shard again after a restart. It stayed withdrawn, with both chips as suspects. 0.4.0.dev5 proved it.
 
 **Found by** an independent review of the fixes of `verify`.
 
-**Cause.** It is a regression of [this fix](bug-a-position-that-moves-after-a-save-is-proved.md). By reading, the resumed verifier draws one more seed than the run did, so no proof may begin at its copy.
+**Cause.** It is a regression of [this fix](bug-a-position-that-moves-after-a-save-is-proved.md). A resumed verifier seeds the validation's workers, which the run had started earlier. So its draws after the save were not the run's, and no proof could begin at its copy.
 
-**Fix.** None. We kept the other fix, since a wrong `clean` is worse. One could accept a copy if the run's and the verifier's draws differ equally on all ranks; that was not tried.
+**Fix.** A proof begins at a copy if the run's draws less the verifier's are the same on all ranks, which one host's damage cannot be. That alone fails in two related jobs:
 
-**Test.** None yet.
+- Only rank 0 validates. So the verifier notes which of its draws became the seed of persistent workers, and the ranks also compare without those.
+- The verifier seeded them after an earlier save, and so has another state than the run at this one. The next proof then takes none of the run's draws, so they are no longer counted, unless the first batch is drawn from them.
 
-**Cost.** None.
+**Test.** `test_a_verifiers_seed_for_its_workers_is_no_damage` and `test_draws_do_not_matter_if_the_verifier_was_elsewhere_at_the_save`.
+
+**Cost.** A verifier that goes on to the next step searches its heap for loaders once.
+
+**What is left.** The run does not record whether it drew such a seed there itself. So damage passes that moves a generator by just that seed's two draws, on just the ranks that validate, between a save and the next step. A copy of an earlier release, after which the ranks drew unequally, is still passed over.

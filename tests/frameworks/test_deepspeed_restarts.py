@@ -141,6 +141,26 @@ def test_a_proof_begins_at_a_copy_after_which_only_one_rank_draws(tmp_path, serv
     assert job.service.dissent_suspects(job.run) == []
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="from step 2 are withdrawn"),
+    reason="the copy is passed over",
+)
+def test_so_does_one_at_an_old_copy_that_an_inexact_restart_needs(tmp_path, service):
+    """An earlier release's verifier ended at the save."""
+    draws = {"losses})": "losses}), torch.rand(engine.global_rank)"}
+    draws["for tokens in"] = "batches = batches[::-1] if engine.global_steps else batches\n"
+    draws["for tokens in"] += "for tokens in"
+    job = job_with(tmp_path, service, draws, ranks=2)
+    job.env["REPLAYAUDIT_CHECK_DATA"] = "0"
+    assert (begins_at(job, "out"), begins_at(job, "out", tag="global_step1")) == (0, 1)
+    assert prove(job, "out", 1) == "clean"
+    for each in tmp_path.glob("out/replayaudit/*-verified/**/*.next"):
+        each.unlink()
+    end = prove(job, "out", 2)
+    assert end == "clean", end
+
+
 def test_a_16_bit_model_has_a_note_under_any_name(tmp_path, service):
     saves = "engine.save_16bit_model(output / 'a'), engine.save_16bit_model(output / 'b', 'w.bin')"
     job = job_with(tmp_path, service, {"if engine.global_rank": f"{saves}\nif engine.global_rank"})

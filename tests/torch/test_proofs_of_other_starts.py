@@ -143,7 +143,8 @@ Trainer(trainer.model, first, None, texts, callbacks=[averages]).train(has_begun
 trainer.model.load_state_dict(average.module.state_dict())
 trainer.train()"""
     with_lines(job, phases)
-    assert train(job, given := {"max_steps": 1}) == ""
+    given = {"max_steps": 1}
+    assert train(job, given) == ""
     order = {"REPLAYAUDIT_VERIFY": str(job.root / "out-first/checkpoint-2")}
     assert train(job, given, REPLAYAUDIT_HOST="v{rank}", **order) == ""
     end = prove(job, given, 1)

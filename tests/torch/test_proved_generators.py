@@ -73,22 +73,28 @@ class Job:
         folder = SimpleNamespace(path=self.folder)
         return SimpleNamespace(rank=rank, group=group, side_channel=channel, folder=folder)
 
-    def train(self, before, after):
+    def train(self, before, after, killed=()):
         for rank in 0, 1:
             seed(rank)
             (kept := generators.Generators(self.world(rank), STATE)).begin_step()
             before(rank)
             kept.save("saved")
-            after(rank)
-            kept.begin_step()
+            if rank not in killed:
+                after(rank)
+                kept.begin_step()
 
     def prove(self, before, after):
+        saved, later = [], []
         for rank in 0, 1:
             seed(rank)
             before(rank)
-            saved = STATE.rng_state()
+            saved.append(STATE.rng_state())
             after(rank)
-            generators.leave_proved(self.world(rank), self.copy, saved, STATE.rng_state())
+            later.append(STATE.rng_state())
+        goes_on = self.ask(lambda me: generators.needs_next_step(me, "saved", saved[me.rank]))
+        for rank in 0, 1:
+            seen = later[rank] if goes_on else {}
+            generators.leave_proved(self.world(rank), self.copy, saved[rank], seen)
 
     def resume(self, rank):
         seed(9)
@@ -96,9 +102,12 @@ class Job:
         kept.begin_step()
 
     def can_begin_proof(self):
+        return self.ask(lambda me: generators.can_begin_proof(me, "saved", self.copy, {}))
+
+    def ask(self, question):
         given, barrier = [b"", b""], threading.Barrier(2, timeout=60)
 
-        def ask(rank):
+        def on(rank):
             def all_reduce(mine, combine=b"".join):
                 given[rank] = mine
                 barrier.wait()
@@ -106,10 +115,10 @@ class Job:
                 barrier.wait()
                 return combined
 
-            return generators.can_begin_proof(self.world(rank, all_reduce), "saved", self.copy, {})
+            return question(self.world(rank, all_reduce))
 
         with ThreadPoolExecutor(2) as ranks:
-            [answer] = set(ranks.map(ask, (0, 1)))
+            [answer] = set(ranks.map(on, (0, 1)))
         return answer
 
 
@@ -180,3 +189,20 @@ def test_draws_do_not_matter_if_the_verifier_was_elsewhere_at_the_save(job):
     job.train(nothing, then_rank_0_samples(nothing))
     job.prove(lambda rank: torch.rand(2 * (not rank)), then_rank_0_samples(nothing))
     assert job.can_begin_proof()
+
+
+@pytest.mark.parametrize("moved", [0, 1])
+def test_a_rank_that_was_killed_before_its_next_step_has_no_draws_to_prove(job, moved):
+    def new_epoch(_rank):
+        torch.rand(2)
+
+    job.train(nothing, then_rank_0_samples(new_epoch, moved), killed=[0])
+    job.prove(nothing, then_rank_0_samples(new_epoch))
+    assert job.can_begin_proof() == (not moved)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="draws are only counted")
+def test_a_move_that_evens_out_the_ranks_draws_is_noticed(job):
+    job.train(nothing, then_rank_0_samples(nothing, moved=5))
+    job.prove(nothing, then_rank_0_samples(nothing))
+    assert not job.can_begin_proof()

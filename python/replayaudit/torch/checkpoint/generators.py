@@ -151,8 +151,8 @@ def proved(world: World, path: Path) -> dict[str, Any]:
 def needs_next_step(world: World, name: str, verifiers: Mapping[str, Any]) -> bool:
     """Whether a verifier must go on from that save to prove the run's draws. All ranks call it."""
     record = _read(world, _record(world, name))
-    if not record or world.side_channel.all_reduce(b"y" * (record.get(_AT_SAVE) is None), max):
-        return False  # The run took no further step, so the script may be about to end.
+    if not record or world.side_channel.all_reduce(b"y" * (record.get(_AT_SAVE) is None), min):
+        return False  # No rank began a further step, so the script may be about to end.
     return not _is_unanimous(world, _moves(verifiers, record, record))
 
 
@@ -169,6 +169,8 @@ def can_begin_proof(world: World, name: str, copy: Path, restarts_setup: Mapping
     later = _read(world, ownership.sidecar_folder(copy) / _PROVED / f"{world.rank}.next")
     if not later:
         return False
+    if record.get(_AT_SAVE, ()) is None:  # This rank was killed before its next step, unlike others.
+        later = verifiers
     moves.subtract(_moves(verifiers, later, record))
     if _is_unanimous(world, moves):
         return True
