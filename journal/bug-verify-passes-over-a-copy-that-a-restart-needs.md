@@ -11,8 +11,10 @@
 - Only rank 0 validates. So the verifier notes which of its draws became the seed of persistent workers, and the ranks also compare without those.
 - The verifier seeded them after an earlier save, and so has another state than the run at this one. The next proof then takes none of the run's draws, so they are no longer counted, unless the first batch is drawn from them.
 
-**Test.** `test_a_verifiers_seed_for_its_workers_is_no_damage` and `test_draws_do_not_matter_if_the_verifier_was_elsewhere_at_the_save`.
+A second review found a plainer form, with no workers. A kill during rank 0's sample left its record at the save, while the other rank had begun its next step. The verifier did not go on, since one rank had not, and the counts were unequal. It now goes on if any rank did, and a rank whose record is of the save has no later draws to compare.
+
+**Test.** `test_a_rank_that_was_killed_before_its_next_step_has_no_draws_to_prove`, `test_a_verifiers_seed_for_its_workers_is_no_damage` and `test_draws_do_not_matter_if_the_verifier_was_elsewhere_at_the_save`.
 
 **Cost.** A verifier that goes on to the next step searches its heap for loaders once.
 
-**What is left.** The run does not record whether it drew such a seed there itself. So damage passes that moves a generator by just that seed's two draws, on just the ranks that validate, between a save and the next step. A copy of an earlier release, after which the ranks drew unequally, is still passed over.
+**What is left.** Draws are only counted. So damage passes that moves a generator between a save and the next step by just as many as another rank drew there, or as that seed takes (`test_a_move_that_evens_out_the_ranks_draws_is_noticed`). And a copy is still passed over if the ranks drew unequally and its verifier ended at the save, as an earlier release's did (`test_so_does_one_at_an_old_copy_that_an_inexact_restart_needs`). To begin there would bring back the wrong `clean`. Both tests are expected failures.
