@@ -169,7 +169,7 @@ def can_begin_proof(world: World, name: str, copy: Path, restarts_setup: Mapping
     later = _read(world, ownership.sidecar_folder(copy) / _PROVED / f"{world.rank}.next")
     if not later:
         return False
-    if record.get(_AT_SAVE, ()) is None:  # This rank was killed before its next step, unlike others.
+    if record.get(_AT_SAVE, ()) is None:  # Unlike others, it was killed before its next step.
         later = verifiers
     moves.subtract(_moves(verifiers, later, record))
     if _is_unanimous(world, moves):
