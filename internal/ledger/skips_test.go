@@ -267,6 +267,23 @@ func TestASkipIsSeenThoughTheDiskReadsRightAgain(t *testing.T) {
 	}
 }
 
+// growTo appends single entries. As in mustAppend, each has the tests' timeout, and one that got no answer may have held.
+func growTo(ctx context.Context, m *member, stream string, seq uint64) error {
+	for head := (Head{}); head.Seq < seq; head = head.Next(stream, nil) {
+		deadline := time.Now().Add(timeout)
+		for {
+			_, err := m.append(ctx, stream, head, nil)
+			if now, _ := m.head(ctx, stream); err == nil || now == head.Next(stream, nil) {
+				break
+			}
+			if !errors.Is(err, ErrUnavailable) || time.Now().After(deadline) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 func TestBesideAnOlderReleaseUnreadEntriesAreStaleUntilTheCopyIsCompared(t *testing.T) {
 	t.Parallel()
 	for _, older := range []bool{false, true} {
@@ -290,14 +307,14 @@ func TestBesideAnOlderReleaseUnreadEntriesAreStaleUntilTheCopyIsCompared(t *test
 		var writers sync.WaitGroup
 		for stream := range 100 { // More entries than raft keeps in memory.
 			writers.Go(func() {
-				for head := (Head{}); head.Seq < 13; {
-					next, err := m.append(t.Context(), fmt.Sprint("s", stream), head, nil)
-					must(err)
-					head = next
+				if err := growTo(t.Context(), m, fmt.Sprint("s", stream), 13); err != nil {
+					t.Error(err)
 				}
 			})
 		}
-		writers.Wait()
+		if writers.Wait(); t.Failed() {
+			return
+		}
 		if err := m.checkHeads(t.Context()); errors.Is(err, ErrUnavailable) != older {
 			t.Errorf("with older %v, before a comparison: %v", older, err)
 		}
