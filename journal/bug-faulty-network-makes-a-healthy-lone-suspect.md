@@ -28,6 +28,11 @@ By default each fault stops the job once. Two stray faults elsewhere shield a ch
 **What is left.** The bound holds for each look and each of the two kinds of count, so a long job can pass 1 in 100 a little, as in the second row.
 It goes by the job's present number of hosts, also for faults from a smaller job.
 
+**Relying on chance alone** would end the shield of two stray faults. We tried it: the workers left other hosts' links out of a case, and kept probing.
+That singled out the chip of `test_a_chip_is_singled_out_despite_two_stray_faults_elsewhere`. It also made a healthy host the lone suspect in `test_a_faulty_switch_makes_no_lone_suspect_once_two_hosts_cannot_explain_it`,
+whose switch strikes two other hosts, and then one host more often than that chip errs. So we undid it: the shield only delays a suspicion, and each fault is still caught.
+With faults that fall evenly, dropping the rule of two hosts cost little: 0 to 2 of 200 simulated jobs had a false suspect, on 4 and 8 hosts.
+
 **Tests.** In `tests/exact/test_links.py`, four expected failures now pass, such as `test_a_faulty_switch_whose_first_faults_strike_one_chip_gets_nobody_named`.
 `test_the_fewer_the_hosts_the_more_faults_chance_explains` has the counts. Tests and drills that demanded a lone suspect at the third fault in a small job demanded this bug.
 They have as many more faults as the rule takes, and the drills' checker now also objects to a suspect that comes earlier.

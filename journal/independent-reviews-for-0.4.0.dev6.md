@@ -28,7 +28,7 @@ Nobody has attacked this release's fixes of the service, of retention, of noted 
 
 CI took 42 minutes on fbac7fad, against 24 for the last release on another machine, with a few other tests beside it. Five tests failed.
 
-- Two TorchTitan jobs, and `test_a_wrong_fingerprint_that_repeats_names_its_chip[2-3-tp-repair]`, ran out of time. An etcd write in a test of the ledger did too. The causes were not traced.
+- Two TorchTitan jobs, and `test_a_wrong_fingerprint_that_repeats_names_its_chip[2-3-tp-repair]`, ran out of time. An etcd write in a test of the ledger did too. [The jobs were starved](bug-starved-jobs-are-called-hung.md), and [that test took a slow write for fatal](bug-a-ledger-test-panics-at-a-slow-append.md).
 - In `test_a_proof_of_an_earlier_checkpoint_does_not_give_back_a_refuted_one`, a new check of a8cb3d15 failed: it compares a plain `resume` with one that accepts lesser grades. The check was wrong: `best` gave the proved copy of step 2, and `screened` the checkpoint of step 2 itself.
 
 The check now takes a checkpoint and its proved copy as the same answer. The next run failed only in [the campaign](bug-the-campaign-deletes-a-folder-that-an-agent-writes-in.md).

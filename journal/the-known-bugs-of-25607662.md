@@ -42,8 +42,8 @@ A reading of that commit's documents, tests and journal listed 115 bugs, limits 
 | 36 | The guide said that the audit turns fill_uninitialized_memory back on | mended: the guide was wrong, and the code handles it being off | none (a document) | [entry](what-is-left-for-operators.md) |
 | 37 | A variable far from any known name is ignored | mended: it is refused | `test_a_variable_that_nothing_reads_is_refused` | [entry](bug-other-words-for-a-variable-are-ignored.md) |
 | 38 | A crafted call from a job's own host reaches a witness's memory | attempted earlier, in five ways: only a sandbox is left; back in the README | `test_a_call_reaches_no_other_memory_of_a_witness` | [entry](bug-a-crafted-call-reaches-other-memory.md) |
-| 39 | Clients never learn of a revoked node key | feature: it needs a signed list of revocations on every host; not tried | `TestKnownBugClientsAndEmptyNodesTakeARevokedNodesKey` | [entry](what-is-left-for-operators.md) |
-| 40 | A node that lost its disk takes a revoked node's key until it has read the ledger | feature: it needs the same list, outside the disk; not tried | `TestKnownBugClientsAndEmptyNodesTakeARevokedNodesKey` | [entry](what-is-left-for-operators.md) |
+| 39 | Clients never learn of a revoked node key | no fix without a feature, a signed list that expires: a revocation changes nothing that a client has or sees | `TestKnownBugClientsAndEmptyNodesTakeARevokedNodesKey` | [entry](what-is-left-for-operators.md) |
+| 40 | A node that lost its disk takes a revoked node's key until it has read the ledger | not tried: it needs that list outside the disk, or a new round in every cold start, in which a majority vouches for each peer | `TestKnownBugClientsAndEmptyNodesTakeARevokedNodesKey` | [entry](what-is-left-for-operators.md) |
 | 41 | One member can hold a run up, and two can frame a third | outside the model: two hosts' agreeing replays are the brief's own proof, so two that lie have one † | - | - |
 | 42 | An outsider can pose as a moved run | mended: it must prove the former token | `TestWhatIsFoundInAMovedRunReachesThoseThatBeganFromItBefore` | [entry](bug-an-outsider-poses-as-a-moved-run.md) |
 | 43 | Any host's credential reads all runs, and can fill the ledger | outside the model: it takes a host's credential, which `revoke` ends | - | - |
@@ -67,7 +67,7 @@ A reading of that commit's documents, tests and journal listed 115 bugs, limits 
 | 61 | Faults in collectives or at rest name nobody | no fix: there is no work to replay, and a bad cable leaves the same records | `test_a_bit_that_flips_on_its_way_into_a_sum_names_its_chip`; `test_a_chip_that_keeps_damaging_messages_is_named` | - |
 | 62 | Any thread keeps a wrong update from naming its chip | mended for idle threads on a CPU; no fix for one that runs meanwhile | `test_a_one_off_in_the_update_of_a_script_with_idle_threads_is_named` | [entry](bug-an-idle-thread-excuses-a-wrong-update.md) |
 | 63 | Rare faults in messages are traced late | no fix without more healthy suspects. Row 14's fix raised the misses on 4 hosts from 3.8% to 6.4%, or from 25% to 63% if probes bring no faults | `test_rare_faults_that_ignore_the_traffic_are_traced_in_time` | [entry](bug-faulty-network-makes-a-healthy-lone-suspect.md) |
-| 64 | Two stray faults delay that | open: while it takes three hosts to explain the links, the judge singles out none. Row 14's fix leaves that; to rely on chance alone was not tried | `test_a_chip_is_singled_out_despite_two_stray_faults_elsewhere` | [entry](bug-faulty-network-makes-a-healthy-lone-suspect.md) |
+| 64 | Two stray faults delay that | attempted: to rely on chance alone mends it, but made a healthy host the lone suspect behind a faulty switch | `test_a_chip_is_singled_out_despite_two_stray_faults_elsewhere` | [entry](bug-faulty-network-makes-a-healthy-lone-suspect.md) |
 | 65 | Two bad senders of four are not both singled out | no fix: a faulty network also gives two of four hosts half of its faults. Row 14's fix lowered those singled out from 34% to 1.2% | `test_two_bad_senders_among_four_hosts_are_singled_out` | [entry](bug-faulty-network-makes-a-healthy-lone-suspect.md) |
 | 66 | Several kinds of caught error name nobody | feature: a name takes two replays of the wrong call, and these leave no call or no witnesses | `test_a_chip_that_always_errs_in_a_custom_operator_is_named` (xfail) | - |
 | 67 | Two coinciding faults in an exact update name nobody | feature: the total's checksum is all that says what the update was given, and it is wrong too † | - | - |
@@ -102,7 +102,7 @@ A reading of that commit's documents, tests and journal listed 115 bugs, limits 
 | 96 | The tests of races draw real random numbers | mended: they count their calls | `test_it_is_told_once_and_goes_on` | [entry](bug-a-late-race-stops-a-healthy-job.md) |
 | 97 | A test of wrong fingerprints failed in CI | that commit lacks the cause | - | [entry](the-work-that-did-not-land.md) |
 | 98 | A test of TorchTitan's saves hung in CI | that commit refuses the option | - | [entry](the-work-that-did-not-land.md) |
-| 99 | Tests that run by the clock time out under load | not mended. Beside other work, at a load of 190, a TorchTitan job took 17 to 86 s a step and passed its 180 s. It had not hung: its four ranks need 80 s of processor time, at the lowest priority | - | [entry](starved-cores.md) |
+| 99 | Tests that run by the clock time out under load | mended for the PyTorch tests' jobs, whose limits leave out their waits for a core. Drills and the service's tests check times, so they still need cores of their own | tests/torch/test_patience.py | [entry](bug-starved-jobs-are-called-hung.md); [entry](starved-cores.md) |
 | 100 | One hang of the stand-in's rendezvous | attempted: no port is let go; one hang of that look is mended, not shown to be the same | `test_every_rank_hears_of_failing_storage_though_the_first_exits_at_once` | [entry](bug-limits-of-the-exact-library.md) |
 | 101 | A port may be taken between its choice and its use in the Go tests and drills | attempted: it could, and that is mended (a forked child kept Reserve's probe, seen in 10 runs of 10; the ledger's tests assumed where the kernel's range begins), but neither is shown to be the cause of the old failures | `TestAReservedPortIsFreeThoughProcessesAreBeingStarted` | [entry](bug-a-reserved-port-is-held-by-its-own-probe.md) |
 | 102 | A Megatron test failed on a processor with AMX | mended: on AMX the old fault names its chip but never reaches the weights, so the test was wrong; the larger fault passes there, and the old one stays in a test that ties the grade to the weights | `test_a_script_that_asks_for_a_tainted_checkpoint_gets_the_last_good_one`, `test_report_only_taints_just_what_a_fault_has_changed` | [entry](a-faster-ci.md) |

@@ -5,24 +5,28 @@ reach pytest's own process.
 """
 
 import contextlib
+import math
 import multiprocessing
 import os
 import signal
 import traceback
 
+from tests.support.patience import LOOK_S, Patience
 from tests.support.ranks import FORKSERVER
 
 FORK = multiprocessing.get_context("fork")
 
 
-def isolated(function, *args, patience_s=None, context=FORKSERVER):
+def isolated(function, *args, patience_s=math.inf, context=FORKSERVER):
     """Returns `function(*args)`. With `context=FORK`, neither needs to be picklable."""
     mine, theirs = context.Pipe()
     process = context.Process(target=_answer, args=(theirs, function, args))
     process.start()
     theirs.close()
     try:
-        assert mine.poll(patience_s), "it hangs"
+        patience = Patience(patience_s, [process])
+        while not mine.poll(LOOK_S):
+            assert patience.lasts(), "it hangs"
         failure, result = mine.recv()  # EOFError means that it crashed
         assert not failure, failure
         return result

@@ -17,6 +17,7 @@ import torch.distributed as dist
 from replayaudit.torch import Audit
 from tests.adversarial.pytorch.isolation import FORK
 from tests.support.keys import fix_key
+from tests.support.patience import Patience
 from tests.support.service import BINARY, Service, running_service
 
 PATIENCE_S = 400
@@ -167,7 +168,7 @@ class Run:
         ends = [self.root / f"{self.starts}-{rank}.end" for rank in range(len(ranks))]
         for each in ranks:
             each.start()
-        wait(lambda: all(end.exists() for end in ends))
+        wait(lambda: all(end.exists() for end in ends), ranks)
         for each in ranks:
             each.kill()
         said = [end.read_text() if end.exists() else "hangs" for end in ends]
@@ -182,7 +183,7 @@ class Run:
             subprocess.Popen([BINARY, "agent", "--spool", each, *to], stderr=subprocess.DEVNULL)
             for each in spools.iterdir()
         ]
-        wait(lambda: not any(spools.glob("*/outbox/*.ev")))
+        wait(lambda: not any(spools.glob("*/outbox/*.ev")), [])
         for agent in agents:
             agent.kill()
             agent.wait()
@@ -195,9 +196,9 @@ class Run:
             print(f"    {line}", file=record)
 
 
-def wait(done):
-    deadline = time.monotonic() + PATIENCE_S
-    while not done() and time.monotonic() < deadline:
+def wait(done, processes):
+    patience = Patience(PATIENCE_S, processes)
+    while not done() and patience.lasts():
         time.sleep(0.1)
 
 

@@ -1,0 +1,36 @@
+"""A time limit for processes that share their cores with other tests.
+
+It leaves out the time in which one of them was ready to run and had no core. A job that sleeps or
+spins still uses it up. See journal/bug-starved-jobs-are-called-hung.md.
+"""
+
+import contextlib
+import time
+from pathlib import Path
+
+LOOK_S = 1.0
+
+
+class Patience:
+    def __init__(self, seconds, processes):
+        self._pids, self._left_s = [each.pid for each in processes], seconds
+        self._looked_at, self._waited_s = time.monotonic(), self._waits()
+
+    def lasts(self):
+        """Whether any time is left. Ask at least every LOOK_S."""
+        now = time.monotonic()
+        if (passed_s := now - self._looked_at) >= LOOK_S:
+            before, self._waited_s = self._waited_s, self._waits()
+            # They wait side by side, so only the longest of their waits is left out.
+            starved_s = max([0, *(s - before.get(pid, s) for pid, s in self._waited_s.items())])
+            self._left_s -= max(passed_s - starved_s, 0)
+            self._looked_at = now
+        return self._left_s > 0
+
+    def _waits(self):
+        """The seconds that each main thread has waited for a core. Others poll even in a hang."""
+        waits = {}
+        for pid in self._pids:
+            with contextlib.suppress(OSError):  # It has ended, or this is not Linux.
+                waits[pid] = int(Path(f"/proc/{pid}/schedstat").read_text().split()[1]) / 1e9
+        return waits
