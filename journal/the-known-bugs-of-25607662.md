@@ -70,7 +70,7 @@ A reading of that commit's documents, tests and journal listed 115 bugs, limits 
 | 64 | Two stray faults delay that | attempted: to rely on chance alone mends it, but made a healthy host the lone suspect behind a faulty switch | `test_a_chip_is_singled_out_despite_two_stray_faults_elsewhere` | [entry](bug-faulty-network-makes-a-healthy-lone-suspect.md) |
 | 65 | Two bad senders of four are not both singled out | no fix: a faulty network also gives two of four hosts half of its faults. Row 14's fix lowered those singled out from 34% to 1.2% | `test_two_bad_senders_among_four_hosts_are_singled_out` | [entry](bug-faulty-network-makes-a-healthy-lone-suspect.md) |
 | 66 | Several kinds of caught error name nobody | feature: a name takes two replays of the wrong call, and these leave no call or no witnesses | `test_a_chip_that_always_errs_in_a_custom_operator_is_named` (xfail) | - |
-| 67 | Two coinciding faults in an exact update name nobody | feature: the total's checksum is all that says what the update was given, and it is wrong too † | - | - |
+| 67 | Coinciding faults in an exact update name nobody | feature: the total's checksum is all that says what the update was given, and it is wrong too. We could reproduce it only beside another chip's wrong sum; without that the chip was named | `test_a_chip_with_a_wrong_checksum_and_a_wrong_update_is_convicted` (xfail) | - |
 | 68 | Fewer outliers are caught at scale | feature: the bar rises so that false alarms stay as rare as the share, and 480 names fill a case file | `test_other_ranks_false_alarms_hide_no_outlier` (xfail) | - |
 | 69 | A crashed job cannot restart without the service | mended for PyTorch jobs: it goes on where an unbroken job would be; an exact job still needs a path | tests/torch/test_outage.py | [entry](bug-a-crashed-job-waits-for-the-service.md) |
 | 70 | Slow storage makes answers stale | mended | `TestACallerThatChecksTheFilesDoesNotWaitForSlowStorage` | [entry](bug-slow-storage-makes-resume-stale.md) |

@@ -27,6 +27,7 @@ from replayaudit.standin.local import free_address, train
 from replayaudit.standin.model import Model
 from replayaudit.standin.worker import FINISHED, PEER_LOST, STOPPED
 from tests.exact.runs import Run, fault
+from tests.support.open_bugs import StillOpenError, promise
 from tests.support.service import running_service, spooled
 
 SO_ATTACH_FILTER = 26
@@ -256,8 +257,9 @@ def test_but_tells_the_service_which_one_it_began_from(tmp_path):
     assert origins == {(Grade.clean, RunFolder(old / "r").full_name(), 4)}
 
 
-def test_a_chip_that_always_gets_one_totals_checksum_wrong_is_convicted(tmp_path, monkeypatch):
-    here, trigger = threading.local(), []
+def misread_one_total(monkeypatch, times=sys.maxsize):
+    """Rank 2 gets the checksum of step 6's total wrong, so many times."""
+    here, trigger, misreads = threading.local(), [], itertools.count()
     gradient, update, stored = Model.gradient, Model.update, Model._stored
 
     def noting(model, step, rank):
@@ -272,14 +274,27 @@ def test_a_chip_that_always_gets_one_totals_checksum_wrong_is_convicted(tmp_path
         faulty = getattr(here, "faulty", False)
         if faulty and here.step == 6 and not trigger:
             trigger.append(checksum)
-        return stored(model, checksum ^ (faulty and checksum in trigger))
+        return stored(model, checksum ^ (faulty and checksum in trigger and next(misreads) < times))
 
     for name, patched in ("gradient", noting), ("update", updating), ("_stored", storing):
         monkeypatch.setattr(Model, name, patched)
+
+
+def test_a_chip_that_always_gets_one_totals_checksum_wrong_is_convicted(tmp_path, monkeypatch):
+    misread_one_total(monkeypatch)
     run = Run(tmp_path, workers_per_host=1, on_named="repair")
     if not run.record.of("alarm"):
         pytest.fail("the fault did not fire")
     assert run.convicted == {"h2w0"}
+
+
+@pytest.mark.xfail(strict=True, raises=StillOpenError, reason="its update claims another input")
+def test_a_chip_with_a_wrong_checksum_and_a_wrong_update_is_convicted(tmp_path, monkeypatch):
+    misread_one_total(monkeypatch, times=2)
+    faults = fault("weights", ["h2w0"]), fault("reduction_sum", ["h0w0"])
+    run = Run(tmp_path, *faults, workers_per_host=1, on_named="repair")
+    assert len(run.record.of("injected")) == 2 and run.convicted <= {"h0w0", "h2w0"}
+    promise("h2w0" in run.convicted)
 
 
 def flip_before_adopting(monkeypatch, *places):
