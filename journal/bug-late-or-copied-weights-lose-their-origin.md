@@ -1,13 +1,24 @@
-# Weights that are loaded late, or by way of another model, lose their origin
+# Weights that are loaded late, or by way of another model, lost their origin
 
 **How it showed.** A run was fine-tuned from a tainted run's export. It loaded that in its loop's first turn, or from a loaded model's `state_dict()`. `verify` made it `clean`, and `resume` gave it.
+So it was with a load after step 0, and with one through `safetensors.safe_open`.
 
-**Found by** an independent review of the PyTorch library.
+**Found by** an independent review of the PyTorch library. The last two were its leads.
 
-**Cause.** Origins are read before the loop's first turn, and from modules, which a `state_dict()` leaves behind.
+**Cause.** Origins were read before the loop's first turn, and from modules, which a `state_dict()` leaves behind.
 
-**Fix.** None. It is open, and no fix was tried.
+**Fix.**
 
-**Test.** `test_weights_that_are_loaded_within_the_loop_keep_their_origin` and `test_a_loaded_models_state_dict_keeps_its_origin`, expected failures.
+| way | now |
+|---|---|
+| In the first turn | `StepAudit` looks again at the first micro-batch, as only `FrameworkAudit` did |
+| A `state_dict()`, also of Lightning's `load_from_checkpoint` | Its tensors carry the model's sources to `load_state_dict`. Copies and casts are known by their shapes, unless an audit has had that model |
+| `safe_open` | So do those of `get_tensor`. `get_slice` is not followed |
+| After the first gradient | The sources are read again at each checkpoint, and at the end. Another run's tainted weights taint the job, and a verifier refuses any that are not proved. The run's own files do not count |
 
-**Cost.** None.
+**Still open.** After the first gradient a doubt or a withdrawal of the other run does not reach `screened` checkpoints. The service learns of origins from a launch, which says that the run's state at one point is the origin's. A merge in mid-run is not that, so it takes a change of the protocol. This was not tried.
+
+**Test.** `test_weights_that_are_loaded_within_the_loop_keep_their_origin`, and in `tests/torch/test_bare_files.py` `test_a_loaded_models_state_dict_keeps_its_origin`, `test_a_tainted_export_taints_however_and_whenever_it_is_loaded` and `test_a_run_from_a_scripts_own_export_is_proved_once_that_scripts_run_is`.
+`test_a_doubt_reaches_a_run_that_loads_its_weights_after_step_0` is an expected failure.
+
+**Cost.** One tally at the first step and one at each checkpoint, and a walk over the modules in each `state_dict()`. A model that loads unknown tensors inherits from any loaded model of like shapes whose `state_dict()` the script took, even if they came from elsewhere.

@@ -24,3 +24,5 @@ A name that begins with `_` mends only the Hub.
 **Cost.** One more listing of the folder for each upload. Tools outside the job's process must still be told to leave the folder out.
 
 **What the fix broke.** `after_import` changed a module's loader, and pytest has one loader for all of the Hub's client, as a zip has. So other modules were wrapped too, and the import failed. It now checks the name; see `tests/torch/test_imports.py`.
+
+**A later file.** `refused-run.json`, the copy of `run.json` that a lost secret leaves, is private too. `test_the_hub_gets_the_scripts_files_wherever_the_audits_are` fails without it.

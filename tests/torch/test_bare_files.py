@@ -7,12 +7,14 @@ from types import SimpleNamespace
 import pytest
 import safetensors.torch
 import torch
+from torch import nn
 
 from replayaudit.evidence_pb2 import Grade, Lineage
 from replayaudit.record.checkpoint import read_lineage
 from replayaudit.record.folder import RunFolder
-from replayaudit.torch.checkpoint import exports
+from replayaudit.torch.checkpoint import exports, weights
 from tests.support.framework_jobs import Job, fault
+from tests.support.ranks import on_ranks
 
 SCRIPT = """
 import os, sys, torch
@@ -28,9 +30,11 @@ wrapped = torch.nn.parallel.DistributedDataParallel(model)
 optimizer = torch.optim.SGD(model.parameters())
 audit = Audit(wrapped, optimizer, checkpoint_every=2, **adapters.with_defaults({}, out))
 exec(os.environ.get("LATE", ""))
-for _ in audit.steps(2):
+for step in audit.steps(2):
+    exec(os.environ.get(f"TURN_{step}", ""))
     audit.gradient(lambda rows: wrapped(rows).square().sum().backward())(torch.eye(8))
     optimizer.step(), optimizer.zero_grad()
+    exec(os.environ.get(f"END_{step}", ""))
 exec(os.environ.get("SAVE", ""))
 open(out + "/grade", "w").write(str(audit.lineage.grade))
 """
@@ -72,6 +76,19 @@ def test_a_scripts_own_export_brings_its_runs_taint(train, tmp_path, way):
     assert train("b", LOAD=load) == "tainted"
 
 
+def test_a_tainted_export_taints_however_and_whenever_it_is_loaded(train):
+    save, load = WAYS["safetensors"]
+    train("a", faults=[fault(2, "h0", bits=[22])], SAVE=save, REPLAYAUDIT_REPORT_ONLY="1")
+    opened = "from safetensors import safe_open; file = safe_open(base + '/w', 'pt'); "
+    opened += "model.load_state_dict({name: file.get_tensor(name).half() for name in file.keys()})"
+    found = {
+        "in the first turn": train("b", TURN_0=load),
+        "in a later one": train("c", TURN_1=load),
+        "from an open file": train("d", LOAD=opened),
+    }
+    assert found == dict.fromkeys(found, "tainted")
+
+
 def test_a_sound_export_is_usable_until_its_run_is_in_doubt(train, tmp_path):
     save, load = WAYS["safetensors"]
     assert train("a", SAVE=save) == train("b", LOAD=load) == "screened"
@@ -85,6 +102,32 @@ def test_a_sound_export_is_usable_until_its_run_is_in_doubt(train, tmp_path):
     assert train("d", LOAD="load_file(base + '/w')") == "screened"  # It only looks at the file.
     shutil.rmtree(tmp_path / "a/replayaudit/exports")
     assert train("e", LOAD=load) == "screened"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a launch can name an origin")
+def test_a_doubt_reaches_a_run_that_loads_its_weights_after_step_0(train, tmp_path):
+    save, load = WAYS["safetensors"]
+    train("a", SAVE=save)
+    RunFolder(tmp_path / "a/replayaudit").note_doubtful(1, 1)
+    assert train("b", TURN_1=load) != "screened"
+
+
+def sources_of_copies(_rank, _coordinator, root):
+    from transformers import GPT2Config, GPT2Model
+
+    config = GPT2Config(n_layer=1, n_embd=8, n_head=1, vocab_size=8)
+    GPT2Model(config).save_pretrained(root)
+    given = GPT2Model.from_pretrained(root).state_dict()
+    cast = {name: each.half() for name, each in given.items()}
+    found = []
+    for model, state in (GPT2Model(config), given), (GPT2Model(config), cast), (nn.Linear(3, 3), 0):
+        model.load_state_dict(state or model.state_dict())
+        found.append(set(weights.sources_of(model.modules())))
+    return found
+
+
+def test_a_loaded_models_state_dict_keeps_its_origin(tmp_path):
+    assert on_ranks(1, sources_of_copies, tmp_path) == [[{str(tmp_path)}, {str(tmp_path)}, set()]]
 
 
 def test_a_file_whose_job_was_killed_before_its_note_is_refused(train):
@@ -112,13 +155,21 @@ def test_the_functions_that_save_and_load_can_be_pickled():
         assert pickle.loads(pickle.dumps([each, each.__wrapped__])) == [each, each.__wrapped__]
 
 
-def test_a_run_from_a_scripts_own_export_is_proved_once_that_scripts_run_is(tmp_path, service):
+@pytest.mark.parametrize("when", ["LOAD", "TURN_0", "TURN_1"])
+def test_a_run_from_a_scripts_own_export_is_proved_once_that_scripts_run_is(
+    tmp_path, service, when
+):
     (script := tmp_path / "train.py").write_text(SCRIPT)
     jobs = {name: Job(tmp_path, service, script, ranks=2) for name in "ab"}
-    jobs["a"].env["SAVE"], jobs["b"].env["LOAD"] = WAYS["safetensors"]
+    jobs["a"].env["SAVE"], jobs["b"].env[when] = WAYS["safetensors"]
+    # That run also goes back to a file of its own, which no proof has covered yet.
+    own = "f'{out}/own-{torch.distributed.get_rank()}'"
+    jobs["a"].env["END_0"] = f"save_file(model.state_dict(), {own})"
+    jobs["a"].env["TURN_1"] = f"model.load_state_dict(load_file({own}))"
 
     def prove(name):
-        order = {"REPLAYAUDIT_VERIFY": str(tmp_path / name / "replayaudit/attempt-1-step-2")}
+        [last] = (tmp_path / name).glob("replayaudit/attempt-*-step-2")
+        order = {"REPLAYAUDIT_VERIFY": str(last)}
         return jobs[name].train(tmp_path / name, REPLAYAUDIT_HOST="v{rank}", **order)[0].error
 
     for name, job in jobs.items():

@@ -390,13 +390,11 @@ def test_a_second_attempt_from_step_0_keeps_the_origin_of_its_weights(tmp_path):
     assert "no longer trusts" in ask("checkpoints", tmp_path)["checkpoints"][0].get("doubt", "")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="origins are noted before the loop")
 def test_weights_that_are_loaded_within_the_loop_keep_their_origin(tmp_path):
     (first := tmp_path / "first").mkdir()
     train(first, steps=2)
     on_ranks(3, _heir_of_weights, tmp_path, ask("resume", first)["path"], 2, None, True)
-    if "h1" not in train(first, fault(3))[0]:
-        pytest.fail("no chip was named")
+    assert "h1" in train(first, fault(3))[0]
     assert "no longer trusts" in ask("checkpoints", tmp_path)["checkpoints"][0].get("doubt", "")
 
 

@@ -92,7 +92,7 @@ def test_the_hub_gets_the_scripts_files_wherever_the_audits_are(output, hub):
     shared = output.with_name("shared")
     RunFolder(shared).secret()
     (shared / "attempt-1-step-5").mkdir()
-    for name in "final", "skipped", "attempt-1-step-5/weights":
+    for name in "final", "skipped", "attempt-1-step-5/weights", "refused-run.json":
         (shared / name).write_text(name)
     code = """if True:
         import replayaudit.torch

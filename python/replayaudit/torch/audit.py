@@ -187,7 +187,7 @@ class Audit(StepAudit):
                     plan = Plan({"steps": count}, [*self._state.extra.values()])
                     self._stepper.note_plan(lambda: plan)
                     self._stepper.begin_loop(resumed)
-                    self._inherit_from_late_loads()
+            self._follow_late_loads()
             if proof and self._first_small_state:
                 with self._auditing():
                     self._compare_starts(proof, self._first_small_state)
@@ -445,12 +445,14 @@ class Audit(StepAudit):
             if self._stepper.manager.checkpoint_is_due(step):
                 self._stepper.small_state = self._state.small_state()
                 self._stepper.tally_state()
+                self._follow_later_loads()
                 self._vote_on_shared_values(self._stepper.small_state)
                 self._stepper.manager.save()
             self._stepper.note_state_between_steps()
 
     def _conclude(self) -> None:
         if self._proof:
+            self._follow_later_loads()
             self._certify(self._proof)
 
     def _certify(self, proof: Proof) -> None:

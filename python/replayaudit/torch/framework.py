@@ -289,6 +289,7 @@ class FrameworkAudit(StepAudit):
             self._refuse_other_command(path)  # The script may have built more by now.
             self._inspect(model, optimizer, extra)
             self._setup[step_log.FRAMEWORK] = type(self._framework).__name__
+            self._setup |= dict.fromkeys(self._framework.restart_rules, "yes")
             if self.verifying:
                 self._proof = self._copy.begin(path, step, self._setup)
                 self._proof.lost_position = lost = self._framework.lost_position
@@ -394,17 +395,6 @@ class FrameworkAudit(StepAudit):
     def _modules(self) -> list[torch.nn.Module]:
         return [*super()._modules(), *self._framework.other_modules]
 
-    def _follow_late_loads(self) -> None:
-        """A hook may load the first weights. An attempt notes its origins as its step begins."""
-        if self._stage in ("between steps", "begun") and not (self.failure or self._steps_run):
-            with self._auditing():
-                world, before = self._world, len(self._sources)
-                self._inherit_from_late_loads()
-                is_late = self._watching and world.took_weights and not world.lineage.step
-                if is_late and self.any_rank(len(self._sources) > before):
-                    world.launch = None
-                    rendezvous.begin_attempt(world)
-
     def proved_random_state(self) -> dict[str, Any]:
         """Gives this rank's random state as a verifier had it. All ranks call it together.
 
@@ -442,7 +432,6 @@ class FrameworkAudit(StepAudit):
 
     def _begin_micro_batch(self, function: Callable[..., Any] | None, call: Any) -> None:
         self._compare_as_a_rescue()
-        self._follow_late_loads()
         super()._begin_micro_batch(function, call)
 
     def _compare_as_a_rescue(self) -> None:
@@ -490,6 +479,7 @@ class FrameworkAudit(StepAudit):
                 with self._auditing():
                     self._stepper.small_state = self._state.small_state()
                     self._stepper.tally_state()
+                    self._follow_later_loads()
                     with self._stepper.held.reading():
                         self._expect(pending, self._framework.contents())
                         device = self._state.device
@@ -546,6 +536,7 @@ class FrameworkAudit(StepAudit):
             with self._auditing():
                 self._stepper.small_state = self._state.small_state()
                 self._stepper.tally_state()
+                self._follow_later_loads()
 
     def make_room(self, path: Path | str) -> None:
         """Moves a good checkpoint aside, before something that gets no grade is written over it.
@@ -851,6 +842,7 @@ class FrameworkAudit(StepAudit):
         if not self._rescuing:
             stepper.small_state = self._state.small_state()
             stepper.tally_state()
+            self._follow_later_loads()
         with self._stepper.held.reading():
             contents = self._framework.contents()
         if not self._rescuing:

@@ -334,6 +334,8 @@ class StepAudit:
                 self._watch()
                 small_state = self._state.small_state()
                 self._stepper.tally_state()
+                if not self._proof:
+                    self._follow_later_loads()
                 self._vote_on_shared_values(small_state)
                 self._unwatch()
                 self._conclude()
@@ -425,12 +427,25 @@ class StepAudit:
         """Those that may know where the weights came from."""
         return self._state.modules
 
-    def _inherit_from_late_loads(self) -> None:
+    def _follow_late_loads(self) -> None:
         """A script may load its first weights after the audit has started. All ranks call it."""
+        if self._stage not in ("between steps", "begun") or self.failure or self._steps_run:
+            return
+        with self._auditing():
+            world, new = self._world, set(weights.sources_of(self._modules())) - self._sources
+            if not world.lineage.step and world.tally.take(new=bool(new))["new"]:
+                self._sources |= new
+                weights.inherit(world, self._settings, self._sources)
+                if self._watching and world.took_weights:  # An attempt notes origins as it begins.
+                    world.launch = None
+                    rendezvous.begin_attempt(world)
+
+    def _follow_later_loads(self) -> None:
+        """Is for those after the first gradient. All ranks call it before a state is graded."""
         new = set(weights.sources_of(self._modules())) - self._sources
-        if not self.lineage.step and self._world.tally.take(new=bool(new))["new"]:
+        if self._steps_run and self._world.tally.take(new=bool(new))["new"]:
             self._sources |= new
-            weights.inherit(self._world, self._settings, self._sources)
+            weights.inherit_later(self._world, self._settings, new)
 
     def _inherit_from_earlier_audits(self) -> None:
         """A script may train one model in several phases, each a run of its own."""
@@ -467,6 +482,7 @@ class StepAudit:
             self._stepper.close()
 
     def _begin_micro_batch(self, function: Callable[..., Any] | None, call: Any) -> None:
+        self._follow_late_loads()
         if self._may_go_on("a micro-batch", "begun", "gradient"):
             with self._auditing():
                 if self._stage == "begun" and self._steps_run == 0 and self.lineage.step:

@@ -3,12 +3,15 @@
 Nothing is put beside such a file, since the script may list or prune its folder. The note of its
 lineage is in the run's folder, as exports/SIZE/DIGEST/. That folder is found by an extended
 attribute of the file, or by lying near it.
+
+Weights may also come by way of another model's `state_dict`, which passes that model's sources on.
 """
 
+import contextlib
 import functools
 import io
 import sys
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from pathlib import Path
 from types import ModuleType
 from typing import Any
@@ -18,7 +21,9 @@ from torch import Tensor, nn
 from torch.utils.weak import WeakIdKeyDictionary
 
 from replayaudit.torch.checkpoint import exports, loaders
+from replayaudit.torch.checkpoint.weights import sources_of
 from replayaudit.torch.imports import after_import
+from replayaudit.torch.internals import without_subclasses
 
 #: How deep in lists and mappings weights are looked for.
 _MAX_DEPTH = 4
@@ -28,6 +33,10 @@ _read_from = WeakIdKeyDictionary()
 #: The last file that was read with each set of shapes, the newest last. A script may load only
 #: copies of its tensors.
 _last_read: dict[frozenset[torch.Size], Path] = {}
+#: The sources of each tensor that a loaded model's `state_dict` or `safe_open` has given.
+_taken_from = WeakIdKeyDictionary()
+#: By source, the shapes of those. A script may load only copies of them too.
+_shapes_taken: dict[Path | str, set[torch.Size]] = {}
 _MAX_FILES = 64
 
 
@@ -36,7 +45,8 @@ def follow() -> None:
     torch.save, torch.load = _saving(torch.save, "obj", "f"), _loading(torch.load, "f")
     torch.save.__module__ = torch.load.__module__ = "torch"  # where a pickle finds them
     after_import("safetensors.torch", _follow_safetensors)
-    load = nn.Module.load_state_dict
+    after_import("safetensors", _follow_safe_open)
+    load, describe = nn.Module.load_state_dict, nn.Module.state_dict
 
     @functools.wraps(load)
     def loaded(model: nn.Module, state_dict: Any, *args: Any, **kwargs: Any) -> Any:
@@ -44,16 +54,68 @@ def follow() -> None:
         files = {_read_from[each] for each in given if each in _read_from}
         shapes = {each.shape for each in given}
         alike = {len(read & shapes): file for read, file in _last_read.copy().items()}
-        for file in files or [alike[most] for most in sorted(alike)[-1:] if most]:
-            loaders.add_source(model, file)
+        taken = {source for each in given for source in _taken_from.get(each, ())}
+        copies = {each.shape for each in given if not (each in _read_from or each in _taken_from)}
+        taken |= {source for source, had in _shapes_taken.copy().items() if had & copies}
+        for source in taken.union(files or [alike[most] for most in sorted(alike)[-1:] if most]):
+            loaders.add_source(model, source)
+        return result
+
+    @functools.wraps(describe)
+    def described(model: nn.Module, *args: Any, **kwargs: Any) -> Any:
+        is_whole = not (args[0] if args else kwargs.get("destination"))  # It calls its parts too.
+        result = describe(model, *args, **kwargs)
+        if is_whole and not torch.compiler.is_compiling():
+            _note_taken(result, set(sources_of(model.modules())), not exports.is_followed(model))
         return result
 
     nn.Module.load_state_dict = loaded  # type: ignore[method-assign, assignment]
+    nn.Module.state_dict = described  # type: ignore[method-assign, assignment]
 
 
 def forget_last_read() -> None:
     """What a job has read, as to check its saves, is not for the script's next model."""
     _last_read.clear()
+    _shapes_taken.clear()
+
+
+def _note_taken(value: Any, sources: Collection[Path | str], copies_too: bool) -> None:
+    with without_subclasses():  # A sharded tensor may refuse to say what it is.
+        weights = list(_weights_in(value)) if sources else []
+        shapes = {each.shape for each in weights}
+    for each in weights:
+        if not isinstance(each, nn.Parameter):  # With a weak reference it could not be swapped.
+            _taken_from[each] = sources
+    for source in sources if shapes and copies_too else ():
+        if source not in (known := _shapes_taken.copy()) and len(known) >= _MAX_FILES:
+            _shapes_taken.pop(min(known, key=lambda each: len(known[each])), None)
+        _shapes_taken[source] = known.get(source, set()) | shapes
+
+
+def _follow_safe_open(module: ModuleType) -> None:
+    """Changes the class itself, which the script may have imported already."""
+    kind = module.safe_open
+    begin = kind.__init__
+    paths: dict[int, Path | None] = {}  # A handle takes no attribute, and no weak reference.
+
+    def opened(handle: Any, *args: Any, **kwargs: Any) -> None:
+        if begin is not object.__init__:
+            begin(handle, *args, **kwargs)
+        paths[id(handle)] = _path_of(args[0] if args else kwargs.get("filename"))
+
+    def noting(get: Callable[..., Any], copies_too: bool) -> Callable[..., Any]:
+        @functools.wraps(get)
+        def got(handle: Any, *args: Any, **kwargs: Any) -> Any:
+            value, path = get(handle, *args, **kwargs), paths.get(id(handle))
+            _note_taken(value, [path] if path else [], copies_too)
+            return value
+
+        return got
+
+    with contextlib.suppress(TypeError, AttributeError):  # Another version may not allow this.
+        kind.__init__ = opened
+        kind.get_tensor = noting(kind.get_tensor, copies_too=True)
+        kind.get_tensors = noting(kind.get_tensors, copies_too=False)  # `load_file` calls it.
 
 
 def _follow_safetensors(module: ModuleType) -> None:

@@ -264,6 +264,11 @@ def _is_noted_with_its_folder(file: Path) -> bool:
     return is_stock and bool(lists)
 
 
+def is_followed(model: nn.Module) -> bool:
+    """Whether an audit of this process has had it."""
+    return model in _followed
+
+
 def job_with(weights: Iterable[Tensor]) -> Exports | None:
     """The job whose model has these weights. Of copies, it is the last that has their shapes."""
     jobs = [job for job in _jobs if job.is_noting]

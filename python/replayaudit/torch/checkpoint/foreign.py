@@ -75,6 +75,9 @@ class Framework(abc.ABC):
     proves_random_state = True
     #: Whether the checkpoint that it has loaded may not lead to the run's next batch.
     lost_position = False
+    #: Names for what its restarts do, and an earlier release's did not. Each is a key of the step
+    #: logs' `setup`, so that a verifier can restart as the run did.
+    restart_rules: tuple[str, ...] = ()
     #: Whether a save now comes before what it does at an epoch's end, which a restart then skips.
     before_epoch_end = False
     #: Whether reruns leave out code that may change the gradient, or undo its writes. Then they are

@@ -57,10 +57,11 @@ def _note(model: nn.Module, source: str) -> None:
 
 def add_source(model: nn.Module, path: Path | str) -> None:
     """The base's own modules get the note too, so that it outlasts a merge."""
-    added = str(Path(path).absolute())
+    added = UNKNOWN if path == UNKNOWN else str(Path(path).absolute())
     for each in model.modules():
-        if not isinstance(each, torch.jit.ScriptModule):
-            vars(each)[ADDED_FROM] = tuple(sorted({*vars(each).get(ADDED_FROM, ()), added}))
+        known = vars(each).get(ADDED_FROM, ())
+        if added not in known and not isinstance(each, torch.jit.ScriptModule):
+            vars(each)[ADDED_FROM] = tuple(sorted({*known, added}))
 
 
 def _noting_adapters(load: Callable[..., Any]) -> Callable[..., Any]:

@@ -50,12 +50,11 @@ def inherit(world: World, settings: TorchSettings, sources: Iterable[Path | str]
     verifier would prove steps that follow unproved ones.
     """
     refuse(world, _LOADED_TOO_EARLY if loaders.UNKNOWN in (sources := set(sources)) else "")
-    mine = [os.path.realpath(each) for each in sources]
-    sources = json.loads(world.side_channel.all_reduce(json.dumps(mine).encode(), _union))
+    places = _of_all_ranks(world, sources)
 
     def look() -> tuple[list[str], str]:
         try:
-            records = [_records_of(world, Path(each), bool(settings.verify)) for each in sources]
+            records = [_records_of(world, each, bool(settings.verify)) for each in places]
         except ValueError as error:
             return [], str(error)
         return sorted({str(path) for each in records for path in each}), ""
@@ -66,18 +65,8 @@ def inherit(world: World, settings: TorchSettings, sources: Iterable[Path | str]
     refuse(world, too_many, when=len(paths) > MAX_ORIGINS)
     inherited = Launch()
     for path in map(Path, paths):
-        if settings.verify and foreign.as_rank_0_sees(world, partial(_is_given, path)):
-            continue
         if settings.verify:
-            reason = f"the run began with the weights of {path}, which are not proved. Verify that"
-            reason += " checkpoint in its own run first"
-            if path.match(f"exports/*/*/{exports.NOTE}"):
-                reason = f"the run began from a file that the script of {path.parents[3]} saved. "
-                reason += f"Verify that run first. Or, to take the weights as given, delete {path}"
-            elif path.name == exports.NOTE:
-                reason = f"no checkpoint holds the weights of {path.parent}, so they cannot be "
-                reason += f"proved. To take them as given, delete {path}"
-            refuse(world, reason, when=foreign.earlier_grade(world, path) != Grade.clean)
+            _refuse_unless_proved(world, path)
             continue
         grade = vetting.vet(world, settings, path, vetting.Use.WEIGHTS)
         world.lineage.grade, world.took_weights = min(world.lineage.grade, grade), True
@@ -90,6 +79,58 @@ def inherit(world: World, settings: TorchSettings, sources: Iterable[Path | str]
                 starts = (each.earlier for each in (inherited, noted) if each.HasField("earlier"))
                 inherited.earlier.began_s = min(each.began_s for each in starts)
             world.folder.note_inherited(inherited)
+
+
+def inherit_later(world: World, settings: TorchSettings, sources: set[Path | str]) -> None:
+    """As `inherit`, for other runs' weights that a job has loaded after its first gradient.
+
+    No launch can name them as its origin any more. So the job gets only their taint, and it is
+    left to a verifier to refuse what is not known or not proved.
+    """
+    verifying = bool(settings.verify)
+    refuse(world, _LOADED_TOO_EARLY, when=verifying and loaders.UNKNOWN in sources)
+    places = _of_all_ranks(world, sources - {loaders.UNKNOWN})
+
+    def look() -> tuple[list[str], str]:
+        records, problem = list[Path](), ""
+        for place in places:
+            try:
+                records += _records_of(world, place, verifying)
+            except (ValueError, OSError) as error:
+                # A verifier saves its run's exports again, beside the notes of later saves.
+                notes = (ownership.sidecar_folder(p) / exports.NOTE for p in (place, place.parent))
+                if not any(vetting.own_lineage(world, each) for each in notes):
+                    problem = str(error)
+        return sorted({str(p) for p in records if not vetting.own_lineage(world, p)}), problem
+
+    paths, problem = foreign.as_rank_0_sees(world, look)
+    refuse(world, problem if verifying else "")
+    for path in map(Path, paths):
+        if verifying:
+            _refuse_unless_proved(world, path)
+        elif foreign.earlier_grade(world, path) == Grade.tainted:
+            world.lineage.grade = Grade.tainted
+            if world.rank == 0:
+                log.warning("replayaudit: the job has weights of %s: tainted", path)
+
+
+def _of_all_ranks(world: World, sources: Iterable[Path | str]) -> list[Path]:
+    mine = json.dumps([os.path.realpath(each) for each in sources]).encode()
+    return list(map(Path, json.loads(world.side_channel.all_reduce(mine, _union))))
+
+
+def _refuse_unless_proved(world: World, path: Path) -> None:
+    if foreign.as_rank_0_sees(world, partial(_is_given, path)):
+        return
+    reason = f"the run began with the weights of {path}, which are not proved. Verify that"
+    reason += " checkpoint in its own run first"
+    if path.match(f"exports/*/*/{exports.NOTE}"):
+        reason = f"the run began from a file that the script of {path.parents[3]} saved. "
+        reason += f"Verify that run first. Or, to take the weights as given, delete {path}"
+    elif path.name == exports.NOTE:
+        reason = f"no checkpoint holds the weights of {path.parent}, so they cannot be "
+        reason += f"proved. To take them as given, delete {path}"
+    refuse(world, reason, when=foreign.earlier_grade(world, path) != Grade.clean)
 
 
 def _is_given(record: Path) -> bool:
