@@ -10,7 +10,7 @@
 
 | evidence | what follows |
 |---|---|
-| The run's folder has a digest of the batch after each such save, and the restart gets that batch | The loader has resumed itself, and gets no second look |
+| The run's folder has a digest of the batch after each such save, and the restart gets that batch | The loader has resumed itself, and gets no second look, [with exceptions](bug-random-crops-look-like-a-resumed-loader.md) |
 | A second look fails, and a third repeats the first | No look has moved the loader, so the job goes on |
 | The third differs | The job is refused once, and notes that the next start must look only once |
 

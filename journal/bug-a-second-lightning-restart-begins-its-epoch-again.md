@@ -1,13 +1,15 @@
-# A second Lightning restart begins its epoch again
+# A second Lightning restart began its epoch again
 
-**How it shows.** A job restarts from a save of an epoch's last batch, and later from one within an epoch. It then begins that epoch again, in silence, or is refused if the run had drawn the next batch. 0.4.0.dev5 does the same.
+**How it showed.** A job restarted from a save of an epoch's last batch, and later from one within an epoch. It then began that epoch again, in silence, or was refused if the run had drawn the next batch. 0.4.0.dev5 does the same.
 
 **Found by** an independent review of the fixes.
 
-**Cause.** The first restart leaves Lightning's counts of ready and started epochs one short, so later saves look like an epoch's end.
+**Cause.** At the first restart Lightning ends the saved epoch, and then begins the next as if it were that one, without counting it. Its counts of ready and started epochs stay one short, so later saves look like an epoch's end.
 
-**Still open.** No fix was tried. The first restart could raise those counts.
+**Fix.** The adapter counts that epoch, unless the job is report-only.
 
-**Test.** `test_a_second_restart_after_a_last_batchs_save_finds_its_place`, an expected failure.
+**Other options.** Mending the counts as a checkpoint is loaded would also reach those that an earlier release saved after such a restart. But a proof of that release's second restart must begin the epoch again, as the run did. They are left as they are.
 
-That review showed two more, which are as old, and have no test. A shuffled loader beside an unshuffled one, both with persistent workers, gets another order at a restart within a later epoch. And a restart whose data draws random numbers is refused if a validation was due at its save, or if its stream has no length.
+**Test.** `test_a_second_restart_after_a_last_batchs_save_finds_its_place`.
+
+**Cost.** None.

@@ -433,6 +433,34 @@ def test_a_stream_that_begins_again_beside_other_state_repeats_no_batch(tmp_path
     check_a_restart_of(edit(HAS_OTHER_STATE), tmp_path, service)
 
 
+#: Their first place gives the batch that the run drew next. But they end otherwise than they begin.
+CROPS = """def crop(at):
+    return TEXT.unfold(0, 16, 1)[int(torch.randint(20, ())) + at // 8]
+
+
+class Rows(torch.utils.data.Dataset):
+    __len__, __getitem__ = lambda _: 12, lambda _, at: crop(at)
+
+
+class Stream(torch.utils.data.IterableDataset):
+    __len__, __iter__ = lambda _: 11, lambda _: (crop(0) for _ in range(11))
+
+
+trainer.fit(model, DataLoader(KIND(), 2))  #"""
+
+
+@pytest.mark.parametrize("kind", ["Rows", "Stream"])
+def test_random_crops_are_caught_up(tmp_path, service, kind):
+    check_a_restart_of(CROPS.replace("KIND", kind), tmp_path, service)
+
+
+def test_a_hidden_place_with_a_short_last_batch_costs_one_start_and_no_batch(tmp_path, service):
+    def is_refused(job, out):
+        assert "Start the job again" in job.train(out)[0].error
+
+    check_a_restart_of(HIDES_ITS_PLACE.replace("12", "11"), tmp_path, service, is_refused)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="our second look takes its batch")
 def test_a_stream_whose_iterators_share_a_place_is_caught_up_by_one_batch(tmp_path, service):
     fits = f"trainer.accumulate_grad_batches = 1\n{HAS_OTHER_STATE}"
@@ -468,11 +496,6 @@ def test_a_report_only_restart_has_an_unaudited_restarts_bits(tmp_path, service)
     assert len(weights) == 1, "other bits"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="step=4.*wrong position"),
-    reason="the first restart leaves Lightning's count of epochs one short",
-)
 def test_a_second_restart_after_a_last_batchs_save_finds_its_place(tmp_path, service):
     saves = "ModelCheckpoint(sys.argv[1], '{step}', save_top_k=-1, every_n_train_steps=1"
     saves = f"callbacks=lightning.pytorch.callbacks.{saves}, enable_version_counter=False)"
@@ -480,9 +503,82 @@ def test_a_second_restart_after_a_last_batchs_save_finds_its_place(tmp_path, ser
     job = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=1)
     job.env["ACCUMULATE"] = "1"
     job.train(out := tmp_path / "out")
+    unbroken = (out / "weights.pt").read_bytes()
     for name in "step=3.ckpt", "step=4.ckpt":
-        error = job.train(out, REPLAYAUDIT_RESUME=str(out / name))[0].error
-        assert not error, f"{name}: {error}"
+        assert job.train(out, REPLAYAUDIT_RESUME=str(out / name))[0].error == ""
+        assert (out / "weights.pt").read_bytes() == unbroken
+
+
+#: Each rank shuffles by the global generator, as its workers start.
+SHUFFLES_FOR_WORKERS = SAVES_LAST | {
+    "batch_size=2": "batch_size=2, num_workers=1, multiprocessing_context='fork', "
+    "persistent_workers=True",
+    "max_epochs=2": "use_distributed_sampler=False, max_epochs=int(os.environ.get('EPOCHS', 2))",
+}
+
+
+def check_the_order_of_persistent_workers(tmp_path, service, edits):
+    edits = SHUFFLES_FOR_WORKERS | {"save_last=True": "every_n_train_steps=1"} | edits
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=1)
+    job.train(out := tmp_path / "out")
+    unbroken = (out / "weights.pt").read_bytes()
+    for path in [next(out.glob(f"**/*step={step}.ckpt")) for step in (3, 2)]:
+        assert job.train(out, REPLAYAUDIT_RESUME=str(path))[0].error == ""
+        assert (out / "weights.pt").read_bytes() == unbroken
+
+
+def test_persistent_workers_get_an_unbroken_jobs_order(tmp_path, service):
+    check_the_order_of_persistent_workers(tmp_path, service, {})
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="wrong position"),
+    reason="a restart draws a seed for the workers, which the run had drawn already",
+)
+def test_persistent_workers_keep_their_order_if_the_data_is_reloaded(tmp_path, service):
+    reloads = {"devices=": "reload_dataloaders_every_n_epochs=2, devices="}
+    check_the_order_of_persistent_workers(tmp_path, service, reloads)
+
+
+def hide_the_shuffles_draw():
+    """As 0.4.0.dev5 did."""
+    AuditedFit.restart_rules = ()
+    AuditedFit._spares_only_seeds = property(lambda _: False, lambda *_: None)
+
+
+def test_an_old_releases_restart_with_another_order_is_proved(tmp_path, service):
+    script = edited(SCRIPT, tmp_path, SHUFFLES_FOR_WORKERS)
+    job = Job(tmp_path, service, script, hide_the_shuffles_draw, 2)
+    job.train(out := tmp_path / "out")
+    job.env["EPOCHS"] = "4"
+    assert job.train(out, REPLAYAUDIT_RESUME="recommended")[0].error == ""
+    job.prepare = None
+    assert [prove(job, out, step) for step in (4, 6, 8)] == ["clean"] * 3
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="wrong position"),
+    reason="the run drew in a validation that a restart skips, or for a batch that it had fetched",
+)
+@pytest.mark.parametrize("kind", ["a validation is due", "a stream has no length"])
+def test_a_restart_whose_rows_draw_is_not_refused(tmp_path, service, kind):
+    fits = """def loader(rows):
+    return DataLoader(rows, 2, collate_fn=lambda rows: torch.stack(rows) * (torch.rand(16) < 0.9))
+
+class Stream(torch.utils.data.IterableDataset):
+    def __iter__(self):
+        yield from rows
+
+rows = TEXT.unfold(0, 16, 3)[:12]
+"""
+    if kind == "a validation is due":
+        fits += "model.validation_step, trainer.val_check_interval = lambda *_: None, 2\n"
+        fits += "trainer.fit(model, loader(rows), loader(rows))  #"
+    else:
+        fits += "trainer.fit(model, loader(Stream()))  #"
+    check_a_restart_of(fits, tmp_path, service)
 
 
 def shuffle_late():

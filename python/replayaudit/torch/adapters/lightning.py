@@ -16,6 +16,7 @@ from typing import Any
 from unittest import mock
 
 import torch
+from torch.utils.data import DataLoader
 
 from replayaudit.environment import switch
 from replayaudit.paths import url_among
@@ -30,7 +31,7 @@ from replayaudit.torch.adapters import (
 )
 from replayaudit.torch.checkpoint import built, foreign
 from replayaudit.torch.checkpoint.experiments import Command
-from replayaudit.torch.checkpoint.extra import spare_a_seed
+from replayaudit.torch.checkpoint.extra import spare_a_seed, spare_only_a_seed
 from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.checkpoint.formats import read_torch
 from replayaudit.torch.checkpoint.loaders import note_source
@@ -63,6 +64,7 @@ _BOOKKEEPING = {
 }
 #: Under this key a checkpoint has the epoch of its loader's last reload, which Lightning forgets.
 _LAST_RELOAD = "replayaudit_last_reload"
+_SPARES_ONLY_SEEDS = "a restart's persistent workers get the run's shuffle"
 _STRATEGIES = ("SingleDeviceStrategy", "DDPStrategy")
 
 
@@ -137,6 +139,7 @@ class AuditedFit(Framework):
 
     verifiable = rank_0_writes = proves_to_step_end = True
     proves_random_state = False
+    restart_rules = (_SPARES_ONLY_SEEDS,)
 
     def __init__(self, trainer: Any, options: dict[str, Any]) -> None:
         self._trainer = trainer
@@ -413,6 +416,7 @@ class AuditedFit(Framework):
         )
         run = self.audit.log_of_next_step if self.audit.run_was_restarted_here else None
         self._spares_seeds = not (run and run.lost_position is None)  # An older version did not.
+        self._spares_only_seeds = not run or _SPARES_ONLY_SEEDS in run.setup
         self._shuffles_early = not (run and run.arguments.words is None)  # Nor a still older one.
         self._scores = lightning_scores.Scores(trainer, loaded, self.lost_position)
         self._stack.enter_context(self._scores.watching(self.audit.verifying))
@@ -490,7 +494,8 @@ class AuditedFit(Framework):
         """Persistent workers are seeded only once, and the run had done that."""
         for each in loaders.flattened if self._spares_seeds else ():
             if getattr(each, "persistent_workers", False):
-                spare_a_seed(each)
+                is_plain = isinstance(each, DataLoader) and not hasattr(each, "state_dict")
+                (spare_only_a_seed if is_plain and self._spares_only_seeds else spare_a_seed)(each)
 
     def _begin_fit(self, call_first_hooks: Callable[[], None]) -> None:
         self._plateaus.begin_loop()
@@ -501,6 +506,8 @@ class AuditedFit(Framework):
             self._end_saved_batch()
 
     def _begin_epoch(self, begin: Callable[[Any], None], fetcher: Any) -> None:
+        if not self.audit.restart_is_report_only:
+            _count_epoch(self._trainer.fit_loop)
         self._position.begin_epoch(begin, fetcher)
         if self._position.is_behind:
             problem = self._position.catch_up(fetcher, self.audit.note_on_loader())
@@ -750,6 +757,17 @@ def _leave_finished_epoch(loop: Any) -> None:
     finished = epochs.ready == epochs.started == epochs.processed
     if loop.restarting and finished and loop.epoch_loop.batch_progress.is_last_batch:
         lightning_plateaus.stop_restarting(loop)
+
+
+def _count_epoch(loop: Any) -> None:
+    """After a restart from a last batch's save, Lightning begins an epoch without counting it.
+
+    Each later save within an epoch would then look like an epoch's end.
+    """
+    epochs = loop.epoch_progress
+    if loop.restarted_mid_epoch and epochs.total.started == epochs.total.processed:
+        epochs.increment_ready()
+        epochs.increment_started()
 
 
 def _is_within_epoch(loop: dict[str, Any]) -> bool:

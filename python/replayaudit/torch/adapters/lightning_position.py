@@ -5,7 +5,8 @@ the epoch's order was drawn. A restart draws it again, and passes over the batch
 
 A script may resume its data by itself, as from its DataModule's state. So the checkpoint also has a
 digest of the epoch's first batch, and nothing is passed over unless the loader gives that again.
-The run's folder has a digest of the batch that came next. A loader that gives that is left alone.
+The run's folder has a digest of the batch that came next. A loader that gives that is left alone,
+unless it may give that from any place.
 """
 
 import contextlib
@@ -154,7 +155,7 @@ class Position:
         if _is_current(saved, device):
             return given == first
         noted = _read(note)
-        if given in noted and given != first:
+        if given in noted and given != first and not self._may_fit_by_chance(fetcher):
             return False
         is_needless = given == first or not noted  # Nothing shows that this batch is wrong.
         if _LOOK_ONCE in noted or (is_needless and self._may_restore_a_stream(fetcher)):
@@ -188,6 +189,17 @@ class Position:
         lightning_random.restore(states, device)
         return _peek(fetcher)
 
+    def _may_fit_by_chance(self, fetcher: Any) -> bool:
+        """Whether a loader that gives the run's next batch needs a second look all the same.
+
+        Random crops are alike from any place. That look does not move PyTorch's own order. It may
+        move any other, which costs a refusal, so it is taken only if the epoch would end otherwise.
+        """
+        loaders = fetcher.combined_loader.flattened
+        if all(_shuffles(each) is not None for each in loaders):
+            return True
+        return any(map(_ends_short, loaders)) and not self._may_restore_a_stream(fetcher)
+
     def _may_restore_a_stream(self, fetcher: Any) -> bool:
         """Another look might move such a stream on."""
         data = self._trainer.datamodule
@@ -199,6 +211,16 @@ class Position:
 def _has_workers_in_order(loader: Any) -> bool:
     """Whether it is unshuffled, and has persistent workers."""
     return _shuffles(loader) is False and bool(loader.persistent_workers)
+
+
+def _ends_short(loader: Any) -> bool:
+    """Whether its last batch is known to be smaller than the others."""
+    if not isinstance(loader, DataLoader) or not loader.batch_size or loader.drop_last:
+        return False
+    rows: Any = loader.dataset if isinstance(loader.dataset, IterableDataset) else loader.sampler
+    with contextlib.suppress(TypeError, NotImplementedError):  # It has no length.
+        return bool(len(rows) % loader.batch_size)
+    return False
 
 
 def _shuffles(loader: Any) -> bool | None:

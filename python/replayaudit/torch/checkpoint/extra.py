@@ -137,3 +137,18 @@ def spare_a_seed(loader: Any) -> None:
             return getattr(loader, MAKES_ITERATOR)()
 
     vars(loader)[MAKES_ITERATOR] = make
+
+
+def spare_only_a_seed(loader: Any) -> None:
+    """As `spare_a_seed`, but a sampler still draws its order, which the run did after that seed."""
+
+    def make() -> Any:
+        del vars(loader)[MAKES_ITERATOR]
+        own = loader.generator  # A sampler has its own reference to that.
+        loader.generator = own or torch.Generator().set_state(torch.get_rng_state())
+        try:
+            return getattr(loader, MAKES_ITERATOR)()
+        finally:
+            loader.generator = own
+
+    vars(loader)[MAKES_ITERATOR] = make
