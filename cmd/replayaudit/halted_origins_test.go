@@ -188,3 +188,47 @@ func TestKnownBugAHaltBeforeAMoveIsReportedMissesEarlierHeirsIfNoFolderCounts(t 
 	t.Parallel()
 	fixture.StillOpen(t, startCluster(t, 1, "--no-file-checks").isOfferedAfterAnUnreportedMove())
 }
+
+func TestAHaltOutlastsAFurtherMove(t *testing.T) {
+	c := withAMovedRun(t, pb.Grade_clean)
+	c.halt("moved", 2)
+	c.certifyHeir("third", "first", lineageAt(20, pb.Grade_clean), pb.Grade_clean, c.job("first").Membership, c.job("moved").Membership)
+	expect(t, "resume third"+c.service, exitFinding, "halted")
+	expect(t, "lift-halt moved --note rerun --trust "+filepath.Join(c.job("moved").Membership.Folder, "step-30")+c.service, 0)
+	expect(t, "resume third"+c.service, 0)
+}
+
+func TestKnownBugARunsFormerNameIgnoresALaterNamesHalt(t *testing.T) {
+	c := withAMovedRun(t, pb.Grade_clean)
+	c.halt("moved", 2)
+	answer, err := client.Node(c.addresses[0]).NewestClean(t.Context(), &api.NewestCleanRequest{Run: c.job("first").Run})
+	fixture.Must(t, err)
+	fixture.StillOpen(t, answer.Available)
+}
+
+func TestAnHeirIsInDoubtForAMissOfARenamedOriginThatWasNeverHeardOf(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	first := c.job("first")
+	c.certify("first", 20, pb.Grade_clean)
+	if !c.isStillOffered(first, pb.Grade_clean, func() {
+		fixture.NewJob(t, "renamed", first.Membership.Folder)
+		c.note("first", "attempts/2.marks-1-at-50", nil)
+	}) {
+		t.Error("the heir is doubted for a new run at its origin's path")
+	}
+	c.note("first", "former-runs/1", []byte(first.Run))
+	expect(t, "resume heir"+c.service, exitFinding, "*.marks-*")
+}
+
+func TestEachChoiceOfACheckpointIsNotedInTheRunsFolder(t *testing.T) {
+	t.Parallel()
+	c := halted(t)
+	shared := c.note("run", "attempts/1.shared", nil)
+	for i, step := range []uint32{40, 10} {
+		expect(t, "lift-halt run --note x"+c.trusting("run", step)+c.service, 0)
+		_, err := os.Stat(filepath.Join(filepath.Dir(shared), fmt.Sprint("1.marks-", i+1)))
+		fixture.Must(t, err)
+		expect(t, "resume run"+c.service, 0, fmt.Sprint("step-", step))
+	}
+}

@@ -76,7 +76,7 @@ Exit codes:
 			return err
 		}
 		for _, run := range status.Runs {
-			if err := notes.WriteLiftedHalt(run.Folder, run.FullName, cmp.Or(run.LiftId, lifted.Halt)); err != nil {
+			if err := notes.WriteLiftedHalt(run.Folder, run.FullName, cmp.Or(run.LiftId, lifted.Halt), run.Attempt, uint32(len(run.LiftedHalts))+run.Disputes); err != nil {
 				fmt.Fprintf(os.Stderr, "The lift cannot be noted in the run's folder, so the job must be able to ask the service when it restarts: %v\n", err)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
@@ -43,18 +44,39 @@ func ReadMarks(folder string, vetted uint32) (Marks, error) {
 	return m, r.err
 }
 
-// HasMoreMarks reports whether a ledger lacks a halt or a dispute that the run's folder notes, from an attempt on.
-func (f *Folder) HasMoreMarks(than Held, attempt uint32) bool {
-	return slices.ContainsFunc(f.marks.all, func(each mark) bool { return each.attempt >= attempt && than.lacks(each) })
+// HasMoreMarks reports whether a ledger lacks a halt or a dispute that the run's folder notes, from a state's attempt
+// on. An earlier miss counts if it is of that training, and had the run's present service.
+func (f *Folder) HasMoreMarks(than Held, l *pb.Lineage) bool {
+	began := l.Attempt
+	if len(l.Ancestors) > 0 {
+		began = cmp.Or(l.FirstAttempt, l.Ancestors[0].GetAttempt())
+	}
+	return slices.ContainsFunc(f.marks.all, func(each mark) bool { return each.attempt >= l.Attempt && than.lacks(each) }) ||
+		slices.ContainsFunc(f.misses, func(each mark) bool { return each.attempt >= began && than.lacks(each) })
+}
+
+// missesOfPresentService also returns those whose service cannot be read.
+func (m Marks) missesOfPresentService() []mark {
+	r := &reader{folder: m.folder}
+	present := sync.OnceValue(func() []byte {
+		newest, _, _ := ReadNewestLaunch(m.folder)
+		return r.service(newest)
+	})
+	return slices.DeleteFunc(slices.Clone(m.all), func(each mark) bool {
+		return each.step == 0 || !bytes.Equal(r.service(each.attempt), present()) && r.err == nil
+	})
+}
+
+func (r *reader) service(attempt uint32) []byte {
+	return r.read("attempts", fmt.Sprint(attempt, ".shared"))
 }
 
 // Lost reports whether a ledger lacks a mark that may concern a checkpoint of an attempt. Earlier attempts count if
 // they are of the training that began with another, and had the same service.
 func (m Marks) Lost(held Held, attempt, trainingBegan uint32) (bool, error) {
 	r := &reader{folder: m.folder}
-	service := func(attempt uint32) []byte { return r.read("attempts", fmt.Sprint(attempt, ".shared")) }
 	for _, each := range m.all {
-		if held.lacks(each) && (each.attempt >= attempt || each.attempt >= trainingBegan && bytes.Equal(service(each.attempt), service(attempt))) {
+		if held.lacks(each) && (each.attempt >= attempt || each.attempt >= trainingBegan && bytes.Equal(r.service(each.attempt), r.service(attempt))) {
 			return true, r.err
 		}
 	}

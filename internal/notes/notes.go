@@ -201,6 +201,7 @@ type Folder struct {
 	origins  []*pb.Origin
 	distrust []judge.Distrust
 	marks    Marks
+	misses   []mark
 }
 
 type proof struct {
@@ -233,6 +234,7 @@ func Read(folder, key string) *Folder {
 		proofs:     r.proofs(),
 	}
 	f.marks, _ = ReadMarks(folder, lastFormerAttempt(folder)) // They only add doubt, so the other notes must count without them.
+	f.misses = f.marks.missesOfPresentService()
 	var damaged error
 	f.origins, damaged = r.origins()
 	if f.distrust, err = distrustIn(folder); cmp.Or(r.err, damaged, err) != nil || f.Size() > MaxSize {

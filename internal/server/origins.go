@@ -40,6 +40,7 @@ type inheritance struct {
 // so that one's storage puts no other in doubt.
 type reading struct {
 	inheritance
+	heir     *run
 	origins  []*pb.Origin
 	deadline time.Time
 	folders  map[string]*notes.Folder
@@ -66,7 +67,7 @@ func (in inheritance) beginReading(r *run) *reading {
 	if begun := in.readings[r]; begun != nil {
 		return begun
 	}
-	rd := &reading{inheritance: in, origins: r.origins(), deadline: time.Now().Add(notesTimeout), folders: map[string]*notes.Folder{}}
+	rd := &reading{inheritance: in, heir: r, origins: r.origins(), deadline: time.Now().Add(notesTimeout), folders: map[string]*notes.Folder{}}
 	if in.readings[r] = rd; len(rd.origins) == 0 {
 		return rd
 	}
@@ -151,6 +152,9 @@ func (rd *reading) noted(origin *pb.Origin) (mark judge.Mark, related []*pb.Orig
 			queue = append(queue, o.Earlier)
 		}
 		if o.Folder == "" {
+			if halted := rd.otherNamesHalt(o, other); halted != (judge.Mark{}) {
+				return halted, nil
+			}
 			continue
 		}
 		folder, clean := rd.read(o), o.Lineage.Grade == pb.Grade_clean
@@ -170,7 +174,7 @@ func (rd *reading) noted(origin *pb.Origin) (mark judge.Mark, related []*pb.Orig
 			}
 			place := later.describe().Folder
 			moved := rd.read(&pb.Origin{Folder: place, Key: o.Key})
-			if moved != nil && moved.Run == later.name && moved.HasMoreMarks(later.marks(), 0) {
+			if moved != nil && moved.Run == later.name && moved.HasMoreMarks(later.marks(), o.Lineage) {
 				return lacksAMark(place), nil
 			}
 			if rd.OwnFolder == "" { // Only then do the judges say which of its notes a proof has answered.
@@ -186,7 +190,7 @@ func (rd *reading) noted(origin *pb.Origin) (mark judge.Mark, related []*pb.Orig
 		if distrust != (judge.Mark{}) {
 			return distrust, nil
 		}
-		if known && folder.Run == o.Run && folder.HasMoreMarks(other.marks(), o.Lineage.Attempt) {
+		if known && rd.lacksMarksOf(o, folder) {
 			return lacksAMark(o.Folder), nil
 		}
 		var unproved, doubted bool
@@ -222,9 +226,32 @@ func notFollowed(why string) judge.Mark {
 	return judge.Mark{Doubted: true, EvenIfClean: true, Why: why}
 }
 
+// lacksMarksOf holds a folder's notes against the run that it is now, which the ledger may never have heard of.
+func (rd *reading) lacksMarksOf(o *pb.Origin, folder *notes.Folder) bool {
+	var held notes.Held
+	if present := rd.findRun(folder.Run); present != nil {
+		held = present.marks()
+	}
+	return folder.HasMoreMarks(held, o.Lineage) && (folder.Run == o.Run || identity.HasID(o.Run) && rd.hasBeen(o.Folder, o.Run, rd.deadline))
+}
+
 func lacksAMark(folder string) judge.Mark {
 	return notFollowed("whose run has a halt or a dispute that this service lacks. If its ledger is lost, and you know that checkpoint to be sound, delete " +
 		filepath.Join(folder, "attempts", "*.marks-*"))
+}
+
+// otherNamesHalt is for an origin in a run that the heir's folder was before, and which may be nil. The folder may have
+// been halted under any other name since. Only their own halts count, or a circle of runs would keep itself in doubt.
+func (rd *reading) otherNamesHalt(o *pb.Origin, former *run) judge.Mark {
+	if former == nil {
+		return judge.Mark{}
+	}
+	for _, later := range rd.successors.provedMoves(former) {
+		if mark := later.haltMarkOn(o.Lineage); later != rd.heir && mark != (judge.Mark{}) {
+			return mark
+		}
+	}
+	return judge.Mark{}
 }
 
 // unreportedSuccessorsHalt goes by the folders alone, since a run can be halted before it has reported whose folder it

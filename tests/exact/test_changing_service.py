@@ -14,7 +14,7 @@ import pytest
 from replayaudit import Claim, RunFolder
 from replayaudit.evidence_pb2 import Grade, Point
 from replayaudit.group.world import World
-from replayaudit.record import marks, reporting
+from replayaudit.record import checkpoint, marks, reporting
 from tests.exact.runs import Run, fault
 from tests.library.test_storage import write_checkpoints
 from tests.support.service import BINARY, Service, running_service
@@ -280,3 +280,31 @@ def test_a_halt_just_after_a_move_reaches_the_runs_that_began_before_it(
     service.catch_up(run.spools)
     with pytest.raises(ValueError, match="it is halted"):
         marks.taints(start, RunFolder(tmp_path / "heir"), service.address)
+
+
+@pytest.mark.parametrize("note", ["1.marks-1", "1.marks-1-at-5"])
+def test_a_later_attempt_hides_no_lost_halt_from_an_heir(
+    refusal: Refusal, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, note: str
+) -> None:
+    (folder := RunFolder(tmp_path)).note_shared_service(OLD)
+    write_checkpoints(folder, folder.new_attempt(confirmed=True), [Grade.clean] * 2)
+    path = folder.checkpoint_path(2, 2)
+    (lineage := checkpoint.read_lineage(path)).ancestors.add(attempt=1, step=1)
+    monkeypatch.setattr(checkpoint, "read_lineage", lambda _: lineage)
+    monkeypatch.setattr(marks, "_ask", lambda *_: {})
+    leave_notes(tmp_path, note, "2.marks-0")
+    with pytest.raises(ValueError, match="lacks a halt or a dispute"):
+        marks.taints(path, RunFolder(tmp_path / "heir"), OLD)
+
+
+def test_a_miss_that_only_the_next_job_convicts_is_noted_too(
+    tmp_path: Path, blind_check: None, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    folder, missed = RunFolder(tmp_path / "r"), fault("bias_grad", ["h1w0"], bits=[22])
+    job = {"workers_per_host": 1, "audit": "replay", "replay_share": 1}
+    with monkeypatch.context() as killed:  # It leaves the folder as a kill in the inquest does.
+        killed.setattr(RunFolder, "note_halt", lambda *_: None)
+        killed.setattr(RunFolder, "close_claim", lambda *_: None)
+        Run(tmp_path, missed, **job)
+    Run(tmp_path, resume=folder.checkpoint_path(1, 5), settle=True, **job)
+    assert folder.ledger_notes(1).last_miss == (1, 6)

@@ -1,5 +1,6 @@
 """Retention deletes only what the run wrote, and has replaced."""
 
+import shutil
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -134,6 +135,71 @@ def test_a_pin_outlasts_an_heirs_checkpoints_that_are_clean_only_by_their_manife
     write_checkpoints(heir, heir.new_attempt(after=1, confirmed=True), [Grade.clean] * 3)
     spoil(heir)
     assert kept(folder, certifying(folder, 6)) == [2, 5, 6]
+
+
+def test_a_pin_outlasts_its_heirs_move_and_a_new_run_in_its_place(
+    folder: RunFolder, tmp_path: Path
+) -> None:
+    folder.identify("run")
+    (heir := RunFolder(tmp_path / "heir")).identify("heir")
+    assert not marks.taints(folder.checkpoint_path(1, 2), heir, "")
+    away = heir.path.rename(tmp_path / "away")
+    assert kept(folder, certifying(folder, 6)) == [2, 5, 6] and not heir.path.exists()
+    (other := RunFolder(heir.path)).identify("heir")
+    write_checkpoints(other, other.new_attempt(), [Grade.clean] * 3)
+    assert kept(folder, certifying(folder, 6)) == [2, 5, 6]
+    other.path.rename(tmp_path / "other")
+    write_checkpoints(RunFolder(away.rename(heir.path)), 2, [Grade.clean] * 3)
+    assert kept(folder, certifying(folder, 6)) == [5, 6]
+
+
+def test_a_checkpoint_is_pinned_in_the_copy_that_holds_it(
+    folder: RunFolder, tmp_path: Path
+) -> None:
+    folder.identify("run")
+    folder.key()
+    copy = RunFolder(shutil.copytree(folder.path, tmp_path / "copy"))
+    assert not marks.taints(copy.checkpoint_path(1, 2), RunFolder(tmp_path / "heir"), "")
+    assert kept(copy, certifying(copy, 6)) == [2, 5, 6]
+
+
+def heir_with_a_shared_service(folder: RunFolder, place: Path) -> RunFolder:
+    folder.identify("run")
+    (heir := RunFolder(place)).note_shared_service("service:1")
+    assert not marks.taints(folder.checkpoint_path(1, 2), heir, "")
+    write_checkpoints(heir, heir.new_attempt(after=1, confirmed=True), [Grade.clean] * 3)
+    return heir
+
+
+def test_a_pin_holds_until_the_heirs_service_has_heard_of_it(
+    folder: RunFolder, tmp_path: Path
+) -> None:
+    heir = heir_with_a_shared_service(folder, tmp_path / "heir")
+    assert kept(folder, certifying(folder, 6)) == [2, 5, 6]
+    (heir.path / "attempts/2.marks-0").touch()
+    assert kept(folder, certifying(folder, 6)) == [5, 6]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no folder notes a certificate")
+def test_a_pin_holds_until_the_heir_has_a_certificate(folder: RunFolder, tmp_path: Path) -> None:
+    heir = heir_with_a_shared_service(folder, tmp_path / "heir")
+    (heir.path / "attempts/2.marks-0").touch()  # A heartbeat arrived, and nothing after it.
+    assert 2 in kept(folder, certifying(folder, 6))
+
+
+def test_a_run_that_moved_back_keeps_the_clean_checkpoint_of_its_other_name(
+    folder: RunFolder,
+) -> None:
+    job = Lineage(attempt=1, step=6)
+    folder.identify("run")
+    for name, grade, steps in ("second", Grade.clean, 7), ("run", Grade.sampled, 9):
+        folder.identify(name)
+        job.ancestors.add(attempt=job.attempt, step=job.step)
+        job.attempt, job.step = folder.new_attempt(confirmed=True), steps
+        write_checkpoints(folder, job.attempt, [grade] * steps)
+    pinned = [str(folder.checkpoint_path(*each)) for each in ((1, 6), (3, 9))]
+    folder.prune(1, Feedback(pinned=pinned, certified=Point(attempt=3, step=9)), job)
+    assert [each for each in folder.checkpoints() if each[0] < 3] == [(1, 6), (2, 7)]
 
 
 def kept_after_a_renaming(folder: RunFolder, grade: Grade) -> list[int]:

@@ -217,7 +217,7 @@ class ExactInquest(Inquest):
             self._record(case, ruling)
             work, kinds = case.work, (Work.micro_batch, Work.gradient)
             now = work.attempt == self._world.lineage.attempt
-            if now and not case.not_deterministic and ruling.halts(self._world.named):
+            if not case.not_deterministic and ruling.halts(self._world.named):
                 self._world.folder.note_halt(work.attempt, work.step)
             if now and ruling.spoils_training and work.kind in kinds:
                 self._wrong_gradients.add(work.rank)

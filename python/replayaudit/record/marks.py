@@ -80,7 +80,11 @@ def taints(notes: Path, own: RunFolder, service: str, accepts: bool = False) -> 
     own.note_inherited(inherited)
     own.pin_clean_copy(notes)
     if inherited.origin.folder and not notes.resolve().is_relative_to(own.path):
-        own.pin_origin(inherited.origin)
+        own.pin_origin(origin := inherited.origin)
+        with contextlib.suppress(OSError, ValueError):  # It may lie in a copy of that folder.
+            holder = _folder_of(notes, checkpoint.read_manifest(notes), own)
+            if holder and holder.path not in (own.path, Path(origin.folder)):
+                own.pin_origin(Origin(folder=str(holder.path), lineage=origin.lineage))
     return bool(mark)
 
 

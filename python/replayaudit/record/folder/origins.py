@@ -51,11 +51,10 @@ class Origins(Identity):
     def pin_origin(self, origin: Origin) -> None:
         """Keeps another run's retention from a checkpoint, until this run has a clean one."""
         name = self.checkpoint_path(origin.lineage.attempt, origin.lineage.step).name
-        pin = Path(
-            origin.folder, "begun-from", f"{name}.{digest(os.fsencode(self.path)).hex()}.pin"
-        )
         try:
-            self._leave_pin(pin)
+            heir = filter(None, (os.fsencode(self.path), self.full_name().encode()))
+            pin = ".".join((name, *(digest(each).hex() for each in heir), "pin"))
+            self._leave_pin(Path(origin.folder, "begun-from", pin))
         except OSError as error:
             log.warning(
                 "the run in %s may delete what this one begins from: %s", origin.folder, error

@@ -33,7 +33,7 @@ from replayaudit.record.files import (
 )
 from replayaudit.record.folder.cases import Cases
 from replayaudit.record.folder.lineages import attempts_of, led_to
-from replayaudit.record.folder.services import Services
+from replayaudit.record.folder.services import LedgerNotes, Services
 
 log = logging.getLogger("replayaudit")
 
@@ -181,15 +181,18 @@ class Retention(Services, Cases):
     def _best_of_former_runs(
         self, whole: dict[Path, Lineage], job: Lineage, feedback: Feedback
     ) -> Collection[Path]:
-        """The newest of each grade above all pinned ones. The pins do not reach behind a move."""
-        pinned = (
+        """The newest of each grade above all later pins. The pins do not reach behind a move."""
+        pinned = [
             v for path, v in whole.items() if any(same_place(path, p) for p in feedback.pinned)
-        )
-        best = max((each.grade for each in pinned), default=Grade.tainted)
+        ]
+
+        def is_best(saved: Lineage) -> bool:
+            return not any(p.grade >= saved.grade and p.attempt >= saved.attempt for p in pinned)
+
         return {
             (each.grade, led_to(each, job)): path
             for path, each in whole.items()
-            if each.grade > best and self._former_end(each.attempt) and self.can_be_certified(each)
+            if is_best(each) and self._former_end(each.attempt) and self.can_be_certified(each)
         }.values()
 
     def _write_misses(self) -> None:
@@ -244,13 +247,23 @@ class Retention(Services, Cases):
 def _heir_needs(origin: Lineage, pin: Path) -> bool:
     """Whether the run that left a pin is not known to have a clean checkpoint of its own since.
 
-    A manifest says `clean` even if its run is halted, or had too few hosts for a certificate.
+    A manifest says `clean` even if its run is halted, had too few hosts for a certificate, or was
+    never heard of.
     """
+
+    def is_unopposed(notes: LedgerNotes) -> bool:
+        return notes.is_clear if notes.of_service else not notes.against
+
     with contextlib.suppress(OSError, ValueError):
-        heir = Retention(os.fsdecode(pin.read_bytes()))
+        place = Path(os.fsdecode(pin.read_bytes()))
+        if not is_there(place / "attempts"):  # To open a run's folder would create it.
+            return True
+        heir, (_, _, *name, _) = Retention(place), pin.name.split(".")
+        if name and name[0] not in (digest(each.encode()).hex() for each in heir.full_names()):
+            return True  # Another run has taken its place.
         theirs = filter(looks_whole, files_in(heir.path, "attempt-*-step-*"))
         return not any(
-            heir.can_be_certified(each) and not heir.ledger_notes(each.attempt).against
+            heir.can_be_certified(each) and is_unopposed(heir.ledger_notes(each.attempt))
             for each in map(read_lineage, theirs)
             if each.grade == Grade.clean and each.step > origin.step
         )

@@ -31,13 +31,15 @@ class Services(Identity):
         """Says that the ledger needs a halt, in case the evidence for that never gets there.
 
         An attempt's first miss will do: all that follows is tainted, and the judge may skip it.
+        That of a former run would be held against a ledger that its evidence does not go to.
         """
         with contextlib.suppress(OSError):
-            if not files_in(self._attempts, f"{attempt}.marks-1-at-*"):
+            noted = files_in(self._attempts, f"{attempt}.marks-1-at-*")
+            if not (noted or self._former_end(attempt)):
                 (self._attempts / f"{attempt}.marks-1-at-{step}").touch()
 
-    def ledger_notes(self, attempt: int, training_began: int = 2**32) -> LedgerNotes:
-        """Misses before `attempt` count from `training_began` on, if they had its service."""
+    def ledger_notes(self, attempt: int, training_began: int = 0) -> LedgerNotes:
+        """Notes from before `attempt` count from `training_began` on, if they had its service."""
         names = [path.name for path in files_in(self._attempts)]
         after, last = self.vetted(attempt), self._former_end(attempt) or 2**32
         matches = (re.fullmatch(r"(\d+)\.marks-(\d+)(?:-at-(\d+))?", name) for name in names)
@@ -46,8 +48,10 @@ class Services(Identity):
         service = self.service_of(attempt)
         since = [(each, count) for each, count in noted if each >= attempt]
         # A ledger that never heard of this attempt may hold something against its ancestors.
-        before = [count for each, count in noted[-1:] if self.service_of(each) == service]
-        marks = max([*before, *(count for _, count in since)], default=0)
+        before = [*noted[-1:], *(note for note in noted if note[0] >= training_began)]
+        before = sorted((note for note in before if note[1]), key=lambda note: -note[1])
+        most = next((count for each, count in before if self.service_of(each) == service), 0)
+        marks = max([most, *(count for _, count in since)])
         misses = [
             (each, step)
             for each, step in ((int(m[1]), int(m[3])) for m in found if m[3])
