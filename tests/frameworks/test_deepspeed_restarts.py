@@ -161,6 +161,20 @@ def test_so_does_one_at_an_old_copy_that_an_inexact_restart_needs(tmp_path, serv
     assert end == "clean", end
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="FileNotFoundError"),
+    reason="a verifier writes no checkpoint",
+)
+def test_a_script_that_draws_unequally_and_reads_its_save_is_proved(tmp_path, service):
+    reads = "os.listdir(output / f'global_step{engine.global_steps}')"
+    edits = {"losses})": f"losses}}), torch.rand(engine.global_rank), {reads}"}
+    job = job_with(tmp_path, service, edits, ranks=2)
+    assert begins_at(job, "out") == 0
+    end = prove(job, "out", 1)
+    assert end == "clean", end
+
+
 def test_a_16_bit_model_has_a_note_under_any_name(tmp_path, service):
     saves = "engine.save_16bit_model(output / 'a'), engine.save_16bit_model(output / 'b', 'w.bin')"
     job = job_with(tmp_path, service, {"if engine.global_rank": f"{saves}\nif engine.global_rank"})

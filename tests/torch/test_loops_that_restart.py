@@ -236,3 +236,26 @@ def test_a_bare_models_restart_by_an_old_release_is_proved(tmp_path):
     assert [run(tmp_path, finds_no_wrapper, count).error for count in (2, 4)] == ["", ""]
     age_step_logs(tmp_path / "run")
     assert proves(tmp_path, "bare", 2) and proves(tmp_path, "bare", attempt=2)
+
+
+def keeps_no_broadcasts(me, count):
+    phase = State._phase
+    State._phase = lambda self: {k: v for k, v in phase(self).items() if k != "broadcasts"}
+    loop(me, "no_sync", count)
+
+
+@pytest.mark.parametrize("how", ["by the old release", "by this one", "from a clean copy"])
+def test_a_restart_from_an_old_releases_accumulation_is_proved(tmp_path, how):
+    for count in (2, 4) if how == "by the old release" else (2,):
+        assert run(tmp_path, keeps_no_broadcasts, count).error == ""
+    age_step_logs(tmp_path / "run")
+    assert proves(tmp_path, "no_sync", 2)
+    if how != "by the old release":
+        start = tmp_path / ("run/attempt-1-step-2" + "-verified" * ("copy" in how))
+        assert run(tmp_path, loop, "no_sync", resume=str(start)).error == ""
+    assert proves(tmp_path, "no_sync", attempt=2)
+
+
+def test_so_is_one_from_this_releases_accumulation(tmp_path):
+    assert [run(tmp_path, loop, "no_sync", count).error for count in (2, 4)] == ["", ""]
+    assert proves(tmp_path, "no_sync", 2) and proves(tmp_path, "no_sync", attempt=2)

@@ -198,3 +198,14 @@ def test_a_pruned_restart_that_evaluates_first_keeps_those_workers(job):
     given = {"dataloader_num_workers": 1, "dataloader_persistent_workers": True, "max_steps": 7}
     given |= {"eval_on_start": True, "save_strategy": "epoch"}
     assert proofs_past_a_pruned_restart(job, given, 3) == [""]
+
+
+@pytest.mark.parametrize("when", ["True", "not state.global_step"], ids=["always", "at step 0"])
+def test_so_does_one_whose_callback_evaluates_first(job, when):
+    lines = f"""__import__("multiprocessing").set_start_method("fork", True)
+trainer.add_callback(first := __import__("transformers").TrainerCallback())
+first.on_train_begin = lambda _, state, *__, **___: [{when} and trainer.evaluate(), None][1]
+trainer.train()"""
+    with_lines(job, lines)
+    given = {"dataloader_num_workers": 1, "dataloader_persistent_workers": True, "max_steps": 7}
+    assert proofs_past_a_pruned_restart(job, given | {"save_strategy": "epoch"}, 3) == [""]

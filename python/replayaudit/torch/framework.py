@@ -325,6 +325,7 @@ class FrameworkAudit(StepAudit):
             self._stepper.note_plan(self._framework.plan)
             self._keeper.arguments = self._stepper.step_log.arguments
             self._stepper.step_log.lost_position = self._framework.lost_position
+            self._stepper.step_log.started_loaders = list(self._framework.started_loaders)
             if self._framework.reruns_lack_hooks:
                 self._stepper.never_train_on_reruns()
             if path and not name and world.lineage.grade != Grade.tainted and not self._proof:

@@ -127,7 +127,7 @@ class AuditedTrainer(Framework):
         self._loss_before: Any = None
         #: For a verifier: the `max_steps` that the run had in this step.
         self._runs_end = 0
-        #: Whether each start evaluates before it loads the random state.
+        #: Whether each start evaluates before it loads the random state, if its log does not say.
         self._evaluates_first = bool(self._args.eval_on_start or self._kept_eval_loaders())
         self._preemption = trainer_preemption.Preemption(trainer, self.audit)
         #: For a verifier: each callback that `Trainer` does not restore, and its state at a start.
@@ -381,6 +381,10 @@ class AuditedTrainer(Framework):
             if isinstance(each, FSDPModule):  # An evaluation may have left its weights gathered.
                 each.reshard()
         self._at_start = self._fingerprints()
+        kept = self._kept_eval_loaders().items()
+        self.started_loaders = tuple(
+            n for n, e in kept if getattr(e, "_iterator", None) is not None
+        )
         self.audit.start(trainer.model_wrapped, trainer.optimizer, trainer.state.global_step)
 
     def _run_epoch(self, run_epoch: Callable[..., None], *args: Any, **kwargs: Any) -> None:
@@ -426,13 +430,18 @@ class AuditedTrainer(Framework):
         names = data if isinstance(data, dict) else [None] * (data is not None)
         return list(map(trainer.get_eval_dataloader, names))
 
-    def _kept_eval_loaders(self) -> list[Any]:
-        return list(getattr(self._trainer, "_eval_dataloaders", {}).values())
+    def _kept_eval_loaders(self) -> dict[str, Any]:
+        kept = getattr(self._trainer, "_eval_dataloaders", {})
+        return {str(name): getattr(each, "base_dataloader", each) for name, each in kept.items()}
 
     def _drop_workers_as_the_run_did(self) -> None:
         """A restart on a verifier's way started new persistent workers, and drew their seeds."""
         if self._args.dataloader_persistent_workers and self.audit.run_was_restarted_here:
-            evaluating = [] if self._evaluates_first else self._kept_eval_loaders()
+            kept, run = self._kept_eval_loaders(), self.audit.log_of_next_step
+            early = run.started_loaders if run else None  # It seeded those before its load.
+            if early is None:
+                early = list(kept) if self._evaluates_first else []
+            evaluating = (each for name, each in kept.items() if name not in early)
             for loader in self._trainer.callback_handler.train_dataloader, *evaluating:
                 if isinstance(own := getattr(loader, "base_dataloader", loader), DataLoader):
                     own._iterator = None

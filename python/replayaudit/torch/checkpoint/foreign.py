@@ -78,6 +78,8 @@ class Framework(abc.ABC):
     #: Names for what its restarts do, and an earlier release's did not. Each is a key of the step
     #: logs' `setup`, so that a verifier can restart as the run did.
     restart_rules: tuple[str, ...] = ()
+    #: The names of the loaders whose persistent workers it has started before its loop.
+    started_loaders: tuple[str, ...] = ()
     #: Whether a save now comes before what it does at an epoch's end, which a restart then skips.
     before_epoch_end = False
     #: Whether reruns leave out code that may change the gradient, or undo its writes. Then they are

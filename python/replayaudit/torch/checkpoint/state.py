@@ -89,7 +89,7 @@ class State:
             raise ValueError("sparse weights are not supported; keep them dense, with a mask")
         self._frozen_at_first = [n for n, each in self.parameters.items() if not each.requires_grad]
         self._loaded_modes: dict[str, bool] = {}
-        self._loaded_broadcasts: list[bool] = []
+        self.loaded_broadcasts: list[bool] = []
         #: For each DDP: None until it has trained, and then the order of its buckets, or [] if that
         #: is not known. Is empty if a checkpoint does not say. See buckets.py.
         self.buckets: list[list[int] | None] = []
@@ -353,7 +353,7 @@ class State:
             self.parameters[name].requires_grad_(True)
         self.buckets = layout.get("buckets", [])
         self._loaded_modes = layout.get("modes", {})
-        self._loaded_broadcasts = layout.get("broadcasts", [])
+        self.loaded_broadcasts = layout.get("broadcasts", [])
         others = self._extra_weights()
         joined = {name: others[home] for name, home in layout.get("joined", {}).items() if home}
         self._optimizers.set_layout(layout["optimizers"], joined)
@@ -370,7 +370,7 @@ class State:
         modes, self._loaded_modes = self._loaded_modes, {}
         for prefix, module in self._modules:
             module.training = modes.get(prefix, module.training)
-        for ddp, broadcasts in zip(self.ddps, self._loaded_broadcasts, strict=False):
+        for ddp, broadcasts in zip(self.ddps, self.loaded_broadcasts, strict=False):
             ddp.require_forward_param_sync = broadcasts
 
     def _modes(self) -> dict[str, bool]:

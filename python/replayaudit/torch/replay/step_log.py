@@ -94,6 +94,10 @@ class StepLog:
     before_epoch_end: bool = False
     #: Its start's `Framework.lost_position`, if the log says.
     lost_position: bool | None = None
+    #: And its `Framework.started_loaders`.
+    started_loaders: list[str] | None = None
+    #: Whether the job had loaded a clean copy of `previous`. Set by `read`.
+    began_at_a_copy: bool = False
     #: Whether it stands in for one that is lost. Its entries then have only their attempts.
     is_lost: bool = False
     #: The earlier logs that could not be written yet. Every later proof needs them.
@@ -117,6 +121,7 @@ class StepLog:
             found_buckets=self.found_buckets,
             plans=self.plans,
             lost_position=self.lost_position,
+            started_loaders=self.started_loaders,
             earlier_phases=self.earlier_phases,
             before_epoch_end=self.before_epoch_end,
             arguments=vars(self.arguments),
@@ -161,8 +166,9 @@ class StepLog:
         start = original_of(kept["previous"]), kept["began"]
         small_state, found = kept.get("small_state", 0), kept.get("found_buckets")
         setup, serials = kept["setup"], kept["serials"]
-        optional = {"plans", "earlier_phases", "before_epoch_end", "lost_position"}
-        newer = {key: kept[key] for key in kept.keys() & optional}
+        later = "plans", "earlier_phases", "before_epoch_end", "lost_position", "started_loaders"
+        newer = {key: kept[key] for key in later if key in kept}
+        newer["began_at_a_copy"] = start[0] != kept["previous"]
         newer["arguments"] = Arguments(**kept.get("arguments", {}))
         return cls(*start, chip, setup, entries, lineage, small_state, serials, found, **newer)
 
@@ -183,6 +189,7 @@ def _read_or_stand_in(folder: Path, name: str, rank: int) -> StepLog:
         if not (own and peer):
             raise
     own.previous, own.began, own.lineage = peer.previous, peer.began, peer.lineage
+    own.began_at_a_copy = peer.began_at_a_copy
     entries = [Entry(0, "", None, each.attempt) for each in peer.entries]
     return replace(own, entries=entries, small_state=0, is_lost=True)
 

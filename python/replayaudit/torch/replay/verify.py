@@ -4,6 +4,7 @@ The job's own script is started on other machines, from the last proved checkpoi
 match the original run's step log bit for bit. If all do, the checkpoint becomes `clean`.
 """
 
+import contextlib
 from collections.abc import Callable, Container
 from dataclasses import replace
 from pathlib import Path
@@ -107,6 +108,21 @@ class Proof:
         """The verifier's own, without those that have changed since it started."""
         self._arguments.forget_changed(self._arguments_now())
         return self._arguments
+
+    def restart_lacked_broadcasts(self, world: World) -> bool:
+        """Whether the run was restarted here, and did not know if DDP's next pass broadcasts.
+
+        A release that logged no arguments neither saved nor loaded that. All ranks call it.
+        """
+        first, lacked = self.step_logs[0], False
+        if self.start and self.begins_at_a_restart:
+            launch = world.folder.launches(self._steps[0][1].attempt, Point())[-1]
+            if launch.first_attempt > int(first.previous.split("-")[1]):  # It was no repair.
+                lacked = first.arguments.words is None
+                with contextlib.suppress(ValueError):
+                    saved = StepLog.read(world.folder.path, first.previous, world.rank)
+                    lacked |= saved.arguments.words is None and not first.began_at_a_copy
+        return bool(world.side_channel.all_reduce(b"y" * lacked, max))
 
     def note_arguments(self, read: Callable[[], Arguments]) -> None:
         self._arguments, self._arguments_now = read(), read
