@@ -8,6 +8,8 @@
 
 **Fix.** A verifier that begins at a restart ignores that record if the restart had none: if it was of such a release, or loaded that release's own checkpoint and not a clean copy. A repair does not count, since it loads nothing.
 
-**Test.** `test_a_restart_from_an_old_releases_accumulation_is_proved` and `test_so_is_one_from_this_releases_accumulation`.
+The same review then found a loop that gives the bare model, without reruns. The old checkpoint lacks that DDP's buckets, so the verifier now does without them too, unless the restart found them recorded in its folder. A first version dropped every DDP's, and failed the first test: the old release did keep those that it was given.
+
+**Test.** `test_a_restart_from_an_old_releases_accumulation_is_proved`, `test_so_is_one_from_this_releases_accumulation` and `test_so_is_one_from_an_old_checkpoint_of_a_bare_model`.
 
 **Cost.** None.

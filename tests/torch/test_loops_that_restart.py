@@ -49,9 +49,9 @@ def loop(me, habit, count=4, hosts="h"):
                 optimizer.zero_grad()
 
 
-def proves(root, habit, step=4, attempt=1):
+def proves(root, habit, step=4, attempt=1, **options):
     target = root / f"run/attempt-{attempt}-step-{step}"
-    assert run(root, loop, habit, 4, "v", verify=str(target)).error == ""
+    assert run(root, loop, habit, 4, "v", verify=str(target), **options).error == ""
     return Path(f"{target}-verified/proved").exists()
 
 
@@ -259,3 +259,12 @@ def test_a_restart_from_an_old_releases_accumulation_is_proved(tmp_path, how):
 def test_so_is_one_from_this_releases_accumulation(tmp_path):
     assert [run(tmp_path, loop, "no_sync", count).error for count in (2, 4)] == ["", ""]
     assert proves(tmp_path, "no_sync", 2) and proves(tmp_path, "no_sync", attempt=2)
+
+
+@pytest.mark.parametrize("reruns", [False, True])
+def test_so_is_one_from_an_old_checkpoint_of_a_bare_model(tmp_path, reruns):
+    assert run(tmp_path, finds_no_wrapper, 2, reruns=reruns).error == ""
+    age_step_logs(tmp_path / "run")
+    assert run(tmp_path, loop, "bare", reruns=reruns).error == ""
+    assert proves(tmp_path, "bare", 2, reruns=reruns)
+    assert proves(tmp_path, "bare", attempt=2, reruns=reruns)

@@ -148,8 +148,11 @@ class Audit(StepAudit):
                 start = self._load()
                 if self._proof and self._proof.begins_at_an_old_restart:  # That found no others.
                     del self._state.ddps[given:], self._state.buckets[given:]
-                if self._proof and self._proof.restart_lacked_broadcasts(self._world):
+                if self._proof and self._proof.restart_lacked_ddps_state(self._world):
                     self._state.loaded_broadcasts = []
+                    if self._state.ddps[given:] and not self._proof.step_logs[0].found_buckets:
+                        del self._state.buckets[given:]
+                        self._proof.had_no_buckets = True
                 if start and not self._first_small_state:
                     self._loaded_rng_state = self._state.rng_state()
                 self._start(start.name if start else "")

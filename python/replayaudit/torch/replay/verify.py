@@ -109,10 +109,11 @@ class Proof:
         self._arguments.forget_changed(self._arguments_now())
         return self._arguments
 
-    def restart_lacked_broadcasts(self, world: World) -> bool:
-        """Whether the run was restarted here, and did not know if DDP's next pass broadcasts.
+    def restart_lacked_ddps_state(self, world: World) -> bool:
+        """Whether the run was restarted here, with only what an old release kept of DDP.
 
-        A release that logged no arguments neither saved nor loaded that. All ranks call it.
+        One that logged no arguments kept no record of whether the next pass broadcasts, nor the
+        buckets of a DDP that it was not given. All ranks call it.
         """
         first, lacked = self.step_logs[0], False
         if self.start and self.begins_at_a_restart:
