@@ -118,4 +118,4 @@ A reading of that commit's documents, tests and journal listed 115 bugs, limits 
 | 112 | Raft's messages have no checksum | mended | `TestADamagedProposalReachesNoDisk` | [entry](bug-damaged-proposal-ruins-every-disk.md) |
 | 113 | A reopened case's note is ignored after a move; an origin recorded during an answer; pruned copies | the first two reproduced and mended; the third no longer holds, by reading | `TestTheNoteOfACaseThatIsReopenedAfterAMoveCounts`; `TestACheckpointIsNotOfferedBeforeItsOriginHasBeenLookedAt` | [entry](bug-two-late-findings-miss-an-answer.md) |
 | 114 | Five configurations were never tried | a second chip's miss in a halt is mended; Megatron's tensor parallelism under kills, and late sums into views, held; planted links and a GPU are not tried | tests/torch/test_late_views.py | [entry](leads-of-the-frameworks-and-restarts.md) |
-| 115 | Graphs from C++, coarse clocks and one hash seed | hash seeds: tried, no bug. Coarse clocks: reproduced only without reruns after one step, and open. Graphs from C++: not tried, as it takes a GPU | tests/torch/test_unlike_processes.py | [entry](trying-the-bugs-that-had-no-fix.md) |
+| 115 | Graphs from C++, coarse clocks and one hash seed | hash seeds: tried, no bug. Coarse clocks: reproduced without reruns after one step, and as a hang after a dry run; [attempted](bug-a-coarse-clock-misleads-a-ddp-restart.md), and open. Graphs from C++: not tried, as it takes a GPU | tests/torch/test_unlike_processes.py | [entry](trying-the-bugs-that-had-no-fix.md) |
