@@ -12,6 +12,7 @@ from replayaudit.evidence_pb2 import Claim, Feedback, File, Grade, Point, Work
 from replayaudit.record import checkpoint, marks
 from replayaudit.record.spool import Spool
 from tests.exact.own_trainer import train
+from tests.exact.runs import Run
 from tests.library.test_storage import write_checkpoints
 
 
@@ -106,14 +107,33 @@ def test_the_checkpoint_that_an_open_case_needs_is_kept(folder: RunFolder) -> No
     assert kept(folder, certifying(folder, 6)) == [5, 6]
 
 
+def heir_of(origin: Path, place: Path) -> RunFolder:
+    """A run that has begun its second attempt from a checkpoint, and saved nothing."""
+    (heir := RunFolder(place)).identify("heir")
+    assert not marks.taints(origin, heir, "")
+    noted = heir.inherited().origin
+    noted.at.attempt, noted.at.step = noted.lineage.attempt, noted.lineage.step
+    heir.note_heir_of(noted)
+    heir.new_attempt(after=1, confirmed=True)
+    return heir
+
+
+def save_clean(heir: RunFolder, attempt: int = 2, began_at: int = 2) -> None:
+    lineage = Lineage(attempt=attempt, step=3, grade=Grade.clean)
+    if began_at:
+        lineage.ancestors.add(attempt=1, step=began_at)
+    (path := heir.checkpoint_path(attempt, 3)).mkdir()
+    (path / checkpoint.MANIFEST).write_bytes(checkpoint.manifest_text(lineage))
+    heir.note_certified(Feedback(pinned=[str(path)]))
+
+
 def test_what_another_run_began_from_is_kept_until_that_has_its_own(
     folder: RunFolder, tmp_path: Path
 ) -> None:
     folder.identify("run")
-    heir = RunFolder(tmp_path / "heir")
-    assert not marks.taints(folder.checkpoint_path(1, 2), heir, "")
+    heir = heir_of(folder.checkpoint_path(1, 2), tmp_path / "heir")
     assert kept(folder, certifying(folder, 6)) == [2, 5, 6]
-    write_checkpoints(heir, 2, [Grade.clean] * 3)
+    save_clean(heir)
     assert kept(folder, certifying(folder, 6)) == [5, 6]
 
 
@@ -130,9 +150,7 @@ def test_a_pin_outlasts_an_heirs_checkpoints_that_are_clean_only_by_their_manife
     folder: RunFolder, tmp_path: Path, spoil: Callable[[RunFolder], None]
 ) -> None:
     folder.identify("run")
-    heir = RunFolder(tmp_path / "heir")
-    assert not marks.taints(folder.checkpoint_path(1, 2), heir, "")
-    write_checkpoints(heir, heir.new_attempt(after=1, confirmed=True), [Grade.clean] * 3)
+    save_clean(heir := heir_of(folder.checkpoint_path(1, 2), tmp_path / "heir"))
     spoil(heir)
     assert kept(folder, certifying(folder, 6)) == [2, 5, 6]
 
@@ -141,15 +159,16 @@ def test_a_pin_outlasts_its_heirs_move_and_a_new_run_in_its_place(
     folder: RunFolder, tmp_path: Path
 ) -> None:
     folder.identify("run")
-    (heir := RunFolder(tmp_path / "heir")).identify("heir")
-    assert not marks.taints(folder.checkpoint_path(1, 2), heir, "")
-    away = heir.path.rename(tmp_path / "away")
+    heir = heir_of(folder.checkpoint_path(1, 2), tmp_path / "heir")
+    away, pins = heir.path.rename(tmp_path / "away"), set((folder.path / "begun-from").iterdir())
     assert kept(folder, certifying(folder, 6)) == [2, 5, 6] and not heir.path.exists()
-    (other := RunFolder(heir.path)).identify("heir")
-    write_checkpoints(other, other.new_attempt(), [Grade.clean] * 3)
+    save_clean(other := heir_of(folder.checkpoint_path(1, 2), heir.path))
     assert kept(folder, certifying(folder, 6)) == [2, 5, 6]
     other.path.rename(tmp_path / "other")
-    write_checkpoints(RunFolder(away.rename(heir.path)), 2, [Grade.clean] * 3)
+    save_clean(RunFolder(away.rename(heir.path)))
+    assert kept(folder, certifying(folder, 6)) == [2, 5, 6]  # The other one is away now.
+    (other_pin,) = set((folder.path / "begun-from").iterdir()) - pins
+    other_pin.unlink()
     assert kept(folder, certifying(folder, 6)) == [5, 6]
 
 
@@ -163,28 +182,37 @@ def test_a_checkpoint_is_pinned_in_the_copy_that_holds_it(
     assert kept(copy, certifying(copy, 6)) == [2, 5, 6]
 
 
-def heir_with_a_shared_service(folder: RunFolder, place: Path) -> RunFolder:
-    folder.identify("run")
-    (heir := RunFolder(place)).note_shared_service("service:1")
-    assert not marks.taints(folder.checkpoint_path(1, 2), heir, "")
-    write_checkpoints(heir, heir.new_attempt(after=1, confirmed=True), [Grade.clean] * 3)
-    return heir
+def test_a_run_whose_folder_is_inside_its_heirs_is_pinned_too(tmp_path: Path) -> None:
+    (folder := RunFolder(tmp_path / "heir" / "base")).identify("run")
+    write_checkpoints(folder, folder.new_attempt(), [Grade.clean] * 6)
+    heir_of(folder.checkpoint_path(1, 2), tmp_path / "heir")
+    assert kept(folder, certifying(folder, 6)) == [2, 5, 6]
 
 
-def test_a_pin_holds_until_the_heirs_service_has_heard_of_it(
+def test_a_pin_outlasts_other_training_in_its_heirs_folder(
     folder: RunFolder, tmp_path: Path
 ) -> None:
-    heir = heir_with_a_shared_service(folder, tmp_path / "heir")
+    folder.identify("run")
+    heir = heir_of(folder.checkpoint_path(1, 2), tmp_path / "heir")
+    save_clean(heir, heir.new_attempt(confirmed=True), began_at=0)
     assert kept(folder, certifying(folder, 6)) == [2, 5, 6]
-    (heir.path / "attempts/2.marks-0").touch()
-    assert kept(folder, certifying(folder, 6)) == [5, 6]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no folder notes a certificate")
-def test_a_pin_holds_until_the_heir_has_a_certificate(folder: RunFolder, tmp_path: Path) -> None:
-    heir = heir_with_a_shared_service(folder, tmp_path / "heir")
-    (heir.path / "attempts/2.marks-0").touch()  # A heartbeat arrived, and nothing after it.
-    assert 2 in kept(folder, certifying(folder, 6))
+@pytest.mark.parametrize("is_certified", [False, True])
+def test_a_pin_holds_until_the_heir_has_a_certificate(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_certified: bool
+) -> None:
+    job = {"hosts": 3, "workers_per_host": 1, "checkpoint_every": 1}
+    Run(tmp_path, steps=4, **job)
+    folder, heir = RunFolder(tmp_path / "r"), RunFolder(tmp_path / "new" / "r")
+    shutil.copy(folder.path / "key", heir.path)
+
+    def feedback(_: Spool) -> Feedback:
+        return Feedback(pinned=map(str, heir.path.glob("attempt-*-step-2") if is_certified else ()))
+
+    monkeypatch.setattr(Spool, "feedback", feedback)
+    Run(tmp_path / "new", resume=folder.checkpoint_path(1, 1), steps=3, **job)
+    assert kept(folder, certifying(folder, 4)) == ([3, 4] if is_certified else [1, 3, 4])
 
 
 def test_a_run_that_moved_back_keeps_the_clean_checkpoint_of_its_other_name(
@@ -223,3 +251,33 @@ def test_a_renamed_run_keeps_its_clean_checkpoint_until_it_has_another(
 def test_a_renamed_run_keeps_all_that_a_halt_of_its_former_name_may_need(folder: RunFolder) -> None:
     folder.note_miss(Point(attempt=1, step=5), "chip")
     assert kept_after_a_renaming(folder, Grade.clean) == [1, 2, 3, 4, 5, 6]
+
+
+def is_needed_after_a_renaming(folder: RunFolder, saved: Grade, now: Grade, passed: Point) -> bool:
+    """What a framework is told of the former run's step 6, once the new one's 9 is certified."""
+    for name in "run", "renamed":
+        folder.identify(name)
+    new = folder.new_attempt(confirmed=True)
+    job = Lineage(attempt=new, step=12, grade=now, last_passed_sample=passed)
+    job.ancestors.add(attempt=1, step=6)
+    feedback = Feedback(pinned=["checkpoint-9"], certified=Point(attempt=new, step=9))
+    return folder.needs(
+        Path("checkpoint-6"), Lineage(attempt=1, step=6, grade=saved), job, feedback
+    )
+
+
+@pytest.mark.parametrize(("now", "needed"), [(Grade.sampled, True), (Grade.screened, False)])
+def test_a_renamed_frameworks_run_keeps_its_better_checkpoint(
+    folder: RunFolder, now: Grade, needed: bool
+) -> None:
+    assert is_needed_after_a_renaming(folder, Grade.screened, now, Point()) == needed
+
+
+@pytest.mark.parametrize(
+    ("attempt", "step", "needed"), [(1, 5, False), (1, 6, True), (2, 8, True), (2, 9, False)]
+)
+def test_a_renamed_run_keeps_what_a_failed_sample_would_leave(
+    folder: RunFolder, attempt: int, step: int, needed: bool
+) -> None:
+    passed = Point(attempt=attempt, step=step)
+    assert is_needed_after_a_renaming(folder, Grade.screened, Grade.screened, passed) == needed

@@ -79,11 +79,12 @@ def taints(notes: Path, own: RunFolder, service: str, accepts: bool = False) -> 
         log.warning("replayaudit: all checkpoints after %s are tainted: %s", notes, mark)
     own.note_inherited(inherited)
     own.pin_clean_copy(notes)
-    if inherited.origin.folder and not notes.resolve().is_relative_to(own.path):
-        own.pin_origin(origin := inherited.origin)
-        with contextlib.suppress(OSError, ValueError):  # It may lie in a copy of that folder.
+    if (origin := inherited.origin).folder:
+        if not notes.resolve().is_relative_to(own.path):
+            own.pin_origin(origin)
+        with contextlib.suppress(OSError, ValueError):  # It may lie in a copy, or within `own`.
             holder = _folder_of(notes, checkpoint.read_manifest(notes), own)
-            if holder and holder.path not in (own.path, Path(origin.folder)):
+            if holder and not same_place(holder.path, own.path):
                 own.pin_origin(Origin(folder=str(holder.path), lineage=origin.lineage))
     return bool(mark)
 

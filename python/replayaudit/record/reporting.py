@@ -45,6 +45,7 @@ def report_checkpoint(world: World, saved: Checkpoint) -> None:
     if world.rank == 0 and world.folder.keeps_claims:
         world.folder.upkeep.refresh()
         _repeat_ancestors(world)
+        world.folder.note_certified(world.spool.feedback())
         if not failed:
             world.folder.note_reported(world.lineage)
 

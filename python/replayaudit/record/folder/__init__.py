@@ -60,7 +60,6 @@ from replayaudit.record.folder.lineages import (
     origins_in,
     split_ids,
 )
-from replayaudit.record.folder.origins import Origins
 from replayaudit.record.folder.retention import Retention
 from replayaudit.record.folder.services import Services
 
@@ -78,7 +77,7 @@ __all__ = [
 log = logging.getLogger("replayaudit")
 
 
-class RunFolder(Origins, Retention, Doubts, Services):
+class RunFolder(Retention, Doubts, Services):
     """The run's shared folder.
 
     A trainer needs it only for `key`, from which its self-check draws its own keys, and for

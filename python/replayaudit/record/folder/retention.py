@@ -33,12 +33,13 @@ from replayaudit.record.files import (
 )
 from replayaudit.record.folder.cases import Cases
 from replayaudit.record.folder.lineages import attempts_of, led_to
-from replayaudit.record.folder.services import LedgerNotes, Services
+from replayaudit.record.folder.origins import Origins
+from replayaudit.record.folder.services import Services
 
 log = logging.getLogger("replayaudit")
 
 
-class Retention(Services, Cases):
+class Retention(Origins, Services, Cases):
     def __init__(self, path: Path | str) -> None:
         super().__init__(path)
         self._unwritten_misses: set[Path] = set()
@@ -64,13 +65,17 @@ class Retention(Services, Cases):
         began from, until it has a clean one. With the service's `feedback`:
 
         - those that it has pinned, and the one that is being verified;
-        - those of a run that the folder was before, if that may be halted. No feedback says so;
+        - those of a run that the folder was before, which no feedback pins: if that may be halted,
+          if their grade is above the job's, or if a failed sample could withdraw all later ones;
         - if the job `waits`, those that no certificate in its past has overtaken. Their own may be
           on its way, or they are withdrawn and could be proved.
 
         So is any of which the storage does not let it tell.
         """
         try:
+            is_better = feedback is not None and saved.grade > job.grade
+            if is_better and self._former_end(saved.attempt) and self.can_be_certified(saved):
+                return True
             return self._needs(path, saved, job, feedback, waits)
         except OSError as error:
             log.warning("keeping %s, as it may still be needed: %s", path, error)
@@ -93,10 +98,14 @@ class Retention(Services, Cases):
             return True
         if feedback is None or not (waits and self.can_be_certified(saved)):
             return False
-        if self._former_end(saved.attempt) and self.ledger_notes(saved.attempt).against:
-            return True
         newest = feedback.certified
-        older = (saved.attempt, saved.step) < (newest.attempt, newest.step)
+        if self._former_end(saved.attempt):
+            is_fallback = _point(saved) <= _point(job.last_passed_sample) < _point(newest)
+            if is_fallback and job.grade != Grade.clean:
+                return True
+            if self.ledger_notes(saved.attempt).against:
+                return True
+        older = _point(saved) < _point(newest)
         return not (older and saved.step <= newest.step and led_to(newest, job))
 
     def can_be_certified(self, saved: Lineage) -> bool:
@@ -105,6 +114,27 @@ class Retention(Services, Cases):
             return saved.grade != Grade.tainted
         earlier = (each for each in self._taken() if each < saved.attempt)
         return saved.grade == Grade.screened and all(map(self._had_one_host, earlier))
+
+    def note_certified(self, feedback: Feedback) -> None:
+        """Tells the runs that this one began from which attempts have a certified clean state."""
+        for path in map(Path, feedback.pinned):
+            with contextlib.suppress(OSError, ValueError):  # They only keep a checkpoint longer.
+                if is_there(self.path / "origins") and same_place(path.parent, self.path):
+                    saved = read_lineage(path)
+                    if saved.grade == Grade.clean and saved.step:
+                        (self._attempts / f"{saved.attempt}.certified").touch()
+
+    def has_outgrown(self, origin: Lineage, saved: Lineage) -> bool:
+        """Whether a checkpoint of this run is known to replace the one that it began from."""
+        if not (saved.grade == Grade.clean and saved.step > origin.step):
+            return False
+        begun = (each.lineage for one in self.origins_of(saved) for each in (one, one.earlier))
+        return (
+            _point(origin) in map(_point, begun)
+            and is_there(self._attempts / f"{saved.attempt}.certified")
+            and self.can_be_certified(saved)
+            and not self.ledger_notes(saved.attempt).against
+        )
 
     def note_miss(self, at: Point, serial: str) -> None:
         """Stops retention, as a replay differs from a chip's work that passed the exact self-check.
@@ -247,13 +277,9 @@ class Retention(Services, Cases):
 def _heir_needs(origin: Lineage, pin: Path) -> bool:
     """Whether the run that left a pin is not known to have a clean checkpoint of its own since.
 
-    A manifest says `clean` even if its run is halted, had too few hosts for a certificate, or was
-    never heard of.
+    A manifest says `clean` even if its run is halted, had too few hosts for a certificate, or lost
+    its evidence.
     """
-
-    def is_unopposed(notes: LedgerNotes) -> bool:
-        return notes.is_clear if notes.of_service else not notes.against
-
     with contextlib.suppress(OSError, ValueError):
         place = Path(os.fsdecode(pin.read_bytes()))
         if not is_there(place / "attempts"):  # To open a run's folder would create it.
@@ -262,12 +288,12 @@ def _heir_needs(origin: Lineage, pin: Path) -> bool:
         if name and name[0] not in (digest(each.encode()).hex() for each in heir.full_names()):
             return True  # Another run has taken its place.
         theirs = filter(looks_whole, files_in(heir.path, "attempt-*-step-*"))
-        return not any(
-            heir.can_be_certified(each) and is_unopposed(heir.ledger_notes(each.attempt))
-            for each in map(read_lineage, theirs)
-            if each.grade == Grade.clean and each.step > origin.step
-        )
+        return not any(heir.has_outgrown(origin, read_lineage(each)) for each in theirs)
     return True
+
+
+def _point(at: Lineage | Point) -> tuple[int, int]:
+    return at.attempt, at.step
 
 
 def _delete(path: Path) -> None:
