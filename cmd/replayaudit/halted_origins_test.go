@@ -232,3 +232,40 @@ func TestEachChoiceOfACheckpointIsNotedInTheRunsFolder(t *testing.T) {
 		expect(t, "resume run"+c.service, 0, fmt.Sprint("step-", step))
 	}
 }
+
+func TestAHaltOfNewTrainingInAnOriginsFolderSparesItsHeirs(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.certify("first", 20, pb.Grade_clean)
+	if !c.isStillOffered(c.job("first"), pb.Grade_clean, func() {
+		c.move()
+		c.certifyAnew("moved", 2, 10)
+		c.halt("moved", 2)
+	}) {
+		t.Error("the heir is doubted")
+	}
+}
+
+// certifyAnew has an attempt that began at step 0 certify a clean checkpoint.
+func (c *cluster) certifyAnew(run string, attempt, step uint32) {
+	reports := fixture.Reports(run, step, pb.Grade_clean, fixture.Checkpoint(c.t, c.job(run).Membership.Folder, step))
+	reports[0].GetReport().Lineage.Attempt = attempt // They all share it.
+	c.write(reports...)
+	c.drain()
+}
+
+func TestASnapshotsHaltCountsOnlyForTheStepsThatItTookOver(t *testing.T) {
+	c := withAMovedRun(t, pb.Grade_clean)
+	c.certifyHeir("snapshot", "first", lineageAt(10, pb.Grade_clean), pb.Grade_clean, c.job("first").Membership)
+	if c.isStillOffered(c.job("first"), pb.Grade_clean, func() {
+		c.move()
+		c.note("snapshot", "former-runs/1", []byte(c.job("first").Run))
+		c.halt("snapshot", 2)
+	}) {
+		t.Error("the heir is recommended")
+	}
+	expect(t, "resume moved"+c.service, exitFinding, "halted")
+	expect(t, "lift-halt snapshot --note rerun"+c.trusting("snapshot", 20)+c.service, 0)
+	expect(t, "resume moved"+c.service, 0)
+	expect(t, "resume heir"+c.service, 0)
+}

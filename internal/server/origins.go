@@ -166,7 +166,7 @@ func (rd *reading) noted(origin *pb.Origin) (mark judge.Mark, related []*pb.Orig
 			laterNames = rd.laterNames(o, other, folder)
 		}
 		for _, later := range laterNames {
-			if halted := later.haltMarkOn(o.Lineage); halted != (judge.Mark{}) {
+			if halted := rd.successors.haltOf(later, other, o.Lineage); halted != (judge.Mark{}) {
 				return halted, nil
 			}
 			if !clean && other.hasUnprovedSteps(o.Lineage) {
@@ -247,7 +247,7 @@ func (rd *reading) otherNamesHalt(o *pb.Origin, former *run) judge.Mark {
 		return judge.Mark{}
 	}
 	for _, later := range rd.successors.provedMoves(former) {
-		if mark := later.haltMarkOn(o.Lineage); later != rd.heir && mark != (judge.Mark{}) {
+		if mark := rd.successors.haltOf(later, former, o.Lineage); later != rd.heir && mark != (judge.Mark{}) {
 			return mark
 		}
 	}
@@ -265,6 +265,9 @@ func (rd *reading) unreportedSuccessorsHalt(o *pb.Origin, folder *notes.Folder) 
 			continue
 		}
 		mark, place := next.haltMarkOn(o.Lineage), next.describe().Folder
+		if next.hasToldWhereItBegan() { // It may be a copy, or new training.
+			mark = next.haltMarkOnSharedSteps(o.Lineage)
+		}
 		if mark != (judge.Mark{}) && rd.hasBeen(place, o.Run, rd.deadline) {
 			return mark
 		}

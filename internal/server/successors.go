@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -88,4 +89,51 @@ func (s *server) dissentsInCopies(r *run) (found []judge.SharedDissent) {
 		}
 	}
 	return found
+}
+
+// haltOf returns what a later name's own halts hold against a state of a former one. If several runs look like that
+// one after a move, some are snapshots whose original is gone. Each then speaks only for the steps that it took over.
+func (all *successors) haltOf(later, former *run, l *pb.Lineage) judge.Mark {
+	moves := slices.DeleteFunc(slices.Clone(all.of(former)), func(next successor) bool { return next.from.Folder != "" })
+	if slices.ContainsFunc(moves, func(next successor) bool { return next.run != moves[0].run }) {
+		return later.haltMarkOnSharedSteps(l)
+	}
+	return later.haltMarkOn(l)
+}
+
+// haltMarkOnSharedSteps is haltMarkOn for the steps that led both to a state and to one that the run has from a move.
+func (r *run) haltMarkOnSharedSteps(l *pb.Lineage) (mark judge.Mark) {
+	for _, o := range r.origins() {
+		if shared := lastShared(l, o.Lineage); o.Folder == "" && shared != nil {
+			mark = cmp.Or(mark, r.haltMarkOn(shared))
+		}
+	}
+	return mark
+}
+
+// lastShared returns the last state that led to two of one run's, or nil. If it cannot tell, it returns the first.
+func lastShared(a, b *pb.Lineage) *pb.Lineage {
+	ends := func(l *pb.Lineage) []*pb.Point {
+		return append(slices.Clone(l.Ancestors), &pb.Point{Attempt: l.Attempt, Step: l.Step})
+	}
+	theirs := ends(b)
+	for i, last := range slices.Backward(ends(a)) {
+		if n := slices.IndexFunc(theirs, func(p *pb.Point) bool { return p.Attempt == last.Attempt }); n >= 0 {
+			return &pb.Lineage{Attempt: last.Attempt, Step: min(last.Step, theirs[n].Step), Ancestors: a.Ancestors[:i], FirstAttempt: a.FirstAttempt}
+		}
+	}
+	if max(a.FirstAttempt, b.FirstAttempt) > 0 { // It no longer lists all of its attempts.
+		return a
+	}
+	return nil
+}
+
+// hasToldWhereItBegan goes by the rule that a launch's origins reach the ledger ahead of its certificates.
+func (r *run) hasToldWhereItBegan() bool {
+	r.entries.RLock()
+	defer r.entries.RUnlock()
+	for range r.judge.Checkpoints() {
+		return true
+	}
+	return len(r.judge.Origins()) > 0
 }

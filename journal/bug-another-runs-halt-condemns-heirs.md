@@ -1,0 +1,13 @@
+# Another run's halt put sound heirs in doubt for good
+
+**How it showed.** A copy of a run was halted and lifted, or new training in its folder was. The original's heirs, or the original after a move, then stayed doubtful, and no lift could trust them.
+
+**Found by** an independent review of [the fixes for moves](bug-findings-just-after-a-move-miss-its-heirs.md), which had caused it. It was never released.
+
+**Cause.** Any halted run whose folder had been the origin's counted as that run, and its halt reached all earlier attempts, even steps that it never had.
+
+**Fix.** The folder alone counts only until the halted run has an origin or a certificate. After that its halt reaches only the steps that it took over by a move. The same holds if several runs look like one run's move, since some are then snapshots. A sole successor still speaks for all of the former run's steps.
+
+**Test.** `TestAHaltOfNewTrainingInAnOriginsFolderSparesItsHeirs`, and `TestASnapshotsHaltCountsOnlyForTheStepsThatItTookOver`.
+
+**Cost.** Where there are several successors, a lift that trusts the shared steps also frees the former run's later ones, as it does for a copy. A snapshot whose original was deleted looks like a move with a rollback, so its halt keeps heirs of the later steps in doubt.
