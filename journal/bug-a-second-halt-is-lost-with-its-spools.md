@@ -8,8 +8,10 @@
 
 **Fix.** The note has the miss's step, as in `attempts/2.marks-1-at-45`. The service says how far its halts reach, in `halted_up_to`. If the note is later, `resume` gives nothing, a restart is refused, and heirs are in doubt. A job under a new service puts the same question to the former one.
 
+At first a job noted only each attempt's first miss. A review then lost one that followed a lift, in a job that trained on. So the first miss after each lift that the job has heard of is noted too.
+
 We did not let the job add one to the count. The judge joins a second miss to a halt that stands, an agent may note the new count first, and a later dispute would make up the number.
 
-**Test.** `TestAMissThatOnlyTheFolderKnowsIsNotAnsweredByAnEarlierHalt`, and `test_a_halt_after_a_dispute_outlasts_its_spools`.
+**Test.** `TestAMissThatOnlyTheFolderKnowsIsNotAnsweredByAnEarlierHalt`, `test_a_halt_after_a_dispute_outlasts_its_spools` and `test_a_miss_after_a_lift_is_noted_too`.
 
-**Cost.** Two new fields in answers. Older nodes and commands go by the count, as before. A lost miss among the steps of another halt counts as answered once an operator has lifted that one, though they did not see its chip.
+**Cost.** Two new fields in answers. Older nodes and commands go by the count, as before. A lost miss among the steps of another halt counts as answered once an operator has lifted that one, though they did not see its chip. The job hears of a lift at its next save, so those steps reach that far.

@@ -265,6 +265,22 @@ def test_a_halt_after_a_dispute_outlasts_its_spools(
     assert not refusal(service, ledgers)
 
 
+def test_a_miss_after_a_lift_is_noted_too(tmp_path: Path, blind_check: None) -> None:
+    folder = RunFolder(tmp_path / "r")
+
+    def lift(_: Any) -> None:
+        if folder.ledger_notes(1).marks:
+            (folder.path / "lifted-halt").write_text("lift")
+
+    misses = [
+        fault("bias_grad", [f"h{host}w0"], bits=[22], steps=[step], id=str(step))
+        for host, step in ((1, 2), (2, 10), (3, 11))
+    ]
+    job = {"hosts": 5, "workers_per_host": 1, "audit": "replay", "replay_share": 1, "steps": 12}
+    Run(tmp_path, *misses, watch=lift, on_named="continue", **job)
+    assert folder.ledger_notes(1).last_miss == (1, 10)
+
+
 def test_a_halt_just_after_a_move_reaches_the_runs_that_began_before_it(
     tmp_path: Path, service: Service, blind_check: None, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -218,7 +218,7 @@ class ExactInquest(Inquest):
             work, kinds = case.work, (Work.micro_batch, Work.gradient)
             now = work.attempt == self._world.lineage.attempt
             if not case.not_deterministic and ruling.halts(self._world.named):
-                self._world.folder.note_halt(work.attempt, work.step)
+                self._world.folder.note_halt(work.attempt, work.step, self._world.lineage.lifts)
             if now and ruling.spoils_training and work.kind in kinds:
                 self._wrong_gradients.add(work.rank)
                 if work.kind == Work.gradient:

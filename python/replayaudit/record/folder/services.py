@@ -5,9 +5,11 @@ The hosts' agents leave these notes beside each attempt's file; see internal/age
 
 import contextlib
 import re
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from replayaudit.evidence_pb2 import HeardLift
 from replayaudit.record.files import files_in
 from replayaudit.record.folder.identity import Identity
 
@@ -27,15 +29,18 @@ class LedgerNotes:
 
 
 class Services(Identity):
-    def note_halt(self, attempt: int, step: int) -> None:
+    def note_halt(self, attempt: int, step: int, lifts: Sequence[HeardLift] = ()) -> None:
         """Says that the ledger needs a halt, in case the evidence for that never gets there.
 
-        An attempt's first miss will do: all that follows is tainted, and the judge may skip it.
-        That of a former run would be held against a ledger that its evidence does not go to.
+        An attempt's first miss will do, and its first after each of the `lifts` that it heard of.
+        The judge may skip the others. That of a former run would be held against a ledger that its
+        evidence does not go to.
         """
+        lifted = max((each.at.step for each in lifts if each.at.attempt == attempt), default=0)
         with contextlib.suppress(OSError):
-            noted = files_in(self._attempts, f"{attempt}.marks-1-at-*")
-            if not (noted or self._former_end(attempt)):
+            notes = files_in(self._attempts, f"{attempt}.marks-1-at-*")
+            steps = filter(str.isdigit, (note.name.rpartition("-")[2] for note in notes))
+            if not (any(int(each) > lifted for each in steps) or self._former_end(attempt)):
                 (self._attempts / f"{attempt}.marks-1-at-{step}").touch()
 
     def ledger_notes(self, attempt: int, training_began: int = 0) -> LedgerNotes:
