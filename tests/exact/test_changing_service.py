@@ -313,8 +313,9 @@ def test_a_later_attempt_hides_no_lost_halt_from_an_heir(
         marks.taints(path, RunFolder(tmp_path / "heir"), OLD)
 
 
+@pytest.mark.parametrize("name", ["r", "renamed"])
 def test_a_miss_that_only_the_next_job_convicts_is_noted_too(
-    tmp_path: Path, blind_check: None, monkeypatch: pytest.MonkeyPatch
+    tmp_path: Path, blind_check: None, monkeypatch: pytest.MonkeyPatch, name: str
 ) -> None:
     folder, missed = RunFolder(tmp_path / "r"), fault("bias_grad", ["h1w0"], bits=[22])
     job = {"workers_per_host": 1, "audit": "replay", "replay_share": 1}
@@ -322,5 +323,7 @@ def test_a_miss_that_only_the_next_job_convicts_is_noted_too(
         killed.setattr(RunFolder, "note_halt", lambda *_: None)
         killed.setattr(RunFolder, "close_claim", lambda *_: None)
         Run(tmp_path, missed, **job)
-    Run(tmp_path, resume=folder.checkpoint_path(1, 5), settle=True, **job)
-    assert folder.ledger_notes(1).last_miss == (1, 6)
+    Run(tmp_path, resume=folder.checkpoint_path(1, 5), settle=True, id=name, **job)
+    (note,) = folder.path.glob("attempts/*.marks-*")
+    assert note.name.endswith(".marks-1-at-6" if name == "r" else ".marks-1")
+    assert not folder.former_run(int(note.name.partition(".")[0]))
