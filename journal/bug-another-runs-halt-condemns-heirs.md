@@ -6,8 +6,10 @@
 
 **Cause.** Any halted run whose folder had been the origin's counted as that run, and its halt reached all earlier attempts, even steps that it never had.
 
-**Fix.** The folder alone counts only until the halted run has an origin or a certificate. After that its halt reaches only the steps that it took over by a move. The same holds if several runs look like one run's move, since some are then snapshots. A sole successor still speaks for all of the former run's steps.
+**Fix.** The folder alone counts only until the halted run has an origin or a certificate. After that its halt reaches only the steps that it took over by a move. The same holds if several runs look like one run's move, since some are then snapshots, unless they have one path or one folder has been them all. A review showed the need for that exception, with a run that was renamed twice. A sole successor still speaks for all of the former run's steps.
 
-**Test.** `TestAHaltOfNewTrainingInAnOriginsFolderSparesItsHeirs`, and `TestASnapshotsHaltCountsOnlyForTheStepsThatItTookOver`.
+**Test.** `TestAHaltOfNewTrainingInAnOriginsFolderSparesItsHeirs`, `TestASnapshotsHaltCountsOnlyForTheStepsThatItTookOver` and `TestAFolderThatMovedTwiceIsNoSnapshotOfItself`.
 
 **Cost.** Where there are several successors, a lift that trusts the shared steps also frees the former run's later ones, as it does for a copy. A snapshot whose original was deleted looks like a move with a rollback, so its halt keeps heirs of the later steps in doubt.
+
+**Still open.** The ledger alone has the same entries for two moves as for a move and a snapshot: `TestKnownBugANodeThatSeesNoFoldersTakesASecondMoveForASnapshot`.

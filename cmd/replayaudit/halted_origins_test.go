@@ -269,3 +269,27 @@ func TestASnapshotsHaltCountsOnlyForTheStepsThatItTookOver(t *testing.T) {
 	expect(t, "resume moved"+c.service, 0)
 	expect(t, "resume heir"+c.service, 0)
 }
+
+// isOfferedAfterTwoMoves has the origin go on as "moved", and then from an earlier step as "third", which is halted and lifted.
+func (c *cluster) isOfferedAfterTwoMoves(t *testing.T) bool {
+	c.certify("first", 20, pb.Grade_clean)
+	c.certifyHeir("moved", "first", lineageAt(20, pb.Grade_clean), pb.Grade_clean, c.job("first").Membership)
+	c.certifyHeir("third", "first", lineageAt(10, pb.Grade_clean), pb.Grade_clean, c.job("first").Membership)
+	return c.isStillOffered(c.job("first"), pb.Grade_clean, func() {
+		c.note("third", "former-runs/2", []byte(c.job("moved").Run))
+		c.halt("third", 2)
+		expect(t, "lift-halt third --note back"+c.trusting("third", 20)+c.service, 0)
+	})
+}
+
+func TestAFolderThatMovedTwiceIsNoSnapshotOfItself(t *testing.T) {
+	t.Parallel()
+	if startCluster(t, 1).isOfferedAfterTwoMoves(t) {
+		t.Error("the heir is recommended, though the operator went back past its origin")
+	}
+}
+
+func TestKnownBugANodeThatSeesNoFoldersTakesASecondMoveForASnapshot(t *testing.T) {
+	t.Parallel()
+	fixture.StillOpen(t, startCluster(t, 1, "--no-file-checks").isOfferedAfterTwoMoves(t))
+}

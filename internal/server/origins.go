@@ -166,7 +166,7 @@ func (rd *reading) noted(origin *pb.Origin) (mark judge.Mark, related []*pb.Orig
 			laterNames = rd.laterNames(o, other, folder)
 		}
 		for _, later := range laterNames {
-			if halted := rd.successors.haltOf(later, other, o.Lineage); halted != (judge.Mark{}) {
+			if halted := rd.haltOf(later, other, o.Lineage); halted != (judge.Mark{}) {
 				return halted, nil
 			}
 			if !clean && other.hasUnprovedSteps(o.Lineage) {
@@ -247,7 +247,7 @@ func (rd *reading) otherNamesHalt(o *pb.Origin, former *run) judge.Mark {
 		return judge.Mark{}
 	}
 	for _, later := range rd.successors.provedMoves(former) {
-		if mark := rd.successors.haltOf(later, former, o.Lineage); later != rd.heir && mark != (judge.Mark{}) {
+		if mark := rd.haltOf(later, former, o.Lineage); later != rd.heir && mark != (judge.Mark{}) {
 			return mark
 		}
 	}

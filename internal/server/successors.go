@@ -91,14 +91,28 @@ func (s *server) dissentsInCopies(r *run) (found []judge.SharedDissent) {
 	return found
 }
 
-// haltOf returns what a later name's own halts hold against a state of a former one. If several runs look like that
-// one after a move, some are snapshots whose original is gone. Each then speaks only for the steps that it took over.
-func (all *successors) haltOf(later, former *run, l *pb.Lineage) judge.Mark {
-	moves := slices.DeleteFunc(slices.Clone(all.of(former)), func(next successor) bool { return next.from.Folder != "" })
-	if slices.ContainsFunc(moves, func(next successor) bool { return next.run != moves[0].run }) {
+// haltOf returns what a later name's own halts hold against a state of a former one. If several folders look like that
+// one's after a move, some are snapshots whose original is gone. Each then speaks only for the steps that it took over.
+func (rd *reading) haltOf(later, former *run, l *pb.Lineage) judge.Mark {
+	mark := later.haltMarkOn(l)
+	if mark == (judge.Mark{}) {
+		return mark
+	}
+	moves := slices.DeleteFunc(slices.Clone(rd.successors.of(former)), func(next successor) bool { return next.from.Folder != "" })
+	if slices.ContainsFunc(moves, func(next successor) bool { return next.run != moves[0].run }) && !rd.shareAFolder(moves) {
 		return later.haltMarkOnSharedSteps(l)
 	}
-	return later.haltMarkOn(l)
+	return mark
+}
+
+// shareAFolder reports whether one folder is known to have been all of some runs.
+func (rd *reading) shareAFolder(runs []successor) bool {
+	return slices.ContainsFunc(runs, func(last successor) bool {
+		place := last.describe().Folder
+		return !slices.ContainsFunc(runs, func(each successor) bool {
+			return each.describe().Folder != place && (rd.NoFileChecks || !rd.hasBeen(place, each.name, rd.deadline))
+		})
+	})
 }
 
 // haltMarkOnSharedSteps is haltMarkOn for the steps that led both to a state and to one that the run has from a move.
