@@ -12,7 +12,7 @@ from torch import nn
 from replayaudit.evidence_pb2 import Grade, Lineage
 from replayaudit.record.checkpoint import read_lineage
 from replayaudit.record.folder import RunFolder
-from replayaudit.torch.checkpoint import exports, weights
+from replayaudit.torch.checkpoint import exports, loaders, weights
 from tests.support.framework_jobs import Job, fault
 from tests.support.ranks import on_ranks
 
@@ -81,12 +81,24 @@ def test_a_tainted_export_taints_however_and_whenever_it_is_loaded(train):
     train("a", faults=[fault(2, "h0", bits=[22])], SAVE=save, REPLAYAUDIT_REPORT_ONLY="1")
     opened = "from safetensors import safe_open; file = safe_open(base + '/w', 'pt'); "
     opened += "model.load_state_dict({name: file.get_tensor(name).half() for name in file.keys()})"
+    cast = "model.load_state_dict({k: v.half() for k, v in load_file(base + '/w').items()})"
+    from_a_copy = "import shutil; shutil.copy2(base + '/w', mine := base + '/copy'); "
+    from_a_copy += "model.load_state_dict(load_file(mine)); os.remove(mine)"
+    teacher = "from copy import deepcopy; teacher = deepcopy(model); "
+    teacher += "teacher.load_state_dict(load_file(base + '/w'))"
+    goes_back = "teacher.state_dict(); model.load_state_dict(deepcopy(model.state_dict()))"
     found = {
         "in the first turn": train("b", TURN_0=load),
         "in a later one": train("c", TURN_1=load),
         "from an open file": train("d", LOAD=opened),
+        "cast, in a later turn": train("e", TURN_1=cast),
+        "from a copy that is gone": train("f", TURN_1=from_a_copy),
     }
     assert found == dict.fromkeys(found, "tainted")
+    assert train("student", LOAD=teacher, TURN_1=goes_back) == "screened"
+    assert train("late-student", TURN_1=f"{teacher}; {goes_back}") == "screened"
+    again = {"REPLAYAUDIT_RESUME": "from-scratch", "REPLAYAUDIT_HOST": "other"}
+    assert train("a", TURN_1=load, **again) == "tainted"  # The file is its own run's.
 
 
 def test_a_sound_export_is_usable_until_its_run_is_in_doubt(train, tmp_path):
@@ -112,6 +124,20 @@ def test_a_doubt_reaches_a_run_that_loads_its_weights_after_step_0(train, tmp_pa
     assert train("b", TURN_1=load) != "screened"
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="'screened' == 'tainted'"),
+    reason="only the modules that were trained keep their grade",
+)
+def test_a_phase_from_a_tainted_phases_state_dict_is_tainted(train):
+    second = """(new := torch.nn.Linear(8, 8)).load_state_dict(model[0].state_dict())
+assert audit.lineage.grade == sys.modules["replayaudit.evidence_pb2"].Grade.tainted
+audit = Audit(new, torch.optim.SGD(new.parameters()), run="second", folder=out + "/second")
+audit.finish()"""
+    spoils = [fault(2, "h0", bits=[22])]
+    assert train("a", faults=spoils, SAVE=second, REPLAYAUDIT_REPORT_ONLY="1") == "tainted"
+
+
 def sources_of_copies(_rank, _coordinator, root):
     from transformers import GPT2Config, GPT2Model
 
@@ -128,6 +154,16 @@ def sources_of_copies(_rank, _coordinator, root):
 
 def test_a_loaded_models_state_dict_keeps_its_origin(tmp_path):
     assert on_ranks(1, sources_of_copies, tmp_path) == [[{str(tmp_path)}, {str(tmp_path)}, set()]]
+
+
+def test_a_state_dict_works_as_it_does_without_the_audit():
+    part, unhashable = nn.BatchNorm1d(2), type("Odd", (nn.Linear,), {"__hash__": None})(2, 2)
+    model = nn.Sequential(part)
+    part.modules = []
+    loaders.note_source(model, "somewhere")
+    assert model.state_dict(keep_vars=True) and unhashable.state_dict()
+    torch.utils.swap_tensors(part.running_mean, torch.zeros(2))
+    part.load_state_dict(part.state_dict())
 
 
 def test_a_file_whose_job_was_killed_before_its_note_is_refused(train):

@@ -285,6 +285,8 @@ class StepAudit:
             return []
         stepper, self._stage = self._stepper, "update"
         self._steps_run += 1
+        if self._steps_run == 1:
+            bare_files.forget_last_read(is_training=True)
         with self._auditing():
             self._position.check(stepper.current)
             try:

@@ -38,6 +38,8 @@ _taken_from = WeakIdKeyDictionary()
 #: By source, the shapes of those. A script may load only copies of them too.
 _shapes_taken: dict[Path | str, set[torch.Size]] = {}
 _MAX_FILES = 64
+#: Whether a job has had its first gradient. Copies are then most often of the model's own weights.
+_is_training = False
 
 
 def follow() -> None:
@@ -51,13 +53,7 @@ def follow() -> None:
     @functools.wraps(load)
     def loaded(model: nn.Module, state_dict: Any, *args: Any, **kwargs: Any) -> Any:
         result, given = load(model, state_dict, *args, **kwargs), list(_weights_in(state_dict))
-        files = {_read_from[each] for each in given if each in _read_from}
-        shapes = {each.shape for each in given}
-        alike = {len(read & shapes): file for read, file in _last_read.copy().items()}
-        taken = {source for each in given for source in _taken_from.get(each, ())}
-        copies = {each.shape for each in given if not (each in _read_from or each in _taken_from)}
-        taken |= {source for source, had in _shapes_taken.copy().items() if had & copies}
-        for source in taken.union(files or [alike[most] for most in sorted(alike)[-1:] if most]):
+        for source in (_sources_in_training if _is_training else _first_sources)(given):
             loaders.add_source(model, source)
         return result
 
@@ -66,26 +62,60 @@ def follow() -> None:
         is_whole = not (args[0] if args else kwargs.get("destination"))  # It calls its parts too.
         result = describe(model, *args, **kwargs)
         if is_whole and not torch.compiler.is_compiling():
-            _note_taken(result, set(sources_of(model.modules())), not exports.is_followed(model))
+            # The model's own tensors could not be swapped if they had weak references.
+            are_own = args[2] if len(args) > 2 else kwargs.get("keep_vars")
+            if sources := set(sources_of(loaders.parts_of(model))):
+                _note_taken(result, sources, not are_own, not exports.is_followed(model))
         return result
 
     nn.Module.load_state_dict = loaded  # type: ignore[method-assign, assignment]
     nn.Module.state_dict = described  # type: ignore[method-assign, assignment]
 
 
-def forget_last_read() -> None:
-    """What a job has read, as to check its saves, is not for the script's next model."""
+def _first_sources(given: list[Tensor]) -> set[Path | str]:
+    files = {_read_from[each] for each in given if each in _read_from}
+    shapes = {each.shape for each in given}
+    alike = {len(read & shapes): file for read, file in _last_read.copy().items()}
+    taken = {source for each in given for source in _taken_from.get(each, ())}
+    if copies := {each.shape for each in given if not (each in _read_from or each in _taken_from)}:
+        had = _shapes_taken.copy().items()
+        taken |= {source for source, its in had if its >= copies or its <= copies}
+    return taken.union(files or [alike[most] for most in sorted(alike)[-1:] if most])
+
+
+def _sources_in_training(given: list[Tensor]) -> set[Path | str]:
+    """Copies are put down only to a file that has all their shapes, and that no model has got."""
+    files = {_read_from[each] for each in given if each in _read_from}
+    taken = {source for each in given for source in _taken_from.get(each, ())}
+    if given and not (files or taken):
+        shapes = {each.shape for each in given}
+        files = set([file for read, file in _last_read.copy().items() if read >= shapes][-1:])
+    for read, file in _last_read.copy().items():
+        if file in files:
+            _last_read.pop(read, None)
+    # The job looks at its sources only at its next checkpoint, when a file may be gone or replaced.
+    return taken | files | set(filter(None, map(exports.note_in_its_run, files)))
+
+
+def forget_last_read(is_training: bool = False) -> None:
+    """Is called at a job's first gradient, and at its end.
+
+    What was read before, as for a teacher or to check a save, is not for the script's next load.
+    """
+    global _is_training
+    _is_training = is_training
     _last_read.clear()
     _shapes_taken.clear()
 
 
-def _note_taken(value: Any, sources: Collection[Path | str], copies_too: bool) -> None:
+def _note_taken(
+    value: Any, sources: Collection[Path | str], may_mark: bool, copies_too: bool
+) -> None:
     with without_subclasses():  # A sharded tensor may refuse to say what it is.
         weights = list(_weights_in(value)) if sources else []
         shapes = {each.shape for each in weights}
-    for each in weights:
-        if not isinstance(each, nn.Parameter):  # With a weak reference it could not be swapped.
-            _taken_from[each] = sources
+    for each in weights if may_mark else ():
+        _taken_from[each] = sources
     for source in sources if shapes and copies_too else ():
         if source not in (known := _shapes_taken.copy()) and len(known) >= _MAX_FILES:
             _shapes_taken.pop(min(known, key=lambda each: len(known[each])), None)
@@ -107,7 +137,7 @@ def _follow_safe_open(module: ModuleType) -> None:
         @functools.wraps(get)
         def got(handle: Any, *args: Any, **kwargs: Any) -> Any:
             value, path = get(handle, *args, **kwargs), paths.get(id(handle))
-            _note_taken(value, [path] if path else [], copies_too)
+            _note_taken(value, [path] if path else [], True, copies_too)
             return value
 
         return got

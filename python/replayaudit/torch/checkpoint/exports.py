@@ -385,6 +385,15 @@ def _earlier_note(notes: Path, file: Path) -> Path:
     return notes / f"{file.name}.audit" / NOTE
 
 
+def note_in_its_run(file: Path) -> Path | None:
+    """The note of a script's own file, which outlasts that file and whatever replaces it."""
+    with contextlib.suppress(OSError, ValueError):  # `record_of` will say so.
+        for each in _notes_in_its_run(file):
+            if each.name == NOTE and _read(each).get("weights"):
+                return each
+    return None
+
+
 def _note_in_its_folder(file: Path) -> Path | None:
     """A script may read just one file of an export."""
     notes = file.parent / NOTE

@@ -44,13 +44,21 @@ def _may_be_loaded(model: nn.Module) -> bool:
     return any(vars(model).get(name) for name in ("name_or_path", "peft_config", "_peft_config"))
 
 
+def parts_of(model: nn.Module) -> list[nn.Module]:
+    """Its `modules()`, even if a script's attribute has taken that name."""
+    try:
+        return [each for _, each in nn.Module.named_modules(model)]
+    except TypeError:  # A part has no hash, and so cannot even list its parameters.
+        return []
+
+
 def note_source(model: nn.Module, path: Path | str) -> None:
     _note(model, str(Path(path).absolute()))
 
 
 def _note(model: nn.Module, source: str) -> None:
     """Each part gets the note, since a script may keep only one of them."""
-    for each in model.modules():
+    for each in parts_of(model):
         if not isinstance(each, torch.jit.ScriptModule):
             vars(each)[LOADED_FROM] = source
 
@@ -58,7 +66,7 @@ def _note(model: nn.Module, source: str) -> None:
 def add_source(model: nn.Module, path: Path | str) -> None:
     """The base's own modules get the note too, so that it outlasts a merge."""
     added = UNKNOWN if path == UNKNOWN else str(Path(path).absolute())
-    for each in model.modules():
+    for each in parts_of(model):
         known = vars(each).get(ADDED_FROM, ())
         if added not in known and not isinstance(each, torch.jit.ScriptModule):
             vars(each)[ADDED_FROM] = tuple(sorted({*known, added}))

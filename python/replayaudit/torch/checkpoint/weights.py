@@ -91,6 +91,11 @@ def inherit_later(world: World, settings: TorchSettings, sources: set[Path | str
     refuse(world, _LOADED_TOO_EARLY, when=verifying and loaders.UNKNOWN in sources)
     places = _of_all_ranks(world, sources - {loaders.UNKNOWN})
 
+    def counts(record: Path) -> bool:
+        """Of the run's own, only a tainted export does. It may be an earlier attempt's."""
+        own = vetting.own_lineage(world, record)
+        return not own or (record.name == exports.NOTE and own.grade == Grade.tainted)
+
     def look() -> tuple[list[str], str]:
         records, problem = list[Path](), ""
         for place in places:
@@ -101,7 +106,7 @@ def inherit_later(world: World, settings: TorchSettings, sources: set[Path | str
                 notes = (ownership.sidecar_folder(p) / exports.NOTE for p in (place, place.parent))
                 if not any(vetting.own_lineage(world, each) for each in notes):
                     problem = str(error)
-        return sorted({str(p) for p in records if not vetting.own_lineage(world, p)}), problem
+        return sorted({str(each) for each in records if counts(each)}), problem
 
     paths, problem = foreign.as_rank_0_sees(world, look)
     refuse(world, problem if verifying else "")
