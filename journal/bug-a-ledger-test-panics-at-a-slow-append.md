@@ -8,7 +8,8 @@
 This one took that answer for fatal, on a goroutine, and has 100 appends under way for nearly all of its time. So any stall of 5 s failed it.
 By the packages' times it fell in the minutes in which [two starved jobs](bug-starved-jobs-are-called-hung.md) ran out of time. The log does not say whether the disk or the cores stalled.
 
-**Fix.** `growTo` appends as `mustAppend` does. Any other error, or 30 s without progress, fails this test alone. Its 1,300 appends, 100 writers and assertions are as they were.
+**Fix.** `growTo` tries an unanswered append again. Any other error, or 30 s without progress, fails this test alone. Its 1,300 appends, 100 writers and assertions are as they were.
+An independent review found that our first version also forgave a false conflict. Now a conflict counts as success only after an unanswered try.
 
 **Test.** We stopped the test's process for 6 s, with `SIGSTOP`, at 0.5, 0.8 and 1.1 s. It panicked with CI's message all three times before, and passed all three after.
 

@@ -102,7 +102,7 @@ A reading of that commit's documents, tests and journal listed 115 bugs, limits 
 | 96 | The tests of races draw real random numbers | mended: they count their calls | `test_it_is_told_once_and_goes_on` | [entry](bug-a-late-race-stops-a-healthy-job.md) |
 | 97 | A test of wrong fingerprints failed in CI | that commit lacks the cause | - | [entry](the-work-that-did-not-land.md) |
 | 98 | A test of TorchTitan's saves hung in CI | that commit refuses the option | - | [entry](the-work-that-did-not-land.md) |
-| 99 | Tests that run by the clock time out under load | mended for the PyTorch tests' jobs, whose limits leave out their waits for a core. Drills and the service's tests check times, so they still need cores of their own | tests/torch/test_patience.py | [entry](bug-starved-jobs-are-called-hung.md); [entry](starved-cores.md) |
+| 99 | Tests that run by the clock time out under load | mended for the PyTorch jobs that CI runs, whose limits leave out their waits for a core. Drills, the service's tests and the long test of damaged memory still go by the wall clock, and need cores of their own | tests/torch/test_patience.py | [entry](bug-starved-jobs-are-called-hung.md); [entry](starved-cores.md) |
 | 100 | One hang of the stand-in's rendezvous | attempted: no port is let go; one hang of that look is mended, not shown to be the same | `test_every_rank_hears_of_failing_storage_though_the_first_exits_at_once` | [entry](bug-limits-of-the-exact-library.md) |
 | 101 | A port may be taken between its choice and its use in the Go tests and drills | attempted: it could, and that is mended (a forked child kept Reserve's probe, seen in 10 runs of 10; the ledger's tests assumed where the kernel's range begins), but neither is shown to be the cause of the old failures | `TestAReservedPortIsFreeThoughProcessesAreBeingStarted` | [entry](bug-a-reserved-port-is-held-by-its-own-probe.md) |
 | 102 | A Megatron test failed on a processor with AMX | mended: on AMX the old fault names its chip but never reaches the weights, so the test was wrong; the larger fault passes there, and the old one stays in a test that ties the grade to the weights | `test_a_script_that_asks_for_a_tainted_checkpoint_gets_the_last_good_one`, `test_report_only_taints_just_what_a_fault_has_changed` | [entry](a-faster-ci.md) |

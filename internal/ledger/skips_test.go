@@ -271,14 +271,14 @@ func TestASkipIsSeenThoughTheDiskReadsRightAgain(t *testing.T) {
 func growTo(ctx context.Context, m *member, stream string, seq uint64) error {
 	for head := (Head{}); head.Seq < seq; head = head.Next(stream, nil) {
 		deadline := time.Now().Add(timeout)
-		for {
-			_, err := m.append(ctx, stream, head, nil)
-			if now, _ := m.head(ctx, stream); err == nil || now == head.Next(stream, nil) {
-				break
+		_, err := m.append(ctx, stream, head, nil)
+		for errors.Is(err, ErrUnavailable) && time.Now().Before(deadline) {
+			if _, err = m.append(ctx, stream, head, nil); errors.Is(err, ErrConflict) {
+				err = nil // The stream has no other writer, so an earlier try held.
 			}
-			if !errors.Is(err, ErrUnavailable) || time.Now().After(deadline) {
-				return err
-			}
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -9,12 +9,15 @@ import time
 from pathlib import Path
 
 LOOK_S = 1.0
+#: However starved, a job gets at most this many times its limit by the wall clock.
+MOST_STRETCH = 10
 
 
 class Patience:
     def __init__(self, seconds, processes):
         self._pids, self._left_s = [each.pid for each in processes], seconds
         self._looked_at, self._waited_s = time.monotonic(), self._waits()
+        self._latest = self._looked_at + MOST_STRETCH * seconds
 
     def lasts(self):
         """Whether any time is left. Ask at least every LOOK_S."""
@@ -25,7 +28,7 @@ class Patience:
             starved_s = max([0, *(s - before.get(pid, s) for pid, s in self._waited_s.items())])
             self._left_s -= max(passed_s - starved_s, 0)
             self._looked_at = now
-        return self._left_s > 0
+        return self._left_s > 0 and now < self._latest
 
     def _waits(self):
         """The seconds that each main thread has waited for a core. Others poll even in a hang."""

@@ -219,4 +219,4 @@ def files_opened_by_the_audits_group(rank: int, coordinator: Any, size: int) -> 
 @pytest.mark.xfail(strict=True, raises=StillOpenError, reason="gloo connects every pair")
 def test_the_audit_does_not_connect_each_rank_to_all_others() -> None:
     few, many = (min(on_ranks(size, files_opened_by_the_audits_group, size)) for size in (2, 6))
-    promise(many - few < 6 - 2)
+    promise(many - few < 2)  # It is 4, or 3 if a rank closes some other file meanwhile.

@@ -17,7 +17,7 @@ import torch.distributed as dist
 from replayaudit.torch import Audit
 from tests.adversarial.pytorch.isolation import FORK
 from tests.support.keys import fix_key
-from tests.support.patience import Patience
+from tests.support.patience import MOST_STRETCH, Patience
 from tests.support.service import BINARY, Service, running_service
 
 PATIENCE_S = 400
@@ -66,7 +66,7 @@ def rank_main(job, rank, root, start, hosts, options):
     (root / f"{start}-{rank}.tmp").write_text(ending)
     (root / f"{start}-{rank}.tmp").rename(root / f"{start}-{rank}.end")
     if ending != "exited":
-        time.sleep(PATIENCE_S)  # slower ranks may still need this one's sockets
+        time.sleep(MOST_STRETCH * PATIENCE_S)  # slower ranks may still need this one's sockets
 
 
 class Run:
