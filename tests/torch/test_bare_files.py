@@ -213,3 +213,22 @@ def test_a_run_from_a_scripts_own_export_is_proved_once_that_scripts_run_is(
     assert "Verify that run first" in prove("b")
     assert prove("a") == prove("b") == ""
     assert service.offer(jobs["b"].run, "clean").endswith("step-2-verified")
+
+
+@pytest.mark.parametrize("saves_again", [False, True])
+def test_a_proof_takes_no_file_from_steps_that_its_run_has_given_up(tmp_path, service, saves_again):
+    (script := tmp_path / "train.py").write_text(SCRIPT)
+    job, out = Job(tmp_path, service, script, ranks=2), tmp_path / "a"
+    own = "f'{out}/own-{torch.distributed.get_rank()}'"
+    saves = {"END_0": f"save_file(model.state_dict(), {own})"}
+    job.train(out, **saves)
+    job.env |= {"TURN_1": f"model.load_state_dict(load_file({own}))"} | (
+        saves if saves_again else {}
+    )
+    job.train(out, REPLAYAUDIT_RESUME=str(out / "replayaudit/attempt-1-step-0"))
+    order = {"REPLAYAUDIT_VERIFY": str(out / "replayaudit/attempt-2-step-2")}
+    error = job.train(out, REPLAYAUDIT_HOST="v{rank}", **order)[0].error
+    if not saves_again:
+        shutil.rmtree(error.partition("as given, delete ")[2] or pytest.fail(error or "proved"))
+        error = job.train(out, REPLAYAUDIT_HOST="v{rank}", **order)[0].error
+    assert error == ""

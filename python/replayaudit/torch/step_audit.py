@@ -447,7 +447,7 @@ class StepAudit:
         new = set(weights.sources_of(self._modules())) - self._sources
         if self._steps_run and self._world.tally.take(new=bool(new))["new"]:
             self._sources |= new
-            weights.inherit_later(self._world, self._settings, new)
+            weights.inherit_later(self._world, new, self._proof.lineage if self._proof else None)
 
     def _inherit_from_earlier_audits(self) -> None:
         """A script may train one model in several phases, each a run of its own."""

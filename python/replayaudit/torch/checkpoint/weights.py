@@ -15,10 +15,10 @@ from pathlib import Path
 
 from torch import nn
 
-from replayaudit.evidence_pb2 import Grade, Launch
+from replayaudit.evidence_pb2 import Grade, Launch, Lineage
 from replayaudit.group.world import World
 from replayaudit.record.files import same_place
-from replayaudit.record.folder import MAX_ORIGINS, add_origins, origins_in, split_ids
+from replayaudit.record.folder import MAX_ORIGINS, add_origins, led_to, origins_in, split_ids
 from replayaudit.torch.checkpoint import exports, foreign, loaders, ownership, vetting
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.settings import TorchSettings
@@ -81,20 +81,22 @@ def inherit(world: World, settings: TorchSettings, sources: Iterable[Path | str]
             world.folder.note_inherited(inherited)
 
 
-def inherit_later(world: World, settings: TorchSettings, sources: set[Path | str]) -> None:
+def inherit_later(world: World, sources: set[Path | str], target: Lineage | None) -> None:
     """As `inherit`, for other runs' weights that a job has loaded after its first gradient.
 
     No launch can name them as its origin any more. So the job gets only their taint, and it is
-    left to a verifier to refuse what is not known or not proved.
+    left to a verifier to refuse what is not known or not proved. Only that has a `target`.
     """
-    verifying = bool(settings.verify)
+    verifying = target is not None
     refuse(world, _LOADED_TOO_EARLY, when=verifying and loaders.UNKNOWN in sources)
     places = _of_all_ranks(world, sources - {loaders.UNKNOWN})
 
     def counts(record: Path) -> bool:
-        """Of the run's own, only a tainted export does. It may be an earlier attempt's."""
-        own = vetting.own_lineage(world, record)
-        return not own or (record.name == exports.NOTE and own.grade == Grade.tainted)
+        """Of the run's own, only an export does that is tainted, or of steps that it gave up."""
+        if not (own := vetting.own_lineage(world, record)):
+            return True
+        is_given_up = bool(target and own.attempt < target.attempt and not led_to(own, target))
+        return record.name == exports.NOTE and (own.grade == Grade.tainted or is_given_up)
 
     def look() -> tuple[list[str], str]:
         records, problem = list[Path](), ""
