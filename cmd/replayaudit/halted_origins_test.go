@@ -260,6 +260,7 @@ func TestASnapshotsHaltCountsOnlyForTheStepsThatItTookOver(t *testing.T) {
 	if c.isStillOffered(c.job("first"), pb.Grade_clean, func() {
 		c.move()
 		c.note("snapshot", "former-runs/1", []byte(c.job("first").Run))
+		c.note("snapshot", "former-runs/2", []byte(c.job("moved").Run)) // It was taken after the move.
 		c.halt("snapshot", 2)
 	}) {
 		t.Error("the heir is recommended")
@@ -276,6 +277,7 @@ func (c *cluster) isOfferedAfterTwoMoves(t *testing.T) bool {
 	c.certifyHeir("moved", "first", lineageAt(20, pb.Grade_clean), pb.Grade_clean, c.job("first").Membership)
 	c.certifyHeir("third", "first", lineageAt(10, pb.Grade_clean), pb.Grade_clean, c.job("first").Membership)
 	return c.isStillOffered(c.job("first"), pb.Grade_clean, func() {
+		fixture.Must(t, os.RemoveAll(c.job("moved").Membership.Folder))
 		c.note("third", "former-runs/2", []byte(c.job("moved").Run))
 		c.halt("third", 2)
 		expect(t, "lift-halt third --note back"+c.trusting("third", 20)+c.service, 0)

@@ -105,12 +105,16 @@ func (rd *reading) haltOf(later, former *run, l *pb.Lineage) judge.Mark {
 	return mark
 }
 
-// shareAFolder reports whether one folder is known to have been all of some runs.
+// shareAFolder reports whether one folder is known to have been all of some runs. A copy says so too, but its original is still there.
 func (rd *reading) shareAFolder(runs []successor) bool {
+	was := func(place string, r successor) bool {
+		return !rd.NoFileChecks && rd.hasBeen(place, r.name, rd.deadline)
+	}
 	return slices.ContainsFunc(runs, func(last successor) bool {
 		place := last.describe().Folder
 		return !slices.ContainsFunc(runs, func(each successor) bool {
-			return each.describe().Folder != place && (rd.NoFileChecks || !rd.hasBeen(place, each.name, rd.deadline))
+			old := each.describe().Folder
+			return old != place && (!was(place, each) || was(old, each) && !was(old, last))
 		})
 	})
 }
