@@ -8,7 +8,7 @@
 
 **Fix.** The note has the miss's step, as in `attempts/2.marks-1-at-45`. The service says how far its halts reach, in `halted_up_to`. If the note is later, `resume` gives nothing, a restart is refused, and heirs are in doubt. A job under a new service puts the same question to the former one.
 
-At first a job noted only each attempt's first miss. A review then lost one that followed a lift, in a job that trained on. So the first miss after each lift that the job has heard of is noted too.
+At first a job noted only each attempt's first miss. A review then lost one that followed a lift, in a job that trained on. So the first miss after each lift that the job has heard of is noted too. Another review cut the job off before the lift, so each newly convicted chip's is as well.
 
 We did not let the job add one to the count. The judge joins a second miss to a halt that stands, an agent may note the new count first, and a later dispute would make up the number.
 

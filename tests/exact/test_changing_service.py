@@ -12,7 +12,7 @@ from typing import Any
 import pytest
 
 from replayaudit import Claim, RunFolder
-from replayaudit.evidence_pb2 import Grade, Point
+from replayaudit.evidence_pb2 import Grade, HeardLift, Point
 from replayaudit.group.world import World
 from replayaudit.record import checkpoint, marks, reporting
 from tests.exact.runs import Run, fault
@@ -265,20 +265,26 @@ def test_a_halt_after_a_dispute_outlasts_its_spools(
     assert not refusal(service, ledgers)
 
 
-def test_a_miss_after_a_lift_is_noted_too(tmp_path: Path, blind_check: None) -> None:
-    folder = RunFolder(tmp_path / "r")
+def test_a_miss_after_a_lift_is_noted_too(tmp_path: Path) -> None:
+    folder, lifts = RunFolder(tmp_path), [HeardLift(at=Point(attempt=1, step=4))]
+    for step in 2, 3:
+        folder.note_halt(1, step)
+    assert folder.ledger_notes(1).last_miss == (1, 2)
+    for step in 10, 11:
+        folder.note_halt(1, step, lifts)
+    assert folder.ledger_notes(1).last_miss == (1, 10)
 
-    def lift(_: Any) -> None:
-        if folder.ledger_notes(1).marks:
-            (folder.path / "lifted-halt").write_text("lift")
 
+def test_so_is_another_chips_if_the_job_has_heard_of_no_lift(
+    tmp_path: Path, blind_check: None
+) -> None:
     misses = [
         fault("bias_grad", [f"h{host}w0"], bits=[22], steps=[step], id=str(step))
-        for host, step in ((1, 2), (2, 10), (3, 11))
+        for host, step in ((1, 2), (2, 6))
     ]
-    job = {"hosts": 5, "workers_per_host": 1, "audit": "replay", "replay_share": 1, "steps": 12}
-    Run(tmp_path, *misses, watch=lift, on_named="continue", **job)
-    assert folder.ledger_notes(1).last_miss == (1, 10)
+    job = {"hosts": 5, "workers_per_host": 1, "audit": "replay", "replay_share": 1}
+    Run(tmp_path, *misses, on_named="continue", **job)
+    assert RunFolder(tmp_path / "r").ledger_notes(1).last_miss == (1, 6)
 
 
 def test_a_halt_just_after_a_move_reaches_the_runs_that_began_before_it(

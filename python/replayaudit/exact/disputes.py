@@ -218,7 +218,9 @@ class ExactInquest(Inquest):
             work, kinds = case.work, (Work.micro_batch, Work.gradient)
             now = work.attempt == self._world.lineage.attempt
             if not case.not_deterministic and ruling.halts(self._world.named):
-                self._world.folder.note_halt(work.attempt, work.step, self._world.lineage.lifts)
+                lineage = self._world.lineage
+                new_chip = any(c.chip.serial not in lineage.convicted for c in ruling.convicted)
+                self._world.folder.note_halt(work.attempt, work.step, lineage.lifts, new_chip)
             if now and ruling.spoils_training and work.kind in kinds:
                 self._wrong_gradients.add(work.rank)
                 if work.kind == Work.gradient:

@@ -29,12 +29,14 @@ class LedgerNotes:
 
 
 class Services(Identity):
-    def note_halt(self, attempt: int, step: int, lifts: Sequence[HeardLift] = ()) -> None:
+    def note_halt(
+        self, attempt: int, step: int, lifts: Sequence[HeardLift] = (), new_chip: bool = False
+    ) -> None:
         """Says that the ledger needs a halt, in case the evidence for that never gets there.
 
-        An attempt's first miss will do, and its first after each of the `lifts` that it heard of.
-        The judge may skip the others. That of a former run halts the present one, whose halts may
-        not reach its attempts yet, so its note has no step.
+        It notes an attempt's first miss, its first after each of the `lifts` that it heard of, and
+        that of each `new_chip`. The judge may skip the others. That of a former run halts the
+        present one, whose halts may not reach its attempts yet, so its note has no step.
         """
         lifted = max((each.at.step for each in lifts if each.at.attempt == attempt), default=0)
         with contextlib.suppress(OSError):
@@ -42,7 +44,7 @@ class Services(Identity):
             steps = filter(str.isdigit, (note.name.rpartition("-")[2] for note in notes))
             if self._former_end(attempt):
                 (self._attempts / f"{max(self._taken())}.marks-1").touch()
-            elif not any(int(each) > lifted for each in steps):
+            elif new_chip or not any(int(each) > lifted for each in steps):
                 (self._attempts / f"{attempt}.marks-1-at-{step}").touch()
 
     def ledger_notes(self, attempt: int, training_began: int = 0) -> LedgerNotes:
