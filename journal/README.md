@@ -751,6 +751,21 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Weights that are loaded late, or by way of another model, lose their origin](bug-late-or-copied-weights-lose-their-origin.md)
 - [`verify` passes over a copy that a restart needs](bug-verify-passes-over-a-copy-that-a-restart-needs.md)
 - [The campaign deleted a folder that an agent still wrote in](bug-the-campaign-deletes-a-folder-that-an-agent-writes-in.md)
+- [A coarse clock misleads a DDP job's restart](bug-a-coarse-clock-misleads-a-ddp-restart.md)
+- [A halt hid behind another name or a later attempt](bug-a-halt-hides-behind-another-name-or-attempt.md)
+- [A test of the ledger panicked when one append took 5 s](bug-a-ledger-test-panics-at-a-slow-append.md)
+- [A miss on two hosts halted nothing](bug-a-miss-on-two-hosts-halts-nothing.md)
+- [A moved run deleted its fallback, or a framework its better checkpoint](bug-a-moved-run-deletes-its-fallback.md)
+- [`verify` withdrew a restart from an old release's accumulation](bug-a-restart-from-an-old-accumulation-is-withdrawn.md)
+- [`verify` withdrew a restart whose callback evaluates first](bug-a-restart-whose-callback-evaluates-first-is-withdrawn.md)
+- [A second halt was lost with its spools](bug-a-second-halt-is-lost-with-its-spools.md)
+- [A verifier dies in the code after its target's save](bug-a-verifier-dies-in-the-code-after-its-save.md)
+- [Another run's halt put sound heirs in doubt for good](bug-another-runs-halt-condemns-heirs.md)
+- [What was found just after a move missed the run's heirs](bug-findings-just-after-a-move-miss-its-heirs.md)
+- [A Lightning restart with persistent workers got another shuffle](bug-persistent-workers-get-another-shuffle.md)
+- [An heir's pin failed, or made its folder again](bug-pins-of-heirs-fail.md)
+- [A Lightning restart took random crops for a loader that had resumed itself](bug-random-crops-look-like-a-resumed-loader.md)
+- [Tests called a starved job hung](bug-starved-jobs-are-called-hung.md)
 
 ## Replaced
 
