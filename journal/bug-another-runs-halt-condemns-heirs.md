@@ -6,7 +6,7 @@
 
 **Cause.** Any halted run whose folder had been the origin's counted as that run, and its halt reached all earlier attempts, even steps that it never had.
 
-**Fix.** The folder alone counts only until the halted run has an origin or a certificate. After that its halt reaches only the steps that it took over by a move. The same holds if several runs look like one run's move, since some are then snapshots, unless they have one path or one folder has been them all. A review showed the need for that exception, with a run that was renamed twice. A further one showed that a copy from after the move has been them all too, so the other folder must be gone. A sole successor still speaks for all of the former run's steps.
+**Fix.** The folder alone counts only until the halted run has an origin or a certificate. After that its halt reaches only the steps that it took over by a move. The same holds if several runs look like one run's move, since some are then snapshots, unless they have one path or one folder has been them all. A review showed the need for that exception, with a run that was renamed twice. A further one showed that a copy from after the move has been them all too, so the other folder must be gone, and must not have gone on as yet another run. A sole successor still speaks for all of the former run's steps.
 
 **Test.** `TestAHaltOfNewTrainingInAnOriginsFolderSparesItsHeirs`, `TestASnapshotsHaltCountsOnlyForTheStepsThatItTookOver` and `TestAFolderThatMovedTwiceIsNoSnapshotOfItself`.
 

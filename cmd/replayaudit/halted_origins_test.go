@@ -269,6 +269,13 @@ func TestASnapshotsHaltCountsOnlyForTheStepsThatItTookOver(t *testing.T) {
 	expect(t, "lift-halt snapshot --note rerun"+c.trusting("snapshot", 20)+c.service, 0)
 	expect(t, "resume moved"+c.service, 0)
 	expect(t, "resume heir"+c.service, 0)
+
+	last := lineageAt(30, pb.Grade_clean)
+	last.Attempt, last.Ancestors = 2, []*pb.Point{{Attempt: 1, Step: 20}}
+	c.certifyHeir("again", "moved", last, pb.Grade_clean, c.job("moved").Membership)
+	fixture.Must(t, os.RemoveAll(c.job("moved").Membership.Folder))
+	expect(t, "resume again"+c.service, 0)
+	expect(t, "resume heir"+c.service, 0)
 }
 
 // isOfferedAfterTwoMoves has the origin go on as "moved", and then from an earlier step as "third", which is halted and lifted.

@@ -105,16 +105,19 @@ func (rd *reading) haltOf(later, former *run, l *pb.Lineage) judge.Mark {
 	return mark
 }
 
-// shareAFolder reports whether one folder is known to have been all of some runs. A copy says so too, but its original is still there.
+// shareAFolder reports whether one folder is known to have been all of some runs. A copy says so too, but its
+// original is still there, or has gone on as another run.
 func (rd *reading) shareAFolder(runs []successor) bool {
-	was := func(place string, r successor) bool {
+	was := func(place string, r *run) bool {
 		return !rd.NoFileChecks && rd.hasBeen(place, r.name, rd.deadline)
 	}
 	return slices.ContainsFunc(runs, func(last successor) bool {
 		place := last.describe().Folder
 		return !slices.ContainsFunc(runs, func(each successor) bool {
 			old := each.describe().Folder
-			return old != place && (!was(place, each) || was(old, each) && !was(old, last))
+			isOther := func(r *run) bool { return !was(place, r) }
+			return old != place && (isOther(each.run) || was(old, each.run) && !was(old, last.run) ||
+				slices.ContainsFunc(rd.successors.provedMoves(each.run), isOther))
 		})
 	})
 }
