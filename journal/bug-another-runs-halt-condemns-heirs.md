@@ -10,6 +10,6 @@
 
 **Test.** `TestAHaltOfNewTrainingInAnOriginsFolderSparesItsHeirs`, `TestASnapshotsHaltCountsOnlyForTheStepsThatItTookOver` and `TestAFolderThatMovedTwiceIsNoSnapshotOfItself`.
 
-**Cost.** Where there are several successors, a lift that trusts the shared steps also frees the former run's later ones, as it does for a copy. A snapshot whose original was deleted looks like a move with a rollback, so its halt keeps heirs of the later steps in doubt.
+**Cost.** Where there are several successors, a lift that trusts the shared steps also frees the former run's later ones, as it does for a copy. A snapshot whose original was deleted looks like a move with a rollback, so its halt keeps heirs of the later steps in doubt: `TestKnownBugASnapshotOfADeletedRunLooksLikeItsMove`.
 
 **Still open.** The ledger alone has the same entries for two moves as for a move and a snapshot: `TestKnownBugANodeThatSeesNoFoldersTakesASecondMoveForASnapshot`.

@@ -302,3 +302,27 @@ func TestKnownBugANodeThatSeesNoFoldersTakesASecondMoveForASnapshot(t *testing.T
 	t.Parallel()
 	fixture.StillOpen(t, startCluster(t, 1, "--no-file-checks").isOfferedAfterTwoMoves(t))
 }
+
+func TestKnownBugASnapshotOfADeletedRunLooksLikeItsMove(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.certify("first", 20, pb.Grade_clean)
+	c.certifyHeir("snapshot", "first", lineageAt(10, pb.Grade_clean), pb.Grade_clean, c.job("first").Membership)
+	fixture.StillOpen(t, !c.isStillOffered(c.job("first"), pb.Grade_clean, func() {
+		expect(t, "resume heir"+c.service, 0)
+		fixture.Must(t, os.RemoveAll(c.job("first").Membership.Folder))
+		c.halt("snapshot", 2)
+		expect(t, "lift-halt snapshot --note rerun"+c.trusting("snapshot", 20)+c.service, 0)
+	}))
+}
+
+func TestKnownBugALostMissIsLiftedWithAnotherHalt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.certify("first", 20, pb.Grade_clean)
+	c.note("first", "attempts/1.marks-1-at-45", nil) // Its evidence is lost.
+	c.note("first", "attempts/1.marks-1-at-50", nil)
+	c.halt("first", 1)
+	expect(t, "lift-halt first --note rerun --trust "+filepath.Join(c.job("first").Membership.Folder, "step-20")+c.service, 0)
+	fixture.StillOpen(t, command("resume", "first", c.service[1:]).Run() == nil)
+}
