@@ -522,6 +522,22 @@ def test_a_run_that_began_from_anothers_clean_copy_can_be_proved(tmp_path):
     assert train(tmp_path, hosts="v", verify=last)[0] == ""
 
 
+def test_so_can_one_whose_folder_was_moved_since(tmp_path):
+    for name in "first", "heir":
+        (tmp_path / name).mkdir()
+    train(first := tmp_path / "first", steps=2)
+    train(first, hosts="v", verify=ask("resume", first)["path"])
+    copy = ask("resume", first, "--accept", "clean")["path"]
+    assert train(tmp_path / "heir", hosts="a", steps=4, resume=copy) == ("", [3, 4])
+    moved = tmp_path / "heir"
+    for step in 4, 6:
+        moved = moved.rename(tmp_path / f"moved-at-{step}")
+        [saved] = moved.glob(f"run/attempt-*-step-{step}")
+        assert train(moved, hosts="a", steps=step + 2, resume=str(saved))[0] == ""
+    [last] = moved.glob("run/attempt-*-step-8")
+    assert train(moved, hosts="v", steps=8, verify=last)[0] == ""
+
+
 def _late_second_model(rank, coordinator, root, hosts, options):
     os.environ["REPLAYAUDIT_HOST"] = f"{hosts}{rank}"
     torch.use_deterministic_algorithms(True)

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from replayaudit.digest import draw
-from replayaudit.evidence_pb2 import Dissent, Grade, Point
+from replayaudit.evidence_pb2 import Dissent, Grade, Lineage, Point
 from replayaudit.group.world import World
 from replayaudit.manager import StoppedError
 from replayaudit.record import reporting
@@ -379,10 +379,14 @@ def _clean_origin(world: World, target: str, own: Container[str]) -> dict[str, P
     step_log = StepLog.read(world.folder.path, target, world.rank)
     if FRAMEWORK in step_log.setup:
         return {}
-    for origin in world.folder.origins_of(step_log.lineage):
-        saved = origin.lineage
+    origins = world.folder.origins_of(step_log.lineage)
+    while origins:
+        saved = (origin := origins.pop(0)).lineage
         name = f"attempt-{saved.attempt}-step-{saved.step}"
         is_own = name in own or (world.folder.path / "trails" / name).exists()
+        if not origin.folder:  # It is this run, before a move or a rename.
+            before = [each for each in saved.ancestors if each.attempt < origin.at.attempt]
+            origins += world.folder.origins_of(Lineage(ancestors=before))
         is_resumed = origin.at.step == saved.step  # It did not take only the weights.
         if is_resumed and not is_own and origin.folder and saved.grade == Grade.clean:
             copy = finished_copies(Path(origin.folder)).get(name)
