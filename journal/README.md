@@ -766,6 +766,8 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [An heir's pin failed, or made its folder again](bug-pins-of-heirs-fail.md)
 - [A Lightning restart took random crops for a loader that had resumed itself](bug-random-crops-look-like-a-resumed-loader.md)
 - [Tests called a starved job hung](bug-starved-jobs-are-called-hung.md)
+- [A file from given-up steps blocks a healthy run's proof](bug-a-file-from-given-up-steps-blocks-a-proof.md)
+- [A moved run that began from another's copy could not be verified](bug-a-moved-heir-cannot-be-verified.md)
 
 ## Replaced
 

@@ -24,6 +24,8 @@ So it was with a load after step 0, and with one through `safetensors.safe_open`
 | `state_dict()` failed if a part had an attribute `modules` | The walk does not use that name |
 | A file that was deleted or replaced before the next checkpoint left no trace | A script's own export is looked up as it is loaded |
 | The run's own tainted `best.pt`, from an earlier attempt, was proved | It counts. A verifier also refuses an untainted one from steps that the run gave up, since no proof covers those |
+| A third review: each return to its own `best.pt` left one more note among a model's sources, so after 33 a second phase was refused for too many origins | A start leaves out the notes in the folders of its own script's phases. `test_a_second_phase_follows_one_that_often_went_back_to_its_own_file` |
+| A healthy run that reads its own file from steps that it gave up is refused | [Open](bug-a-file-from-given-up-steps-blocks-a-proof.md) |
 | A new model that gets a tainted earlier phase's `state_dict()` is `screened` | Open, and not tried. A verifier trains that phase again, so it cannot become `clean` |
 
 **Still open.** After the first gradient a doubt or a withdrawal of the other run does not reach `screened` checkpoints. The service learns of origins from a launch, which says that the run's state at one point is the origin's. A merge in mid-run is not that, so it takes a change of the protocol. This was not tried.

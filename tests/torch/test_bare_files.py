@@ -11,7 +11,7 @@ from torch import nn
 
 from replayaudit.evidence_pb2 import Grade, Lineage
 from replayaudit.record.checkpoint import read_lineage
-from replayaudit.record.folder import RunFolder
+from replayaudit.record.folder import MAX_ORIGINS, RunFolder
 from replayaudit.torch.checkpoint import exports, loaders, weights
 from tests.support.framework_jobs import Job, fault
 from tests.support.ranks import on_ranks
@@ -229,6 +229,34 @@ def test_a_proof_takes_no_file_from_steps_that_its_run_has_given_up(tmp_path, se
     order = {"REPLAYAUDIT_VERIFY": str(out / "replayaudit/attempt-2-step-2")}
     error = job.train(out, REPLAYAUDIT_HOST="v{rank}", **order)[0].error
     if not saves_again:
+        assert "step 1 of attempt 1. That step is tainted or was given up" in error, error
         shutil.rmtree(error.partition("as given, delete ")[2] or pytest.fail(error or "proved"))
         error = job.train(out, REPLAYAUDIT_HOST="v{rank}", **order)[0].error
     assert error == ""
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="or was given up"),
+    reason="a note does not say what values a file has, or whether they were used",
+)
+def test_a_healthy_run_that_reads_a_file_from_steps_that_it_gave_up_is_proved(tmp_path, service):
+    (script := tmp_path / "train.py").write_text(SCRIPT)
+    job, out = Job(tmp_path, service, script, ranks=2), tmp_path / "a"
+    own = "f'{out}/own-{torch.distributed.get_rank()}'"
+    job.train(out, END_0=f"save_file(model.state_dict(), {own})")
+    job.env["TURN_1"] = f"load_file({own}); model.load_state_dict(model.state_dict())"
+    job.train(out, REPLAYAUDIT_RESUME=str(out / "replayaudit/attempt-1-step-0"))
+    order = {"REPLAYAUDIT_VERIFY": str(out / "replayaudit/attempt-2-step-2")}
+    error = job.train(out, REPLAYAUDIT_HOST="v{rank}", **order)[0].error
+    assert error == "", error
+
+
+def test_a_second_phase_follows_one_that_often_went_back_to_its_own_file(train):
+    goes_back = f"""for count in range({MAX_ORIGINS + 1}):
+    torch.save((model.state_dict(), count), out + "/best")
+    model.load_state_dict(torch.load(out + "/best")[0])"""
+    second = """optimizer = torch.optim.SGD(model.parameters())
+audit = Audit(wrapped, optimizer, run="second", folder=out + "/second")
+audit.finish()"""
+    assert train("a", TURN_1=goes_back, SAVE=second) == "screened"

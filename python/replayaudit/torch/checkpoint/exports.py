@@ -394,6 +394,11 @@ def note_in_its_run(file: Path) -> Path | None:
     return None
 
 
+def run_that_keeps(note: Path) -> Path | None:
+    """The folder of the run, if this is a path that `note_in_its_run` gives."""
+    return note.parents[3] if note.match(f"{_FILES}/*/*/{NOTE}") else None
+
+
 def _note_in_its_folder(file: Path) -> Path | None:
     """A script may read just one file of an export."""
     notes = file.parent / NOTE

@@ -21,6 +21,7 @@ from replayaudit.record.files import same_place
 from replayaudit.record.folder import MAX_ORIGINS, add_origins, led_to, origins_in, split_ids
 from replayaudit.torch.checkpoint import exports, foreign, loaders, ownership, vetting
 from replayaudit.torch.preflight import refuse
+from replayaudit.torch.replay import phases
 from replayaudit.torch.settings import TorchSettings
 
 _LOADED_TOO_EARLY = (
@@ -50,7 +51,11 @@ def inherit(world: World, settings: TorchSettings, sources: Iterable[Path | str]
     verifier would prove steps that follow unproved ones.
     """
     refuse(world, _LOADED_TOO_EARLY if loaders.UNKNOWN in (sources := set(sources)) else "")
-    places = _of_all_ranks(world, sources)
+    # An earlier phase has left a note for each time that it went back to a file of its own. It has
+    # dealt with those, and passes its grade on by itself.
+    own = phases.folders()
+    others = (p for p in sources if exports.run_that_keeps(Path(os.path.realpath(p))) not in own)
+    places = _of_all_ranks(world, others)
 
     def look() -> tuple[list[str], str]:
         try:
@@ -114,6 +119,7 @@ def inherit_later(world: World, sources: set[Path | str], target: Lineage | None
     refuse(world, problem if verifying else "")
     for path in map(Path, paths):
         if verifying:
+            refuse(world, foreign.as_rank_0_sees(world, partial(_objection_if_own, world, path)))
             _refuse_unless_proved(world, path)
         elif foreign.earlier_grade(world, path) == Grade.tainted:
             world.lineage.grade = Grade.tainted
@@ -126,13 +132,24 @@ def _of_all_ranks(world: World, sources: Iterable[Path | str]) -> list[Path]:
     return list(map(Path, json.loads(world.side_channel.all_reduce(mine, _union))))
 
 
+def _objection_if_own(world: World, note: Path) -> str:
+    if not (saved := vetting.own_lineage(world, note)):
+        return ""
+    return (
+        f"the run seems to have gone back to a file that it saved at step {saved.step} of attempt "
+        f"{saved.attempt}. That step is tainted or was given up, so no proof covers it. Remove the "
+        "file, and restart the run from before that step. Or, if you know that its weights are "
+        f"right or were not used, to take them as given, delete {note}"
+    )
+
+
 def _refuse_unless_proved(world: World, path: Path) -> None:
     if foreign.as_rank_0_sees(world, partial(_is_given, path)):
         return
     reason = f"the run began with the weights of {path}, which are not proved. Verify that"
     reason += " checkpoint in its own run first"
-    if path.match(f"exports/*/*/{exports.NOTE}"):
-        reason = f"the run began from a file that the script of {path.parents[3]} saved. "
+    if run := exports.run_that_keeps(path):
+        reason = f"the run began from a file that the script of {run} saved. "
         reason += f"Verify that run first. Or, to take the weights as given, delete {path}"
     elif path.name == exports.NOTE:
         reason = f"no checkpoint holds the weights of {path.parent}, so they cannot be "

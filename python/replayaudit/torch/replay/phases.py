@@ -25,6 +25,10 @@ def begin(folder: Path | str) -> list[int]:
     return [len(_folders) - own - 1, own]
 
 
+def folders() -> set[Path]:
+    return set(_folders)
+
+
 def precedes(order: str) -> bool:
     """Whether the run made the newest audit before the one that wrote the checkpoint to prove."""
     target, folder = Path(order).resolve(), _folders[-1]
