@@ -275,6 +275,20 @@ def test_a_miss_after_a_lift_is_noted_too(tmp_path: Path) -> None:
     assert folder.ledger_notes(1).last_miss == (1, 10)
 
 
+def test_a_job_notes_the_same_chips_miss_after_a_lift(tmp_path: Path, blind_check: None) -> None:
+    """On two hosts, since a convicted chip's work is not replayed again."""
+    folder = RunFolder(tmp_path / "r")
+
+    def lift(_: Any) -> None:
+        if folder.ledger_notes(1).marks:
+            (folder.path / "lifted-halt").write_text("lift")
+
+    misses = [fault("bias_grad", ["h1w0"], bits=[22], steps=[n], id=str(n)) for n in (2, 10, 11)]
+    job = {"hosts": 2, "workers_per_host": 1, "audit": "replay", "replay_share": 1, "steps": 12}
+    Run(tmp_path, *misses, watch=lift, on_named="continue", **job)
+    assert folder.ledger_notes(1).last_miss == (1, 10)
+
+
 def test_so_is_another_chips_if_the_job_has_heard_of_no_lift(
     tmp_path: Path, blind_check: None
 ) -> None:
@@ -332,4 +346,5 @@ def test_a_miss_that_only_the_next_job_convicts_is_noted_too(
     Run(tmp_path, resume=folder.checkpoint_path(1, 5), settle=True, id=name, **job)
     (note,) = folder.path.glob("attempts/*.marks-*")
     assert note.name.endswith(".marks-1-at-6" if name == "r" else ".marks-1")
+    assert name != "r" or folder.ledger_notes(1).last_miss == (1, 6)
     assert not folder.former_run(int(note.name.partition(".")[0]))
