@@ -101,17 +101,12 @@ def test_a_tainted_export_taints_however_and_whenever_it_is_loaded(train):
     assert train("a", TURN_1=load, **again) == "tainted"  # The file is its own run's.
 
 
-@pytest.mark.parametrize("kind", ["torch", "safetensors"])
-def test_only_copies_of_a_runs_own_file_bring_its_taint(train, kind):
-    save, read = WAYS["safetensors"][0], "load_file(out + '/w')"
-    if kind == "torch":
-        save, read = "torch.save([model.state_dict()], out + '/w')", "torch.load(out + '/w')[0]"
+def test_an_average_with_a_runs_own_tainted_file_is_tainted(train):
+    save = WAYS["safetensors"][0]
     train("a", faults=[fault(2, "h0", bits=[22])], SAVE=save, REPLAYAUDIT_REPORT_ONLY="1")
     again = {"REPLAYAUDIT_RESUME": "from-scratch", "REPLAYAUDIT_HOST": "other"}
-    own = "model.load_state_dict({k: v / 2 for k, v in model.state_dict().items()})"
-    assert train("a", TURN_1=f"{read}; {own}; {own}", **again) == "screened"
-    cast = f"cast = {{k: v.bfloat16().float() for k, v in {read}.items()}}"
-    assert train("a", TURN_1=f"{cast}; {own}; model.load_state_dict(cast)", **again) == "tainted"
+    mean = "{k: (v + model.state_dict()[k]) / 2 for k, v in load_file(out + '/w').items()}"
+    assert train("a", TURN_1=f"model.load_state_dict({mean})", **again) == "tainted"
 
 
 def test_a_sound_export_is_usable_until_its_run_is_in_doubt(train, tmp_path):
@@ -251,14 +246,14 @@ def test_a_proof_takes_no_file_from_steps_that_its_run_has_given_up(tmp_path, se
 @pytest.mark.xfail(
     strict=True,
     raises=pytest.RaisesExc(AssertionError, match="or was given up"),
-    reason="a note cannot tell a right file from a wrong one",
+    reason="a note does not say what values a file has, or whether they were used",
 )
-def test_a_healthy_run_that_loads_a_file_from_steps_that_it_gave_up_is_proved(tmp_path, service):
+def test_a_healthy_run_that_reads_a_file_from_steps_that_it_gave_up_is_proved(tmp_path, service):
     (script := tmp_path / "train.py").write_text(SCRIPT)
     job, out = Job(tmp_path, service, script, ranks=2), tmp_path / "a"
     own = "f'{out}/own-{torch.distributed.get_rank()}'"
     job.train(out, END_0=f"save_file(model.state_dict(), {own})")
-    job.env["TURN_1"] = f"model.load_state_dict(load_file({own}))"
+    job.env["TURN_1"] = f"load_file({own}); model.load_state_dict(model.state_dict())"
     job.train(out, REPLAYAUDIT_RESUME=str(out / "replayaudit/attempt-1-step-0"))
     order = {"REPLAYAUDIT_VERIFY": str(out / "replayaudit/attempt-2-step-2")}
     error = job.train(out, REPLAYAUDIT_HOST="v{rank}", **order)[0].error

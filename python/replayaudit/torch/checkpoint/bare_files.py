@@ -9,10 +9,8 @@ Weights may also come by way of another model's `state_dict`, which passes that 
 
 import contextlib
 import functools
-import inspect
 import io
 import sys
-import zipfile
 from collections.abc import Callable, Collection, Iterator, Mapping
 from pathlib import Path
 from types import ModuleType
@@ -25,8 +23,7 @@ from torch.utils.weak import WeakIdKeyDictionary
 from replayaudit.torch.checkpoint import exports, loaders
 from replayaudit.torch.checkpoint.weights import sources_of
 from replayaudit.torch.imports import after_import
-from replayaudit.torch.internals import unwatched, without_subclasses
-from replayaudit.torch.replay import phases
+from replayaudit.torch.internals import without_subclasses
 
 #: How deep in lists and mappings weights are looked for.
 _MAX_DEPTH = 4
@@ -41,8 +38,6 @@ _taken_from = WeakIdKeyDictionary()
 #: By source, the shapes of those. A script may load only copies of them too.
 _shapes_taken: dict[Path | str, set[torch.Size]] = {}
 _MAX_FILES = 64
-#: For a file that has been guessed at since it was read, what `_samples_if_own` gave.
-_samples: dict[Path, set[int] | None] = {}
 #: Whether a job has had its first gradient. Copies are then most often of the model's own weights.
 _is_training = False
 
@@ -94,47 +89,12 @@ def _sources_in_training(given: list[Tensor]) -> set[Path | str]:
     taken = {source for each in given for source in _taken_from.get(each, ())}
     if given and not (files or taken):
         shapes = {each.shape for each in given}
-        alike = [file for read, file in _last_read.copy().items() if read >= shapes][-1:]
-        files = {file for file in alike if _may_be_copies(given, file)}
+        files = set([file for read, file in _last_read.copy().items() if read >= shapes][-1:])
     for read, file in _last_read.copy().items():
         if file in files:
             _last_read.pop(read, None)
     # The job looks at its sources only at its next checkpoint, when a file may be gone or replaced.
     return taken | files | set(filter(None, map(exports.note_in_its_run, files)))
-
-
-def _may_be_copies(given: list[Tensor], file: Path) -> bool:
-    """A script may read its own file only for a loss, and then clip or average its weights.
-
-    So there the shapes are not enough, if the values can be compared. One tensor that fits is.
-    """
-    with contextlib.suppress(Exception), unwatched(), without_subclasses():
-        if file not in _samples:
-            _samples[file] = None
-            _samples[file] = _samples_if_own(file)
-        if (samples := _samples[file]) is not None:
-            return any(_sample_of(each, each.dtype) in samples for each in given)
-    return True
-
-
-def _samples_if_own(file: Path) -> set[int] | None:
-    """Those of its weights and their casts, if an audit of this script has noted the file."""
-    note = exports.note_in_its_run(file)
-    if not note or exports.run_that_keeps(note.resolve()) not in phases.folders():
-        return None
-    if zipfile.is_zipfile(file):
-        read = inspect.unwrap(torch.load)(file, map_location="cpu", weights_only=True)
-    else:  # If it were mapped, another rank that rewrites it would crash this one.
-        read = sys.modules["safetensors.torch"].load(file.read_bytes())
-    casts = torch.float64, torch.float32, torch.float16, torch.bfloat16
-    return {_sample_of(each, cast) for each in _weights_in(read) for cast in casts}
-
-
-def _sample_of(weight: Tensor, cast: torch.dtype) -> int:
-    if type(weight) not in (Tensor, nn.Parameter) or weight.itemsize < 2:
-        raise TypeError("its values cannot be compared")
-    values = weight.detach().reshape(-1)[:: weight.numel() // 64 | 1]
-    return hash((weight.shape, str(values.to(cast).tolist())))
 
 
 def forget_last_read(is_training: bool = False) -> None:
@@ -145,7 +105,6 @@ def forget_last_read(is_training: bool = False) -> None:
     global _is_training
     _is_training = is_training
     _last_read.clear()
-    _samples.clear()
     _shapes_taken.clear()
 
 
@@ -218,7 +177,6 @@ def _loading(load: Callable[..., Any], name: str) -> Callable[..., Any]:
         value = load(*args, **kwargs)
         if path := _path_of(args[0] if args else kwargs.get(name)):
             weights = list(_weights_in(value, on_module=lambda m: loaders.add_source(m, path)))
-            _samples.pop(path, None)
             for each in weights:
                 _read_from[each] = path
             if shapes := frozenset(each.shape for each in weights):
