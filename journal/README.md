@@ -96,6 +96,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Independent reviews for 0.4.0.dev5](independent-reviews-for-0.4.0.dev5.md) |
 | | [Independent reviews for 0.4.0.dev6](independent-reviews-for-0.4.0.dev6.md) |
 | | [What the fixes of 0.4.0.dev5 cost](what-the-fixes-of-0.4.0.dev5-cost.md) |
+| | [What the fixes of 0.4.0.dev6 cost](what-the-fixes-of-0.4.0.dev6-cost.md) |
 | | [What became of the leads on frameworks and restarts](leads-of-the-frameworks-and-restarts.md) |
 | | [Leads about the judge and server](leads-about-the-judge-and-server.md) |
 | | [The leads of the ledger and the tools](the-leads-of-the-ledger-and-the-tools.md) |

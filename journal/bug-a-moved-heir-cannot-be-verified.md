@@ -11,3 +11,5 @@
 **Test.** `test_so_can_one_whose_folder_was_moved_since`, with two moves.
 
 **Cost.** The first proof after a move repeats the whole run, and needs the other run's copy. If that has been deleted, `verify` still refuses.
+
+**Still open.** A later review copied the folder instead, and got the same refusal, as 0.4.0.dev5 gives. No fix was tried. `test_so_can_a_copy_of_its_folder` is an expected failure.

@@ -36,3 +36,5 @@ In the one, job 74, a first try had withdrawn the checkpoint of the run's restar
 The wrong check demanded an unaudited restart's weights of three ranks, though only the audit keeps DDP's order of sums. It now compares their random states. The second run's checker was also stricter: it counts pruned saves, sees [the tries that give checkpoints back](bug-giving-back-begins-at-a-failed-start.md), and lets DeepSpeed's evaluation draw.
 
 A third run, with seed 730351 at 4c223188, proved all 100 as well. None was refused or left withdrawn, had a healthy suspect, or was wrongly `clean`. In 8 a first try withdrew and a later one gave back, 3 restarts needed `REPLAYAUDIT_CHECK_DATA=0`, and 2 had other bits, as without the audit.
+
+A fourth, with seed 270109 at 981278a3, had the same result for all 100. In 2 a first try withdrew and a later one gave back, 3 restarts needed `REPLAYAUDIT_CHECK_DATA=0`, and 1 had other bits, as without the audit.

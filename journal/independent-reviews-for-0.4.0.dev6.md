@@ -13,13 +13,48 @@ Five models that had written none of the code tried the real programs. Three too
 Four finds of the last two rows were regressions. One is mended, two were undone, and [one is open](bug-verify-passes-over-a-copy-that-a-restart-needs.md).
 Most of the core's finds need a halt, a run that has moved or begun from another, or both.
 
-Nobody has attacked this release's fixes of the service, of retention, of noted halts, of ZeRO 3's late loads or of old releases' restarts.
+The table shows them as of 83128d98. Of those 29, five are still open.
+
+## Eight more reviews
+
+Three took 83128d98, and five the fixes that followed. A find counts as mended if its script passes at dc98f894.
+
+| part | finds | mended | tried and failed | not tried | what held |
+|---|---|---|---|---|---|
+| The core | 11 | 11, one but for `status` by a former name | 0 | 0 | 121,692 recorded answers under 468 faults |
+| The PyTorch library | 6 | 4 | 0 | 2 | 24 restarts |
+| Upgrades, and the operator's tools | 5 | 5 | 0 | 0 | Loaded clusters, backups and spools of 25607662 and c9037d90, and about 20 runs across releases |
+| The fixes of late loads and restarts | 6 | 5 | 0 | 1 | Nine Lightning restarts, and four proofs after a kill |
+| The fixes of halts | 6 | 6 | 0 | 0 | 12,464 answers under 41 faults |
+| The fixes of pins and moves | 5 | 4 | 0 | 1 | Four sequences of jobs and proofs |
+| The fixes of a run's own files | 3 | 1 | 1 | 1 | Two proofs after a kill |
+| The fixes of those | 3 | 1 | 1 | 1 | Seven healthy jobs |
+
+Each review of fixes found regressions, and the last still found a new bug. These are worse than in 0.4.0.dev5. Each is the price of mending a wrong `clean` or a lost checkpoint:
+
+- If ranks draw unequally, a verifier dies in a script that reads its save, and passes over an older release's copy.
+- [A run's own file from steps that it gave up](bug-a-file-from-given-up-steps-blocks-a-proof.md) blocks its proof.
+- A halted copy of a deleted run keeps that run's later heirs in doubt.
+- Heirs' pins last longer. A framework job's never ends, as before. That is in the manual, and has no test.
+
+A ninth review checked the changed tests, some with deliberate faults, and accepted them. Two later changes had weakened tests, and are restored. Nobody has attacked afe4815f.
+
+## The last checks
+
+They ran on 981278a3, whose one change was then undone.
+
+- `make check-promises SEED=270109`: 50 jobs, 24,636 answers, 61 node faults, and no broken promise.
+- Of the 152 scripts for the bugs of 25607662, 151 passed, and so did 151 controls. The other two were void, as a sample fell on their last step. Each passed when run again, as it asks.
+- [100 generated jobs](generated-jobs.md) were all proved.
+- No GPU could be had, so the CUDA code has still never run.
 
 ## Leads
 
-- Python's and PyTorch's cached normal numbers.
-- `safetensors.safe_open` and `load_from_checkpoint(...).state_dict()` probably lose their origin.
-- Restarted TorchTitan and Megatron runs of 25607662 were not tried.
+- Weights from `safe_open`'s `get_slice`, or loaded into a module in `extra`, probably lose their origin.
+- A loop that resumes from another run's `screened` checkpoint cannot be verified, and is told that a step log is missing.
+- After a lost halt, `status` still recommends what `resume` refuses.
+- `doctor` calls a local disk shared if `REPLAYAUDIT_HOST` changes.
+- One of two one-step proofs of an old `replicate` loop failed, for no known cause.
 - Notes in `former-runs/` have no checksum.
 - A new dispute after a restore may hide a halt that the restore lost.
 - In one trial a halt never came. The flip may have changed only a fingerprint, but that is not confirmed.

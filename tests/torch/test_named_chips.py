@@ -538,6 +538,27 @@ def test_so_can_one_whose_folder_was_moved_since(tmp_path):
     assert train(moved, hosts="v", steps=8, verify=last)[0] == ""
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="missing or damaged"),
+    reason="the proof does not look past the original for a copy to begin at",
+)
+def test_so_can_a_copy_of_its_folder(tmp_path):
+    for name in "first", "heir":
+        (tmp_path / name).mkdir()
+    train(first := tmp_path / "first", steps=2)
+    train(first, hosts="v", verify=ask("resume", first)["path"])
+    start = ask("resume", first, "--accept", "clean")["path"]
+    assert train(tmp_path / "heir", hosts="a", steps=4, resume=start) == ("", [3, 4])
+    copy, live = tmp_path / "copy", shutil.ignore_patterns("service")
+    shutil.copytree(tmp_path / "heir/run", copy / "run", ignore=live)
+    [saved] = copy.glob("run/attempt-*-step-4")
+    assert train(copy, hosts="a", steps=6, resume=str(saved))[0] == ""
+    [last] = copy.glob("run/attempt-*-step-6")
+    error = train(copy, hosts="v", steps=6, verify=last)[0]
+    assert not error, error
+
+
 def _late_second_model(rank, coordinator, root, hosts, options):
     os.environ["REPLAYAUDIT_HOST"] = f"{hosts}{rank}"
     torch.use_deterministic_algorithms(True)
