@@ -196,8 +196,9 @@ def start_service(stack: ExitStack, root: Path) -> str:
     spools = [root / "spools" / f"h{host}" for host in range(HOSTS)]
     agents = [["agent", "--spool", spool, "--service", service] for spool in spools]
     log = stack.enter_context(open(root / "service.log", "w"))  # noqa: SIM115
+    binary = Path(sys.executable).with_name("replayaudit")
+    subprocess.run([binary, "ledger", "init", "--data", root / "ledger"], stdout=log, check=True)
     for command in [["serve", "--data", root / "ledger", "--listen", service], *agents]:
-        binary = Path(sys.executable).with_name("replayaudit")
         stack.callback(stack.enter_context(subprocess.Popen([binary, *command], stderr=log)).kill)
     return service
 

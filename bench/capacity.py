@@ -50,6 +50,7 @@ def measure(binary: Path, hosts: int, tls: bool, folder: Path, stack: ExitStack)
     listens, peers = addresses[: len(NODES)], addresses[len(NODES) :]
     cluster = ",".join(f"{name}={peer}" for name, peer in zip(NODES, peers, strict=True))
     nodes = []
+    start(f"ledger init --data {NODES[0]}").wait()
     for name, listen, peer in zip(NODES, listens, peers, strict=True):
         flags = f"--name {name} --listen {listen} --peer-listen {peer} --cluster {cluster}"
         nodes.append(start(f"serve --data {name} {flags}", f"node-{name}"))

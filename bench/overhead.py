@@ -75,6 +75,8 @@ class Run:
         hosts = {f"n{i}": loopback_address() for i in range(nodes)}
         cluster = ",".join(f"{name}={host}:7301" for name, host in hosts.items())
         self._service = ",".join(f"{host}:7300" for host in hosts.values())
+        init = [BINARY, "ledger", "init", "--data", self.team.folder / "n0"]
+        subprocess.run(init, check=True, capture_output=True)
         for name, host in hosts.items():
             flags = ["--name", name, "--data", self.team.folder / name, "--cluster", cluster]
             flags += ["--listen", f"{host}:7300", "--peer-listen", f"{host}:7301"]

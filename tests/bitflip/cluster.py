@@ -44,6 +44,8 @@ class Service:
             *(["agent", "--spool", str(each), "--service", self.address] for each in self.spools),
         ]
         with open(folder / "service.log", "w") as log:
+            init = [str(BINARY), "ledger", "init", "--data", str(folder / "node")]
+            subprocess.run(init, stdout=log, check=True)
             self._processes = [subprocess.Popen([BINARY, *each], stderr=log) for each in commands]
         ready = [str(BINARY), "status", "--timeout", "60s", "--service", self.address]
         subprocess.run(ready, capture_output=True)

@@ -29,6 +29,7 @@ munged --foreground --key-file "$work/munge.key" --socket "$work/munge.socket" -
     --seed-file "$work/munge.seed" 2>"$work/munged.log" &
 sleep 1
 slurmctld -D 2>"$work/slurmctld.log" &
+replayaudit ledger init --data "$work/ledger"
 replayaudit serve --data "$work/ledger" --listen "$REPLAYAUDIT_SERVICE" --hook "$root/deploy/hooks/slurm-drain.sh" 2>"$work/service.log" &
 for host in h{0..4}; do
     slurmd -D -N "$host" 2>"$work/$host.log" &

@@ -16,7 +16,7 @@ from replayaudit.record import checkpoint
 from replayaudit.standin.config import Config
 from replayaudit.standin.links import loopback_address
 from replayaudit.standin.model import Model
-from tests.support.service import BINARY
+from tests.support.service import BINARY, begin_ledger
 
 HOSTS = [f"h{i}" for i in range(10)]
 JOB = {"hosts": 4, "workers_per_host": 1, "micro_batches": 1, "model_seed": 1, "steps": 200}
@@ -116,6 +116,7 @@ class Site(contextlib.ExitStack):
         if not self.service:
             self.service = ",".join(f"{self.address}:73{i}0" for i in range(3))
             self.issue(self.secrets)
+            begin_ledger(home / "n0")
             self.nodes = [self.serve(i) for i in range(3)]
         assert eventually(lambda: self.ask("ledger", "verify").returncode == 0, 60)
 

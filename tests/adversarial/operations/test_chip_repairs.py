@@ -11,7 +11,7 @@ import time
 import pytest
 
 from replayaudit.standin.local import free_address, train
-from tests.support.service import BINARY
+from tests.support.service import BINARY, begin_ledger
 
 CHIP, BEFORE, STEPS = "h1w0", [20, 30, 55], 330
 
@@ -20,6 +20,7 @@ class Cluster:
     def __init__(self, folder):
         self.folder, self.hosts = folder, [free_address()[0] for _ in range(3)]
         self.service = ",".join(f"{host}:7300" for host in self.hosts)
+        begin_ledger(folder / "n0")
         self.nodes = [self.start(i) for i in range(3)]
 
     def start(self, i):

@@ -15,7 +15,7 @@ import time
 import pytest
 
 from replayaudit.standin.links import loopback_address
-from tests.support.service import BINARY
+from tests.support.service import BINARY, begin_ledger
 
 NAMES = [f"n{i}" for i in range(5)]
 SECONDS = 60
@@ -30,6 +30,7 @@ class Cluster:
         self.folder, self.nodes, address = folder, {}, loopback_address()
         self.public = {name: f"{address}:73{i}0" for i, name in enumerate(NAMES)}
         self.peer = {name: f"{address}:73{i}1" for i, name in enumerate(NAMES)}
+        begin_ledger(folder / "n0")
         for name in NAMES:
             self.start(name)
 

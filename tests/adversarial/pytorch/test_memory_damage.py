@@ -40,7 +40,7 @@ from replayaudit import launch
 from replayaudit.torch import Audit
 from replayaudit.torch.check.held import _Value
 from tests.adversarial.pytorch.isolation import FORK, isolated
-from tests.support.service import BINARY, DOUBTFUL
+from tests.support.service import BINARY, DOUBTFUL, begin_ledger
 
 STEPS, STARTS, PATIENCE_S, JOBS_AT_ONCE = 6, 4, 200, 3
 EXAMPLES = Path(__file__).parents[3] / "examples"
@@ -352,6 +352,7 @@ def conduct(campaign, seeds):
         where = "--listen", addresses[i], "--peer-listen", addresses[3 + i], "--cluster", cluster
         return quietly("serve", "--data", campaign.folder / f"n{i}", "--name", f"n{i}", *where)
 
+    begin_ledger(campaign.folder / "n0")
     nodes, draws = [serve(i) for i in range(3)], random.Random(seeds[0])
     readers = [
         FORK.Process(target=read, args=(campaign, each), daemon=True) for each in addresses[:3]
