@@ -51,7 +51,7 @@ Exit codes:
 		if *trust != "" {
 			if hello, err := ask(ctx, q, apiconnect.AuditClient.Hello, &api.HelloRequest{}); err != nil {
 				return err
-			} else if hello.LedgerRules < version.Rules { // That node would not refuse it by itself.
+			} else if hello.LedgerRules < version.RulesOfTrust { // That node would not refuse it by itself.
 				return exitError{exitUsage, fmt.Errorf("node %s runs an older release; upgrade every node before you give --trust", hello.Node)}
 			}
 			if request.Trusted, err = asCertified(ctx, q, args[0], *trust); err != nil {

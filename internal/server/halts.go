@@ -32,7 +32,7 @@ func (s *server) LiftHalt(ctx context.Context, request *api.LiftHaltRequest) (*a
 	}
 	peers := s.greetPeers(ctx, leaderStatusTimeout)
 	for _, peer := range peers {
-		if request.Trusted != "" && peer.LedgerRules < version.Rules {
+		if request.Trusted != "" && peer.LedgerRules < version.RulesOfTrust {
 			return nil, invalid(fmt.Errorf("node %s runs an older release, which would recommend checkpoints that you have not trusted; upgrade it first", peer.Node))
 		}
 	}
@@ -55,7 +55,7 @@ func (s *server) LiftHalt(ctx context.Context, request *api.LiftHaltRequest) (*a
 		entry.Time = agreedTime(peers)
 		entries := []*pb.Entry{entry}
 		if request.Trusted != "" { // An older node that is down now must stop here, and not offer what this rules out.
-			entries = []*pb.Entry{{Time: entry.Time, Body: &pb.Entry_Rules{Rules: &pb.Rules{Number: version.Rules}}}, entry}
+			entries = behindRules(version.RulesOfTrust, entry)
 		}
 		if err := r.entries.append(ctx, after, entries); err == nil {
 			s.Log.Warn("halt lifted", "run", r.name, "operator", caller.Name, "note", request.Note, "trusted", request.Trusted)

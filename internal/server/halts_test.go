@@ -30,7 +30,7 @@ func TestTrustIsRecordedBehindAnEntryThatOlderNodesStopAt(t *testing.T) {
 	fixture.Must(t, err)
 	for _, each := range stored {
 		var e pb.Entry
-		if fixture.Must(t, proto.Unmarshal(each.Data, &e)); e.GetRules().GetNumber() == version.Rules {
+		if fixture.Must(t, proto.Unmarshal(each.Data, &e)); e.GetRules().GetNumber() == version.RulesOfTrust {
 			return
 		} else if e.GetHaltLifted() != nil {
 			break

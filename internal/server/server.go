@@ -66,6 +66,7 @@ type server struct {
 	forwards    forwardLimiter
 	decoder     decoder
 
+	agreedRules    atomic.Uint32 // that every node knows, as the ledger says
 	inheritRounds  atomic.Uint64 // numbers the calls of inherit
 	notingDistrust sync.Mutex
 
@@ -128,6 +129,7 @@ func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config 
 
 	group.Go(func() error { return s.follow(ctx) })
 	group.Go(func() error { s.trackLeader(ctx); return nil })
+	group.Go(func() error { s.agreeOnRules(ctx); return nil })
 	group.Go(func() error { s.watchActivity(ctx); return nil })
 	group.Go(func() error { s.watchFolders(ctx); return nil })
 	for _, h := range s.Hooks {

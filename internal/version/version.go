@@ -22,9 +22,15 @@ const (
 	Evidence = 1
 )
 
-// Rules covers the meaning of the ledger's entries. It is 2 since a lifted halt leaves in doubt all that was trained
-// until the lift.
-const Rules = 2
+// Rules cover the meaning of the ledger's entries. Each kind of entry keeps the number that it came with.
+const (
+	// RulesOfTrust: a lifted halt leaves in doubt all that was trained until the lift.
+	RulesOfTrust = 2
+	// RulesOfLookBacks: there are records of look backs, and a launch may be given as a difference.
+	RulesOfLookBacks = 3
+	// Rules are the newest that this release knows.
+	Rules = RulesOfLookBacks
+)
 
 // ErrNewer means that something was written by a later release. It is not damaged, and must be left alone.
 var ErrNewer = errors.New("upgrade replayaudit")
