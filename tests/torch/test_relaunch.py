@@ -1,27 +1,32 @@
-"""torchrun's restart of a job is told from its retry of another job of the same default name."""
+"""A scheduler's retry of the run's own job is told from its retry of another job."""
+
+import json
+import os
+from functools import partial
 
 import pytest
 
 from replayaudit.torch.checkpoint import relaunch
 from tests.frameworks.asking_jobs import LOOP
-from tests.support.framework_jobs import Job, fault
+from tests.support.framework_jobs import EXAMPLES, Job, fault
 from tests.torch.test_framework import SCRIPT
 from tests.torch.test_restarts import begins_at, dissent
 
 
-def test_the_retry_of_a_new_experiment_that_failed_early_is_no_restart(tmp_path, monkeypatch):
+@pytest.mark.parametrize("name", ["none", "a fixed --rdzv-id"])
+def test_the_retry_of_a_new_experiment_that_failed_early_is_no_restart(tmp_path, monkeypatch, name):
     def start(launch, count):
         error_file = f"/tmp/torchelastic_{launch}/none_{launch}/attempt_{count}/0/error.json"
         monkeypatch.setenv("TORCHELASTIC_ERROR_FILE", error_file)
-        monkeypatch.setenv("TORCHELASTIC_RUN_ID", "none")
+        monkeypatch.setenv("TORCHELASTIC_RUN_ID", name)
         monkeypatch.setenv("TORCHELASTIC_RESTART_COUNT", str(count))
 
     start("first", 0)
-    relaunch.note_start(tmp_path)
+    relaunch.note_start(tmp_path, relaunch.own_agent())
     start("first", 1)
-    assert relaunch.objection(tmp_path) == ""
+    assert relaunch.objection(tmp_path, relaunch.own_agent()) == ""
     start("second", 1)  # Its first try ended before `fit`.
-    assert "like a new experiment" in relaunch.objection(tmp_path)
+    assert "like a new experiment" in relaunch.objection(tmp_path, relaunch.own_agent())
 
 
 def test_a_job_that_keeps_one_of_its_agents_is_a_restart(tmp_path):
@@ -30,6 +35,64 @@ def test_a_job_that_keeps_one_of_its_agents_is_a_restart(tmp_path):
     assert relaunch.objection(tmp_path, {"c": 0, "b": 0}) == ""
     assert "like a new experiment" in relaunch.objection(tmp_path, {"a": 0, "b": 0})
     assert "like a new experiment" in relaunch.objection(tmp_path, {"c": 0, "d": 1})
+
+
+@pytest.mark.parametrize(
+    ("before", "now", "is_retry"),
+    [
+        ("20", "31", True),
+        ("20", "01", True),  # The older one was replaced.
+        ("11", "110", True),  # A machine has joined.
+        ("00", "11", True),
+        ("20", "00", False),
+        ("20", "20", False),
+        ("22", "11", False),
+        ("55", "01", False),
+    ],
+)
+def test_agents_without_logs_are_known_by_their_counts(tmp_path, before, now, is_retry):
+    before, now = ({count: int(count) for count in each} for each in (before, now))
+    relaunch.note_start(tmp_path, before)
+    assert (relaunch.objection(tmp_path, now) == "") == is_retry
+    relaunch.first_use_of("order", tmp_path, before, 1)
+    assert (relaunch.first_use_of("order", tmp_path, now, 2) == 1) == is_retry
+
+
+def test_rank_0_may_move_to_an_agent_with_a_lower_count(tmp_path, service):
+    job = Job(tmp_path, service, EXAMPLES / "trainer.py", ranks=2)
+    for counts in "20", "13":
+        job.prepare = partial(count_restarts, counts)
+        assert job.train(tmp_path / "out", TORCHELASTIC_RUN_ID="job-17")[0].error == ""
+
+
+def count_restarts(counts):
+    os.environ["TORCHELASTIC_RESTART_COUNT"] = counts[int(os.environ["RANK"])]
+
+
+def test_a_refused_job_that_shares_the_runs_agents_stays_out_at_its_retry(tmp_path):
+    """One launch runs two experiments, and its retry skips the first."""
+    relaunch.note_start(tmp_path, {"a": 0})
+    assert all(relaunch.objection(tmp_path, {"a": count}) for count in range(3))
+
+
+def test_another_jobs_refusal_does_not_lock_the_runs_own_retry_out(tmp_path, monkeypatch):
+    monkeypatch.setenv("TORCHELASTIC_RUN_ID", "fixed")
+    relaunch.note_start(tmp_path, {"a": 0})
+    assert relaunch.objection(tmp_path, {"b": 0})
+    assert relaunch.objection(tmp_path, {"a": 1}) == ""
+
+
+def test_a_retry_goes_on_with_a_job_that_the_last_release_noted(tmp_path):
+    job = {"slurm": ["", 0], "agents": {"a": 0}, "since": 1}
+    (tmp_path / "commands.json").write_text(json.dumps({"commands": [], "job": job}))
+    assert relaunch.objection(tmp_path, {"b": 1}, 1)
+    assert relaunch.objection(tmp_path, {"a": 1}, 1) == ""
+
+
+@pytest.mark.parametrize("note", ["", "{", "[1]", "7"])
+def test_a_damaged_note_lets_no_job_in_unasked(tmp_path, note):
+    (tmp_path / "scheduled-as.json").write_text(note)
+    assert "REPLAYAUDIT_RESUME=recommended" in relaunch.objection(tmp_path, {"a": 1})
 
 
 def test_a_retry_obeys_an_order_again_only_until_its_job_has_saved(tmp_path, service):

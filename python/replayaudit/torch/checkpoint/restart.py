@@ -325,12 +325,13 @@ def _is_newest(world: World, lineage: Lineage) -> bool:
         return True
     with contextlib.suppress(ValueError):
         name = world.folder.checkpoint_path(*points[-1]).name
-        if _first_of(StepLog.read(world.folder.path, name, 0).lineage) == _first_of(lineage):
+        if training_of(StepLog.read(world.folder.path, name, 0).lineage) == training_of(lineage):
             return all(step <= lineage.step for _, step in points)
     return False
 
 
-def _first_of(lineage: Lineage) -> int:
+def training_of(lineage: Lineage) -> int:
+    """The attempt in which its training began. Each start from step 0 begins another."""
     attempts = lineage.attempt, *(each.attempt for each in lineage.ancestors)
     return lineage.first_attempt or min(filter(None, attempts))
 
