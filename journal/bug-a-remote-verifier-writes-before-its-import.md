@@ -10,4 +10,4 @@
 
 **Cost.** Each Python of that environment looks up one variable as it starts.
 
-**What is left.** A shell's own commands on the other machine, and a job that gets neither variable. Nothing of ours runs in the first. The second has the same command and environment as a restart, so nothing can tell them apart.
+**What is left.** A shell's own commands [now get a view too](a-view-for-remote-shells.md), if `LD_PRELOAD` reaches them. A job that gets neither variable has the same command and environment as a restart, so nothing can tell them apart.

@@ -3,13 +3,14 @@
 The view that `replayaudit verify` makes does not cross `srun`, `ssh` or a container's daemon, and a
 script may write before it imports the library, or never import it. So _replayaudit_verifier.pth
 calls `enter` in each Python that has a verifier's variables. Other packages may not be on the path
-by then, which is why this module stands alone.
+by then, which is why this module stands alone. replayaudit/view.c sends other programs through it.
 """
 
 import contextlib
 import json
 import os
 import shutil
+import signal
 import sys
 from pathlib import Path
 
@@ -62,3 +63,16 @@ def _run_of(target: Path) -> Path:
             with contextlib.suppress(OSError, ValueError, KeyError):
                 return Path(json.loads((notes / "manifest.json").read_bytes())["folder"])
     return target.parent
+
+
+def _go_on(program: str, *arguments: str) -> None:
+    """Becomes the program that view.c has interrupted, in a view."""
+    enter()
+    del os.environ["_REPLAYAUDIT_ENTERING"]
+    for ignored_by_python in signal.SIGPIPE, signal.SIGXFSZ:
+        signal.signal(ignored_by_python, signal.SIG_DFL)
+    os.execv(program, arguments)
+
+
+if __name__ == "__main__":
+    _go_on(*sys.argv[1:])

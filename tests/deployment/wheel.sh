@@ -23,9 +23,9 @@ expected = {"replayaudit", f"replayaudit-{installed.version}.dist-info", "../../
 expected |= {"_replayaudit_verifier.pth", "_replayaudit_verifier.py", "__pycache__"}
 assert tops == expected, f"the wheel installs {tops}"
 
-# The drill does not use the PyTorch audit's kernels, so see at least that each library loads.
+# The drill does not use the PyTorch audit's kernels or a verifier's view, so see at least that each library loads.
 sources = [file.locate() for file in installed.files if file.suffix == ".c"]
-assert sources
+assert "view.c" in {source.name for source in sources}
 for source in sources:
     ctypes.CDLL(source.with_name(f"lib{source.stem}.so"))
 PYTHON
