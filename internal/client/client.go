@@ -89,13 +89,12 @@ func New(service string) (*Client, error) { return NewAs(nil, service) }
 // NewAs returns a client of the nodes listed in service, as HOST:PORT,HOST:PORT,... own is the caller's
 // credential, or nil without TLS.
 func NewAs(own *credential.Credential, service string) (*Client, error) {
-	c := &Client{own: own}
-	for address := range strings.SplitSeq(service, ",") {
-		address, err := typed.Address(address)
-		if err != nil {
-			return nil, fmt.Errorf("the service's address %w; give the nodes as A:7300,B:7300,C:7300", err)
-		}
-		c.addresses = append(c.addresses, address)
+	addresses, err := typed.Addresses(service)
+	if err != nil {
+		return nil, fmt.Errorf("the service's address %w; give the nodes as A:7300,B:7300,C:7300", err)
+	}
+	c := &Client{own: own, addresses: addresses}
+	for _, address := range addresses {
 		c.nodes = append(c.nodes, NodeAs(own, address))
 	}
 	c.preferred.Store(rand.Int64N(int64(len(c.nodes))))

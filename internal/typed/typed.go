@@ -24,9 +24,17 @@ func NotURL(value string) error {
 	return nil
 }
 
-// NoStrays returns an error if value has at its ends what a file or a list left there, and no shell took out:
-// quotes, a ~, a byte order mark, spaces or a line's end. As a name or a path it would mean another.
+// variable matches a path up to the end of the first part that has a shell's variable. paths.py has the same rule.
+var variable = regexp.MustCompile(`^.*?\$[A-Za-z_{(][^/]*`)
+
+// NoStrays returns an error if value has what a file or a list left there, and no shell took out: a variable, or at
+// its ends quotes, a ~, a byte order mark, spaces or a line's end. As a name or a path it would mean another.
 func NoStrays(value string) error {
+	if part := variable.FindString(value); part != "" {
+		if _, err := os.Lstat(part); err != nil {
+			return fmt.Errorf("%q has a variable that no shell has expanded; write its value", value)
+		}
+	}
 	stray := strings.TrimFunc(value, isUnseen) != value || strings.IndexAny(value, `~'"`) == 0
 	if _, err := os.Lstat(value); stray && err != nil {
 		return fmt.Errorf("%q: give it without quotes, ~ or spaces around it", value)
@@ -65,10 +73,36 @@ func (*Names) Type() string { return "names" }
 func Address(text string) (string, error) {
 	address := strings.TrimSuffix(strings.TrimPrefix(strings.TrimSpace(text), "http://"), "/")
 	host, port, _ := net.SplitHostPort(address)
-	if _, err := strconv.ParseUint(port, 10, 16); err != nil || strings.ContainsFunc(host, isUnseen) || strings.Contains(host, "/") {
+	if _, err := strconv.ParseUint(port, 10, 16); err != nil || strings.ContainsFunc(host, isUnseen) || strings.ContainsAny(host, "/{}$*?=") {
 		return "", fmt.Errorf("%q is not HOST:PORT", text)
 	}
 	return address, nil
+}
+
+// Items splits a list whose items have no spaces, at commas, semicolons, spaces and line ends. It drops their quotes.
+func Items(list string) []string {
+	return strings.FieldsFunc(list, func(r rune) bool { return isUnseen(r) || strings.ContainsRune(`,;"'`, r) })
+}
+
+// Addresses returns a list of at least one node's address, each as Address does.
+func Addresses(list string) (addresses []string, err error) {
+	for _, item := range Items(list) {
+		address, err := Address(item)
+		if err != nil {
+			return nil, err
+		}
+		addresses = append(addresses, address)
+	}
+	if len(addresses) == 0 {
+		return nil, fmt.Errorf("%q is not HOST:PORT", list)
+	}
+	return addresses, nil
+}
+
+// AlikeHosts reports whether two names may be one host's: they differ only in capitals, or one adds a domain.
+func AlikeHosts(a, b string) bool {
+	a, b = strings.ToLower(strings.TrimSuffix(a, "."))+".", strings.ToLower(strings.TrimSuffix(b, "."))+"."
+	return strings.HasPrefix(a, b) || strings.HasPrefix(b, a)
 }
 
 // isUnseen reports whether r leaves no mark on a screen, as a space, a line end or a byte order mark.

@@ -1,7 +1,9 @@
 package typed
 
 import (
+	"errors"
 	"os"
+	"strings"
 	"testing"
 )
 
@@ -19,17 +21,38 @@ func TestAnAddressIsCleanedOrRefused(t *testing.T) {
 
 func TestAPathWithStraysIsRefusedUnlessItExists(t *testing.T) {
 	t.Chdir(t.TempDir())
-	for _, path := range []string{"run\r", "~/run", `"run"`, " run"} {
+	for _, path := range []string{"run\r", "~/run", `"run"`, " run", "$HOME/run", "runs/${USER}", "/scratch/run-$SLURM_JOB_ID", "$(pwd)/run"} {
 		if NoStrays(path) == nil {
 			t.Errorf("%q was taken", path)
 		}
 	}
-	if err := os.Mkdir("run ", 0o700); err != nil {
+	if err := errors.Join(os.Mkdir("run ", 0o700), os.Mkdir("CORP$ana", 0o700)); err != nil {
 		t.Fatal(err)
 	}
-	for _, path := range []string{"run ", "", "my run/it's", "a~"} {
+	for _, path := range []string{"run ", "", "my run/it's", "a~", "CORP$ana/new", "share$/run"} {
 		if err := NoStrays(path); err != nil {
 			t.Error(err)
+		}
+	}
+}
+
+func TestAListOfAddressesIsReadHoweverItIsSeparated(t *testing.T) {
+	for _, list := range []string{"a:1,b:2", "a:1, b:2,", ",a:1,,b:2", "a:1 b:2", "a:1;b:2", "\ufeffa:1\r\nb:2\r\n", `"a:1",'http://b:2/'`} {
+		if got, err := Addresses(list); strings.Join(got, ",") != "a:1,b:2" {
+			t.Errorf("%q gave %q and %v", list, got, err)
+		}
+	}
+	for _, list := range []string{"", " , ", "a:1,b", "a :1", "n[0-2]:7300", "n{0,1}:7300", "$NODES:7300"} {
+		if got, err := Addresses(list); err == nil {
+			t.Errorf("%q gave %q", list, got)
+		}
+	}
+}
+
+func TestHostsAreAlikeInOtherCapitalsOrWithADomain(t *testing.T) {
+	for name, want := range map[string]bool{"H2.a": true, "h2": true, "h2.a.": true, "h2.a.example": true, "h2.b": false, "h20": false, "h": false} {
+		if AlikeHosts(name, "h2.a") != want || AlikeHosts("h2.a", name) != want {
+			t.Errorf("%s: want %v", name, want)
 		}
 	}
 }

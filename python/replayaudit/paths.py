@@ -12,6 +12,8 @@ _URL = re.compile(r"://|^[A-Za-z][A-Za-z0-9+.:_-]*:/")
 #: What a script or a file of variables leaves in a path, and no shell has taken out: quotes, a `~`,
 #: a byte order mark, spaces or a line's end.
 _STRAY = re.compile(r"""^[~'"\s\ufeff]|\s\Z""")
+#: A path, up to the end of the first part that has a shell's variable.
+_VARIABLE = re.compile(r".*?\$[A-Za-z_{(][^/]*")
 
 
 def url_among(**places: object) -> str:
@@ -36,4 +38,6 @@ def stray_among(**places: object) -> str:
     for name, place in places.items():
         if _STRAY.search(text := str(place)) and not os.path.exists(text):
             return f"{name} is {text!r}: give the path without quotes, ~ or spaces around it"
+        if (part := _VARIABLE.match(text)) and not os.path.lexists(part[0]):
+            return f"{name} is {text!r}, with a variable that no shell has expanded: give its value"
     return ""

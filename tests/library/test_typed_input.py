@@ -9,6 +9,8 @@ from pathlib import Path
 import pytest
 
 from replayaudit.environment import _NOT_FOR_A_JOB, VARIABLES
+from replayaudit.paths import stray_among
+from replayaudit.record.spool import nodes_of
 from replayaudit.settings import Settings
 from replayaudit.standin.config import Config
 from replayaudit.standin.local import train
@@ -122,8 +124,24 @@ def test_every_variable_that_the_library_reads_is_known_to_the_check():
     assert read - set(VARIABLES) == {"OFFERED", "OFFERED_BY", "OFFERED_LATER", "MAY_MOUNT"}
 
 
-@pytest.mark.parametrize("value", ["/runs/a\r", "/runs/a ", '"/runs/a"', "~/runs/a"])
+@pytest.mark.parametrize("value", ["/runs/a\r", "/runs/a ", '"/runs/a"', "~/runs/a", "$HOME/a"])
 def test_a_folder_with_what_a_file_of_variables_left_in_it_is_refused(monkeypatch, value):
     monkeypatch.setenv("REPLAYAUDIT_FOLDER", value)
     with pytest.raises(ValueError, match="REPLAYAUDIT_FOLDER is"):
         settings()
+
+
+@pytest.mark.parametrize("folder", ["$HOME/run", "runs/${USER}", "run-$SLURM_JOB_ID", "$(pwd)"])
+def test_a_job_files_folder_with_a_shells_variable_is_refused(folder):
+    with pytest.raises(ValueError, match="no shell has expanded"):
+        Config(folder=folder)
+
+
+def test_a_folder_that_has_a_dollar_in_its_name_may_hold_a_new_run(tmp_path):
+    (tmp_path / "CORP$ana").mkdir()
+    assert not stray_among(folder=tmp_path / "CORP$ana" / "new", spool=tmp_path / "share$" / "new")
+
+
+@pytest.mark.parametrize("service", ["a:1, b:2,", "a:1 b:2", "a:1;b:2\r\n", '"http://a:1",b:2'])
+def test_a_list_of_nodes_means_the_same_service_however_it_is_separated(service):
+    assert nodes_of(service) == {"a:1", "b:2"}
