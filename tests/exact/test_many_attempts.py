@@ -7,7 +7,6 @@ import pytest
 from google.protobuf import json_format
 
 from replayaudit.evidence_pb2 import Feedback
-from replayaudit.record.folder import RunFolder
 from tests.exact.runs import Run, fault
 
 
@@ -93,11 +92,12 @@ def test_a_moved_run_proves_its_former_token(tmp_path):
     assert told and all(each.former_memberships == [first.evidence[0].membership] for each in told)
 
 
-def test_an_exact_job_lists_its_chips_only_while_its_run_has_a_suspect(tmp_path):
-    assert not any(each.launch.chips for each in Run(tmp_path, workers_per_host=1).evidence)
-    RunFolder(tmp_path / "r").note_suspect("a former pod")
-    run = Run(tmp_path, workers_per_host=1, resume=tmp_path / "r" / "attempt-1-step-4")
-    assert len({each.sender.host for each in run.evidence if each.launch.chips}) == 4
+def test_each_host_of_an_exact_job_lists_its_chips_and_the_clean_state_it_began_from(tmp_path):
+    for resume, proved_attempt in (None, 0), (tmp_path / "r" / "attempt-1-step-4", 1):
+        run = Run(tmp_path, workers_per_host=1, resume=resume)
+        new = [each for each in run.evidence if each.launch.first_attempt == proved_attempt + 1]
+        assert len({each.sender.host for each in new if each.launch.chips}) == 4
+        assert {each.launch.proved_attempt for each in new} == {proved_attempt}
 
 
 def test_an_exact_job_lists_the_chips_that_send_no_report(tmp_path):
