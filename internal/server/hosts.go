@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -36,36 +37,59 @@ func (s *server) hostsHere(ctx context.Context, request *api.HostsRequest) (*api
 		return nil, err
 	}
 	matches := func(name string) bool { return strings.Contains(name, request.Search) }
+	all, unknown := r.hosts(s.SilentAfter, &s.machines)
+	fleet := s.fleet()
 	var hosts []*api.Host
-	for _, h := range r.hosts(s.SilentAfter) {
-		if matches(h.Name) || slices.ContainsFunc(h.Named, matches) || slices.ContainsFunc(h.Suspected, matches) {
+	for _, h := range all {
+		addHistory(h, fleet[h.Name], identity.Exact(r.name))
+		if matches(h.Name) || slices.ContainsFunc(slices.Concat(h.Named, h.Unrepaired, h.Suspected), matches) {
 			hosts = append(hosts, h)
 		}
 	}
 	slices.SortFunc(hosts, func(a, b *api.Host) int { // Shorter names first, so that h9 comes before h10.
 		return cmp.Or(severity(b)-severity(a), len(a.Name)-len(b.Name), strings.Compare(a.Name, b.Name))
 	})
-	return &api.HostsResponse{Stale: stale, Matched: uint32(len(hosts)), Hosts: hosts[:min(len(hosts), pageSize(request.Limit, hostPageSize))]}, nil
+	return &api.HostsResponse{
+		Stale: stale, Matched: uint32(len(hosts)), Unknown: unknown, Hosts: hosts[:min(len(hosts), pageSize(request.Limit, hostPageSize))],
+	}, nil
+}
+
+// addHistory adds what all runs know of a host. A history leaves out the runs of which the host is not yet a
+// member, so its repairs answer only what it lists.
+func addHistory(h *api.Host, m *api.MachineHistory, run string) {
+	for _, v := range m.GetVerdicts() {
+		if !v.Repaired && !slices.Contains(h.Unrepaired, v.Chip) {
+			h.Unrepaired = append(h.Unrepaired, v.Chip)
+		}
+	}
+	isOfRun := func(each *api.Suspicion) bool { return each.RunFullName == run }
+	h.LoneSuspect = m.GetLoneSuspect()
+	h.Repaired = m != nil && m.State == api.MachineHistory_repaired && len(h.Unrepaired) == 0 &&
+		(len(h.Suspected) == 0 || slices.ContainsFunc(m.Suspicions, isOfRun))
 }
 
 // severity ranks a host for the list, in which the worst come first.
 func severity(h *api.Host) int {
 	switch {
-	case len(h.Named) > 0:
+	case len(h.Unrepaired) > 0:
+		return 5
+	case h.LoneSuspect:
+		return 4
+	case len(h.Suspected) > 0 && !h.Repaired:
 		return 3
-	case len(h.Suspected) > 0:
-		return 2
 	case h.Dropped > 0, h.Silent:
+		return 2
+	case h.Repaired:
 		return 1
 	}
 	return 0
 }
 
-// hosts describes every host that has reported, or has been named or suspected. A host counts as silent if it
-// has not reported the last but one checkpoint.
-func (r *run) hosts(silentAfter time.Duration) map[string]*api.Host {
+// hosts describes every host that has reported, or that a verdict, a case or the last certificate mentions, and
+// counts the others of the newest attempt. A host counts as silent if it has not reported the last but one checkpoint.
+func (r *run) hosts(silentAfter time.Duration, fleet *machines) (hosts map[string]*api.Host, unknown uint32) {
 	r.entries.RLock()
-	heard, verdicts := slices.Collect(r.judge.Hosts()), r.verdicts
+	heard, verdicts, progress := slices.Collect(r.judge.Hosts()), r.verdicts, r.judge.Progress()
 	var suspects []*pb.Chip
 	for _, c := range r.judge.Cases() {
 		if c.Outcome == pb.Case_unresolved {
@@ -85,28 +109,43 @@ func (r *run) hosts(silentAfter time.Duration) map[string]*api.Host {
 	r.entries.RUnlock()
 	heardLately := r.heartbeats.heardWithin(silentAfter)
 
-	hosts := make(map[string]*api.Host, len(heard))
-	host := func(name string) *api.Host {
+	hosts, present := make(map[string]*api.Host, len(heard)), map[string]bool{}
+	host := func(name string, attempt uint32) *api.Host {
 		if hosts[name] == nil {
 			hosts[name] = &api.Host{Name: name}
+		}
+		if attempt >= progress.Attempt {
+			present[name] = true
 		}
 		return hosts[name]
 	}
 	for _, each := range heard {
-		h := host(each.Name)
+		h := host(each.Name, each.Attempt)
 		h.Attempt, h.Step, h.Dropped = each.Attempt, each.Step, each.Dropped
 		h.Silent = len(lastTwo) == 2 && isAfter(lastTwo[1], h) ||
 			runIsSilent && !slices.Contains(heardLately, h.Name)
 	}
-	for _, v := range verdicts {
-		if h := host(v.Host); !slices.Contains(h.Named, v.Chip) {
+	if len(lastTwo) > 0 {
+		for _, name := range lastTwo[0].ReportedBy {
+			host(name, lastTwo[0].Attempt)
+		}
+	}
+	for _, v := range fleet.markRepaired(verdicts) {
+		h := host(v.Host, v.Attempt)
+		if !slices.Contains(h.Named, v.Chip) {
 			h.Named = append(h.Named, v.Chip)
+		}
+		if !v.Repaired && !slices.Contains(h.Unrepaired, v.Chip) {
+			h.Unrepaired = append(h.Unrepaired, v.Chip)
+		}
+		for _, witness := range v.Witnesses {
+			host(witness.Host, v.Attempt)
 		}
 	}
 	for _, chip := range suspects {
-		if h := host(chip.Host); !slices.Contains(h.Suspected, chip.Name) {
+		if h := host(chip.Host, 0); !slices.Contains(h.Suspected, chip.Name) {
 			h.Suspected = append(h.Suspected, chip.Name)
 		}
 	}
-	return hosts
+	return hosts, uint32(max(0, int(progress.Hosts)-len(present)))
 }

@@ -23,6 +23,16 @@ func (s *server) Machines(ctx context.Context, request *api.MachinesRequest) (*a
 	if err != nil {
 		return nil, err
 	}
+	fleet := s.fleet()
+	maps.DeleteFunc(fleet, func(host string, _ *api.MachineHistory) bool { return request.Host != "" && host != request.Host })
+	all := slices.SortedFunc(maps.Values(fleet), func(a, b *api.MachineHistory) int {
+		return cmp.Or(cmp.Compare(urgency(b), urgency(a)), b.Since.AsTime().Compare(a.Since.AsTime()), cmp.Compare(a.Host, b.Host))
+	})
+	return &api.MachinesResponse{Stale: stale || s.mayMissEvidence(), Machines: all[:min(len(all), maxPageSize)], Matched: uint32(len(all))}, nil
+}
+
+// fleet returns the history of every machine that has been named or suspected, by host.
+func (s *server) fleet() map[string]*api.MachineHistory {
 	fleet := map[string]*api.MachineHistory{}
 	machine := func(host string) *api.MachineHistory {
 		if fleet[host] == nil {
@@ -59,14 +69,10 @@ func (s *server) Machines(ctx context.Context, request *api.MachinesRequest) (*a
 		m := machine(lone.Host)
 		m.Suspicions = append(m.Suspicions, lone)
 	}
-	maps.DeleteFunc(fleet, func(host string, _ *api.MachineHistory) bool { return request.Host != "" && host != request.Host })
 	for _, m := range fleet {
 		s.completeHistory(m)
 	}
-	all := slices.SortedFunc(maps.Values(fleet), func(a, b *api.MachineHistory) int {
-		return cmp.Or(cmp.Compare(urgency(b), urgency(a)), b.Since.AsTime().Compare(a.Since.AsTime()), cmp.Compare(a.Host, b.Host))
-	})
-	return &api.MachinesResponse{Stale: stale || s.mayMissEvidence(), Machines: all[:min(len(all), maxPageSize)], Matched: uint32(len(all))}, nil
+	return fleet
 }
 
 // urgency ranks a machine by its state, and a lone suspect above the others of that state.

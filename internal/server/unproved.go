@@ -67,6 +67,6 @@ func showOffer(c *api.NewestCleanResponse) *api.CheckpointStatus {
 	}
 	return &api.CheckpointStatus{
 		Attempt: c.Attempt, Step: c.Step, Grade: c.Grade, Path: c.Path, Available: true, State: c.State, MissChance: c.MissChance,
-		Screening: c.Screening, Time: c.Time,
+		Screening: c.Screening, Time: c.Time, Unseen: c.Unseen,
 	}
 }

@@ -2,7 +2,7 @@
 
 import { age, byId, count, h, runLink, service, show } from "./dom.js";
 import { fleet, machine, oneVerdict } from "./fleet.js";
-import { cases, figures, hosts, ledger, resume, troubled, verdict } from "./sections.js";
+import { cases, figures, hosts, ledger, namesakes, resume, troubled, verdict } from "./sections.js";
 import { timeline } from "./timeline.js";
 
 const POLL_MS = 1000;
@@ -41,15 +41,20 @@ async function allVerdicts(run) {
 
 let details = {};
 
-/** Returns a run's verdicts and checkpoints, from the last fetch if the run's status is unchanged. */
+async function fetchHosts(run) {
+  const search = byId("search").value.trim();
+  return { search, answer: await call("Hosts", { run, search }) };
+}
+
+/** Returns a run's verdicts, checkpoints and hosts, from the last fetch if the run's status is unchanged. */
 async function fetchDetails(run) {
   const key = JSON.stringify([run.full_name, run.attempt, run.named, run.unrepaired, run.resume, run.unproved, run.lost, run.first_bad, run.unresolved.length, run.disputes, run.doubtful, run.activity]);
   if (key === details.key && !details.stale && Date.now() - details.time < DETAILS_FRESH_MS) return details;
-  details = {}; // If this fails halfway, the table of hosts is no longer theirs.
-  const [named, graded] = await Promise.all([
-    allVerdicts(run.full_name), call("Checkpoints", { run: run.full_name, page_size: CHECKPOINTS_SHOWN }), drawHosts(),
+  const [named, graded, table] = await Promise.all([
+    allVerdicts(run.full_name), call("Checkpoints", { run: run.full_name, page_size: CHECKPOINTS_SHOWN }), fetchHosts(run.full_name),
   ]);
-  return (details = { key, time: Date.now(), verdicts: named.verdicts, checkpoints: graded.checkpoints, stale: named.stale || graded.stale });
+  const stale = named.stale || graded.stale;
+  return (details = { key, time: Date.now(), run: run.full_name, verdicts: named.verdicts, checkpoints: graded.checkpoints, table, stale });
 }
 
 const hashParam = (name) => new URLSearchParams(location.hash.slice(1)).get(name);
@@ -106,35 +111,47 @@ function drawRuns(runs) {
     others.slice(0, 4).map((run) => runLink(run.full_name))));
 }
 
+/** Draws the hosts of the last details, and asks again if the search has changed since. */
 async function drawHosts() {
-  const request = { run: chosenRun(), search: byId("search").value.trim() };
-  const [answer, { machines }] = await Promise.all([call("Hosts", request), call("Machines", {})]);
-  if (request.run === chosenRun() && request.search === byId("search").value.trim()) show("hosts", hosts(answer, request, machines));
+  const mine = details;
+  show("hosts", hosts(mine.table.answer, mine.table.search));
+  if (mine.table.search === byId("search").value.trim()) return;
+  mine.table = await fetchHosts(mine.run);
+  if (mine === details && mine.run === chosenRun()) await drawHosts();
 }
 
 let nodes = { members: [] };
 
-/** Refreshes the nodes' health in the background, because asking a node that is down takes a second. */
-function askNodes() {
-  if (Date.now() - nodes.time < DETAILS_FRESH_MS) return;
-  nodes.time = Date.now();
-  call("Status", { ask_nodes: true }).then(({ members }) => (nodes.members = members), () => (nodes.members = []));
+/**
+ * Refreshes the nodes' health in the background, because asking a node that is down takes a second. What they said
+ * is dropped when the ledger's state changes, and a complaint is checked again at every poll.
+ */
+function askNodes({ stale, leader }) {
+  if (stale !== nodes.stale || leader !== nodes.leader) nodes = { stale, leader, members: [] };
+  const mine = nodes;
+  if (mine.asking || (Date.now() - mine.time < DETAILS_FRESH_MS && !mine.members.some((member) => member.problem))) return;
+  Object.assign(mine, { asking: true, time: Date.now() });
+  call("Status", { ask_nodes: true }).catch(() => ({ members: [] })).then(({ members }) => Object.assign(mine, { members, asking: false }));
 }
 
 /** Draws the whole page. Returns why it may be out of date, if it may. */
 async function draw() {
   const status = await call("Status", {});
-  askNodes();
+  askNodes(status);
   show("ledger", ledger(status, nodes.members));
   if (status.stale && !status.runs.length) return status.problem;
   const asked = location.hash, found = await findChosen(status.runs);
   if (asked !== location.hash) return status.problem;
   drawRuns([...new Set([...status.runs, found.run].filter(Boolean))]);
   if (spansRuns()) return (await drawFleet()) ? status.problem || UNCONFIRMED : status.problem;
-  const hash = location.hash, run = found.run ?? status.runs.find(isChosen);
+  const run = found.run ?? status.runs.find(isChosen);
   if (run) {
+    history.replaceState(null, "", `#run=${run.full_name}`); // Its short name may pass to another run.
+    const hash = location.hash;
     const { verdicts, checkpoints, stale } = await fetchDetails(run);
     if (hash !== location.hash) return status.problem;
+    show("namesakes", namesakes(run, status.runs));
+    drawHosts().catch(() => {}); // The next poll tries again.
     show("verdict", verdict(run, verdicts));
     show("resume", resume(run));
     show("figures", figures(run));
@@ -158,6 +175,7 @@ async function poll() {
   const hash = location.hash;
   const problem = await draw().catch((error) => {
     refused = ["unauthenticated", "permission_denied"].includes(error.code);
+    nodes = { members: [] };
     show("ledger", ledger());
     if (!refused) return `this node does not answer (${error.message}); try another`;
     show("refusal", localStorage.getItem("token") && h("span.bad", `✖ Refused: ${error.message}.`));
@@ -174,7 +192,7 @@ async function poll() {
 let typing;
 byId("search").oninput = () => {
   clearTimeout(typing);
-  typing = setTimeout(() => drawHosts().catch(poll), 120);
+  typing = setTimeout(() => details.run === chosenRun() && drawHosts().catch(poll), 120);
 };
 byId("run").onchange = (event) => (location.hash = `run=${event.target.value}`);
 byId("sign-in").onsubmit = (event) => {

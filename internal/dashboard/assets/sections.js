@@ -1,7 +1,7 @@
 // The sections of a run's page. Each function turns answers of the API into one section. A colour always
 // comes with a sign and a word, so that the page can be read without colour.
 
-import { age, at, command, count, h, hostLink, number, runWord, service, some, verdictLink } from "./dom.js";
+import { age, at, command, count, h, hostLink, link, number, runWord, some, verdictLink } from "./dom.js";
 
 const CASES_SHOWN = 50;
 
@@ -83,6 +83,8 @@ export const doubtful = (d) => d && [
   h("p", noProof(d) ? "You can" : "Or", " go on at your own risk, with ", h("code", "--accept-doubtful"), " or ", h("code", "REPLAYAUDIT_ACCEPT_DOUBTFUL=1"), "."),
 ];
 
+const unseen = (c) => c.unseen && h("p.warn", "⚠ The run's folder is missing on the service's node, or it cannot see it, so the files were not checked here.");
+
 /** The newest checkpoint of a lesser grade than clean, and the commands that prove it or take it as it is. */
 function unproved(run) {
   if (!run.unproved) return null;
@@ -92,6 +94,7 @@ function unproved(run) {
     h("p", `Attempt ${c.attempt}. `, c.grade === "sampled" && `A corrupted micro-batch had a ${(100 * c.miss_chance).toPrecision(3)}% chance of going unseen. `,
       c.screening && `${(100 * c.screening.coverage * (c.screening.arithmetic ?? 0)).toFixed(1)}% of the matrix products were checked, to a relative error of ${+c.screening.tolerance.toPrecision(2)}. `,
       h("code", c.path)),
+    unseen(c),
     c.screening?.unseen.length > 0 && h("p", `Its checks do not see: ${c.screening.unseen.join("; ")}.`),
     verify ? [h("p", "A PyTorch job can prove it on other machines:"), command(verify)] : null,
     h("p", "To go on from it unproved:"),
@@ -111,8 +114,10 @@ export function resume(run) {
   }
   return [
     h("h2", "Resume point"),
-    h("p.headline.good", `✔ Step ${number(c.step)} is ${c.grade}`),
+    c.unseen ? h("p.headline.warn", `⚠ Step ${number(c.step)} is ${c.grade}, if its files are still there`)
+      : h("p.headline.good", `✔ Step ${number(c.step)} is ${c.grade}`),
     h("p", `Attempt ${c.attempt}. `, h("code", c.path)),
+    unseen(c),
     command(`replayaudit resume ${runWord(run)}`),
     lost,
     unproved(run),
@@ -152,30 +157,31 @@ export function cases(run, verdicts) {
   return [articles, total > articles.length && h("p.quiet", `${count(total - articles.length, "more verdict")}: replayaudit verdicts ${runWord(run)}`)];
 }
 
-/** The table of hosts, from an answer to Hosts for `run` and the text `search`. `machines` has their records over all runs. */
-export function hosts(answer, { run, search }, machines) {
-  if (!answer.matched && !search) return h("p.quiet", "The hosts are not known: none has reported since the judging node took over.");
-  const isOfRun = (event) => [event.run_full_name, service.labels.get(event.run_full_name)].includes(run);
+/** The table of hosts, from an answer to Hosts for the text `search`. */
+export function hosts(answer, search) {
   const state = (host) => {
-    const record = machines.find((each) => each.host === host.name);
-    // A record leaves out the runs of which the host is not yet a member, so its repairs answer only what it lists.
-    const verdicts = record?.verdicts ?? [], unlisted = host.named.filter((chip) => !verdicts.some((v) => v.chip === chip && isOfRun(v)));
-    const named = [...new Set([...verdicts.filter((v) => !v.repaired).map((v) => v.chip), ...unlisted])];
-    const repaired = record?.state === "repaired" && (!host.suspected.length || record.suspicions.some(isOfRun));
-    if (named.length || record?.state === "named") return h("b.bad", `✖ Named: ${some(named, 4)}`);
-    if (repaired && !host.dropped && !host.silent) return h("span.good", "✔ Repaired");
-    if (record?.lone_suspect && !host.suspected.length) return h("span.warn", "⚠ Lone suspect");
-    if (host.suspected.length && !repaired) return h("span.warn", `⚠ Suspected: ${some(host.suspected, 4)}`);
+    if (host.unrepaired.length) return h("b.bad", `✖ Named: ${some(host.unrepaired, 4)}`);
+    if (host.lone_suspect && !host.suspected.length) return h("span.warn", "⚠ Lone suspect");
+    if (host.suspected.length && !host.repaired) return h("span.warn", `⚠ Suspected: ${some(host.suspected, 4)}`);
     if (host.dropped) return h("span.warn", `⚠ Spool was full for ${count(host.dropped, "record")}`);
-    return host.silent ? h("span.warn", "○ Silent") : h("span.good", "✔ No complaint");
+    return host.silent ? h("span.warn", "○ Silent") : h("span.good", host.repaired ? "✔ Repaired" : "✔ No complaint");
   };
   return [
     h("div.scroll", h("table",
       h("thead", h("tr", ["Host", "State", "Last report"].map((name) => h("th", name)))),
       h("tbody", answer.hosts.map((host) => h("tr", h("td", hostLink(host.name)), h("td", state(host)), h("td.quiet", host.attempt ? at(host) : "none heard")))))),
-    h("p.quiet", `${number(answer.hosts.length)} of ${count(answer.matched, "host")}${search && ` matching "${search}"`}, troubled ones first.`,
+    h("p.quiet", `${number(answer.hosts.length)} of ${count(answer.matched, answer.unknown ? "known host" : "host")}${search && ` matching "${search}"`}, troubled ones first.`,
+      answer.unknown > 0 && ` ${count(answer.unknown, "host")} not known: only those that have reported since the judging node took over are sure to be listed.`,
       answer.stale && " The judging node did not answer, so some may be missing."),
   ];
+}
+
+/** Says so if one of the listed runs has the name of the one that is shown. */
+export function namesakes(run, listed) {
+  const nameOf = (each) => each.full_name.split("@")[0];
+  const others = listed.filter((each) => each.full_name !== run.full_name && nameOf(each) === nameOf(run));
+  return others.length > 0 && h("p.card.warn", `⚠ Another run is called ${nameOf(run)} too. This page stays with ${run.full_name}. See also: `,
+    others.slice(0, 4).map((each) => [link(each.full_name, { run: each.full_name }), " "]));
 }
 
 /** The health of the service's nodes. Without `status`, this node gave no answer. */
