@@ -23,6 +23,17 @@ func TestServingBeyondLoopbackTakesTLS(t *testing.T) {
 	expect(t, "serve --listen 127.0.0.1:0 --name a --cluster a=a:1 --peer-listen :0 --data "+t.TempDir(), exitUsage, "--insecure")
 }
 
+func TestVouchingForAHostTakesItsCredentialAndASecondSpool(t *testing.T) {
+	secrets := t.TempDir()
+	expect(t, "credentials --host h0,h1 "+secrets, 0)
+	agent := "agent --exit-when-idle 1ms --spool " + t.TempDir() + " --service " + freeAddresses(t, 1)[0] + " --credential="
+	own := agent + filepath.Join(secrets, "host-h0")
+	for _, line := range []string{agent + " --shared --vouch-for h0", own + " --vouch-for h0", own + " --shared --vouch-for h1", own + " --shared --vouch-for="} {
+		expect(t, line, exitUsage, "--vouch-for")
+	}
+	expect(t, own+" --shared --vouch-for h0", 0)
+}
+
 func TestOnlyAHostCanSpeakForItself(t *testing.T) {
 	t.Parallel()
 	c := startSecureCluster(t, 3)

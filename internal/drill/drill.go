@@ -204,6 +204,7 @@ func (d *drill) build(trainers []trainer) (err error) {
 // keep runs a node or an agent, and restarts it whenever it exits, until the drill ends.
 func (d *drill) keep(name string, program *process.Program, args ...string) {
 	command := process.Command{Args: append([]string{d.Binary}, args...), Log: d.logPath(name)}
+	command.Env = []string{"XDG_STATE_HOME=" + d.diskPath("state")} // for the nodes' high-water marks
 	d.machines.Go(func() {
 		program.Keep(d.machinesCtx, command, func(code int, err error) {
 			if err == nil {

@@ -12,6 +12,7 @@
 //     chain.go the encoding of entries.
 //   - admission.go is a node's main loop. It joins a running quorum through roster.go, or starts cold
 //     through coldstart.go. peers.go is how nodes learn each other's state, over transport.go.
+//     permit.go keeps empty disks from beginning a ledger unasked, and high_water.go notices disks that were rolled back.
 //   - member.go runs etcd, maintain.go admits other nodes, and failover.go replaces a dead leader early.
 //   - disk.go and seed.go write etcd's files, and scan.go reads them back without trusting them.
 //     holdings.go keeps what an old copy holds and its replacement lacks. writer.go notices files that were replaced.

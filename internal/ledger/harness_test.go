@@ -83,7 +83,7 @@ func (c *cluster) grow() *node {
 	must(err)
 	c.t.Cleanup(func() { proxy.Close() })
 	n := &node{t: c.t, Peer: Peer{name, proxy.Addr().String()}}
-	n.Config = Config{Name: name, Dir: filepath.Join(c.dir, name), PeerListen: freeAddr()}
+	n.Config = Config{Name: name, Dir: filepath.Join(c.dir, name), PeerListen: freeAddr(), HighWaterFile: filepath.Join(c.dir, name+"-high-water")}
 	c.nodes = append(c.nodes, n)
 	for _, other := range c.nodes {
 		n.Cluster = append(n.Cluster, other.Peer)
@@ -199,6 +199,21 @@ func (c *cluster) kill(nodes ...*node) {
 		if n.cmd != nil {
 			<-n.exited
 		}
+	}
+}
+
+// stop lets running nodes end by themselves, which leaves their high-water marks up to date.
+func (c *cluster) stop(nodes ...*node) {
+	c.signal(syscall.SIGTERM, nodes...)
+	for _, n := range nodes {
+		<-n.exited
+	}
+}
+
+// loseMarks is for stopped nodes whose whole machines were lost or rolled back.
+func loseMarks(nodes ...*node) {
+	for _, n := range nodes {
+		must(os.RemoveAll(n.HighWaterFile))
 	}
 }
 

@@ -34,6 +34,8 @@ type Ledger struct {
 	justAsked chan struct{} // tells maintain of that
 	epochs    epochs        // only run's goroutine uses it
 
+	highWaterFile highWaterFile
+
 	mu            sync.Mutex
 	changed       chan struct{}
 	status        Status
@@ -45,6 +47,9 @@ type Ledger struct {
 	named         []credential.Key   // by that override
 	callers       map[Peer]time.Time // when each last fetched our report
 	reaches       map[string]raftID  // as in report; replaced, never changed
+	// These are as in report.
+	highWater                highWater
+	keepsHighWater, mayBegin bool
 }
 
 // Status is a node's own view of itself and the cluster. It may be stale.
@@ -56,6 +61,7 @@ type Status struct {
 	Reason     string `json:"reason,omitempty"` // why not, for a person to read
 	Failure    string `json:"-"`                // why its last try to start failed, until it is ready
 	Leader     Peer   `json:"leader,omitzero"`
+	History    string `json:"history,omitempty"` // of the ledger that it last served; only a restore, an override or a new ledger changes it
 	Members    []Peer `json:"members"`
 	Cluster    []Peer `json:"cluster,omitempty"` // as on its command line
 	QuotaBytes int64  `json:"quota_bytes,omitempty"`
@@ -113,6 +119,7 @@ func Open(ctx context.Context, cfg Config) (*Ledger, error) {
 	if l.disk, err = openDisk(cfg.Dir, l.net, etcd.Logger(cfg.Log), cfg.Lease); err != nil {
 		return nil, err
 	}
+	l.loadHighWater()
 	l.routePeerPort()
 	// Nodes must talk before they can read the ledger.
 	routes := cfg.Credential.AwaitRevocations(func() string { return cmp.Or(l.Status().Reason, "reading the ledger") }, l.mux, credential.Node)

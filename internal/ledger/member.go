@@ -85,12 +85,14 @@ func (l *Ledger) serve(ctx context.Context, r roster) error {
 	m.leaderCtx.Store(&m.ctx)
 	l.update(func() {
 		l.member, l.phase, l.diskState, l.overrideUntil, l.status.Members = m, running, nil, time.Time{}, r.peers()
+		l.status.History = r.History
 	})
 
 	var wg sync.WaitGroup
 	wg.Go(func() { m.withStorage(func() error { l.watch(m); return nil }) })
 	wg.Go(m.catchUp)
 	wg.Go(m.scrub)
+	wg.Go(func() { l.followHighWater(m, r.History) })
 	go l.maintain(m) // not awaited: etcd can leave a membership change hanging when it stops
 	select {
 	case <-m.ctx.Done():

@@ -255,6 +255,9 @@ func (n *Node) Applied() uint64 { return n.server.AppliedIndex() }
 // Committed returns the index of the last log entry that this node may have begun to apply.
 func (n *Node) Committed() uint64 { return n.server.CommittedIndex() }
 
+// CommittedUpTo is no later than the end of a majority's logs. Its term may be that of an earlier entry.
+func (n *Node) CommittedUpTo() Position { return Position{Term: n.server.Term(), Index: n.Committed()} }
+
 // FileBytes returns the size of the database file.
 func (n *Node) FileBytes() int64 { return n.server.Backend().Size() }
 

@@ -67,6 +67,7 @@ spec:
             {{- end }}
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - {name: XDG_STATE_HOME, value: /state}
           ports:
             - {name: api, containerPort: 7300}
             - {name: peer, containerPort: 7301}
@@ -79,8 +80,11 @@ spec:
           {{ include "replayaudit.locked" . }}
           volumeMounts:
             - {name: data, mountPath: /data}
+            - {name: state, mountPath: /state}
             - {name: credential, mountPath: /credential, readOnly: true}
       volumes:
+        # For the high-water mark. It lasts as long as the pod.
+        - {name: state, emptyDir: {}}
         - name: credential
           secret: {secretName: {{ .Values.service.credentialSecret }}, defaultMode: 288}
   volumeClaimTemplates:

@@ -1,0 +1,135 @@
+package ledger
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// Disks that were rolled back hold the same bytes as disks after a power cut, so only a memory outside them can tell.
+// Each node keeps one in a small file. It can only hold up a cold start, so it may lag or be lost at no cost.
+
+// highWaterEvery is the least time between two writes of that file.
+const highWaterEvery = 100 * time.Millisecond
+
+// highWater is how far a node has seen its ledger committed.
+type highWater struct {
+	History string   `json:"history"`
+	End     position `json:"end"`
+	// Spent is the time of the last permit that the node has used up, which a copy of its disk may bring back.
+	Spent time.Time `json:"spent,omitzero"`
+}
+
+// isBeyond reports whether a disk is an earlier state of the same ledger. An override lengthens the history, and a
+// restore begins another, so no mark holds against either.
+func (h highWater) isBeyond(disk *diskState) bool {
+	if h.History == disk.Roster.History {
+		return h.End.compare(disk.End) > 0
+	}
+	return disk.Roster.History != "" && strings.HasPrefix(h.History, disk.Roster.History)
+}
+
+// checkHighWater returns an error if some node has seen more committed than the best disk holds.
+func checkHighWater(rs reports, names []string, best report) error {
+	for _, name := range names {
+		if rs[name].HighWater.isBeyond(best.DiskState) {
+			return fmt.Errorf("every disk that answers is older than the ledger that %s last served: "+
+				"bring a newer disk back, and stop any machine that was replaced", name)
+		}
+	}
+	return nil
+}
+
+// checkMoveIsRemembered fails if a member is to get a new address that only the ledger's own disks would know of.
+// If those were then lost or rolled back, the machine that it replaces could start the cluster without it.
+func checkMoveIsRemembered(r roster, in Peer, rs reports) error {
+	old := r.voter(in.Name)
+	remembers := func(s voter) bool {
+		return s != old && (rs[s.Name].KeepsHighWater || slices.Contains(rs[s.Name].Status.Cluster, in))
+	}
+	if old == (voter{}) || old.Peer == in || slices.ContainsFunc(r.Voters, remembers) {
+		return nil
+	}
+	return fmt.Errorf("%w: no other node can write its high-water mark, so the machine at %s could later answer for %s; "+
+		"first restart one with a writable XDG_STATE_HOME, or with %[3]s=%s in its --cluster", ErrInvalid, old.Addr, in.Name, in.Addr)
+}
+
+// highWaterFile serialises the writes of Config.HighWaterFile.
+type highWaterFile struct {
+	sync.Mutex
+	failed bool
+}
+
+// loadHighWater reads the mark that an earlier process left.
+func (l *Ledger) loadHighWater() {
+	f, err := os.Open(l.cfg.HighWaterFile)
+	if err == nil {
+		defer f.Close()
+		var mark highWater
+		if err = json.NewDecoder(f).Decode(&mark); err == nil { // The end of a longer one may follow.
+			l.highWater = mark
+		}
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		l.cfg.Log.Warn("ledger: cannot read its high-water mark, so it cannot tell whether the disks were rolled back", "err", err)
+	}
+}
+
+// followHighWater raises the mark for as long as member m runs. No append waits for it.
+func (l *Ledger) followHighWater(m *member, history string) {
+	var noted position
+	for wasReady, ended := false, false; !ended; {
+		changed := l.Changed()
+		ended = m.ctx.Err() != nil
+		// Until it has had a leader, a member that began a generation counts entries that only its own disk holds.
+		wasReady = wasReady || l.Status().Ready
+		if end := position(m.etcd.CommittedUpTo()); wasReady && end != noted {
+			noted = end
+			l.changeHighWater(func(h *highWater) {
+				if h.History != history || end.compare(h.End) > 0 {
+					h.History, h.End = history, end
+				}
+			})
+			sleep(m.ctx, highWaterEvery)
+		}
+		select {
+		case <-changed:
+		case <-m.ctx.Done():
+		}
+	}
+}
+
+// changeHighWater changes the mark, and writes it in place. A power cut may leave an earlier one.
+func (l *Ledger) changeHighWater(change func(*highWater)) {
+	path, file := l.cfg.HighWaterFile, &l.highWaterFile
+	if path == "" {
+		return
+	}
+	file.Lock()
+	defer file.Unlock()
+	l.mu.Lock()
+	change(&l.highWater)
+	data, _ := json.Marshal(l.highWater) // Plain fields cannot fail.
+	l.mu.Unlock()
+
+	os.MkdirAll(filepath.Dir(path), 0o700) // The next call tells of a failure.
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err == nil {
+		_, err = f.Write(data)
+		err = errors.Join(err, f.Close())
+	}
+	if err != nil && !file.failed {
+		l.cfg.Log.Warn("ledger: cannot write its high-water mark, and so will not notice if the disks are rolled back; set XDG_STATE_HOME", "err", err)
+	}
+	file.failed = err != nil
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.keepsHighWater = err == nil
+}
