@@ -1,5 +1,6 @@
 """What a job is told of its coverage comes from the calls that the audit saw."""
 
+from functools import cache
 from types import SimpleNamespace
 
 import pytest
@@ -110,13 +111,12 @@ LAST_LAYERS = {
 }
 
 
-def _train_each(_rank, coordinator, root):
+def _train_alone(_rank, coordinator, folder, name):
+    """A later audit in one process would inherit the grade of an earlier one."""
     torch.use_deterministic_algorithms(True)
     torch.set_num_threads(1)
     gloo.connect(coordinator, 0, 1)
-    return {
-        name: _train(root / str(i), make()) for i, (name, make) in enumerate(LAST_LAYERS.items())
-    }
+    return _train(folder, LAST_LAYERS[name]())
 
 
 def _train(folder, last_layer):
@@ -142,7 +142,7 @@ def _train(folder, last_layer):
 
 @pytest.fixture(scope="module")
 def reports(tmp_path_factory):
-    return on_ranks(1, _train_each, tmp_path_factory.mktemp("coverage"))[0]
+    return cache(lambda name: on_ranks(1, _train_alone, tmp_path_factory.mktemp("layer"), name)[0])
 
 
 @pytest.mark.parametrize(
@@ -155,7 +155,7 @@ def reports(tmp_path_factory):
     ],
 )
 def test_another_librarys_products_count_as_unchecked(reports, last_layer, unseen, grade):
-    report, share = reports[last_layer], MLP / (MLP + unseen)
+    report, share = reports(last_layer), MLP / (MLP + unseen)
     assert (report.metric, report.grade) == (pytest.approx(share), grade)
     assert f"checked {share:.0%} of" in report.said
     assert (OTHER_PRODUCTS if grade == "screened" else "most matrix products") in report.said
@@ -169,12 +169,12 @@ def test_another_librarys_products_count_as_unchecked(reports, last_layer, unsee
     ],
 )
 def test_pytorchs_own_products_count_as_checked(reports, last_layer):
-    report = reports[last_layer]
+    report = reports(last_layer)
     assert (report.metric, report.grade) == (1, "screened")
     assert OTHER_PRODUCTS not in report.said
 
 
 def test_the_full_level_claims_only_the_attention_that_it_ran_twice(reports):
-    assert "backward pass of attention, norms" in reports["another library's attention"].said
+    assert "backward pass of attention, norms" in reports("another library's attention").said
     seen = "backward pass of attention (other than scaled_dot_product_attention), norms"
-    assert seen in reports["PyTorch's attention"].said
+    assert seen in reports("PyTorch's attention").said

@@ -11,7 +11,7 @@ import contextlib
 import functools
 import io
 import sys
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from pathlib import Path
 from types import ModuleType
 from typing import Any
@@ -126,7 +126,8 @@ def _follow_safe_open(module: ModuleType) -> None:
     """Changes the class itself, which the script may have imported already."""
     kind = module.safe_open
     begin = kind.__init__
-    paths: dict[int, Path | None] = {}  # A handle takes no attribute, and no weak reference.
+    paths: dict[int, Path | None] = {}  # A handle or a slice takes no attribute or weak reference.
+    get_slice, kinds_of_slice = kind.get_slice, set[type[Any]]()
 
     def opened(handle: Any, *args: Any, **kwargs: Any) -> None:
         if begin is not object.__init__:
@@ -137,13 +138,26 @@ def _follow_safe_open(module: ModuleType) -> None:
         @functools.wraps(get)
         def got(handle: Any, *args: Any, **kwargs: Any) -> Any:
             value, path = get(handle, *args, **kwargs), paths.get(id(handle))
-            _note_taken(value, [path] if path else [], True, copies_too)
+            if path and not loaders.is_loading():
+                _note_taken(value, [path], True, copies_too)
+                if copies_too and _is_training:
+                    before = (read for read, file in _last_read.copy().items() if file == path)
+                    _note_read(path, _weights_in(value), *before)
             return value
 
         return got
 
+    @functools.wraps(get_slice)
+    def sliced(handle: Any, *args: Any, **kwargs: Any) -> Any:
+        part = get_slice(handle, *args, **kwargs)
+        paths[id(part)] = paths.get(id(handle))
+        if (its_kind := type(part)) not in kinds_of_slice:  # The package does not name that class.
+            kinds_of_slice.add(its_kind)
+            its_kind.__getitem__ = noting(its_kind.__getitem__, copies_too=True)
+        return part
+
     with contextlib.suppress(TypeError, AttributeError):  # Another version may not allow this.
-        kind.__init__ = opened
+        kind.__init__, kind.get_slice = opened, sliced
         kind.get_tensor = noting(kind.get_tensor, copies_too=True)
         kind.get_tensors = noting(kind.get_tensors, copies_too=False)  # `load_file` calls it.
 
@@ -179,14 +193,20 @@ def _loading(load: Callable[..., Any], name: str) -> Callable[..., Any]:
             weights = list(_weights_in(value, on_module=lambda m: loaders.add_source(m, path)))
             for each in weights:
                 _read_from[each] = path
-            if shapes := frozenset(each.shape for each in weights):
-                _last_read.pop(shapes, None)
-                if len(_last_read) >= _MAX_FILES:  # A file of data has fewer shapes than a model.
-                    _last_read.pop(min(_last_read.copy(), key=len), None)
-                _last_read[shapes] = path
+            _note_read(path, weights)
         return value
 
     return loaded
+
+
+def _note_read(path: Path, weights: Iterable[Tensor], *before: frozenset[torch.Size]) -> None:
+    """Makes a file the last that was read. `before` has the shapes of what it gave earlier."""
+    if shapes := frozenset(each.shape for each in weights).union(*before):
+        for each in shapes, *before:
+            _last_read.pop(each, None)
+        if len(_last_read) >= _MAX_FILES:  # A file of data has fewer shapes than a model.
+            _last_read.pop(min(_last_read.copy(), key=len), None)
+        _last_read[shapes] = path
 
 
 def _path_of(file: Any) -> Path | None:

@@ -24,6 +24,14 @@ ADDED_FROM = "_replayaudit_added_from"
 #: The source of a model that was loaded before its loader was wrapped. No path has this name.
 UNKNOWN = "\0"
 
+#: The paths that `from_pretrained` is reading, perhaps on threads of its own.
+_being_loaded: list[object] = []
+
+
+def is_loading() -> bool:
+    """Whether the tensors that are read now are for a model that will note its own source."""
+    return bool(_being_loaded)
+
 
 def follow() -> None:
     """Wraps the loaders, and marks the models that they may have loaded already."""
@@ -105,7 +113,11 @@ def _follow_transformers(module: ModuleType) -> None:
     @functools.wraps(load)
     def loaded(kind: Any, *args: Any, **kwargs: Any) -> Any:
         path = args[0] if args else kwargs.get("pretrained_model_name_or_path")
-        result = load(kind, *args, **kwargs)
+        _being_loaded.append(path)
+        try:
+            result = load(kind, *args, **kwargs)
+        finally:
+            _being_loaded.pop()
         if isinstance(path, Path | str):
             model = result[0] if isinstance(result, tuple) else result
             note_source(model, Path(path, kwargs.get("subfolder") or ""))
