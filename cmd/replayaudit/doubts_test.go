@@ -36,6 +36,7 @@ func (c *cluster) failSample() {
 	records := untraced("run", 55, 2)
 	records[0].GetCaseFile().Doubts = []*pb.Doubt{{
 		Chip: fixture.Chip("run", 2), At: &pb.Point{Attempt: 1, Step: 55}, FirstAttempt: 1, LastPassedSample: &pb.Point{Attempt: 1, Step: 25},
+		InGradient: true,
 	}}
 	c.write(records...)
 	c.drain()

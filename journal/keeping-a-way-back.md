@@ -1,0 +1,44 @@
+# Keeping a way back
+
+## Before a chip joined
+
+**The problem.** In one of ten recorded runs under faults, a sampled job's resume point had been deleted by retention. We took it for a race between the pins and a doubt, and for a fault of the port of looking back.
+It was neither. A chip that joins at a restart puts in doubt only the attempts from there on, so its naming makes the checkpoint before that restart the resume point. That was pinned only once the doubt existed, and was long gone by then.
+It took a restart with no naming, onto a new chip that erred later, which is why it was rare. Staged with a real job (40 steps, one host changed, a fault from step 130) it showed at once, and 0.4.0.dev6 has the same pins. A new chip that fails its first sample lost the same checkpoint.
+
+| option | result |
+|---|---|
+| Pin the checkpoint before every restart | Restarts on the same hosts need none, and would push out those that matter |
+| Pin the one before every join | A large job takes in new chips every few hours, and each checkpoint may be a terabyte |
+| **Pin the one before each of the last four launches with a new chip, as far back as a `clean` one** | Chosen. It costs up to four checkpoints of disk, and nothing for a job that keeps its hosts |
+
+A chip that joined before those still leaves only a proof, or an older checkpoint.
+
+## For a job with a log
+
+The library writes no log yet. The rest of this entry is from a version that did.
+
+**The problem.** `make check-promises SEED=740913` broke promise 118. A chip erred unseen in step 11, and was named in step 19. The job saved every four steps.
+It trained on to step 36 while the spares looked back. By then only the checkpoint of step 0 was left from before the error, and `supervise` exited with 1.
+
+| cause | rule |
+|---|---|
+| Ages counted from the newest checkpoint, so step 8 was let go during the look back | While a doubt is open, they also count from each chip's first known error, and from its last step in doubt |
+| Step 0 was the first checkpoint of every long block, so the first save, step 4, was let go | Step 0 takes no part. An error then has a pinned checkpoint before it, or came before any save |
+| Withdrawn checkpoints had no pins, though replays may give them back | They are thinned like the others, while the job goes on from them |
+| A lost checkpoint still stood for its block | The next one is pinned too. The lost one keeps its pin, since its storage may come back |
+
+| option | why not |
+|---|---|
+| Delete nothing while a doubt is open | A doubt that a person accepts never ends, and the disk would fill. What is saved after the chip has left is no way back |
+| Remember the pins when a doubt opens | A new leader would have to learn them. The step numbers give the same set, as nothing is wanted again once it has been let go |
+| Let `supervise` begin at step 0 if the earlier saves are gone | Storage that is away looks the same, and a run would be discarded without a person's word |
+
+**The cost** is disk: the first save, and up to 11 more checkpoints for each chip in doubt, for a job that saves every 100 steps. They go when the doubt ends, or after 50,000 steps, which no log reaches.
+
+## Two more ways that `supervise` lost its way back
+
+| case | before | now |
+|---|---|---|
+| A sample finds an error in an update, and withdraws the steps since the last sample | Replays could not clear the newest checkpoint, so none was tried, and it stopped | It looks back first, and goes on from the newest that is cleared. It does not train meanwhile, since it cannot tell whether replays will suffice for that one |
+| The error came before the first save, and torchrun later restarts the workers | `from-scratch` was still in their environment, so they began at step 0 again | The order lists the attempts that it gives up, and lapses once a later one has saved |
