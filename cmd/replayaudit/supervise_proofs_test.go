@@ -1,0 +1,70 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/replayaudit/replayaudit/internal/fixture"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// failingVerifier says what it was asked to prove, and where. As a job it ends well.
+const failingVerifier = `[ -z "$REPLAYAUDIT_VERIFY" ] || { echo "asked for ${REPLAYAUDIT_VERIFY##*/} on $REPLAYAUDIT_HOSTS." >&2; exit 1; }`
+
+// proofsAskedFor runs a supervisor that must end by calling a person.
+func (c *cluster) proofsAskedFor(flags string) (asked []string) {
+	s := c.supervised(flags, failingVerifier)
+	if _ = s.Run(); s.ProcessState.ExitCode() != exitFinding {
+		c.t.Errorf("it ended with %v: %s", s.ProcessState, s.read("supervise.log"))
+	}
+	for _, found := range regexp.MustCompile(`asked for (.*)\.`).FindAllStringSubmatch(s.read("supervise.log"), -1) {
+		asked = append(asked, found[1])
+	}
+	return asked
+}
+
+func TestASupervisorWithNowhereToResumeFromTriesAProofWithoutTheNamedHost(t *testing.T) {
+	t.Parallel()
+	for name, each := range map[string]struct {
+		flags     string
+		step      uint32
+		hasTrails bool
+		proofs    int
+	}{
+		"a PyTorch job":             {"", 50, true, 2},
+		"another job":               {"", 50, false, 0},
+		"a long job":                {"", 20_001, true, 0},
+		"a long job, with --verify": {" --verify", 20_001, true, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1)
+			path := c.save(each.step, pb.Grade_screened, func(*pb.Report) {})
+			if each.hasTrails {
+				fixture.Must(t, os.Mkdir(filepath.Join(filepath.Dir(path), "trails"), 0o777))
+			}
+			c.write(fixture.Inquest("run", each.step+1, 2)...)
+			c.awaitVerdict(0, "run")
+			want := []string{filepath.Base(path) + " on s0,s1,s2", filepath.Base(path) + " on h1,s0,s1"}[:each.proofs]
+			if asked := c.proofsAskedFor("--hosts h0,h1,h2,s0,s1,s2 --need 3" + each.flags); !slices.Equal(asked, want) {
+				t.Errorf("it asked for %q", asked)
+			}
+		})
+	}
+}
+
+func TestAJobsOwnHostsVerifyItAtItsEndIfTooFewSparesAreLeft(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.write(fixture.Inquest("other", 5, 2)...)
+	c.awaitVerdict(0, "other")
+	c.save(10, pb.Grade_screened, func(*pb.Report) {})
+	asked := c.proofsAskedFor("--hosts h0,h1,h2,s0 --need 2 --verify")
+	if len(asked) == 0 || !strings.HasSuffix(asked[0], " on h1,s0") {
+		t.Errorf("it asked for %q", asked)
+	}
+}

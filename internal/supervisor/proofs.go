@@ -1,0 +1,166 @@
+package supervisor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/identity"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// A job that has nowhere to resume from leaves its hosts idle. So they repeat its steps as a verifier, without the
+// faulty host, and it goes on from the newest checkpoint that they prove. That overwrites nothing.
+// See journal/proving-a-way-on.md.
+
+const (
+	// maxStepsRepeated is the most work that is done again without a person's word, or Verify.
+	maxStepsRepeated = 20_000
+	// A proof may fail through no fault of the checkpoint, so each gets a second try on other hosts.
+	triesOfEach, maxProofs = 2, 8
+	listedToProve          = 1000
+)
+
+var errNowhere = errors.New("there is nowhere to resume from")
+
+// placement is a host at its place in REPLAYAUDIT_HOSTS, which decides its ranks.
+type placement struct {
+	host  string
+	place int
+}
+
+// planOrProve is plan, after a proof if that is the only way on.
+func (c Config) planOrProve(ctx context.Context, last start) (start, error) {
+	next, err := c.plan(ctx, last)
+	if !errors.Is(err, errNowhere) || c.Prove == nil {
+		return next, err
+	}
+	tries, hosts := map[string]int{}, slices.Concat(next.hosts, next.spares)
+	orders := c.verifiersOrders(hosts)
+	for try := range maxProofs {
+		run, target := c.toProve(ctx, tries)
+		if target == nil {
+			break
+		}
+		tries[target.Path]++
+		c.Log.Warn("there is no checkpoint to go on from, so other hosts repeat the steps to one", "path", target.Path)
+		failure := c.Prove(ctx, run, orders[try%len(orders)][:c.Need], target.Path)
+		if failure == nil {
+			return c.plan(ctx, last)
+		}
+		c.Log.Warn("the proof has failed", "error", failure)
+	}
+	if len(tries) == 0 {
+		return next, err
+	}
+	return c.plan(ctx, last) // The failures have changed what there is to say.
+}
+
+// toProve returns the next checkpoint to try, or nil.
+func (c Config) toProve(ctx context.Context, tries map[string]int) (*api.RunStatus, *api.CheckpointStatus) {
+	now, _ := c.standing(ctx)
+	if now.run == nil || !c.mayProve(now) {
+		return nil, nil
+	}
+	listed, _ := ask(ctx, c, apiconnect.AuditClient.Checkpoints, &api.CheckpointsRequest{Run: identity.Exact(now.run.FullName), PageSize: listedToProve})
+	return now.run, chooseToProve(slices.DeleteFunc(listed.GetCheckpoints(), isUnprovable), now.doubt, tries)
+}
+
+// mayProve reports whether a proof could pass, and is wanted.
+func (c Config) mayProve(now standing) bool {
+	d := now.doubt
+	if d != nil && (d.BeyondProof || d.VerifyCommand == "") || now.run.Halted != "" {
+		return false
+	} else if c.Verify != nil {
+		return true
+	}
+	_, err := os.Stat(filepath.Join(c.folderOf(now.run), "trails")) // Only a PyTorch job has them, and a proof needs them.
+	return err == nil && d != nil && d.Newest.Step <= maxStepsRepeated
+}
+
+// isUnprovable passes a loop's checkpoint even if it was pruned, since its proof needs only the trails.
+func isUnprovable(c *api.CheckpointStatus) bool {
+	if c.Step == 0 || c.Disputed || c.Grade != pb.Grade_sampled && c.Grade != pb.Grade_screened {
+		return true
+	}
+	_, err := os.Stat(c.Path)
+	return err != nil && filepath.Base(c.Path) != fmt.Sprintf("attempt-%d-step-%d", c.Attempt, c.Step)
+}
+
+// chooseToProve takes the newest checkpoint that is not withdrawn. A proof that differs withdraws all from that step on,
+// so the next choice comes before it. If all are withdrawn, the newest would save the most, and the oldest is the likeliest to pass.
+func chooseToProve(newestFirst []*api.CheckpointStatus, d *api.Doubtful, tries map[string]int) *api.CheckpointStatus {
+	var choices []*api.CheckpointStatus
+	if i := slices.IndexFunc(newestFirst, func(c *api.CheckpointStatus) bool { return !c.Withdrawn }); i >= 0 {
+		choices = newestFirst[i : i+1]
+	} else if n := len(newestFirst); n > 0 && !(d.GetDissent() && d.VerifiersAgree) {
+		choices = []*api.CheckpointStatus{newestFirst[0], newestFirst[n-1]}
+	} else {
+		return nil
+	}
+	least := slices.MinFunc(choices, func(a, b *api.CheckpointStatus) int { return cmp.Compare(tries[a.Path], tries[b.Path]) })
+	if tries[least.Path] == triesOfEach {
+		return nil
+	}
+	return least
+}
+
+// notePlaces remembers where a start had its hosts.
+func (c Config) notePlaces(hosts []string) {
+	for place, host := range hosts {
+		c.placed[placement{host, place}] = true
+	}
+}
+
+// verifiersOrders returns the rotations of some hosts whose first Need could verify the job, since none is at a place
+// that it had. Those with the fewest of the job's hosts come first, as a launcher may sort them.
+func (c Config) verifiersOrders(hosts []string) (orders [][]string) {
+	trained := map[string]bool{}
+	for each := range c.placed {
+		trained[each.host] = true
+	}
+	count := func(order []string) (samePlace, ofTheJob int) {
+		for place, host := range order[:c.Need] {
+			if c.placed[placement{host, place}] {
+				samePlace++
+			}
+			if trained[host] {
+				ofTheJob++
+			}
+		}
+		return samePlace, ofTheJob
+	}
+	for i := range hosts {
+		orders = append(orders, slices.Concat(hosts[i:], hosts[:i]))
+	}
+	slices.SortStableFunc(orders, func(a, b []string) int {
+		sameA, ofA := count(a)
+		sameB, ofB := count(b)
+		return cmp.Or(cmp.Compare(sameA, sameB), cmp.Compare(ofA, ofB))
+	})
+	// If none is free of that, a start that is proved already may be the cause. The verifier knows.
+	if i := slices.IndexFunc(orders, func(order []string) bool { same, _ := count(order); return same > 0 }); i > 0 {
+		return orders[:i]
+	}
+	return orders
+}
+
+// verifyBeside has the spares prove a running job's checkpoints. If too few are left, its own hosts help once it has ended.
+func (c Config) verifyBeside(ctx context.Context, s start, ended <-chan struct{}) error {
+	if len(s.spares) >= c.Need {
+		return c.Verify(ctx, s.spares, ended)
+	}
+	c.Log.Warn("too few spares are left to verify on, so the proofs wait until the job has ended", "spares", len(s.spares))
+	select {
+	case <-ended:
+		return c.Verify(ctx, c.verifiersOrders(slices.Concat(s.hosts, s.spares))[0], ended)
+	case <-ctx.Done():
+		return nil
+	}
+}
