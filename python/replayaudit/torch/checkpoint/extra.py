@@ -8,7 +8,7 @@ An object may reach its loader in any way, so while it is asked, the loaders' cl
 import contextlib
 import copy
 import threading
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterator, Mapping
 from functools import partial
 from typing import Any, NoReturn
 
@@ -27,6 +27,9 @@ class ExtraStates:
         self._extra = extra
         #: By its id, each loader that was found unstarted, and the state that it was given.
         self._given: dict[int, tuple[Any, Any]] = {}
+        #: The fingerprint of each object's state in the checkpoint that the job has loaded.
+        self.loaded: dict[str, int] = {}
+        self._settable: Container[str] = extra
 
     def get(self, name: str) -> Any:
         with _wrapping("state_dict", self._state_of):
@@ -41,8 +44,29 @@ class ExtraStates:
                 ) from error
 
     def set(self, name: str, state: Any) -> None:
-        with _wrapping("load_state_dict", self._give):
-            _method(self._extra[name], "load_state_dict")(state)
+        if name in self._settable:
+            with _wrapping("load_state_dict", self._give):
+                _method(self._extra[name], "load_state_dict")(state)
+
+    @contextlib.contextmanager
+    def setting_only(self, names: Container[str]) -> Iterator[None]:
+        self._settable = names
+        try:
+            yield
+        finally:
+            self._settable = self._extra
+
+    def reaches_a_loader(self, name: str) -> bool:
+        """Whether its state has that of a `DataLoader`."""
+        reached = []
+
+        def note(*call: Any) -> Any:
+            reached.append(call)
+            return self._state_of(*call)
+
+        with _wrapping("state_dict", note):
+            _method(self._extra[name], "state_dict")()
+        return bool(reached)
 
     def _state_of(self, loader: Any, ask: Callable[[], Any], *_: Any) -> Any:
         try:

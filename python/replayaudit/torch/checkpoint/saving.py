@@ -29,6 +29,7 @@ from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, local
 from replayaudit.torch.checkpoint import copies, failures, formats, metadata, shards
 from replayaudit.torch.checkpoint.fallback import first_undamaged, with_way_on
 from replayaudit.torch.checkpoint.metadata import Slots
+from replayaudit.torch.checkpoint.objects import whole_fingerprint
 from replayaudit.torch.checkpoint.shards import Record
 from replayaudit.torch.checkpoint.state import TRIES, SmallState, State, resolved
 from replayaudit.torch.internals import unwatched
@@ -430,6 +431,8 @@ def _load(world: World, state: State, path: Path) -> tuple[Lineage, str]:
         small_state, sources, layout = _unpack(_read_small_state(path, world.rank), state.device)
         state.set_layout(layout)
         _load_tensors(path, world.rank, state.tensors(), json.loads(sources))
+        extra = small_state["extra"].items()
+        state.extra_states.loaded = {name: whole_fingerprint(each) for name, each in extra}
         state.set_small_state(small_state)
         return checkpoint.read_lineage(path), ""
     except _UNREADABLE as error:

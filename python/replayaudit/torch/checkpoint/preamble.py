@@ -1,0 +1,133 @@
+"""Deals with what a script does to the small state between `Audit(...)` and its loop.
+
+An unbroken job ran that code once, before step 0, and the checkpoint holds its effect. A restart
+runs it again, on the loaded state. So as the loop begins, that state is put back: buffers that a
+dry run has moved, gradients, and `extra`. Loaders are left, as the script may have started them.
+
+Learning rates and schedulers are the exception, since that is where a script gives a restart new
+ones. They are put back only if the script has set them as it did at step 0. If it changed them
+then too, and now gets other values, nothing shows which was meant, and the job is refused.
+"""
+
+import contextlib
+import json
+import logging
+from collections.abc import Iterable, Mapping
+from typing import Any
+
+from torch import nn
+from torch.optim.lr_scheduler import LRScheduler
+
+from replayaudit.evidence_pb2 import Point
+from replayaudit.group.world import World
+from replayaudit.record.files import read_if_there, write_file
+from replayaudit.torch.checkpoint.foreign import as_rank_0_sees
+from replayaudit.torch.checkpoint.objects import whole_fingerprint
+from replayaudit.torch.checkpoint.state import State, leaves_of
+from replayaudit.torch.preflight import refuse
+from replayaudit.torch.replay.verify import Proof
+
+#: A key of `StepLog.setup` with what a restart has put back, so that a verifier can do the same.
+PUT_BACK = "the restart has put back"
+ALL, ALL_BUT_RATES = "all", "all but the rates"
+_FIRST_RATES, _UNCLEAR = "first-rates.json", "unclear"
+_CHANGED_TWICE = (
+    "the script has changed a learning rate or a scheduler after the audit had resumed, as it did "
+    "before step 0, so that change would count twice. Make it before `Audit(...)`. To give a "
+    "restart other rates, set them in the loop's body"
+)
+
+log = logging.getLogger("replayaudit")
+
+
+class Preamble:
+    """Make it as the audit is made. All ranks call one of its methods, as the loop begins."""
+
+    def __init__(self, world: World, state: State, resumed: bool) -> None:
+        self._world, self._state = world, state
+        self._schedulers = [n for n, each in state.extra.items() if isinstance(each, LRScheduler)]
+        self._loaded: dict[str, Any] = state.small_state() if resumed else {}
+        self._rates = self._rates_now()
+
+    def note_first_start(self) -> None:
+        rates = self._rates_now()
+        noted = {"rates": rates, "changed": bool(self._changed(rates))}
+        with contextlib.suppress(OSError):  # A restart's rates are then the script's.
+            if self._world.rank == 0:
+                write_file(self._world.folder.path / _FIRST_RATES, json.dumps(noted).encode())
+
+    def restart(self, report_only: bool) -> str:
+        """Returns what it has put back. Raises SetupError."""
+        what = as_rank_0_sees(self._world, self._what_to_put_back)
+        refuse(self._world, _CHANGED_TWICE, when=what == _UNCLEAR and not report_only)
+        self._put_back(with_rates=what == ALL)
+        return ALL if what == ALL else ALL_BUT_RATES
+
+    def begin_proof(self, proof: Proof) -> None:
+        """Does as the run did if that was restarted here. An earlier release put nothing back."""
+        run, entry = proof.at(proof.first_step + 1) if proof.begins_at_a_restart else (None, None)
+        what: str | None = ALL
+        if run and entry:
+            launch = self._world.folder.launches(entry.attempt, Point())[-1]
+            if launch.first_attempt > int(run.previous.split("-")[1]):  # It was no repair.
+                what = run.setup.get(PUT_BACK)
+        if what:
+            self._put_back(with_rates=what == ALL)
+
+    def _what_to_put_back(self) -> str:
+        first: dict[str, Any] = {}
+        if changed := self._changed(self._rates_now()):
+            with contextlib.suppress(ValueError):
+                first = json.loads(read_if_there(self._world.folder.path / _FIRST_RATES))
+        if changed.items() <= first.get("rates", {}).items():
+            return ALL
+        return _UNCLEAR if first.get("changed") else ALL_BUT_RATES
+
+    def _rates_now(self) -> dict[str, int]:
+        schedulers = {name: self._state.extra_states.get(name) for name in self._schedulers}
+        leaves = leaves_of("", [self._state.settings(), schedulers])
+        return {name: whole_fingerprint(leaf) for name, leaf in leaves}
+
+    def _changed(self, rates: Mapping[str, int]) -> dict[str, int]:
+        return {name: each for name, each in rates.items() if self._rates.get(name, each) != each}
+
+    def _put_back(self, with_rates: bool) -> None:
+        state, loaded, now = self._state, self._loaded, self._state.small_state()
+        # The script may have added buffers and groups of weights, which keep what they have.
+        loaded["buffers"] = now["buffers"] | loaded["buffers"]
+        groups = zip(loaded["settings"], now["settings"], strict=True)
+        loaded["settings"] = [old[: len(new)] + new[len(old) :] for old, new in groups]
+        kept = {"chance", "extra", *(() if with_rates else ("settings",))}
+        parts = [name for name in loaded if name not in kept and _differ(loaded[name], now[name])]
+        extra = [
+            name
+            for name, each in now["extra"].items()
+            if (with_rates or name not in self._schedulers)
+            and _differ(loaded["extra"][name], each)
+            # One that draws a batch ahead may have the checkpoint's state only once it has.
+            and whole_fingerprint(each) != state.extra_states.loaded.get(name)
+            and not self._is_a_loader(name)
+        ]
+        if not (parts or extra):
+            return
+        for name, weight in state.parameters.items():
+            if name not in loaded["gradients"]:
+                weight.grad = None
+        with state.extra_states.setting_only(extra):
+            state.set_small_state(now | {name: loaded[name] for name in (*parts, "extra")})
+        if self._world.rank == 0:
+            log.warning(
+                "replayaudit: the script has changed %s since the audit resumed. That is undone; "
+                "a change that is meant for a restart belongs in the loop's body",
+                ", ".join([*parts, *(f"extra[{name!r}]" for name in extra)]),
+            )
+
+    def _is_a_loader(self, name: str) -> bool:
+        each = self._state.extra[name]
+        gives_batches = isinstance(each, Iterable) or hasattr(each, "__next__")
+        gives_batches &= not isinstance(each, nn.Module | Mapping)
+        return gives_batches or self._state.extra_states.reaches_a_loader(name)
+
+
+def _differ(one: Any, other: Any) -> bool:
+    return whole_fingerprint(one) != whole_fingerprint(other)

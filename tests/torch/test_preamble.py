@@ -1,0 +1,111 @@
+"""What a script does between `Audit(...)` and its loop counts once, as in an unbroken job."""
+
+import contextlib
+import copy
+import os
+from pathlib import Path
+
+import pytest
+import torch
+from torch import nn
+
+from replayaudit.torch import Audit, Variables
+from replayaudit.torch.checkpoint.preamble import Preamble
+from tests.torch.small_jobs import DDP, batch, mlp, run
+
+
+class Batches:
+    """It has drawn one batch ahead whenever its state is saved."""
+
+    def __init__(self):
+        self.drawn = 0
+
+    def draw(self):
+        self.drawn += 1
+        return self.drawn - 1
+
+    def state_dict(self):
+        return {"next": self.drawn - 1}
+
+    def load_state_dict(self, state):
+        self.drawn = state["next"]
+
+
+def loop(me, habits, count=4, hosts="h"):
+    os.environ["REPLAYAUDIT_HOST"] = f"{hosts}{me.rank}"
+    model = DDP(mlp().insert(1, nn.BatchNorm1d(32)))
+    average, totals, batches = copy.deepcopy(model.module), {"passes": 0}, Batches()
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)
+    extra = {"average": average, "totals": Variables(totals, "passes"), "rate": scheduler}
+    audit = me.options and Audit(
+        model, optimizer, checkpoint_every=2, extra=extra | {"batches": batches}, **me.options
+    )
+    ahead = batches.draw()
+    if "dry run" in habits:
+        model.module(batch(9, 0)).sum().backward()
+        optimizer.zero_grad(set_to_none=False)
+        totals["passes"] += 1
+    if "copies its average" in habits:
+        average.load_state_dict(model.module.state_dict())
+    rates = {"sets": 0.1, "lowers": 0.01, "halves": optimizer.param_groups[0]["lr"] / 2}
+    for habit in rates.keys() & set(habits):
+        optimizer.param_groups[0]["lr"] = rates[habit]
+    me.audit = audit
+    with contextlib.suppress(SystemExit):
+        for done in audit.steps(count) if audit else range(count):
+            me.gradient(lambda rows: model(rows).square().mean().backward(), batch(ahead, me.rank))
+            optimizer.step(), optimizer.zero_grad(), scheduler.step()
+            with torch.no_grad():
+                average[0].weight.lerp_(model.module[0].weight, 0.5)
+            tensors = *model.state_dict().values(), average[0].weight
+            seen = [each.double().sum().item() for each in tensors]
+            me.states[done + 1] = optimizer.param_groups[0]["lr"], totals["passes"], seen
+            ahead = batches.draw()
+
+
+def proves(root, habits, name):
+    target = root / "run" / name
+    assert run(root, loop, habits, 4, "v", ranks=2, verify=str(target)).error == ""
+    return Path(f"{target}-verified/proved").exists()
+
+
+@pytest.mark.parametrize("habits", [["dry run"], ["copies its average", "sets"]], ids=str)
+def test_a_restart_has_the_bits_of_an_unbroken_job(tmp_path, habits):
+    oracle = run(tmp_path, loop, habits, ranks=2, audited=False)
+    first, second = (run(tmp_path, loop, habits, count, ranks=2) for count in (2, 4))
+    assert (second.error, list(second.states)) == ("", [3, 4])
+    assert first.states | second.states == oracle.states
+    assert proves(tmp_path, habits, "attempt-1-step-2")
+    assert proves(tmp_path, habits, "attempt-2-step-4")
+
+
+def test_a_proof_from_a_copy_does_not_repeat_what_the_run_did_once(tmp_path):
+    habits = ["dry run", "halves"]
+    assert run(tmp_path, loop, habits, ranks=2).error == ""
+    assert all(proves(tmp_path, habits, f"attempt-1-step-{step}") for step in (2, 4))
+
+
+def test_a_change_of_the_rate_that_would_count_twice_is_refused(tmp_path):
+    assert run(tmp_path, loop, ["halves"], 2, ranks=1).error == ""
+    assert "Make it before `Audit(...)`" in run(tmp_path, loop, ["halves"], ranks=1).error
+
+
+def test_a_restart_may_be_given_a_new_rate_and_is_proved(tmp_path):
+    assert run(tmp_path, loop, [], 2, ranks=2).error == ""
+    assert run(tmp_path, loop, ["lowers"], ranks=2).states[3][0][0] == pytest.approx(0.009)
+    assert proves(tmp_path, [], "attempt-1-step-2")
+    assert proves(tmp_path, ["lowers"], "attempt-2-step-4")
+
+
+def puts_nothing_back(me, count):
+    """As 0.4.0.dev6 did."""
+    Audit._end_preamble = lambda *_: None
+    Preamble.__init__ = lambda *_: None
+    loop(me, ["dry run"], count)
+
+
+def test_an_old_releases_restart_after_a_dry_run_is_proved(tmp_path):
+    assert [run(tmp_path, puts_nothing_back, n, ranks=2).error for n in (2, 4)] == ["", ""]
+    assert proves(tmp_path, ["dry run"], "attempt-1-step-2")
+    assert proves(tmp_path, ["dry run"], "attempt-2-step-4")
