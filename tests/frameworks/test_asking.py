@@ -31,8 +31,12 @@ TABLE = {
 }
 #: Only their scripts can load.
 MUST_LOAD = {state: "no>0" for state in TABLE if "another" not in state} | {"doubtful": "no>no>0"}
+#: Without the audit their scripts would begin at step 0, so they go on only if they are told to.
+UNASKED = {state: "no>" + row.split()[0] for state, row in TABLE.items() if "another" not in state}
 #: By framework, and the index of a way: what it gets instead in some states.
 EXCEPTIONS = {
+    ("Trainer", 0): UNASKED,
+    ("Lightning", 0): UNASKED,
     ("DeepSpeed", 0): MUST_LOAD,
     ("Megatron", 0): MUST_LOAD,
     # Its script names even the newest, which is known for that only by its manifest.
@@ -130,7 +134,8 @@ def ask(load, asker, own, saved, state, way):
     env |= {"REPLAYAUDIT_RESUME": str(named)} if "RESUME" in way else {}
     env |= {"REPLAYAUDIT_ACCEPT": "clean"} if "clean" in f"{way} {state}" else {}
     reasons = REASONS.get(state.split()[-1]), "only screened" * ("clean" in way)
-    reason = "|".join(filter(None, (*reasons, "the script must resume" * (way == "nothing"))))
+    unasked = "the script must resume|asks for no checkpoint" * (way == "nothing")
+    reason = "|".join(filter(None, (*reasons, unasked)))
     for refusals in range(3):
         if not isinstance(loaded := load(output, env), str):
             steps = {path: step for step, path in saved.items()} | {None: "0"}
@@ -144,7 +149,7 @@ def ask(load, asker, own, saved, state, way):
 
 
 def advice_in(refusal, service):
-    if variables := dict(re.findall(r"(REPLAYAUDIT_ACCEPT\w*)=(\w+)", refusal)):
+    if variables := dict(re.findall(r"(REPLAYAUDIT_(?:ACCEPT\w*|RESUME))=(\w+)", refusal)):
         return variables
     command = re.search("REPLAYAUDIT_RESUME to the path that `replayaudit (.*?)`", refusal)
     if command and (path := service.command(*shlex.split(command[1])).stdout.strip()):

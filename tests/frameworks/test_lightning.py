@@ -10,11 +10,9 @@ import torch
 from replayaudit.record.folder import RunFolder
 from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
 from tests.support.proofs import files_in, verify_by_command
-from tests.support.service import DOUBTFUL
+from tests.support.service import DOUBTFUL, GO_ON
 
 SCRIPT = EXAMPLES / "lightning_fit.py"
-#: What a person sets to restart a job whose logger takes a new folder at each start.
-GO_ON = {"REPLAYAUDIT_RESUME": "recommended"}
 #: Its checkpoints lack the position in their epoch, as an earlier release's do.
 NO_POSITION = {"REPLAYAUDIT_CHECK_DATA": "0"}
 
@@ -463,7 +461,7 @@ def test_a_proof_misses_no_best_score_from_before_a_restart(tmp_path, service):
     job, output = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits), ranks=2), tmp_path / "out"
     job.env |= {"KEEPS": "1", "ACCUMULATE": "3"}
     for epochs in 3, 4:
-        assert job.train(output, epochs, ERRS="6", BY="5")[0].error == ""
+        assert job.train(output, epochs, ERRS="6", BY="5", **GO_ON)[0].error == ""
     order = {"REPLAYAUDIT_VERIFY": str(output / "anystep=12.ckpt"), "REPLAYAUDIT_HOST": "v{rank}"}
     assert "its ModelCheckpoint scores" in job.train(output, 4, **order)[0].error
 
@@ -550,7 +548,8 @@ def test_experiments_with_one_root_are_not_taken_for_one_run(tmp_path, service):
     assert "set REPLAYAUDIT_FOLDER" in job.train(root, "b")[0].error
     (root / "replayaudit/saves-in").unlink()  # as an older version left it
     assert "set REPLAYAUDIT_FOLDER" in job.train(root, "b")[0].error
-    assert job.train(root, "b", REPLAYAUDIT_FOLDER=str(root / "replayaudit"))[0].error == ""
+    advised = GO_ON | {"REPLAYAUDIT_FOLDER": str(root / "replayaudit")}
+    assert job.train(root, "b", **advised)[0].error == ""
 
 
 #: It takes a learning rate, and perhaps a `ckpt_path`.
@@ -559,7 +558,7 @@ EXPERIMENT = {
     "lr=3e-3": "lr=float(sys.argv[2])",
     "shuffle=True))": "shuffle=True), ckpt_path=os.environ.get('ASKS'))",
 }
-NEW = "For a new experiment, set REPLAYAUDIT_FOLDER"
+NEW = "asks for no checkpoint, like a new experiment"
 
 
 def test_a_job_with_a_new_loggers_version_goes_on_only_if_it_is_told_to(tmp_path, service):
@@ -570,7 +569,8 @@ def test_a_job_with_a_new_loggers_version_goes_on_only_if_it_is_told_to(tmp_path
     job.train(root, "0.1")
     first = (root / "weights.pt").read_bytes()
     assert NEW in job.train(root, "0.2")[0].error
-    for told in {"ASKS": "last"}, {"REPLAYAUDIT_FOLDER": str(root / "replayaudit")}:
+    assert NEW in job.train(root, "0.2", REPLAYAUDIT_FOLDER=str(root / "replayaudit"))[0].error
+    for told in {"ASKS": "last"}, GO_ON:
         assert job.train(root, "0.2", **told)[0].error == ""
         assert (root / "weights.pt").read_bytes() == first
     assert job.train(root, "0.2", REPLAYAUDIT_FOLDER=str(root / "second"))[0].error == ""
@@ -816,7 +816,7 @@ def test_a_link_does_not_take_the_place_of_a_certified_checkpoint(tmp_path, serv
     ),"""
     job = Job(tmp_path, service, edited(SCRIPT, tmp_path, {"max_epochs=4,": saves}), ranks=2)
     for epochs in 1, 2:
-        assert {each.error for each in job.train(tmp_path / "out", epochs)} == {""}
+        assert {each.error for each in job.train(tmp_path / "out", epochs, **GO_ON)} == {""}
     assert (tmp_path / "out/last.ckpt").is_symlink()
     assert list(tmp_path.glob("out/replayaudit-previous/step-5-*/last.ckpt"))
 

@@ -8,6 +8,7 @@ import pytest
 from replayaudit.evidence_pb2 import Grade
 from tests.frameworks.test_trainer_fsdp import use_fsdp
 from tests.support.framework_jobs import EXAMPLES, Job, edited
+from tests.support.service import GO_ON
 from tests.torch.test_weights import OWN_LOOP
 
 #: It takes the output folder, the steps, and an expression that makes the model.
@@ -199,8 +200,8 @@ model = peft.PeftModel.from_pretrained(wrapped.unload(), "{tmp_path}", is_traina
 )
 def test_a_healthy_job_resumes_and_is_proved(tmp_path, service, script, model):
     job, out = Job(tmp_path, service, script, ranks=2), tmp_path / "out"
-    for steps in 1, 2:
-        assert job.train(out, steps, model)[0].error == ""
+    for steps, env in (1, {}), (2, GO_ON):
+        assert job.train(out, steps, model, **env)[0].error == ""
         assert job.grades[f"checkpoint-{steps}"] == "screened"
     order = {"REPLAYAUDIT_VERIFY": str(out / "checkpoint-2"), "REPLAYAUDIT_HOST": "v{rank}"}
     assert job.train(out, 2, model, **order)[0].error == ""

@@ -5,7 +5,7 @@ from functools import partial
 from tests.support.framework_jobs import EXAMPLES, Job, fault
 from tests.support.once import computed_once
 from tests.support.proofs import NAMED, prove_refuse_and_resume
-from tests.support.service import DOUBTFUL
+from tests.support.service import DOUBTFUL, GO_ON
 
 
 def shard_on_cpu():
@@ -67,7 +67,7 @@ def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(
     assert job.named == [("h1/cpu1", 5)]
     assert job.grades == {"checkpoint-3": "screened", "checkpoint-4": "screened"}
 
-    assert job.errors(REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL) == {""}
+    assert job.errors(REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL, **GO_ON) == {""}
     assert job.grades["checkpoint-12"] == "screened"
     assert job.outcome == unaudited
 
@@ -77,6 +77,7 @@ def test_verify_refuses_what_the_alarms_missed_and_the_run_goes_on_from_clean(
 ):
     """Its checkpoints are gathered, which is the default."""
     job = Sharded(tmp_path, service)
+    job.env |= GO_ON
     good, bad = job.output / "checkpoint-9", job.output / "checkpoint-12"
     prove_refuse_and_resume(job, job.errors, good, bad, flip_step=11, late=True)
     assert job.outcome == unaudited

@@ -11,7 +11,7 @@ from zipfile import ZipFile
 
 import pytest
 
-from tests.support.service import BINARY, DOUBTFUL
+from tests.support.service import BINARY, DOUBTFUL, GO_ON
 from tests.torch.test_examples import ROOT, TORCHRUN
 
 ENV = {name: value for name, value in os.environ.items() if "REPLAYAUDIT" not in name}
@@ -71,7 +71,9 @@ def test_the_last_lines_name_the_chip_and_their_commands_work(tmp_path, job):
             page = re.search(r"http\S+", dashboard.stdout.readline())[0]
             assert b"<title>replayaudit" in urllib.request.urlopen(page).read()
             assert status(page)["named"] == 1
-            again = run(tmp_path, *TORCHRUN, *JOBS[job], REPLAYAUDIT_HOST="spare{rank}", **DOUBTFUL)
+            advised = dict(re.findall(r"(REPLAYAUDIT_\w+)=(\w+)", last))
+            assert advised == DOUBTFUL | GO_ON
+            again = run(tmp_path, *TORCHRUN, *JOBS[job], REPLAYAUDIT_HOST="spare{rank}", **advised)
             assert again.returncode == 0, again.stderr
             assert status(page)["attempt"] == 2
         finally:

@@ -7,7 +7,7 @@ import pytest
 from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
 from tests.support.once import computed_once
 from tests.support.proofs import prove_refuse_and_resume
-from tests.support.service import DOUBTFUL
+from tests.support.service import DOUBTFUL, GO_ON
 
 
 def keep_metrics():
@@ -57,7 +57,7 @@ def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(job, 
     ).stdout
     assert offer == f"{output / 'checkpoint-4'}\n"
 
-    endings = job.train(output, REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL)
+    endings = job.train(output, REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL, **GO_ON)
     assert outcome(output, endings) == unaudited[0]
     assert endings[0].seen[0] == unaudited[1][8:]
     last = next(entry for entry in reversed(endings[0].seen[1]) if "loss" in entry)
@@ -98,7 +98,7 @@ def test_no_repair_or_restart_loses_a_count_in_training_step(tmp_path, service):
     job.train(plain, audited=False)
     for ending in job.train(output, faults=[fault(5)], REPLAYAUDIT_ON_ERROR="repair"):
         assert ending.error == "StoppedError: replays went against h1/cpu1"
-    endings = job.train(output, REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL)
+    endings = job.train(output, REPLAYAUDIT_HOST="new{rank}", **DOUBTFUL, **GO_ON)
     assert [each.error for each in endings] == [""] * 3
     assert len({(each / "model.safetensors").read_bytes() for each in (plain, output)}) == 1
 
@@ -157,8 +157,8 @@ def test_renamed_weights_and_buffers_that_differ_by_rank_are_certified_and_resum
     tmp_path, service
 ):
     job = Job(tmp_path, service, EXAMPLES / "trainer.py", use_mixtral_with_a_buffer, ranks=2)
-    for _ in range(2):  # The second run must load the very state that the first one ended on.
-        assert [each.error for each in job.train(tmp_path / "out")] == [""] * 2
+    for env in {}, GO_ON:  # The second run must load the very state that the first one ended on.
+        assert [each.error for each in job.train(tmp_path / "out", **env)] == [""] * 2
         assert set(job.grades.values()) == {"screened"}
     assert b"block_sparse_moe" in (tmp_path / "out" / "model.safetensors").read_bytes()
 
@@ -176,6 +176,7 @@ def test_verify_refuses_what_the_alarms_missed_and_the_run_goes_on_from_clean(jo
     def errors(**how):
         return {each.error for each in job.train(job.output, **how)}
 
+    job.env |= GO_ON
     good, bad = job.output / "checkpoint-9", job.output / "checkpoint-12"
     prove_refuse_and_resume(job, errors, good, bad, flip_step=11)
     assert (job.output / "model.safetensors").read_bytes() == unaudited[0][0]

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.support.framework_jobs import EXAMPLES, Job, edited
+from tests.support.service import GO_ON
 
 
 @pytest.mark.parametrize(("trained", "grade"), [(True, "tainted"), (False, "screened")])
@@ -23,7 +24,7 @@ def test_a_job_without_reruns_that_ended_after_one_step_restarts_bit_for_bit(tmp
     job = Job(tmp_path, service, edited(EXAMPLES / "trainer.py", tmp_path, edits))
     job.env["REPLAYAUDIT_RERUNS"], out = "0", tmp_path / "out"
     for steps in 1, 2:
-        assert job.train(out, steps)[0].error == ""
+        assert job.train(out, steps, **GO_ON)[0].error == ""
     order = {"REPLAYAUDIT_VERIFY": str(out / "checkpoint-2"), "REPLAYAUDIT_HOST": "v{rank}"}
     assert job.train(out, 2, **order)[0].error == ""
     assert job.grades["checkpoint-2"] == "clean"

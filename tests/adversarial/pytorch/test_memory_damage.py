@@ -40,7 +40,7 @@ from replayaudit import launch
 from replayaudit.torch import Audit
 from replayaudit.torch.check.held import _Value
 from tests.adversarial.pytorch.isolation import FORK, isolated
-from tests.support.service import BINARY, DOUBTFUL, begin_ledger
+from tests.support.service import BINARY, DOUBTFUL, GO_ON, begin_ledger
 
 STEPS, STARTS, PATIENCE_S, JOBS_AT_ONCE = 6, 4, 200, 3
 EXAMPLES = Path(__file__).parents[3] / "examples"
@@ -173,7 +173,7 @@ def train(campaign, job, options, strike):
 
 def rank_main(campaign, root, start, rank, host, *rest):
     os.environ |= {"REPLAYAUDIT_HOST": host, "REPLAYAUDIT_SPOOL": str(root / "spools")}
-    os.environ |= DOUBTFUL
+    os.environ |= DOUBTFUL | GO_ON
     os.dup2(os.open(root / f"{start}-{rank}.log", os.O_WRONLY | os.O_CREAT), 2)
     gc.freeze()
     random.seed(rank)

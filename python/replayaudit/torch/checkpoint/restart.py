@@ -219,7 +219,7 @@ def other_experiment(world: World, homes: list[Path], path: Path | None, guessed
         return (
             f"the run in {folder} has saved in {theirs}, where this job does not. For a new "
             "experiment, set REPLAYAUDIT_FOLDER to a folder of its own. To go on with that run, "
-            f"set it to {folder}"
+            f"set it to {folder}, and set REPLAYAUDIT_RESUME=recommended"
         )
     if noted is None or differs or not noted:
         world.folder.note_saves_in(mine)
