@@ -45,6 +45,29 @@ type caseIndex struct {
 	unresolved, open int
 	// floodedAttempt is the newest attempt that had a case while the budget was used up.
 	floodedAttempt uint32
+	// stops has the sorts of the unresolved cases that were recorded in full. To forget one only records another.
+	stops *boundedMap[stopKey, struct{}]
+}
+
+// stopKey tells unresolved cases apart, as far as an operator must. A job stops at an attempt's first of some kind
+// of work, or at none. A damaged message may cost an attempt in every step, so those differ only by their links.
+type stopKey struct {
+	attempt          uint32
+	kind             pb.Work_Kind
+	sender, receiver chipKey
+}
+
+func keyOfStop(c *pb.Case) stopKey {
+	if len(c.Links) > 0 {
+		return stopKey{sender: keyOfChip(c.Links[0].Sender), receiver: keyOfChip(c.Links[0].Receiver)}
+	}
+	return stopKey{attempt: c.Work.Attempt, kind: c.Work.Kind}
+}
+
+// isNewStop reports whether a decided case may have stopped its job, and none like it was recorded in full.
+func (ix *caseIndex) isNewStop(c *pb.Case) bool {
+	_, known := ix.stops.get(keyOfStop(c))
+	return c.Outcome == pb.Case_unresolved && !known
 }
 
 func newCaseIndex() caseIndex {
@@ -54,14 +77,14 @@ func newCaseIndex() caseIndex {
 		finished: map[workKey]string{},
 		spoiled:  newBoundedMap[uint32, uint32](maxSpoiledAttempts),
 		opened:   newBoundedMap[point, time.Time](maxOpenedSteps),
+		stops:    newBoundedMap[stopKey, struct{}](maxCases),
 		budget:   maxBudget, budgetLimit: maxBudget,
 	}
 }
 
 func (ix *caseIndex) addBudget(budget int) { ix.budget = min(ix.budget+budget, ix.budgetLimit) }
 
-// record applies a Case entry. If the index is then too large, it evicts the oldest decided case. If all are
-// open it parks the oldest.
+// record applies a Case entry. If the index is then too large, it evicts a case, and parks that if it is open.
 func (ix *caseIndex) record(e *pb.Entry) {
 	update, at, opened := e.GetCase(), e.Time, e.Time.AsTime()
 	if e.AfterRepair != nil {
@@ -80,6 +103,9 @@ func (ix *caseIndex) record(e *pb.Entry) {
 	if inTraining(key.kind) && (update.Contested || slices.ContainsFunc(update.Unheard, isAlarm)) {
 		ix.raise(key)
 	}
+	if c.Outcome == pb.Case_unresolved {
+		ix.stops.put(keyOfStop(c), struct{}{})
+	}
 	if !known {
 		ix.budget = max(ix.budget-1, 0)
 	}
@@ -88,7 +114,7 @@ func (ix *caseIndex) record(e *pb.Entry) {
 	}
 	ix.order = append(ix.order, key)
 	if len(ix.order) > maxCases {
-		i := max(0, slices.IndexFunc(ix.order, func(k workKey) bool { return ix.byWork[k].Outcome != pb.Case_open }))
+		i := ix.leastNeeded()
 		oldest := ix.byWork[ix.order[i]]
 		delete(ix.byWork, ix.order[i])
 		ix.open -= countOpen(oldest)
@@ -97,6 +123,16 @@ func (ix *caseIndex) record(e *pb.Entry) {
 		}
 		ix.order = slices.Delete(ix.order, i, i+1)
 	}
+}
+
+// leastNeeded returns the place in order of an old case that was resolved, or else of the oldest decided one.
+func (ix *caseIndex) leastNeeded() int {
+	isDecided := func(k workKey) bool { return ix.byWork[k].Outcome != pb.Case_open }
+	isResolved := func(k workKey) bool { return isDecided(k) && ix.byWork[k].Outcome != pb.Case_unresolved }
+	if i := slices.IndexFunc(ix.order[:maxCases/2], isResolved); i >= 0 {
+		return i
+	}
+	return max(0, slices.IndexFunc(ix.order, isDecided))
 }
 
 func countOpen(c *pb.Case) int {

@@ -54,13 +54,16 @@ func (j *Judge) caseFileSettled(file *pb.CaseFile, writtenS float64) bool {
 		return false
 	}
 	// The work is spoiled whatever this case file says, so it matters only if it would name someone, or
-	// single out a new suspect.
+	// outrank the budget.
 	ifClosed := merge(c, &pb.Case{Work: file.Work, Heard: file.Claims, Links: file.Links, NotDeterministic: file.NotDeterministic})
 	if len(ifClosed.ClosedBy) == 0 {
 		ifClosed.ClosedBy, ifClosed.Suspects, ifClosed.BlamesScript = []string{"two hosts"}, file.Suspects, file.BlamesScript
 	}
-	return len(ifClosed.Heard) > 2*maxCaseFileClaims || len(j.decide(ifClosed, writtenS)) == 0 && !j.isNewSuspect(ifClosed)
+	return len(ifClosed.Heard) > 2*maxCaseFileClaims || len(j.decide(ifClosed, writtenS)) == 0 && !j.outranksBudget(ifClosed)
 }
+
+// outranksBudget reports whether a decided case is recorded in full even in a flood, as an operator must see it.
+func (j *Judge) outranksBudget(c *pb.Case) bool { return j.isNewSuspect(c) || j.cases.isNewStop(c) }
 
 // decide applies the voting rules to a case and sets its outcome. It returns the verdicts and the halt that
 // follow from the case and are not yet in the ledger. writtenS is the time of its newest evidence, or 0.
@@ -156,7 +159,7 @@ func (j *Judge) review(b *bundle, hasBudget bool) (entries []*pb.Entry, summary 
 	switch {
 	case old == nil && lateAlarm && j.cases.open >= crowdedAt && len(entries) == 0:
 		entries = append(entries, &pb.Entry{Body: &pb.Entry_Summary{Summary: &pb.Summary{Cases: []*pb.Case{{Work: c.Work}}}}})
-	case old == nil && (!hasBudget || j.cases.skippable(key)) && agreed == "" && len(entries) == 0 && !lateAlarm && !j.isNewSuspect(c):
+	case old == nil && (!hasBudget || j.cases.skippable(key)) && agreed == "" && len(entries) == 0 && !lateAlarm && !j.outranksBudget(c):
 		if len(c.ClosedBy) > 0 {
 			summary = &pb.Case{Work: c.Work, Outcome: c.Outcome, Agreed: c.Agreed, ClosedBy: c.ClosedBy}
 		}

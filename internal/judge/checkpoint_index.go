@@ -26,6 +26,9 @@ type checkpointIndex struct {
 	// forgotten is the newest point that has been evicted. Reports up to it are ignored, so that no
 	// checkpoint is certified twice.
 	forgotten point
+	// condemned has, by nameOfState, the evicted states that were disputed or tainted for their own sake, as for a
+	// damaged file. No spoiled step stands for those.
+	condemned map[string]bool
 	// disputes counts the certificates that were ever disputed. disputesDue are those whose Dispute entry is
 	// not yet in the ledger.
 	disputes    int
@@ -102,17 +105,27 @@ func (j *Judge) forgetOldCheckpoints() {
 			i++
 		} else if next := slices.IndexFunc(newer, func(other *Checkpoint) bool { return other.Grade == c.Grade }); isSound(c) && !isSound(newer[next]) {
 			if i, spared = i+1, spared+1; spared > keptOfEachGrade { // The oldest of those goes.
-				ix.forget(slices.IndexFunc(ix.all, func(c *Checkpoint) bool { return ix.ofGrade[c.Grade] > keptOfEachGrade }))
+				j.forgetCheckpoint(slices.IndexFunc(ix.all, func(c *Checkpoint) bool { return ix.ofGrade[c.Grade] > keptOfEachGrade }))
 				i, spared = i-1, spared-1
 			}
 		} else {
-			ix.forget(i)
+			j.forgetCheckpoint(i)
 		}
 	}
 }
 
-func (ix *checkpointIndex) forget(i int) {
-	c := ix.all[i]
+func (j *Judge) forgetCheckpoint(i int) {
+	ix, c := &j.checkpoints, j.checkpoints.all[i]
+	isBad := func(c *Checkpoint) bool { return c.Dispute != "" || c.Grade == pb.Grade_tainted }
+	isSoundTwin := func(other *Checkpoint) bool {
+		return pointOf(other) == pointOf(c) && other.State == c.State && !isBad(other)
+	}
+	if _, spoiled := j.cases.spoiledBy(pointOf(c)); isBad(c) && !spoiled && !slices.ContainsFunc(ix.all, isSoundTwin) {
+		if ix.condemned == nil {
+			ix.condemned = map[string]bool{}
+		}
+		ix.condemned[nameOfState(pointOf(c), c.State)] = true
+	}
 	ix.unlist(c)
 	delete(ix.byKey, keyOfCertificate(c.Certificate))
 	ix.all = slices.Delete(ix.all, i, i+1)

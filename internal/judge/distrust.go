@@ -36,6 +36,7 @@ func (j *Judge) Distrust() *Distrust {
 			d.Spoiled[attempt] = step
 		}
 	}
+	d.Disputed = slices.Sorted(maps.Keys(j.checkpoints.condemned))
 	for _, c := range j.checkpoints.all {
 		if _, spoiled := j.cases.spoiledBy(pointOf(c)); c.Dispute != "" && !spoiled {
 			d.Disputed = append(d.Disputed, nameOfState(pointOf(c), c.State))
