@@ -1,6 +1,7 @@
 package embedded
 
 import (
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
@@ -52,6 +53,39 @@ func (b *backlog) noteHeld(path string) {
 	defer b.mu.Unlock()
 	if _, old := b.held[path]; old {
 		b.held[path] = true
+	}
+}
+
+// heldNames returns a function that reports whether the judge has had the record with a file name.
+func (b *backlog) heldNames() func(string) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	names := map[string]bool{}
+	for path, isHeld := range b.held {
+		names[filepath.Base(path)] = isHeld
+	}
+	return func(name string) bool { return names[name] }
+}
+
+// linkSecondSpools lets the agents find each second spool, though the workers' links lead to where the folder was
+// before a move. It leaves them alone if they may hold a shared service's evidence.
+func linkSecondSpools(folder string) {
+	if _, err := os.Stat(filepath.Join(folder, "launches", "shared-service")); !notes.IsAbsent(err) {
+		return
+	}
+	links, _ := filepath.Glob(filepath.Join(escaped(dirOf(folder)), "spools", "*", "overflow", "*"))
+	outboxes, _ := filepath.Glob(filepath.Join(escaped(folder), "spools", "*", "outbox"))
+	for _, outbox := range outboxes {
+		second, _ := filepath.Abs(filepath.Dir(outbox))
+		wanted, _ := os.Stat(second)
+		if slices.ContainsFunc(links, func(link string) bool { found, _ := os.Stat(link); return os.SameFile(found, wanted) }) {
+			continue
+		}
+		// If this fails, the runs that began from this one stay in doubt.
+		spool := filepath.Join(dirOf(folder), "spools", filepath.Base(second))
+		link := filepath.Join(spool, "overflow", "moved")
+		_ = os.Remove(link)
+		_ = errors.Join(os.MkdirAll(filepath.Join(spool, "outbox"), 0o770), os.MkdirAll(filepath.Dir(link), 0o770), os.Symlink(second, link))
 	}
 }
 

@@ -111,11 +111,15 @@ func serveUnder(ctx context.Context, held *lease, folder string, log *slog.Logge
 	defer running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	linkSecondSpools(folder)
 	waiting := listBacklog(dir)
 	running.Go(func() { ship(ctx, dir, agent.Config{Service: service, Log: log, Held: waiting.noteHeld}) })
 	running.Go(func() {
 		ready := awaitSpools(ctx, waiting, l, service, func(p progress) { tell(p); p.write(folder) })
 		os.Remove(progressFile(folder))
+		if err := notes.WriteHeld(folder, waiting.heldNames()); err != nil {
+			log.Warn("the runs that began from this one stay in doubt", "error", err)
+		}
 		for ; ready; ready = pause(ctx) {
 			if err := entrance.publish(folder); err != nil {
 				tell(progress{Text: "it cannot write its address: " + err.Error()})

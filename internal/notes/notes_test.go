@@ -69,3 +69,16 @@ func TestAFolderHasBeenOnlyItsPresentAndFormerRuns(t *testing.T) {
 		}
 	}
 }
+
+func TestADamagedNoteOfAFormerRunIsReplacedByItsCheckedCopy(t *testing.T) {
+	folder, first := t.TempDir(), "first@"+strings.Repeat("1", 24)
+	both := []byte(first + "\x00/old/path")
+	sum := digestOf(both)
+	must(t, errors.Join(os.WriteFile(folder+"/run.json", []byte(`{"run": "moved"}`), 0o600), os.Mkdir(folder+"/former-runs", 0o700)))
+	for plain, checked := range map[string][]byte{first + "~": append(sum[:], both...), first: append(sum[:], both[1:]...)} {
+		must(t, errors.Join(os.WriteFile(folder+"/former-runs/3", []byte(plain), 0o600), os.WriteFile(folder+"/former-runs/3.checked", checked, 0o600)))
+		if was, err := HasBeen(folder, first); !was || err != nil {
+			t.Errorf("with %q: %v, %v", plain, was, err)
+		}
+	}
+}

@@ -202,3 +202,50 @@ def test_a_new_run_after_a_lost_secret_knows_the_one_before(tmp_path):
     (tmp_path / "run.json").unlink()
     assert folder.identify("name")[0] == folder.identify("name")[0] == folder.full_name() != before
     assert folder.former_run(attempt) == before
+
+
+def begin(path: Path) -> str:
+    """Has a job start in a folder, and returns its run's full name."""
+    run = (folder := RunFolder(path)).identify("name")[0]
+    folder.key()
+    folder.new_attempt(confirmed=True)
+    return run
+
+
+@pytest.mark.parametrize("damaged", ["1", "1.folder", "1.checked"])
+@pytest.mark.parametrize("harm", ["flipped", "deleted"])
+def test_one_damaged_note_cuts_no_folder_off_from_its_former_run(tmp_path, damaged, harm):
+    first = begin(tmp_path / "first")
+    begin(moved := (tmp_path / "first").rename(tmp_path / "moved"))
+    moves, note = RunFolder(moved).moves(), moved / "former-runs" / damaged
+    note.write_bytes(note.read_bytes()[:-1] + b"~")
+    if harm == "deleted":
+        note.unlink()
+    assert RunFolder(moved).former_run(1) == moves[0].run == first
+    assert RunFolder(moved).moves() == moves
+
+
+def test_a_folder_whose_notes_of_a_former_run_are_both_damaged_is_refused(tmp_path):
+    begin(tmp_path / "first")
+    begin(moved := (tmp_path / "first").rename(tmp_path / "moved"))
+    for note in moved / "former-runs/1", moved / "former-runs/1.checked":
+        note.write_bytes(note.read_bytes()[:-1] + b"~")
+    with pytest.raises(OSError, match="are damaged"):
+        RunFolder(moved).moves()
+
+
+def test_a_copy_of_a_moved_folder_is_no_move_of_its_first_name(tmp_path):
+    begin(tmp_path / "first")
+    begin(moved := (tmp_path / "first").rename(tmp_path / "moved"))
+    begin(copy := shutil.copytree(moved, tmp_path / "copy"))
+    assert RunFolder(copy).original(1) == moved and not RunFolder(copy).moves()
+
+
+def test_a_new_run_with_a_moved_folders_path_and_key_does_not_make_that_a_copy(tmp_path):
+    first = begin(tmp_path / "first")
+    moved = (tmp_path / "first").rename(tmp_path / "moved")
+    (tmp_path / "first").mkdir()
+    shutil.copy(moved / "key", tmp_path / "first")
+    begin(tmp_path / "first")
+    begin(moved)
+    assert [move.run for move in RunFolder(moved).moves()] == [first]
