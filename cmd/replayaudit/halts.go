@@ -76,7 +76,8 @@ Exit codes:
 			return err
 		}
 		for _, run := range status.Runs {
-			if err := notes.WriteLiftedHalt(run.Folder, run.FullName, cmp.Or(run.LiftId, lifted.Halt), run.Attempt, uint32(len(run.LiftedHalts))+run.Disputes); err != nil {
+			held := cmp.Or(q.held(ctx, run.FullName), &api.Held{Count: uint32(len(run.LiftedHalts))})
+			if err := notes.WriteLiftedHalt(run.Folder, run.FullName, cmp.Or(run.LiftId, lifted.Halt), run.Attempt, held); err != nil {
 				fmt.Fprintf(os.Stderr, "The lift cannot be noted in the run's folder, so the job must be able to ask the service when it restarts: %v\n", err)
 			}
 		}
@@ -91,21 +92,21 @@ func asCertified(ctx context.Context, q *query, run, path string) (string, error
 		return "", err
 	}
 	folder, _ := os.Stat(filepath.Dir(path)) // This machine need not see it.
+	unlisted := path                         // One that is too old to be listed is spelt like its oldest neighbour.
 	for request := (&api.CheckpointsRequest{Run: run}); ; {
 		page, err := ask(ctx, q, apiconnect.AuditClient.Checkpoints, request)
 		if err != nil {
 			return "", err
 		}
 		for _, c := range page.Checkpoints {
-			if filepath.Base(c.Path) != filepath.Base(path) {
-				continue
-			}
 			if other, _ := os.Stat(filepath.Dir(c.Path)); c.Path == path || os.SameFile(folder, other) {
-				return c.Path, nil
+				if unlisted = filepath.Join(filepath.Dir(c.Path), filepath.Base(path)); unlisted == filepath.Clean(c.Path) {
+					return c.Path, nil
+				}
 			}
 		}
 		if page.NextPageToken == "" {
-			return path, nil
+			return unlisted, nil
 		}
 		request = &api.CheckpointsRequest{Run: run, PageToken: page.NextPageToken}
 	}

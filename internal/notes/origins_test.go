@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -35,7 +36,7 @@ func TestALaterAttemptHidesNoMissOfItsTraining(t *testing.T) {
 		}
 	}
 	lacks := func(ancestors ...*pb.Point) bool {
-		return Read(folder, "6b").HasMoreMarks(Held{}, &pb.Lineage{Attempt: 3, Step: 80, Ancestors: ancestors})
+		return Read(folder, "6b").Loss(&api.Held{}, &pb.Lineage{Attempt: 3, Step: 80, Ancestors: ancestors}) != nil
 	}
 	note("key", "k")
 	note("launches/newest", "3 1")

@@ -18,6 +18,7 @@ from typing import Any
 from replayaudit import embedded
 from replayaudit.evidence_pb2 import Chip
 from replayaudit.group.world import World
+from replayaudit.record import marks
 from replayaudit.record.files import is_there, same_place
 from replayaudit.record.spool import COMMAND_TIMEOUT_S, NODES_TIMEOUT, Spool, find_command
 from replayaudit.settings import Settings
@@ -91,7 +92,7 @@ def _look_up(world: World, settings: Settings) -> tuple[list[str], str]:
     service = own_service or shared_service(settings, world.spool)
     if service and not (own_service or same_place(service, settings.folder)):
         plain = not os.environ.get("REPLAYAUDIT_CREDENTIAL") and world.spool.may_ask()
-        world.folder.note_shared_service(service, plain)
+        world.folder.note_shared_service(service, plain, marks.history_of(service))
     # `world.named` has what the hosts' agents last heard. Without a service, nothing could name a
     # chip that the job has convicted, or record its repair.
     known = _in_job(world, world.named | (world.folder.convicted() if service else set()))

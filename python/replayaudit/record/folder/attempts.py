@@ -57,7 +57,7 @@ class Attempts:
         # NFS remembers for up to a minute that a note was absent, unless its folder is opened.
         with contextlib.suppress(OSError):
             os.scandir(self.path).close()
-        self._shared_service, self._plain = "", False
+        self._shared_service, self._plain, self._history = "", False, ""
         self.upkeep = Upkeep(self.path)
 
     def new_attempt(self, data_order: str = "", after: int = 0, confirmed: bool = False) -> int:
@@ -84,6 +84,8 @@ class Attempts:
         self.upkeep.watch(self._attempts / str(attempt))
         if self._shared_service:  # internal/notes reads this too.
             write_file(self._attempts / f"{attempt}.shared", self._shared_service.encode())
+        self.note_ledger(attempt, self._history)
+        self._history = ""  # It may have changed by the next attempt.
         if self._plain:
             write_file(self._attempts / f"{attempt}.plain", b"", sync=False)
         if noted != self._stamp():
@@ -129,11 +131,22 @@ class Attempts:
         first = min(attempts_of(resumed)) or attempt
         write_file(self._launches / "newest", b"%d %d" % (attempt, first))
 
-    def note_shared_service(self, addresses: str = _UNKNOWN_SERVICE, plain: bool = False) -> None:
-        """Such a service may hold doubts that the folder lacks. internal/notes reads this."""
+    def note_shared_service(
+        self, addresses: str = _UNKNOWN_SERVICE, plain: bool = False, history: str = ""
+    ) -> None:
+        """Such a service may hold doubts that the folder lacks. internal/notes reads this.
+
+        `history` is that of its ledger, if it has just said so.
+        """
         if not is_there(note := self._launches / "shared-service"):
             write_file(note, b"")
-        self._shared_service, self._plain = addresses, plain
+        self._shared_service, self._plain, self._history = addresses, plain, history
+
+    def note_ledger(self, attempt: int, history: str) -> None:
+        """Notes which ledger hears of an attempt, since no other can answer for its checkpoints."""
+        with contextlib.suppress(OSError):  # The next checkpoint tries again, and so do agents.
+            if history.isalnum() and is_there(self._attempts / f"{attempt}.shared"):
+                (self._attempts / f"{attempt}.ledger-{history}").touch()
 
     def had_plain_service(self, attempt: int) -> bool:
         """Whether an attempt's shared service is known to have had no TLS."""

@@ -1,0 +1,83 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/zeebo/xxh3"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/judge"
+	"github.com/replayaudit/replayaudit/internal/notes"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// A run's halts and disputes are only in the ledger. Its folder notes which ledger that is, and what it must have.
+
+// Vet implements the API.
+func (s *server) Vet(ctx context.Context, request *api.VetRequest) (*api.VetResponse, error) {
+	l := request.Lineage
+	if l != nil {
+		if err := judge.ValidateOrigin(&pb.Origin{Lineage: l, At: &pb.Point{Step: 1}}); err != nil {
+			return nil, invalid(err)
+		}
+	}
+	var r *run
+	var stale bool
+	var err error
+	if request.Run == "" {
+		stale, err = s.barrier(ctx)
+	} else {
+		r, stale, err = s.runForReading(ctx, request.Run)
+	}
+	if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+		return nil, err
+	}
+	response := &api.VetResponse{Stale: stale, Held: s.heldOf(r)}
+	if r != nil && l != nil {
+		r.entries.RLock()
+		defer r.entries.RUnlock()
+		mark := r.judge.MarksOn([]*pb.Lineage{l})[0]
+		response.State = &api.CheckpointStatus{Attempt: l.Attempt, Step: l.Step, State: l.State, Grade: l.Grade, Doubt: mark.Explain()}
+		if mark.Disputed {
+			response.State.Disputed, response.State.Problem, response.State.Doubt = true, mark.Explain(), ""
+		}
+		response.Stale = stale || s.mayMissEvidence()
+	}
+	return response, nil
+}
+
+// history names the ledger's past, in a form that fits in a file's name.
+func (s *server) history() string {
+	return strconv.FormatUint(xxh3.HashString(s.ledger.Status().History), 16)
+}
+
+// heldOf takes nil for a run that the ledger does not know.
+func (s *server) heldOf(r *run) *api.Held {
+	held := &api.Held{History: s.history()}
+	if r != nil {
+		r.entries.RLock()
+		defer r.entries.RUnlock()
+		held.Count, held.Ids, held.Misses = uint32(r.judge.Marks()), slices.Clip(r.markIDs.All), r.judge.Misses()
+	}
+	return held
+}
+
+// heedMarks takes back a status's offers if this node sees that the ledger may have lost a mark.
+func (s *server) heedMarks(r *run, status *api.RunStatus) {
+	if s.NoFileChecks || status.Resume == nil && status.Unproved == nil {
+		return
+	}
+	offers := &api.RunStatus{Folder: status.Folder, FullName: status.FullName, Resume: status.Resume, Unproved: status.Unproved}
+	key := r.name + "\x00" + offers.Resume.GetPath() + "\x00" + offers.Unproved.GetCheckpoint().GetPath()
+	heeded, _ := s.noteLooks.await(key, time.Now().Add(lookTimeout), func() any {
+		notes.HeedMarks(offers, func() *api.Held { return s.heldOf(r) })
+		return offers
+	}).(*api.RunStatus)
+	if heeded.GetLacks() != "" {
+		status.Resume, status.Unproved, status.Lacks = heeded.Resume, heeded.Unproved, heeded.Lacks
+	}
+}
