@@ -8,6 +8,8 @@
 
 **Fix.** Evicted chips go to a plain list, which is read only when a chip is named, suspected or repaired. We rejected a filter of fixed size, whose false matches would put sound steps in doubt.
 
-**Test.** `TestANamingReachesTheOldestOfMoreChipsThanTheIndexHolds`.
+**Test.** `TestANamingReachesTheOldestOfHalfAMillionChips`.
+
+**Later.** The chips in the plain list always looked new, so every checkpoint listed them again. The index [has no limit now](launches-as-differences.md).
 
 **Cost.** 24 bytes for each such chip, where the ledger has 16.

@@ -16,7 +16,7 @@ A cap may cost detail, but should change no answer. We listed the constants that
 | 1,024 doubts of a kind | Another of a checkpoint's reasons may be shown | `TestNoDissentIsForgottenAmongTooMany`, `TestNoNumberOfDoubtsWithdrawsTheStepsBetweenThem` |
 | 1,024 origins of a run | Later attempts are in doubt | `TestNoOriginIsIgnoredAmongTooMany` |
 | 16,384 launches | The oldest two are joined | `TestManyLaunchesTakeBoundedMemoryAndLoseNoDoubt` |
-| 524,288 indexed chips | They go to a plain list | `TestANamingReachesTheOldestOfMoreChipsThanTheIndexHolds` |
+| 524,288 indexed chips | They went to a plain list. The limit is gone since [launches are differences](launches-as-differences.md) | `TestANamingReachesTheOldestOfHalfAMillionChips` |
 | 100 listed cases | Lone suspects are listed all the same | `TestALoneSuspectStaysInStatusAndMetricsAfterManyCases` |
 | 8 watched lost checkpoints | They take turns | `TestACheckpointThatIsPutBackIsFoundBehindManyLostOnes` |
 | A folder's notes: 8,192 in all, or 2 MiB | It cannot be followed, so its heirs are in doubt | `TestAFolderTakesLittleMemoryWhateverAHostPutsInIt` |

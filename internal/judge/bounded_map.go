@@ -29,11 +29,3 @@ func (r *boundedMap[K, V]) put(key K, value V) (forgotten K, full bool) {
 	delete(r.values, forgotten)
 	return forgotten, true
 }
-
-// victimOf returns the key that a put of this one would evict, if any.
-func (r *boundedMap[K, V]) victimOf(key K) (oldest K, full bool) {
-	if _, known := r.values[key]; known || len(r.order) < r.limit {
-		return oldest, false
-	}
-	return r.order[0], true
-}

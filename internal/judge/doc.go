@@ -32,6 +32,7 @@
 //   - history.go traces all that led to a state, beyond the attempts that it lists.
 //   - doubts.go holds a faulty chip's earlier, unproved steps against the checkpoints that they led to.
 //   - dissents.go does the same for steps that a verifier did not confirm.
-//   - launches.go does the same for a chip that any other run names.
+//   - launches.go does the same for a chip that any other run names. parts.go stores each launch as a difference,
+//     chip_index.go and chip_set.go number the chips, and stints.go finds the launches that had one.
 //   - case_index.go, alarms.go, checkpoint_index.go, halts.go and repairs.go hold what the ledger says so far.
 package judge

@@ -23,7 +23,7 @@ func (all joins) with(attempt uint32) joins {
 }
 
 // chipsSeen grows with each chip that no launch has had before.
-func (ls *launches) chipsSeen() int { return len(ls.stints.order) + len(ls.retired) }
+func (ls *launches) chipsSeen() int { return len(ls.chips.ids) }
 
 // BeforeJoins returns the last checkpoint that is not withdrawn before each of those launches, as far back as a clean one.
 func (j *Judge) BeforeJoins() (before []Checkpoint) {

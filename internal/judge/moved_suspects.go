@@ -45,7 +45,13 @@ func (m *movedSuspects) sendersChips(ev *pb.Evidence) []ChipID {
 		return nil
 	}
 	sender := IDOf(ev.Sender.Host, ev.Sender.Serial)
-	return append(slices.DeleteFunc(idsIn(ev.Launch), func(id ChipID) bool { return id.Host != sender.Host }), sender)
+	var own []ChipID
+	for packed := range slices.Chunk(ev.Launch.GetChips(), chipIDBytes) {
+		if id := unpack(packed); id.Host == sender.Host {
+			own = append(own, id)
+		}
+	}
+	return append(own, sender)
 }
 
 // newIn returns such a chip of a record's sender that the ledger lacks, or nil.

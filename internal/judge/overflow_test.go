@@ -47,10 +47,11 @@ func (s *session) falseAlarms(count uint32, at func(uint32) point) {
 	}
 }
 
-func TestANamingReachesTheOldestOfMoreChipsThanTheIndexHolds(t *testing.T) {
+func TestANamingReachesTheOldestOfHalfAMillionChips(t *testing.T) {
 	t.Parallel()
-	ls, chips := newLaunches(), uint64(0)
-	for i, count := range []int{1, maxIndexedChips} {
+	j, chips := New("run", nil), uint64(0)
+	ls := &j.launches
+	for i, count := range []int{1, 1 << 19} {
 		l := &pb.Launch{FirstAttempt: uint32(1 + i)}
 		for range count {
 			chips++
@@ -65,7 +66,7 @@ func TestANamingReachesTheOldestOfMoreChipsThanTheIndexHolds(t *testing.T) {
 			}
 			return ""
 		}
-		ls.lookAgain()
+		j.Reconsider([]ChipID{{serial, serial}})
 		return len(ls.inDoubt()) > 0
 	}
 	if !castsDoubt(1) || !castsDoubt(chips) || castsDoubt(chips+1) {

@@ -131,6 +131,7 @@ func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config 
 	group.Go(func() error { s.trackLeader(ctx); return nil })
 	group.Go(func() error { s.agreeOnRules(ctx); return nil })
 	group.Go(func() error { s.watchActivity(ctx); return nil })
+	group.Go(func() error { s.watchParts(ctx); return nil })
 	group.Go(func() error { s.watchFolders(ctx); return nil })
 	for _, h := range s.Hooks {
 		c := s.newHookSender(h)
