@@ -25,3 +25,6 @@ The other damages a quarter of all submissions, between agent and follower and b
 A few flips lengthen a message, so that one end waits for bytes that never come. The caller's deadline ends those, or another node answers first.
 
 **Not covered:** raft's messages, whose client is etcd's own, and the browser's calls. TLS covers both.
+
+**Later: refuse what cannot be checked.** A plain client's damaged call was served as it arrived. Without TLS, a call from another machine now needs a checksum. Probes and metrics need none, since they are asked again within seconds.
+We first counted only loopback as local. But a node that listens on one address cannot be reached there, so even a tunnel was refused. A call from the very address that it was sent to is local too.

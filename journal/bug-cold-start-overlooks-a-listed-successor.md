@@ -8,7 +8,7 @@
 
 **Fix.** Each node reports which process answered at each address on its own command line. A cold start waits for any such address that the best disk has never heard of, unless it leads to the node that answers. Having each node try the others' addresses would hold up a cluster whose nodes reach each other by addresses that work only from there.
 
-If no command line was corrected there is no fix: all that answers then has the same disks and flags as after a power cut before the replacement. That stays a known issue.
+If no command line was corrected, [a high-water mark](a-high-water-mark-outside-the-disk.md) now tells.
 
 **Test.** `TestOneCorrectedCommandLineRemembersTheSuccessor` in `internal/ledger`.
 

@@ -17,7 +17,7 @@ A waiting node's report has a new field, `former`. The node with the best disk d
 
 **What it assumes.** Some disk that answers must know of the replacement. One of the nodes that recorded it does, while bad disks are a minority. A replaced machine that is switched on counts among those disks.
 
-**Still open.** With one disk lost and another taken back to before the replacement, the old machine completes a cold start, where its successor would have saved every entry (`TestKnownBugAReplacedMachineCountsIfNoDiskRemembersItsSuccessor`).
+**Long open, and now mended by [a high-water mark](a-high-water-mark-outside-the-disk.md).** With one disk lost and another taken back to before the replacement, the old machine completes a cold start, where its successor would have saved every entry.
 The three then hold just what they would if the replacement had never happened, and that cluster must start, so no rule can tell. We tried to get there with one bad disk, by replacing a running node while another was down: `ledger add` refuses that.
 
 **Further attempts.** We went through all that could still know of the replacement.
@@ -29,4 +29,4 @@ The three then hold just what they would if the replacement had never happened, 
 | Nobody; refuse every cold start with a lost disk | Tried, and undone: five tests failed, since a cluster must start by itself with one disk lost |
 | Agents | Not built. They call only once the cluster has started, and none need be running, so they could report the loss but not prevent it |
 
-**Why no more is possible.** What is left needs a successor that is off or cut off, two bad disks of three, and no corrected list. Every byte and message is then that of a power cut before the replacement, with one disk lost. A rule that refuses the one refuses the other. It is the first of the README's known issues; see also [a later rule](a-node-that-cannot-know-does-not-act.md).
+**Why we thought that no more was possible.** What is left needs a successor that is off or cut off, two bad disks of three, and no corrected list. Every byte and message is then that of a power cut before the replacement, with one disk lost. A rule that refuses the one refuses the other. See also [a later rule](a-node-that-cannot-know-does-not-act.md).

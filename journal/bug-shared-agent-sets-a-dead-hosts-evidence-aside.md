@@ -10,4 +10,4 @@
 
 **Test.** `TestADeadHostsSecondSpoolNeedsOnlyItsCredential` in `internal/agent`
 
-**Cost.** One more tag in a record's name. If both the disk and every copy of the credential are lost, nothing can show who wrote a record. `TestKnownBugASecondSpoolIsStrandedWithoutItsHostsDiskAndCredential` shows that.
+**Cost.** One more tag in a record's name. If both the disk and every copy of the credential are lost, nothing can show who wrote a record. An operator can then ship it with `--vouch-for HOST`, which takes a new credential of that very host, and only records that name it as their sender (`TestAnOperatorCanVouchForASecondSpoolWhoseKeysAreLost`).
