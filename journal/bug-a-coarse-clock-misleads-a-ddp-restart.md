@@ -15,3 +15,5 @@ To have the ranks agree on the dry run would add a collective to every DDP resta
 **Test.** Two expected failures in `tests/torch/test_unlike_processes.py`: `test_so_does_one_without_reruns_that_had_only_one_step` and `test_a_dry_run_within_one_tick_hangs_no_restart`.
 
 **Cost.** None.
+
+**Closed** by [the rule for restarts](restarts-are-unbroken-or-the-frameworks.md): DDP is asked to rebuild its buckets, so no clock is read for their order. The first test is now `test_a_restart_after_one_step_without_reruns_keeps_its_bits`.

@@ -21,3 +21,5 @@ To look in a forked process was rejected: it shares the offsets of open files, a
 **Cost.** One fingerprint of a batch and one small file, for each rank and each save within an epoch. A loader that draws from both a global generator and an unseeded one looks moved, and is refused once.
 
 **Still open.** If the run never drew its next batch, or its workers draw, such an offset is still skipped twice: `test_an_own_offset_in_a_later_epoch_needs_no_record_of_the_next_batch`. We tried giving the workers the run's first seed, and catching up only if they repeated their very first batch. An independent review showed three ordinary jobs that then trained their done batches again: with two loaders, with unseeded augmentation, and after an upgrade. So we undid that.
+
+**Closed** by [the rule for restarts](restarts-are-unbroken-or-the-frameworks.md), which accepts that: Lightning itself trains those batches again, and none is lost.

@@ -20,3 +20,5 @@ That is worse than the bug. A verifier could be given the restart's random state
 **Other frameworks.** A report-only `Trainer` restart had an unaudited one's bits, on two ranks and on three. DeepSpeed, TorchTitan and Megatron-Core share the code that leaves such a job's generators alone. Only DeepSpeed has a test of that.
 
 **Test.** `test_a_report_only_restart_has_an_unaudited_restarts_bits`, an expected failure.
+
+**Closed** by [the rule for restarts](restarts-are-unbroken-or-the-frameworks.md). Such a restart mends nothing, and a proof across it refuses instead of withdrawing.

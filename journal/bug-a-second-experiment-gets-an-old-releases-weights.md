@@ -9,3 +9,5 @@
 **Still open.** No fix was tried. To refuse without a note would stop every job's first restart after an upgrade. The checkpoint's own optimizer and configuration could be compared instead.
 
 **Test.** `test_a_second_experiment_is_told_from_an_old_releases_run`, an expected failure.
+
+**Closed.** [Never resume unless asked](never-resume-unless-asked.md) needs no note of the command.

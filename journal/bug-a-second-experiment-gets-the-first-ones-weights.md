@@ -29,3 +29,5 @@ The last refusal costs no training, since such a job would take no step. A Light
 An independent review of the connectors also gave `--eval_fold 1` the weights of fold 0, since every option that began with `eval_` was ignored. Only known names are now.
 
 An independent review of this fix had a restart with `BackboneFinetuning` refused, since that callback restores the optimizer's groups early. The description no longer depends on that.
+
+**Closed.** [Never resume unless asked](never-resume-unless-asked.md) replaced all of this.

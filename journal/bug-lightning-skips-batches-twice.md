@@ -17,3 +17,5 @@ The same review found that persistent workers got another order in a restart wit
 That review of the fix also had persistent workers draw, so that no first batch repeats, and the restart trained on its epoch's first rows again. A loader in PyTorch's own order is now caught up without a look, if it shuffles or has such workers.
 
 And the second look cost a stream that keeps its own place one batch. We first watched whether a look moves the DataModule's state, but that may be computed from the step. Now a stream gets no second look if its DataModule has any state. If such a stream does not resume itself, it begins again, as without the audit. One that keeps its place elsewhere, and draws from the global generators, still lost a batch, until [the run noted its next one](bug-a-look-at-lightnings-loader-loses-batches.md).
+
+Persistent workers are no longer assumed to begin again: see [the rule for restarts](restarts-are-unbroken-or-the-frameworks.md).

@@ -14,3 +14,5 @@ One shuffled loader is enough, if it draws its order from the global generator, 
 **Test.** `test_persistent_workers_get_an_unbroken_jobs_order` and `test_an_old_releases_restart_with_another_order_is_proved`. `test_persistent_workers_keep_their_order_if_the_data_is_reloaded` is an expected failure.
 
 **Cost.** If an earlier release's restart began an epoch in the other order, a restart within that epoch may be refused. `REPLAYAUDIT_CHECK_DATA=0` goes on.
+
+**Closed** for reloads too, by [the rule for restarts](restarts-are-unbroken-or-the-frameworks.md).

@@ -38,3 +38,5 @@ A new field in the lineage would have missed the runs that exist. Their certific
 At first the proof also read the attempt's newest step log, in case the race had shown only after its target. A test of that could not be written: a race is recognised only until a sample has passed, and a later one has the job refused. So that code went.
 
 **Cost.** The sentence is part of the stored format, and must not be reworded. A race that no sample has met is still a dissent.
+
+**Since.** [Never resume unless asked](never-resume-unless-asked.md) made the first refusal the rule for every `Trainer` and Lightning job.

@@ -18,6 +18,8 @@ service:
   resources:
     requests: {cpu: "1", memory: 2Gi}
 
+# Give each training job's pods REPLAYAUDIT_RESUME=recommended, so that a pod that is started again
+# goes on with its run. See "Kubernetes jobs" in docs/operations.md.
 agent:
   enabled: true
   # Folders on each training host. Mount the spool in the job's pods too. The credential is that

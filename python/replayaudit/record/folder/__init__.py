@@ -28,7 +28,8 @@ inputs/, scripts-spool   what a verifier needs in order to start as the run did
 verifying           the path of the checkpoint that `replayaudit verify` is proving
 moves/              the hosts that have reported a checkpoint's move in mid-step
 saves-in            the folders for a framework's checkpoints, which tell experiments apart
-scheduled-as.json   the scheduler's name for the job that last got in, and its count of restarts
+scheduled-as.json   the job that last got in, as its scheduler knows it, and which training it had
+first-rates.json    a loop's learning rates as its step 0 began
 origin, origin.report   the checkpoint that a framework's run began from, and its certificate
 inherited           the checkpoint last loaded, if another run's, and its unproved steps' chips
 origins/            each such checkpoint, for later starts and for the runs that begin from this one
