@@ -297,6 +297,9 @@ class Exchange:
             self.sums.note_kind(
                 _kind_of(call, each), each.shape, self.sums_twice and each.itemsize > 1
             )
+        if launch_twin and len(call.sent) == len(call.received):
+            for terms, total in zip(call.sent, call.received, strict=True):
+                self.sums.note_buffers(_kind_of(call, terms), terms, total)
         call.let_go()
         return handles.watch(call.group.group_name, result, arrived, launch_twin)
 
