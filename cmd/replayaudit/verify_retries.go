@@ -12,6 +12,9 @@ import (
 // mostRetries lets a proof pass over each copy that a follower keeps, and then turn to a restart.
 const mostRetries = keptCopies + 1
 
+// mostRepeats lets a script with several phases resume them as the run did, and then show that it repeats.
+const mostRepeats = 2
+
 // prove returns a clean and intact copy of the checkpoint at a path.
 func (v verifier) prove(ctx context.Context, path string) (*api.CheckpointStatus, error) {
 	run, err := v.look(ctx)
@@ -35,8 +38,8 @@ func (v verifier) prove(ctx context.Context, path string) (*api.CheckpointStatus
 func (v verifier) afterDifference(folder *proof.Folder) (_ verifier, again bool) {
 	found, start, asked := folder.Retry()
 	if start == proof.Again {
-		again, v.firstState = v.firstState == "", found
-		return v, again
+		v.firstStates = append(slices.Clone(v.firstStates), found)
+		return v, len(v.firstStates) <= mostRepeats
 	}
 	if !asked || slices.Contains(v.found, found) || slices.Contains(v.passedOver, start) {
 		return v, false
@@ -52,7 +55,7 @@ func (v verifier) afterDifference(folder *proof.Folder) (_ verifier, again bool)
 
 // retry has next prove the target from another start. It returns nothing if there is none.
 func (v verifier) retry(ctx context.Context, next verifier, run proof.Run, target *api.CheckpointStatus) (*api.CheckpointStatus, error) {
-	if next.firstState != v.firstState {
+	if len(next.firstStates) > len(v.firstStates) {
 		fmt.Fprintln(v.q.err, "The script may not repeat its own results. Starting it once more.")
 		return next.try(ctx, target)
 	}
@@ -79,7 +82,7 @@ func (v verifier) giveBack(ctx context.Context, heir *api.CheckpointStatus, matc
 	if err != nil || v.givingBack {
 		return
 	}
-	v.found, v.passedOver, v.firstState, v.givingBack = nil, *v.matchedWithout, "", true
+	v.found, v.passedOver, v.firstStates, v.givingBack = nil, *v.matchedWithout, nil, true
 	for tried := map[string]bool{}; err == nil; {
 		left := slices.DeleteFunc(run.WithdrawnBefore(heir, v.since), func(c *api.CheckpointStatus) bool { return c.Step > matched || tried[c.Path] })
 		if len(left) == 0 {

@@ -108,7 +108,7 @@ def real_files() -> Iterator[None]:
         os.close(before)
 
 
-def share(path: Path, writable: bool = True) -> None:
+def share(path: Path, writable: bool = True, at: Path | None = None) -> None:
     """Lets one of the audit's own files or folders show through, as `real_files` has it."""
     with real_files():
         if not (is_on() and path.exists()):
@@ -118,7 +118,7 @@ def share(path: Path, writable: bool = True) -> None:
         change, flags = (ctypes.c_uint64 * 4)(1), _AT_EMPTY_PATH | _AT_RECURSIVE
         size = ctypes.c_size_t(ctypes.sizeof(change))
         _check(_libc.syscall(_MOUNT_SETATTR, tree, b"", flags, change, size))
-    _attach(tree, path, is_folder)
+    _attach(tree, at or path, is_folder)
 
 
 def _clone(path: Path) -> int:
