@@ -9,12 +9,13 @@ import (
 	"time"
 
 	"github.com/replayaudit/replayaudit/internal/identity"
+	"github.com/replayaudit/replayaudit/internal/notes"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
 // A run's halts and disputes are only in its ledger, which may be lost, or left behind for another service's. So the
-// agents note in the run's folder how many there are, as the names of empty files, which need no lock. A starting
-// job can then tell whether it needs that ledger. See python/replayaudit/record/folder/services.py.
+// agents note in the run's folder which ledger that is, and what it has. A starting job can then tell whether it needs
+// that ledger. See internal/notes/marks.go.
 
 // notesWait is how long evidence waits for those notes, since shared storage may hang.
 const notesWait = 100 * time.Millisecond
@@ -31,7 +32,7 @@ func (n *ledgerNotes) update(run, folder string, feedback *pb.Feedback) {
 		return
 	}
 	stem := fmt.Sprint("attempts/", feedback.Attempt)
-	names := []string{fmt.Sprint(stem, ".marks-", *feedback.Marks)}
+	names := notes.NamesOfMarks(feedback.Attempt, *feedback.Marks, feedback.NewestMark, feedback.History)
 	if feedback.Tainted {
 		names = slices.Insert(names, 0, stem+".tainted")
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -64,6 +65,13 @@ func (s *server) heldOf(r *run) *api.Held {
 		held.Count, held.Ids, held.Misses = uint32(r.judge.Marks()), slices.Clip(r.markIDs.All), r.judge.Misses()
 	}
 	return held
+}
+
+// newestMark returns the id of a run's newest halt or dispute, or "".
+func (r *run) newestMark() string {
+	r.entries.RLock()
+	defer r.entries.RUnlock()
+	return strings.Join(r.markIDs.All[max(0, len(r.markIDs.All)-1):], "")
 }
 
 // heedMarks takes back a status's offers if this node sees that the ledger may have lost a mark.

@@ -5,6 +5,9 @@ import os
 import subprocess
 from typing import Any
 
+from google.protobuf import json_format
+
+from replayaudit.evidence_pb2 import Lineage
 from replayaudit.group.world import World
 from replayaudit.record.spool import find_command
 from replayaudit.settings import OFFERED_BY
@@ -28,7 +31,9 @@ def run(
         if not service:
             return None
         command += "--service", service
-    elif arguments[0] == "checkpoints" and os.path.exists(f"{settings.folder}/service/spools"):
+    elif arguments[0] in ("checkpoints", "vet") and os.path.exists(
+        f"{settings.folder}/service/spools"
+    ):
         command += "--service", os.path.abspath(settings.folder)  # It may be returning to its own.
     try:
         return subprocess.run(command, capture_output=True, text=True, timeout=_COMMAND_LIMIT_S)
@@ -37,9 +42,12 @@ def run(
 
 
 def checkpoints(
-    world: World, settings: TorchSettings, wait_s: int = 0
+    world: World, settings: TorchSettings, wait_s: int = 0, including: Lineage | None = None
 ) -> tuple[list[dict[str, Any]], str]:
-    """The run's checkpoints, and why the list may be out of date or ""."""
+    """The run's checkpoints, and why the list may be out of date or "".
+
+    The service lists only the newest, so it is asked about `including` by itself if that is older.
+    """
     asked = run(world, settings, "checkpoints", "--json", "--limit", "100000", wait_s=wait_s)
     if asked is None or asked.returncode == UNKNOWN_RUN:
         return [], ""
@@ -48,4 +56,12 @@ def checkpoints(
         listed = json.loads(asked.stdout).get("checkpoints", [])
     except ValueError:
         return [], silence
+    points = [(each.get("attempt", 0), each.get("step", 0)) for each in listed]
+    at = (including.attempt, including.step) if including else None
+    if including and at and at not in points and at < max(points, default=at):
+        lineage = json_format.MessageToJson(including, indent=None)
+        vetted = run(world, settings, "vet", "--lineage", lineage, wait_s=wait_s)
+        if not vetted or vetted.returncode:
+            return listed, silence
+        listed += filter(None, [json.loads(vetted.stdout).get("state")])
     return listed, "" if asked.returncode in (0, 1) else silence

@@ -398,7 +398,8 @@ def _unbroken(world: World, settings: TorchSettings, grades: tuple[str, ...]) ->
         return None
     if OFFERED in os.environ and not same_place(path, os.environ[OFFERED]):
         return None  # `supervise` may have stopped the job for what only the service knows.
-    listed, silence = asking.checkpoints(world, settings, wait_s=2)  # Even a stale mark counts.
+    # Even a stale mark counts.
+    listed, silence = asking.checkpoints(world, settings, wait_s=2, including=own)
     flaw, doubt = held_against(world, own, listed, is_current=not silence)
     return None if flaw or (doubt and not settings.accept_doubtful) else path
 

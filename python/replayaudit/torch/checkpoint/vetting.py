@@ -124,7 +124,7 @@ def _has_own_mark(
     """Whether this run holds something against it. Raises ValueError unless that is accepted."""
     if settings.report_only and use == Use.NAMED:  # It waits for nobody, and keeps the lineage.
         return False
-    listed, silence = asking.checkpoints(world, settings)
+    listed, silence = asking.checkpoints(world, settings, including=lineage)
     flaw, doubt = held_against(world, lineage, listed, is_current=not silence)
     if (flaw or doubt) and not silence and _led_on(world, settings, lineage):
         outage.forget(world)  # Only the service may know of that.
