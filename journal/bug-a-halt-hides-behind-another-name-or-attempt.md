@@ -17,4 +17,4 @@
 
 **Cost.** A node reads one more small file for each miss that an origin's folder notes.
 
-**Still open.** Asked by a run's former name, the API and `status` ignore a halt under its later one: `TestKnownBugARunsFormerNameIgnoresALaterNamesHalt`. A judge inherits marks only through its origins, so that takes a new kind of doubt. We did not try it this late. `resume` refuses where it sees the folder.
+**Since.** Asked by a former name, the service ignored a halt under a later one. [Moves are now recorded first](a-move-is-recorded-first.md), which mends that.

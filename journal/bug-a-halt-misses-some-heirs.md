@@ -20,4 +20,4 @@
 A halt just after a move, and a moved origin's notes, have [their own entry](bug-findings-just-after-a-move-miss-its-heirs.md). There was no time to try these:
 
 - `lift-halt --trust` knows only the present name's checkpoints. `TestKnownBugNoCheckpointFromBeforeAMoveCanBeTrusted`.
-- A run that was moved back forms a circle, in which one answer uses the marks of the one before. `TestKnownBugARunThatMovedBackKeepsAnEndedDoubtForOneAnswer`.
+- A run that was moved back forms a circle, in which one answer used the marks of the one before. That is [mended](a-move-is-recorded-first.md).

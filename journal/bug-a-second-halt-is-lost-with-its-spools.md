@@ -14,4 +14,4 @@ We did not let the job add one to the count. The judge joins a second miss to a 
 
 **Test.** `TestAMissThatOnlyTheFolderKnowsIsNotAnsweredByAnEarlierHalt`, `test_a_halt_after_a_dispute_outlasts_its_spools` and `test_a_miss_after_a_lift_is_noted_too`.
 
-**Cost.** Two new fields in answers. Older nodes and commands go by the count, as before. A lost miss among the steps of another halt counts as answered once an operator has lifted that one, though they did not see its chip. The job hears of a lift at its next save, so those steps reach that far. A reopened miss of a former name is noted only by count, so any halt answers for it. `TestKnownBugALostMissIsLiftedWithAnotherHalt` shows the first; no fix was tried.
+**Cost.** Two new fields in answers. Older nodes and commands go by the count, as before. A lost miss among the steps of another halt counted as answered once that one was lifted. [Silence is no longer a pass](silence-is-not-a-pass.md), and the range is no longer compared.

@@ -10,4 +10,4 @@
 
 **Test.** `TestAnHeirIsInDoubtIfNobodySeesTheFolderOfAnOriginThatMayHaveMoreToReport`.
 
-**Cost.** If a killed run's folder is deleted, its heirs need `replayaudit end` for it. A verifier's note from after the end is still missed if its report is lost too: `TestKnownBugAnHeirIsOfferedIfNobodySeesANoteFromAfterItsOriginsEnd`. That leaves the same evidence as a finished run whose folder was deleted.
+**Cost.** If a killed run's folder is deleted, its heirs need `replayaudit end` for it. A verifier's note from after the job's own end was missed if its report was lost too. [Silence is no longer a pass](silence-is-not-a-pass.md), so a finished run's heirs need that command as well.

@@ -12,4 +12,4 @@
 
 **Cost.** Where there are several successors, a lift that trusts the shared steps also frees the former run's later ones, as it does for a copy. A snapshot whose original was deleted looks like a move with a rollback, so its halt keeps heirs of the later steps in doubt: `TestKnownBugASnapshotOfADeletedRunLooksLikeItsMove`.
 
-**Still open.** The ledger alone has the same entries for two moves as for a move and a snapshot: `TestKnownBugANodeThatSeesNoFoldersTakesASecondMoveForASnapshot`.
+**Since.** [Moves are now recorded first](a-move-is-recorded-first.md), and those guesses and the snapshot's test are replaced.

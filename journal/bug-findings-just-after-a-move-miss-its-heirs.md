@@ -15,4 +15,4 @@
 
 **Cost.** One more report at each start of a moved run. For an origin whose folder is gone, a node looks at each halted run's folder for each answer.
 
-**Still open.** Under TLS a stranger can write anything in its own folder, so the second rule holds there only for a renaming. Nor does it help a node that sees no folders. A halt from a reopened case then misses the heirs until a job trains in the moved folder: `TestKnownBugAHaltBeforeAMoveIsReportedMissesEarlierHeirsIfNoFolderCounts`. A report of the reopened attempt would not do, since that may have loaded nothing of the former run through `marks.taints`, and so has no origin. The ledger would have to keep a case file's proof of membership.
+**Since.** The second rule failed under TLS, and on a node that sees no folders. [Moves are now recorded first](a-move-is-recorded-first.md), and it is deleted.

@@ -22,3 +22,5 @@ A backlog still follows its run to the service that the newest job names. Otherw
 **Test.** `tests/exact/test_changing_service.py`
 
 **Cost.** An empty file for each attempt, and two fields of feedback. A run that was ever halted or disputed asks one more question as it starts, and needs its ledger or an operator's word. A dispute leaves no note if no agent can write in the folder, or if none is running when another run's dispute causes it. In that last case the new service follows the origin itself.
+
+**Since.** [Silence is no longer a pass](silence-is-not-a-pass.md): the folder also notes which ledger it was.

@@ -10,4 +10,4 @@
 
 **Test.** `TestResumeGivesNothingFromALedgerThatHasLostAHalt`.
 
-**Cost.** One listing of `attempts/` for each question. `status` and the metrics go by the ledger alone, as they do for all notes.
+**Cost.** One listing of `attempts/` for each question. `status` went by the ledger alone, and [now heeds them too](silence-is-not-a-pass.md).

@@ -52,11 +52,11 @@ They ran on 981278a3, whose one change was then undone.
 
 - Weights from `safe_open`'s `get_slice`, or loaded into a module in `extra`, probably lose their origin.
 - A loop that resumes from another run's `screened` checkpoint cannot be verified, and is told that a step log is missing.
-- After a lost halt, `status` still recommends what `resume` refuses.
+- After a lost halt, `status` still recommends what `resume` refuses. [Mended](silence-is-not-a-pass.md).
 - `doctor` calls a local disk shared if `REPLAYAUDIT_HOST` changes.
 - One of two one-step proofs of an old `replicate` loop failed, for no known cause.
-- Notes in `former-runs/` have no checksum.
-- A new dispute after a restore may hide a halt that the restore lost.
+- Notes in `former-runs/` have no checksum. [Mended](a-move-is-recorded-first.md).
+- A new dispute after a restore may hide a halt that the restore lost. [Mended](silence-is-not-a-pass.md).
 - In one trial a halt never came. The flip may have changed only a fingerprint, but that is not confirmed.
 
 ## A full run that failed

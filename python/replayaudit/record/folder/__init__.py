@@ -1,7 +1,7 @@
 """The run's folder, on storage that every host sees. It holds all that must survive a restart.
 
 attempt-A-step-S/   checkpoints
-attempts/           one file for each attempt, so that no number is used twice, and notes on it
+attempts/           one file for each attempt, so that no number is used twice; notes of its ledger
 launches/           the chips of each start of the job, and the last sample that they passed
 launches/newest     the newest start's attempt, and the first one of the training it went on with
 launches/shared-service   is there if any start had a service that was not the run's own

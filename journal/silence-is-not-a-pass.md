@@ -1,0 +1,40 @@
+# Silence is not a pass
+
+**The problem.** A run's halts and disputes are only in its ledger. Four known bugs took the lack of news for good news: a count or a range answered for a lost miss, a job's own end excused an unseen origin, an unread spool counted for nothing, and a folder without an agent's note passed under any ledger.
+
+**The rules.**
+
+| silence | what answers it |
+|---|---|
+| A miss that only the folder notes | Evidence of that very step. The comparison by range is deleted |
+| A halt or dispute that an agent has noted | A ledger with that mark's id. A count alone let a later dispute make up for a lost halt |
+| An unproved origin that nobody sees | Its proof, or an operator's `end` |
+| A finding in an own service's spools, or second spools | That service's reading it |
+| Another ledger than the folder notes | The noted one, or an operator who deletes the note |
+| No note at all | A ledger that knows the run |
+
+While a job's own service is away, the job restarts all the same, since that service judges whatever descends from the state.
+
+## Which ledger
+
+The job notes the ledger's history as it starts, and again from the feedback. Agents note it too. A restore and an override already gave a new one.
+
+| option | result |
+|---|---|
+| No history: without an agent's note, the ledger must know the run | A restored ledger that knew the run passed. And a healthy job was refused if its evidence had yet to arrive, as after a start under wrong host names. With the history, that job goes on |
+| Refuse on a difference only if no agent has left a note | By reading: it spares healthy runs after a restore. But a dispute can come through agents that cannot write, after others have noted that there was none. That leaves a wrong answer |
+| Refuse on every difference | Chosen. Each run needs one `rm` after a restore or an override, also if the backup lacked nothing |
+
+The history and the marks have separate notes, so that this routine step cannot hide a halt that is known to be lost. The ids also tell disks that were rolled back, which keep their history.
+
+An id is a digest of the ledger's entries, and not of the judge's count of disputes. That count can depend on when a node evicted checkpoints, so two nodes could have differed.
+
+## Unread findings
+
+Any claim or case file holds heirs back, since it may halt the run. One that never settles, as after a kill in an inquest, would have done so for good, with advice that did not help. So the service lists what it has read and still holds, in `service/held`. After a move its links led to the old path, so it never read its second spools. It now makes its own.
+
+**Tests.** tests/exact/test_changing_service.py, `TestNothingIsOfferedFromARestoredLedgerUntilAnOperatorAcceptsIt`, `TestADisputeAfterARestoreDoesNotMakeUpForALostHalt`, and the last three of cmd/replayaudit/origins_test.go.
+
+**Cost.** One more question at a start, and one for each worker that loads a checkpoint. One or two more empty files for each attempt. A node lists a run's `attempts/` for each `status`. None of that was measured.
+
+**What stays.** If a run's agents cannot write in its folder, and no job of this release has heard from its service, nothing names its ledger. Any ledger that knows the run then passes: `test_a_restore_is_noticed_by_a_run_whose_job_never_reached_its_service`. We weighed two fixes, by reading. To refuse every such run would stop each run of an earlier release on such hosts, with no restore at all. To have a ledger say that it was restored would miss a new one that got the spools' backlog.
