@@ -144,3 +144,12 @@ func TestAnEarlierRepairHidesNoFreshComplaint(t *testing.T) {
 	p.eval(`location.hash = "run=third"`)
 	p.shows("hosts", "h2\t✖ Named: h2w0")
 }
+
+func TestTheDashboardRecommendsNothingFromALedgerThatHasLostAHalt(t *testing.T) {
+	t.Parallel()
+	p, c := openBrowser(t), startCluster(t, 1)
+	c.certify("run", 10, pb.Grade_clean)
+	c.note("run", "attempts/1.marks-1", nil)
+	p.do(chromedp.Navigate("http://" + c.addresses[0] + "/#run=run"))
+	p.shows("resume", "No checkpoint is recommended", "lacks a halt", "*.marks-*")
+}

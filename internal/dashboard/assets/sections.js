@@ -108,8 +108,9 @@ export function resume(run) {
   const lost = run.lost.slice(0, 2).map((l) => h("p.warn", `⚠ The ${l.grade} checkpoint at ${at(l)} cannot be used: ${l.problem}`))
     .concat(run.disputed.slice(0, 1).map((d) => h("p.bad", `✖ The ${d.grade} checkpoint at ${at(d)} is disputed: ${d.problem}`)));
   if (!c) {
-    return [h("h2", "Resume point"), run.doubtful || run.unproved ? h("p.headline.warn", "⚠ No checkpoint is recommended")
+    return [h("h2", "Resume point"), run.doubtful || run.unproved || run.lacks ? h("p.headline.warn", "⚠ No checkpoint is recommended")
       : lost.length ? h("p.headline.bad", "✖ No checkpoint is usable") : h("p.headline.warn", "○ No checkpoint is certified"),
+      run.lacks ? h("p.warn", `⚠ Nothing is offered: ${run.lacks}`) : null,
       lost, unproved(run) ?? command(`replayaudit checkpoints ${runWord(run)}`), doubtful(run.doubtful)];
   }
   return [
