@@ -79,8 +79,9 @@ func (l *Ledger) checkPermit(plan bootstrapPlan, rs reports) error {
 	case !l.cfg.NeedsInit || source.DiskState.Roster.History != "":
 		return nil
 	case !source.MayBegin:
-		return fmt.Errorf("every disk is empty. To begin a new ledger, run `replayaudit ledger init --data %s` on the machine of %s. "+
-			"If the disks were lost, bring one back or restore a backup instead", filepath.Dir(l.cfg.Dir), l.cfg.Name)
+		data, _ := filepath.Abs(filepath.Dir(l.cfg.Dir)) // The operator's shell may be in another folder.
+		return fmt.Errorf("every disk is empty. To begin a new ledger, run `replayaudit ledger init --data %q` on the machine of %s. "+
+			"If the disks were lost, bring one back or restore a backup instead", data, l.cfg.Name)
 	case rs.any(func(r report) bool { return r.MayBegin && r.Name != source.Name }):
 		return errors.New("waiting until only one node may begin the ledger")
 	}
