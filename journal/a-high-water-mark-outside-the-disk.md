@@ -44,3 +44,10 @@ The node then refused that key. But `TestARestoreNeedNotShutOutCredentialsThatAr
 A stale mark can be told from a restore, but a list must be used before any report can be read. It would also do nothing for a new machine, or for a client. Undone.
 
 **Tests.** `internal/ledger/high_water_test.go`, `TestAReplacedMachineDoesNotCountThoughNoDiskOrCommandLineRemembersItsSuccessor`, and `TestANodeWhoseDataFolderWasRolledBackClearsNoHost`.
+
+## Under faults
+
+With a mark on every node, `TestHistoriesAreLinearizable` (seed 7) passed 100 faults on three nodes, and its sibling 50 changes of members. On five nodes it **failed** after more than 75 faults:
+five running members elected no leader for 30 s. No mark had held anything up, and the log has none of its messages. Other work had the machine at a load of about 240, and the kernel's I/O pressure
+suggests a stall of about that length, in which no vote can be synced. To test that, we ran the same seed once with the disks in memory, at a load of 200 to 570. It passed all 100 faults, with 32,541 acknowledged appends.
+That supports the stall, and does not prove it, since timing is real.
