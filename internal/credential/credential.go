@@ -29,6 +29,8 @@ const (
 	Host     Role = "host"     // submits the evidence of the one host that it names
 	Reader   Role = "reader"   // only reads
 	Operator Role = "operator" // also changes the cluster, takes backups, records repairs and revokes credentials
+	// Nobody stands for the roles of a path that is refused to all.
+	Nobody Role = "nobody"
 )
 
 // Roles lists every role.
@@ -195,6 +197,10 @@ func (c *Credential) Require(allowed func(path string) []Role, next http.Handler
 		ctx = context.WithValue(ctx, callerKey{}, certificate)
 		if err := c.CheckCaller(ctx); err != nil {
 			refuse(w, http.StatusForbidden, "permission_denied", err.Error())
+			return
+		}
+		if slices.Contains(roles, Nobody) { // A newer client takes this for a call that the node lacks.
+			http.NotFound(w, r)
 			return
 		}
 		if !slices.Contains(roles, caller.Role) {

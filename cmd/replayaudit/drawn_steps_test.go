@@ -1,0 +1,66 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/fixture"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+func TestIdleSparesThatFindAnErrorSendTheJobBackToBeforeTheEarliest(t *testing.T) {
+	t.Parallel()
+	for _, spares := range []string{"s0,s1", "s0"} {
+		t.Run(spares, func(t *testing.T) {
+			t.Parallel()
+			r := startLoggedRun(t, "erred-25", "erred-44")
+			supervisor := background(t, strings.Fields(strings.Replace(r.supervise(spares), "--need", "--idle-replays 1s --need", 1))...)
+			fixture.Eventually(t, "the job has gone back, onto a spare", func() bool {
+				_, hosts, _ := strings.Cut(r.starts(), "step-20")
+				return hosts == ";" || strings.HasSuffix(hosts, ",s0;")
+			})
+			for _, name := range []string{"erred-25", "erred-44"} {
+				fixture.Must(t, os.Remove(filepath.Join(r.steering, name)))
+			}
+			r.save(2, 60, &pb.Point{Attempt: 1, Step: 20})
+			r.finish(supervisor, 0, r.starts())
+			expect(t, "verdicts run"+r.service, 0, "Nobody is named")
+		})
+	}
+}
+
+func TestAnErrorThatIdleSparesConfirmLeavesEarlierStepsInDoubtUntilTheyAreReplayed(t *testing.T) {
+	t.Parallel()
+	r := startLoggedRun(t, "gap-25", "erred-44")
+	background(t, strings.Fields(strings.Replace(r.supervise("s0,s1"), "--need", "--idle-replays 1s --need", 1))...)
+	fixture.Eventually(t, "the job has gone back", func() bool { return strings.Count(r.starts(), ";") >= 2 })
+	expect(t, "resume run --accept screened"+r.service, 0, r.paths[20]+"\n")
+}
+
+func TestALookBackFinishesWhatIdleSparesBeganBeforeTheirSupervisorWasKilled(t *testing.T) {
+	t.Parallel()
+	r := startLoggedRun(t, "erred-25")
+	r.recordAnErrorOfH2()
+	expect(t, "resume run --accept screened"+r.service, exitFinding, "replayaudit look-back")
+	expect(t, r.lookBack("s0,s1"), exitErred, "ERRED at step 25", r.paths[20])
+}
+
+func TestANewSupervisorLeavesOutAHostThatReplaysWentAgainst(t *testing.T) {
+	t.Parallel()
+	r := startLoggedRun(t)
+	r.recordAnErrorOfH2()
+	expect(t, r.lookBack("s0"), exitErred, r.paths[40])
+	background(t, strings.Fields(r.supervise("s0"))...)
+	r.awaitStarts("step-40;")
+}
+
+// recordAnErrorOfH2 does so for step 44, as idle spares would.
+func (r loggedRun) recordAnErrorOfH2() {
+	found := &pb.LookBack{Chip: fixture.Chip("run", 2), Differed: []*pb.Point{{Attempt: 1, Step: 44}}, Replayers: spares("s0", "s1"), Id: "id"}
+	_, err := client.Node(r.addresses[0]).RecordLookBack(r.t.Context(), &api.RecordLookBackRequest{Run: r.job("run").Run, LookBack: found})
+	fixture.Must(r.t, err)
+}
