@@ -77,8 +77,8 @@ class State:
         self.ddps = ddp_wrappers(models)
         #: Each module with the prefix of its tensors' names. Walking the model at every step would
         #: be slow.
-        self._modules = _named_modules(models)
-        self.modules = list({id(each): each for _, each in self._modules}.values())
+        self.named_modules = _named_modules(models)
+        self.modules = list({id(each): each for _, each in self.named_modules}.values())
         #: The weights as the job has them, so they may be subclasses.
         self.parameters: dict[str, Tensor] = self._named(parameters_of)
         if not self.parameters:
@@ -168,7 +168,7 @@ class State:
 
     def persistent_buffers(self) -> dict[str, Tensor]:
         """Those of `buffers` that a `state_dict` has."""
-        others = {p + name for p, m in self._modules for name in non_persistent(m)}
+        others = {p + name for p, m in self.named_modules for name in non_persistent(m)}
         return {name: each for name, each in self.buffers().items() if name not in others}
 
     def gradients(self) -> list[Tensor]:
@@ -368,14 +368,14 @@ class State:
     def restore_modes(self) -> None:
         """Call it as a restart's loop begins, since the script's set-up may call `train`."""
         modes, self._loaded_modes = self._loaded_modes, {}
-        for prefix, module in self._modules:
+        for prefix, module in self.named_modules:
             module.training = modes.get(prefix, module.training)
         for ddp, broadcasts in zip(self.ddps, self.loaded_broadcasts, strict=False):
             ddp.require_forward_param_sync = broadcasts
 
     def _modes(self) -> dict[str, bool]:
         """By prefix, unless the modules that share one differ."""
-        both = {(prefix, each.training) for prefix, each in self._modules}
+        both = {(prefix, each.training) for prefix, each in self.named_modules}
         return {prefix: mode for prefix, mode in sorted(both) if (prefix, not mode) not in both}
 
     def extend_groups(self) -> None:
@@ -385,7 +385,7 @@ class State:
     def _named(self, held_by: Callable[[nn.Module], dict[str, Any]]) -> dict[str, Tensor]:
         """The parameters or the buffers of all modules. A tied tensor has its first name."""
         named: dict[int, tuple[str, Tensor]] = {}
-        for prefix, module in self._modules:
+        for prefix, module in self.named_modules:
             for name, tensor in held_by(module).items():
                 if tensor is not None:
                     named.setdefault(id(tensor), (prefix + name, tensor))
@@ -404,12 +404,14 @@ class State:
     def _buffer_ties(self) -> dict[str, str]:
         """For each further name of a buffer, its first."""
         first = {id(each): name for name, each in self._named(buffers_of).items()}
-        held = ((p + name, each) for p, m in self._modules for name, each in buffers_of(m).items())
+        held = (
+            (p + name, each) for p, m in self.named_modules for name, each in buffers_of(m).items()
+        )
         return {name: first[id(each)] for name, each in held if first.get(id(each), name) != name}
 
     def _replace_changed_buffers(self, saved: Mapping[str, Tensor], ties: dict[str, str]) -> None:
         """The job may have made, resized, tied or dropped a buffer before the checkpoint."""
-        live, modules = self.buffers(), dict(self._modules)
+        live, modules = self.buffers(), dict(self.named_modules)
         for name in saved.keys() | live.keys():
             if not (name in saved and name in live and _fits(saved[name], local(live[name]))):
                 key = name.rpartition(".")[2]

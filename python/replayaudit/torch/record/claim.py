@@ -53,6 +53,9 @@ class StepClaim:
     #: A hash of the global random state after each micro-batch. If that differs between two runs,
     #: another thread may have taken random numbers from one of them.
     draws: int = 0
+    #: Only in a sample or a replay: `Leftovers.claim`. It is no part of `digest` or `compare`,
+    #: since healthy runs may differ in it.
+    left: dict[str, int] = field(default_factory=dict)
 
     def digest(self) -> int:
         return draw(repr((self.kinds, self.values)))
@@ -101,6 +104,10 @@ class StepClaim:
         alike = all(mine[: at + 1] == theirs[: at + 1] for mine, theirs in labels)
         return Difference.VALUE if alike else Difference.PATH
 
+    def left_otherwise(self, other: "StepClaim") -> set[str]:
+        """The names of the variables and results in which two runs left other values."""
+        return {name for name, _ in self.left.items() ^ other.left.items()}
+
     def is_other_step(self, other: "StepClaim") -> bool:
         """Whether two runs computed other values. A first run may just have done more."""
         values_differ = self.portable().compare(other.portable()) is Difference.VALUE
@@ -137,7 +144,7 @@ class StepClaim:
 
     def pack(self) -> str:
         fields = self.kinds, self.forms, self.codes, self.values, self.nodes, self.operands
-        return json.dumps([*fields, self.draws], separators=(",", ":"))
+        return json.dumps([*fields, self.draws, self.left], separators=(",", ":"))
 
     @classmethod
     def unpack(cls, text: str | bytes) -> "StepClaim":

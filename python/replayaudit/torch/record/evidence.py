@@ -16,6 +16,7 @@ from replayaudit.torch.check import products
 from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint
 from replayaudit.torch.record import parcel
 from replayaudit.torch.record.call import Call, digest_of, generator_for, result_of
+from replayaudit.torch.record.leftovers import Origins
 
 _TORCH, _AUDIT = str(Path(torch.__file__).parent), str(Path(__file__).parents[2])
 
@@ -89,6 +90,8 @@ class Trace:
     sampler: Sampler | None = None
     #: Is shown each call before it runs.
     inspect: Callable[[Call], None] | None = None
+    #: Is shown each call and its result.
+    origins: Origins | None = None
     results: dict[int, list[int]] = field(default_factory=dict)
     #: The `repairs` that it has used.
     repaired: set[int] = field(default_factory=set)
@@ -102,6 +105,12 @@ class Trace:
     same_manner: bool = False
 
     def run(self, call: Call) -> tuple[Any, products.Product | None]:
+        result, made = self._run(call)
+        if self.origins:
+            self.origins.note_call(call, result)
+        return result, made
+
+    def _run(self, call: Call) -> tuple[Any, products.Product | None]:
         backward = internals.in_backward()
         if (backward and self.forward_only) or not (
             call.operator.computes and call.can_be_copied()

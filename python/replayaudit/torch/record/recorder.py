@@ -30,6 +30,7 @@ from replayaudit.torch.record.call import Call, result_of
 from replayaudit.torch.record.claim import Entry, StepClaim
 from replayaudit.torch.record.compiled import KERNELS
 from replayaudit.torch.record.evidence import Evidence, Trace
+from replayaudit.torch.record.leftovers import Leftovers
 from replayaudit.torch.record.operator import kernel_switches, number_for, operator_of
 
 #: The most failed calls that are kept of one run, each with a copy of its inputs.
@@ -58,6 +59,8 @@ class Recorder:
         #: Whether this rank's own part of an all-reduce would be the same in any replica.
         self.all_reduces_compare = False
         self.claims_summands = False
+        #: None in a run that is not expected to be compared with another.
+        self.leftovers: Leftovers | None = None
         #: What takes the fingerprints of its claim.
         self.hash: Callable[[Tensor], Fingerprint] = fingerprint
         #: Whether products that are recomputed have checksums all the same.
@@ -145,7 +148,10 @@ class Recorder:
     def resolve(self, *others: list[Fingerprint]) -> None:
         lists = self.claim.values, self._failed, self._extremes, self._tolerances
         unclaimed = *self._operands.values(), *self._mixed.values()
-        resolve(*lists, *self.exchange.waiting(), *unclaimed, *others)
+        left = self.leftovers.waiting() if self.leftovers else ()
+        resolve(*lists, *self.exchange.waiting(), *unclaimed, *left, *others)
+        if self.leftovers:
+            self.claim.left = self.leftovers.claim()
         for place, parts in self._operands.items():
             self.claim.operands[place] = draw(repr(parts))
 
@@ -335,6 +341,8 @@ class Recorder:
 
         mixes = call.pattern == "reduce" and not (in_replica or internals.in_backward())
         mixed = self._mixed.setdefault(len(claim.values), []) if mixes else []
+        if mixes and self.leftovers:
+            self.leftovers.note_sum(call.sent, call.received)
         if call.pattern == "gather":
             self._gathers.append((len(claim.values), len(self.exchange.shards)))
 

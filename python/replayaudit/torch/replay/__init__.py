@@ -7,6 +7,7 @@ To read the code:
    trace, and outside.py finds the jobs in which it would. lockstep.py lets a `report_only` job
    survive an error in a replay, and watchdog.py ends one that stalls.
 2. gradients.py: samples a gradient, and acts on what is found. inquest.py is the inquest.
+   leads.py looks into runs that differ only in what they leave besides gradients.
 3. disputes.py and witness.py: the inquest into a single call, which any chip can replay.
 4. updates.py and replicas.py: the same for an update, and the vote of ranks with the same state.
    threads.py notes whether another thread could have caused an update's error.

@@ -138,6 +138,8 @@ class Snapshot:
         #: The tensors that it has come upon and that may get a gradient.
         self.leaves: list[Tensor] = []
         self._names: set[str] = {"forward", "__call__", *(earlier._names if earlier else ())}
+        #: For `variables`: each space with the keys that count, or None for all, and each cell.
+        self._others, self._cells = list[tuple[Any, Any]](), list[tuple[str, CellType]]()
         self._keep_named_by(function)
         for weight in state.parameters.values():
             if not weight.requires_grad and type(weight) is nn.Parameter:  # such as a codebook
@@ -178,6 +180,15 @@ class Snapshot:
         ]
         places += (draw(each.tobytes()) for each in self._arrays)
         return places + list(map(internals.version_of, self._watched.values()))
+
+    def variables(self) -> Iterator[tuple[str, Any]]:
+        """The names and present values of those that are not the model's."""
+        for space, names in self._others:
+            keys = sorted(space.keys() - OF_EVERY_MODULE, key=str) if names is None else names
+            yield from ((key, space.get(key)) for key in keys)
+        for name, cell in self._cells:
+            with contextlib.suppress(ValueError):  # It is empty.
+                yield name, cell.cell_contents
 
     def changed_tensors(self) -> list[Tensor]:
         """Those that differ from their copies, or have none and were written by an operator."""
@@ -260,7 +271,8 @@ class Snapshot:
         if hasattr(owner, "__dict__") and not isinstance(owner, type):
             self._keep(vars(owner), names)
             self._keep_counts_of(owner, names)
-        for cell in function.__closure__ or ():
+        for name, cell in zip(function.__code__.co_freevars, function.__closure__ or ()):  # noqa: B905
+            self._cells.append((name, cell))
             with contextlib.suppress(ValueError):  # It is empty.
                 if isinstance(value := cell.cell_contents, _DATA):
                     self._contents.append((cell, value, lambda cell, was: setattr(cell, CELL, was)))
@@ -277,11 +289,13 @@ class Snapshot:
         counts = (key for key, each in vars(owner).items() if isinstance(each, (*NUMBERS, Tensor)))
         self._keep(vars(owner), (reached - names).intersection(counts))
 
-    def _keep(self, space: Any, names: Any, any_size: bool = False) -> None:
+    def _keep(self, space: Any, names: Any, any_size: bool = False, owner: object = None) -> None:
         """Without `names` it keeps all of a module's, and also undoes new ones."""
         keys = space.keys() - OF_EVERY_MODULE if names is None else space.keys() & names
         values = {key: space[key] for key in sorted(keys, key=str)}
         self._spaces.append((space, values))
+        if id(owner) not in self._model:
+            self._others.append((space, None if names is None else values))
         self._undo.append(partial(_rebind, space, values, names is None, self._theirs))
         for value in values.values():
             if not isinstance(value, NUMBERS):
@@ -289,11 +303,11 @@ class Snapshot:
 
     def _keep_module(self, module: nn.Module) -> None:
         if isinstance(module, DistributedDataParallel):  # The rest follows its reducer.
-            self._keep(vars(module), {"require_forward_param_sync"})
+            self._keep(vars(module), {"require_forward_param_sync"}, owner=module)
             return
         self._keep_object(module)
         if buffers := internals.buffers_of(module):
-            self._keep(buffers, None, any_size=True)
+            self._keep(buffers, None, any_size=True, owner=module)
         # A flag that is put back may stand for hooks that were added with it.
         tables = internals.hook_tables(module)
         self._undo.append(partial(_refill_all, tables, [dict(t) for t in tables]))
@@ -390,7 +404,7 @@ class Snapshot:
         if isinstance(value, threading.Thread):  # The rest is the record of a live thread.
             self._keep(vars(value), vars(value).keys() - _OF_EVERY_THREAD)
         elif hasattr(value, "__dict__"):
-            self._keep(vars(value), None)
+            self._keep(vars(value), None, owner=value)
         for member in self._members_of(type(value), self._names):
             if isinstance(member, MemberDescriptorType):  # a slot
                 with contextlib.suppress(AttributeError):  # It is empty.

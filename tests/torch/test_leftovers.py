@@ -1,0 +1,218 @@
+"""A sample compares all that the marked function leaves, and blames nobody for what rightly varies.
+
+Each job counts its rows by class, beside its gradient. Its update then goes on from the counts.
+"""
+
+import time
+from dataclasses import dataclass
+from types import SimpleNamespace
+
+import pytest
+import torch
+import torch.distributed as dist
+from torch import nn
+from torch.distributed.fsdp import fully_shard
+
+from replayaudit.torch.check.outliers import Outliers
+from replayaudit.torch.record.claim import StepClaim
+from replayaudit.torch.replay import leads
+from replayaudit.torch.replay.runner import Runner
+from tests.torch.small_jobs import DDP, NOW, Outside, flip, mlp, override, run
+
+BAD_STEP = 3
+
+
+@dataclass
+class Output:
+    counts: torch.Tensor
+    seconds: float
+
+
+def in_a_buffer(model, persistent):
+    model.register_buffer("load", torch.zeros(4), persistent=persistent)
+    return model.load.add_, lambda _: model.load
+
+
+def in_an_attribute(model):
+    return lambda counts: setattr(model, "load", counts), lambda _: model.load
+
+
+def in_a_dict_of_the_module(model):
+    model.stats = {}
+    return lambda counts: model.stats.update(load=counts), lambda _: model.stats["load"]
+
+
+def in_a_variable(_):
+    load = torch.zeros(4)
+
+    def keep(counts):
+        load.add_(counts)
+
+    return keep, lambda _: load
+
+
+def in_an_object(_):
+    meter = SimpleNamespace(load=None)
+    return lambda counts: setattr(meter, "load", counts), lambda _: meter.load
+
+
+def in_a_sum(_):
+    def keep(counts):
+        dist.all_reduce(counts)
+        return counts.sign()  # All ranks have the same, whoever erred.
+
+    return keep, lambda result: result
+
+
+#: Each gives what the function does with its counts, and how the update gets them from its result.
+PLACES = {
+    "a buffer": lambda model: in_a_buffer(model, True),
+    "a buffer that is not saved": lambda model: in_a_buffer(model, False),
+    "an attribute": in_an_attribute,
+    "a dict of a module": in_a_dict_of_the_module,
+    "a variable": in_a_variable,
+    "an object": in_an_object,
+    "a sum over replicas": in_a_sum,
+    "the result": lambda _: (lambda counts: counts, lambda result: result),
+    "the result, beside a timer": lambda _: (
+        lambda counts: Output(counts, time.perf_counter()),
+        lambda result: result.counts,
+    ),
+    "a number in the result": lambda _: (
+        lambda counts: {"most": (counts.max() / 7.3).item()},
+        lambda result: torch.full([4], result["most"]),
+    ),
+}
+
+
+def counting(me, place, fault, wrap="fsdp"):
+    chances = Outside(left=1)
+
+    def err(counts):
+        due = NOW["step"] >= BAD_STEP and me.rank == 1
+        is_witness = me.audit and me.audit.replaying
+        if due and (fault == "always" or (chances["left"] and fault == "once" and not is_witness)):
+            chances["left"] = 0
+            flip(counts)
+
+    override("aten::histc", after=err)
+    bare = mlp()
+    keep, read = PLACES[place](bare)
+    model = fully_shard(bare) if wrap == "fsdp" else DDP(bare, broadcast_buffers=False)
+    optimizer = torch.optim.SGD(model.parameters(), 0.5)
+
+    def function(rows):
+        out = model(rows)
+        result = keep(torch.histc(out.detach()[:, :4].argmax(1).float(), 4, 0, 4))
+        out.square().mean().backward()
+        return result
+
+    for rows in me.steps(model, optimizer, 4):
+        load = read(me.gradient(function, rows))
+        dist.all_reduce(total := load.square().sum())
+        load.zero_()
+        for weight in model.parameters():
+            weight.grad.mul_(1 + total / 1000)
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+@pytest.mark.parametrize("place", PLACES)
+def test_a_chip_that_always_miscounts_is_named(tmp_path, place):
+    got = run(tmp_path, counting, place, "always", replay_share=1)
+    assert got.named == {"h1"} and got.listed_suspects <= {"h1"}
+    assert max(got.states) < BAD_STEP > got.recommended
+
+
+@pytest.mark.parametrize(
+    "place", ["a buffer", "a sum over replicas", "the result", "a number in the result"]
+)
+def test_a_chip_that_miscounts_once_is_suspected_and_the_step_is_redone(tmp_path, place):
+    got = run(tmp_path, counting, place, "once", "ddp", replay_share=1)
+    assert (got.strikes, got.error, got.named, got.listed_suspects) == (1, "", set(), {"h1"})
+    assert got.states == run(tmp_path, counting, place, "", "ddp", audited=False).states
+
+
+def test_a_miscount_is_repaired_to_the_bits_of_a_healthy_job(tmp_path):
+    got = run(tmp_path, counting, "the result", "always", replay_share=1, on_error="repair")
+    assert (got.error, got.named) == ("", {"h1"})
+    assert got.states == run(tmp_path, counting, "the result", "", audited=False).states
+
+
+def test_a_job_that_goes_on_from_a_miscount_offers_no_later_checkpoint(tmp_path):
+    got = run(tmp_path, counting, "an attribute", "always", replay_share=1, on_error="continue")
+    assert (got.error, got.named) == ("", {"h1"}) and got.recommended < BAD_STEP
+
+
+def test_a_miscount_on_one_of_two_hosts_stops_the_job(tmp_path):
+    got = run(tmp_path, counting, "an attribute", "always", ranks=2, replay_share=1)
+    assert "h1" in got.suspects and not got.named and max(got.states) < BAD_STEP
+
+
+def counting_with_an_outlier(me):
+    Outliers.alarm = Outliers.stands_out = lambda *_: NOW["step"] == BAD_STEP
+    counting(me, "the result", "always")
+
+
+def test_a_sample_that_an_outlier_brings_about_sees_a_miscount_too(tmp_path):
+    got = run(tmp_path, counting_with_an_outlier)
+    assert got.named == {"h1"} and max(got.states) < BAD_STEP
+
+
+def healthy(me, wrap):
+    """It leaves every kind of value that healthy runs of one batch do not repeat."""
+    bare = nn.Sequential(mlp(), nn.BatchNorm1d(32))
+    bare.register_buffer("seconds", torch.zeros(()), persistent=False)
+    bare.register_buffer("never_set", torch.empty(64), persistent=False)
+    model = fully_shard(bare) if wrap == "fsdp" else DDP(bare)
+    optimizer, total, times = torch.optim.SGD(model.parameters(), 0.5), torch.zeros(()), []
+    cache, rank = Outside(), torch.tensor(float(me.rank == 1))
+    torch.utils.deterministic.fill_uninitialized_memory = False
+
+    def function(rows):
+        began = time.perf_counter()
+        loss = (out := model(rows)).square().mean()
+        loss.backward()
+        # In one run of one rank, a coarse clock ticks, a cache misses, and new memory is not 0.
+        is_odd = (me.rank, NOW["step"]) == (1, BAD_STEP) and not (me.audit and me.audit.replaying)
+        bare.minute = torch.tensor(7.0 + is_odd)
+        bare.scratch = torch.empty(4)
+        bare.scratch.numpy()[:] = is_odd
+        bare.scratch[:2] = out.detach()[0, :2]
+        if (key := (me.rank, NOW["step"]) == (1, BAD_STEP)) not in cache:
+            cache[key] = bare.table = out.detach().sum(0)
+        bare.seconds += (seconds := time.perf_counter() - began)
+        bare.rate, bare.own = loss.detach() / seconds, loss.detach() * rank
+        total.add_(loss.detach()), times.append(seconds)
+        dist.all_reduce(mean := loss.detach() / 3)
+        return mean, loss.item() if me.rank == 0 else None, seconds, 7 + is_odd
+
+    for rows in me.steps(model, optimizer, 5):
+        me.gradient(lambda rows: list(map(function, rows.chunk(2))), rows)
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+@pytest.mark.parametrize(("wrap", "ranks"), [("ddp", 1), ("ddp", 2), ("ddp", 3), ("fsdp", 3)])
+def test_timers_caches_scratch_and_own_metrics_stop_and_blame_nobody(tmp_path, wrap, ranks):
+    got = run(tmp_path, healthy, wrap, ranks=ranks, replay_share=1)
+    assert (got.error, got.named, got.listed_suspects, got.recommended) == ("", set(), set(), 4)
+    assert got.states == run(tmp_path, healthy, wrap, ranks=ranks, audited=False).states
+
+
+def timed(me, expected):
+    leads.EXCUSED_SAMPLES, trace_both, steps = 4, Runner.trace_both, []
+    Runner.trace_both = lambda *args: steps.append(NOW["step"]) or trace_both(*args)
+    model = DDP(mlp())
+    me.train(model, lambda rows: (model(rows).sum().backward(), time.perf_counter_ns()), count=6)
+    assert steps == expected
+
+
+def test_a_timer_is_traced_only_now_and_then(tmp_path):
+    assert not run(tmp_path, timed, [1, 4], replay_share=1).error
+
+
+def test_a_claim_that_an_earlier_release_kept_is_read_and_matches():
+    kept = StepClaim.unpack("[[0,4],[5,6],[7,7],[11,12],[1,2],[0,0],9]")
+    now = StepClaim([0, 4], [5, 6], [7, 7], [11, 12], [1, 2], [0, 0], 9, {"its result": 1})
+    assert kept.digest() == now.digest() and StepClaim.unpack(now.pack()) == now
