@@ -3,12 +3,14 @@
 No fingerprint of the weights covers them. If one rank's copy is wrong, then so is a checkpoint that
 holds it, and every job that resumes from there. So the ranks vote before each checkpoint.
 
-Other values rightly differ by rank, like a data loader's position. A value is taken to be shared if
-it steers the update, or once it has been seen to change to the same new value on every rank. It is
-taken to be each rank's own once the ranks differ on it in a way that a fault does not explain.
+Other values rightly differ by rank, like a data loader's position. So only a *declared* value
+counts against a chip: one that steers the update, or that the script says is shared. Any other may
+be alike for days by chance. If it has changed alike and then parts, the job is only warned.
 """
 
 import json
+import logging
+import re
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from statistics import mode
@@ -24,13 +26,24 @@ from replayaudit.evidence_pb2 import CaseFile, Chip, Grade, Point, Work
 from replayaudit.group.world import World
 from replayaudit.replay.inquest import MAX_SUSPECTS, Finding
 from replayaudit.replay.witnesses import RELAYS
-from replayaudit.torch.check.fingerprint import local
 from replayaudit.torch.checkpoint.state import State, fingerprint_of, leaves_of
 
 #: In place of a value's fingerprint, if the ranks do not all have the same.
 _DIFFERS = -1
 #: How often to take a fingerprint that differs. A faulty chip may hash right bytes wrongly.
 _TRIES = 5
+#: Of what an optimizer or a framework holds, only the names are known. One further down in a
+#: framework's state may be the model's or the data's.
+_STEERS = re.compile(r"(framework\.[^.]*|(framework\.)?optimizer.*)(?<![a-z])(scaler|scheduler)")
+#: What `ReduceLROnPlateau` keeps of a loss, which may be the rank's own.
+_OF_A_METRIC = ".best", ".num_bad_epochs", ".cooldown_counter"
+PARTED = (
+    "replayaudit: %s changed alike on all ranks, and now differs on %s. From now on it is each "
+    "rank's own. If the ranks must share it, that may be a fault: verify the run, and declare such "
+    "values with shared_by_ranks = True. With False this is not said"
+)
+
+log = logging.getLogger("replayaudit")
 
 
 class SharedValues:
@@ -57,17 +70,19 @@ class SharedValues:
             self._used[key] = draw(self._used.get(key, 0), _steady_fingerprint(value))
 
     def alike_tensors(self) -> Iterator[Tensor]:
-        """Those of `extra` that all ranks update alike: shared ones, and averages of weights."""
+        """Those of `extra` that are declared shared, or placed as parts of one whole tensor."""
         state = self._state
         yield from state.extra_tensors(lambda each: _said(each) is True)
-        shapes = {local(each).shape for each in state.parameters.values() if each.numel() > 1}
         undeclared = state.extra_tensors(lambda each: _said(each) is None)
-        yield from (each for each in undeclared if local(each).shape in shapes)
+        shapes = {each.shape for each in state.parameters.values() if each.numel() > 1}
+        yield from (
+            each for each in undeclared if isinstance(each, DTensor) and each.shape in shapes
+        )
 
     def check(
         self, small_state: Mapping[str, Any], framework: Mapping[str, Any] | None = None
     ) -> Finding:
-        """Votes. If a shared value differs, taints the job and tells the service whom to suspect.
+        """Votes. If a declared value differs, taints the job and tells the service whom to suspect.
 
         Nobody is named, since no replay has shown where the value went wrong.
         """
@@ -91,7 +106,7 @@ class SharedValues:
     def vote(
         self, small_state: Mapping[str, Any], framework: Mapping[str, Any] | None = None
     ) -> tuple[str, list[Chip]]:
-        """Returns the name of a shared value that differs, and the chips that may have it wrong.
+        """Returns the name of a declared value that differs, and the chips that may have it wrong.
 
         If all is well that is `("", [])`. `framework` is what a framework's checkpoint will hold.
         """
@@ -125,9 +140,11 @@ class SharedValues:
         for key, cast in sorted(ballots.items()):
             [(usual, count)] = Counter(value for _, value, _ in cast).most_common(1)
             others, name = [chip for chip, value, _ in cast if value != usual], key.split(" ", 1)[1]
-            on_one_host = len({chip.host for chip in others}) == 1
-            if others and 2 * count >= len(cast) and (on_one_host or cast[0][2]):
+            is_declared = cast[0][2]
+            if others and is_declared and 2 * count >= len(cast):
                 return name, others if 2 * count > len(cast) else [chip for chip, _, _ in cast]
+            if others and not is_declared and world.rank == 0:
+                log.warning(PARTED, name, ", ".join(chip.name for chip in others[:4]))
             if others and key.startswith(self._stage):
                 self._own.add(name)
         return "", []
@@ -159,8 +176,8 @@ class SharedValues:
         if name.startswith("extra."):
             extra = self._state.extra.items()
             return any(_said(each) and f"{name}.".startswith(f"extra.{n}.") for n, each in extra)
-        # Of what an optimizer or a framework holds, only the names are known.
-        return name.startswith("settings.") or "scaler" in name or "scheduler" in name
+        steers = bool(_STEERS.match(name)) and not name.endswith(_OF_A_METRIC)
+        return steers or name.startswith("settings.")
 
 
 def _said(holder: Any) -> bool | None:

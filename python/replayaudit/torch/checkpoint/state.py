@@ -430,9 +430,8 @@ class Variables:
     Args:
         namespace: The dict that holds them: `globals()`, or `vars` of an object.
         *names: The variables to save.
-        shared_by_ranks: True if all ranks must have the same values, which they then vote on from
-            the start. False if each has its own. By default the audit finds out; see
-            docs/pytorch.md.
+        shared_by_ranks: True if all ranks must have the same values, which they then vote on.
+            False if each has its own. By default the job is only warned if they stop being alike.
     """
 
     def __init__(
