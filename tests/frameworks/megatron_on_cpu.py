@@ -42,7 +42,9 @@ def patch():
     torch.jit.script = lambda function: function  # PyTorch 2.16 has none, and Megatron names it
     from megatron.core.optimizer import DistributedOptimizer
     from megatron.core.tensor_parallel import random
+    from megatron.core.transformer.moe import moe_utils
 
+    moe_utils.te_general_gemm = None  # Without Transformer Engine, Megatron never sets that.
     torch.cuda.set_device = torch.cuda.synchronize = lambda *_: None
     torch.cuda.current_device = lambda: "cpu"
     torch.Tensor.cuda = torch.nn.Module.cuda = lambda self, *_, **__: self
@@ -98,7 +100,13 @@ def count_from_0(checkpoints):
 
 
 if __name__ == "__main__":
+    if "EAGER" in os.environ:  # Megatron compiles parts of its router, which `patch` prevents.
+        torch.compile = lambda function=None, **_: function or (lambda function: function)
     patch()
+    if "MISCOUNTS" in os.environ:
+        from tests.frameworks.miscounting import miscount
+
+        miscount(int(os.environ["MISCOUNTS"]))
     main = runpy.run_path(str(Path(__file__).parents[2] / "examples/megatron_gpt.py"))["main"]
     vary(main.__globals__, json.loads(os.environ.get("CHANGES", "{}")))
     if "SUMS_ITSELF" in os.environ:

@@ -184,6 +184,10 @@ def cut_down(recipe):
 
 if __name__ == "__main__":
     patch()
+    if "MISCOUNTS" in os.environ:
+        from tests.frameworks.miscounting import miscount
+
+        miscount(int(os.environ["MISCOUNTS"]))
     from torchtitan.train import main
 
     main()
