@@ -38,3 +38,23 @@ It now keeps the state that its own script built, compares it with the run's, an
 If the two differ, either side may be wrong and there is no call to replay, so nothing is recorded.
 
 `tests/torch/test_verify_whole_script.py` puts one wrong operator in each of nine places, among them the six that [the peer](removing-the-peer.md) passed. At 9d861bf `verify` proved three of the nine, all at start-up. Now it proves none.
+
+## The guess no longer blames
+
+An independent review gave one rank a data file that was one batch shorter. Its reader was no iterable, so its offset counted as shared: the job stopped, its host failed `check`, and nothing was on offer. With large files that comes days into a run.
+
+| option | result |
+|---|---|
+| Know readers by more names, such as `next_batch` | Not built. The next reader has another, and a plain count of rows has none |
+| Withhold the checkpoint, but suspect nobody | Not built. A healthy job would never be certified again |
+| **Only a declared value counts. Any other warns once, and is then each rank's own** | Chosen. An undeclared token count that rots on one rank now reaches a `screened` checkpoint, and only `verify` finds it |
+
+We then looked for other guesses that end in blame.
+
+| guess | now |
+|---|---|
+| A tensor of `extra` with a shard's shape is an average of weights, so the numbers in its update must be alike | Only a DTensor, or a declared one |
+| Any name with `scaler` or `scheduler` in a framework's state is shared, such as an `upscaler`'s buffer or a data scheduler's offset | Only that word, at the top level or in an optimizer |
+| A framework's `ReduceLROnPlateau` has the same best loss on all ranks | Not declared, as in `extra`. The rate that it sets still is |
+| A host's number that scales a gradient or a weight is the same on all ranks | Kept. It changes the one model that all ranks train, and a wrong one is a known fault of hosts |
+| Weights that tensor parallelism leaves alone, and that start equal, are copies | Kept. No checkpoint holds one model if they drift |

@@ -1,0 +1,51 @@
+# Comparing what a run leaves
+
+## The problem
+
+A mixture of experts counts tokens in a buffer, and the update moves each expert's bias by those counts. An independent review had one chip flip a bit in every count, with every step sampled.
+The job was wrong from step 3, finished, and offered its last checkpoint. A claim had products, gradients and messages, and a count reaches none of them in its own step.
+
+## Options
+
+| option | result |
+|---|---|
+| End the claim with fingerprints of buffers, attributes and the result, compared like a product's | Not built. The inquest takes a lasting difference that no call explains for a fault, or gives up samples. Any timer would do that. Step logs would also change their length, and older ones would need a second reading |
+| The same, at the function's end only | Megatron sums and zeroes its counts inside the function, so all ranks end alike, whoever erred. So a rank's part of each sum over replicas counts too, and so does the state where an adapter stops claiming |
+| Fingerprints in every step | 21 to 28 ms for the first step's runs of a 111-module Llama, nearly all of it Python. No other run would be compared with them |
+| **A separate part of a sampled run's claim, whose difference is only a lead** | Chosen. `record/leftovers.py` takes it, and `replay/leads.py` follows it. Digests and step logs are as they were |
+
+## Telling a fault from a timer
+
+Both chips trace the batch. A chip that errs in the trace shows a call with equal inputs and another result, which witnesses judge. One that does not has contradicted itself, and is a suspect.
+
+The second rule first looked safe by values alone: one run differs, and three agree. But a coarse clock, a cache miss and uncleared memory do that too, and `test_leftovers.py` stages each on one rank.
+So the trace also follows which memory was computed from the batch or the weights, and only such a value counts. A number counts if `.item()` gave it, and it is not whole.
+
+What the script makes differ is left out for 32 samples, and then traced again. For ever would be cheaper, but a running sum that differs by rank would then never be looked at.
+
+An outlier's sample is decided after the first run, which so has no such fingerprints. It takes the place of the next drawn sample, so it gets one more run.
+
+**A wrong guess.** We thought that no healthy job had been stopped by its buffers. But a job with one replica, or with `replay_share=1`, compared them with its own second run, and a timer in one made every chip a suspect.
+A buffer that has three values in three runs is now left to the rules above. With only two it is compared as strictly as before.
+
+## Cost
+
+One rank, a Llama of 111 modules and width 16, CPU time of the job's thread, on a busy machine. bf99e795 and this change alternated three times.
+
+| | bf99e795 | now |
+|---|---|---|
+| The new calls in an unsampled step | none | 0.013, 0.014, 0.014 ms |
+| The snapshot of each step, which now also lists the variables | 4.3, 4.5, 3.6 ms | 4.0, 3.7, 4.5 ms |
+| The whole unsampled step | 108, 124, 91 ms | 98, 97, 110 ms |
+| The new calls in a sampled step, of about 1,900 ms | none | 28, 21, 26 ms |
+
+A job with a timer or a metric of its rank also makes two traced runs in one sample of 32.
+
+A run of bf99e795 with these experts, half of its steps sampled, was proved by this version at steps 5 and 10.
+
+## What is left
+
+- A value that the script makes differ is looked into only in one sample of 32, and a one-off in it never.
+- A value computed from the batch *and* a coarse clock, which ticks in one rank's first run alone, looks like a one-off. That rank is a suspect. Only a trace of the run that trains would tell, in every sample.
+- A one-off in a whole number, or in DDP's first step, is not held against the chip.
+- Megatron's experts ran without its compiled router, which our stand-in for CUDA cannot compile.
