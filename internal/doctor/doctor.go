@@ -3,6 +3,7 @@ package doctor
 
 import (
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -78,7 +79,7 @@ func Examine(ctx context.Context, c Config) []Finding {
 		findings = append(findings, c.checkSpool()...)
 	}
 	if c.Folder != "" {
-		findings = append(findings, c.checkFolder())
+		findings = append(findings, c.checkFolder(machineIDs()))
 		findings = append(findings, checkLocks(c.Folder, syscall.Flock)...)
 	}
 	if c.Library != "" && c.Library != version.Release {
@@ -194,31 +195,46 @@ func (c Config) checkSpool() []Finding {
 	return []Finding{found("spool", OK, "%s can be written; %d records wait in it", c.Spool, len(waiting))}
 }
 
-// checkFolder checks that the run's folder can be written. It leaves a marker file for this host and lists
-// those of other hosts, which is the only way for one machine to tell shared storage from a local disk.
-func (c Config) checkFolder() Finding {
+// checkFolder checks that the run's folder can be written. It leaves a marker file for this host and looks for
+// another machine's, which is the only way for one to tell shared storage from a local disk.
+func (c Config) checkFolder(machine []string) Finding {
 	traces := filepath.Join(c.Folder, "doctor")
 	err := errors.Join(os.MkdirAll(traces, 0o777), tryWriting(traces))
 	if err == nil {
 		var trace *os.File
-		if trace, err = os.OpenFile(filepath.Join(traces, filepath.Base(c.Host)), os.O_WRONLY|os.O_CREATE, 0o666); err == nil {
-			err = trace.Close()
+		if trace, err = os.OpenFile(filepath.Join(traces, filepath.Base(c.Host)), os.O_WRONLY|os.O_CREATE|os.O_TRUNC|syscall.O_NOFOLLOW, 0o666); err == nil {
+			_, err = trace.WriteString(strings.Join(machine, " "))
+			err = errors.Join(err, trace.Close())
 		}
 	}
 	if err != nil {
 		return found("storage", Warning, "%s cannot take checkpoints: %v", c.Folder, err)
 	}
 	entries, _ := os.ReadDir(traces)
-	var others []string
+	ownNames := ""
 	for _, each := range entries {
-		if name := each.Name(); name != c.Host && !strings.HasPrefix(name, ".") {
-			others = append(others, name)
+		if each.Name() == c.Host || !each.Type().IsRegular() || strings.HasPrefix(each.Name(), ".") {
+			continue
+		}
+		marker, _ := os.ReadFile(filepath.Join(traces, each.Name())) // One that cannot be read shows nothing.
+		theirs := strings.Fields(string(marker))
+		if len(theirs) > 0 && !slices.ContainsFunc(theirs, func(id string) bool { return slices.Contains(machine, id) }) {
+			return found("storage", OK, "%s can be written, and is shared with other hosts, such as %s", c.Folder, each.Name())
+		}
+		ownNames = ", but the other names there, such as " + each.Name() + ", may be this machine's"
+	}
+	return found("storage", OK, "%s can be written%s; run this on another host too, to see that it is shared", c.Folder, ownNames)
+}
+
+// machineIDs tell this machine from others, whatever its workers call it. Its containers share the first, and the second
+// outlasts a reboot. They are hashed, since the second is not to be published.
+func machineIDs() (ids []string) {
+	for _, path := range []string{"/proc/sys/kernel/random/boot_id", "/etc/machine-id"} {
+		if id, _ := os.ReadFile(path); len(id) > 0 {
+			ids = append(ids, fmt.Sprintf("%x", sha256.Sum256(append([]byte("replayaudit "), id...))))
 		}
 	}
-	if len(others) == 0 {
-		return found("storage", OK, "%s can be written; run this on another host too, to see that it is shared", c.Folder)
-	}
-	return found("storage", OK, "%s can be written, and is shared with %d other hosts, such as %s", c.Folder, len(others), others[0])
+	return ids
 }
 
 // checkLocks warns of storage on which the library refuses to start a job's own service.
