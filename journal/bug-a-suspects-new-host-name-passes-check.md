@@ -14,4 +14,4 @@
 
 **A review** found that the new name also got the chip's later suspicions, after the chip had left it. A move now belongs to one suspicion.
 
-**Still open.** If the suspicion comes after the host's last report and [a failover](bug-hooks-miss-a-suspects-new-host-name.md), that name passes until its next: `TestKnownBugANewHostNamePassesIfAnotherNodeHeardItsReport`. To record every host's word in advance would double the entries of each launch. And an exact job of another run tells only of each host's first chip.
+**Later.** If the suspicion came after the host's last report and [a failover](bug-hooks-miss-a-suspects-new-host-name.md), that name passed until its next. [Now](blame-and-doubt.md) `check` reads the host's own serials, and from elsewhere cannot tell.

@@ -10,4 +10,4 @@
 
 **Test.** `TestCheckCannotTellOfAnAccusedHostThatHasNeverCalled`.
 
-**Cost.** A stranger can cause that for a spare that has never trained. We tried it for every accused host, and `TestOutsidersCanDoNothingToARun` failed, as strangers changed the check of a host that trains. So one that has called, but never in a run with its accusers, still passes: `TestKnownBugANamedHostThatNeverMetItsAccusersPassesACheckUnderTLS`.
+**Cost.** A stranger can cause that for a spare that has never trained. We tried it for every accused host, and a test failed, as strangers changed the check of a host that trains. [That test later gave way](blame-and-doubt.md), and no accused host passes.

@@ -10,4 +10,4 @@
 
 **Test.** `TestHooksMetricsAndTheListOfMachinesHaveASuspectsNewHostName` and `TestALateSuspicionKeepsOutTheHostThatHasSinceReportedItsChip`.
 
-**Cost.** About 60 bytes for each chip, by estimate. That is only in the leader's memory, and for one run: `TestKnownBugANewHostNamePassesIfAnotherNodeHeardItsReport`. In the ledger it would take an entry for each pod of each start.
+**Cost.** About 60 bytes for each chip, by estimate. That is only in the leader's memory, and for one run, so after a failover `check` [cannot tell](blame-and-doubt.md). In the ledger it would take an entry for each pod of each start.

@@ -14,4 +14,4 @@
 
 **A second try.** `check` now lists such a verdict, `repair` answers it, and a question about that run finds the host named (`TestAHostThatNeverCalledIsNamedInThatRunAndCanBeRepaired`). To fail `check` as well would fail it in `TestOutsidersCanDoNothingToARun`, where two strangers send the very same records. Only a signature of the accused would tell them apart, and its workers need have no key.
 
-**Still open.** A host that has never called in any run with those two cannot be told from a stranger's victim. `TestKnownBugANamedHostThatNeverMetItsAccusersPassesACheckUnderTLS` shows it.
+**Later.** A host that has never called in any run with those two cannot be told from a stranger's victim. So `check` [now says that it cannot tell](blame-and-doubt.md).

@@ -25,3 +25,10 @@ Lightning is asked before `fit` begins, because its loggers upload as it sets up
 
 We wrote a host list, a scenario, a plan and a JOB.json again in 93 ways, such as with a byte order mark, other line ends, blank lines and numbers as text.
 56 gave the same result, 33 were refused, and 4 had another meaning on purpose, such as a missing key. Scenarios needed no change. None of this touches a step.
+
+## Lists of nodes, spellings of hosts, and variables in paths
+
+- A comma after the last node was refused with code 2, which the prolog passes. No address has a space, so one function now splits such lists at commas, semicolons, spaces and line ends.
+- `--hosts H2`, or `h2` for workers that say `h2.cluster.example`, was an unknown host with nothing against it. The service now says if an unknown name differs from an accused one only in capitals or by a domain.
+  `supervise` leaves it out, which costs a spare at worst. `check` cannot tell and gives both names, since `h2` may be of another domain, and its code 1 drains. The prolog runs on the host, so it also asks under the workers' own name.
+- `$HOME/run` in a JOB.json became a folder beneath the working one. To expand it would give each host its own meaning, so it is refused, unless the part with the `$` exists.

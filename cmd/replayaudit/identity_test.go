@@ -62,7 +62,7 @@ func framing(accused *pb.Chip) *pb.Evidence {
 	return &pb.Evidence{Body: &pb.Evidence_CaseFile{CaseFile: caseFile}}
 }
 
-func TestOutsidersCanDoNothingToARun(t *testing.T) {
+func TestOutsidersCanNeitherWriteToARunNorDrainItsHosts(t *testing.T) {
 	t.Parallel()
 	c := startSecureCluster(t, 1)
 	expect(t, "credentials --host x0,x1,x2 "+c.secrets, 0)
@@ -107,8 +107,11 @@ func TestOutsidersCanDoNothingToARun(t *testing.T) {
 	})
 	c.restartAll()
 	expect(t, "check x2"+reader, exitFinding, "x2 is named")
-	expect(t, "check h0"+reader, 0, "No verdict")
+	expect(t, "check h0"+reader, exitStale, "CANNOT TELL", "replayaudit repair") // That drains nothing.
 	expect(t, "check h1"+reader, 0, "No verdict")
+	expect(t, "machines h0"+reader, 0, "No machine")
+	expect(t, "repair h0 --note framed"+c.as("operator-ana"), 0)
+	expect(t, "check h0"+reader, 0, "No verdict")
 
 	// h0 and h1 are still good as witnesses, and a spare needs nothing but the run's folder.
 	c.write(fixture.Inquest("run", 30, 3)...)

@@ -46,10 +46,14 @@ func TestOutsidersCannotFailTheCheckOfAHostThatHasNotTrained(t *testing.T) {
 		_, err := c.submitAs(host, theirs, framing(&pb.Chip{Host: "x2", Name: "h3", Serial: "s"}))
 		fixture.Must(t, err)
 	}
-	fixture.Eventually(t, "x2 is named", func() bool { return command(strings.Fields("check x2"+c.as("reader-bo"))...).Run() != nil })
+	fixture.Eventually(t, "x2 is named", func() bool { return command(strings.Fields("machines x2"+c.as("reader-bo"))...).Run() != nil })
 
-	expect(t, "check h3"+c.as("host-h3"), 0)
-	expect(t, "check h3 --host"+c.as("reader-bo"), 0)
+	expect(t, "check h3 --here"+c.as("host-h3"), 0)
+	expect(t, "check h3 --serials own"+c.as("host-h3"), 0)
+	expect(t, "check h3 --host --serials own"+c.as("reader-bo"), 0)
+	// Neither drains it: it may have their chip, or they may have given theirs its serial.
+	expect(t, "check h3 --host"+c.as("reader-bo"), exitStale, "--serials")
+	expect(t, "check h3 --host --serials s"+c.as("reader-bo"), exitStale, "accused on x2")
 	expect(t, "check x2 --host"+c.as("reader-bo"), exitFinding)
 }
 

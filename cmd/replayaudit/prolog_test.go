@@ -66,7 +66,9 @@ func TestThePrologReadsWindowsLineEndsAndDrainsNobodyWithoutItsFile(t *testing.T
 	fixture.Must(t, os.Symlink(self.Path, filepath.Join(bin, "replayaudit")))
 	lines := "REPLAYAUDIT_SERVICE=" + c.addresses[0] + "\r\nREPLAYAUDIT_CREDENTIAL=" + filepath.Join(c.secrets, "host-h2") + "\r\n"
 	fixture.Must(t, os.WriteFile(filepath.Join(bin, "windows"), []byte(lines), 0o600))
-	for file, wanted := range map[string]int{"windows": 1, "missing": 0} {
+	fixture.Must(t, os.WriteFile(filepath.Join(bin, "marked"), []byte("\ufeff"+lines), 0o600))
+	fixture.Must(t, os.WriteFile(filepath.Join(bin, "returns"), []byte(strings.ReplaceAll(lines, "\n", "")), 0o600))
+	for file, wanted := range map[string]int{"windows": 1, "marked": 1, "returns": 1, "missing": 0} {
 		prolog := exec.Command(inRepository(t, "deploy/hooks/slurm-prolog.sh"))
 		prolog.Env = append(self.Env, "PATH="+bin, "REPLAYAUDIT_ENV="+filepath.Join(bin, file), "REPLAYAUDIT_SERVICE=unset", "SLURMD_NODENAME=h2")
 		if said, _ := prolog.CombinedOutput(); prolog.ProcessState.ExitCode() != wanted {
@@ -95,7 +97,7 @@ func TestThePrologReadsItsFileAsSystemdDoes(t *testing.T) {
 	c.write(fixture.Inquest("run", 25, 2)...)
 	c.awaitVerdict(0, "run")
 	fixture.Must(t, os.Symlink(self.Path, filepath.Join(bin, "replayaudit")))
-	for _, value := range []string{"@, @", ` "@" `, "'@'", "@,\\\n@"} {
+	for _, value := range []string{"@, @", "@,", "@ @", ` "@" `, "'@'", "@,\\\n@"} {
 		lines := "; the site's nodes (all of them)\nSERVE_FLAGS=--name n0\n REPLAYAUDIT_SERVICE=" + strings.ReplaceAll(value, "@", c.addresses[0])
 		fixture.Must(t, os.WriteFile(filepath.Join(bin, "env"), []byte(lines), 0o600))
 		for host, wanted := range map[string]int{"h2": 1, "h1": 0} {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -42,10 +43,16 @@ Exit codes:
 			}
 		}
 		standing := len(request.Verdicts) + len(request.Suspicions)
-		if standing > 0 {
-			if record, err = ask(ctx, q, apiconnect.AuditClient.Repair, request); err != nil {
-				return err
-			}
+		switch {
+		case standing > 0:
+			record, err = ask(ctx, q, apiconnect.AuditClient.Repair, request)
+		case record.Alike != "":
+			err = errors.New(record.Reason)
+		case !record.Known:
+			err = oneMachine(args[0])
+		}
+		if err != nil {
+			return err
 		}
 		return q.print(record, func() { printRecord(q.out, args[0], record) }, findingIf(standing == 0))
 	})

@@ -46,7 +46,7 @@ func TestALoneSuspectFailsCheckUntilItsRepairIsRecorded(t *testing.T) {
 		expect(t, "check h1 --service "+node, exitFinding, "h1 is the lone suspect", "step 15")
 	}
 	expect(t, "check h1w0"+c.service, exitFinding, "h1w0 is the lone suspect")
-	expect(t, "check h1w0 --host"+c.service, 0)
+	expect(t, "check h1w0 --host --serials sound"+c.service, 0)
 	for _, oneOfSeveral := range []string{"h0", "h2"} {
 		expect(t, "check "+oneOfSeveral+c.service, 0)
 		expect(t, "repair "+oneOfSeveral+" --note nothing"+c.service, exitFinding)

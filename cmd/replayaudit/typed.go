@@ -15,7 +15,7 @@ import (
 )
 
 // readElsewhere are the flags that take free text or addresses, which are checked where they are read.
-var readElsewhere = []string{"note", "webhook", "service", "peer", "cluster"}
+var readElsewhere = []string{"note", "webhook", "service", "peer", "cluster", "serials"}
 
 // checkTyped runs before every command. It refuses an unknown variable, and a URL or stray characters in any
 // other flag or argument, so that a new flag is covered too.
@@ -45,7 +45,7 @@ func checkTyped(cmd *cobra.Command, args []string) error {
 
 // oneMachine refuses a list, a pattern or an empty name, against which nothing would be found.
 func oneMachine(name string) error {
-	if name == "" || strings.ContainsAny(name, ",;[* \t\r\n") {
+	if name == "" || strings.ContainsAny(name, ",;[]{}*?| \t\r\n") {
 		return fmt.Errorf("%q is not the name of one machine; check each by itself", name)
 	}
 	return nil

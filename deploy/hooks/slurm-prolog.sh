@@ -3,17 +3,17 @@
 # suspect fails it, so that a service which is away cannot drain the fleet. Slurm gives a prolog no PATH.
 # Slurm holds the requeued job, unless SchedulerParameters has nohold_on_prolog_fail.
 
-# The file is systemd's, not a script: drop comments, join continued lines, and strip spaces and quotes.
-settings=$(command -p tr -d '\r' <"${REPLAYAUDIT_ENV:-/etc/replayaudit/env}" | command -p sed -E -n \
+# The file is systemd's, not a script: drop comments, join continued lines, and strip spaces, quotes and a byte order mark.
+settings=$(command -p tr -s '\r' '\n' <"${REPLAYAUDIT_ENV:-/etc/replayaudit/env}" | command -p sed -E -n \
     -e '/^[[:space:]]*[#;]/d' -e :join -e '/\\$/{N;s/\\\n//;bjoin' -e '}' \
     -e "s/=[[:space:]]*(\"([^\"]*)\"|'([^']*)')/=\\2\\3/" -e 's/[[:space:]]+(#.*)?$//' \
-    -e 's/^[[:space:]]*(export +)?([A-Za-z_][A-Za-z0-9_]*)[[:space:]]*=[[:space:]]*/\2=/p')
+    -e 's/^[^A-Za-z_#;]*(export +)?([A-Za-z_][A-Za-z0-9_]*)[[:space:]]*=[[:space:]]*/\2=/p')
 set -f
 IFS='
 '
 for setting in $settings; do command export "${setting?}"; done
-PATH=$PATH:/usr/local/bin
-answer=$(replayaudit check "$SLURMD_NODENAME" --host --timeout 8s 2>&1)
+export PATH="$PATH:/usr/local/bin"
+answer=$(replayaudit check "$SLURMD_NODENAME" --here --timeout 8s 2>&1)
 code=$?
 echo "$answer" >&2
 # Either counts even in an answer that may be out of date, whose code is 5.

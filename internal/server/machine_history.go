@@ -12,6 +12,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/judge"
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/typed"
 )
 
 // maxHistory is how many of its newest verdicts, and of its newest suspicions, a machine's history lists.
@@ -24,7 +25,10 @@ func (s *server) Machines(ctx context.Context, request *api.MachinesRequest) (*a
 		return nil, err
 	}
 	fleet := s.fleet()
-	maps.DeleteFunc(fleet, func(host string, _ *api.MachineHistory) bool { return request.Host != "" && host != request.Host })
+	isListed := fleet[request.Host] != nil || s.machines.isEnrolled(request.Host) || s.hasHeardFrom(request.Host)
+	maps.DeleteFunc(fleet, func(host string, _ *api.MachineHistory) bool {
+		return request.Host != "" && host != request.Host && (isListed || !typed.AlikeHosts(host, request.Host))
+	})
 	all := slices.SortedFunc(maps.Values(fleet), func(a, b *api.MachineHistory) int {
 		return cmp.Or(cmp.Compare(urgency(b), urgency(a)), b.Since.AsTime().Compare(a.Since.AsTime()), cmp.Compare(a.Host, b.Host))
 	})
