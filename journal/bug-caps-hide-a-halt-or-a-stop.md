@@ -7,6 +7,7 @@
 | A new run began from a halted run's step 20, once 4,096 newer checkpoints existed | The job searched the list, and took absence for soundness | It asks the judge about the state itself. So it does for its own checkpoints, and a former service's, where it used to guess from a neighbour |
 | After 330 repaired steps, `status` did not list the case that stopped the job | Past the budget only a lone suspect's case was recorded in full | So is an attempt's first unresolved case of each kind of work, and each new pair of a damaged link |
 | 1,024 later cases pushed that case out | The oldest decided case was evicted | Resolved ones go first |
+| So did a backlog of 100 earlier ones, in `status` | It listed them as they were recorded | It lists the last steps first |
 | A checkpoint that was disputed for a damaged file lost its mark when it left the list | Only spoiled steps outlived it | The judge keeps the names of those states |
 | An origin's notes were ignored behind 64 newer origins, or if a node saw its folder but found too many | The walk just ended | It counts as unseen |
 | A halt behind 64 moves, or a dissent behind 256 copies, was missed | Likewise | The bounds are gone |

@@ -29,6 +29,8 @@ The history and the marks have separate notes, so that this routine step cannot 
 
 An id is a digest of the ledger's entries, and not of the judge's count of disputes. That count can depend on when a node evicted checkpoints, so two nodes could have differed.
 
+A node holds an origin's notes against the ledger for its heirs. `resume` does so too, from the heir's `origins/`, since the nodes may see no folders. If neither sees a clean origin's folder, its heir goes by the ledger alone: to doubt it would stop every heir of a deleted run.
+
 ## Unread findings
 
 Any claim or case file holds heirs back, since it may halt the run. One that never settles, as after a kill in an inquest, would have done so for good, with advice that did not help. So the service lists what it has read and still holds, in `service/held`. After a move its links led to the old path, so it never read its second spools. It now makes its own.

@@ -91,6 +91,19 @@ func TestALoneSuspectStaysInStatusAndMetricsAfterManyCases(t *testing.T) {
 	}
 }
 
+func TestTheCaseOfTheLastStepStaysInStatusAfterABacklogOfEarlierOnes(t *testing.T) {
+	n := alone(t)
+	n.submit(suspicion(500, 0, 1)...)
+	var backlog []*pb.Evidence
+	for step := range uint32(110) {
+		backlog = append(backlog, suspicion(1+step, 0, 1)...)
+	}
+	n.submit(backlog...)
+	if first := n.status().Runs[0].Unresolved[0]; first.Work.Step != 500 {
+		t.Errorf("status begins with step %d", first.Work.Step)
+	}
+}
+
 func TestAnOperatorsEndCoversTheAttemptsThatHadBegun(t *testing.T) {
 	endedAt := time.Now().Add(-time.Hour)
 	for _, c := range []struct {
