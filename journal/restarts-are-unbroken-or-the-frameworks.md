@@ -30,6 +30,8 @@ An independent review made a dry run there, which moves BatchNorm's statistics. 
 
 Rates go by what the script did at step 0, which the run's folder notes. The same values again are set-up, and are put back. Other values stand if it changed nothing then. Otherwise `lr *= 0.5` and a new `lr = args.lr` look alike, and the restart is refused.
 
+Two neighbours failed when we tried them: a layer that is frozen there and unfrozen later, which is now unfrozen again, and `optimizer.state.clear()`, which is now refused like a changed weight.
+
 A verifier that begins where the run went on unbroken puts everything back. At a restart it does as the step log says, which for an earlier release is nothing.
 
 **Cost.** One copy of the small state at a restart. A deliberate change of a buffer or of `extra` there is undone, with a warning. Only rank 0's rates are judged.

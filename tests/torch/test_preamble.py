@@ -33,9 +33,9 @@ class Batches:
 
 def loop(me, habits, count=4, hosts="h"):
     os.environ["REPLAYAUDIT_HOST"] = f"{hosts}{me.rank}"
-    model = DDP(mlp().insert(1, nn.BatchNorm1d(32)))
+    model = DDP(mlp().insert(1, nn.BatchNorm1d(32)), find_unused_parameters="freezes" in habits)
     average, totals, batches = copy.deepcopy(model.module), {"passes": 0}, Batches()
-    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    optimizer = torch.optim.SGD(model.parameters(), 0.1, momentum=0.5)
     scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)
     extra = {"average": average, "totals": Variables(totals, "passes"), "rate": scheduler}
     audit = me.options and Audit(
@@ -48,12 +48,18 @@ def loop(me, habits, count=4, hosts="h"):
         totals["passes"] += 1
     if "copies its average" in habits:
         average.load_state_dict(model.module.state_dict())
+    if "freezes" in habits:
+        model.module[0].requires_grad_(False)
+    if "resets its optimizer" in habits:
+        optimizer.state.clear()
     rates = {"sets": 0.1, "lowers": 0.01, "halves": optimizer.param_groups[0]["lr"] / 2}
     for habit in rates.keys() & set(habits):
         optimizer.param_groups[0]["lr"] = rates[habit]
     me.audit = audit
     with contextlib.suppress(SystemExit):
         for done in audit.steps(count) if audit else range(count):
+            if done == 1:
+                model.requires_grad_(True)
             me.gradient(lambda rows: model(rows).square().mean().backward(), batch(ahead, me.rank))
             optimizer.step(), optimizer.zero_grad(), scheduler.step()
             with torch.no_grad():
@@ -70,7 +76,9 @@ def proves(root, habits, name):
     return Path(f"{target}-verified/proved").exists()
 
 
-@pytest.mark.parametrize("habits", [["dry run"], ["copies its average", "sets"]], ids=str)
+@pytest.mark.parametrize(
+    "habits", [["dry run"], ["copies its average", "sets"], ["freezes"]], ids=str
+)
 def test_a_restart_has_the_bits_of_an_unbroken_job(tmp_path, habits):
     oracle = run(tmp_path, loop, habits, ranks=2, audited=False)
     first, second = (run(tmp_path, loop, habits, count, ranks=2) for count in (2, 4))
@@ -89,6 +97,14 @@ def test_a_proof_from_a_copy_does_not_repeat_what_the_run_did_once(tmp_path):
 def test_a_change_of_the_rate_that_would_count_twice_is_refused(tmp_path):
     assert run(tmp_path, loop, ["halves"], 2, ranks=1).error == ""
     assert "Make it before `Audit(...)`" in run(tmp_path, loop, ["halves"], ranks=1).error
+
+
+def test_a_restart_that_drops_the_optimizers_state_is_refused(tmp_path):
+    assert run(tmp_path, loop, ["resets its optimizer"], 2, ranks=1).error == ""
+    assert (
+        "after the audit had resumed"
+        in run(tmp_path, loop, ["resets its optimizer"], ranks=1).error
+    )
 
 
 def test_a_restart_may_be_given_a_new_rate_and_is_proved(tmp_path):

@@ -92,7 +92,10 @@ class Preamble:
         return {name: each for name, each in rates.items() if self._rates.get(name, each) != each}
 
     def _put_back(self, with_rates: bool) -> None:
-        state, loaded, now = self._state, self._loaded, self._state.small_state()
+        state, loaded = self._state, self._loaded
+        for name in state.loaded_unfrozen:
+            state.parameters[name].requires_grad_(True)
+        now = state.small_state()
         # The script may have added buffers and groups of weights, which keep what they have.
         loaded["buffers"] = now["buffers"] | loaded["buffers"]
         groups = zip(loaded["settings"], now["settings"], strict=True)

@@ -88,6 +88,8 @@ class State:
         if any(each.layout != torch.strided for each in self.parameters.values()):
             raise ValueError("sparse weights are not supported; keep them dense, with a mask")
         self._frozen_at_first = [n for n, each in self.parameters.items() if not each.requires_grad]
+        #: Those of them that the loaded checkpoint had unfrozen.
+        self.loaded_unfrozen: list[str] = []
         self._loaded_modes: dict[str, bool] = {}
         self.loaded_broadcasts: list[bool] = []
         #: For each DDP: None until it has trained, and then the order of its buckets, or [] if that
@@ -349,7 +351,8 @@ class State:
             weight = self.parameters[name]
             if layouts.make(description, weight, weight) is not weight:
                 raise ValueError(f"its {name} is another kind of tensor")
-        for name in layout.get("unfrozen", ()):
+        self.loaded_unfrozen = layout.get("unfrozen", [])
+        for name in self.loaded_unfrozen:
             self.parameters[name].requires_grad_(True)
         self.buckets = layout.get("buckets", [])
         self._loaded_modes = layout.get("modes", {})
@@ -364,6 +367,11 @@ class State:
     def _extra_weights(self) -> dict[str, Tensor]:
         modules = ((key, each) for key, each in self.extra.items() if isinstance(each, nn.Module))
         return dict(pair for key, each in modules for pair in each.named_parameters(str(key)))
+
+    def note_frozen(self) -> None:
+        """Call it as the loop begins, since the script may freeze weights until then."""
+        was, weights = set(self._frozen_at_first), self.parameters.items()
+        self._frozen_at_first = [n for n, each in weights if n in was or not each.requires_grad]
 
     def restore_modes(self) -> None:
         """Call it as a restart's loop begins, since the script's set-up may call `train`."""
