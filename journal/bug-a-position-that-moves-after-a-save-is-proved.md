@@ -15,3 +15,5 @@ Two simpler rules were rejected by reasoning. To pass over every copy with draws
 **Cost.** None if all ranks draw alike. Otherwise a verifier also runs what follows its target's save, such as an evaluation, as it does for every save that it passes. A script that fails or ends there is not proved. A proof is longer if such a copy is of an earlier release, or was made before the run's next step began.
 
 **What is left.** The very same move on every rank counts as the script's. A restart from the copy still takes the run's record. It is only `screened`, and its proof then differs.
+
+**Later.** [The verifier always goes on](what-a-proof-may-take.md), and the ranks no longer vote.

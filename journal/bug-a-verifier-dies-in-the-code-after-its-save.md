@@ -8,6 +8,8 @@
 
 **Fix.** None. We did not try to certify the copy before going on. The next proof would pass over that copy, whose draws are unproved, and die in the same code. To undo the other fix would bring back a wrong `clean`, which is worse.
 
-**Test.** `test_a_script_that_draws_unequally_and_reads_its_save_is_proved`, an expected failure.
+**Later.** [The script now finds its target's save](what-a-proof-may-take.md). The earlier ones are still missing.
+
+**Test.** `test_a_script_that_draws_unequally_and_reads_its_save_is_proved`, and the expected failure `test_a_proof_passes_a_save_that_its_script_then_reads`.
 
 **Cost.** None.

@@ -17,4 +17,4 @@ A second review found a plainer form, with no workers. A kill during rank 0's sa
 
 **Cost.** A verifier that goes on to the next step searches its heap for loaders once.
 
-**What is left.** Draws are only counted. So damage passes that moves a generator between a save and the next step by just as many as another rank drew there, or as that seed takes (`test_a_move_that_evens_out_the_ranks_draws_is_noticed`). And a copy is still passed over if the ranks drew unequally and its verifier ended at the save, as an earlier release's did (`test_so_does_one_at_an_old_copy_that_an_inexact_restart_needs`). To begin there would bring back the wrong `clean`. Both tests are expected failures.
+**Later.** Damage passed if it evened out the ranks' draws, and an old copy at a restart was passed over. [Ranks no longer vouch for each other](what-a-proof-may-take.md), which mends both.
