@@ -62,8 +62,8 @@ func describeUnproved(u *api.Unproved) string {
 	c, ways := u.Checkpoint, "To"
 	if u.VerifyCommand != "" {
 		ways = fmt.Sprintf("A PyTorch job can prove it on other machines: %s\n    Or, to", u.VerifyCommand)
-	} else if c.Step > 0 {
-		ways = client.NoProof + "\n    To"
+	} else if u.NoProof != "" {
+		ways = u.NoProof + "\n    To"
 	}
 	return fmt.Sprintf("UNPROVED, so not recommended: %s: %s\n    %s\n    %s go on from it unproved, give 'replayaudit resume' --accept %s.",
 		describeStep(c), explainGrade(c), c.Path, ways, c.Grade)

@@ -55,7 +55,7 @@ func (r *run) showUnproved(c *api.NewestCleanResponse) *api.Unproved {
 	}
 	shown := &api.Unproved{Checkpoint: showOffer(c)}
 	if c.Step > 0 {
-		shown.VerifyCommand = r.verifyCommand(c.Path, c.Screening)
+		shown.VerifyCommand, shown.NoProof = r.verifyCommand(c.Path, c.Screening)
 	}
 	return shown
 }

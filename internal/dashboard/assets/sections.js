@@ -70,15 +70,14 @@ export function verdict(run, verdicts) {
 }
 
 /** No proof ends the doubt of a halt or an origin, whatever the grade. */
-const noProof = (d) => d.beyond_proof ? "No proof ends that doubt."
-  : !d.verify_command && "No proof can pass: the job's backward pass is not deterministic, or it had one device, or it was first audited in mid-run.";
+const noProof = (d) => d.beyond_proof ? "No proof ends that doubt." : !d.verify_command && d.no_proof;
 
 /** The checkpoints in doubt, and the command that proves them. */
 export const doubtful = (d) => d && [
   h("p.warn", `⚠ ${count(d.checkpoints, d.newest.grade === "clean" ? "checkpoint" : "unproved checkpoint")} doubtful, `,
     `from ${at(d.oldest)} to ${at(d.newest)}, and not recommended. `,
     d.withdrawn > 0 && `${number(d.withdrawn)} withdrawn. `, `Of the newest: ${d.newest.doubt}. `,
-    noProof(d) || "A PyTorch job can prove its steps on other machines:"),
+    noProof(d) || `${d.no_proof ?? ""} A PyTorch job can prove its steps on other machines:`),
   noProof(d) ? null : command(d.verify_command),
   h("p", noProof(d) ? "You can" : "Or", " go on at your own risk, with ", h("code", "--accept-doubtful"), " or ", h("code", "REPLAYAUDIT_ACCEPT_DOUBTFUL=1"), "."),
 ];

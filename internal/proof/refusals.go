@@ -1,0 +1,48 @@
+package proof
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+)
+
+// A job that refuses a proof tells the service nothing. So its reason is kept in the run's folder, and takes the place
+// of the advice to try that very proof.
+const (
+	// refusal, in a proof's folder, has the job's reason.
+	refusal = "refusal"
+	// refusals, in the run's, has that of each checkpoint's last proof, if it was refused.
+	refusals = "refused-proofs"
+)
+
+func refusalOf(folder string, attempt, step uint32) string {
+	return filepath.Join(folder, refusals, fmt.Sprintf("%d-%d", attempt, step))
+}
+
+// NoteRefusal keeps the job's reason, if it has left one. If that fails, the proof is only advised again.
+func (f *Folder) NoteRefusal() {
+	note := refusalOf(f.run.Folder, uint32(f.name.attempt), uint32(f.name.step))
+	if reason, _ := f.run.read(f.name, refusal); len(reason) > 0 {
+		_ = cmp.Or(os.MkdirAll(filepath.Dir(note), 0o777), os.WriteFile(note, reason, 0o666))
+	} else if f.run.has(f.name, reported) || f.run.has(f.name, dissent) {
+		_ = os.Remove(note)
+	}
+}
+
+// HeedRefusals changes the service's advice about the run in a folder. Either piece of advice may be nil.
+func HeedRefusals(folder string, d *api.Doubtful, u *api.Unproved) {
+	heed := func(attempt, step uint32, command, noProof *string) {
+		if reason, _ := os.ReadFile(refusalOf(folder, attempt, step)); folder != "" && len(reason) > 0 && *command != "" {
+			*command, *noProof = "", fmt.Sprintf("The last proof of step %d was refused, and none will pass until that is mended: %.1000q.", step, reason)
+		}
+	}
+	if at := d.GetToProve(); at != nil {
+		heed(at.Attempt, at.Step, &d.VerifyCommand, &d.NoProof)
+	}
+	if c := u.GetCheckpoint(); c != nil {
+		heed(c.Attempt, c.Step, &u.VerifyCommand, &u.NoProof)
+	}
+}
