@@ -13,7 +13,7 @@ from typing import Any
 
 from tests.generated.options import Options
 from tests.generated.run import Launch, Run
-from tests.support.service import Service
+from tests.support.service import GO_ON, Service
 
 
 @dataclass
@@ -100,6 +100,7 @@ class Story:
 
     def _restart(self, run: Run, step: int, path: str, **env: Any) -> Launch:
         """Does as a refusal says, where the documents foretell one."""
+        env = GO_ON | env
         launch = run.launch(**env)
         ways_on = {"REPLAYAUDIT_RESUME": path, "REPLAYAUDIT_CHECK_DATA": "0"}
         for variable, value in ways_on.items() if self._may_lose_its_position() else ():
