@@ -8,7 +8,7 @@
 **Fix.** If an origin is unproved, and its folder is gone or has another run's label, the runs that say they went on in that folder are asked too. One counts only if the origin's folder has its label, or is gone while its own has the origin's key.
 A proof there gives the heirs back. Doubting every heir whose origin's folder is gone would have been simpler, but would stop healthy runs after any move or deletion.
 
-**Test.** `TestWhatIsFoundInAMovedRunReachesThoseThatBeganFromItBefore` in `cmd/replayaudit/launches_test.go`. `TestButNotAFaultyChipThatOnlyTheMovedRunHad` guards a healthy heir.
+**Test.** `TestWhatIsFoundInAMovedRunReachesThoseThatBeganFromItBefore` in `cmd/replayaudit/launches_test.go`. `TestAnEarlierHeirIsNotDoubtedForAChipThatOnlyTheMovedRunHad` guards a healthy heir.
 
 **Cost, and what is open.** The key is no secret, so while the folder is unseen an outsider can pose as the moved run. It can then add a doubt, but take none away: `TestKnownBugAnOutsiderCanPoseAsARunWhoseFolderIsGone`.
 Heeding copies, or folders that the nodes cannot see, would let it do so to any run, so those stay unheard: `TestKnownBugADissentInACopyDoesNotReachTheOriginalsHeirs`.

@@ -6,11 +6,11 @@
 
 | case | outcome |
 |---|---|
-| This service never heard of the start | No fix: nothing tells it from a start on other chips |
-| With TLS, the chip had another host's name | No fix: `TestOutsidersCannotPutARunInDoubtByNamingItsChips` has a stranger send the same evidence for a healthy chip |
+| This service never heard of the start | [Mended](blame-and-doubt.md). Nothing tells it from a start on other chips, so it counts as every accused chip's |
+| With TLS, the chip had another host's name | [Mended](blame-and-doubt.md), though a stranger can send the same evidence for a healthy chip |
 | A start and a repair are ordered by two clocks | [Mended](bug-a-fast-clock-puts-a-start-after-a-repair.md) for a clock that stays ahead |
 | The chip is only a lone suspect | [Mended](bug-a-suspect-casts-no-doubt-on-other-runs.md) |
 
-**Test.** `TestASuspectPutsItsStepsInOtherRunsInDoubt`. `TestKnownBugANamingUnderTLSMissesTheChipsStepsUnderAnotherHostName` shows the second case.
+**Test.** `TestASuspectPutsItsStepsInOtherRunsInDoubt`, `TestANamingUnderTLSReachesTheChipsStepsUnderAnotherHostName` and `TestStepsOfAStartThatWasNeverReportedAreInDoubtOnceAnyChipIsAccused`.
 
-**Cost.** The entries of the two fixes have theirs. In the other two cases, `resume --accept screened` can give a checkpoint that the chip worked on.
+**Cost.** The entries of the fixes have theirs.

@@ -73,7 +73,7 @@ func TestWhatAnOperatorSees(t *testing.T) {
 		return strings.Contains(expect(t, "checkpoints run"+c.service, exitFinding, "missing", "changed"), "tainted")
 	})
 
-	c.write(fixture.Reports("lax", 10, pb.Grade_sampled, fixture.Checkpoint(t, c.dir, 10))...)
+	c.write(launchedOn(fixture.Reports("lax", 10, pb.Grade_sampled, fixture.Checkpoint(t, c.dir, 10)), fixture.Chip("lax", 0))...)
 	fixture.Eventually(t, "it is certified", func() bool { return command("checkpoints", "lax", c.service[1:]).Run() == nil })
 	expect(t, "resume lax --accept clean"+c.service, exitFinding, "only sampled")
 	expect(t, "resume lax"+c.service, exitFinding, "sampled, with", "--accept sampled")
