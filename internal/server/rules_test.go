@@ -18,11 +18,12 @@ func TestNewRulesWaitForEveryNodeToSayThatItKnowsThem(t *testing.T) {
 		answers         []*api.HelloResponse
 		want            uint32
 	}{
-		"alone":                {[]ledger.Peer{a}, nil, nil, version.Rules},
-		"all upgraded":         {[]ledger.Peer{a, b, c}, nil, []*api.HelloResponse{says("b", version.Rules), says("c", version.Rules+1)}, version.Rules},
-		"one older":            {[]ledger.Peer{a, b, c}, nil, []*api.HelloResponse{says("b", version.Rules), says("c", 2)}, 2},
-		"one down":             {[]ledger.Peer{a, b, c}, nil, []*api.HelloResponse{says("b", version.Rules)}, 0},
-		"one yet to come back": {[]ledger.Peer{a, b}, []ledger.Peer{a, b, c}, []*api.HelloResponse{says("b", version.Rules)}, 0},
+		"alone":                         {[]ledger.Peer{a}, nil, nil, version.Rules},
+		"all upgraded":                  {[]ledger.Peer{a, b, c}, nil, []*api.HelloResponse{says("b", version.Rules), says("c", version.Rules+1)}, version.Rules},
+		"one older":                     {[]ledger.Peer{a, b, c}, nil, []*api.HelloResponse{says("b", version.Rules), says("c", 2)}, 2},
+		"one down":                      {[]ledger.Peer{a, b, c}, nil, []*api.HelloResponse{says("b", version.Rules)}, 0},
+		"one down, after all were seen": {[]ledger.Peer{a, b, c}, nil, []*api.HelloResponse{{Node: "b", LedgerRules: version.Rules, AgreedRules: version.Rules}}, version.Rules},
+		"one yet to come back":          {[]ledger.Peer{a, b}, []ledger.Peer{a, b, c}, []*api.HelloResponse{says("b", version.Rules)}, 0},
 	} {
 		if got := rulesOfAll(ledger.Status{Name: "a", Members: each.members, Cluster: each.listed}, each.answers); got != each.want {
 			t.Errorf("%s: rules %d, want %d", name, got, each.want)
