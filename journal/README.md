@@ -38,11 +38,22 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [From a verdict to a resumed run](the-operators-side.md) |
 | | [Who belongs to a run](who-belongs-to-a-run.md), revocation, and a forgotten `--resume` |
 | | [Typed input is cleaned or refused](typed-input.md), and a URL is no path |
+| | [A high-water mark outside the disk](a-high-water-mark-outside-the-disk.md) |
+| | [Empty disks begin a ledger only with a permit](empty-disks-need-a-permit.md) |
+| | [A move changes nothing about halts, and is recorded first](a-move-is-recorded-first.md) |
+| | [Silence is not a pass](silence-is-not-a-pass.md) |
+| | [Blame needs proof, and doubt does not](blame-and-doubt.md) |
+| | [Keeping a way back](keeping-a-way-back.md) |
+| | [A supervised job with nowhere to resume from](proving-a-way-on.md) |
+| | [Looking back: the command, the ledger and the supervisor](looking-back-under-supervise.md) |
+| | [What a clearance claims](what-a-clearance-claims.md) |
+| | [Replays of steps that are drawn at random](replays-of-drawn-steps.md) |
 | **Scale** | [Every claim, or a tally](every-claim-or-a-tally.md) |
 | | [Raising the load](raising-the-load.md) |
 | | [What a large job costs one worker](joining-a-large-job.md) |
 | | [Checkpoints that cost a rank the same in any job](checkpoints-at-any-size.md) |
 | | [Reads through an election](reads-through-an-election.md) |
+| | [Launches as differences](launches-as-differences.md) |
 | **PyTorch** | [Alarms and samples](alarms-and-samples.md), in place of following every operator |
 | | [Run a script again only if that can be undone](reruns-only-if-undoable.md), and hosts that are faulty from the start |
 | | [Outliers](outliers.md) |
@@ -63,6 +74,13 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Voting on shared values](voting-on-shared-values.md), and proving step 0 |
 | | [What an update left unchecked](what-an-update-left-unchecked.md): numbers from the host, steps inside the gradient, and placed copies |
 | | [Removing the peer](removing-the-peer.md), the int8 layers and the fast Adam |
+| | [A refused script's only host](a-refused-scripts-only-host.md) |
+| | [Keeping a remote verifier's shell from the run's files](a-view-for-remote-shells.md) |
+| | [Comparing what a run leaves](comparing-what-a-run-leaves.md) |
+| | [Five lookalikes, tried again](five-lookalikes-tried-again.md) |
+| | [Never resume unless asked](never-resume-unless-asked.md) |
+| | [A restart is an unbroken job's, or else the framework's own](restarts-are-unbroken-or-the-frameworks.md) |
+| | [What a proof may take as given](what-a-proof-may-take.md) |
 | **Proof** | [Simulating the judge](simulating-the-judge.md) |
 | | [Staging faults without root](staging-faults-without-root.md) |
 | | [How `make chaos` gets to a thousand faults](chaos.md) |
@@ -504,6 +522,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Any thread, even an idle one, kept a wrong update from naming its chip](bug-an-idle-thread-excuses-a-wrong-update.md)
 - [Any user of the machine controlled a job's own service](bug-another-user-controls-a-jobs-own-service.md)
 - [At the quota, `status` and `checkpoints` were not stale](bug-status-is-fresh-at-the-quota.md)
+- [Caps hid a halt, or the case that stopped a job](bug-caps-hide-a-halt-or-a-stop.md)
 - [Caps on doubts changed answers](bug-caps-on-doubts-change-answers.md)
 - [Checkpoints kept an order of buckets that no longer fitted](bug-a-stale-order-of-buckets.md)
 - [Clocks decided which steps belonged to a halt](bug-clocks-place-the-steps-of-a-halt.md)
@@ -612,6 +631,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [The best model was loaded from a tainted checkpoint](bug-best-model-is-loaded-from-a-tainted-checkpoint.md)
 - [The dashboard showed "Repaired" over a fresh suspicion](bug-the-dashboard-shows-repaired-over-a-fresh-suspicion.md)
 - [The dashboard showed one run's answer under another's name](bug-the-dashboard-shows-another-runs-answer.md)
+- [The dashboard showed six untrue things](bug-the-dashboard-shows-outdated-answers.md)
 - [The default spool could belong to another user](bug-default-spool-can-belong-to-another-user.md)
 - [The launcher left FlashAttention and Transformer Engine free to race](bug-attention-libraries-are-not-deterministic.md)
 - [The ledger's quota had no alert](bug-the-quota-has-no-alert.md)
@@ -664,6 +684,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`agent --shared` with the wrong credential threw a second spool out](bug-wrong-credential-discards-a-second-spool.md)
 - [`check` did not know a host that had trained](bug-check-does-not-know-a-host.md)
 - [`check` passed an accused host that had never called](bug-check-passes-an-accused-host-that-never-called.md)
+- [`doctor` called a local disk shared](bug-doctor-calls-a-local-disk-shared.md)
 - [`doctor` passed a host without its agent](bug-doctor-passes-without-an-agent.md)
 - [`end` did not end a run whose last start was never heard](bug-end-does-not-end-a-silent-run.md)
 - [`export` gave the vendor the run's paths](bug-export-gives-the-vendor-the-runs-paths.md)
@@ -679,6 +700,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [`resume` passed over an I/O error of a checkpoint's folder](bug-resume-passes-over-an-io-error-of-a-checkpoints-folder.md)
 - [`resume` recommended a large checkpoint that had rotted](bug-resume-does-not-hash-a-large-checkpoint.md)
 - [`resume` trusted a ledger that had lost a halt](bug-resume-trusts-a-ledger-that-lost-a-halt.md)
+- [`status` advised a proof that had just failed](bug-status-advises-a-proof-that-has-failed.md)
 - [`status` missed records that were set aside in a second spool](bug-status-misses-records-set-aside-in-a-second-spool.md)
 - [`supervise --verify` passed a corrupt final model](bug-verify-passes-a-last-save-without-a-grade.md)
 - [`supervise --verify` succeeded without a clean last checkpoint](bug-supervise-succeeds-without-a-clean-last-checkpoint.md)
