@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
@@ -65,7 +66,7 @@ func (m *Memory) Add(reportOfHosts uint32, progress bool, parts ...[]byte) (name
 	m.added++
 	name = strconv.Itoa(m.added)
 	m.records[name] = parts
-	m.shipper.add(name, "", senders(reportOfHosts), progress)
+	m.shipper.add(name, "", senders(reportOfHosts), progress, slices.ContainsFunc(parts, api.Accuses))
 	return name
 }
 

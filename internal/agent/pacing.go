@@ -3,6 +3,8 @@ package agent
 import (
 	"math/rand/v2"
 	"time"
+
+	"github.com/replayaudit/replayaudit/internal/api"
 )
 
 // All hosts of a job write the same report at the same instant, but the service needs only three. So each
@@ -19,6 +21,8 @@ const (
 	pollIntervalPerHost  = 4 * time.Millisecond
 	maxPollInterval      = 50 * time.Second // less than the timeout of an idle connection
 	firstBackOff         = 500 * time.Millisecond
+	maxDoublings         = 4
+	slowCallFactor       = 20
 	maxBackOff           = 8 * time.Second
 )
 
@@ -26,9 +30,21 @@ const (
 type senders uint32
 
 // delay picks the random time for which this host lets the others go first.
-func (n senders) delay() time.Duration {
-	spread := max(time.Duration(n)*spreadPerHost, (time.Duration(n)-smallJobHosts)*spreadPerFurtherHost)
-	return rand.N(min(spread, maxSpread) + 1)
+func (n senders) delay() time.Duration { return rand.N(n.spread() + 1) }
+
+func (n senders) spread() time.Duration {
+	return min(max(time.Duration(n)*spreadPerHost, (time.Duration(n)-smallJobHosts)*spreadPerFurtherHost), maxSpread)
+}
+
+// delayAfter is delay after so many calls in a row got no answer. A service that cannot answer cannot ask for patience
+// either, and other jobs may be waiting for it too.
+func (n senders) delayAfter(failures int) time.Duration {
+	return rand.N(min(n.spread()<<min(failures, maxDoublings), api.MaxWait) + 1)
+}
+
+// pauseAfter is the least pause after a call that took some time. So the hosts ask less of a service that is slow.
+func (n senders) pauseAfter(took time.Duration) time.Duration {
+	return min(slowCallFactor*took, n.spread()<<maxDoublings, api.MaxWait)
 }
 
 // pollInterval is the least time between two calls that only fetch feedback.

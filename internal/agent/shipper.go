@@ -15,7 +15,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/replayaudit/replayaudit/internal/api"
-	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/checkpoint"
 	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/pb"
@@ -30,6 +29,8 @@ const (
 	// files. It bounds how long a new leader waits for the records that the old one held.
 	urgentPause = 500 * time.Millisecond
 	urgentFor   = 30 * time.Second
+	// failurePause is added with each failure in a row, up to urgentPause.
+	failurePause = 50 * time.Millisecond
 	// refusedPause is added for records that the service has refused, so that other calls get through in between.
 	refusedPause = 2 * time.Second
 
@@ -67,7 +68,10 @@ type shipper struct {
 	namedVersion string // of feedback.Named
 	notes        ledgerNotes
 	batchBytes   int
-	refusedHosts []string // the names for which the service refuses this credential, the latest last
+	askedToWait  time.Duration // by the service's last answer, or for lack of one
+	timedOut     bool          // the last call
+	misreadAt    time.Time     // when it last did not understand a list's digest
+	refusedHosts []string      // the names for which the service refuses this credential, the latest last
 	monitors     map[string]*checkpoint.Monitor
 	newMonitors  bool // some monitors have not been reported on yet
 }
@@ -77,20 +81,32 @@ type record struct {
 	name      string
 	host      string // as its job called this host
 	senders   senders
+	accuses   bool      // as in api.Accuses
 	heldSince time.Time // zero until the service has taken it
 	due       time.Time
 	done      bool
 }
 
+// turn puts claims and case files first, and then the reports that a busy service would not turn away.
+func (r *record) turn() int {
+	switch {
+	case r.senders == 0:
+		return 0
+	case r.accuses:
+		return 1
+	}
+	return 2
+}
+
 // add takes a new record. progress says that it is a report without a checkpoint, such as a heartbeat.
-func (s *shipper) add(name, host string, c senders, progress bool) {
+func (s *shipper) add(name, host string, c senders, progress, accuses bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.addedAt, s.jobSize = time.Now(), cmp.Or(c, s.jobSize)
 	if !progress {
 		s.newsAt = s.addedAt
 	}
-	s.records = append(s.records, &record{name: name, host: host, senders: c, due: s.addedAt.Add(c.delay())})
+	s.records = append(s.records, &record{name: name, host: host, senders: c, accuses: accuses, due: s.addedAt.Add(c.delay())})
 	s.behind.Store(true)
 	signal(s.wake)
 }
@@ -129,7 +145,11 @@ func (s *shipper) ship(ctx context.Context) {
 			return
 		}
 		var pause time.Duration
-		if records, _ := s.waiting(); err != nil && len(records) == 0 && s.service != s.Service {
+		if wait := api.WaitIn(err); wait > 0 {
+			s.deferReports(wait)
+			callAt = time.Now().Add(max(urgentPause, s.pollInterval(wait)))
+			continue
+		} else if records, _ := s.waiting(); err != nil && len(records) == 0 && s.service != s.Service {
 			pause = s.pause() // An earlier job's service may be gone for good, and no evidence waits for it.
 		} else if err != nil {
 			// Log a refusal even after other failures, because retrying will not fix it.
@@ -143,12 +163,14 @@ func (s *shipper) ship(ctx context.Context) {
 				s.Log.Warn(trouble+", so evidence stays in the spool; see 'replayaudit doctor'", "run", s.run, "error", client.Message(err))
 				s.noteTrouble(s.run, trouble+": "+client.Message(err))
 			}
-			pause = min(time.Duration(failures)*50*time.Millisecond, urgentPause)
+			pause = min(time.Duration(failures)*failurePause, urgentPause)
 			if overloaded(err) {
 				pause += s.currentJobSize().backOff(failures)
 			}
 			s.batchBytes = 0
 			s.resendAll(jitter(pause))
+			s.askedToWait = pause + s.currentJobSize().delayAfter(failures)
+			s.deferReports(s.askedToWait)
 		} else {
 			if pause = s.pause(); failures > 0 && !slices.ContainsFunc(records, s.isRefused) {
 				s.Log.Info("reached the service again", "run", s.run)
@@ -156,7 +178,7 @@ func (s *shipper) ship(ctx context.Context) {
 				failures = 0
 			}
 		}
-		callAt = time.Now().Add(jitter(max(pause, s.pollInterval())))
+		callAt = time.Now().Add(jitter(max(pause, s.pollInterval(s.askedToWait))))
 	}
 }
 
@@ -199,14 +221,14 @@ func (s *shipper) pause() time.Duration {
 	return min(max(2*sinceNews, minPause), maxPause)
 }
 
-// pollInterval returns the least pause, which is longer in a larger job. It is 0 for an agent that is
-// checking files or holds a claim or a case file.
-func (s *shipper) pollInterval() time.Duration {
+// pollInterval returns the least pause, which is longer in a larger job, or if the service asked for that. It is 0 for
+// an agent that is checking files or holds a claim or a case file.
+func (s *shipper) pollInterval(asked time.Duration) time.Duration {
 	records, _ := s.waiting()
 	if len(s.monitors) > 0 || slices.ContainsFunc(records, func(r *record) bool { return r.senders == 0 }) {
 		return 0
 	}
-	return s.currentJobSize().pollInterval()
+	return max(asked, s.currentJobSize().pollInterval())
 }
 
 func (s *shipper) currentJobSize() senders {
@@ -232,11 +254,15 @@ func (s *shipper) submit(ctx context.Context) error {
 	request.NamedVersion, request.SentS = s.namedVersion, float64(time.Now().UnixMicro())/1e6
 	ctx, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(bytes)*time.Second/slowestBytesPerS)
 	defer cancel()
-	response, err := client.Call(ctx, s.service, apiconnect.AuditClient.Submit, request)
+	began := time.Now()
+	response, err := s.call(ctx, request)
+	s.timedOut = err != nil && ctx.Err() != nil
+	s.askedToWait = time.Duration(min(response.GetPauseS(), api.MaxWait.Seconds()) * float64(time.Second))
+	s.askedToWait = max(s.askedToWait, s.currentJobSize().pauseAfter(time.Since(began)))
 	if len(batch) > 0 {
 		s.noteAnswerFor(batch[0].host, err)
 	}
-	if err != nil && ctx.Err() != nil {
+	if s.timedOut {
 		return fmt.Errorf("%w: %s", ctx.Err(), client.Message(err))
 	} else if err != nil {
 		return err
@@ -306,6 +332,20 @@ func (s *shipper) resendAll(after time.Duration) {
 	}
 }
 
+// deferReports lets the reports wait for at least some time, unless they accuse. New ones will have their own times.
+func (s *shipper) deferReports(wait time.Duration) {
+	records, _ := s.waiting()
+	for _, r := range records {
+		due := time.Now().Add(wait)
+		if r.turn() < 2 {
+			due = time.Now().Add(min(wait, failurePause))
+		}
+		if r.due.Before(due) {
+			r.due = due
+		}
+	}
+}
+
 // fill adds the next batch of records to request: first the unsent ones, and then the held ones that are due.
 //
 // Claims and case files go first. An unsent report may go before it is due, since the call is being made
@@ -318,7 +358,7 @@ func (s *shipper) fill(request *api.SubmitRequest) (batch []*record, bytes int) 
 	records, _ := s.waiting()
 	slices.SortStableFunc(records, func(a, b *record) int {
 		return cmp.Or(cmp.Compare(slices.Index(s.refusedHosts, a.host), slices.Index(s.refusedHosts, b.host)),
-			cmp.Compare(min(a.senders, 1), min(b.senders, 1)))
+			cmp.Compare(a.turn(), b.turn()))
 	})
 	now := time.Now()
 	for _, wantHeld := range []bool{false, true} {

@@ -195,6 +195,19 @@ func Call[Request, Response any](ctx context.Context, c *Client,
 	return nil, connect.NewError(connect.CodeUnavailable, errors.New(strings.Join(failures, "; ")))
 }
 
+// CallOne is like Call, but asks only one node, and the next one the next time if that fails. It is for calls that
+// can wait, when asking all could add to an overload.
+func CallOne[Request, Response any](ctx context.Context, c *Client,
+	method func(apiconnect.AuditClient, context.Context, *Request) (*Response, error), request *Request,
+) (*Response, error) {
+	node := int(c.preferred.Load())
+	response, err := method(c.nodes[node], ctx, request)
+	if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+		c.Prefer((node + 1) % len(c.nodes))
+	}
+	return response, err
+}
+
 // IsStale reports whether a response says that it may be out of date. The status of a full ledger does not count:
 // no other node has a better one, and it reports that as a problem.
 func IsStale(response any) bool {

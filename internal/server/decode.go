@@ -17,7 +17,7 @@ import (
 // much.
 const maxSharedBytes = 512 << 10
 
-var reportField = (&pb.Evidence{}).ProtoReflect().Descriptor().Fields().ByName("report").Number()
+var reportField = api.NumberOf(&pb.Evidence{}, "report")
 
 // decoder decodes records, and shares one decoded copy among identical reports. Every host of a job sends the
 // same report, and the copies waiting for the judge would otherwise take most of a busy node's memory.

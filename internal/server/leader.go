@@ -83,7 +83,20 @@ func (s *server) mustStillLead(ctx context.Context, l *leader) error {
 // Submit implements the API. It checks the caller, and then judges the evidence here or forwards it to the
 // leader, retrying through an election.
 func (s *server) Submit(ctx context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
-	if err := cmp.Or(checkIntact(request), s.checkMember(request), checkSender(ctx, request), s.mustBeCaughtUp()); err != nil {
+	if err := cmp.Or(s.checkMember(request), s.mustBeCaughtUp()); err != nil {
+		return nil, err
+	}
+	if !isUrgent(request) {
+		if wait := s.admission.enter(time.Now(), request.Run, len(request.Records) > 0); wait > 0 {
+			s.shedCalls.Add(1)
+			return nil, api.Busy(wait)
+		}
+		defer s.admission.leave()
+	}
+	if err := s.lists.restore(request); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(checkIntact(request), checkSender(ctx, request)); err != nil {
 		return nil, err
 	}
 	caller, _ := credential.Caller(ctx)
@@ -93,6 +106,9 @@ func (s *server) Submit(ctx context.Context, request *api.SubmitRequest) (*api.S
 	for pause := retryPause; ; pause = min(2*pause, time.Second) {
 		l := s.leader.Load()
 		response, err := s.submitTo(ctx, l, request)
+		if err == nil {
+			response.PauseS = s.admission.pause(time.Now()).Seconds()
+		}
 		if code := connect.CodeOf(err); err == nil || code == connect.CodeInvalidArgument || code == connect.CodeResourceExhausted {
 			return response, err
 		}

@@ -44,6 +44,7 @@ func (s metrics) Collect(out chan<- prometheus.Metric) {
 	node.flag("ready", "This node is caught up and in touch with a majority.", !status.Stale)
 	node.flag("ledger_full", "The ledger may refuse evidence, for its quota or a full disk.", s.mayMissEvidence())
 	node.flag("leader", "This node judges.", s.leader.Load().here)
+	node.set("shed_calls_ever", "Calls with reports, or for feedback, that this node has told to wait since it started.", float64(s.shedCalls.Load()))
 	node.set("ledger_nodes", "The size of the cluster.", float64(len(status.Members)))
 	node.set("ledger_size_bytes", "The size of this node's copy of the ledger.", status.LedgerMib*(1<<20))
 	node.set("ledger_quota_bytes", "The size beyond which this node records nothing.", float64(s.ledger.Status().QuotaBytes))

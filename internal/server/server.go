@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,6 +66,9 @@ type server struct {
 	launchLooks looks // and at its newest start
 	forwards    forwardLimiter
 	decoder     decoder
+	lists       lists
+	admission   *admission
+	shedCalls   atomic.Uint64
 
 	agreedRules    atomic.Uint32 // that every node knows, as the ledger says
 	inheritRounds  atomic.Uint64 // numbers the calls of inherit
@@ -81,6 +85,7 @@ func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config 
 	group, ctx := errgroup.WithContext(ctx)
 	config.SilentAfter = cmp.Or(config.SilentAfter, DefaultSilentAfter)
 	s := &server{Config: config, ledger: l, alive: ctx, lagging: make(chan struct{}, 1), runs: map[string]*run{}, namesakes: map[string][]*run{}}
+	s.admission = newAdmission(runtime.GOMAXPROCS(0))
 	s.followed.Store(&followed{replaced: make(chan struct{})})
 	s.setLeader(ledger.Peer{})
 	s.repairs.ledger, s.repairs.name, s.repairs.apply = l, repairsStream, s.machines.repair
