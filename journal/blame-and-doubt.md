@@ -17,6 +17,8 @@ Each stayed open because another test demanded a pass on the same evidence.
 It reads them with `nvidia-smi -L`, which also lists MIG instances and, in a container, only the GPUs that the workers get. That ran only against a script that prints its format: no GPU was at hand.
 If the listing fails, no accused GPU is ruled out, even for a known host. A CPU's serial is made from its host's name, so no other host can have it, and it holds no spare back.
 
+An independent review passed a named GPU with lists that people would give: the boards' serials, indices, an error's text, a shortened UUID. Now only whole UUIDs rule a UUID out.
+
 With TLS a host that has an accused serial gets code 5, not 1: a stranger can give its own chip any serial. `supervise` and the hooks never looked at "cannot tell", so they take spares as before.
 
 An exact job chooses its own serials. `check` cannot read one that is no GPU's UUID. To refuse every host for it would bring back the first option, so it passes a host that no launch pairs with that serial. A job still refuses to start on the chip.

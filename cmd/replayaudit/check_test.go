@@ -134,3 +134,19 @@ func TestAnAccusedHostsNameInAnotherSpellingDoesNotPass(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyWholeUUIDsRuleOutANamedGPU(t *testing.T) {
+	t.Parallel()
+	const named, sound = "GPU-6f1c2a90-53be-4c1d-9a07-e2d48b31f6c5", "GPU-0b7e41d2-1111-4c1d-9a07-e2d48b31f6c5"
+	c, listing := startCluster(t, 1), "GPU 0: NVIDIA H200 (UUID: "+sound+")\n"
+	c.nameAs(named)
+	for list, code := range map[string]int{
+		sound: 0, listing: 0, sound + "\r\n" + named: exitFinding, listing + strings.Replace(listing, sound, named, 1): exitFinding,
+		"1652921060123": exitStale, "0,1": exitStale, "GPU-6f1c2a90": exitStale, listing + "Unable to determine the device handle": exitStale,
+		"[N/A]": exitUsage, "$SERIALS": exitUsage,
+	} {
+		exitsWithCode(t, command("check", "spare", "--serials", list, c.service[1:]), code)
+	}
+	expect(t, "check GPU-6f1c2a90"+c.service, exitStale, named)
+	expect(t, "check h1/gpu0"+c.service, 0)
+}

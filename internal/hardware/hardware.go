@@ -21,6 +21,7 @@ const listTimeout = 4 * time.Second
 
 var (
 	listedUUID = regexp.MustCompile(`\(UUID: (?:GPU|MIG)-([0-9a-f-]+)\)`)
+	wholeUUID  = regexp.MustCompile(`^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$`)
 	cpuSerial  = regexp.MustCompile(`^(.+)/cpu\d+$`)
 	// drivers are there if a machine has GPUs.
 	drivers = []string{"/dev/nvidiactl", "/dev/kfd"}
@@ -42,9 +43,7 @@ func GPUs(ctx context.Context) (serials []string, err error) {
 	case <-ctx.Done():
 		return nil, fmt.Errorf("nvidia-smi -L did not answer in %v", listTimeout)
 	}
-	for _, match := range listedUUID.FindAllSubmatch(listed, -1) {
-		serials = append(serials, gpuPrefix+string(match[1]))
-	}
+	serials = Listed(string(listed))
 	switch {
 	case errors.Is(err, exec.ErrNotFound) && !hasDriver():
 		return nil, nil
@@ -54,6 +53,14 @@ func GPUs(ctx context.Context) (serials []string, err error) {
 		return nil, errors.New("nvidia-smi -L gave no UUID")
 	}
 	return serials, nil
+}
+
+// Listed returns the serials in what `nvidia-smi -L` printed.
+func Listed(text string) (serials []string) {
+	for _, match := range listedUUID.FindAllStringSubmatch(text, -1) {
+		serials = append(serials, gpuPrefix+match[1])
+	}
+	return serials
 }
 
 func hasDriver() bool {
@@ -74,10 +81,18 @@ func IsCPUOf(host, serial string) bool {
 	return match != nil && match[1] == host
 }
 
-// Same reports whether two serials are one chip's. Tools give a UUID in either case, and with or without a prefix.
-func Same(a, b string) bool {
-	bare := func(serial string) string {
-		return strings.TrimPrefix(strings.TrimPrefix(strings.ToLower(serial), "gpu-"), "mig-")
-	}
-	return a != "" && bare(a) == bare(b)
+// bare leaves out what tools differ in: they give a UUID in either case, and with or without a prefix.
+func bare(serial string) string {
+	return strings.TrimPrefix(strings.TrimPrefix(strings.ToLower(serial), "gpu-"), "mig-")
+}
+
+// IsUUID reports whether a serial is a whole UUID.
+func IsUUID(serial string) bool { return wholeUUID.MatchString(bare(serial)) }
+
+// Same reports whether two serials are one chip's.
+func Same(a, b string) bool { return a != "" && bare(a) == bare(b) }
+
+// MayMean reports whether a text has a UUID in it, or is that UUID cut short.
+func MayMean(text, uuid string) bool {
+	return IsUUID(uuid) && (strings.Contains(strings.ToLower(text), bare(uuid)) || strings.HasPrefix(bare(uuid), bare(text)))
 }

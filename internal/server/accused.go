@@ -64,6 +64,8 @@ func (s *server) weighAccusations(accused []accusedChip, request *api.MachineReq
 	undecided := func(format string, args ...any) {
 		record.Undecided, record.Reason = true, cmp.Or(record.Reason, fmt.Sprintf(format, args...))
 	}
+	asksOfAChip := slices.Equal(request.Serials, []string{name})
+	noUUID := slices.IndexFunc(request.Serials, func(serial string) bool { return !hardware.IsUUID(serial) })
 	var unseen []accusedChip // other hosts' chips that the request neither lists nor rules out
 	for _, a := range accused {
 		switch {
@@ -74,6 +76,10 @@ func (s *server) weighAccusations(accused []accusedChip, request *api.MachineReq
 		case !record.Known && typed.AlikeHosts(a.host, name):
 			record.Alike = cmp.Or(record.Alike, a.host)
 			undecided("no run has had %s, but %s is accused. Give the name as the workers do", name, a.host)
+		case slices.ContainsFunc(request.Serials, func(serial string) bool { return hardware.MayMean(serial, a.serial) }):
+			undecided("that may mean %s, which is accused on %s. Give whole UUIDs", a.serial, a.host)
+		case hardware.IsUUID(a.serial) && noUUID >= 0 && !asksOfAChip:
+			undecided("%s is accused on %s, and %.60q is no UUID. Give the UUIDs that 'nvidia-smi -L' prints", a.serial, a.host, request.Serials[noUUID])
 		case a.serial == "", hardware.IsCPUOf(a.host, a.serial):
 		case request.Inventory == api.MachineRequest_all, request.Inventory == api.MachineRequest_gpus && hardware.IsGPU(a.serial):
 		default:
