@@ -21,8 +21,8 @@ func (c *cluster) differAt(step uint32) {
 // advises checks that status and resume advise a proof of just that path, or none if it is "", and say some more.
 func (c *cluster) advises(path string, more ...string) {
 	c.t.Helper()
-	for _, query := range []string{"status", "resume"} {
-		printed, _ := command(query, "run", c.service[1:]).CombinedOutput()
+	for _, query := range []string{"status", "status run", "resume run"} {
+		printed, _ := command(strings.Fields(query + c.service)...).CombinedOutput()
 		said, commands := string(printed), min(len(path), 1)
 		if strings.Count(said, "replayaudit verify") != commands || strings.Count(said, "--checkpoint "+path+" ") != commands {
 			c.t.Fatalf("%s should advise a proof of %q:\n%s", query, path, said)

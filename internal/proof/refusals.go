@@ -2,7 +2,9 @@ package proof
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -16,6 +18,8 @@ const (
 	refusal = "refusal"
 	// refusals, in the run's, has that of each checkpoint's last proof, if it was refused.
 	refusals = "refused-proofs"
+
+	maxReasonBytes = 1000
 )
 
 func refusalOf(folder string, attempt, step uint32) string {
@@ -32,11 +36,33 @@ func (f *Folder) NoteRefusal() {
 	}
 }
 
+// readRefusal gives up on storage that hangs, since a query must answer all the same.
+func readRefusal(ctx context.Context, note string) string {
+	read := make(chan []byte, 1)
+	go func() {
+		var reason []byte
+		if file, err := os.Open(note); err == nil {
+			defer file.Close()
+			reason, _ = io.ReadAll(io.LimitReader(file, maxReasonBytes))
+		}
+		read <- reason
+	}()
+	select {
+	case reason := <-read:
+		return string(reason)
+	case <-ctx.Done():
+		return ""
+	}
+}
+
 // HeedRefusals changes the service's advice about the run in a folder. Either piece of advice may be nil.
-func HeedRefusals(folder string, d *api.Doubtful, u *api.Unproved) {
+func HeedRefusals(ctx context.Context, folder string, d *api.Doubtful, u *api.Unproved) {
 	heed := func(attempt, step uint32, command, noProof *string) {
-		if reason, _ := os.ReadFile(refusalOf(folder, attempt, step)); folder != "" && len(reason) > 0 && *command != "" {
-			*command, *noProof = "", fmt.Sprintf("The last proof of step %d was refused, and none will pass until that is mended: %.1000q.", step, reason)
+		if folder == "" || *command == "" {
+			return
+		}
+		if reason := readRefusal(ctx, refusalOf(folder, attempt, step)); reason != "" {
+			*command, *noProof = "", fmt.Sprintf("The last proof of step %d was refused, and none will pass until that is mended: %q.", step, reason)
 		}
 	}
 	if at := d.GetToProve(); at != nil {
