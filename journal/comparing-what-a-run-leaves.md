@@ -22,6 +22,8 @@ The second rule first looked safe by values alone: one run differs, and three ag
 So the trace also follows which memory was computed from the batch or the weights, and only such a value counts. A number counts if `.item()` gave it, and it is not whole.
 
 What the script makes differ is left out for 32 samples, and then traced again. For ever would be cheaper, but a running sum that differs by rank would then never be looked at.
+With `replay_share=1` such a sum is traced in every step: the first version missed a miscount there, and that setting promises to apply nothing wrong.
+It also missed a one-off that changed a product for no gradient, since the inquest found that harmless. So a lead is now followed after such an inquest too.
 
 An outlier's sample is decided after the first run, which so has no such fingerprints. It takes the place of the next drawn sample, so it gets one more run.
 

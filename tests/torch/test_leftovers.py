@@ -149,6 +149,45 @@ def test_a_miscount_on_one_of_two_hosts_stops_the_job(tmp_path):
     assert "h1" in got.suspects and not got.named and max(got.states) < BAD_STEP
 
 
+def counting_for_good(me):
+    """Each rank's total is its own, so no witness can leave the same."""
+    override("aten::histc", after=lambda t: NOW["step"] >= BAD_STEP and me.rank == 1 and flip(t))
+    model, total = DDP(mlp()), torch.zeros(4)
+
+    def function(rows):
+        total.add_(torch.histc(rows, 4, -3, 3))
+        model(rows).square().mean().backward()
+
+    me.train(model, function, count=4)
+
+
+def test_a_miscount_in_a_running_total_is_named_at_once_if_every_step_is_sampled(tmp_path):
+    got = run(tmp_path, counting_for_good, replay_share=1)
+    assert got.named == {"h1"} and max(got.states) < BAD_STEP
+
+
+def counting_by_a_product(me):
+    """The error shows in that product, which changes no gradient."""
+
+    def err(result):
+        if (me.rank, NOW["step"], NOW["strikes"]) == (1, BAD_STEP, 0):
+            flip(result)
+
+    override("aten::sigmoid", after=err)
+    model = DDP(bare := mlp())
+
+    def function(rows):
+        (out := model(rows)).square().mean().backward()
+        bare.load = torch.ones(2, 8) @ out.detach().sigmoid()
+
+    me.train(model, function, count=4)
+
+
+def test_a_one_off_that_changes_only_a_product_and_an_attribute_makes_a_suspect(tmp_path):
+    got = run(tmp_path, counting_by_a_product, replay_share=1)
+    assert (got.strikes, got.error, got.named, got.listed_suspects) == (1, "", set(), {"h1"})
+
+
 def counting_with_an_outlier(me):
     Outliers.alarm = Outliers.stands_out = lambda *_: NOW["step"] == BAD_STEP
     counting(me, "the result", "always")

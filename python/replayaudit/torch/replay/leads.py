@@ -46,7 +46,9 @@ class Lead:
 class Leads:
     """All ranks call `follow` together, within `Gradient.aside`."""
 
-    def __init__(self, witness: Witness, runner: Runner) -> None:
+    def __init__(self, witness: Witness, runner: Runner, is_thorough: bool) -> None:
+        """If it `is_thorough`, a value that is merely each rank's own is traced every time."""
+        self._is_thorough = is_thorough
         self._witness, self._world, self._runner = witness, witness.world, runner
         self._differed, self._samples = Counter[str](), 0
         #: The operators of the script's own that give other results for the same inputs.
@@ -55,7 +57,7 @@ class Leads:
     def follow(
         self, gradient: Gradient, first: Run, other: Run, repairs: dict[int, bytes]
     ) -> Lead | None:
-        """`other` has passed as a sample of `first`. Returns a lead on all ranks, or on none."""
+        """`other` is a sample of `first`, and no more is wrong. All ranks get a lead, or none."""
         world, runner, calls = self._world, self._runner, CallInquest(self._witness, "")
         self._samples += 1
         if self._samples % EXCUSED_SAMPLES == 0:
@@ -78,9 +80,13 @@ class Leads:
             return Lead(calls=[evidence] if evidence else [])
         lasting = differing & ours.about_me.left_otherwise(theirs.about_me)
         lead = self._lone_dissent(calls, gradient, differing, (first, other), (ours, theirs))
+        if self._is_thorough and ours.recorder.leftovers:
+            differing -= ours.recorder.leftovers.computed() - first.about_me.left_otherwise(
+                ours.about_me
+            )
         if not lead:
             self._differed.update(world.side_channel.union(differing))
-            self._differed.update(world.side_channel.union(lasting))
+            self._differed.update(world.side_channel.union(differing & lasting))
         return lead
 
     def _is_the_scripts(self, calls: CallInquest, evidence: Evidence | None, shift: int) -> bool:
