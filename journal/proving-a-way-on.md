@@ -15,7 +15,8 @@ A loop's checkpoint can be proved even after retention has deleted it. Each gets
 Without `--verify` this is done only for a PyTorch job of at most 20,000 steps. Repeating more is a cost for a person to accept, and is what [looking back](looking-back-under-supervise.md) is for.
 
 With `--verify` and four spares, a 3M-weight Llama on three CPU ranks trained again 69 s after the fault, and ended on the fault-free weights.
-With default settings and an unseen error in step 14, before a naming in step 28, the proof of step 27 differed and that of step 10 passed. It trained again after 98 s, and also ended on those weights. Each is one run, at a load of about 80 on 32 cores.
+With default settings and an unseen error in step 14, before a naming in step 28, the proof of step 27 differed and that of step 10 passed. It trained again after 98 s, and also ended on those weights.
+So did `Trainer` with one spare, 61 s after the fault. Each is one run, at a load of up to 95 on 32 cores.
 
 **What is left.** If the error came before the first checkpoint, or a framework has deleted all earlier ones, a person must still order a start from step 0.
 A proof that was under way when the job stopped is begun again.

@@ -70,7 +70,7 @@ type server struct {
 	admission   *admission
 	shedCalls   atomic.Uint64
 
-	agreedRules    atomic.Uint32 // that every node knows, as the ledger says
+	agreedRules    atomic.Uint32 // that every node has been seen to know
 	inheritRounds  atomic.Uint64 // numbers the calls of inherit
 	notingDistrust sync.Mutex
 
@@ -166,6 +166,7 @@ func (s *server) readyz(w http.ResponseWriter, r *http.Request) {
 func (s *server) Hello(context.Context, *api.HelloRequest) (*api.HelloResponse, error) {
 	status := s.ledger.Status()
 	hello := &api.HelloResponse{Node: status.Name, Release: version.Release, EvidenceFormat: version.Evidence, LedgerRules: version.Rules, Time: timestamppb.Now()}
+	hello.AgreedRules = s.agreedRules.Load()
 	if !status.Ready || !s.followed.Load().caughtUp {
 		hello.Problem = s.problem()
 	}
