@@ -23,6 +23,10 @@ We had argued that both look just like a power cut. That is true only of the dat
 A mark is a committed position, so a majority of the logs reach it. While bad disks are a minority, the best log does. An override lengthens the history and a restore begins
 another, so old marks do not hold against them, and nobody has to find and delete a file.
 
+An independent review then brought back a data folder from before a restore, and lost a verdict: no mark held against another history.
+A used disk now waits if as many marks are of other ledgers as of its own. Marks of two histories cannot be ordered without a clock, so they are counted.
+A node marks a new history as it starts, so that a kill just after a restore holds nothing up.
+
 Our first draft was wrong here. It marked a member's commit index once `caughtUp` was set, which also happens when the member stops. But a node that begins a generation counts its
 whole log as committed, with entries that no other disk has. Had it lost its disk before the others copied it, its mark would have held them up. We saw that by reading. A member now marks only once it has been ready.
 

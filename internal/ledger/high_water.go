@@ -27,8 +27,8 @@ type highWater struct {
 	Spent time.Time `json:"spent,omitzero"`
 }
 
-// isBeyond reports whether a disk is an earlier state of the same ledger. An override lengthens the history, and a
-// restore begins another, so no mark holds against either.
+// isBeyond reports whether a disk is an earlier state of the same ledger. An override lengthens the history, so no
+// mark holds against one.
 func (h highWater) isBeyond(disk *diskState) bool {
 	if h.History == disk.Roster.History {
 		return h.End.compare(disk.End) > 0
@@ -36,13 +36,24 @@ func (h highWater) isBeyond(disk *diskState) bool {
 	return disk.Roster.History != "" && strings.HasPrefix(h.History, disk.Roster.History)
 }
 
-// checkHighWater returns an error if some node has seen more committed than the best disk holds.
+// checkHighWater returns an error if some node has seen more committed than the best disk holds, or if that disk is of
+// a ledger that the nodes have since left, as by a restore. A disk that was just restored or begun leaves theirs.
 func checkHighWater(rs reports, names []string, best report) error {
+	var stayed, left []string
 	for _, name := range names {
-		if rs[name].HighWater.isBeyond(best.DiskState) {
+		switch mark := rs[name].HighWater; {
+		case mark.isBeyond(best.DiskState):
 			return fmt.Errorf("every disk that answers is older than the ledger that %s last served: "+
 				"bring a newer disk back, and stop any machine that was replaced", name)
+		case !strings.HasPrefix(best.DiskState.Roster.History, mark.History):
+			left = append(left, name)
+		case mark.History != "":
+			stayed = append(stayed, name)
 		}
+	}
+	if best.DiskState.End.Term > seedTerm && len(left) > 0 && len(left) >= len(stayed) {
+		return fmt.Errorf("the disks that answer hold another ledger than %s last served, perhaps from before a restore: "+
+			"bring that ledger's disk back", strings.Join(left, " and "))
 	}
 	return nil
 }
@@ -84,6 +95,11 @@ func (l *Ledger) loadHighWater() {
 
 // followHighWater raises the mark for as long as member m runs. No append waits for it.
 func (l *Ledger) followHighWater(m *member, history string) {
+	l.changeHighWater(func(h *highWater) {
+		if h.History != history {
+			h.History, h.End = history, position{}
+		}
+	})
 	var noted position
 	for wasReady, ended := false, false; !ended; {
 		changed := l.Changed()
@@ -93,8 +109,8 @@ func (l *Ledger) followHighWater(m *member, history string) {
 		if end := position(m.etcd.CommittedUpTo()); wasReady && end != noted {
 			noted = end
 			l.changeHighWater(func(h *highWater) {
-				if h.History != history || end.compare(h.End) > 0 {
-					h.History, h.End = history, end
+				if end.compare(h.End) > 0 {
+					h.End = end
 				}
 			})
 			sleep(m.ctx, highWaterEvery)

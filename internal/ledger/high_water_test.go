@@ -88,16 +88,39 @@ func TestPlanBootstrapHoldsTheBestDiskAgainstTheHighWaterMark(t *testing.T) {
 		{"h:4:99 h:4:99 h:4:99", "h", false},
 		{"h:1:1 empty empty", "h", false}, // as it was at its first start
 		{"h:5:8! h:5:8 h:5:8", "h", true},
-		{"h/x:5:1 h/x:5:1 h:5:1", "h", true},   // an override that the last node has missed
-		{"h:9:9 h:9:9 h:9:9", "h/x", false},    // all are from before an override
-		{"h/y:5:1 h/y:5:1 h:5:1", "h/x", true}, // and were overridden again
-		{"g:1:1 empty empty", "h", true},       // a restore
-		{"empty empty empty", "h", true},       // with a permit
+		{"h/x:5:1 h/x:5:1 h:5:1", "h", true}, // an override that the last node has missed
+		{"h:9:9 h:9:9 h:9:9", "h/x", false},  // all are from before an override
+		{"g:1:1 empty empty", "h", true},     // a restore
+		{"empty empty empty", "h", true},     // with a permit
 	} {
 		rs, peers := stopped(each.disks)
 		last := rs["n2"]
 		last.HighWater = highWater{History: each.history, End: position{5, 9}}
 		rs["n2"] = last
+		if _, err := planBootstrap(rs, peers); (err == nil) != each.starts {
+			t.Errorf("%v: %v", each, err)
+		}
+	}
+}
+
+func TestPlanBootstrapTakesNoLedgerThatTheNodesHaveLeft(t *testing.T) {
+	for _, each := range []struct {
+		disks, marks string
+		starts       bool
+	}{
+		{"h:5:9 h:5:9 h:5:9", "g g g", false},          // all are from before a restore
+		{"h:5:9 h:5:9 h:5:9", "h g g", false},          // which the first node missed
+		{"h:5:9 h:5:9 h:5:9", "- - g", false},          // and of which one mark is left
+		{"g:5:9 g:5:9 empty", "g g h", true},           // the last node has yet to join the restored ledger
+		{"g:1:1 empty empty", "h h h", true},           // a restore
+		{"h/y:5:9 h/y:5:9 h:5:1", "h/y h/y h/x", true}, // an override, after another was rolled back
+	} {
+		rs, peers := stopped(each.disks)
+		for i, history := range strings.Fields(each.marks) {
+			r := rs[peers[i].Name]
+			r.HighWater = highWater{History: strings.TrimPrefix(history, "-")}
+			rs[peers[i].Name] = r
+		}
 		if _, err := planBootstrap(rs, peers); (err == nil) != each.starts {
 			t.Errorf("%v: %v", each, err)
 		}
