@@ -32,6 +32,9 @@ Exit codes:
 		if err != nil {
 			return err
 		}
+		if !all.Stale && len(all.Checkpoints) > 0 {
+			q.heedMarks(ctx, args[0], all.Checkpoints)
+		}
 		usable := slices.ContainsFunc(all.Checkpoints, (*api.CheckpointStatus).GetAvailable)
 		return q.print(all, func() { printCheckpoints(q.out, all) }, findingIf(!usable))
 	})

@@ -10,6 +10,8 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/notes"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -40,9 +42,27 @@ func init() {
 
 // held returns what the ledger has of a run's halts and disputes, or nil if the service cannot say.
 func (q *query) held(ctx context.Context, run string) *api.Held {
-	answer, err := ask(ctx, q, apiconnect.AuditClient.Vet, &api.VetRequest{Run: run})
+	ctx, cancel := context.WithTimeout(ctx, q.timeout)
+	defer cancel()
+	answer, err := client.Call(ctx, q.service, apiconnect.AuditClient.Vet, &api.VetRequest{Run: run}) // Once: an older node never answers.
 	if err != nil || answer.Stale {
 		return nil
 	}
 	return answer.Held
+}
+
+// heedMarks calls a run's checkpoints unusable if `resume` would refuse them, as its ledger may have lost a halt.
+func (q *query) heedMarks(ctx context.Context, run string, checkpoints []*api.CheckpointStatus) {
+	if q.ownService != "" { // Its ledger is in the folder.
+		return
+	}
+	status, _ := ask(ctx, q, apiconnect.AuditClient.Status, &api.StatusRequest{Run: run})
+	for _, r := range status.GetRuns() {
+		lossOf := notes.Losses(r.Folder, r.FullName, func() *api.Held { return q.held(ctx, r.FullName) })
+		for _, c := range checkpoints {
+			if loss := lossOf(c); c.Available && loss != "" {
+				c.Available, c.Problem = false, loss
+			}
+		}
+	}
 }
