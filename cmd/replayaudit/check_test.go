@@ -128,6 +128,8 @@ func TestAnAccusedHostsNameInAnotherSpellingDoesNotPass(t *testing.T) {
 			t.Errorf("with %s the job got %q", name, hosts)
 		}
 	}
+	expect(t, "check h2/"+c.service, exitStale, "h2 is accused")
+	expect(t, "check --chip H2W0"+c.service, exitStale, "h2w0 is accused")
 	for _, list := range []string{"h[0-3]", "h{1..3}", "h?", "h1|h2"} {
 		for _, line := range []string{"check", "machines", "repair --note swapped"} {
 			expect(t, line+" "+list+c.service, exitUsage, "not the name of one machine")

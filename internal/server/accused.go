@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/hardware"
@@ -17,7 +18,7 @@ import (
 
 // accusedChip is a chip against which a verdict or a lone suspicion stands.
 type accusedChip struct {
-	host, serial string
+	host, name, serial string
 	// id is the verdict's or the suspicion's.
 	id string
 }
@@ -28,14 +29,14 @@ func (m *machines) accusedChips() (all []accusedChip) {
 	suspicions := slices.Concat(slices.Collect(maps.Values(m.suspicions))...)
 	for _, v := range slices.Concat(m.standing, slices.Concat(slices.Collect(maps.Values(m.withheld))...)) {
 		if m.repaired[v.Id] == nil {
-			all = append(all, accusedChip{v.Host, v.Serial, v.Id})
+			all = append(all, accusedChip{v.Host, v.Chip, v.Serial, v.Id})
 		}
 	}
 	m.mu.RUnlock()
 	for _, each := range suspicions {
 		if !each.BlamesScript && !each.OnlyVerifiers && m.repairOfSuspicion(each) == nil {
 			for _, chip := range each.Suspects {
-				all = append(all, accusedChip{chip.Host, chip.Serial, each.ID})
+				all = append(all, accusedChip{chip.Host, chip.Name, chip.Serial, each.ID})
 			}
 		}
 	}
@@ -73,9 +74,11 @@ func (s *server) weighAccusations(accused []accusedChip, request *api.MachineReq
 			undecided("a run accuses %s, which has never called as its member. Start its agent, or record 'replayaudit repair' if it had no part in that run", name)
 		case a.isAmong(request.Serials):
 			undecided("it has the serial %s, which is accused on %s. Leave that chip out, or record 'replayaudit repair %[2]s'", a.serial, a.host)
-		case !record.Known && typed.AlikeHosts(a.host, name):
+		case !record.Known && typed.AlikeHosts(a.host, strings.TrimRight(name, "/")):
 			record.Alike = cmp.Or(record.Alike, a.host)
 			undecided("no run has had %s, but %s is accused. Give the name as the workers do", name, a.host)
+		case !record.Known && !request.HostOnly && a.name != name && strings.EqualFold(a.name, name):
+			undecided("the chip %s is accused. Give the name as the workers do", a.name)
 		case slices.ContainsFunc(request.Serials, func(serial string) bool { return hardware.MayMean(serial, a.serial) }):
 			undecided("that may mean %s, which is accused on %s. Give whole UUIDs", a.serial, a.host)
 		case hardware.IsUUID(a.serial) && noUUID >= 0 && !asksOfAChip:
