@@ -37,3 +37,13 @@ That alone would doubt a run that came from its own service with a `clean` check
 The other option was to have each restart send the folder's lists of all earlier starts. That doubts less, but each launch grows with the run's history, and a purged folder has no lists.
 
 **Tests.** `cmd/replayaudit/check_test.go`, `unheard_starts_test.go`, and `TestOutsidersWhoNameARunsChipsCastADoubtThatAProofEndsAndDrainNobody`.
+
+## Exit code 5 and `stale`
+
+The last release documents exit code 5 as a stale answer, and a recorded load test held the command to that: "cannot tell" exited with 5 and printed `"stale": false`.
+A script that reads only `named`, `lone_suspect` and `stale` took that for a pass. The command now prints `stale` with `undecided`. The API's answer is unchanged, since clients retry a stale one.
+
+## A known host, asked from elsewhere
+
+If an accused GPU is put into a host that has trained, nothing tells the service until that host starts a job. Until then its record equals every healthy host's.
+The only rule that refuses it gives 5 for all hosts during any accusation, which ends the documented `check HOST` just when it is needed. So it stays a known issue.

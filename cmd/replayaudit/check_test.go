@@ -82,6 +82,7 @@ func TestCheckOnAHostGoesByItsOwnGPUs(t *testing.T) {
 
 		// From elsewhere, the caller must say which chips it has.
 		expect(t, "check spare"+ask, exitStale, "CANNOT TELL", "--serials")
+		expect(t, "check spare --json"+ask, exitStale, `"stale": true`, `"undecided": true`, "--serials")
 		expect(t, "check swapped"+ask, exitStale, "has had GPU-bad0")
 		expect(t, "check spare --serials GPU-900d,GPU-900e"+ask, 0)
 		expect(t, "check spare --serials GPU-900d,BAD0"+ask, kept)
@@ -89,6 +90,14 @@ func TestCheckOnAHostGoesByItsOwnGPUs(t *testing.T) {
 		expect(t, "check GPU-900d"+ask, 0)
 		expect(t, "check GPU-bad0"+ask, exitFinding)
 	}
+}
+
+func TestKnownBugAHostThatHasTrainedPassesFromElsewhereWithANamedGPU(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.nameAs("GPU-bad0")
+	exitsWithCode(t, command("check", c.service[1:]), exitFinding, withGPU(t, "GPU-bad0"), "REPLAYAUDIT_HOST=h1")
+	fixture.StillOpen(t, command("check", "h1", c.service[1:]).Run() == nil)
 }
 
 func TestASparePassesFromElsewhereWhileOnlyACPUIsAccused(t *testing.T) {
