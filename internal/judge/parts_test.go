@@ -73,7 +73,7 @@ func (job *largeJob) parts() int { return (len(job.ids) + 1023) / 1024 }
 
 func (job *largeJob) report(slot int, saved bool) *pb.Evidence {
 	r := reportAt(&pb.Point{Attempt: job.attempt, Step: job.step})
-	if !saved {
+	if r.Lineage.Grade = pb.Grade_screened; !saved {
 		r.Checkpoint = nil
 	}
 	ev := reported(r, fmt.Sprintf("h%d", job.hosts[slot]))[0]
@@ -237,6 +237,7 @@ func TestDifferencesDoubtTheSameLaunchesAsWholeLists(t *testing.T) {
 			for _, id := range idsIn(ev.Launch) {
 				model[first][id] = true
 			}
+			expectFreshDoubts(job)
 			if !isSettled {
 				held = append(held, ev)
 			} else if recorded := job.recorded(first); slices.ContainsFunc(idsIn(ev.Launch), func(id ChipID) bool { return !recorded[id] }) {
@@ -290,6 +291,31 @@ func TestDifferencesDoubtTheSameLaunchesAsWholeLists(t *testing.T) {
 		}
 		job.failover()
 		expectDoubts(job, model, beganS)
+	}
+}
+
+// expectFreshDoubts compares the doubts that entries have updated with those worked out anew.
+func expectFreshDoubts(job *largeJob) {
+	job.Helper()
+	updated := slices.Collect(job.judge.Checkpoints())
+	job.judge.updateDoubts(point{})
+	if !slices.EqualFunc(updated, slices.Collect(job.judge.Checkpoints()), func(a, b Checkpoint) bool { return a.Doubt == b.Doubt }) {
+		job.Fatal("an entry left a checkpoint's doubt out of date")
+	}
+}
+
+func TestARestartDoesNotGoOverTheOlderCheckpoints(t *testing.T) {
+	job := newLargeJob(t, 16)
+	job.repairedS[chipOn(3, 0)] = math.MaxInt64
+	for range 4 {
+		job.restart()
+		job.save([]int{0, 1, 2})
+	}
+	oldest := job.judge.checkpoints.all[0]
+	oldest.Doubt.Reason = "untouched"
+	job.restart()
+	if job.save([]int{0, 1, 2}); oldest.Doubt.Reason != "untouched" || job.judge.checkpoints.all[4].Doubt.Reason == "" {
+		t.Error("it does, or the new one is in no doubt")
 	}
 }
 
