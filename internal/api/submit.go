@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"errors"
 	"iter"
 	"time"
@@ -41,14 +42,14 @@ func WaitIn(err error) time.Duration {
 	return 0
 }
 
-// Field is a length-delimited field of an encoded message.
+// Field is a field of an encoded message, without its tag and its length.
 type Field struct {
 	Value []byte
 	// Offset is where Value begins in that message.
 	Offset int
 }
 
-// Fields yields the length-delimited fields of an encoded message without decoding them, as far as it is well formed.
+// Fields yields the fields of an encoded message without decoding them, as far as it is well formed.
 func Fields(message []byte) iter.Seq2[protowire.Number, Field] {
 	return func(yield func(protowire.Number, Field) bool) {
 		for start := 0; start < len(message); {
@@ -56,12 +57,13 @@ func Fields(message []byte) iter.Seq2[protowire.Number, Field] {
 			if size < 0 {
 				return
 			}
+			_, _, tagSize := protowire.ConsumeTag(message[start:])
+			value := message[start+tagSize : start+size]
 			if kind == protowire.BytesType {
-				_, _, tagSize := protowire.ConsumeTag(message[start:])
-				value, _ := protowire.ConsumeBytes(message[start+tagSize:])
-				if !yield(number, Field{value, start + size - len(value)}) {
-					return
-				}
+				value, _ = protowire.ConsumeBytes(value)
+			}
+			if !yield(number, Field{value, start + size - len(value)}) {
+				return
 			}
 			start += size
 		}
@@ -77,22 +79,32 @@ var (
 	claimField, caseFileField       = NumberOf(&pb.Evidence{}, "claim"), NumberOf(&pb.Evidence{}, "case_file")
 	reportField                     = NumberOf(&pb.Evidence{}, "report")
 	dissentField, failedSampleField = NumberOf(&pb.Report{}, "dissent"), NumberOf(&pb.Report{}, "failed_sample")
+	lineageField, checkpointField   = NumberOf(&pb.Report{}, "lineage"), NumberOf(&pb.Report{}, "checkpoint")
+	firstBadField, gradeField       = NumberOf(&pb.Lineage{}, "first_bad"), NumberOf(&pb.Lineage{}, "grade")
+	filesField, matchesField        = NumberOf(&pb.Checkpoint{}, "files"), NumberOf(&pb.File{}, "matches")
 )
 
-// Accuses reports whether an encoded Evidence is a claim, a case file, a dissent or a failed sample. Its list of chips
-// may be left out, since that comes later.
+// Accuses reports whether an encoded Evidence may count against a chip or a checkpoint: a claim, a case file, or a report
+// of a dissent, a failed sample, a taint or a damaged file. Its list of chips may be left out, since that comes later.
 func Accuses(record []byte) bool {
-	for number, body := range Fields(record) {
-		switch number {
-		case claimField, caseFileField:
+	report := valueOf(record, reportField)
+	for number, file := range Fields(valueOf(report, checkpointField)) {
+		if number == filesField && valueOf(file.Value, matchesField) == nil {
 			return true
-		case reportField:
-			for number := range Fields(body.Value) {
-				if number == dissentField || number == failedSampleField {
-					return true
-				}
-			}
 		}
 	}
-	return false
+	lineage := valueOf(report, lineageField)
+	return valueOf(record, claimField) != nil || valueOf(record, caseFileField) != nil ||
+		valueOf(report, dissentField) != nil || valueOf(report, failedSampleField) != nil ||
+		valueOf(lineage, firstBadField) != nil || bytes.Equal(valueOf(lineage, gradeField), []byte{byte(pb.Grade_tainted)})
+}
+
+// valueOf returns nil if a message lacks a field.
+func valueOf(message []byte, field protowire.Number) []byte {
+	for number, f := range Fields(message) {
+		if number == field {
+			return f.Value
+		}
+	}
+	return nil
 }

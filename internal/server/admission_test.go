@@ -89,12 +89,14 @@ func TestAnOverloadedNodeTurnsReportsAwayUndecodedAndTakesAccusations(t *testing
 	}
 	s.admission.byRun["run"] = rate.NewLimiter(0, 0) // It has used up its own share.
 	reportOf := func(r *pb.Report) *pb.Evidence { return &pb.Evidence{Body: &pb.Evidence_Report{Report: r}} }
-	report := fixture.Reports("run", 10, pb.Grade_screened, nil)[0]
+	report := fixture.Reports("run", 10, pb.Grade_screened, fixture.Checkpoint(t, t.TempDir(), 10))[0]
 	if isTaken(report) || isTaken(report, &api.FileCheck{}) {
 		t.Error("it took a report")
 	}
 	for _, e := range []*pb.Evidence{
 		fixture.Inquest("run", 1, 2)[0], {Body: &pb.Evidence_CaseFile{CaseFile: &pb.CaseFile{}}},
+		reportOf(&pb.Report{Lineage: &pb.Lineage{FirstBad: &pb.Point{}}}), reportOf(&pb.Report{Lineage: &pb.Lineage{Grade: pb.Grade_tainted}}),
+		reportOf(&pb.Report{Checkpoint: &pb.Checkpoint{Files: []*pb.File{{Matches: true}, {Name: "damaged"}}}}),
 		reportOf(&pb.Report{Dissent: &pb.Point{}}), reportOf(&pb.Report{FailedSample: &pb.Doubt{}}),
 	} {
 		if !isTaken(e) {
