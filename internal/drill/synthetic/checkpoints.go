@@ -120,8 +120,9 @@ func (j *Job) prune() {
 // Step goes on from there. Only the newest checkpoints get files.
 func (j *Job) Preload(ctx context.Context, slots []int, service *client.Client) (lines []history.Record, err error) {
 	const perCall, reporters = 48, 3
+	j.lineage = j.startLineage()
 	j.assignSlots(slots)
-	j.lineage, j.attempts, j.rescuedStep = j.startLineage(), 1, -windowSteps
+	j.attempts, j.rescuedStep = 1, -windowSteps
 	j.lineage.Attempt, lines = 1, []history.Record{{Kind: "attempt", Attempt: 1}}
 	every, keep := j.checkpointEvery(), cmp.Or(j.checkpointsKept(), 4)
 	request := &api.SubmitRequest{Run: j.fullName, Membership: j.membership}
@@ -135,7 +136,7 @@ func (j *Job) Preload(ctx context.Context, slots []int, service *client.Client) 
 		for _, host := range slots[:min(reporters, len(slots))] {
 			e := j.report(c)
 			e.Run, e.Sender = j.fullName, chip{host: host}.of(j.ID)
-			request.Records = append(request.Records, encode(e))
+			request.Records = append(request.Records, slices.Concat(encode(e), slices.Concat(j.launch.of(j.ID, host)...)))
 		}
 		if len(lines)%perCall == 0 || step+every > j.StartStep {
 			if err := settle(ctx, service, request); err != nil {

@@ -43,15 +43,24 @@ type Fleet struct {
 	rules   atomic.Int64
 	failure atomic.Pointer[error]
 
-	mu   sync.Mutex
-	sent []sent
+	mu        sync.Mutex
+	sent      []sent
+	announced map[*Job]*launch
 }
 
 type sent struct {
 	*pb.Evidence
-	job   *Job
-	hosts []int
-	chip  int
+	job    *Job
+	launch *launch
+	hosts  []int
+	chip   int
+}
+
+func (s sent) launchIfListed() *launch {
+	if listingSlots(s.Evidence) > 0 {
+		return s.launch
+	}
+	return nil
 }
 
 // shard is one process of the fleet.
@@ -76,7 +85,7 @@ type Load struct {
 
 func (f *Fleet) add(j *Job) {
 	if f.first == nil {
-		f.first = map[string]int{}
+		f.first, f.announced = map[string]int{}, map[*Job]*launch{}
 	}
 	f.jobs, f.first[j.ID] = append(f.jobs, j), f.hosts
 	f.hosts += j.Hosts + j.SpareHosts
@@ -194,12 +203,23 @@ func (f *Fleet) send(run string, hosts []int, o command) {
 	}
 }
 
+// announce gives a job's hosts its launch, unless they have it.
+func (f *Fleet) announce(j *Job) {
+	f.mu.Lock()
+	isNew := f.announced[j] != j.launch
+	f.announced[j] = j.launch
+	f.mu.Unlock()
+	if isNew {
+		f.send(j.ID, j.slots, command{Do: join, Launch: j.launch})
+	}
+}
+
 func (f *Fleet) spool(j *Job, hosts []int, chip int, e *pb.Evidence) {
 	f.mu.Lock()
-	f.sent = append(f.sent[max(0, len(f.sent)+1-maxRemembered):], sent{e, j, hosts, chip})
+	f.sent = append(f.sent[max(0, len(f.sent)+1-maxRemembered):], sent{e, j, j.launch, hosts, chip})
 	f.mu.Unlock()
 	progress := e.GetReport() != nil && e.GetReport().Checkpoint == nil && !e.GetReport().Ended
-	f.send(j.ID, hosts, command{Do: spool, Chip: chip, Record: encode(e), ReportOfHosts: e.GetReport().GetHosts(), Progress: progress})
+	f.send(j.ID, hosts, command{Do: spool, Chip: chip, Record: encode(e), ListingSlots: listingSlots(e), ReportOfHosts: e.GetReport().GetHosts(), Progress: progress})
 }
 
 // Redeliver has hosts spool earlier records again, in random order: those that which selects, from the hosts
@@ -215,7 +235,7 @@ func (f *Fleet) Redeliver(which *network.Selection, from func(run string, host i
 			return !from(s.job.ID, host) || !which.Has(&pb.Evidence{Run: s.Run, Sender: chip{host, s.chip}.of(s.job.ID), Body: s.Body})
 		})
 		if len(hosts) > 0 {
-			f.send(s.job.ID, hosts, command{Do: spool, Chip: s.chip, Record: encode(s.Evidence)})
+			f.send(s.job.ID, hosts, command{Do: spool, Chip: s.chip, Record: encode(s.Evidence), ListingSlots: listingSlots(s.Evidence), Launch: s.launchIfListed()})
 			err = nil
 		}
 	}

@@ -1,6 +1,7 @@
 package synthetic
 
 import (
+	"cmp"
 	"context"
 	"encoding/gob"
 	"encoding/json"
@@ -34,6 +35,7 @@ type verb int
 const (
 	create verb = iota
 	begin
+	join
 	spool
 	down
 	up
@@ -55,7 +57,9 @@ type command struct {
 	Token       []byte
 
 	Chip          int
-	Record        []byte // An Evidence without its sender.
+	Record        []byte  // An Evidence without its sender.
+	ListingSlots  int     // The hosts in so many slots add their launch.
+	Launch        *launch // With a record: the one that it was written in, if that may not be the host's newest.
 	ReportOfHosts uint32
 	Progress      bool // A newer report without a checkpoint replaces this one.
 
@@ -90,11 +94,13 @@ type hosts struct {
 
 type host struct {
 	*agent.Memory
-	hangUp   func()
-	progress string
-	started  bool // As with the library, no agent runs before the first record.
-	downs    int
-	stop     func()
+	hangUp     func()
+	launch     *launch
+	progress   string
+	progressOf *launch // that it listed, if any
+	started    bool    // As with the library, no agent runs before the first record.
+	downs      int
+	stop       func()
 }
 
 // Serve is the main loop of one process of a Fleet. It carries out the commands that it reads from commands
@@ -133,11 +139,16 @@ func Serve(ctx context.Context, commands io.Reader, statuses io.Writer) error {
 func (p *hosts) apply(ctx context.Context, o *command, key hostKey) {
 	h := p.all[key]
 	switch o.Do {
+	case join:
+		h.launch = o.Launch
 	case spool:
-		name := h.Add(o.ReportOfHosts, o.Progress, encode(&pb.Evidence{Sender: chip{key.number, o.Chip}.of(o.Run)}), o.Record)
+		pieces, listed := o.recordOf(key.number, cmp.Or(o.Launch, h.launch))
+		name := h.Add(o.ReportOfHosts, o.Progress, pieces...)
 		if h.started = true; o.Progress {
-			h.Withdraw(h.progress)
-			h.progress = name
+			if h.progressOf == nil || h.progressOf == listed {
+				h.Withdraw(h.progress)
+			}
+			h.progress, h.progressOf = name, listed
 		}
 	case down:
 		if h.downs++; o.Wipe {
@@ -155,6 +166,15 @@ func (p *hosts) apply(ctx context.Context, o *command, key hostKey) {
 		done.Go(func() { h.Ship(shipping) })
 		h.stop = func() { cancel(); done.Wait(); h.hangUp() }
 	}
+}
+
+// recordOf returns the pieces of a host's record, and its launch if it lists that.
+func (o *command) recordOf(host int, l *launch) (pieces [][]byte, listed *launch) {
+	pieces = [][]byte{encode(&pb.Evidence{Sender: chip{host, o.Chip}.of(o.Run)}), o.Record}
+	if o.ListingSlots == 0 || l.SlotOf[host] >= o.ListingSlots {
+		return pieces, nil
+	}
+	return append(pieces, l.of(o.Run, host)...), l
 }
 
 func (p *hosts) create(o *command, key hostKey) (err error) {

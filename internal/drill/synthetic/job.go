@@ -5,8 +5,8 @@
 // Every fault is noticed by construction. So a synthetic drill shows what load the service can carry, and
 // says nothing about detection.
 //
-// job.go takes the steps, with checkpoints.go for what it saves, faults.go for the injections, and inquest.go
-// and links.go for the evidence that follows. fleet.go controls the processes, and hosts.go is one of them.
+// job.go takes the steps, with launch.go for its lists of chips, checkpoints.go for what it saves, faults.go for the
+// injections, and inquest.go and links.go for the evidence that follows. fleet.go controls the processes, and hosts.go is one of them.
 package synthetic
 
 import (
@@ -28,6 +28,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/drill/scenario"
 	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/version"
 )
 
 // The library's own constants.
@@ -55,6 +56,7 @@ type Job struct {
 
 	slots  []int       // Host numbers.
 	slotOf map[int]int // By host number.
+	launch *launch
 	due    time.Time
 	began  time.Time
 	beatAt time.Time // when the next heartbeat is due
@@ -142,10 +144,12 @@ func (j *Job) assignSlots(slots []int) {
 	for slot, host := range slots {
 		j.slotOf[host] = slot
 	}
+	j.launch = j.newLaunch()
 }
 
 // Wake restarts the job's schedule from now, after a pause that a fault has forced on it.
 func (j *Job) Wake() {
+	j.fleet.announce(j)
 	j.due = time.Now()
 	j.began, j.beatAt = cmp.Or(j.began, j.due), j.due.Add(heartbeatPeriod)
 }
@@ -246,7 +250,7 @@ func (j *Job) spoolEnd() {
 // spool has chip number `chip` of each host write the same record.
 func (j *Job) spool(hosts []int, chip int, e *pb.Evidence) {
 	if j.Audit != "off" {
-		e.Run, e.Membership = j.fullName, j.membership
+		e.Run, e.Membership, e.WrittenS, e.Format = j.fullName, j.membership, nowS(), version.Evidence
 		j.fleet.spool(j, hosts, chip, e)
 	}
 }
