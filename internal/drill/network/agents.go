@@ -3,6 +3,7 @@ package network
 import (
 	"context"
 	"errors"
+	"hash/crc32"
 	"net/http"
 	"slices"
 	"sync"
@@ -70,13 +71,14 @@ func (u *Uplink) Submit(ctx context.Context, name string, node apiconnect.AuditC
 	if !ok || !process.Sleep(ctx, there.latency) {
 		return nil, errLost
 	}
-	all, dropped := request.Records, make([]bool, len(request.Records))
-	request = &api.SubmitRequest{Run: request.Run, Agent: request.Agent, Checked: request.Checked, SetAside: request.SetAside, Membership: request.Membership}
-	for i, record := range all {
-		if dropped[i] = matches(record, there.drops); !dropped[i] {
-			request.Records = append(request.Records, record)
-		}
+	if slices.ContainsFunc(request.Lists, func(l *api.SharedList) bool { return l.Digest != nil }) && (len(there.drops) > 0 || u.seen != nil) {
+		return nil, connect.NewError(connect.CodeNotFound, errors.New("the drill must read these records; send them whole"))
 	}
+	all, dropped := request.Records, make([]bool, len(request.Records))
+	for i, record := range all {
+		dropped[i] = matches(record, there.drops)
+	}
+	request = without(request, dropped)
 	if u.seen != nil {
 		u.remember(request.Records)
 	}
@@ -99,6 +101,21 @@ func (u *Uplink) Submit(ctx context.Context, name string, node apiconnect.AuditC
 		}
 	}
 	return response, nil
+}
+
+// without returns a request without some of its records.
+func without(request *api.SubmitRequest, dropped []bool) *api.SubmitRequest {
+	if !slices.Contains(dropped, true) {
+		return request
+	}
+	rest := proto.CloneOf(request)
+	rest.Records, rest.Checksums, rest.Lists = nil, nil, nil
+	for i, record := range request.Records {
+		if !dropped[i] {
+			rest.Records, rest.Checksums = append(rest.Records, record), append(rest.Checksums, crc32.ChecksumIEEE(record))
+		}
+	}
+	return rest
 }
 
 func matches(record []byte, tests []func(*pb.Evidence) bool) bool {
