@@ -28,3 +28,4 @@ A job that is refused erases the part of the note that it shares, such as a Slur
 **What is still refused.** A restart that keeps all its agents and counts, as when a joining machine dies before the rendezvous: a shell script with two experiments under one launch looks the same. We thought of telling them apart by the worker's session id, and left it, since a wrapper can change that. So is a job whose agents were all replaced at once, which is Kubernetes' case.
 
 **What still gets in.** A second experiment in one batch script and one output folder, if Slurm requeues the job between the two and the script then skips the first. With a fixed `--rdzv-id` and no logs, one whose first tries fail before the audit starts.
+Only the comparison of commands, in the first row above, could tell some of those apart, and it failed on the same cases. They are known issues.

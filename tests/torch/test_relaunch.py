@@ -75,6 +75,30 @@ def test_a_refused_job_that_shares_the_runs_agents_stays_out_at_its_retry(tmp_pa
     assert all(relaunch.objection(tmp_path, {"a": count}) for count in range(3))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a retry of the first looks the same")
+@pytest.mark.parametrize(
+    ("variable", "name", "count"),
+    [
+        ("SLURM_JOB_ID", "17", "SLURM_RESTART_COUNT"),  # The requeued script skips the first.
+        ("TORCHELASTIC_RUN_ID", "fixed", "TORCHELASTIC_RESTART_COUNT"),  # Its agents keep no logs.
+    ],
+)
+def test_a_second_experiment_that_first_starts_in_a_retry_is_refused(
+    tmp_path, monkeypatch, variable, name, count
+):
+    monkeypatch.setenv(variable, name)
+    relaunch.note_start(tmp_path, relaunch.own_agent())
+    monkeypatch.setenv(count, "1")
+    assert "like a new experiment" in relaunch.objection(tmp_path, relaunch.own_agent())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a second experiment looks the same")
+def test_a_restart_that_raises_no_count_goes_on(tmp_path):
+    """As when a machine that was joining dies before the rendezvous."""
+    relaunch.note_start(tmp_path, {"a": 0, "b": 0})
+    assert relaunch.objection(tmp_path, {"a": 0, "b": 0}) == ""
+
+
 def test_another_jobs_refusal_does_not_lock_the_runs_own_retry_out(tmp_path, monkeypatch):
     monkeypatch.setenv("TORCHELASTIC_RUN_ID", "fixed")
     relaunch.note_start(tmp_path, {"a": 0})
