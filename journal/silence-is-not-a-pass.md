@@ -31,6 +31,8 @@ An id is a digest of the ledger's entries, and not of the judge's count of dispu
 
 A node holds an origin's notes against the ledger for its heirs. `resume` does so too, from the heir's `origins/`, since the nodes may see no folders. If neither sees a clean origin's folder, its heir goes by the ledger alone: to doubt it would stop every heir of a deleted run.
 
+An independent review found that a job read only the notes of the name that wrote its checkpoint, so a halt from after a move could be lost unnoticed. It now requires each later name's marks too. An heir from before that move cannot find the folder, once the ledger has lost the move. Only its own note of the ledger holds it back, so the operator must look for such a halt before deleting that: `TestKnownBugALostHaltAfterALostMoveMissesEarlierHeirs`. A sound origin whose folder was deleted looks the same.
+
 ## Unread findings
 
 Any claim or case file holds heirs back, since it may halt the run. One that never settles, as after a kill in an inquest, would have done so for good, with advice that did not help. So the service lists what it has read and still holds, in `service/held`. After a move its links led to the old path, so it never read its second spools. It now makes its own.
