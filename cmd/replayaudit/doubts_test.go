@@ -182,6 +182,25 @@ func TestASupervisorCallsNoDoubtfulResultASuccess(t *testing.T) {
 	}
 }
 
+func TestASupervisorCallsNoResultASuccessAfterTheLedgerWasReplaced(t *testing.T) {
+	t.Parallel()
+	for option, code := range map[string]int{"--accept-doubtful=false": exitFinding, "--accept-doubtful": 0} {
+		c, gate := startCluster(t, 1), filepath.Join(t.TempDir(), "gate")
+		supervisor := command("supervise", "run", c.service[1:], "--hosts=h0,h1,h2", "--need=3", "--settle=0s", option, "--",
+			"sh", "-c", `touch "$0"; while [ -e "$0" ]; do sleep 0.1; done`, gate)
+		var said strings.Builder
+		supervisor.Stderr = &said
+		fixture.Must(t, supervisor.Start())
+		fixture.Eventually(t, "the job starts", func() bool { _, err := os.Stat(gate); return err == nil })
+		c.certify("run", 10, pb.Grade_clean)
+		c.note("run", "attempts/1.ledger-ANOTHER0", nil)
+		fixture.Must(t, os.Remove(gate))
+		if err := supervisor.Wait(); supervisor.ProcessState.ExitCode() != code || !strings.Contains(said.String(), "ledger") {
+			t.Errorf("with %s it ended with %v, and said:\n%s", option, err, &said)
+		}
+	}
+}
+
 func TestTheDashboardShowsDoubtsAndNamedChipsInUse(t *testing.T) {
 	t.Parallel()
 	p, c := openBrowser(t), startCluster(t, 1)
