@@ -54,6 +54,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Checkpoints that cost a rank the same in any job](checkpoints-at-any-size.md) |
 | | [Reads through an election](reads-through-an-election.md) |
 | | [Launches as differences](launches-as-differences.md) |
+| | [Fifty runs at once](fifty-runs-at-once.md) |
 | **PyTorch** | [Alarms and samples](alarms-and-samples.md), in place of following every operator |
 | | [Run a script again only if that can be undone](reruns-only-if-undoable.md), and hosts that are faulty from the start |
 | | [Outliers](outliers.md) |
