@@ -21,6 +21,9 @@ Both chips trace the batch. A chip that errs in the trace shows a call with equa
 The second rule first looked safe by values alone: one run differs, and three agree. But a coarse clock, a cache miss and uncleared memory do that too, and `test_leftovers.py` stages each on one rank.
 So the trace also follows which memory was computed from the batch or the weights, and only such a value counts. A number counts if `.item()` gave it, and it is not whole.
 
+That was not enough. An independent review logged and zeroed a running loss under `if not audit.replaying`, as our own manual advises, and rank 0 became the lone suspect: its total is computed from the batch, and only the first run reset it.
+A branch on a clock does the same. So the odd run must also have *written* as the trace did: the same variables, as often in place, and none with zeros. And a first run in which the script asked `audit.replaying` is never the odd one.
+
 What the script makes differ is left out for 32 samples, and then traced again. For ever would be cheaper, but a running sum that differs by rank would then never be looked at.
 With `replay_share=1` such a sum is traced in every step: the first version missed a miscount there, and that setting promises to apply nothing wrong.
 It also missed a one-off that changed a product for no gradient, since the inquest found that harmless. So a lead is now followed after such an inquest too.
@@ -48,6 +51,6 @@ A run of bf99e795 with these experts, half of its steps sampled, was proved by t
 ## What is left
 
 - A value that the script makes differ is looked into only in one sample of 32, and a one-off in it never.
-- A value computed from the batch *and* a coarse clock, which ticks in one rank's first run alone, looks like a one-off. That rank is a suspect. Only a trace of the run that trains would tell, in every sample.
+- A value computed from the batch *and* a coarse clock, which ticks in one rank's first run alone, looks like a one-off. So does a clock's branch that only binds such a variable to another value, and notes nothing. That rank is a suspect. Following origins and comparing writes both failed on it, and it has an expected failure. To suspect nobody would apply a miscount that a sample has seen. A trace of the run that trains would tell in eager code, at the cost of a trace in every sample; we did not build that.
 - A one-off in a whole number, or in DDP's first step, is not held against the chip.
 - Megatron's experts ran without its compiled router, which our stand-in for CUDA cannot compile.

@@ -86,13 +86,9 @@ PLACES = {
 
 
 def counting(me, place, fault, wrap="fsdp"):
-    chances = Outside(left=1)
-
     def err(counts):
         due = NOW["step"] >= BAD_STEP and me.rank == 1
-        is_witness = me.audit and me.audit.replaying
-        if due and (fault == "always" or (chances["left"] and fault == "once" and not is_witness)):
-            chances["left"] = 0
+        if due and (fault == "always" or (fault == "once" and not NOW["strikes"])):
             flip(counts)
 
     override("aten::histc", after=err)
@@ -198,6 +194,11 @@ def test_a_sample_that_an_outlier_brings_about_sees_a_miscount_too(tmp_path):
     assert got.named == {"h1"} and max(got.states) < BAD_STEP
 
 
+def is_first_run_of_the_bad_step(me):
+    """It stands for a clock, so it does not ask the audit as a script would."""
+    return NOW["step"] == BAD_STEP and not (me.audit and me.audit._stepper.current.replaying)
+
+
 def healthy(me, wrap):
     """It leaves every kind of value that healthy runs of one batch do not repeat."""
     bare = nn.Sequential(mlp(), nn.BatchNorm1d(32))
@@ -213,7 +214,7 @@ def healthy(me, wrap):
         loss = (out := model(rows)).square().mean()
         loss.backward()
         # In one run of one rank, a coarse clock ticks, a cache misses, and new memory is not 0.
-        is_odd = (me.rank, NOW["step"]) == (1, BAD_STEP) and not (me.audit and me.audit.replaying)
+        is_odd = me.rank == 1 and is_first_run_of_the_bad_step(me)
         bare.minute = torch.tensor(7.0 + is_odd)
         bare.scratch = torch.empty(4)
         bare.scratch.numpy()[:] = is_odd
@@ -237,6 +238,53 @@ def test_timers_caches_scratch_and_own_metrics_stop_and_blame_nobody(tmp_path, w
     got = run(tmp_path, healthy, wrap, ranks=ranks, replay_share=1)
     assert (got.error, got.named, got.listed_suspects, got.recommended) == ("", set(), set(), 4)
     assert got.states == run(tmp_path, healthy, wrap, ranks=ranks, audited=False).states
+
+
+def logging_once(me, branch):
+    """In one run of one rank, the function takes a branch that no other run takes."""
+    model, log = DDP(mlp()), SimpleNamespace(total=torch.zeros(()), window=[], due=0)
+
+    def function(rows):
+        (loss := model(rows).square().mean()).backward()
+        log.window.append(loss.item())
+        log.total = log.total.add_(loss.detach()) if "in place" in branch else log.total + loss.data
+        if branch == "guarded":
+            if (me.rank, NOW["step"]) == (0, BAD_STEP) and not me.audit.replaying:
+                log.total = log.total / 2
+        elif me.rank == 0 and is_first_run_of_the_bad_step(me):
+            BRANCHES[branch](log)
+
+    me.train(model, function, count=4)
+
+
+BRANCHES = {
+    "guarded": None,
+    "halves in place": lambda log: log.total.div_(2),
+    "begins again at 0": lambda log: setattr(log, "total", torch.zeros(())),
+    "clears a list": lambda log: log.window.clear(),
+    "sets its next time": lambda log: vars(log).update(total=log.total / 2, due=60),
+}
+
+
+@pytest.mark.parametrize(("branch", "ranks"), [*((b, 1) for b in BRANCHES), ("clears a list", 3)])
+def test_a_branch_that_only_one_run_takes_for_its_log_blames_nobody(tmp_path, branch, ranks):
+    got = run(tmp_path, logging_once, branch, ranks=ranks, replay_share=1)
+    assert (got.error, got.listed_suspects, got.recommended) == ("", set(), 4)
+
+
+def rescaled_by_a_clock(me):
+    model = DDP(mlp())
+
+    def function(rows):
+        (loss := model(rows).square().mean()).backward()
+        return loss.detach() / (1 + (me.rank == 1 and is_first_run_of_the_bad_step(me)))
+
+    me.train(model, function, count=4)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a one-off")
+def test_a_metric_that_a_coarse_clock_changes_in_one_run_makes_no_suspect(tmp_path):
+    assert not run(tmp_path, rescaled_by_a_clock, replay_share=1).listed_suspects
 
 
 def timed(me, expected):

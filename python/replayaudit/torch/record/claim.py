@@ -56,6 +56,8 @@ class StepClaim:
     #: Only in a sample or a replay: `Leftovers.claim`. It is no part of `digest` or `compare`,
     #: since healthy runs may differ in it.
     left: dict[str, int] = field(default_factory=dict)
+    #: And `Leftovers.manners`.
+    manners: dict[str, int] = field(default_factory=dict)
 
     def digest(self) -> int:
         return draw(repr((self.kinds, self.values)))
@@ -108,6 +110,12 @@ class StepClaim:
         """The names of the variables and results in which two runs left other values."""
         return {name for name, _ in self.left.items() ^ other.left.items()}
 
+    def left_in_the_same_way(self, other: "StepClaim") -> set[str]:
+        """The names that two runs wrote alike, whatever the values. None if one changed others."""
+        if self.manners.keys() != other.manners.keys():
+            return set()
+        return {name for name, _ in self.manners.items() & other.manners.items()}
+
     def is_other_step(self, other: "StepClaim") -> bool:
         """Whether two runs computed other values. A first run may just have done more."""
         values_differ = self.portable().compare(other.portable()) is Difference.VALUE
@@ -144,7 +152,7 @@ class StepClaim:
 
     def pack(self) -> str:
         fields = self.kinds, self.forms, self.codes, self.values, self.nodes, self.operands
-        return json.dumps([*fields, self.draws, self.left], separators=(",", ":"))
+        return json.dumps([*fields, self.draws, self.left, self.manners], separators=(",", ":"))
 
     @classmethod
     def unpack(cls, text: str | bytes) -> "StepClaim":

@@ -6,10 +6,11 @@ of the claim by themselves, and replay/leads.py decides what a difference means.
 """
 
 import dataclasses
+import functools
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from types import SimpleNamespace
-from typing import Any
+from typing import Any, NamedTuple
 from weakref import WeakSet
 
 import numpy as np
@@ -24,6 +25,7 @@ from replayaudit.torch.check.fingerprint import (
     fingerprints,
     is_wrapper,
     local,
+    sure_fingerprint,
     tensors_in,
 )
 from replayaudit.torch.checkpoint.state import State
@@ -162,11 +164,29 @@ def _storages(tensors: Iterable[Tensor]) -> list[UntypedStorage]:
     return [each.untyped_storage() for each in parts if each.layout is torch.strided]
 
 
+class _Form(NamedTuple):
+    """What a tensor is, but for its values."""
+
+    identity: int
+    writes: int
+    size_bytes: int
+    device: torch.device
+
+
+class _Change(NamedTuple):
+    name: str
+    value: int
+    is_computed: bool
+    #: How it was written: where, its size, how often in place, and whether with zeros.
+    manner: tuple[object, ...]
+
+
 @dataclasses.dataclass(slots=True)
 class _Look:
     places: list[Place]
     fingerprints: list[Fingerprint]
     computed: set[Place]
+    forms: dict[Place, _Form]
     #: Whether the function, and not the job's loop, has run since the look before.
     counts: bool
 
@@ -195,25 +215,30 @@ class Leftovers:
 
     def claim(self) -> dict[str, int]:
         """By name, a hash of each new value in turn. Resolve `waiting` first."""
-        hashes: dict[str, int] = {}
-        for (name, _), value, _ in self._changes():
-            hashes[name] = draw(hashes.get(name, 0), int(value))
-        return hashes
+        return _hashes((each.name, each.value) for each in self._changes())
+
+    def manners(self) -> dict[str, int]:
+        """By name, a hash of how it was written. A branch of the script changes that, as a rule.
+
+        A chip's error does not.
+        """
+        return _hashes((each.name, repr(each.manner)) for each in self._changes())
 
     def computed(self) -> set[str]:
         """The names all of whose new values the `origins` have."""
-        changes = [(name, computed) for (name, _), _, computed in self._changes()]
-        return {name for name, _ in changes} - {name for name, computed in changes if not computed}
+        changes = list(self._changes())
+        return {each.name for each in changes} - {c.name for c in changes if not c.is_computed}
 
-    def _changes(self) -> Iterator[tuple[Place, Fingerprint, bool]]:
+    def _changes(self) -> Iterator[_Change]:
         for looks in self._looks, *([each] for each in self._summands):
-            before: dict[Place, Fingerprint] = {}
+            before, forms = dict[Place, int](), dict[Place, _Form]()
             for look in looks:
-                now = dict(zip(look.places, look.fingerprints, strict=True))
+                now = dict(zip(look.places, map(int, look.fingerprints), strict=True))
                 for place, value in now.items() if look.counts else ():
                     if before.get(place) != value:
-                        yield place, value, place in look.computed
-                before = now
+                        manner = _manner(value, look.forms.get(place), forms.get(place))
+                        yield _Change(place[0], value, place in look.computed, (place, *manner))
+                before, forms = now, look.forms
 
     def _look_at(self, values: Mapping[Place, Value], counts: bool) -> _Look:
         tensors = {place: each for place, each in values.items() if isinstance(each, Tensor)}
@@ -222,7 +247,32 @@ class Leftovers:
             taken = fingerprints(list(tensors.values()), sure=True)
         taken += map(_of_a_number, numbers.values())  # type: ignore[arg-type]
         computed = {p for p, each in values.items() if self.origins and self.origins.has(each)}
-        return _Look([*tensors, *numbers], taken, computed, counts)
+        forms = {
+            place: _Form(id(each), internals.version_of(each), each.nbytes, each.device)
+            for place, each in tensors.items()
+        }
+        return _Look([*tensors, *numbers], taken, computed, forms, counts)
+
+
+def _hashes(parts: Iterable[tuple[str, int | str]]) -> dict[str, int]:
+    hashes: dict[str, int] = {}
+    for name, part in parts:
+        hashes[name] = draw(hashes.get(name, 0), part)
+    return hashes
+
+
+def _manner(value: int, now: _Form | None, was: _Form | None) -> tuple[object, ...]:
+    if not now:
+        return (value == 0,)
+    writes = now.writes - was.writes if was and was.identity == now.identity else None
+    is_zero = now.size_bytes <= MAX_BYTES and value == _of_zeros(now.size_bytes, now.device)
+    return now.size_bytes, writes, is_zero
+
+
+@functools.lru_cache(1024)
+def _of_zeros(size_bytes: int, device: torch.device) -> int:
+    with internals.unwatched():
+        return int(sure_fingerprint(torch.zeros(size_bytes, dtype=torch.uint8, device=device)))
 
 
 def _of_a_number(number: float) -> int:

@@ -151,7 +151,7 @@ class Recorder:
         left = self.leftovers.waiting() if self.leftovers else ()
         resolve(*lists, *self.exchange.waiting(), *unclaimed, *left, *others)
         if self.leftovers:
-            self.claim.left = self.leftovers.claim()
+            self.claim.left, self.claim.manners = self.leftovers.claim(), self.leftovers.manners()
         for place, parts in self._operands.items():
             self.claim.operands[place] = draw(repr(parts))
 

@@ -5,7 +5,7 @@ lead raises no alarm. The batch is traced on both chips, and then
 
 - a call that had the same inputs and gave another result goes to witnesses, as in any inquest.
 - or both traces leave one value, which they computed from the batch, and just one chip left another
-  in the sample. That chip has contradicted itself, and is a suspect.
+  in the sample, by the same writes. That chip has contradicted itself, and is a suspect.
 - or the script is the cause. That value is then not compared for a while, as traces are slow.
 
 A chip that errs in the trace too meets the first rule, and one that does not meets the second.
@@ -121,6 +121,11 @@ class Leads:
         assert ours.recorder.leftovers
         names = {name for name in odd if len(odd[name]) == len(everyones[name]) == 1}
         names &= ours.recorder.leftovers.computed() - right.left_otherwise(theirs.about_me)
+        # One run alone may have taken a branch, as to log a total and begin it again.
+        if gradient.was_asked_if_replaying:
+            names -= first.about_me.left_otherwise(right)
+        names &= first.about_me.left_in_the_same_way(right)
+        names &= other.about_me.left_in_the_same_way(theirs.about_me)
         # Other kernels, or sums in another order, rightly give other bits.
         pairs = (first, ours), (other, theirs)
         unlike = any(a.compiled or a.kernels != b.kernels or has_failed(b) for a, b in pairs)
