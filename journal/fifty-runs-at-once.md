@@ -1,5 +1,34 @@
 # Fifty runs at once
 
-**Problem.** After an outage of 12 s, fifty runs' 16,400 reports never drained: each agent backed off by its own job's size.
+**The problem.** Fifty runs of 328 hosts saved during an outage of 12 s. A minute later nearly all 16,400 reports still waited. Each agent backed off by its own job's size, which is at most a third of a second here.
+An independent review found it, with 328 real agents on two cores that each shipped for all fifty runs, and three nodes on two more.
 
-**Chosen.** A crowded node gives routine calls a place in a line. Agents back off further while it is silent or slow, and send digests for lists.
+| step | waiting after 60 s | slowest verdict |
+|---|---|---|
+| Before | 16,373 | 12 s |
+| Digests for lists. A crowded node turns routine calls away, and gives each a place in a line | 16,363 | 12 s |
+| And reports back off exponentially, up to 24 s, when calls fail | 16,116 in one run, and 1 in another | 6 s; 4 s |
+| And up to 30 s; a retry after a timeout asks one node and not three; a slow call lengthens the next pause | 0 in every run | 4 s, the least that the script can show |
+
+Other work loaded the machine throughout. The changes within a row were not measured apart.
+
+**The wrong guess** was that the nodes were the bottleneck, and that their word would be enough. With it they used 1.2 of their 2 cores, and nothing drained. The agents' calls timed out before any answer, each timeout closed three connections,
+and opening them again kept the senders' cores full. A service that does not answer cannot set a back-off. So on this script the gain is the agents'. The line is for senders on separate machines, where the nodes would be the bottleneck.
+That has been shown only by a simulated clock: 5,500 reports at one node take under two calls each, and under 10 s.
+
+## The line
+
+| option | result |
+|---|---|
+| A fixed rate of calls | It would turn calls away from a node that keeps up |
+| A limit on unanswered calls alone | It says nothing of when to come back |
+| **A rate, only while over 128 calls are unanswered or anyone is in line** | Chosen. Each run also has 4 calls a second of its own, so its heartbeats and the three reports of a certificate pass |
+
+At first only claims, case files, dissents and failed samples counted as accusations. An independent review saw that a report of a taint or a damaged file disputes checkpoints too.
+
+## Digests
+
+A field for a digest in the record would let an older node read "no chips". So the agent cuts the shared bytes out, and keeps the checksum of the whole record. The node that takes the call puts them back, and the judge never sees a record without its list.
+An older node finds the checksum wrong, and the agent then sends it whole. For one checkpoint of 16,384 hosts, agents sent 94 MiB, where the lists alone are 258 MiB. The rest is the report's list of files. A follower still forwards whole records.
+
+The drills' network rebuilt each request from a few fields, and so lost the digests and the checksums. That showed as soon as synthetic hosts sent lists.

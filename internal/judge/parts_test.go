@@ -192,6 +192,29 @@ func TestChipsAreSpelledOutUntilEveryNodeKnowsDifferences(t *testing.T) {
 	}
 }
 
+// Release 0.4.0.dev6 stored each new part as its host had sent it, so most chips are there several times.
+func TestALedgerOfWholeListsIsReadAndGoesOnWithDifferences(t *testing.T) {
+	job, model, facts := newLargeJob(t, 512), map[uint32]map[ChipID]bool{}, &pb.Facts{Hosts: 512, Chips: 4096}
+	job.repairedS[chipOn(1, 0)], job.repairedS[chipOn(2, 7)], job.repairedS[chipOn(514, 3)] = math.MaxInt64, math.MaxInt64, math.MaxInt64
+	for slot := range 3 {
+		job.replace(slot)
+		job.restart()
+		model[job.attempt] = map[ChipID]bool{}
+		for _, id := range job.ids {
+			model[job.attempt][id] = true
+		}
+		for host := 0; slot < 2 && host < 9; host++ {
+			job.ledger = append(job.ledger, &pb.Entry{Body: &pb.Entry_Facts{Facts: facts}, Launch: job.report(host, true).Launch})
+		}
+	}
+	job.failover()
+	if _, bytes := job.save([]int{0, 1, 2, 3}); bytes > 4<<10 {
+		t.Errorf("the next start takes %d bytes", bytes)
+	}
+	job.failover()
+	expectDoubts(job, model, nil)
+}
+
 func TestAPartWaitsForTheOthersOnlyWhileNothingDependsOnIt(t *testing.T) {
 	t.Parallel()
 	for name, endWait := range map[string]func(*largeJob){
