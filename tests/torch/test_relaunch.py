@@ -113,6 +113,13 @@ def test_a_retry_goes_on_with_a_job_that_the_last_release_noted(tmp_path):
     assert relaunch.objection(tmp_path, {"a": 1}, 1) == ""
 
 
+def test_the_last_releases_job_that_began_again_and_saved_nothing_gets_no_older_save(tmp_path):
+    job = {"slurm": ["", 0], "agents": {"a": 0}, "since": 2}
+    (tmp_path / "commands.json").write_text(json.dumps({"commands": [], "job": job}))
+    assert relaunch.objection(tmp_path, {"a": 1}, 2) == ""
+    assert "like a new experiment" in relaunch.objection(tmp_path, {"a": 1}, 1)
+
+
 @pytest.mark.parametrize("note", ["", "{", "[1]", "7"])
 def test_a_damaged_note_lets_no_job_in_unasked(tmp_path, note):
     (tmp_path / "scheduled-as.json").write_text(note)
