@@ -26,12 +26,18 @@ An independent review made a dry run there, which moves BatchNorm's statistics. 
 | Refuse any change, as for weights | A crashed job is locked out until its script is edited. A timer in `extra` always changes. One of our own tests sets its scheduler there by the step, harmlessly |
 | Put everything back, as for the random state | It undoes a lower learning rate, which people give a restart in just that place. It also resets a loader that `zip(loader, steps)` has started |
 | Put back only what also changed at step 0 | To copy the model into a fresh average changes nothing at step 0, and loses the average at a restart |
-| Put back all but loaders and rates | Chosen |
+| Put back all but loaders and rates | Tried, and wrong. It knew a loader by `__iter__` or `__next__`. A second review peeked at a reader's first batch and then trained on it. The position was rewound, that batch came twice, and the restart was even proved. 0.4.0.dev6 had exact bits |
+| Refuse any other change of `extra` | It refuses that script, which worked |
+| Put back what the loop never changed | A position that wraps around may look unchanged |
+| Put back what the audited function changes, as that draws no data | Not built. It needs a record that older runs lack |
+| Put back only what is known to be training's | Chosen: gradients, the optimizers' state, schedulers, scalers, and layers in which a fraction has changed. A position is a whole number; going by dtype rewound one that was kept as a float. A module in `extra` must have weights |
 
 Rates go by what the script did at step 0, which the run's folder notes. The same values again are set-up, and are put back. Other values stand if it changed nothing then. Otherwise `lr *= 0.5` and a new `lr = args.lr` look alike, and the restart is refused.
 
 Two neighbours failed when we tried them: a layer that is frozen there and unfrozen later, which is now unfrozen again, and `optimizer.state.clear()`, which is now refused like a changed weight.
 
-A verifier that begins where the run went on unbroken puts everything back. At a restart it does as the step log says, which for an earlier release is nothing.
+A verifier that begins where the run went on unbroken puts the rates back too. At a restart it does as the step log says, which for an earlier release is nothing.
 
-**Cost.** One copy of the small state at a restart. A deliberate change of a buffer or of `extra` there is undone, with a warning. Only rank 0's rates are judged.
+**Cost.** One copy of the small state at a restart. A deliberate change of a layer's statistics there is undone, with a warning. Only rank 0's rates are judged.
+
+**Open.** Two pairs look alike. A counter in `extra` that the script raises there looks like a position, and counts twice, as in 0.4.0.dev6, but with a warning. A proof from a copy then withdraws the healthy run. And a peek whose draw moves the model's statistics looks like a dry run, and is undone. 0.4.0.dev6 had that right, and the dry run wrong. Each has an expected failure in `test_preamble.py`.

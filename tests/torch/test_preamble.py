@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import itertools
 import os
 from pathlib import Path
 
@@ -45,6 +46,7 @@ def loop(me, habits, count=4, hosts="h"):
     if "dry run" in habits:
         model.module(batch(9, 0)).sum().backward()
         optimizer.zero_grad(set_to_none=False)
+    if "counts" in habits:
         totals["passes"] += 1
     if "copies its average" in habits:
         average.load_state_dict(model.module.state_dict())
@@ -86,6 +88,81 @@ def test_a_restart_has_the_bits_of_an_unbroken_job(tmp_path, habits):
     assert first.states | second.states == oracle.states
     assert proves(tmp_path, habits, "attempt-1-step-2")
     assert proves(tmp_path, habits, "attempt-2-step-4")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a data position looks the same")
+def test_a_count_in_extra_before_the_loop_counts_once(tmp_path):
+    oracle = run(tmp_path, loop, ["counts"], ranks=1, audited=False)
+    first, second = (run(tmp_path, loop, ["counts"], count, ranks=1) for count in (2, 4))
+    assert first.states | second.states == oracle.states
+
+
+class Reader:
+    def __init__(self):
+        self.at = 0
+
+    def state_dict(self):
+        return {"at": self.at}
+
+    def load_state_dict(self, state):
+        self.at = state["at"]
+
+
+def peeks(me, holder, count=6, hosts="h"):
+    """It looks at its first batch before the loop, makes a dry run, and then trains on it."""
+    os.environ["REPLAYAUDIT_HOST"] = f"{hosts}{me.rank}"
+    bare, data = mlp().insert(1, nn.BatchNorm1d(32)), Reader()
+    extra = {"data": Variables(vars(data), "at") if holder == "variables" else data}
+    if holder == "a module":
+        data = extra["data"] = nn.Module()
+        data.register_buffer("at", torch.tensor(0.0))
+    if holder == "the model":
+        data, extra = bare, {}
+        data.register_buffer("at", torch.tensor(0.0))
+    model = DDP(bare)
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    me.audit = audit = me.options and Audit(
+        model, optimizer, checkpoint_every=3, extra=extra, **me.options
+    )
+
+    def draw():
+        data.at += 1
+        if holder == "a draw through the model":
+            return bare[:2](batch(data.at, me.rank)).detach()[:, : batch(0, 0).shape[1]]
+        return batch(int(data.at), me.rank)
+
+    first = draw()
+    if holder != "a draw through the model":
+        with torch.no_grad():
+            bare(first)
+    batches = itertools.chain([first], (draw() for _ in itertools.count()))
+    with contextlib.suppress(SystemExit):
+        for done in audit.steps(count) if audit else range(count):
+            me.gradient(lambda rows: model(rows).square().mean().backward(), next(batches))
+            optimizer.step(), optimizer.zero_grad()
+            me.states[done + 1] = [
+                each.double().sum().item() for each in bare.state_dict().values()
+            ]
+
+
+@pytest.mark.parametrize("holder", ["variables", "a reader", "a module", "the model"])
+def test_a_restart_that_peeks_at_its_first_batch_trains_on_it_once(tmp_path, holder):
+    oracle = run(tmp_path, peeks, holder, ranks=2, audited=False)
+    first, second = (run(tmp_path, peeks, holder, count, ranks=2) for count in (3, 6))
+    assert (second.error, list(second.states)) == ("", [4, 5, 6])
+    assert first.states | second.states == oracle.states
+    for name in "attempt-1-step-3", "attempt-2-step-6":
+        target = tmp_path / "run" / name
+        assert run(tmp_path, peeks, holder, 6, "v", ranks=2, verify=str(target)).error == ""
+        assert Path(f"{target}-verified/proved").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dry run looks the same")
+def test_a_peek_that_moves_the_models_statistics_is_not_undone(tmp_path):
+    holder = "a draw through the model"
+    oracle = run(tmp_path, peeks, holder, ranks=1, audited=False)
+    first, second = (run(tmp_path, peeks, holder, count, ranks=1) for count in (3, 6))
+    assert first.states | second.states == oracle.states
 
 
 def test_a_proof_from_a_copy_does_not_repeat_what_the_run_did_once(tmp_path):

@@ -56,18 +56,6 @@ class ExtraStates:
         finally:
             self._settable = self._extra
 
-    def reaches_a_loader(self, name: str) -> bool:
-        """Whether its state has that of a `DataLoader`."""
-        reached = []
-
-        def note(*call: Any) -> Any:
-            reached.append(call)
-            return self._state_of(*call)
-
-        with _wrapping("state_dict", note):
-            _method(self._extra[name], "state_dict")()
-        return bool(reached)
-
     def _state_of(self, loader: Any, ask: Callable[[], Any], *_: Any) -> Any:
         try:
             return _without_starting(loader, ask)

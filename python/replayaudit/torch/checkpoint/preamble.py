@@ -1,10 +1,14 @@
 """Deals with what a script does to the small state between `Audit(...)` and its loop.
 
 An unbroken job ran that code once, before step 0, and the checkpoint holds its effect. A restart
-runs it again, on the loaded state. So as the loop begins, that state is put back: buffers that a
-dry run has moved, gradients, and `extra`. Loaders are left, as the script may have started them.
+runs it again, on the loaded state. So as the loop begins, that state is put back.
 
-Learning rates and schedulers are the exception, since that is where a script gives a restart new
+But the script may have drawn a batch there and still hold it, and then its position must stay. That
+looks like any other change. So only what is known to be training's is put back: gradients, the
+optimizers' state, schedulers, scalers, and layers in which a fraction has changed. All else is
+left, also a layer that has only counted in whole numbers, and a module in `extra` without weights.
+
+Learning rates and schedulers need care, since that is where a script gives a restart new
 ones. They are put back only if the script has set them as it did at step 0. If it changed them
 then too, and now gets other values, nothing shows which was meant, and the job is refused.
 """
@@ -12,15 +16,17 @@ then too, and now gets other values, nothing shows which was meant, and the job 
 import contextlib
 import json
 import logging
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from typing import Any
 
-from torch import nn
+from torch import Tensor, nn
+from torch.amp.grad_scaler import GradScaler
 from torch.optim.lr_scheduler import LRScheduler
 
 from replayaudit.evidence_pb2 import Point
 from replayaudit.group.world import World
 from replayaudit.record.files import read_if_there, write_file
+from replayaudit.torch.check.fingerprint import local
 from replayaudit.torch.checkpoint.foreign import as_rank_0_sees
 from replayaudit.torch.checkpoint.objects import whole_fingerprint
 from replayaudit.torch.checkpoint.state import State, leaves_of
@@ -35,6 +41,10 @@ _CHANGED_TWICE = (
     "the script has changed a learning rate or a scheduler after the audit had resumed, as it did "
     "before step 0, so that change would count twice. Make it before `Audit(...)`. To give a "
     "restart other rates, set them in the loop's body"
+)
+_LEFT = (
+    "replayaudit: the script has changed %s since the audit resumed. That stands, as is right if "
+    "it has drawn its first batch. Any other change counts twice, and belongs before `Audit(...)`"
 )
 
 log = logging.getLogger("replayaudit")
@@ -96,21 +106,25 @@ class Preamble:
         for name in state.loaded_unfrozen:
             state.parameters[name].requires_grad_(True)
         now = state.small_state()
+        changed = [
+            name
+            for name, each in now["extra"].items()
+            if _differ(loaded["extra"][name], each)
+            # One that draws a batch ahead may have the checkpoint's state only once it has.
+            and whole_fingerprint(each) != state.extra_states.loaded.get(name)
+            and (with_rates or name not in self._schedulers)
+        ]
+        extra = [name for name in changed if self._is_trainings(name, now["extra"][name])]
         # The script may have added buffers and groups of weights, which keep what they have.
-        loaded["buffers"] = now["buffers"] | loaded["buffers"]
+        loaded["buffers"] = now["buffers"] | _of_moved_layers(loaded["buffers"], now["buffers"])
+        pairs = zip(loaded["modules"], now["modules"], strict=True)
+        loaded["modules"] = [old if _has_moved(old, new) else new for old, new in pairs]
         groups = zip(loaded["settings"], now["settings"], strict=True)
         loaded["settings"] = [old[: len(new)] + new[len(old) :] for old, new in groups]
         kept = {"chance", "extra", *(() if with_rates else ("settings",))}
         parts = [name for name in loaded if name not in kept and _differ(loaded[name], now[name])]
-        extra = [
-            name
-            for name, each in now["extra"].items()
-            if (with_rates or name not in self._schedulers)
-            and _differ(loaded["extra"][name], each)
-            # One that draws a batch ahead may have the checkpoint's state only once it has.
-            and whole_fingerprint(each) != state.extra_states.loaded.get(name)
-            and not self._is_a_loader(name)
-        ]
+        if self._world.rank == 0 and (left := [name for name in changed if name not in extra]):
+            log.warning(_LEFT, ", ".join(f"extra[{name!r}]" for name in left))
         if not (parts or extra):
             return
         for name, weight in state.parameters.items():
@@ -125,11 +139,30 @@ class Preamble:
                 ", ".join([*parts, *(f"extra[{name!r}]" for name in extra)]),
             )
 
-    def _is_a_loader(self, name: str) -> bool:
+    def _is_trainings(self, name: str, now: Any) -> bool:
         each = self._state.extra[name]
-        gives_batches = isinstance(each, Iterable) or hasattr(each, "__next__")
-        gives_batches &= not isinstance(each, nn.Module | Mapping)
-        return gives_batches or self._state.extra_states.reaches_a_loader(name)
+        if isinstance(each, nn.Module):
+            return bool(list(each.parameters())) and _has_moved(self._loaded["extra"][name], now)
+        return isinstance(each, LRScheduler | GradScaler)
+
+
+def _of_moved_layers(old: Mapping[str, Tensor], new: Mapping[str, Tensor]) -> dict[str, Tensor]:
+    layers = {name: name.rpartition(".")[0] for name in old}
+    moved = {layers[name] for name in old if _has_moved(old[name], new.get(name))}
+    return {name: each for name, each in old.items() if layers[name] in moved or name not in new}
+
+
+def _has_moved(old: Any, new: Any) -> bool:
+    """Whether a tensor in it has changed that holds, or held, more than whole numbers."""
+    before, after = (dict(leaves_of("state", each)) for each in (old, new))
+    pairs = ((each, after.get(name)) for name, each in before.items())
+    return any(_differ(*pair) and any(map(_has_fractions, pair)) for pair in pairs)
+
+
+def _has_fractions(value: Any) -> bool:
+    if not (isinstance(value, Tensor) and value.is_floating_point()):
+        return False
+    return bool(local(value).to_dense().float().frac().any())
 
 
 def _differ(one: Any, other: Any) -> bool:
