@@ -49,11 +49,13 @@ An independent review gave one rank a data file that was one batch shorter. Its 
 | Withhold the checkpoint, but suspect nobody | Not built. A healthy job would never be certified again |
 | **Only a declared value counts. Any other warns once, and is then each rank's own** | Chosen. An undeclared token count that rots on one rank now reaches a `screened` checkpoint, and only `verify` finds it |
 
+An independent review then got a wrong `AveragedModel` offered, which bf99e795 had stopped. Its weights follow from the model's alone, so once they have changed alike they count as declared.
+
 We then looked for other guesses that end in blame.
 
 | guess | now |
 |---|---|
-| A tensor of `extra` with a shard's shape is an average of weights, so the numbers in its update must be alike | Only a DTensor, or a declared one |
+| A tensor of `extra` with a shard's shape is an average of weights, so the numbers in its update must be alike | Only a DTensor, a second module's, or a declared one. Without the modules, `test_verify_whole_script.py` saved an average with a wrong count |
 | Any name with `scaler` or `scheduler` in a framework's state is shared, such as an `upscaler`'s buffer or a data scheduler's offset | Only that word, at the top level or in an optimizer |
 | A framework's `ReduceLROnPlateau` has the same best loss on all ranks | Not declared, as in `extra`. The rate that it sets still is |
 | A host's number that scales a gradient or a weight is the same on all ranks | Kept. It changes the one model that all ranks train, and a wrong one is a known fault of hosts |

@@ -28,6 +28,13 @@ class Output:
     seconds: float
 
 
+class Counted:
+    __slots__ = ("counts",)
+
+    def __init__(self, counts):
+        self.counts = counts
+
+
 def in_a_buffer(model, persistent):
     model.register_buffer("load", torch.zeros(4), persistent=persistent)
     return model.load.add_, lambda _: model.load
@@ -40,6 +47,11 @@ def in_an_attribute(model):
 def in_a_dict_of_the_module(model):
     model.stats = {}
     return lambda counts: model.stats.update(load=counts), lambda _: model.stats["load"]
+
+
+def in_a_dict_by_modules(model):
+    stats = {}
+    return lambda counts: stats.update({model[0]: counts}), lambda _: stats[model[0]]
 
 
 def in_a_variable(_):
@@ -72,7 +84,9 @@ PLACES = {
     "a dict of a module": in_a_dict_of_the_module,
     "a variable": in_a_variable,
     "an object": in_an_object,
+    "a dict by modules": in_a_dict_by_modules,
     "a sum over replicas": in_a_sum,
+    "an object that is the result": lambda _: (Counted, lambda result: result.counts),
     "the result": lambda _: (lambda counts: counts, lambda result: result),
     "the result, beside a timer": lambda _: (
         lambda counts: Output(counts, time.perf_counter()),

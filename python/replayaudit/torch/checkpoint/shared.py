@@ -20,12 +20,14 @@ from torch import Tensor, nn
 from torch.amp.grad_scaler import GradScaler
 from torch.distributed.tensor import DTensor
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
+from torch.optim.swa_utils import AveragedModel
 
 from replayaudit.digest import digest, draw
 from replayaudit.evidence_pb2 import CaseFile, Chip, Grade, Point, Work
 from replayaudit.group.world import World
 from replayaudit.replay.inquest import MAX_SUSPECTS, Finding
 from replayaudit.replay.witnesses import RELAYS
+from replayaudit.torch.check.fingerprint import local
 from replayaudit.torch.checkpoint.state import State, fingerprint_of, leaves_of
 
 #: In place of a value's fingerprint, if the ranks do not all have the same.
@@ -70,14 +72,17 @@ class SharedValues:
             self._used[key] = draw(self._used.get(key, 0), _steady_fingerprint(value))
 
     def alike_tensors(self) -> Iterator[Tensor]:
-        """Those of `extra` that are declared shared, or placed as parts of one whole tensor."""
+        """Those of `extra` that all ranks update alike: declared ones, and averages of weights.
+
+        An average has a weight's shape, and is a DTensor or belongs to a second module.
+        """
         state = self._state
         yield from state.extra_tensors(lambda each: _said(each) is True)
+        shapes = {local(each).shape for each in state.parameters.values() if each.numel() > 1}
         undeclared = state.extra_tensors(lambda each: _said(each) is None)
-        shapes = {each.shape for each in state.parameters.values() if each.numel() > 1}
-        yield from (
-            each for each in undeclared if isinstance(each, DTensor) and each.shape in shapes
-        )
+        placed = (each for each in undeclared if isinstance(each, DTensor))
+        of_modules = state.extra_tensors(lambda e: _said(e) is None and isinstance(e, nn.Module))
+        yield from (each for each in (*placed, *of_modules) if local(each).shape in shapes)
 
     def check(
         self, small_state: Mapping[str, Any], framework: Mapping[str, Any] | None = None
@@ -123,8 +128,9 @@ class SharedValues:
                 self._own.add(name)
         if _DIFFERS not in agreed.values():
             return "", []
+        averages = self._averaged_weights()
         disputed = {
-            key: (_steady_fingerprint(values[name]), self._is_declared(name))
+            key: (_steady_fingerprint(values[name]), self._is_declared(name) or name in averages)
             for key, name in keys.items()
             if agreed[key] == _DIFFERS and name in self._shared
         }
@@ -170,6 +176,12 @@ class SharedValues:
         values |= self._used
         self._shared.update(filter(self._is_declared, values))
         return {name: value for name, value in values.items() if name not in self._own}
+
+    def _averaged_weights(self) -> set[str]:
+        """Those of an `AveragedModel` follow from the model's alone. If they have changed alike,
+        those are replicated, and so they count as declared. Its buffers may be each rank's own."""
+        averages = ((n, e) for n, e in self._state.extra.items() if isinstance(e, AveragedModel))
+        return {name for n, each in averages for name, _ in each.named_parameters(f"extra.{n}")}
 
     def _is_declared(self, name: str) -> bool:
         """Whether a value is known to be shared, before it has ever changed."""

@@ -5,11 +5,12 @@ product's result, such a value may rightly differ between runs, as a timer does.
 of the claim by themselves, and replay/leads.py decides what a difference means.
 """
 
+import contextlib
 import dataclasses
 import functools
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from types import SimpleNamespace
+from types import MemberDescriptorType, ModuleType, SimpleNamespace
 from typing import Any, NamedTuple
 from weakref import WeakSet
 
@@ -38,6 +39,7 @@ MAX_DEPTH, MAX_ITEMS = 4, 256
 MAX_NAMED_ITEMS = 8
 #: The most that is read of what may be a data set: of the script's variables, and of containers.
 MAX_BYTES, MAX_TOTAL_BYTES = 1 << 20, 16 << 20
+_RESULT = "its result"
 _OF_EVERY_MODULE = frozenset(vars(nn.Module()))
 
 Value = Tensor | float
@@ -54,7 +56,7 @@ def left_by_a_run(
     """
     found = _Found()
     for each in results:
-        found.add("its result", each, any_size=True)
+        found.add(_RESULT, each, any_size=True)
     for name, buffer in state.buffers().items():
         found.add(name, buffer, any_size=True)
     for prefix, module in state.named_modules:
@@ -82,7 +84,7 @@ class _Found:
             if not value.dtype.hasobject and (any_size or self._fits(value.nbytes)):
                 self._keep(name, which, draw(value.tobytes()))
         elif depth < MAX_DEPTH:
-            items = _items_of(value)
+            items = _items_of(value, opens_objects=name.startswith(_RESULT))
             for key, item in items[-MAX_ITEMS:]:
                 few = MAX_ITEMS if isinstance(key, str) else MAX_NAMED_ITEMS
                 label = ascii(key).strip("'") if len(items) <= few else "*"
@@ -99,16 +101,32 @@ class _Found:
         return fits
 
 
-def _items_of(value: Any) -> list[tuple[Any, Any]]:
+def _items_of(value: Any, opens_objects: bool) -> list[tuple[Any, Any]]:
     """It runs none of the script's code. A container that may be a data set has none."""
-    if isinstance(value, SimpleNamespace) or dataclasses.is_dataclass(type(value)):
-        value = getattr(value, "__dict__", None)
+    is_record = isinstance(value, SimpleNamespace) or dataclasses.is_dataclass(type(value))
+    is_other = callable(value) or isinstance(value, ModuleType | dict | list | tuple | deque)
+    if is_record or (opens_objects and not is_other):
+        value = _fields_of(value)
     for kind in dict, list, tuple, deque:
         if isinstance(value, kind) and kind.__len__(value) <= 16 * MAX_ITEMS:  # type: ignore[arg-type]
             if not isinstance(value, dict):
                 return list(enumerate(kind.__iter__(value)))  # type: ignore[arg-type]
-            return [each for each in list(dict.items(value)) if isinstance(each[0], str | int)]
+            # Another key, such as a module, has no name that all ranks share. Its place stands in.
+            items = enumerate(list(dict.items(value)))
+            return [(key if isinstance(key, str | int) else at, item) for at, (key, item) in items]
     return []
+
+
+def _fields_of(value: Any) -> dict[str, Any]:
+    fields: dict[str, Any] = {}
+    with contextlib.suppress(AttributeError):
+        fields |= object.__getattribute__(value, "__dict__")
+    for kind in (each for each in type(value).__mro__ if "__slots__" in vars(each)):
+        for name, slot in vars(kind).items():
+            if isinstance(slot, MemberDescriptorType):
+                with contextlib.suppress(AttributeError):  # It is empty.
+                    fields[name] = slot.__get__(value)
+    return fields
 
 
 def _is_readable(tensor: Tensor) -> bool:
