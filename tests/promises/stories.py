@@ -9,6 +9,7 @@ import shutil
 import signal
 import socket
 import struct
+import subprocess
 import time
 from functools import partial
 from pathlib import Path
@@ -449,6 +450,74 @@ def own_service_repairs(make, draws):
     job.settle(45, ends="clean")
 
 
+def every_disk_goes_back(make, draws):
+    """After a naming all disks are empty, and then old. None may serve until a newer is back."""
+    job = make(ExactJob, SHORT, Cluster, on_named="repair")
+    job.fault, cluster = {"host": draws.choice(job.hosts), "steps": [100]}, job.cluster
+    workers = job.launch()
+    job.expect(5, "the chip is named", cluster.new_verdict.wait(150), True)
+    kept = draws.choice(cluster.nodes)
+    send(signal.SIGTERM, cluster.nodes)  # A killed node's high-water mark may be 100 ms old.
+    for node in cluster.nodes:
+        node.process.wait(60)
+    newest = shutil.copytree(kept.disk, job.home / "newest")
+    for how, reason in ("empty", "every disk is empty"), ("old", "older than the ledger"):
+        for node in cluster.nodes:
+            node.spoil_disk(how, draws)
+            cluster.start(node)
+        job.expect(117, f"with {how} disks all wait", cluster.await_reason(reason), True)
+        code = job.ask_once("check", job.fault["host"])[0]
+        job.expect(117, f"check of the named host with {how} disks", code, 3)
+        send(signal.SIGKILL, cluster.nodes)
+    shutil.rmtree(kept.disk)
+    newest.rename(kept.disk)
+    for node in cluster.nodes:
+        cluster.start(node)
+    job.expect(117, "all serve once the newer disk is back", cluster.await_ready(), True)
+    job.expect(26, "the job's exit code", job.wait(workers), FINISHED)
+    job.settle(117, named=[job.fault["host"]], ends="clean")
+
+
+def restored_ledger(make, draws):
+    """A whole backup replaces the ledger. The run goes on only once an operator accepts that."""
+    job = make(ExactJob, SHORT, Cluster)
+    cluster, backup = job.cluster, job.home / "backup.jsonl"
+    job.train(35, FINISHED)
+    last = job.settle(35, ends="clean")
+    kill(job.descendants("agent"))
+    subprocess.check_output([BIN, "ledger", "backup", backup, "--service", cluster.service])
+    send(signal.SIGKILL, cluster.nodes)
+    for node in cluster.nodes:
+        node.spoil_disk("empty", draws)
+    subprocess.check_output([BIN, "ledger", "restore", backup, "--data", cluster.nodes[0].disk])
+    for node in cluster.nodes:
+        cluster.start(node)
+    job.expect(17, "all serve after a restore", cluster.await_ready(), True)
+    for node in cluster.nodes:
+        node.keep_copy_while_running()
+    with cluster.random_faults(draws, at_once=True):
+        job.expect(118, "what `resume` offers after a restore", job.resume_point(), None)
+        for note in job.folder.glob("attempts/*.ledger-*"):
+            note.unlink()
+        job.expect(118, "what it offers once that is accepted", job.resume_point(), last)
+
+
+def chip_changes_hosts(make, draws):
+    """A named chip may be in any spare. One passes `check` only if it shows other chips."""
+    job = make(ExactJob, SHORT)
+    job.fault = {"host": draws.choice(job.hosts), "steps": [draws.randrange(20, 100)]}
+    job.train(32, STOPPED)
+    job.settle(5, named=[job.fault["host"]])
+    serial = job.command("verdicts", job.folder)[1]["verdicts"][0]["serial"]
+    (spare,) = job.new_hosts(1)
+    job.expect(
+        119, "a spare with that chip", job.command("check", spare, "--serials", serial)[0], 1
+    )
+    other = serial.replace(job.fault["host"], spare)
+    job.expect(119, "a spare with another", job.command("check", spare, "--serials", other)[0], 0)
+    job.expect(119, "a spare whose chips are not given", job.command("check", spare)[0], 5)
+
+
 #: These are slow, and are told only once. The second's chip damages five messages in 25,000 steps,
 #: at uneven intervals: at that rate, one chip in four has under three faults in 20,000 steps.
 ONCE = {
@@ -461,6 +530,8 @@ ONCE = {
     "members_change": members_change,
     "full_node_disk": full_node_disk,
     "full_ledger": full_ledger,
+    "every_disk_goes_back": every_disk_goes_back,
+    "restored_ledger": restored_ledger,
 }
 STORIES = ONCE | {
     "followed": followed,
@@ -494,4 +565,5 @@ STORIES = ONCE | {
     "own_service": own_service,
     "own_service_repairs": own_service_repairs,
     "named_in_another_run": named_in_another_run,
+    "chip_changes_hosts": chip_changes_hosts,
 }
