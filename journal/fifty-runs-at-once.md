@@ -13,8 +13,8 @@ An independent review found it, with 328 real agents on two cores that each ship
 Other work loaded the machine throughout. The changes within a row were not measured apart.
 
 **The wrong guess** was that the nodes were the bottleneck, and that their word would be enough. With it they used 1.2 of their 2 cores, and nothing drained. The agents' calls timed out before any answer, each timeout closed three connections,
-and opening them again kept the senders' cores full. A service that does not answer cannot set a back-off. So on this script the gain is the agents'. The line is for senders on separate machines, where the nodes would be the bottleneck.
-That has been shown only by a simulated clock: 5,500 reports at one node take under two calls each, and under 10 s.
+and opening them again kept the senders' cores full. A service that does not answer cannot set a back-off. So most of the gain here is the agents'. With the new nodes and the old agents, 6,620 reports waited after a minute, in one run; the nodes' cheaper lists count in that too.
+The line is for senders on separate machines, where the nodes would be the bottleneck. By itself it has been shown only by a simulated clock: 5,500 reports at one node take under two calls each, and under 10 s.
 
 ## The line
 

@@ -10,7 +10,7 @@ Synthetic hosts sent no lists, so no drill could show it. An independent review 
 | A launch inherits the last one's chips, and an entry says who left once all parts are heard | The smallest. An earlier version took 16 MiB for 3,000 | Until then, and for good if a part is lost or a failover comes between, a launch has chips that it never had. That changes answers, and lets one host's word remove chips. Not ported |
 | Number the chips, and write each part's numbers at once | 1.5 KiB a part, or 190 KiB | By reckoning; not built |
 | Number them, let the parts wait, and write the symmetric difference from an earlier launch | About 10 KiB if hosts report as agents do | Built first. But a client that sends 64 reports and waits until they are settled forces half-heard sets out, at 120 KiB a restart by reckoning |
-| **The same, as ranges of an earlier launch's chips** | 17 KiB with that client, the certificate included | Chosen. A part's chips have neighbouring numbers, so half the parts are a few ranges |
+| **The same, as ranges of an earlier launch's chips** | 17 KiB with that client at first, and 30 KiB on average over 3,000, as new hosts scatter the numbers. The certificate is included | Chosen. A part's chips have neighbouring numbers, so half the parts are a few ranges |
 
 **Why no answer changes.** An entry adds just the chips that hosts listed, and a record is settled only when the ledger has its part. How long parts wait decides only the size.
 They do not wait for the first 8,192 chips, before a certificate, for an accused chip, once a host sends again, or after two seconds without news.
@@ -24,6 +24,7 @@ Three nodes on a machine whose load was 50 to 150 on 32 cores, so times are roug
 |---|---|---|---|
 | 131,072 chips, 120 starts: ledger, and rejoin | 744 MiB; 42 to 48 s | 4.0 MiB; 1.4 s | |
 | The same, the nodes' CPU for a start | 2.1 s | 0.64 s. With a guess of each chip's number from the last one's, 0.33 s over 300 starts | 0.24 s over 300 starts |
+| 131,072 chips, 3,000 starts | Beyond the quota | | 87 MiB; 6.1 to 6.6 s; 0.50 s of CPU a start |
 | 4,096 chips, 3,000 starts: ledger, and rejoin | 454 MiB; 28 to 30 s | | 36 MiB; 3.1 to 3.4 s |
 | The same, CPU for a start: the first 300, and the rest | 78 and 1,990 ms | | 25 and 104 ms |
 
@@ -34,7 +35,7 @@ With the real agent's code for 16,384 hosts, a restart with a checkpoint, eight 
 ## What is left
 
 **A start's cost still grows,** fourfold over ten times the history. Each accusation or repair goes over all listed checkpoints two or three times (35% of the leader's time), and each certificate traces its whole ancestry.
-The latter makes a rejoin quadratic, and is a third of it at 3,000 starts. So 4,096 chips miss the aim of 2 s, and we expect ten times that history to take minutes. A tracer that outlasts entries would mend it.
+The latter makes a rejoin quadratic, and is a third of it at 3,000 starts. So 4,096 chips miss the aim of 2 s and 131,072 that of 5 s, and we expect ten times that history to take minutes. A tracer that outlasts entries would mend it.
 We did not try that, since a stale one would hide a taint.
 
 Most of the 36 MiB is certificates. The index of chips has no limit but the quota, at about 90 bytes of memory for each 16 in the ledger.
