@@ -104,3 +104,10 @@ def test_an_exact_job_lists_the_chips_that_send_no_report(tmp_path):
     """Another run's suspect may be among them, under a new host name."""
     run = Run(tmp_path, workers_per_host=2)
     assert len({each.sender.host for each in run.evidence if each.launch.chips}) == 4
+
+
+def test_a_launch_lists_its_chips_after_its_first_unproved_step(tmp_path):
+    """It saves nothing there, and the next group may take that step over from memory."""
+    run = Run(tmp_path, workers_per_host=1, audit="replay", steps=3, checkpoint_every=3)
+    early = [each for each in run.evidence if each.launch.chips and not each.report.checkpoint.path]
+    assert len({each.sender.host for each in early}) == 4

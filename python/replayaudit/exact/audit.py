@@ -183,6 +183,7 @@ class Audit:
         try:
             stepper.respond_to_bad_writers()  # only now, so that a job that is done can finish
             stepper.step()
+            stepper.report_launch()
             self._checkpoint_if_due()
             stepper.manager.end_window()
         except StoppedError as stop:

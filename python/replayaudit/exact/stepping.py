@@ -20,7 +20,7 @@ from replayaudit.group import rendezvous
 from replayaudit.group.world import StorageError
 from replayaudit.job import Array, Gradient, Outcome, PeerLostError, Update
 from replayaudit.manager import Manager, StoppedError
-from replayaudit.record import checkpoint
+from replayaudit.record import checkpoint, reporting
 from replayaudit.replay.inquest import Finding, raise_alarm, reasons_in
 from replayaudit.replay.links import PROBES
 from replayaudit.replay.sampling import Sampling
@@ -65,6 +65,7 @@ class Stepper:
         self._saver = saving.Saver(world)
         self.manager = Manager(world, settings, self._saver.save, open_claims, saved)
         self._checks_were_exact = False  # in the last step, on every rank
+        self._has_reported_launch = False
         #: The last step's gradient and its total's checksum, if this step begins with probes.
         self._to_probe_with: tuple[Array, int] | None = None
 
@@ -133,6 +134,18 @@ class Stepper:
         given = draft.update.total_checksum if total_is_wrong else draft.claimed
         voted = self._agree(inquest, state, draft, given, reopened)
         self._conclude(inquest, state, voted, draft, grade, total_is_wrong)
+
+    def report_launch(self) -> None:
+        """Lists the job's chips after its first unproved step, without waiting for a heartbeat.
+
+        The next group may take that step over from memory. The service counts a step whose chips
+        it never heard of as the work of every accused chip.
+        """
+        world = self.world
+        if not self._has_reported_launch and world.lineage.grade in (Grade.sampled, Grade.screened):
+            self._has_reported_launch = True
+            if reporting.has_heartbeat(world):
+                reporting.report(world, chips_counted=0)
 
     def save_again_if_spoilt(self) -> None:
         """Call it wherever a new attempt may begin, before the committed state is replaced."""
