@@ -20,7 +20,7 @@ all: .venv/.built
 	command -v $(CC) >/dev/null || .venv/bin/python -m pip install -q ziglang
 	touch $@
 
-.venv/.built: .venv/.locked pyproject.toml hatch_build.py $(NATIVE)
+.venv/.built: .venv/.locked pyproject.toml hatch_build.py $(wildcard python/_replayaudit_verifier.*) $(NATIVE)
 	@echo "Building. The first time fetches Go modules, and takes a minute or two."
 	.venv/bin/python -m pip install -q --disable-pip-version-check --no-deps --no-build-isolation -e .
 	touch $@

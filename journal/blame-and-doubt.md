@@ -47,3 +47,8 @@ A script that reads only `named`, `lone_suspect` and `stale` took that for a pas
 
 If an accused GPU is put into a host that has trained, nothing tells the service until that host starts a job. Until then its record equals every healthy host's.
 The only rule that refuses it gives 5 for all hosts during any accusation, which ends the documented `check HOST` just when it is needed. So it stays a known issue.
+
+## What the rule for unreported starts broke
+
+An older script, of a sampled job that loses a worker every two steps, then had 1,060 of 1,063 sound checkpoints in doubt. Its second start did one step, and handed it on from memory
+before its first heartbeat, so its chips were truly never reported. The rule stays. An exact job now reports after a launch's first unproved step. A PyTorch job goes on only from checkpoints, whose reports list the chips.

@@ -15,12 +15,16 @@ import sys
 from pathlib import Path
 
 _CAP_SYS_ADMIN = 21
+#: The signals that a process ignored on its way into a view. Go's runtime forgets most of them.
+_IGNORED = "_REPLAYAUDIT_IGNORED"
 
 
 def enter() -> None:
     """Starts this process again in a view, unless it is in one. If it cannot, the process ends."""
     try:
         if is_in_a_view():
+            for number in os.environ.pop(_IGNORED, "").split():
+                signal.signal(int(number), signal.SIG_IGN)
             return
         problem = "Have its command pass REPLAYAUDIT_VERIFY on to every worker"
         if order := os.environ.get("REPLAYAUDIT_VERIFY"):
@@ -31,6 +35,8 @@ def enter() -> None:
             places += [f"--run={run}", f"--output={target.parent}"]
             program = shutil.which("replayaudit", path=Path(sys.executable).parent) or "replayaudit"
             command = [*for_leave_to_mount(), program, "private-view", *places, "--"]
+            ignored = (each for each in signal.Signals if signal.getsignal(each) == signal.SIG_IGN)
+            os.environ[_IGNORED] = " ".join(str(each.value) for each in ignored)
             os.execvp(command[0], [*command, sys.executable, *sys.orig_argv[1:]])
     except Exception as error:  # Python would only print it, and go on.
         problem = f"It cannot get its private view of the files: {error}"
