@@ -123,6 +123,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Do the tests fail without their fixes?](do-the-tests-fail-without-their-fixes.md) |
 | | [An independent review of the tests changed since 7bf9c6d6](independent-review-of-the-tests-changed-since-7bf9c6d6.md) |
 | | [An independent review of the service's rules](an-independent-review-of-the-services-rules.md) |
+| | [An independent review of the PyTorch rules](an-independent-review-of-the-pytorch-rules.md) |
 
 ## Bugs
 
