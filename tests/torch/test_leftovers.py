@@ -15,6 +15,7 @@ from torch.distributed.fsdp import fully_shard
 
 from replayaudit.torch.check.outliers import Outliers
 from replayaudit.torch.record.claim import StepClaim
+from replayaudit.torch.record.leftovers import Leftovers
 from replayaudit.torch.replay import leads
 from replayaudit.torch.replay.runner import Runner
 from tests.torch.small_jobs import DDP, NOW, Outside, flip, mlp, override, run
@@ -311,6 +312,32 @@ def timed(me, expected):
 
 def test_a_timer_is_traced_only_now_and_then(tmp_path):
     assert not run(tmp_path, timed, [1, 4], replay_share=1).error
+
+
+def test_an_expanded_tensor_is_compared_without_being_copied():
+    def claim(value):
+        mask = torch.full((4,), value).expand(1 << 20, 1 << 20, 4)  # 16 TiB, as a copy
+        (left := Leftovers()).look({("mask", ""): mask}, counts=True)
+        return left.claim()
+
+    assert claim(1.0) == claim(1.0) != claim(2.0)
+
+
+class Statistics:
+    """The marked function adds an attribute to it."""
+
+
+def counting_in_a_class(me):
+    PLACES["a class"] = lambda _: (
+        lambda c: setattr(Statistics, "load", c),
+        lambda _: Statistics.load,
+    )
+    counting(me, "a class", "always", "ddp")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a class's attributes are not read")
+def test_a_chip_that_always_miscounts_in_a_class_attribute_is_named(tmp_path):
+    assert run(tmp_path, counting_in_a_class, replay_share=1).named == {"h1"}
 
 
 def test_a_claim_that_an_earlier_release_kept_is_read_and_matches():

@@ -262,14 +262,22 @@ class Leftovers:
         tensors = {place: each for place, each in values.items() if isinstance(each, Tensor)}
         numbers = {place: each for place, each in values.items() if place not in tensors}
         with internals.unwatched():
-            taken = fingerprints(list(tensors.values()), sure=True)
+            stored = {place: _without_repeats(each) for place, each in tensors.items()}
+            taken = fingerprints(list(stored.values()), sure=True)
         taken += map(_of_a_number, numbers.values())  # type: ignore[arg-type]
         computed = {p for p, each in values.items() if self.origins and self.origins.has(each)}
         forms = {
-            place: _Form(id(each), internals.version_of(each), each.nbytes, each.device)
+            place: _Form(id(each), internals.version_of(each), stored[place].nbytes, each.device)
             for place, each in tensors.items()
         }
         return _Look([*tensors, *numbers], taken, computed, forms, counts)
+
+
+def _without_repeats(tensor: Tensor) -> Tensor:
+    """Takes each value of an expanded tensor once, since a fingerprint would copy them all."""
+    if 0 not in tensor.stride():
+        return tensor
+    return tensor.detach()[tuple(slice(None if stride else 1) for stride in tensor.stride())]
 
 
 def _hashes(parts: Iterable[tuple[str, int | str]]) -> dict[str, int]:
