@@ -48,3 +48,9 @@ A timer in a buffer is excused only if three runs give three values, so `test_ti
 ## Not tried
 
 GPUs, real Slurm or Kubernetes, a verifier on another machine, and DeepSpeed's, TorchTitan's and Megatron's jobs. The rules for draws after a save and for earlier phases were only read.
+
+## Since then
+
+- **Find 5 is mended.** An expanded tensor's fingerprint takes each stored value once.
+- **Find 6 is mended for a layer with weights,** such as a router: its buffers are put back whatever they hold. A count in the model itself, or in a layer without weights, may be a data position. It is left, now with a warning, and is a known issue.
+- The rest of find 3 is a known issue.

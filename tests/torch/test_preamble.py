@@ -32,9 +32,16 @@ class Batches:
         self.drawn = state["next"]
 
 
+def count_tokens(router, inputs):
+    router.tokens += len(inputs[0])
+
+
 def loop(me, habits, count=4, hosts="h"):
     os.environ["REPLAYAUDIT_HOST"] = f"{hosts}{me.rank}"
     model = DDP(mlp().insert(1, nn.BatchNorm1d(32)), find_unused_parameters="freezes" in habits)
+    (router := model.module[0]).register_buffer("tokens", torch.zeros(()))
+    if "routes" in habits:
+        router.register_forward_pre_hook(count_tokens)
     average, totals, batches = copy.deepcopy(model.module), {"passes": 0}, Batches()
     optimizer = torch.optim.SGD(model.parameters(), 0.1, momentum=0.5)
     scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)
@@ -79,7 +86,9 @@ def proves(root, habits, name):
 
 
 @pytest.mark.parametrize(
-    "habits", [["dry run"], ["copies its average", "sets"], ["freezes"]], ids=str
+    "habits",
+    [["dry run"], ["dry run", "routes"], ["copies its average", "sets"], ["freezes"]],
+    ids=str,
 )
 def test_a_restart_has_the_bits_of_an_unbroken_job(tmp_path, habits):
     oracle = run(tmp_path, loop, habits, ranks=2, audited=False)

@@ -5,8 +5,9 @@ runs it again, on the loaded state. So as the loop begins, that state is put bac
 
 But the script may have drawn a batch there and still hold it, and then its position must stay. That
 looks like any other change. So only what is known to be training's is put back: gradients, the
-optimizers' state, schedulers, scalers, and layers in which a fraction has changed. All else is
-left, also a layer that has only counted in whole numbers, and a module in `extra` without weights.
+optimizers' state, schedulers, scalers, and layers that have weights or in which a fraction has
+changed. All else is left, with a warning: a count in the model itself or in a layer without
+weights, and a module in `extra` without weights.
 
 Learning rates and schedulers need care, since that is where a script gives a restart new
 ones. They are put back only if the script has set them as it did at step 0. If it changed them
@@ -16,7 +17,7 @@ then too, and now gets other values, nothing shows which was meant, and the job 
 import contextlib
 import json
 import logging
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import Any
 
 from torch import Tensor, nn
@@ -116,15 +117,18 @@ class Preamble:
         ]
         extra = [name for name in changed if self._is_trainings(name, now["extra"][name])]
         # The script may have added buffers and groups of weights, which keep what they have.
-        loaded["buffers"] = now["buffers"] | _of_moved_layers(loaded["buffers"], now["buffers"])
+        old, new = loaded["buffers"], now["buffers"]
+        loaded["buffers"] = new | _of_trained_layers(old, new, state.parameters)
+        left = [n for n in old if n in new and _differ(old[n], loaded["buffers"][n])]
+        left += [f"extra[{name!r}]" for name in changed if name not in extra]
         pairs = zip(loaded["modules"], now["modules"], strict=True)
         loaded["modules"] = [old if _has_moved(old, new) else new for old, new in pairs]
         groups = zip(loaded["settings"], now["settings"], strict=True)
         loaded["settings"] = [old[: len(new)] + new[len(old) :] for old, new in groups]
         kept = {"chance", "extra", *(() if with_rates else ("settings",))}
         parts = [name for name in loaded if name not in kept and _differ(loaded[name], now[name])]
-        if self._world.rank == 0 and (left := [name for name in changed if name not in extra]):
-            log.warning(_LEFT, ", ".join(f"extra[{name!r}]" for name in left))
+        if self._world.rank == 0 and left:
+            log.warning(_LEFT, ", ".join(left))
         if not (parts or extra):
             return
         for name, weight in state.parameters.items():
@@ -146,9 +150,14 @@ class Preamble:
         return isinstance(each, LRScheduler | GradScaler)
 
 
-def _of_moved_layers(old: Mapping[str, Tensor], new: Mapping[str, Tensor]) -> dict[str, Tensor]:
+def _of_trained_layers(
+    old: Mapping[str, Tensor], new: Mapping[str, Tensor], weights: Collection[str]
+) -> dict[str, Tensor]:
     layers = {name: name.rpartition(".")[0] for name in old}
     moved = {layers[name] for name in old if _has_moved(old[name], new.get(name))}
+    for layer in set(layers.values()):  # One that has all the weights is the model itself.
+        if 0 < sum(each.startswith(f"{layer}.") for each in weights) < len(weights):
+            moved.add(layer)
     return {name: each for name, each in old.items() if layers[name] in moved or name not in new}
 
 
