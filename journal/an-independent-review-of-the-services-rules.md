@@ -53,3 +53,7 @@ Each replacement is as strict, or demands a refusal on evidence for which anothe
 - The command's 69 new or renamed tests ran three times on two cores, 16 at once. Only `TestNoReplayerOutlivesAKilledLookBackEvenInASessionOfItsOwn` failed, each time, and only with `TMPDIR=/dev/shm`.
 
 **Not tried.** TLS under load, real GPUs, a look back, and a cluster of more than one machine.
+
+## Since then
+
+Nodes that see no folders missed a lost halt of an origin that had moved. The service now says where a run's folder has gone, and `resume` reads the notes there.
