@@ -52,5 +52,5 @@ GPUs, real Slurm or Kubernetes, a verifier on another machine, and DeepSpeed's, 
 ## Since then
 
 - **Find 5 is mended.** An expanded tensor's fingerprint takes each stored value once.
-- **Find 6 is mended for a layer with weights,** such as a router: its buffers are put back whatever they hold. A count in the model itself, or in a layer without weights, may be a data position. It is left, now with a warning, and is a known issue.
+- **Find 6 stays, now with a warning.** We put back all buffers of any layer that has weights, and the router's restart then had the right bits. A further review kept a data position in such a layer: a restart trained one batch twice, and a proof withdrew an unbroken run. Both had worked before, so it is undone, and that case has a test.
 - The rest of find 3 is a known issue.

@@ -37,7 +37,7 @@ A bar above 52% would catch that one, but not two stuck bits, and another summat
 
 It cost 0.3 to 1.3 ms in each step. OpenMP's workers could be listed, but on a GPU the driver's and NCCL's threads run in every update, and do write memory.
 
-**Why no fix:** a clock shows that a thread ran, and not what it wrote. The write and a one-off leave the same bytes after the same call, and the brief demands that a chip which errs once in 5,000 steps be named.
+**Why no fix:** a clock shows that a thread ran, and not what it wrote. The write and a one-off leave the same bytes after the same call, and promise 3 demands that a chip which errs once in 5,000 steps be named.
 
 ## A verifier with other files
 
@@ -51,4 +51,4 @@ But once that script also read a harmless file that had changed, its corrupt che
 **Tried:** rerun the function in a forked child, whose writes nobody sees. Gloo's threads do not survive a fork: all three children hung in DDP's backward pass until they were ended after 10 s. CUDA does not allow a fork either.
 Earlier, with no reruns at all, the known test passed, and 17 of 104 neighbouring tests failed, some by missing real faults.
 
-**Why no fix:** such a function looks like a pure one to any walk of Python's objects, and the brief demands replays of micro-batches. To put back the recursion limit would pass the test, and mend nothing else.
+**Why no fix:** such a function looks like a pure one to any walk of Python's objects, and the design rests on replays of micro-batches. To put back the recursion limit would pass the test, and mend nothing else.

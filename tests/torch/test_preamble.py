@@ -86,9 +86,7 @@ def proves(root, habits, name):
 
 
 @pytest.mark.parametrize(
-    "habits",
-    [["dry run"], ["dry run", "routes"], ["copies its average", "sets"], ["freezes"]],
-    ids=str,
+    "habits", [["dry run"], ["copies its average", "sets"], ["freezes"]], ids=str
 )
 def test_a_restart_has_the_bits_of_an_unbroken_job(tmp_path, habits):
     oracle = run(tmp_path, loop, habits, ranks=2, audited=False)
@@ -100,10 +98,17 @@ def test_a_restart_has_the_bits_of_an_unbroken_job(tmp_path, habits):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a data position looks the same")
-def test_a_count_in_extra_before_the_loop_counts_once(tmp_path):
-    oracle = run(tmp_path, loop, ["counts"], ranks=1, audited=False)
-    first, second = (run(tmp_path, loop, ["counts"], count, ranks=1) for count in (2, 4))
+@pytest.mark.parametrize("habits", [["counts"], ["dry run", "routes"]], ids=str)
+def test_a_count_before_the_loop_counts_once(tmp_path, habits):
+    oracle = run(tmp_path, loop, habits, ranks=1, audited=False)
+    first, second = (run(tmp_path, loop, habits, count, ranks=1) for count in (2, 4))
     assert first.states | second.states == oracle.states
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a data position looks the same")
+def test_an_unbroken_run_that_counts_before_its_loop_is_proved(tmp_path):
+    run(tmp_path, loop, ["counts"], ranks=2)
+    assert all(proves(tmp_path, ["counts"], f"attempt-1-step-{step}") for step in (2, 4))
 
 
 class Reader:
@@ -125,8 +130,8 @@ def peeks(me, holder, count=6, hosts="h"):
     if holder == "a module":
         data = extra["data"] = nn.Module()
         data.register_buffer("at", torch.tensor(0.0))
-    if holder == "the model":
-        data, extra = bare, {}
+    if holder in ("the model", "a layer"):
+        data, extra = bare if holder == "the model" else bare[0], {}
         data.register_buffer("at", torch.tensor(0.0))
     model = DDP(bare)
     optimizer = torch.optim.SGD(model.parameters(), 0.1)
@@ -154,7 +159,7 @@ def peeks(me, holder, count=6, hosts="h"):
             ]
 
 
-@pytest.mark.parametrize("holder", ["variables", "a reader", "a module", "the model"])
+@pytest.mark.parametrize("holder", ["variables", "a reader", "a module", "the model", "a layer"])
 def test_a_restart_that_peeks_at_its_first_batch_trains_on_it_once(tmp_path, holder):
     oracle = run(tmp_path, peeks, holder, ranks=2, audited=False)
     first, second = (run(tmp_path, peeks, holder, count, ranks=2) for count in (3, 6))

@@ -5,9 +5,8 @@ runs it again, on the loaded state. So as the loop begins, that state is put bac
 
 But the script may have drawn a batch there and still hold it, and then its position must stay. That
 looks like any other change. So only what is known to be training's is put back: gradients, the
-optimizers' state, schedulers, scalers, and layers that have weights or in which a fraction has
-changed. All else is left, with a warning: a count in the model itself or in a layer without
-weights, and a module in `extra` without weights.
+optimizers' state, schedulers, scalers, and layers in which a fraction has changed. All else is
+left with a warning, also a layer's count in whole numbers, and a module in `extra` without weights.
 
 Learning rates and schedulers need care, since that is where a script gives a restart new
 ones. They are put back only if the script has set them as it did at step 0. If it changed them
@@ -17,7 +16,7 @@ then too, and now gets other values, nothing shows which was meant, and the job 
 import contextlib
 import json
 import logging
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 from typing import Any
 
 from torch import Tensor, nn
@@ -118,7 +117,7 @@ class Preamble:
         extra = [name for name in changed if self._is_trainings(name, now["extra"][name])]
         # The script may have added buffers and groups of weights, which keep what they have.
         old, new = loaded["buffers"], now["buffers"]
-        loaded["buffers"] = new | _of_trained_layers(old, new, state.parameters)
+        loaded["buffers"] = new | _of_moved_layers(old, new)
         left = [n for n in old if n in new and _differ(old[n], loaded["buffers"][n])]
         left += [f"extra[{name!r}]" for name in changed if name not in extra]
         pairs = zip(loaded["modules"], now["modules"], strict=True)
@@ -150,14 +149,9 @@ class Preamble:
         return isinstance(each, LRScheduler | GradScaler)
 
 
-def _of_trained_layers(
-    old: Mapping[str, Tensor], new: Mapping[str, Tensor], weights: Collection[str]
-) -> dict[str, Tensor]:
+def _of_moved_layers(old: Mapping[str, Tensor], new: Mapping[str, Tensor]) -> dict[str, Tensor]:
     layers = {name: name.rpartition(".")[0] for name in old}
     moved = {layers[name] for name in old if _has_moved(old[name], new.get(name))}
-    for layer in set(layers.values()):  # One that has all the weights is the model itself.
-        if 0 < sum(each.startswith(f"{layer}.") for each in weights) < len(weights):
-            moved.add(layer)
     return {name: each for name, each in old.items() if layers[name] in moved or name not in new}
 
 
