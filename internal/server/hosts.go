@@ -21,6 +21,11 @@ func (s *server) Hosts(ctx context.Context, request *api.HostsRequest) (*api.Hos
 		ctx, cancel := context.WithTimeout(ctx, leaderStatusTimeout)
 		defer cancel()
 		if theirs, err := l.client.Hosts(ctx, request); err == nil {
+			for _, h := range theirs.Hosts {
+				if len(h.Unrepaired) == 0 && len(h.Named) > 0 && s.record(h.Name, "", true).Named { // An older leader does not say.
+					h.Unrepaired = h.Named
+				}
+			}
 			return theirs, nil
 		}
 	}
