@@ -7,7 +7,7 @@ All on CPUs, with three ranks as three hosts. All five stay open, each with its 
 
 **Tried:** nobody is named until a sample has passed. The healthy host was no longer named. Nor was the chip of `test_a_chip_that_always_errs_backward_is_named`: both jobs got the same `SetupError`, and that chip passed `check`.
 
-**Why no fix:** both give the same other bits for the same call, from the first step on. The brief demands that such a chip be named.
+**Why no fix:** both give the same other bits for the same call, from the first step on. Promise 3 demands that such a chip be named.
 
 ## A hidden setting of a forward kernel
 
