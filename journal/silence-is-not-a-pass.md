@@ -37,6 +37,10 @@ An independent review found that a job read only the notes of the name that wrot
 
 Any claim or case file holds heirs back, since it may halt the run. One that never settles, as after a kill in an inquest, would have done so for good, with advice that did not help. So the service lists what it has read and still holds, in `service/held`. After a move its links led to the old path, so it never read its second spools. It now makes its own.
 
+Under load a job's service stopped with four records unread, and that reason hid the folder's noted doubt. Staged, it also hid a dispute in an earlier run, so `--accept-doubtful` gave a disputed heir. Unread findings now only add to what is known.
+
+A short proof could end before its service had read them, which left the heirs in doubt. A verifier now asks its own service once before it stops it. Our first try asked from within the verifier's private view, and waited 30 s in vain. To stage this, replace the service's command in embedded.py by `sleep`: when idle, the service wins the race.
+
 **Tests.** tests/exact/test_changing_service.py, `TestNothingIsOfferedFromARestoredLedgerUntilAnOperatorAcceptsIt`, `TestADisputeAfterARestoreDoesNotMakeUpForALostHalt`, and the last three of cmd/replayaudit/origins_test.go.
 
 **Cost.** One more question at a start, and one for each worker that loads a checkpoint. One or two more empty files for each attempt. A node lists a run's `attempts/` for each `status`. None of that was measured.

@@ -365,6 +365,19 @@ def test_it_reaches_their_heirs_too_until_the_first_run_is_proved(tmp_path):
     assert ask("resume", third)["step"] == 8
 
 
+def test_a_proof_frees_an_heir_even_if_the_first_runs_service_had_not_read_the_fault(tmp_path):
+    (first := tmp_path / "first").mkdir()
+    train(first, steps=2)
+    origin = ask("resume", first)["path"]
+    assert train(tmp_path, hosts="a", steps=4, resume=origin) == ("", [3, 4])
+    unread = {"embedded": False, "spool": first / "run/service/spools/all", "resume": origin}
+    assert "h1" in train(first, fault(3), **unread)[0]
+    doubt = ask("resume", tmp_path, "--accept-doubtful")["doubt"]
+    assert "no longer trusts" in doubt and "has not yet read" in doubt
+    assert not train(first, hosts="v", verify=origin)[0]
+    assert ask("resume", tmp_path)["step"] == 4
+
+
 def _heir_of_weights(rank, coordinator, root, source, steps, resume, late=False):
     start_rank(rank, coordinator, root, host="a{rank}")
     del os.environ["REPLAYAUDIT_SPOOL"]
