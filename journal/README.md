@@ -794,6 +794,7 @@ One file for each: how it showed, its cause, the fix, the test and the cost. [Th
 - [Tests called a starved job hung](bug-starved-jobs-are-called-hung.md)
 - [A file from given-up steps blocks a healthy run's proof](bug-a-file-from-given-up-steps-blocks-a-proof.md)
 - [A moved run that began from another's copy could not be verified](bug-a-moved-heir-cannot-be-verified.md)
+- [A job that kept its checkpoints got slower with each one](bug-kept-checkpoints-slow-a-job-down.md)
 
 ## Replaced
 

@@ -4,6 +4,7 @@ import shutil
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
+from unittest.mock import Mock
 
 import pytest
 
@@ -50,6 +51,16 @@ def test_broken_checkpoints_push_out_no_good_one(
     for step in 4, 5, 6:
         spoil(folder.checkpoint_path(1, step))
     assert kept(folder, certifying(folder, 3))[:2] == [2, 3]
+
+
+def test_no_manifest_is_read_until_there_are_more_checkpoints_than_to_keep(
+    folder: RunFolder, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(checkpoint, "read_manifest", read := Mock(wraps=checkpoint.read_manifest))
+    folder.prune(6, certifying(folder, 6), Lineage(attempt=1))
+    assert (len(folder.checkpoints()), read.called) == (6, False)
+    folder.prune(5, certifying(folder, 6), Lineage(attempt=1))
+    assert (len(folder.checkpoints()), read.called) == (5, True)
 
 
 def test_saves_that_do_not_read_back_push_out_no_good_one(

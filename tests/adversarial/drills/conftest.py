@@ -27,6 +27,7 @@ def check_drill(tmp_path):
         for line in outcome.history:
             if line.get("skipped"):
                 print(f"the drill skipped {line['event']}: {line['skipped']}")
+        print(outcome.ending())  # pytest shows it if the test fails
         assert not found, "\n".join([*found, f"the record is in {tmp_path}"])
         shutil.rmtree(tmp_path / "drill/drill-disks", ignore_errors=True)
 

@@ -21,6 +21,10 @@ class Outcome:
     output: str
     history: list
 
+    def ending(self) -> str:
+        """The drill's last words. They tell a slow job from a stuck one, if the record is lost."""
+        return "\n".join(line[:300] for line in self.output.splitlines()[-80:])
+
 
 def to_toml(value, top=True):
     if isinstance(value, dict):

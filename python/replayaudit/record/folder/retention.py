@@ -192,7 +192,10 @@ class Retention(Origins, Services, Cases):
     def _replaced(
         self, keep: int, feedback: Feedback | None, job: Lineage, good_step: int | None
     ) -> list[Path]:
-        found = {self.checkpoint_path(*p): self._lineage_at(p, job) for p in self.checkpoints()}
+        points = self.checkpoints()
+        if len(points) <= keep:  # Every rank waits while the manifests are read.
+            return []
+        found = {self.checkpoint_path(*p): self._lineage_at(p, job) for p in points}
         saved = {path: lineage for path, lineage in found.items() if lineage is not None}
         whole = [path for path in saved if looks_whole(path)]
         spared = {*list(saved)[-keep:], *whole[-1:]}
