@@ -48,6 +48,7 @@ A script that answered one entry's question, and is no longer in `bench/`, is in
 | | [Looking back: the command, the ledger and the supervisor](looking-back-under-supervise.md) |
 | | [What a clearance claims](what-a-clearance-claims.md) |
 | | [Replays of steps that are drawn at random](replays-of-drawn-steps.md) |
+| | [Rules in place of guesses: what 0.4.0.dev7 gained, and how it was checked](rules-in-place-of-guesses.md) |
 | **Scale** | [Every claim, or a tally](every-claim-or-a-tally.md) |
 | | [Raising the load](raising-the-load.md) |
 | | [What a large job costs one worker](joining-a-large-job.md) |
