@@ -25,10 +25,10 @@ from torch.nn.parallel import DistributedDataParallel
 from replayaudit import Chip
 from replayaudit.standin import gloo, llama
 from replayaudit.torch import Audit, StoppedError
-from replayaudit.torch.check import products
-from replayaudit.torch.check.fingerprint import fingerprint, local
-from replayaudit.torch.check.levels import LEVELS
-from replayaudit.torch.record.compiled import KERNELS
+from replayaudit.torch.capture.compiled import KERNELS
+from replayaudit.torch.kernels import products
+from replayaudit.torch.kernels.fingerprint import fingerprint, local
+from replayaudit.torch.screen.levels import LEVELS
 from tests.support import ranks
 
 ON_GPU = torch.cuda.device_count() > 0

@@ -231,8 +231,8 @@ def norm(tensors):
 def audit(trials, count):
     Sampling.at = lambda *_: None  # in commit 9d861bf
     with suppress(ImportError):
-        from replayaudit.torch.check.outliers import Outliers
         from replayaudit.torch.replay.gradients import GradientAudit, Sample
+        from replayaudit.torch.screen.outliers import Outliers
 
         def alarm(self, largest, original=Outliers.alarm):
             if trials.trial:

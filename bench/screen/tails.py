@@ -13,8 +13,8 @@ from job import record
 from recall import passage, trained_model
 from torch.utils._python_dispatch import TorchDispatchMode
 
-from replayaudit.torch.check.outliers import Outliers
-from replayaudit.torch.check.products.native import UNIT
+from replayaudit.torch.kernels.products.native import UNIT
+from replayaudit.torch.screen.outliers import Outliers
 
 #: So many elements of each product are looked at, in one step of so many.
 ELEMENTS, EVERY = 256, 8

@@ -9,7 +9,7 @@ from types import SimpleNamespace
 
 from replayaudit.evidence_pb2 import Chip, Grade, Launch, Report
 from replayaudit.group.rendezvous import _chip_ids, _part
-from replayaudit.record.reporting import _launch_for
+from replayaudit.reporting import _launch_for
 from tests.exact.runs import Run
 
 LINES = Path(__file__).parents[2] / "internal/drill/synthetic/testdata/library.txt"

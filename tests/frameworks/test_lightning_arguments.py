@@ -1,6 +1,6 @@
 """A Lightning script that saves its arguments among its hyperparameters."""
 
-from replayaudit.torch.replay.isolation import VERIFY_ONLY
+from replayaudit.torch.verify.isolation import VERIFY_ONLY
 from tests.support.framework_jobs import EXAMPLES, Job, edited
 
 

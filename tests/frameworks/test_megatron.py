@@ -11,7 +11,7 @@ import pytest
 import torch
 
 from replayaudit.torch.adapters.megatron import AuditedLoop
-from replayaudit.torch.checkpoint import formats
+from replayaudit.torch.state import formats
 from tests.support.framework_jobs import Job, fault
 from tests.support.once import computed_once
 from tests.support.proofs import prove_refuse_and_resume

@@ -12,7 +12,7 @@ from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_di
 from torch.distributed.fsdp import fully_shard
 
 from replayaudit.torch import Framework, FrameworkAudit, adapters
-from replayaudit.torch.checkpoint.formats import read_distributed
+from replayaudit.torch.state.formats import read_distributed
 
 output, steps, mishap = Path(sys.argv[1]), int(sys.argv[2]), "".join(sys.argv[3:])
 

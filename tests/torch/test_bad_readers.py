@@ -7,7 +7,7 @@ import pytest
 
 from replayaudit.record.checkpoint import DAMAGED, DamageError
 from replayaudit.torch.checkpoint import ownership, shards
-from replayaudit.torch.replay.proof_folder import finished_copies
+from replayaudit.torch.history.proof_folder import finished_copies
 from tests.support.framework_jobs import Job
 from tests.torch.small_jobs import DDP, mlp, run
 from tests.torch.test_restarts import begins_at

@@ -14,7 +14,7 @@ from replayaudit.record import checkpoint
 from replayaudit.record.folder import RunFolder
 from replayaudit.torch import SetupError
 from replayaudit.torch.checkpoint import asking, restart, vetting
-from replayaudit.torch.replay.step_log import StepLog
+from replayaudit.torch.history.step_log import StepLog
 
 WAYS = "the newest", "either", "named", "ordered", "named, only clean", "ordered, only clean"
 #: The job gets the service's offer, or the checkpoint, or neither.

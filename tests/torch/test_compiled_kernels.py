@@ -14,10 +14,10 @@ from torch._inductor.codecache import CppPythonBindingsCodeCache as Kernels
 
 from replayaudit.standin.torch_memory import address, bits
 from replayaudit.torch import Audit, StoppedError, internals
-from replayaudit.torch.record.call import Call
-from replayaudit.torch.record.compiled import KERNELS, ForeignCodeError
-from replayaudit.torch.record.compiled import Kernels as Known
-from replayaudit.torch.record.graph import Graph, generate, graph_of, options_of
+from replayaudit.torch.capture.call import Call
+from replayaudit.torch.capture.compiled import KERNELS, ForeignCodeError
+from replayaudit.torch.capture.compiled import Kernels as Known
+from replayaudit.torch.capture.graph import Graph, generate, graph_of, options_of
 from tests.support.ranks import on_ranks, start_rank
 
 HUGE = b"\x7e" * 16

@@ -9,7 +9,7 @@ import pytest
 import torch
 
 from replayaudit.torch.checkpoint.generators import Generators
-from replayaudit.torch.checkpoint.state import State
+from replayaudit.torch.state.training import State
 
 
 def draws(_done):

@@ -13,8 +13,8 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from replayaudit import Chip
 from replayaudit.standin import gloo
 from replayaudit.torch import Audit, internals
-from replayaudit.torch.check.exchange import Exchange
-from replayaudit.torch.check.held import Held
+from replayaudit.torch.screen.exchange import Exchange
+from replayaudit.torch.screen.held import Held
 from tests.support.ranks import on_ranks
 from tests.support.service import spooled
 

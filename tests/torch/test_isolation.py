@@ -9,7 +9,8 @@ from replayaudit.record import checkpoint
 from replayaudit.record.folder import RunFolder
 from replayaudit.record.upkeep import Upkeep
 from replayaudit.torch.checkpoint import foreign
-from replayaudit.torch.replay import for_verifiers, isolation
+from replayaudit.torch.replay import for_verifiers
+from replayaudit.torch.verify import isolation
 
 
 def test_a_proof_from_step_0_sees_only_what_is_older_than_the_run(tmp_path, monkeypatch):

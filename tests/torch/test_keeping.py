@@ -12,7 +12,7 @@ from unittest import mock
 import pytest
 
 from replayaudit.record import checkpoint
-from replayaudit.torch.checkpoint.formats import read_distributed
+from replayaudit.torch.state.formats import read_distributed
 from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
 from tests.support.proofs import files_in
 from tests.torch.test_framework import SCRIPT, train
@@ -268,7 +268,7 @@ def test_the_audit_ends_only_once_the_background_writer_has(tmp_path, service):
 REMOVES_KERNELS = """
 import sys, time, torch
 from concurrent.futures import ThreadPoolExecutor
-from replayaudit.torch.record.overrides import Overrides
+from replayaudit.torch.capture.overrides import Overrides
 
 def multiply(matrix=torch.ones(2, 2)):
     while going:

@@ -13,11 +13,11 @@ import torch.distributed as dist
 from torch import nn
 from torch.distributed.fsdp import fully_shard
 
-from replayaudit.torch.check.outliers import Outliers
-from replayaudit.torch.record.claim import StepClaim
-from replayaudit.torch.record.leftovers import Leftovers
+from replayaudit.torch.capture.claim import StepClaim
+from replayaudit.torch.capture.leftovers import Leftovers
 from replayaudit.torch.replay import leads
 from replayaudit.torch.replay.runner import Runner
+from replayaudit.torch.screen.outliers import Outliers
 from tests.torch.small_jobs import DDP, NOW, Outside, flip, mlp, override, run
 
 BAD_STEP = 3

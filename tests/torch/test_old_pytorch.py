@@ -50,7 +50,7 @@ def missing(_self, _instance, _owner):
 
 torch.Tensor.const_data_ptr = type("Missing", (), {"__get__": missing})()
 from replayaudit.standin.torch_memory import read
-from replayaudit.torch.check.fingerprint import fingerprint
+from replayaudit.torch.kernels.fingerprint import fingerprint
 
 tensor = torch.arange(4.0)
 torch._lazy_clone(tensor)
@@ -81,7 +81,7 @@ def test_looking_for_stages_harms_no_other_thread(monkeypatch):
 def test_a_collective_does_not_hold_the_gil_that_gloo_needs_to_free_the_last_one():
     script = """
 import torch, torch.distributed as dist
-from replayaudit.torch.record.overrides import Overrides
+from replayaudit.torch.capture.overrides import Overrides
 
 dist.init_process_group("gloo", store=dist.HashStore(), rank=0, world_size=1)
 overrides, heard = Overrides(torch.device("cpu")), []

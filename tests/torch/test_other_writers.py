@@ -9,9 +9,9 @@ import pytest
 import torch
 from torch import nn
 
-from replayaudit.torch.check.held import Held
-from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.replay.rerun import Gradient
+from replayaudit.torch.screen.held import Held
+from replayaudit.torch.state.training import State
 from tests.support.ranks import on_ranks
 from tests.torch.small_jobs import DDP, batch, mlp
 from tests.torch.test_no_trace import keeps_its_bits

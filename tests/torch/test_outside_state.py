@@ -31,9 +31,9 @@ from tqdm import tqdm
 from transformers import LlamaForCausalLM
 
 from replayaudit.standin import llama
-from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.replay.reach import MAX_BYTES, Reach
 from replayaudit.torch.replay.walk import MAX_OBJECTS
+from replayaudit.torch.state.training import State
 from tests.support.ranks import on_ranks
 from tests.torch.small_jobs import DDP, NOW, Outside, flip, mlp, override, run
 from tests.torch.test_no_trace import keeps_its_bits

@@ -15,7 +15,7 @@ from torch.distributed.checkpoint.planner import WriteItemType
 from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit.torch import Audit
-from replayaudit.torch.checkpoint import formats
+from replayaudit.torch.state import formats
 from tests.support.ranks import on_ranks, start_rank
 
 

@@ -13,7 +13,7 @@ import pytest
 import torch
 
 from replayaudit.exact.kernels import INSTRUCTION_SETS
-from replayaudit.torch.check.products import multiply
+from replayaudit.torch.kernels.products import multiply
 
 #: The most that oneDNN, PyTorch's own kernels and ours may use. A processor may have less.
 PATHS = [

@@ -10,8 +10,8 @@ import pytest
 import torch
 from torch.utils._python_dispatch import TorchDispatchMode
 
-from replayaudit.torch.check import products
-from replayaudit.torch.check.products import multiply, native, sums
+from replayaudit.torch.kernels import products
+from replayaudit.torch.kernels.products import multiply, native, sums
 from tests.torch.test_spilled_values import spills
 
 aten = torch.ops.aten

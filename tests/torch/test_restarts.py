@@ -218,7 +218,7 @@ def die(owner, name, call):
     ("where", "first"),
     [
         (("replayaudit.torch.checkpoint.foreign", "hash_all", 1), 0),
-        (("replayaudit.record.reporting", "report_checkpoint", 1), 0),
+        (("replayaudit.reporting", "report_checkpoint", 1), 0),
         (("replayaudit.torch.checkpoint.restart", "note_failed", 2), 2),
     ],
     ids=["in the read-back", "before the report", "after the report"],
@@ -233,7 +233,7 @@ def test_a_kill_as_the_first_checkpoint_is_certified_costs_only_time(job, where,
 
 def test_a_trainer_that_is_killed_before_it_reports_its_first_checkpoint(tmp_path, service):
     script = edited(EXAMPLES / "trainer.py", tmp_path, {"max_steps=STEPS": "max_steps=3"})
-    kill = partial(die, "replayaudit.record.reporting", "report_checkpoint", 1)
+    kill = partial(die, "replayaudit.reporting", "report_checkpoint", 1)
     (job := Job(tmp_path, service, script, kill, ranks=1)).train(tmp_path / "out")
     job.prepare = None
     assert job.train(tmp_path / "out")[0].error == ""

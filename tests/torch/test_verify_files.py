@@ -15,7 +15,7 @@ from torch import nn
 from replayaudit.evidence_pb2 import Lineage
 from replayaudit.record.folder import RunFolder
 from replayaudit.torch import Audit, SetupError, StoppedError, Variables
-from replayaudit.torch.checkpoint.objects import whole_fingerprint
+from replayaudit.torch.state.objects import whole_fingerprint
 from tests.support.faulty_chip import join
 from tests.support.framework_jobs import EXAMPLES, Job, edited
 from tests.support.ranks import on_ranks

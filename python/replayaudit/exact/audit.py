@@ -9,6 +9,7 @@ import logging
 import os
 from pathlib import Path
 
+from replayaudit import reporting
 from replayaudit.doctor import check_set_up
 from replayaudit.evidence_pb2 import Chip, Claim, Grade, Lineage
 from replayaudit.exact import reopening
@@ -20,7 +21,7 @@ from replayaudit.group.world import Observer
 from replayaudit.job import Group, Job, PeerLostError
 from replayaudit.manager import StoppedError, admit
 from replayaudit.paths import refuse_urls
-from replayaudit.record import checkpoint, marks, reporting
+from replayaudit.record import checkpoint, marks
 from replayaudit.record.folder import RunFolder, where_saved, written_on_one_host
 from replayaudit.record.spool import Spool
 from replayaudit.replay.inquest import Finding

@@ -11,6 +11,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from replayaudit import reporting
 from replayaudit.digest import digest, draw
 from replayaudit.evidence_pb2 import Chip, Claim, Grade
 from replayaudit.exact import saving
@@ -20,7 +21,7 @@ from replayaudit.group import rendezvous
 from replayaudit.group.world import StorageError
 from replayaudit.job import Array, Gradient, Outcome, PeerLostError, Update
 from replayaudit.manager import Manager, StoppedError
-from replayaudit.record import checkpoint, reporting
+from replayaudit.record import checkpoint
 from replayaudit.replay.inquest import Finding, raise_alarm, reasons_in
 from replayaudit.replay.links import PROBES
 from replayaudit.replay.sampling import Sampling

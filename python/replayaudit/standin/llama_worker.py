@@ -21,7 +21,7 @@ from replayaudit.standin.torch_injector import TorchInjector
 from replayaudit.standin.torch_memory import bits, tensors_in
 from replayaudit.standin.worker import FINISHED, PEER_LOST, STOPPED, BaseWorker, Host, Line
 from replayaudit.torch import Audit
-from replayaudit.torch.checkpoint.state import State
+from replayaudit.torch.state.training import State
 
 
 class LlamaWorker(BaseWorker):

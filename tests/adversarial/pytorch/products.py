@@ -3,9 +3,9 @@
 import torch
 from torch.utils._python_dispatch import TorchDispatchMode
 
-from replayaudit.torch.check.held import Held
-from replayaudit.torch.check.levels import LEVELS
-from replayaudit.torch.check.update import UpdateCheck
+from replayaudit.torch.screen.held import Held
+from replayaudit.torch.screen.levels import LEVELS
+from replayaudit.torch.screen.update import UpdateCheck
 from tests.adversarial.pytorch.single_calls import CPU, recorded, watching
 
 LAYOUTS = {

@@ -13,14 +13,14 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
 from replayaudit.torch import internals
-from replayaudit.torch.check.levels import LEVELS
-from replayaudit.torch.check.recomputation import Recomputation
-from replayaudit.torch.record.call import Call
-from replayaudit.torch.record.compiled import KERNELS
-from replayaudit.torch.record.evidence import Sampler, Trace
-from replayaudit.torch.record.overrides import Overrides
-from replayaudit.torch.record.recorder import Recorder
-from replayaudit.torch.record.tracer import Tracer
+from replayaudit.torch.capture.call import Call
+from replayaudit.torch.capture.compiled import KERNELS
+from replayaudit.torch.capture.evidence import Sampler, Trace
+from replayaudit.torch.capture.overrides import Overrides
+from replayaudit.torch.capture.tracer import Tracer
+from replayaudit.torch.screen.levels import LEVELS
+from replayaudit.torch.screen.recomputation import Recomputation
+from replayaudit.torch.screen.recorder import Recorder
 from tests.adversarial.pytorch.isolation import FORK, isolated
 
 PATIENCE_S = 120

@@ -38,7 +38,7 @@ from torch.utils._pytree import tree_flatten_with_path, tree_leaves
 
 from replayaudit import launch
 from replayaudit.torch import Audit
-from replayaudit.torch.check.held import _Value
+from replayaudit.torch.screen.held import _Value
 from tests.adversarial.pytorch.isolation import FORK, isolated
 from tests.support.service import BINARY, DOUBTFUL, GO_ON, begin_ledger
 

@@ -30,9 +30,9 @@ from torch.optim.optimizer import register_optimizer_step_pre_hook
 from replayaudit.environment import switch
 from replayaudit.torch.imports import after_import
 from replayaudit.torch.preflight import SetupError
-from replayaudit.torch.replay.isolation import isolate
 from replayaudit.torch.settings import is_report_only
 from replayaudit.torch.step_audit import StepAudit
+from replayaudit.torch.verify.isolation import isolate
 
 __all__ = ["install"]
 

@@ -22,13 +22,13 @@ from replayaudit.record.files import write_file
 from replayaudit.torch import adapters
 from replayaudit.torch.checkpoint import exports
 from replayaudit.torch.checkpoint.foreign import Framework
-from replayaudit.torch.checkpoint.formats import read_torch
-from replayaudit.torch.checkpoint.state import fingerprint_of
 from replayaudit.torch.framework import FrameworkAudit
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.replay.arguments import Plan
 from replayaudit.torch.settings import is_report_only
+from replayaudit.torch.state.formats import read_torch
+from replayaudit.torch.state.training import fingerprint_of
 
 _WRAPPED = ("forward", "step", "load_checkpoint", "save_checkpoint", "save_16bit_model")
 #: The engine does not know where the script will save, so a run is known by the folder that it

@@ -7,7 +7,7 @@ chip has computed it, and the save was read back. So a proof compares it only th
 from pathlib import PurePath
 from typing import Any
 
-from replayaudit.torch.checkpoint.objects import ADDRESS, opened
+from replayaudit.torch.state.objects import ADDRESS, opened
 
 _KEYS = "hyper_parameters", "datamodule_hyper_parameters"
 

@@ -23,9 +23,10 @@ from torch import nn
 from replayaudit.record import checkpoint
 from replayaudit.record.files import write_file
 from replayaudit.torch import adapters
-from replayaudit.torch.checkpoint import formats, keeping
+from replayaudit.torch.checkpoint import keeping
 from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.framework import FrameworkAudit
+from replayaudit.torch.state import formats
 
 #: The optimizer's tensors that are constant, or are overwritten in each update.
 _SCRATCH = "._scale", "._scale_one", ".found_inf", "._dummy_overflow_buf"

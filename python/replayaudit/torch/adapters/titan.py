@@ -17,8 +17,8 @@ from torchtitan.training_engine import TrainingEngine
 from replayaudit.paths import url_among
 from replayaudit.torch import adapters
 from replayaudit.torch.checkpoint.foreign import Framework
-from replayaudit.torch.checkpoint.formats import read_distributed
 from replayaudit.torch.framework import FrameworkAudit
+from replayaudit.torch.state.formats import read_distributed
 
 #: The parts of a checkpoint that advance as a step draws its batches, before its update.
 _POSITION = "dataloader", "train_state"

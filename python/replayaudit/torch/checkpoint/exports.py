@@ -27,8 +27,8 @@ from replayaudit.record import checkpoint
 from replayaudit.record.files import files_in, is_there, write_file
 from replayaudit.record.folder import led_to
 from replayaudit.torch.checkpoint import ownership
-from replayaudit.torch.replay.proof_folder import finished_copies
-from replayaudit.torch.replay.step_log import StepLog
+from replayaudit.torch.history.proof_folder import finished_copies
+from replayaudit.torch.history.step_log import StepLog
 
 #: A folder that holds the note, which has the form of a manifest.
 NOTE = "replayaudit-weights"

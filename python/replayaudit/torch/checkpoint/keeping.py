@@ -22,16 +22,17 @@ from pathlib import Path
 
 import xxhash
 
+from replayaudit import reporting
 from replayaudit.evidence_pb2 import Checkpoint, File, Grade, Lineage, Point, Report
 from replayaudit.group import rendezvous
 from replayaudit.group.world import World
-from replayaudit.record import checkpoint, reporting
+from replayaudit.record import checkpoint
 from replayaudit.record.files import same_place, sync_folder, write_file
 from replayaudit.torch.checkpoint import foreign, outage, ownership
+from replayaudit.torch.history.proof_folder import finished_copies
+from replayaudit.torch.history.step_log import StepLog
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.replay.arguments import Arguments
-from replayaudit.torch.replay.proof_folder import finished_copies
-from replayaudit.torch.replay.step_log import StepLog
 from replayaudit.torch.settings import TorchSettings
 
 #: internal/checkpoint knows this name too.

@@ -26,12 +26,12 @@ from torch.optim.lr_scheduler import LRScheduler
 from replayaudit.evidence_pb2 import Point
 from replayaudit.group.world import World
 from replayaudit.record.files import read_if_there, write_file
-from replayaudit.torch.check.fingerprint import local
 from replayaudit.torch.checkpoint.foreign import as_rank_0_sees
-from replayaudit.torch.checkpoint.objects import whole_fingerprint
-from replayaudit.torch.checkpoint.state import State, leaves_of
+from replayaudit.torch.kernels.fingerprint import local
 from replayaudit.torch.preflight import refuse
-from replayaudit.torch.replay.verify import Proof
+from replayaudit.torch.state.objects import whole_fingerprint
+from replayaudit.torch.state.training import State, leaves_of
+from replayaudit.torch.verify.proof import Proof
 
 #: A key of `StepLog.setup` with what a restart has put back, so that a verifier can do the same.
 PUT_BACK = "the restart has put back"

@@ -21,16 +21,16 @@ from replayaudit.record import checkpoint
 from replayaudit.record.files import files_in, is_there, same_place, write_file
 from replayaudit.record.folder import led_to, where_saved
 from replayaudit.settings import ACCEPT_DOUBTFUL, FROM_SCRATCH, OFFERED
-from replayaudit.torch.check.fingerprint import combine
-from replayaudit.torch.check.levels import level_of
 from replayaudit.torch.checkpoint import asking, foreign, keeping, outage, ownership, relaunch
-from replayaudit.torch.checkpoint.state import resolved
 from replayaudit.torch.checkpoint.vetting import Use, held_against, own_lineage
+from replayaudit.torch.history.proof_folder import original_of
+from replayaudit.torch.history.step_log import StepLog
+from replayaudit.torch.kernels.fingerprint import combine
 from replayaudit.torch.preflight import refuse
-from replayaudit.torch.replay.proof_folder import original_of
 from replayaudit.torch.replay.rerun import Gradient
-from replayaudit.torch.replay.step_log import StepLog
+from replayaudit.torch.screen.levels import level_of
 from replayaudit.torch.settings import TorchSettings
+from replayaudit.torch.state.training import resolved
 
 HOW = f"Set REPLAYAUDIT_RESUME to a checkpoint's path, or to {FROM_SCRATCH} to start again"
 _GRADES = "clean", "screened", "sampled"

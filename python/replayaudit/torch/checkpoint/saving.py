@@ -20,20 +20,22 @@ import torch
 import xxhash
 from torch import Tensor
 
+from replayaudit import reporting
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Checkpoint, File, Lineage
 from replayaudit.group.world import World
-from replayaudit.record import checkpoint, reporting
+from replayaudit.record import checkpoint
 from replayaudit.record.files import sync_folder, write_file
-from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, local
-from replayaudit.torch.checkpoint import copies, failures, formats, metadata, shards
+from replayaudit.torch.checkpoint import copies, failures, metadata, shards
 from replayaudit.torch.checkpoint.fallback import first_undamaged, with_way_on
 from replayaudit.torch.checkpoint.metadata import Slots
-from replayaudit.torch.checkpoint.objects import whole_fingerprint
 from replayaudit.torch.checkpoint.shards import Record
-from replayaudit.torch.checkpoint.state import TRIES, SmallState, State, resolved
 from replayaudit.torch.internals import unwatched
+from replayaudit.torch.kernels.fingerprint import Fingerprint, fingerprint, local
 from replayaudit.torch.preflight import SetupError, refuse
+from replayaudit.torch.state import formats
+from replayaudit.torch.state.objects import whole_fingerprint
+from replayaudit.torch.state.training import TRIES, SmallState, State, resolved
 
 #: A report names at most this many files that do not match.
 MAX_WRONG_FILES = 8

@@ -16,9 +16,9 @@ import xxhash
 from torch import Tensor
 
 from replayaudit.record.checkpoint import DamageError
-from replayaudit.torch.check.fingerprint import local
-from replayaudit.torch.checkpoint.formats import load
 from replayaudit.torch.internals import unwatched
+from replayaudit.torch.kernels.fingerprint import local
+from replayaudit.torch.state.formats import load
 
 _LENGTH_BYTES, _HASH_BYTES, _READ_BYTES = 8, 16, 1 << 20
 

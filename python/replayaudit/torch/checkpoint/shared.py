@@ -27,8 +27,8 @@ from replayaudit.evidence_pb2 import CaseFile, Chip, Grade, Point, Work
 from replayaudit.group.world import World
 from replayaudit.replay.inquest import MAX_SUSPECTS, Finding
 from replayaudit.replay.witnesses import RELAYS
-from replayaudit.torch.check.fingerprint import local
-from replayaudit.torch.checkpoint.state import State, fingerprint_of, leaves_of
+from replayaudit.torch.kernels.fingerprint import local
+from replayaudit.torch.state.training import State, fingerprint_of, leaves_of
 
 #: In place of a value's fingerprint, if the ranks do not all have the same.
 _DIFFERS = -1

@@ -20,8 +20,8 @@ from replayaudit.record.screening import RACY
 from replayaudit.settings import ACCEPT_DOUBTFUL
 from replayaudit.torch.checkpoint import asking, foreign, keeping, outage, ownership
 from replayaudit.torch.checkpoint.fallback import how_to_get_another
+from replayaudit.torch.history.proof_folder import finished_copies
 from replayaudit.torch.preflight import refuse
-from replayaudit.torch.replay.proof_folder import finished_copies
 from replayaudit.torch.settings import TorchSettings
 
 log = logging.getLogger("replayaudit")

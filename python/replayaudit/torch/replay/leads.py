@@ -18,9 +18,9 @@ from dataclasses import dataclass, field
 import torch
 
 from replayaudit.evidence_pb2 import Chip
-from replayaudit.torch.record.claim import Difference
-from replayaudit.torch.record.evidence import Evidence, Trace
-from replayaudit.torch.record.leftovers import Origins
+from replayaudit.torch.capture.claim import Difference
+from replayaudit.torch.capture.evidence import Evidence, Trace
+from replayaudit.torch.capture.leftovers import Origins
 from replayaudit.torch.replay.disputes import CallInquest
 from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.runner import Run, Runner, has_failed

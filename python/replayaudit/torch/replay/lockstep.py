@@ -13,10 +13,10 @@ from replayaudit.digest import draw
 from replayaudit.group.world import World
 from replayaudit.job import PeerLostError
 from replayaudit.torch import internals
-from replayaudit.torch.check.exchange import Exchange
-from replayaudit.torch.checkpoint.state import State
-from replayaudit.torch.record.collectives import OPERATORS
-from replayaudit.torch.record.overrides import Overrides
+from replayaudit.torch.capture.collectives import OPERATORS
+from replayaudit.torch.capture.overrides import Overrides
+from replayaudit.torch.screen.exchange import Exchange
+from replayaudit.torch.state.training import State
 
 
 class ReplayError(RuntimeError):

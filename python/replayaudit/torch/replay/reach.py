@@ -31,8 +31,7 @@ from torch import Tensor, nn
 
 from replayaudit.digest import draw
 from replayaudit.torch import internals
-from replayaudit.torch.checkpoint.state import State
-from replayaudit.torch.record.parcel import has_memory
+from replayaudit.torch.kernels.parcel import has_memory
 from replayaudit.torch.replay import outside, script
 from replayaudit.torch.replay.script import NUMBERS, plain_state
 from replayaudit.torch.replay.walk import (
@@ -51,6 +50,7 @@ from replayaudit.torch.replay.walk import (
     space_of,
     walk_from,
 )
+from replayaudit.torch.state.training import State
 
 #: The most bytes that are read, of tensors and again of arrays.
 MAX_BYTES = 64 << 20

@@ -43,9 +43,9 @@ from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit.digest import draw
 from replayaudit.torch import internals
-from replayaudit.torch.check.fingerprint import Fingerprint, local
-from replayaudit.torch.checkpoint.state import State
+from replayaudit.torch.kernels.fingerprint import Fingerprint, local
 from replayaudit.torch.replay.others import CELL, Theirs
+from replayaudit.torch.state.training import State
 
 #: Larger tensors and containers, such as a data set, are not kept. Buffers always are.
 MAX_BYTES, MAX_ITEMS, MAX_OBJECTS = 1 << 20, 4096, 100

@@ -14,10 +14,10 @@ from dataclasses import dataclass
 from typing import Any
 
 from replayaudit.group.world import World
-from replayaudit.torch.check.exchange import Exchange, Message
+from replayaudit.torch.capture.collectives import names_single_messages
 from replayaudit.torch.preflight import refuse
-from replayaudit.torch.record.collectives import names_single_messages
 from replayaudit.torch.replay.runner import Runner, exchange_failed
+from replayaudit.torch.screen.exchange import Exchange, Message
 
 #: For how many further steps a collective or a message may stay unfinished.
 MAX_LATE_STEPS = 8

@@ -1,0 +1,244 @@
+"""The step log: each rank's record of every step, from which other chips can prove them later.
+
+One log covers the steps from one checkpoint to the next, and is kept after both are deleted. The
+files are in the run's folder, as trails/CHECKPOINT/RANK.json. verify.py reads them.
+"""
+
+import base64
+import contextlib
+import logging
+import shlex
+from collections.abc import Container, Iterator
+from dataclasses import dataclass, field, fields, replace
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from google.protobuf import json_format
+
+from replayaudit.evidence_pb2 import Chip, Lineage
+from replayaudit.group.world import World
+from replayaudit.record import checkpoint
+from replayaudit.record.files import write_file
+from replayaudit.record.screening import RACY
+from replayaudit.torch.capture.claim import StepClaim
+from replayaudit.torch.history.proof_folder import finished_copies, original_of
+from replayaudit.torch.replay.arguments import Arguments
+from replayaudit.torch.screen.recomputation import Recomputation
+
+#: A key of `StepLog.setup` if a framework writes the checkpoints, under names of its own.
+FRAMEWORK = "the framework"
+#: Another, if the job was restarted just as its framework does without the audit.
+UNMENDED = "the restart is the framework's own"
+NO_PROOF = "no proof can pass, since the job's backward pass is not deterministic"
+#: The longest chain of logs that is followed, in case damage has made it a loop.
+MAX_LINKS = 100_000
+#: On shared storage, a folder that another host has just made may not show at once.
+_TRIES = 3
+
+log = logging.getLogger("replayaudit")
+
+
+class _LostError(ValueError):
+    """A step log is missing or damaged."""
+
+
+@dataclass(frozen=True)
+class Entry:
+    """One rank's record of one step."""
+
+    #: A hash of the gradient function's arguments and random state.
+    batch: int
+    #: The values of its claim, packed.
+    claim: str
+    #: `Recomputation.pack`, which chooses kernels. None if it is that of the entry before.
+    recomputation: Any
+    attempt: int = 0
+    #: The fingerprint of the state after the update.
+    reached: int = 0
+    #: A hash of the learning rates that the update had, or 0 if that is not known.
+    rates: int = 0
+
+    @classmethod
+    def of(cls, batch: int, claim: StepClaim, recomputation: Recomputation) -> "Entry":
+        values = base64.b64encode(np.array(claim.portable().values, np.int64).tobytes()).decode()
+        return cls(batch, values, recomputation.pack())
+
+    def values(self) -> list[Any]:
+        return np.frombuffer(base64.b64decode(self.claim), np.int64).tolist()  # type: ignore[no-any-return]
+
+
+@dataclass(slots=True)
+class StepLog:
+    """One rank's steps since a checkpoint.
+
+    Its file is named after the checkpoint that ends them.
+    """
+
+    previous: str  #: the checkpoint that these steps began at; "" for the job's start
+    began: str  #: the fingerprint of the state there
+    chip: Chip
+    setup: dict[str, str]  #: what must be the same for a right answer to have the same bits
+    entries: list[Entry] = field(default_factory=list)
+    #: The lineage, and the `whole_fingerprint` of `State.small_state()`, at the end. Set by
+    #: `read`. The latter is 0 if there is none.
+    lineage: Lineage = field(default_factory=Lineage)
+    small_state: int = 0
+    serials: list[str] = field(default_factory=list)  #: of all chips, in rank 0's log only
+    #: Whether the launch found DDP's buckets recorded in its folder. None if the log does not say.
+    found_buckets: bool | None = None
+    #: How the library added each kind of sum (check/plans.py). Older logs have none.
+    plans: dict[str, str] = field(default_factory=dict)
+    arguments: Arguments = field(default_factory=Arguments)
+    #: How many audits its process had made before: in other folders, and before step 0 in its own.
+    earlier_phases: list[int] = field(default_factory=lambda: [0, 0])
+    #: The checkpoint that each of those had resumed from, or "". Older logs have none.
+    earlier_starts: list[str] = field(default_factory=list)
+    #: For each that had: a hash of the weights that it ended with, or 0.
+    earlier_ends: list[int] = field(default_factory=list)
+    #: `Framework.before_epoch_end`, at the save that ends it.
+    before_epoch_end: bool = False
+    #: Its start's `Framework.lost_position`, if the log says.
+    lost_position: bool | None = None
+    #: And its `Framework.started_loaders`.
+    started_loaders: list[str] | None = None
+    #: Whether the job had loaded a clean copy of `previous`. Set by `read`.
+    began_at_a_copy: bool = False
+    #: Whether it stands in for one that is lost. Its entries then have only their attempts.
+    is_lost: bool = False
+    #: The earlier logs that could not be written yet. Every later proof needs them.
+    unwritten: dict[Path, bytes] = field(default_factory=dict)
+
+    def add(self, entry: Entry) -> None:
+        last = next(filter(None, (each.recomputation for each in reversed(self.entries))), None)
+        self.entries.append(
+            replace(entry, recomputation=None) if entry.recomputation == last else entry
+        )
+
+    def write(self, world: World, name: str, small_state: int) -> None:
+        text = checkpoint.manifest_text(
+            world.lineage,
+            previous=self.previous,
+            began=self.began,
+            chip=json_format.MessageToDict(self.chip),
+            setup=self.setup,
+            entries=[vars(entry) for entry in self.entries],
+            small_state=small_state,
+            found_buckets=self.found_buckets,
+            plans=self.plans,
+            lost_position=self.lost_position,
+            started_loaders=self.started_loaders,
+            earlier_phases=self.earlier_phases,
+            earlier_starts=self.earlier_starts,
+            earlier_ends=self.earlier_ends,
+            before_epoch_end=self.before_epoch_end,
+            arguments=vars(self.arguments),
+            serials=[chip.serial for chip in world.roster.chips] if world.rank == 0 else [],
+        )
+        self.unwritten[world.folder.path / "trails" / name / f"{world.rank}.json"] = text
+        self.write_the_rest()
+
+    def write_the_rest(self) -> None:
+        for tries_left in reversed(range(_TRIES)):
+            try:
+                for path, text in list(self.unwritten.items()):
+                    path.parent.mkdir(parents=True, exist_ok=True)
+                    write_file(path, text)
+                    del self.unwritten[path]
+            except OSError as error:
+                if not tries_left:
+                    log.warning(
+                        "no later step can be verified until %s is written: %s", path, error
+                    )
+
+    @classmethod
+    def read(cls, folder: Path, name: str, rank: int) -> "StepLog":
+        try:
+            kept: dict[str, Any] = checkpoint.read_manifest(
+                folder / "trails" / name, f"{rank}.json"
+            )
+        except ValueError as error:
+            cause, which = error.__cause__, f"rank {rank}'s step log for {name}"
+            if isinstance(cause, OSError) and not isinstance(cause, FileNotFoundError):
+                raise ValueError(f"{which} cannot be read: {cause}") from None
+            raise _LostError(f"{which} is missing or damaged") from None
+        if any("claim" not in each for each in kept["entries"]):
+            raise ValueError(
+                f"the step log for {name} is of an older version; verify with that one"
+            )
+        names = [each.name for each in fields(Entry)]  # An older version wrote others.
+        entries = [Entry(*(each.get(name, 0) for name in names)) for each in kept["entries"]]
+        lineage = json_format.ParseDict(kept["lineage"], Lineage())
+        chip = Chip(**kept["chip"])
+        # If the job resumed from a proved copy that is gone by now, a proof can begin earlier.
+        start = original_of(kept["previous"]), kept["began"]
+        small_state, found = kept.get("small_state", 0), kept.get("found_buckets")
+        setup, serials = kept["setup"], kept["serials"]
+        later = "plans", "earlier_phases", "before_epoch_end", "lost_position", "started_loaders"
+        newer = {
+            key: kept[key] for key in (*later, "earlier_starts", "earlier_ends") if key in kept
+        }
+        newer["began_at_a_copy"] = start[0] != kept["previous"]
+        newer["arguments"] = Arguments(**kept.get("arguments", {}))
+        return cls(*start, chip, setup, entries, lineage, small_state, serials, found, **newer)
+
+
+def _read_or_stand_in(folder: Path, name: str, rank: int) -> StepLog:
+    """If it is lost, a peer's tells its steps, and its own others of that attempt tell its chip."""
+
+    def first_of(pattern: str) -> StepLog | None:
+        for each in sorted(folder.glob(f"trails/{pattern}.json")):
+            with contextlib.suppress(ValueError):
+                return StepLog.read(folder, each.parent.name, int(each.stem))
+        return None
+
+    try:
+        return StepLog.read(folder, name, rank)
+    except _LostError:
+        own, peer = first_of(f"{name.rpartition('-')[0]}-*/{rank}"), first_of(f"{name}/*")
+        if not (own and peer):
+            raise
+    own.previous, own.began, own.lineage = peer.previous, peer.began, peer.lineage
+    own.began_at_a_copy = peer.began_at_a_copy
+    entries = [Entry(0, "", None, each.attempt) for each in peer.entries]
+    return replace(own, entries=entries, small_state=0, is_lost=True)
+
+
+def unproved(
+    folder: Path, name: str, rank: int, proved: Container[str]
+) -> Iterator[tuple[str, StepLog]]:
+    """Yields each checkpoint and its log, from `name` back to just after the last `proved` one."""
+    for link in range(MAX_LINKS):
+        if not name or name in proved or name != original_of(name):
+            return
+        step_log = (_read_or_stand_in if link else StepLog.read)(folder, name, rank)
+        if not (step_log.previous or step_log.entries):
+            return
+        yield name, step_log
+        name = step_log.previous
+
+
+def advice(world: World, run: str, newest: str, convicted: dict[str, Chip]) -> str:
+    """Tells the operator which checkpoints a convicted chip worked on, and how to prove them."""
+    touched: list[str] = []
+    since_touch: list[str] = []
+    try:
+        proved = finished_copies(world.folder.path)
+        for name, step_log in unproved(world.folder.path, newest, 0, proved):
+            since_touch.append(name)
+            if not convicted.keys().isdisjoint(step_log.serials):
+                touched, since_touch = touched + since_touch, []
+    except (ValueError, OSError) as error:
+        return f"It is not known which checkpoints it touched: {error}."
+    if not touched:
+        return "It touched no checkpoint that is still unproved."
+    span = touched[0] if len(touched) == 1 else f"{touched[-1]} to {touched[0]}"
+    missed = f"It touched {span}, where the alarms may have missed an error"
+    if RACY in world.lineage.screening.unseen:
+        return f"{missed}. But {NO_PROOF}."
+    path = shlex.quote(str(world.folder.path / touched[0]))
+    which = f" --checkpoint {path}" * (FRAMEWORK not in step_log.setup)
+    return (
+        f"{missed}. To prove them, run on other machines: "
+        f"replayaudit verify {run}{which} -- YOUR TORCHRUN COMMAND"
+    )

@@ -1,0 +1,146 @@
+"""Reads the formats that frameworks write, for `Framework.read`.
+
+Shared storage is not trusted, so nothing is unpickled but tensors, plain values and the classes
+that a caller names. Tensors are read only when they are used.
+"""
+
+import contextlib
+import io
+import pickle
+import threading
+from collections.abc import Sequence
+from enum import Enum
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from replayaudit.torch.state import arrays
+
+_METADATA_CLASSES = {
+    "pathlib": {"PosixPath"},
+    "pathlib._local": {"PosixPath"},
+    "torch": {"Size", *(name for name, each in vars(torch).items() if type(each) is torch.dtype)},
+    "torch.serialization": {"_get_layout"},
+    "torch.distributed.checkpoint.filesystem": {"_StorageInfo", "_StoragePrefix"},
+    "torch.distributed.checkpoint.metadata": {
+        "BytesStorageMetadata",
+        "ChunkStorageMetadata",
+        "Metadata",
+        "MetadataIndex",
+        "StorageMeta",
+        "TensorProperties",
+        "TensorStorageMetadata",
+        "_MEM_FORMAT_ENCODING",
+    },
+    # Megatron adds the plan by which it wrote.
+    "torch.distributed.checkpoint.planner": {
+        "BytesIOWriteData",
+        "SavePlan",
+        "TensorWriteData",
+        "WriteItem",
+        "WriteItemType",
+    },
+}
+#: PyTorch has one list of safe globals for the whole process.
+_SAFE_GLOBALS_LOCK = threading.Lock()
+
+
+def load(file: Path | io.BytesIO, classes: Sequence[Any] = (), **options: Any) -> Any:
+    """`torch.load`, which allows only tensors, plain values and `classes`."""
+    with _SAFE_GLOBALS_LOCK:
+        before = torch.serialization.get_safe_globals()
+        # Some frameworks allow NumPy's own constructors as they are imported.
+        allowed = [each for each in (*before, *classes) if not arrays.is_replaced(each)]
+        if getattr not in allowed:
+            allowed.append((_member_of, "builtins.getattr"))
+        if bytes not in allowed:
+            allowed.append((_no_bytes, "builtins.bytes"))
+        _set_safe_globals([*allowed, *arrays.STAND_INS])
+        try:
+            return arrays.made_real(torch.load(file, weights_only=True, **options), {})
+        finally:
+            _set_safe_globals(before)
+
+
+def _set_safe_globals(allowed: list[Any]) -> None:
+    torch.serialization.clear_safe_globals()
+    torch.serialization.add_safe_globals(allowed)
+
+
+def _no_bytes() -> bytes:
+    """Stands in for the call by which empty bytes are pickled. `bytes(n)` could take all memory."""
+    return b""
+
+
+def _member_of(kind: Any, name: str) -> Enum:
+    """Stands in for `getattr`, by which Python 3.11.2 pickles a member of an enum.
+
+    A pickle can name only the classes that are listed, so only their members can be reached.
+    """
+    if not (isinstance(kind, type) and issubclass(kind, Enum) and name in kind.__members__):
+        raise pickle.UnpicklingError("a checkpoint may use getattr only for a member of an enum")
+    return kind[name]
+
+
+def read_torch(path: Path, classes: Sequence[Any] = ()) -> Any:
+    """Loads a file that `torch.save` wrote."""
+    return load(path, classes, map_location="cpu", mmap=True)
+
+
+def read_metadata(path: Path) -> Any:
+    """Loads the index of a folder that `torch.distributed.checkpoint` wrote."""
+    with open(path / ".metadata", "rb") as file:
+        return _MetadataUnpickler(file).load()
+
+
+def read_distributed(path: Path) -> dict[str, Any]:
+    """Loads a folder that `torch.distributed.checkpoint` wrote, as a flat dict.
+
+    Each tensor is given as a function that takes offsets and sizes, and reads that part. Entries
+    that cannot be loaded safely are left out.
+    """
+    metadata = read_metadata(path)
+    places = {(i.fqn, tuple(i.offset or ())): each for i, each in metadata.storage_data.items()}
+
+    def entry_at(key: str, offsets: Sequence[int]) -> Any:
+        place = places[key, tuple(offsets)]
+        with open(path / Path(place.relative_path).name, "rb") as file:
+            file.seek(place.offset)
+            data = io.BytesIO(file.read(place.length))
+        return load(data, map_location="cpu")
+
+    def part(key: str, offsets: list[int], sizes: list[int]) -> Tensor:
+        entry, filled = metadata.state_dict_metadata[key], 0
+        values = torch.empty(sizes, dtype=entry.properties.dtype, device="cpu")
+        for chunk in entry.chunks:
+            spans = zip(offsets, sizes, chunk.offsets, chunk.sizes, strict=True)
+            shared = [(max(a, b), min(a + m, b + n)) for a, m, b, n in spans]
+            if all(start < stop for start, stop in shared):
+                piece = entry_at(key, chunk.offsets)[_within(shared, chunk.offsets)]
+                values[_within(shared, offsets)] = piece
+                filled += piece.numel()
+        if filled != values.numel():
+            raise ValueError(f"the chunks of {key} do not fit together")
+        return values
+
+    found: dict[str, Any] = {}
+    for key, entry in metadata.state_dict_metadata.items():
+        with contextlib.suppress(pickle.UnpicklingError):
+            found[key] = partial(part, key) if hasattr(entry, "chunks") else entry_at(key, ())
+    return found
+
+
+def _within(spans: list[tuple[int, int]], origin: Sequence[int]) -> tuple[slice, ...]:
+    return tuple(slice(a - at, b - at) for (a, b), at in zip(spans, origin, strict=True))
+
+
+class _MetadataUnpickler(pickle.Unpickler):
+    def find_class(self, module: str, name: str) -> Any:
+        if (module, name) == ("builtins", "getattr"):
+            return _member_of
+        if name not in _METADATA_CLASSES.get(module, ()):
+            raise pickle.UnpicklingError(f"a checkpoint's metadata has no use for {module}.{name}")
+        return super().find_class(module, name)

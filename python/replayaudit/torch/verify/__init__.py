@@ -1,0 +1,6 @@
+"""Proves a checkpoint, by running its steps again on other machines.
+
+1. proof.py: compares each step with the run's step log.
+2. framework_proof.py: what a framework's job needs besides.
+3. isolation.py: sets a verifier apart from its run, before its script can write anything.
+"""

@@ -1,0 +1,111 @@
+"""Sets a verifier apart from its run, before its script can write anything."""
+
+import contextlib
+import os
+import re
+from pathlib import Path
+
+from _replayaudit_verifier import saves_named_as
+from replayaudit.paths import refuse_urls
+from replayaudit.record import checkpoint
+from replayaudit.record.folder import RunFolder
+from replayaudit.torch.checkpoint import foreign, ownership
+from replayaudit.torch.history import private_files
+from replayaudit.torch.history.proof_folder import ORDER, clean_copies, ordered_for
+from replayaudit.torch.history.step_log import unproved
+from replayaudit.torch.preflight import SetupError
+from replayaudit.torch.replay.arguments import VERIFY_ONLY
+from replayaudit.torch.replay.for_verifiers import INPUTS
+
+
+def isolate(given: Path | str | None = None, may_restart: bool = False) -> str:
+    """Has a verifier enter its private view of the files. For any other job it does nothing.
+
+    Returns the checkpoint to prove, or "". `given` is the script's own order, which yields to the
+    environment's. With `may_restart`, nothing has happened yet that could not be done again.
+    """
+    if not (order := os.environ.get("REPLAYAUDIT_VERIFY") or str(given or "")):
+        in_view = private_files.is_on() or private_files.inherited()
+        if os.environ.get("REPLAYAUDIT_RESUME") == VERIFY_ONLY or in_view:
+            raise SetupError(
+                "this job was started as a verifier, and must not train. Have its command pass "
+                "REPLAYAUDIT_VERIFY on to every worker"
+            )
+        return ""
+    if os.environ.get("REPLAYAUDIT_RESUME") == VERIFY_ONLY:
+        os.environ["REPLAYAUDIT_RESUME"] = ""  # The script may take it for a path.
+    refuse_urls(verify=order)
+    target = Path(order).resolve()
+    is_own = is_of_a_loop(target)
+    if private_files.is_on() or (is_own and private_files.inherited()):
+        return order
+    try:
+        if may_restart:
+            private_files.get_leave_to_mount()
+        folder, shown = (target.parent, None) if is_own else _look_around(target)
+        private_files.enter(folder, target.parent)
+        if shown is not None:
+            private_files.show_only(target.parent, shown)
+    except ValueError as error:
+        raise SetupError(f"{target} cannot be verified: {error}") from None
+    except OSError as error:
+        raise SetupError(f"a verifier cannot get its private view of the files: {error}") from None
+    return order
+
+
+def is_of_a_loop(target: Path) -> bool:
+    return bool(re.fullmatch(r"attempt-\d+-step-\d+", target.name))
+
+
+def saves_of(target: Path) -> dict[Path, Path]:
+    """The checkpoints that have lain at a path, by their names in the audit's folder."""
+    found: dict[Path, Path] = {}
+    for each in saves_named_as(target):
+        with contextlib.suppress(ValueError):
+            found.setdefault(_name_in_its_run(each), each)
+    return found
+
+
+def to_prove(target: Path) -> Path:
+    """The name in the audit's folder of a framework's checkpoint. Raises ValueError.
+
+    The run may have moved it aside for a later save, since the command gave its order.
+    """
+    names = (each for each in saves_of(target) if RunFolder(each.parent).being_verified())
+    ordered = filter(ordered_for, names)
+    return max(ordered, key=_order_time, default=None) or _name_in_its_run(target)
+
+
+def _order_time(name: Path) -> float:
+    return _mtime((ordered_for(name) or name) / ORDER)
+
+
+def _name_in_its_run(path: Path) -> Path:
+    if "folder" not in (manifest := checkpoint.read_manifest(foreign.sidecar_folder(path))):
+        raise ValueError("an older version wrote it, or a job that needs no launcher")
+    lineage = ownership.lineage_in(manifest)
+    return Path(manifest["folder"], f"attempt-{lineage.attempt}-step-{lineage.step}")
+
+
+def _look_around(target: Path) -> tuple[Path, list[Path] | None]:
+    """For a framework's checkpoint: the audit's folder, and all that may show beside it."""
+    folder, name = (named := to_prove(target)).parent, named.name
+    starts = clean_copies(folder / name)
+    logs = [step_log for _, step_log in unproved(folder, name, 0, starts)]
+    if not logs or logs[-1].previous in starts:
+        return folder, None
+    # The proof begins at step 0, so there must be nothing to resume from.
+    # The run touches its other notes as it goes, but never the attempts' files.
+    attempts = (each for each in (folder / "attempts").iterdir() if each.name.isdigit())
+    began = min(each.stat().st_mtime for each in (folder / "key", *attempts))
+    older = (each for each in target.parent.iterdir() if _mtime(each) < began)
+    shown = {each.name: each for each in (*folder.glob(f"{INPUTS}/*"), *older)}
+    return folder, list(shown.values())
+
+
+def _mtime(path: Path) -> float:
+    """The future, if the run has just pruned it."""
+    try:
+        return path.lstat().st_mtime
+    except FileNotFoundError:
+        return float("inf")
