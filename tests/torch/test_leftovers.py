@@ -211,7 +211,9 @@ def test_a_sample_that_an_outlier_brings_about_sees_a_miscount_too(tmp_path):
 
 def is_first_run_of_the_bad_step(me):
     """It stands for a clock, so it does not ask the audit as a script would."""
-    return NOW["step"] == BAD_STEP and not (me.audit and me.audit._stepper.current.replaying)
+    return NOW["step"] == BAD_STEP and not (
+        me.audit and me.audit._stepper.gradient.current.replaying
+    )
 
 
 def healthy(me, wrap):
