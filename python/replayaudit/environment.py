@@ -12,6 +12,7 @@ VARIABLES = (
     *("ACCEPT", "ACCEPT_DOUBTFUL", "ANY_VERSION", "CHECK_DATA", "COMPILE_FOREIGN", "CREDENTIAL"),
     *("FOLDER", "HOST", "HOSTS", "ISA", "ON_ERROR", "REPLAY_SHARE", "REPORT_ONLY", "RERUNS"),
     *("RESUME", "RUN", "SCREEN", "SERVICE", "SPOOL", "VERIFY"),
+    *("REPLAY_LOG", "REPLAY_LOG_DISK", "REPLAY_LOG_FOLDER"),
 )
 #: Other words that people use for some of them.
 _SYNONYMS = {
@@ -28,7 +29,7 @@ _NOT_FOR_A_JOB = re.compile(
     "|CHIP|SERIAL|STEP|TEST_MAIN|(.*_)?(SERVICE_HOST|PORT(_.*)?)"
 )
 #: Those in which any text would pass for a path.
-_PATHS = "CREDENTIAL", "FOLDER", "RESUME", "SPOOL", "VERIFY"
+_PATHS = "CREDENTIAL", "FOLDER", "REPLAY_LOG_DISK", "REPLAY_LOG_FOLDER", "RESUME", "SPOOL", "VERIFY"
 
 _SWITCH = dict.fromkeys(("1", "true", "yes", "on"), True)
 _SWITCH |= dict.fromkeys(("0", "false", "no", "off"), False)

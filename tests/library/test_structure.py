@@ -45,7 +45,8 @@ def test_the_audit_keeps_pytorchs_private_names_in_one_module():
     ours |= {"_asdict", "_current_frames", "_DummyThread", "_exit", "_getframe", "_replace"}
     ours |= {"_register_atexit", "_thread"}
     for module, nodes in NODES.items():
-        if {"internals", "adapters", "estimate", "standin", "evidence_pb2"} & {*module.split(".")}:
+        exempt = {"internals", "adapters", "estimate", "standin", "evidence_pb2", "replayer_pb2"}
+        if exempt & {*module.split(".")}:
             continue
         names = {part for name in imported_by(module) for part in name.split(".")}
         names |= {

@@ -19,7 +19,7 @@ _NOTES = (
 )
 _FOLDERS = (
     *("attempts", "launches", "begun-from", "failed-saves", "misses", "withdrawn", "doubtful"),
-    *("dissents", "pruned", "refuted", "open-claims", "origins", "former-runs"),
+    *("dissents", "pruned", "refuted", "open-claims", "origins", "former-runs", "logged"),
 )
 #: If there are more notes than this, they are touched only now and then.
 FEW_NOTES = 256

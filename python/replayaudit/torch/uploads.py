@@ -25,6 +25,7 @@ _PRIVATE = (
     *("secret", "service", "spools", "evidence", "open-claims", "suspects", "trails", "batches"),
     *("attempt-*-step-*", "launches", "convicted", "suspect-hosts", "run.json", "refused-run.json"),
     *("outbox", "claims", "runs", "reserve", "overflow", "set-aside", "agent.*"),
+    *("replay-log", "replay-log-*", "logged", "log-servers"),
 )
 
 

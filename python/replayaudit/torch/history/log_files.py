@@ -1,0 +1,231 @@
+"""The files of the replay log, and how to read them. Nothing in them is ever unpickled.
+
+    LOG/rank-R/LAUNCH-STEP.log
+
+One file has one rank's steps from STEP on. It begins with a line of JSON that describes the rank.
+Each step is then a `Frame`, its slice of the weights (differences.py), and its details, which are a
+parcel (kernels/parcel.py) that zstd has packed. A *whole* step needs no earlier one. Any other
+needs the weights of the step before, and the details of the last whole one. Each file begins whole.
+
+Every checksum is keyed by the run, the launch and the rank, so no other's file passes.
+"""
+
+import json
+import os
+import re
+import struct
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager
+from pathlib import Path
+from typing import Any, NamedTuple, Protocol
+
+import xxhash
+import zstandard
+
+from replayaudit.digest import draw
+
+FORMAT = 2
+#: Each step S with S % STRETCH_STEPS == 1 is whole.
+STRETCH_STEPS = 32
+_NAME = re.compile(r"((\d+)-[0-9a-f]+)-(\d+)\.log")
+_FRAME, _CHECKSUM = struct.Struct("<II7Q"), struct.Struct("<Q")
+_MAX_HEADING_BYTES, _SMALL_READ_BYTES = 1 << 20, 128
+
+
+class LogError(ValueError):
+    """A step cannot be read. The message says why, and `rank` whose files are to blame, if any."""
+
+    def __init__(self, message: str, rank: int | None = None) -> None:
+        super().__init__(message)
+        self.rank = rank
+
+
+class Frame(NamedTuple):
+    step: int
+    #: The last whole step, which may be this one.
+    whole_step: int
+    #: This rank's term in the step's tally, and the sum of all ranks' as this rank was told it.
+    term: int
+    total: int
+    #: The fingerprint of all of this rank's weights, which its replicas took too.
+    held: int
+    #: The checksum of the slice, once it is unpacked, and that of the packed details.
+    weights_checksum: int
+    details_checksum: int
+    weights_bytes: int
+    details_bytes: int
+
+    def pack(self, seed: int) -> bytes:
+        fields = _FRAME.pack(*self)
+        return fields + _CHECKSUM.pack(checksum(fields, seed))
+
+
+class Volume(NamedTuple):
+    """One file. They sort from the oldest to the newest."""
+
+    first_attempt: int
+    first_step: int
+    launch: str
+    path: Path
+
+
+def checksum(data: Any, seed: int = 0) -> int:
+    return xxhash.xxh3_64_intdigest(data, seed)
+
+
+def seed_of(key: bytes, launch: str, rank: int, heading: bytes) -> int:
+    return draw(key, launch, rank, heading)
+
+
+def heading_of(**facts: Any) -> bytes:
+    return json.dumps({"format": FORMAT, **facts}).encode() + b"\n"
+
+
+def rank_folder(log: Path, rank: int) -> Path:
+    return log / f"rank-{rank}"
+
+
+def volumes_in(folder: Path) -> list[Volume]:
+    """Raises OSError."""
+    return _volumes_among(os.listdir(folder), folder)
+
+
+def _volumes_among(names: list[str], folder: Path) -> list[Volume]:
+    found = filter(None, map(_NAME.fullmatch, names))
+    return sorted(Volume(int(m[2]), int(m[3]), m[1], folder / m[0]) for m in found)
+
+
+def as_dictionary(details: bytes) -> zstandard.ZstdCompressionDict:
+    return zstandard.ZstdCompressionDict(details, zstandard.DICT_TYPE_RAWCONTENT)
+
+
+class Source(Protocol):
+    """A place that has ranks' files. Its methods raise OSError."""
+
+    def names(self, rank: int) -> list[str]: ...
+
+    def opened(self, rank: int, name: str) -> AbstractContextManager[Callable[[int, int], bytes]]:
+        """Gives a function that reads so many bytes at such a place."""
+
+
+class Folder(NamedTuple):
+    """A `Source` that this host sees."""
+
+    path: Path
+
+    def __str__(self) -> str:
+        return str(self.path)
+
+    def names(self, rank: int) -> list[str]:
+        return os.listdir(rank_folder(self.path, rank))
+
+    @contextmanager
+    def opened(self, rank: int, name: str) -> Iterator[Callable[[int, int], bytes]]:
+        with open(rank_folder(self.path, rank) / name, "rb", buffering=_SMALL_READ_BYTES) as file:
+
+            def read(size_bytes: int, at: int) -> bytes:
+                file.seek(at)
+                return file.read(size_bytes)
+
+            yield read
+
+
+class RankLog:
+    """Reads one rank's steps of one launch. Its methods raise LogError."""
+
+    def __init__(self, log: Path | Source, key: bytes, launch: str, rank: int) -> None:
+        self._key, self._launch, self.rank = key, launch, rank
+        self._source: Source = Folder(log) if isinstance(log, Path) else log
+        try:
+            found = _volumes_among(self._source.names(rank), Path())
+        except OSError as error:
+            raise LogError(f"rank {rank}'s log cannot be read: {error}", rank) from None
+        self._volumes = [each for each in found if each.launch == launch]
+        if not self._volumes:
+            whose = "only that of another run or launch" if found else "none"
+            raise LogError(f"rank {rank}'s log is missing: {log} has {whose}", rank)
+        #: By step: its frame, its file, and where its weights begin.
+        self._index: dict[int, tuple[Frame, Path, int]] = {}
+        self._unread = {each.path: self._frames_in(each.path) for each in self._volumes}
+        #: What the job said of this rank. It is known once a frame has been read.
+        self.heading: dict[str, Any] = {}
+        self._whole: tuple[int, zstandard.ZstdDecompressor] | None = None
+
+    def any_heading(self) -> dict[str, Any]:
+        """That of the newest file whose first step is intact, or {}."""
+        for each in reversed(self._volumes):
+            if not self.heading:
+                next(self._unread[each.path], 0)
+        return self.heading
+
+    def any_step(self) -> int:
+        """One whose frame is intact, or 0. It is the first of a file, which is seldom cut."""
+        self.any_heading()
+        return min(self._index, default=0)
+
+    def frame(self, step: int) -> Frame:
+        if step not in self._index:
+            earlier = [each.path for each in self._volumes if each.first_step <= step]
+            any(found >= step for path in earlier[-1:] for found in self._unread[path])
+        if step not in self._index:
+            raise LogError(
+                f"rank {self.rank}'s log lacks step {step}: it has a gap, or was pruned, cut or "
+                "damaged",
+                self.rank,
+            )
+        return self._index[step][0]
+
+    def packed_weights(self, step: int) -> bytes:
+        return self._read(step, 0, self.frame(step).weights_bytes)
+
+    def details(self, step: int) -> bytes:
+        frame = self.frame(step)
+        packed = self._read(step, frame.weights_bytes, frame.details_bytes)
+        if checksum(packed) != frame.details_checksum:
+            raise self.damaged(step)
+        if frame.whole_step == step:
+            return zstandard.decompress(packed)
+        if not self._whole or self._whole[0] != frame.whole_step:
+            known = as_dictionary(self.details(frame.whole_step))
+            self._whole = frame.whole_step, zstandard.ZstdDecompressor(known)
+        return self._whole[1].decompress(packed)
+
+    def damaged(self, step: int) -> LogError:
+        return LogError(f"rank {self.rank}'s log is cut or damaged at step {step}", self.rank)
+
+    def _read(self, step: int, skip_bytes: int, size_bytes: int) -> bytes:
+        _, path, at = self._index[step]
+        try:
+            with self._source.opened(self.rank, path.name) as read:
+                return read(size_bytes, at + skip_bytes)
+        except OSError as error:
+            raise LogError(f"rank {self.rank}'s log cannot be read: {error}", self.rank) from None
+
+    def _frames_in(self, path: Path) -> Iterator[int]:
+        """Indexes a file a stretch at a time, up to any damage, and yields the last step of each.
+
+        No file stays open, since there may be thousands of ranks.
+        """
+        size = _FRAME.size + _CHECKSUM.size
+        try:
+            with self._source.opened(self.rank, path.name) as read:
+                starts = (read(each, 0) for each in (1 << 14, _MAX_HEADING_BYTES))
+                heading = next((s[: s.index(b"\n") + 1] for s in starts if b"\n" in s), b"")
+            facts = json.loads(heading)
+        except (OSError, ValueError):
+            return
+        if isinstance(facts, dict) and facts.get("format", FORMAT) != FORMAT:
+            raise LogError(f"{path} has another format; look back with the release that wrote it")
+        seed, at, frame = seed_of(self._key, self._launch, self.rank, heading), len(heading), None
+        while True:
+            try:
+                with self._source.opened(self.rank, path.name) as read:
+                    for _ in range(STRETCH_STEPS):
+                        frame = Frame(*_FRAME.unpack_from((data := read(size, at)).ljust(size)))
+                        if frame.pack(seed) != data:
+                            return
+                        self._index[frame.step], self.heading = (frame, path, at + size), facts
+                        at += size + frame.weights_bytes + frame.details_bytes
+            except OSError:
+                return
+            yield frame.step if frame else 0

@@ -1,0 +1,217 @@
+"""Packs and writes one rank's replay log on a thread of its own, and prunes it.
+
+Training never waits for it. A log that falls behind, or has no room, gets a gap.
+"""
+
+import contextlib
+import itertools
+import os
+import queue
+import shutil
+import threading
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+from pathlib import Path
+from typing import BinaryIO
+
+import zstandard
+
+from replayaudit.torch.history import differences, log_files
+from replayaudit.torch.history.differences import Bytes
+from replayaudit.torch.history.log_files import STRETCH_STEPS, Frame, Volume, checksum
+
+KEPT_STEPS = 25_000
+#: The log's share of the space that would be free without it.
+SHARE_OF_SPACE = 0.1
+#: A file ends after so many steps, or with this share of the log's room, as it is pruned whole.
+VOLUME_STEPS, VOLUME_SHARE = 64 * STRETCH_STEPS, 1 / 8
+#: What may wait to be written: three steps, or more if they fit in this.
+MIN_WAITING_STEPS, MAX_WAITING_BYTES = 3, 64 << 20
+#: How long the end of a job waits for its last steps to be written.
+CLOSING_S = 20.0
+#: How often the free space is looked up, and how often the file is synced.
+SPACE_S, SYNC_S = 1.0, 30.0
+
+
+@dataclass(slots=True)
+class Slice:
+    """One step's weights on their way to the file."""
+
+    step: int
+    whole_step: int = 0
+    checksum: int = 0
+    parts: list[bytes] = field(default_factory=list)
+
+
+class LogWriter:
+    """`spare_bytes` of the disk are left alone, for checkpoints. `ranks` share the rest."""
+
+    def __init__(
+        self, log: Path, key: bytes, launch: str, rank: int, ranks: int, heading: bytes, width: int
+    ) -> None:
+        self._log, self._launch, self._rank, self._ranks = log, launch, rank, ranks
+        self._heading, self._width = heading, width
+        self._seed = log_files.seed_of(key, launch, rank, heading)
+        self.spare_bytes = 0
+        #: Why a step was last left out, or "".
+        self.gap = ""
+        #: The oldest step that is left, and the thread's processor time.
+        self.oldest_step, self.cost_s = 0, 0.0
+        #: Steps and bytes that were handed in, and that are done. Each has one thread that writes.
+        self._taken, self._done = (0, 0), (0, 0)
+        self._work = queue.SimpleQueue[tuple[Callable[[], None], int, int] | None]()
+        # Only the thread uses the rest.
+        self._before: tuple[Slice, Bytes] | None = None
+        self._packer = zstandard.ZstdCompressor(1)
+        self._file: BinaryIO | None = None
+        self._sizes: dict[Volume, int] | None = None
+        self._last_step = self._room_bytes = 0
+        self._needs_whole = False
+        self._looked_s, self._synced_s = -SPACE_S, time.monotonic()
+        self._thread = threading.Thread(target=self._run, name="replayaudit log", daemon=True)
+        self._thread.start()
+
+    def problem(self) -> str:
+        return f"it has gaps: {self.gap}" if self.gap else ""
+
+    def is_behind(self) -> bool:
+        steps, size_bytes = (a - b for a, b in zip(self._taken, self._done, strict=True))
+        return steps >= MIN_WAITING_STEPS and size_bytes > MAX_WAITING_BYTES
+
+    def pack(self, step: int, weights: Callable[[], Bytes], size_bytes: int, keep: bool) -> Slice:
+        """Call it as a step begins. Unless it may `keep` these weights, the next are whole."""
+        self._add(partial(self._pack, packed := Slice(step), weights, keep), 0, size_bytes)
+        return packed
+
+    def write(self, packed: Slice, frame: Frame, details: Callable[[], bytes], size: int) -> None:
+        """Call it once its gradient has passed. The writer fills in the rest of `frame`."""
+        self._add(partial(self._write, packed, frame, details), 1, size)
+
+    def discard(self) -> None:
+        """Has the thread delete this launch's files, and end."""
+        self._add(self._delete_own, 0, 0)
+        self._work.put(None)
+
+    def close(self) -> None:
+        """Waits for the thread to finish its work."""
+        self._add(self._end_volume, 0, 0)
+        self._work.put(None)
+        self._thread.join(CLOSING_S)
+
+    def _add(self, work: Callable[[], None], steps: int, size_bytes: int) -> None:
+        self._taken = self._taken[0] + steps, self._taken[1] + size_bytes
+        self._work.put((work, steps, size_bytes))
+
+    def _run(self) -> None:
+        while item := self._work.get():
+            try:
+                item[0]()
+            except Exception as error:  # Whatever it is, it must cost the job only a gap.
+                self.gap, self._needs_whole = f"it could not be written: {error}", True
+                self._looked_s = -SPACE_S
+                with contextlib.suppress(OSError):
+                    self._end_volume()
+            self._done = self._done[0] + item[1], self._done[1] + item[2]
+            self.cost_s = time.thread_time()
+            del item  # It holds a copy of the weights.
+
+    def _pack(self, packed: Slice, weights: Callable[[], Bytes], keep: bool) -> None:
+        (last, before), self._before = self._before or (Slice(-1), None), None
+        is_due = packed.step % STRETCH_STEPS == 1 or self._needs_whole
+        if is_due or last.step != packed.step - 1:
+            before, self._needs_whole = None, False
+        now = weights()
+        packed.parts, packed.checksum = differences.pack(now, before, self._width), checksum(now)
+        packed.whole_step = packed.step if before is None else last.whole_step
+        self._before = (packed, now) if keep else None
+
+    def _write(self, packed: Slice, frame: Frame, details: Callable[[], bytes]) -> None:
+        step, is_whole = packed.step, packed.whole_step == packed.step
+        parts, packed.parts = packed.parts, []
+        if not (parts and (is_whole or (self._file and self._last_step == step - 1))):
+            return
+        text = details()
+        rest = zstandard.compress(text, 1) if is_whole else self._packer.compress(text)
+        if is_whole:  # Most of the next steps' details are the same, such as idle generators.
+            self._packer = zstandard.ZstdCompressor(1, log_files.as_dictionary(text))
+        frame = frame._replace(
+            whole_step=packed.whole_step,
+            weights_checksum=packed.checksum,
+            details_checksum=checksum(rest),
+            weights_bytes=sum(map(len, parts)),
+            details_bytes=len(rest),
+        )
+        parts = [frame.pack(self._seed), *parts, rest]
+        if is_whole and self._is_full(step):
+            self._end_volume()
+        if not self._file:
+            parts.insert(0, self._heading)
+        sizes = self._make_room(step, size_bytes := sum(map(len, parts)))
+        if not self._file:
+            path = log_files.rank_folder(self._log, self._rank) / f"{self._launch}-{step}.log"
+            self._file = path.open("xb")
+            sizes[Volume(int(self._launch.partition("-")[0]), step, self._launch, path)] = 0
+        sizes[next(reversed(sizes))] += size_bytes
+        self._file.writelines(parts)
+        self._file.flush()
+        self._last_step, self.oldest_step = step, min(each.first_step for each in sizes)
+        self._needs_whole |= not is_whole and self._is_full(step + 1)
+        if time.monotonic() > self._synced_s + SYNC_S:
+            os.fdatasync(self._file)
+            self._synced_s = time.monotonic()
+
+    def _is_full(self, step: int) -> bool:
+        if not (self._file and self._sizes):
+            return False
+        size_bytes = next(reversed(self._sizes.values()))
+        return step % VOLUME_STEPS == 1 or size_bytes > VOLUME_SHARE * self._room_bytes
+
+    def _make_room(self, step: int, size_bytes: int) -> dict[Volume, int]:
+        """Deletes the oldest files, and returns the rest. Raises OSError if that is not enough."""
+        if self._sizes is None:
+            self._sizes = self._earlier_files()
+        sizes = self._sizes
+        if not self._file or time.monotonic() > self._looked_s + SPACE_S:
+            log_files.rank_folder(self._log, self._rank).mkdir(parents=True, exist_ok=True)
+            room = self._room_in(
+                shutil.disk_usage(self._log).free + sum(sizes.values()) * self._ranks
+            )
+            self._room_bytes, self._looked_s = int(room / self._ranks), time.monotonic()
+        while sizes:
+            oldest, *later = itertools.islice(sizes, 2)
+            is_old = later and later[0].first_step <= step - KEPT_STEPS + 1
+            if not (is_old or sum(sizes.values()) + size_bytes > self._room_bytes):
+                break
+            oldest.path.unlink(missing_ok=True)
+            del sizes[oldest]
+        if size_bytes > self._room_bytes or (self._file and not sizes):
+            raise OSError(f"{self._log} has too little free space")
+        return sizes
+
+    def _room_in(self, free_bytes: int) -> float:
+        return min(SHARE_OF_SPACE * free_bytes, free_bytes - self.spare_bytes)
+
+    def _earlier_files(self) -> dict[Volume, int]:
+        """Those of earlier launches. It also answers for ranks that this one lacks."""
+        found: list[Volume] = []
+        with contextlib.suppress(FileNotFoundError):
+            for rank in itertools.count(self._rank, self._ranks):
+                found += log_files.volumes_in(log_files.rank_folder(self._log, rank))
+        return {each: each.path.stat().st_size for each in sorted(found)}
+
+    def _end_volume(self) -> None:
+        file, self._file = self._file, None
+        if file:
+            with file:
+                file.flush()
+                os.fdatasync(file)
+
+    def _delete_own(self) -> None:
+        file, self._file, self._before = self._file, None, None
+        if file:
+            file.close()
+        for each in self._sizes or ():
+            if each.launch == self._launch:
+                each.path.unlink(missing_ok=True)

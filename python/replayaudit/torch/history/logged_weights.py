@@ -1,0 +1,171 @@
+"""Which of a model's bytes each rank logs, so that every weight is logged once.
+
+A rank's weights fall into *sections*, by the ranks that share them: all under one mesh of FSDP2's,
+all under DDP, and all that it has alone. Most jobs have one section. Its *shard* of a section is
+those weights end to end, in the type that the step computes with. The replicas that have the same
+shard log one *slice* of it each.
+"""
+
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Any, NamedTuple
+
+import torch
+import torch.distributed as dist
+from torch import Tensor, nn
+
+from replayaudit.digest import digest
+from replayaudit.torch import internals
+from replayaudit.torch.internals import alone
+from replayaudit.torch.kernels.fingerprint import blank
+from replayaudit.torch.state.training import State
+
+OWN_SUMS = (
+    "looking back needs the replicas' gradients to be summed by DDP, FSDP2 or HSDP, or by Megatron"
+)
+_ALIGNMENT_BYTES = 8
+
+
+class Place(NamedTuple):
+    """What one rank has of a section."""
+
+    #: The lowest of the ranks that share the section.
+    first_rank: int
+    shard: int
+    shards: int
+    slice: int
+    slices: int
+
+
+class Weight(NamedTuple):
+    """Its place in the shard of its section."""
+
+    tensor: Callable[[], Tensor]
+    dtype: torch.dtype
+    section: int
+    start: int
+    stop: int
+
+
+class LoggedWeights:
+    """Raises ValueError, with the reason, for a job whose weights no replayer could have.
+
+    `replicas` are given if a framework sums their gradients itself. They have all the same weights.
+    """
+
+    def __init__(self, state: State, replicas: Sequence[int] = ()) -> None:
+        self.has_own_sums = bool(replicas)
+        groups = [group for module in state.modules for group in internals.fsdp_groups(module)]
+        sharded = {id(each.sharded_param): each for g in groups for each in g.fsdp_params}
+        self._device = state.device
+        #: `peers` share any weight with this rank, which is among them.
+        place_of, self.peers = _places(state, groups, replicas)
+        self.places = list(dict.fromkeys(place_of[id(w)] for w in state.parameters.values()))
+        self.weights: list[Weight] = []
+        #: By the `id` of FSDP2's parameter.
+        self.of_fsdp: dict[int, Weight] = {}
+        #: Those whose gradients go into no sum over replicas.
+        self.unshared: list[Tensor] = []
+        #: Whether the step computes with the very weights that the optimizer has.
+        self.are_uncast = True
+        ends = [0] * len(self.places)
+        for name, weight in state.parameters.items():
+            parameter, place = sharded.get(id(weight)), place_of[id(weight)]
+            tensor: Any = partial(alone.padded_shard, parameter) if parameter else None
+            tensor = tensor or partial(_own_part, weight)
+            if type(internals.local(weight)) not in (Tensor, nn.Parameter):
+                raise ValueError(f"looking back does not yet support weights such as {name}")
+            cast = parameter and weight.is_floating_point() and parameter.mp_policy.param_dtype
+            dtype, section = cast or weight.dtype, self.places.index(place)
+            with internals.unwatched():
+                stop = ends[section] + tensor().numel() * dtype.itemsize
+            self.weights.append(Weight(tensor, dtype, section, ends[section], stop))
+            if parameter:
+                self.of_fsdp[id(parameter)] = self.weights[-1]
+            if place.shards * place.slices == 1:
+                self.unshared.append(weight)
+            self.are_uncast &= dtype == weight.dtype
+            ends[section] = _aligned(stop)
+        #: A rank logs its slices end to end. This is where each section's is, and all their bytes.
+        self.columns, self.slice_bytes = list[slice](), 0
+        for end, place in zip(ends, self.places, strict=True):
+            start = self.slice_bytes
+            self.slice_bytes += _aligned(-(-end // place.slices))
+            self.columns.append(slice(start, self.slice_bytes))
+        #: The most that any section has.
+        self.shards = max((each.shards for each in self.places), default=1)
+        self.slices = max((each.slices for each in self.places), default=1)
+        narrow = sum(w.stop - w.start for w in self.weights if w.dtype.itemsize <= 2)
+        #: The bytes that most of its weights have.
+        self.width = 2 if 2 * narrow > sum(ends) else 4
+        forms = [f"{w.dtype} {w.section} {w.stop}" for w in self.weights]
+        #: Is the same on all peers, and in a replayer that has built the same model.
+        self.layout = digest(*forms, *(f"{p.shards} {p.slices}" for p in self.places)).hex()
+
+    def is_shard_of(self, places: list[Place]) -> bool:
+        """Whether a rank with those places has the same part of every weight as this one."""
+        return same_shards(self.places, places)
+
+    def copy_slice(self) -> Tensor:
+        """This rank's slices as they are now, on the host. A GPU copies them in its own time."""
+        with internals.unwatched(), torch.no_grad():
+            copy = blank([self.slice_bytes], torch.uint8, self._device)
+            for section, columns in enumerate(self.columns):
+                self._fill(copy[columns], section)
+            return copy.to("cpu", non_blocking=True)
+
+    def load(self, shards: list[Tensor]) -> None:
+        """Gives this rank's weights the values in these bytes, which are by section."""
+        with internals.unwatched(), torch.no_grad():
+            for tensor, dtype, section, start, stop in self.weights:
+                (own := tensor()).copy_(shards[section][start:stop].view(dtype).view(own.shape))
+
+    def _fill(self, copy: Tensor, wanted: int) -> None:
+        size, filled = len(copy), 0
+        first = self.places[wanted].slice * size
+        for tensor, dtype, section, start, stop in self.weights:
+            low, high = max(start, first) - first, min(stop, first + size) - first
+            if low < high and section == wanted:
+                if filled < low:
+                    copy[filled:low] = 0
+                place, filled = copy[low:high].view(dtype), high
+                skipped = (low + first - start) // dtype.itemsize
+                place.copy_(tensor().reshape(-1)[skipped : skipped + len(place)])
+        copy[filled:] = 0
+
+
+def same_shards(places: list[Place], others: list[Place]) -> bool:
+    return [each[:2] for each in places] == [each[:2] for each in others]
+
+
+def _own_part(weight: Tensor) -> Tensor:
+    return internals.local(weight).detach()
+
+
+def _places(
+    state: State, groups: list[Any], given: Sequence[int]
+) -> tuple[dict[int, Place], frozenset[int]]:
+    """This rank's place by the `id` of each weight, and its peers."""
+    if any(map(alone.gathers_in_two_ways, groups)):
+        raise ValueError("looking back needs reshard_after_forward to be True or False")
+    rank, replicas = dist.get_rank(), list(given) or state.replica_ranks
+    own = Place(rank, 0, 1, 0, 1)
+    copied = Place(min(replicas), 0, 1, replicas.index(rank), len(replicas))
+    sharers = {own: [rank], copied: replicas}
+    replicated = set(map(id, (state.parameters if given else state.replicated()).values()))
+    place_of = {id(w): copied if id(w) in replicated else own for w in state.parameters.values()}
+    names = "shard_mesh_rank", "shard_mesh_size", "replicate_mesh_rank", "replicate_mesh_size"
+    for group in groups:
+        ranks = group.mesh_info.mesh.mesh.flatten().tolist()
+        numbers = (getattr(group.mesh_info, name, int(name.endswith("size"))) for name in names)
+        sharers[place := Place(min(ranks), *numbers)] = ranks
+        place_of |= {id(each.sharded_param): place for each in group.fsdp_params}
+    used = {place: sharers[place] for place in (own, *set(place_of.values()))}
+    peers = max(map(frozenset, used.values()), key=len)
+    if any(len(r) != p.shards * p.slices or not peers.issuperset(r) for p, r in used.items()):
+        raise ValueError("looking back does not yet support the way that this job shares weights")
+    return place_of, peers
+
+
+def _aligned(size_bytes: int) -> int:
+    return size_bytes + -size_bytes % _ALIGNMENT_BYTES
