@@ -48,6 +48,17 @@ A job with a timer or a metric of its rank also makes two traced runs in one sam
 
 A run of bf99e795 with these experts, half of its steps sampled, was proved by this version at steps 5 and 10.
 
+## Classes, weights and libraries
+
+A review found a miscount that passed every sample if the function kept it in a new attribute of a class, or in a library. The snapshot of each step knows only the script's variables that were there before the run.
+To add new attributes to it would have mended one place of three. So a sampled run also takes the walk that puts a library's state back, afresh at each look, and claims the tensors that it finds.
+It leaves a library's numbers out, since a count of its own calls would cause two traced runs in one sample of 32.
+
+On a Llama of 80 tiny layers a whole look takes 0.11 to 0.16 s, in a sampled step of 11 s. It finds no such tensor there. Unsampled steps do not look.
+
+A gradient's fingerprint in a sample is now taken until two agree, like a buffer's. We struck each of the 39 places in which a sampled step of DDP or FSDP2 takes one, once: none tainted a sound checkpoint.
+But without reruns that one stopped the job, for "its gradients changed during a sample".
+
 ## What is left
 
 - A value that the script makes differ is looked into only in one sample of 32, and a one-off in it never.

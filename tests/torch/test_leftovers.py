@@ -3,9 +3,11 @@
 Each job counts its rows by class, beside its gradient. Its update then goes on from the counts.
 """
 
+import sys
+import sysconfig
 import time
 from dataclasses import dataclass
-from types import SimpleNamespace
+from types import ModuleType, SimpleNamespace
 
 import pytest
 import torch
@@ -69,6 +71,35 @@ def in_an_object(_):
     return lambda counts: setattr(meter, "load", counts), lambda _: meter.load
 
 
+class Statistics:
+    """The marked function adds an attribute to it."""
+
+
+def in_a_class(_):
+    return lambda counts: setattr(Statistics, "load", counts), lambda _: Statistics.load
+
+
+def in_a_weight(model):
+    weight = model[0].weight
+    return lambda counts: setattr(weight, "load", counts), lambda _: weight.load
+
+
+def in_a_library(source):
+    sys.modules["routing"] = library = ModuleType("routing")
+    library.__file__ = f"{sysconfig.get_path('purelib')}/routing.py"
+    exec(source, vars(library))
+    return library.keep, library.read
+
+
+IN_A_GLOBAL = "def keep(counts): global load; load = counts\ndef read(_): return load"
+IN_A_METER = """
+class Meter: pass
+meter = Meter()
+def keep(counts): meter.load = counts
+def read(_): return meter.load
+"""
+
+
 def in_a_sum(_):
     def keep(counts):
         dist.all_reduce(counts)
@@ -85,6 +116,10 @@ PLACES = {
     "a dict of a module": in_a_dict_of_the_module,
     "a variable": in_a_variable,
     "an object": in_an_object,
+    "a new attribute of a class": in_a_class,
+    "a new attribute of a weight": in_a_weight,
+    "a library's global": lambda _: in_a_library(IN_A_GLOBAL),
+    "a library's object": lambda _: in_a_library(IN_A_METER),
     "a dict by modules": in_a_dict_by_modules,
     "a sum over replicas": in_a_sum,
     "an object that is the result": lambda _: (Counted, lambda result: result.counts),
@@ -323,23 +358,6 @@ def test_an_expanded_tensor_is_compared_without_being_copied():
         return left.claim()
 
     assert claim(1.0) == claim(1.0) != claim(2.0)
-
-
-class Statistics:
-    """The marked function adds an attribute to it."""
-
-
-def counting_in_a_class(me):
-    PLACES["a class"] = lambda _: (
-        lambda c: setattr(Statistics, "load", c),
-        lambda _: Statistics.load,
-    )
-    counting(me, "a class", "always", "ddp")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a class's attributes are not read")
-def test_a_chip_that_always_miscounts_in_a_class_attribute_is_named(tmp_path):
-    assert run(tmp_path, counting_in_a_class, replay_share=1).named == {"h1"}
 
 
 def test_a_claim_that_an_earlier_release_kept_is_read_and_matches():

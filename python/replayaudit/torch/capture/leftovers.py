@@ -47,11 +47,15 @@ Place = tuple[str, str]
 
 
 def left_by_a_run(
-    state: State, results: Sequence[Any] = (), variables: Iterable[tuple[str, Any]] = ()
+    state: State,
+    results: Sequence[Any] = (),
+    variables: Iterable[tuple[str, Any]] = (),
+    further: Iterable[tuple[str, Any]] = (),
 ) -> dict[Place, Value]:
     """The tensors and numbers in the model's modules, in `results` and in the script's `variables`.
 
-    It has buffers, persistent or not, and plain attributes, but no weights.
+    It has buffers, persistent or not, and plain attributes, but no weights. Of the `further`
+    variables, such as a library's, it has only other tensors: libraries count their own calls.
     """
     found = _Found()
     for each in results:
@@ -65,6 +69,13 @@ def left_by_a_run(
                     found.add(f"{prefix}{name}", value, any_size=isinstance(value, Tensor))
     for name, value in variables:
         found.add(f"the variable {name}", value, any_size=False)
+    others, known = _Found(), set(map(id, found.values.values()))
+    for name, value in further:
+        others.add(f"the distant variable {name}", value, any_size=False)
+    for place, value in others.values.items():
+        if isinstance(value, Tensor) and id(value) not in known:
+            found.values[place] = value
+            known.add(id(value))
     return found.values
 
 
