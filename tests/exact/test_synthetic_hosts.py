@@ -8,7 +8,8 @@ from pathlib import Path
 from types import SimpleNamespace
 
 from replayaudit.evidence_pb2 import Chip, Grade, Launch, Report
-from replayaudit.group.rendezvous import _chip_ids, _part
+from replayaudit.group import roster
+from replayaudit.group.rendezvous import CHIPS_PER_PART, _chip_ids, _part
 from replayaudit.reporting import _launch_for
 from tests.exact.runs import Run
 
@@ -29,7 +30,7 @@ def world_of(hosts, workers, slot):
     return SimpleNamespace(
         rank=slot * workers,
         chip=chips[slot * workers],
-        roster=SimpleNamespace(chips=chips, host_count=hosts, reporters={slot * workers: slot}),
+        roster=roster.Roster([roster.greeting(chip, ("127.0.0.1", 0), "") for chip in chips]),
         lineage=SimpleNamespace(step=0),
         took_weights=False,
         first_attempt=1,
@@ -41,6 +42,13 @@ def test_synthetic_hosts_list_the_same_chips_as_the_library():
     for *shape, digest in expected("list"):
         world = world_of(*map(int, shape))
         assert hashlib.sha256(_part(world, _chip_ids(world))).hexdigest()[:16] == digest, shape
+
+
+def test_a_host_of_a_large_job_hashes_only_the_chips_that_it_lists(monkeypatch):
+    world, hashed, plain = world_of(1024, 8, 5), [], roster._id
+    monkeypatch.setattr(roster, "_id", lambda name: hashed.append(name) or plain(name))
+    listed = len(_part(world, _chip_ids(world))) // 16
+    assert CHIPS_PER_PART < listed <= CHIPS_PER_PART + 8 and len(hashed) == 2 * listed
 
 
 def test_synthetic_hosts_send_their_lists_with_the_same_reports_as_the_library():

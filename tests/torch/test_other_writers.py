@@ -1,5 +1,6 @@
 """A replay undoes nothing that another thread, or a signal's handler, writes while it runs."""
 
+import queue
 import signal
 import threading
 from types import SimpleNamespace
@@ -8,12 +9,13 @@ import numpy as np
 import pytest
 import torch
 from torch import nn
+from torch.utils.checkpoint import checkpoint
 
 from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.screen.held import Held
 from replayaudit.torch.state.training import State
 from tests.support.ranks import on_ranks
-from tests.torch.small_jobs import DDP, batch, mlp
+from tests.torch.small_jobs import DDP, NOW, Outside, batch, mlp, override, run
 from tests.torch.test_no_trace import keeps_its_bits
 
 fetched = 0
@@ -129,3 +131,38 @@ def prefetches(me):
 
 def test_a_job_trains_on_the_batch_that_was_fetched_during_a_sample(tmp_path):
     keeps_its_bits(tmp_path, prefetches, ranks=2)
+
+
+def writes_under_a_recomputed_product(me):
+    """On rank 1 a thread changes an operand just while the first run reads it, and puts it back."""
+    model, mixer, orders = DDP(mlp()), torch.eye(32), queue.SimpleQueue()
+    done, reading = queue.SimpleQueue(), Outside(now=False)
+
+    def write():
+        while True:
+            done.put(mixer.mul_(orders.get()))
+
+    def before(_, right):
+        due = (me.rank, NOW["step"], NOW["strikes"]) == (1, 5, 0)
+        if due and right.data_ptr() == address:
+            NOW["strikes"], reading["now"] = 1, True
+            orders.put(2.0), done.get()
+
+    def after(_):
+        if reading["now"]:
+            reading["now"] = False
+            orders.put(0.5), done.get()
+
+    def gradient(rows):
+        mixed = checkpoint(lambda x: (x @ mixer).tanh(), model(rows), use_reentrant=False)
+        mixed.square().mean().backward()
+
+    address = mixer.data_ptr()
+    threading.Thread(target=write, daemon=True).start()
+    override("aten::mm", before, after)
+    me.train(model, gradient)
+
+
+def test_a_thread_that_writes_a_recomputed_products_operand_gets_no_chip_named(tmp_path):
+    got = run(tmp_path, writes_under_a_recomputed_product)
+    assert (got.strikes, got.named, got.suspects, max(got.states)) == (1, set(), {"h1"}, 4)

@@ -57,6 +57,11 @@ class Exports:
         self._open: Grade | None = None
         self._unverified: dict[Path, tuple[Lineage, list[str]]] = {}
 
+    @property
+    def await_a_tally(self) -> bool:
+        """Whether this rank has noted weights whose update is not verified yet."""
+        return bool(self._unverified)
+
     def begin_update(self, grade: Grade) -> None:
         self._open = grade
 
