@@ -1,4 +1,4 @@
-"""Puts a verifier on another machine into its private view of the files, as Python starts.
+"""Puts a verifier or a replayer on another machine into its private view, as Python starts.
 
 The view that `replayaudit verify` makes does not cross `srun`, `ssh` or a container's daemon, and a
 script may write before it imports the library, or never import it. So _replayaudit_verifier.pth
@@ -26,13 +26,11 @@ def enter() -> None:
             for number in os.environ.pop(_IGNORED, "").split():
                 signal.signal(int(number), signal.SIG_IGN)
             return
-        problem = "Have its command pass REPLAYAUDIT_VERIFY on to every worker"
-        if order := os.environ.get("REPLAYAUDIT_VERIFY"):
-            target = Path(order).resolve()
-            run = _run_of(target)
-            orders = (each.parent for each in run.glob("attempt-*-verified*/order"))
-            places = [f"--proof={each}" for each in orders if not (each / "taken").exists()]
-            places += [f"--run={run}", f"--output={target.parent}"]
+        problem = (
+            "Have its command pass REPLAYAUDIT_VERIFY on to every worker, "
+            "or REPLAYAUDIT_LOOK_BACK if it looks back"
+        )
+        if places := _places():
             program = shutil.which("replayaudit", path=Path(sys.executable).parent) or "replayaudit"
             command = [*for_leave_to_mount(), program, "private-view", *places, "--"]
             ignored = (each for each in signal.Signals if signal.getsignal(each) == signal.SIG_IGN)
@@ -60,6 +58,19 @@ def saves_named_as(target: Path) -> list[Path]:
     """The checkpoints that were moved aside from that path, and then the one that is there now."""
     moved = (each / target.name for each in target.parent.glob("replayaudit-previous/step-*"))
     return [*filter(Path.exists, moved), target]
+
+
+def _places() -> list[str]:
+    """The options for `replayaudit private-view`. There are none without an order."""
+    if board := os.environ.get("REPLAYAUDIT_LOOK_BACK"):
+        run = Path(json.loads(Path(board, "order.json").read_bytes())["folder"])
+        return [f"--proof={Path(board).resolve()}", f"--run={run}", f"--output={run}"]
+    if not (order := os.environ.get("REPLAYAUDIT_VERIFY")):
+        return []
+    run = _run_of(target := Path(order).resolve())
+    orders = (each.parent for each in run.glob("attempt-*-verified*/order"))
+    places = [f"--proof={each}" for each in orders if not (each / "taken").exists()]
+    return [*places, f"--run={run}", f"--output={target.parent}"]
 
 
 def _run_of(target: Path) -> Path:

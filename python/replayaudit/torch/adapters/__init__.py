@@ -29,6 +29,7 @@ from torch.optim.optimizer import register_optimizer_step_pre_hook
 
 from replayaudit.environment import switch
 from replayaudit.torch.imports import after_import
+from replayaudit.torch.lookback.posing import pose
 from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.settings import is_report_only
 from replayaudit.torch.step_audit import StepAudit
@@ -105,7 +106,7 @@ def install(**options: Any) -> None:
             complain(f"{found} lacks something that the audit needs ({error}). {advice}")
 
     def refuse_unaudited(*_: Any) -> None:
-        if not (StepAudit.active or _trials):
+        if not (StepAudit.active or _trials or pose()):  # A replayer may, to make its state.
             supported = ", ".join(sorted({each.distribution for each in ADAPTERS.values()}))
             complain(
                 f"an optimizer stepped outside the training loops that replayaudit knows "

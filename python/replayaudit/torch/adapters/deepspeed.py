@@ -20,9 +20,9 @@ from torch import nn
 from replayaudit.paths import url_among
 from replayaudit.record.files import write_file
 from replayaudit.torch import adapters
+from replayaudit.torch.adapters.driven import Driven, audit_for
 from replayaudit.torch.checkpoint import exports
 from replayaudit.torch.checkpoint.foreign import Framework
-from replayaudit.torch.framework import FrameworkAudit
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.replay.arguments import Plan
@@ -90,7 +90,7 @@ class AuditedEngine(Framework):
     Each wrapper gets the original as its first argument.
     """
 
-    audit: FrameworkAudit
+    audit: Driven
     verifiable, saves_random_state = True, False
     compared_files = "*mp_rank_*_model_states.pt", "*mp_rank_*_optim_states.pt"
 
@@ -264,7 +264,7 @@ class AuditedEngine(Framework):
     def _make_audit(self, checkpoints: Any) -> None:
         options = adapters.with_defaults(self._options, checkpoints)
         self._folder = Path(options["folder"]).absolute()
-        self.audit = FrameworkAudit(self, self._engine.device, **options)
+        self.audit = audit_for(self, self._engine.device, options)
         atexit.register(self.audit.close)
         self.audit.refuse(self._unsupported())
 

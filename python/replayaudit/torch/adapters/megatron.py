@@ -23,9 +23,10 @@ from torch import nn
 from replayaudit.record import checkpoint
 from replayaudit.record.files import write_file
 from replayaudit.torch import adapters
+from replayaudit.torch.adapters.driven import Driven, audit_for
 from replayaudit.torch.checkpoint import keeping
 from replayaudit.torch.checkpoint.foreign import Framework
-from replayaudit.torch.framework import FrameworkAudit
+from replayaudit.torch.lookback.replayer import Replayer
 from replayaudit.torch.state import formats
 
 #: The optimizer's tensors that are constant, or are overwritten in each update.
@@ -70,7 +71,7 @@ def _wrap(wrapper: Callable[..., Any], function: Callable[..., Any]) -> Callable
 class AuditedLoop(Framework):
     """Has a wrapper for each function in `install`. They do nothing until the optimizer is made."""
 
-    audit: FrameworkAudit
+    audit: Driven
     verifiable, saves_random_state = True, False
     compared_files = ".metadata", "*.distcp", "common.pt", "metadata.json"
 
@@ -137,7 +138,7 @@ class AuditedLoop(Framework):
         device = next(self._models[0].parameters()).device
         options = adapters.with_defaults(self._options, ".")
         self._note = Path(options["folder"]).absolute() / _FIRST_SAVE
-        self.audit = FrameworkAudit(self, device, **options)
+        self.audit = audit_for(self, device, options)
         atexit.register(self.audit.close)
         self.audit.refuse(self._unsupported())
         optimizer.step = functools.partial(self.step, optimizer.step)
@@ -190,6 +191,8 @@ class AuditedLoop(Framework):
         if not self._optimizer:  # such as pretrained weights
             self._weights_from.append(call["checkpoint_dir"])
             return load(**call)
+        if isinstance(self.audit, Replayer):  # It gets its weights from the log.
+            return _as_if_loaded(call["sharded_state_dict"])
         again = self._started or self._loaded_step is not None
         self.audit.refuse("load a checkpoint only once, before the first step" * again)
         path = self.audit.resume_point(call["checkpoint_dir"], newest=None)
@@ -291,6 +294,18 @@ class AuditedLoop(Framework):
         if config.cuda_graph_impl != "none" or config.fp8 or config.fp4:
             return "CUDA graphs, fp8 and fp4 hide their operators; turn them off"
         return ""
+
+
+def _as_if_loaded(wanted: Any) -> Any:
+    """What loading would give, if the checkpoint had the values that the script has now."""
+    mapping = _core("dist_checkpointing.mapping")
+
+    def value_of(each: Any) -> Any:
+        if isinstance(each, mapping.LocalNonpersistentObject):
+            return each.unwrap()
+        return each.data if isinstance(each, mapping.ShardedBase) else each
+
+    return _core("dist_checkpointing.dict_utils").dict_list_map_outplace(value_of, wanted)
 
 
 def _chunk(key: str, offsets: Any) -> str:

@@ -16,8 +16,8 @@ from torchtitan.training_engine import TrainingEngine
 
 from replayaudit.paths import url_among
 from replayaudit.torch import adapters
+from replayaudit.torch.adapters.driven import audit_for
 from replayaudit.torch.checkpoint.foreign import Framework
-from replayaudit.torch.framework import FrameworkAudit
 from replayaudit.torch.state.formats import read_distributed
 
 #: The parts of a checkpoint that advance as a step draws its batches, before its update.
@@ -63,7 +63,7 @@ class AuditedTitan(Framework):
         options = adapters.with_defaults(options, self._config.dump_folder)
         if self._checkpointer and "dataloader" in self._checkpointer.exclude_from_loading:
             options = {"check_data": False} | options  # The user has asked for other data.
-        self.audit = FrameworkAudit(self, self._engine.device, **options)
+        self.audit = audit_for(self, self._engine.device, options)
         self._position: dict[str, Any] = {}
         self._weights_from: list[str] = []
         self._finished = False

@@ -13,7 +13,7 @@ from unittest import mock
 from transformers.trainer_jit_checkpoint import JITCheckpointCallback
 from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR
 
-from replayaudit.torch.framework import FrameworkAudit
+from replayaudit.torch.adapters.driven import Driven
 
 _HOOKS = "on_step_begin", "on_pre_optimizer_step", "on_step_end", "on_epoch_end"
 
@@ -21,7 +21,7 @@ _HOOKS = "on_step_begin", "on_pre_optimizer_step", "on_step_end", "on_epoch_end"
 class Preemption:
     """Takes the place of the callback's hooks, for one call of `Trainer.train`."""
 
-    def __init__(self, trainer: Any, audit: FrameworkAudit) -> None:
+    def __init__(self, trainer: Any, audit: Driven) -> None:
         self._trainer, self._audit, self.has_saved = trainer, audit, False
         self._callbacks: list[Any] = [
             each

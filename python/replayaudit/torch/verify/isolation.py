@@ -17,6 +17,9 @@ from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.replay.arguments import VERIFY_ONLY
 from replayaudit.torch.replay.for_verifiers import INPUTS
 
+#: `replayaudit look-back` sets this in place of REPLAYAUDIT_VERIFY, to its replayers' folder.
+LOOK_BACK = "REPLAYAUDIT_LOOK_BACK"
+
 
 def isolate(given: Path | str | None = None, may_restart: bool = False) -> str:
     """Has a verifier enter its private view of the files. For any other job it does nothing.
@@ -24,12 +27,14 @@ def isolate(given: Path | str | None = None, may_restart: bool = False) -> str:
     Returns the checkpoint to prove, or "". `given` is the script's own order, which yields to the
     environment's. With `may_restart`, nothing has happened yet that could not be done again.
     """
+    if os.environ.get(LOOK_BACK):  # lookback/posing.py sees to a replayer's.
+        return ""
     if not (order := os.environ.get("REPLAYAUDIT_VERIFY") or str(given or "")):
         in_view = private_files.is_on() or private_files.inherited()
         if os.environ.get("REPLAYAUDIT_RESUME") == VERIFY_ONLY or in_view:
             raise SetupError(
                 "this job was started as a verifier, and must not train. Have its command pass "
-                "REPLAYAUDIT_VERIFY on to every worker"
+                f"REPLAYAUDIT_VERIFY on to every worker, or {LOOK_BACK} if it looks back"
             )
         return ""
     if os.environ.get("REPLAYAUDIT_RESUME") == VERIFY_ONLY:

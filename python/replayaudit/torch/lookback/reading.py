@@ -1,0 +1,272 @@
+"""Gets steps from the replay log, and checks each against what all other ranks logged of it.
+
+The chip in doubt wrote its own part of the log, so that is not taken on trust. Everything here
+raises LogError for a step that cannot be relied on.
+"""
+
+import contextlib
+import json
+import os
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial, wraps
+from pathlib import Path
+from typing import Any, Concatenate, NamedTuple, ParamSpec, TypeVar
+
+import numpy as np
+import torch
+import zstandard
+from google.protobuf import json_format
+from torch import Tensor
+
+from replayaudit.evidence_pb2 import Chip
+from replayaudit.job import PRIME
+from replayaudit.replayer_pb2 import LoggedAttempt, ReplayOrder
+from replayaudit.torch.capture.transcript import Outcome, term_of
+from replayaudit.torch.history import differences, own_disks
+from replayaudit.torch.history.log_files import Frame, LogError, RankLog, Source, checksum
+from replayaudit.torch.history.logged_weights import LoggedWeights, Place, same_shards
+from replayaudit.torch.history.own_disks import NOTES
+from replayaudit.torch.history.replay_log import IN_RUN_FOLDER, note_path
+from replayaudit.torch.kernels import parcel
+from replayaudit.torch.kernels.fingerprint import combine, fingerprints
+from replayaudit.torch.state.training import resolved
+
+#: Slices are unpacked together up to this size, since each call of NumPy's has its price.
+_TOGETHER_BYTES = 1 << 18
+#: How long a replayer waits for the servers of a log on the hosts' own disks.
+SERVERS_S = 120.0
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+class Record(NamedTuple):
+    """One rank's step, but for the weights. replay_log.py shows what the details are."""
+
+    step: int
+    details: dict[str, Any]
+    tensors: list[Tensor]
+    outcome: Outcome
+    #: Which part of the weights the rank had, and their fingerprint.
+    places: list[Place]
+    held: int
+
+
+def _from_either_copy(
+    method: Callable[Concatenate["AttemptLog", P], T],
+) -> Callable[Concatenate["AttemptLog", P], T]:
+    """Has a method try once more for each rank whose files fail it, if there is another copy."""
+
+    @wraps(method)
+    def trying(log: "AttemptLog", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        failed = set[int]()
+        while True:
+            try:
+                return method(log, *args, **kwargs)
+            except LogError as error:
+                if error.rank is None or error.rank in failed or not log.change_copy(error.rank):
+                    raise LogError(str(error)) from None
+                failed.add(error.rank)
+
+    return trying
+
+
+class AttemptLog:
+    """All ranks' logs of one attempt. `board` is the folder that the replayers share."""
+
+    def __init__(self, order: ReplayOrder, attempt: int, board: Path) -> None:
+        self.attempt, self._ranks, folder = attempt, order.ranks, Path(order.folder)
+        try:
+            self._key = (folder / "key").read_bytes()
+            self._note = note = json_format.Parse(
+                note_path(folder, attempt).read_bytes(), LoggedAttempt()
+            )
+            secret = (folder / "secret").read_bytes() if note.on_own_disks else b""
+        except (OSError, ValueError, json_format.ParseError) as error:
+            raise LogError(f"nothing says where attempt {attempt} was logged: {error}") from None
+        if not note.launch:
+            raise LogError(f"the log was off in attempt {attempt}: {note.state.reason}")
+        if len(note.chips) != order.ranks:
+            raise LogError(f"attempt {attempt} had {len(note.chips)} ranks, not {order.ranks}")
+        self._folder = Path(order.log_folder or note.log_folder)
+        if self._folder.name == IN_RUN_FOLDER:  # The run may have been moved or copied since.
+            self._folder = folder / IN_RUN_FOLDER
+        self._run, self._board, self._logs = folder, board, dict[int, RankLog]()
+        #: By rank: where its files are, with the place in use first.
+        self._sources: list[list[Path | Source]] = [[self._folder]] * order.ranks
+        self._hosts_and_copies: list[tuple[own_disks.Remote, own_disks.Remote]] = []
+        if note.on_own_disks:
+            others, notes = own_disks.next_hosts(note.chips), [board / NOTES, folder / NOTES]
+            hosts = {host: own_disks.Remote(host, secret, notes) for host in others}
+            self._hosts_and_copies = [(hosts[host], hosts[other]) for host, other in others.items()]
+            self._sources = [[hosts[each.host], hosts[others[each.host]]] for each in note.chips]
+        self._peers, self._places = dict[int, list[int]](), dict[int, list[Place]]()
+        self._threads = ThreadPoolExecutor(len(os.sched_getaffinity(0)), "replayaudit unpacking")
+        #: What each peer logged of the weights, those ranks, and the step that they are of.
+        self._rows, self._owners, self._rows_step = np.empty((0, 0), np.uint8), list[int](), 0
+
+    def of(self, rank: int) -> RankLog:
+        if rank not in self._logs:
+            self._logs[rank] = RankLog(self._sources[rank][0], self._key, self._note.launch, rank)
+        return self._logs[rank]
+
+    def change_copy(self, rank: int) -> bool:
+        """Returns whether it has another."""
+        if has_another := len(self._sources[rank]) > 1:
+            self._sources[rank].reverse()
+            self._logs.pop(rank, None)
+        return has_another
+
+    def serve_own_disk(self, host: str) -> None:
+        """For a replayer on one of the job's hosts, whose scheduler may have ended its server.
+
+        It then gives the other hosts' replayers a while to do the same.
+        """
+        folder = own_disks.folder_of(self._folder, host)
+        if self._note.on_own_disks and folder.exists():
+            with contextlib.suppress(OSError):
+                address = (folder / own_disks.ADDRESS).read_text()
+                own_disks.Server(folder, self._run, self._board / NOTES, address).ensure()
+        until_s = time.monotonic() + SERVERS_S
+        for pair in self._hosts_and_copies:
+            while time.monotonic() < until_s and not any(each.answers() for each in pair):
+                time.sleep(own_disks.PAUSE_S)
+
+    @_from_either_copy
+    def heading(self, rank: int) -> dict[str, Any]:
+        if not (heading := self.of(rank).any_heading()):
+            raise LogError(f"rank {rank}'s log has no intact step", rank)
+        return heading
+
+    def chip(self, rank: int) -> Chip:
+        """By that rank's own log."""
+        return Chip(**self.heading(rank)["chip"])
+
+    @_from_either_copy
+    def frames(self, step: int) -> list[Frame]:
+        """A launch has each step once, in whichever of its attempts."""
+        return [self.of(rank).frame(step) for rank in range(self._ranks)]
+
+    def places(self, rank: int) -> list[Place]:
+        if rank not in self._places:
+            self._places[rank] = [Place(*each) for each in self.heading(rank)["places"]]
+        return self._places[rank]
+
+    def peers_of(self, rank: int) -> list[int]:
+        """The ranks that share weights with it, in a ring that begins with itself."""
+        if rank not in self._peers:
+            first = _widest(self.places(rank)).first_rank
+            ring = ((rank + each) % self._ranks for each in range(self._ranks))
+            self._peers[rank] = [r for r in ring if _widest(self.places(r)).first_rank == first]
+        return self._peers[rank]
+
+    @_from_either_copy
+    def replica_of(self, rank: int, step: int = 0) -> list[int]:
+        """All ranks that activations passed between in a step, by default in any."""
+        found, unread = {rank}, [rank]
+        while unread:
+            each = unread.pop()
+            partners = self._details(each, step or self.of(each).any_step())[0]["partners"]
+            unread += set(partners) - found
+            found.update(partners)
+        return sorted(found)
+
+    @_from_either_copy
+    def record(self, rank: int, step: int) -> Record:
+        frames = self.frames(step)
+        details, tensors = self._details(rank, step)
+        gradients, buffers, summed, sent = details["outcome"]
+        outcome = Outcome(gradients, buffers, summed, [(form, value) for form, value in sent])
+        given = combine(resolved(fingerprints(tensors[: details["given"]])))
+        places, held = self.places(rank), frames[rank].held
+        total = sum(each.term for each in frames) % PRIME
+        if term_of(held, given, outcome) != frames[rank].term or {f.total for f in frames} != {
+            total
+        }:
+            raise LogError(f"the log of step {step} is not what the ranks tallied in that step")
+        others = (each for each in self.peers_of(rank) if frames[each].held != held)
+        if any(same_shards(places, self.places(each)) for each in others):
+            raise LogError(f"rank {rank} and its replicas logged other weights in step {step}")
+        return Record(step, details, tensors, outcome, places, held)
+
+    @_from_either_copy
+    def check_after_sums(self, rank: int, step: int) -> None:
+        """A replay cannot repeat what a rank made of sums that the log lacks. The job must have."""
+        details = self._details(rank, step)[0]
+        found = details["after sums"]
+        if details["has sums"] or found == 0:
+            return
+        if not found or found != self._details(self.peers_of(rank)[:2][-1], step)[0]["after sums"]:
+            raise LogError(
+                f"rank {rank}'s gradients changed after their sum in step {step}: its chip erred "
+                "there, or the script changes them inside the marked function"
+            )
+
+    @_from_either_copy
+    def shards(self, rank: int, step: int, weights: LoggedWeights) -> list[Tensor]:
+        """The weights that a rank's step used. Each section has a row of bytes for each shard.
+
+        They last until the next call, which must be for one of that rank's peers.
+        """
+        frames = self.frames(step)
+        if not self._owners:
+            self._lay_out(rank, weights)
+        known, self._rows_step = self._rows_step, 0
+        starts = [frames[each].whole_step for each in self._owners]
+        starts = [known + 1 if start <= known <= step else start for start in starts]
+        count = max(1, _TOGETHER_BYTES // weights.slice_bytes)
+        # One core would take minutes for a step of a large model. Small slices only hold the GIL.
+        run: Any = self._threads.map if weights.slice_bytes > _TOGETHER_BYTES else map
+        for each in range(min(starts), step + 1):
+            together = count if each >= max(starts) else 1
+            rows = (row for row in range(0, len(starts), together) if each >= starts[row])
+            parts = [slice(row, row + together) for row in rows]
+            list(run(partial(self._advance, each, weights.width), parts))
+        self._rows_step = step
+        return [self._section(*each, weights) for each in enumerate(self.places(rank))]
+
+    def _section(self, section: int, place: Place, weights: LoggedWeights) -> Tensor:
+        rows = self._rows
+        if len(weights.places) > 1:
+            places = ((self.places(each)[section], row) for row, each in enumerate(self._owners))
+            sharers = [row for each, row in sorted(places) if each.first_rank == place.first_rank]
+            rows = rows[sharers, weights.columns[section]]
+        return torch.from_numpy(rows).view(place.shards, -1)
+
+    def _details(self, rank: int, step: int) -> tuple[dict[str, Any], list[Tensor]]:
+        try:
+            text, tensors = parcel.unpack(self.of(rank).details(step))
+            return json.loads(text), tensors
+        except (ValueError, zstandard.ZstdError):  # It was spoilt before its checksum was taken.
+            raise self.of(rank).damaged(step) from None
+
+    def _lay_out(self, rank: int, weights: LoggedWeights) -> None:
+        peers = self.peers_of(rank)
+        if {self.heading(each)["layout"] for each in peers} != {weights.layout}:
+            raise LogError(
+                "the script builds another model than the job did, or shards it otherwise"
+            )
+        self._owners = sorted(peers, key=lambda each: _widest(self.places(each)))
+        self._rows = np.zeros((len(peers), weights.slice_bytes), np.uint8)
+
+    def _advance(self, step: int, width: int, some: slice) -> None:
+        rows, logs = self._rows[some], [self.of(rank) for rank in self._owners[some]]
+        using = zstandard.ZstdDecompressor()
+        planes, frames = np.empty_like(rows), [log.frame(step) for log in logs]
+        for place, log in enumerate(logs):
+            packed = log.packed_weights(step)
+            try:
+                planes[place] = differences.expand(packed, rows.shape[1], using)
+            except ValueError:
+                raise log.damaged(step) from None
+        differences.apply(rows, planes, [each.whole_step == step for each in frames], width)
+        for row, frame, log in zip(rows, frames, logs, strict=True):
+            if checksum(row) != frame.weights_checksum:
+                raise log.damaged(step)
+
+
+def _widest(places: list[Place]) -> Place:
+    """The one in the section that all peers share."""
+    return max(places, key=lambda each: each.shards * each.slices)

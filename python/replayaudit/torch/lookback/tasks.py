@@ -1,0 +1,141 @@
+"""Takes stretches of steps from `replayaudit look-back`, and reports on each step.
+
+proto/replayaudit/replayer.proto describes the folder that they share.
+"""
+
+import itertools
+import os
+import time
+from collections.abc import Iterator
+
+from google.protobuf import json_format
+
+from replayaudit.evidence_pb2 import Chip, Point
+from replayaudit.replayer_pb2 import ReplayResult, ReplayTask
+from replayaudit.torch import preflight
+from replayaudit.torch.history.log_files import LogError
+from replayaudit.torch.lookback.posing import Pose
+from replayaudit.torch.lookback.reading import AttemptLog
+from replayaudit.torch.lookback.repeating import Repeater
+from replayaudit.torch.lookback.team import RanOtherwiseError
+
+#: A replayer ends once it has had no task for so long, and looks for one so often.
+PATIENCE_S, POLL_S = 1.0, 0.05
+#: How many ranks it tries as the control, since another chip may have erred in the same step.
+CONTROLS = 2
+
+
+class Tasks:
+    """`chip` is the replayer's own. All of a team make the same calls, and one speaks for it."""
+
+    def __init__(self, pose: Pose, chip: Chip) -> None:
+        self._folder, self._order, self._chip = pose.folder, pose.order, chip
+        self._team, self._speaks = pose.team, pose.rank == pose.order.rank or pose.team.problem
+        #: The whole team's, by seat.
+        self.chips = [Chip(**each) for each in self._team.gather(json_format.MessageToDict(chip))]
+        self._results = pose.folder / "results" / f"{os.urandom(8).hex()}.jsonl"
+        #: Whether its last control matched. If not, it may have the very fault that the chip had,
+        #: and so a match counts only with a control.
+        self._is_trusted = False
+
+    def work(self, repeater: Repeater, setup: dict[str, str]) -> None:
+        """Returns once no task is left. `setup` describes this process, as `preflight` does."""
+        log = None
+        for task in self._taken():
+            steps = task.steps
+            for step in range(steps.after + 1, steps.through + 1):
+                at = Point(attempt=steps.attempt, step=step)
+                try:
+                    with self._team.agreeing():
+                        if not log or log.attempt != steps.attempt:
+                            log = AttemptLog(self._order, steps.attempt, self._folder)
+                    result = self._replay(repeater, log, step, setup)
+                except LogError as error:
+                    result = ReplayResult(problem=_text(error))
+                    result.ran_otherwise = isinstance(error, RanOtherwiseError)
+                except Exception as error:  # The model may be in mid-step, so no other can follow.
+                    self.report(ReplayResult(at=at, problem=_text(f"its replay raised {error!r}")))
+                    raise
+                result.at.CopyFrom(at)
+                if self._speaks:
+                    self.report(result)
+
+    def refuse(self, reason: str) -> None:
+        """Says that this process can replay nothing."""
+        self.report(ReplayResult(problem=_text(reason)))
+
+    def report(self, result: ReplayResult) -> None:
+        result.replayer.CopyFrom(self._chip)
+        result.partners.extend(self.chips)
+        del result.partners[self._team.seat]
+        with self._results.open("a") as file:
+            file.write(json_format.MessageToJson(result, indent=None) + "\n")
+
+    def _replay(
+        self, repeater: Repeater, log: AttemptLog, step: int, setup: dict[str, str]
+    ) -> ReplayResult:
+        with self._team.agreeing():
+            log.frames(step)
+            chip = log.chip(rank := self._order.rank)
+            hosts = {log.chip(each).host for each in log.replica_of(rank, step) if each != rank}
+        claimed, got = repeater.compare(log, rank, step)
+        result = ReplayResult(chip=chip, claimed=claimed, got=got, partner_hosts=sorted(hosts))
+        result.compared_all_it_left = result.logged_all_it_read = True
+        with self._team.agreeing():
+            if claimed == got:
+                log.check_after_sums(rank, step)
+            controls = [] if claimed == got and self._is_trusted else _controls(log, rank, step)
+        for control in controls:
+            result.control_claimed, result.control_got = repeater.compare(log, control, step)
+            self._is_trusted = result.control_claimed == result.control_got
+            if self._is_trusted:
+                return result
+        if claimed == got:
+            if result.control_claimed:
+                raise RanOtherwiseError(
+                    f"this replayer cannot repeat step {step} of any other host"
+                )
+            return result
+        with self._team.agreeing():
+            heading = log.heading(self._team.ranks[self._team.seat])
+            if unlike := preflight.difference(setup, heading["setup"], "the job"):
+                raise RanOtherwiseError(f"this replayer cannot repeat the job: {unlike}")
+        return result
+
+    def _taken(self) -> Iterator[ReplayTask]:
+        while text := max(self._team.gather(self._await_task() if self._speaks else "")):
+            yield json_format.Parse(text, ReplayTask())
+
+    def _await_task(self) -> str:
+        until_s = time.monotonic() + PATIENCE_S
+        while not (task := self._take()) and time.monotonic() < until_s:
+            time.sleep(POLL_S)
+        return json_format.MessageToJson(task) if task else ""
+
+    def _take(self) -> ReplayTask | None:
+        try:
+            names = sorted(os.listdir(self._folder / "todo"))
+        except FileNotFoundError:  # The command has ended.
+            return None
+        for name in names:
+            try:
+                task = json_format.Parse((self._folder / "todo" / name).read_bytes(), ReplayTask())
+                if not any(each.host in task.not_on for each in self.chips):
+                    os.rename(self._folder / "todo" / name, self._folder / "taken" / name)
+                    return task
+            except (FileNotFoundError, json_format.ParseError):  # Another has it, or it is a draft.
+                continue
+        return None
+
+
+def _controls(log: AttemptLog, rank: int, step: int) -> list[int]:
+    """A few ranks on other hosts, each of which has that rank's part in another replica."""
+    replica, host = log.replica_of(rank, step), log.chip(rank).host
+    others = (r for r in log.peers_of(rank) if r not in replica and log.chip(r).host != host)
+    alike = (r for r in others if log.replica_of(r, step).index(r) == replica.index(rank))
+    return list(itertools.islice(alike, CONTROLS))
+
+
+def _text(problem: object) -> str:
+    """A path in it may not be valid UTF-8."""
+    return str(problem).encode(errors="replace").decode()

@@ -1,0 +1,65 @@
+"""Replayers repeat a rank's steps of each framework, from the unchanged script."""
+
+import shutil
+from functools import partial
+
+import pytest
+
+from tests.frameworks.test_megatron import Megatron
+from tests.frameworks.test_titan import Titan
+from tests.frameworks.test_trainer_fsdp import use_fsdp
+from tests.support.framework_jobs import EXAMPLES, Job, fault
+from tests.torch.logged_jobs import look_back_on
+
+LOGGED = {"REPLAYAUDIT_REPLAY_LOG": "1", "REPLAYAUDIT_REPLAY_SHARE": "0"}
+UNSEEN = LOGGED | {
+    "faults": [fault(5, output="any", buffer=".*(gelu|silu)_backward", bits=[10], elements=16)]
+}
+
+
+@pytest.mark.parametrize("prepare", [None, partial(use_fsdp, {})], ids=["ddp", "fsdp"])
+def test_a_replayer_matches_every_step_of_trainer(tmp_path, service, prepare):
+    job = Job(tmp_path, service, EXAMPLES / "trainer.py", prepare)
+    assert {each.error for each in job.train(tmp_path / "out", **LOGGED)} == {""}
+    found = look_back_on(job, partial(job.train, tmp_path / "out"), 12)
+    assert found == dict.fromkeys(range(1, 13), "matches")
+
+
+@pytest.mark.parametrize(("split", "team"), [("", 1), ("replicas", 1), ("experts", 2)])
+def test_replayers_match_every_step_of_torchtitan(tmp_path, service, split, team):
+    job = Titan(tmp_path, service, split)
+    assert job.errors(REPLAYAUDIT_REPLAY_LOG="1") == {""}
+    assert look_back_on(job, job.errors, 8, team) == dict.fromkeys(range(1, 9), "matches")
+
+
+def test_only_the_step_of_lightning_with_an_unseen_error_differs(tmp_path, service):
+    job = Job(tmp_path, service, EXAMPLES / "lightning_fit.py")
+    assert {each.error for each in job.train(tmp_path / "out", **UNSEEN)} == {""}
+    found = look_back_on(job, partial(job.train, tmp_path / "out"), 12)
+    assert found == dict.fromkeys(range(1, 13), "matches") | {5: "differs"}
+
+
+@pytest.mark.parametrize("layout", [(), (2,), (1, 2)], ids=["data", "tensor", "pipeline"])
+def test_only_the_step_of_megatron_with_an_unseen_error_differs(tmp_path, service, layout):
+    job = Megatron(tmp_path, service, 4 if layout else 2, layout)
+    assert job.errors(**UNSEEN) == {""}
+    found = look_back_on(job, job.errors, 8, 2 if layout else 1)
+    assert found == dict.fromkeys(range(1, 9), "matches") | {5: "differs"}
+
+
+def test_megatron_with_embeddings_that_stages_share_says_why_it_has_no_log(tmp_path, service):
+    shared = {"share_embeddings_and_output_weights": True}
+    assert Megatron(tmp_path, service, 4, (1, 2), GPTModel=shared).errors(**LOGGED) == {""}
+    assert "after their sum" in (tmp_path / "audit/logged/1.json").read_text()
+
+
+def test_a_replayer_matches_the_short_last_step_of_an_epoch(tmp_path, service):
+    """`Trainer` divides a loss of the model's own by the number of micro-batches in the step."""
+    text = (EXAMPLES / "trainer.py").read_text().replace("=texts)", "=texts[:18])")
+    own_loss = "trainer.model_accepts_loss_kwargs = False\ntrainer.train()"
+    (script := tmp_path / "train.py").write_text(text.replace("trainer.train()", own_loss))
+    shutil.copy(EXAMPLES / "tiny.py", tmp_path)
+    job = Job(tmp_path, service, script, None)
+    assert {each.error for each in job.train(tmp_path / "out", **LOGGED)} == {""}
+    found = look_back_on(job, partial(job.train, tmp_path / "out"), 12)
+    assert found == dict.fromkeys(range(1, 13), "matches")
