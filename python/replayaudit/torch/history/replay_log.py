@@ -195,6 +195,7 @@ class ReplayLog:
 
     def _write(self, writer: LogWriter, step: _Step, transcript: Transcript, run: Run) -> None:
         step.details |= {"outcome": transcript.outcome, "checks all": run.recorder.checks_all}
+        step.details["shed"] = int(run.recorder.shed)
         step.details |= {"given": len(step.tensors), "answers": [], "has sums": transcript.has_sums}
         step.details["after sums"] = transcript.after_sums.result()
         step.details["partners"] = sorted(transcript.partners)

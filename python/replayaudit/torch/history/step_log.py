@@ -58,6 +58,8 @@ class Entry:
     reached: int = 0
     #: A hash of the learning rates that the update had, or 0 if that is not known.
     rates: int = 0
+    #: The step's `Shed`, which is the same on all ranks. Older logs have none, and shed nothing.
+    shed: int = 0
 
     @classmethod
     def of(cls, batch: int, claim: StepClaim, recomputation: Recomputation) -> "Entry":
