@@ -7,7 +7,6 @@ on the CPU, at a tiny size. It writes one report, and exits with 1 if anything f
 import argparse
 import json
 import os
-import statistics
 import sys
 import tempfile
 import time
@@ -17,6 +16,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+import large_rank
 import torch
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
@@ -186,51 +186,9 @@ def job(rank: int, coordinator: Any, parallel: str, mode: str, root: Path) -> di
     return found
 
 
-def overhead(_rank: int, coordinator: Any, root: Path) -> dict[str, Any]:
-    """Times the gradient of two compiled 70B layers, with activation checkpointing.
-
-    Only their norms are updated, since a large job's update is that of a tiny shard.
-    """
-    width, length = (8192, 8192) if ON_GPU else (256, 128)
-    gloo.connect(coordinator, 0, 1)
-    model = llama_of(width, compiled=True)
-    tokens, found = llama.batch(0, 0, 1, length).to(DEVICE), {}
-
-    def timed(level: str = "") -> float:
-        norms = [each for each in model.parameters() if each.dim() == 1]
-        optimizer, times, steps = torch.optim.SGD(norms, 1e-6), [], range(9)
-
-        def gradient() -> None:
-            model(tokens).logits.float().logsumexp(-1).mean().backward()
-
-        if level:
-            audit = audit_of(model, optimizer, root / level, "h", screen=level)
-            audit._stepper.manager.checkpoint_is_due = lambda _step: False
-            steps, gradient = audit.steps(9), audit.gradient(gradient)
-        for _ in steps:
-            torch.get_device_module(DEVICE).synchronize()
-            ON_GPU and torch.cuda.reset_peak_memory_stats()
-            began = time.perf_counter()
-            gradient()
-            torch.get_device_module(DEVICE).synchronize()
-            times.append(1e3 * (time.perf_counter() - began))
-            peak_bytes = torch.cuda.max_memory_allocated()
-            optimizer.step()
-            model.zero_grad()
-        figures = {"ms": round(statistics.median(times[3:]), 1), "GB": round(peak_bytes / 1e9, 1)}
-        return figures | ({"checked": audit.report.checked} if level else {})
-
-    set_up(deterministic=False)
-    found["unaudited"] = timed()
+def overhead(*_: Any) -> dict[str, Any]:
     set_up()
-    torch.utils.deterministic.fill_uninitialized_memory = False
-    base = found["unaudited, deterministic"] = timed()
-    base["overhead"] = f"{base['ms'] / found['unaudited']['ms'] - 1:.1%}"
-    for level in LEVELS:
-        found[level] = timed(level)
-        found[level]["over deterministic"] = f"{found[level]['ms'] / base['ms'] - 1:.1%}"
-        print(level, found[level], flush=True)
-    return found
+    return large_rank.measure(DEVICE, list(LEVELS))
 
 
 def main() -> None:
@@ -256,7 +214,7 @@ def main() -> None:
         if "kernels" in options.only and ON_GPU:
             part("kernels", 1, kernels)
         if "overhead" in options.only:
-            part("overhead", 1, overhead, root)
+            part("overhead", 1, overhead)
     report["device"] = torch.cuda.get_device_name() if ON_GPU else "none: a rehearsal on the CPU"
     options.out.parent.mkdir(parents=True, exist_ok=True)
     options.out.write_text(json.dumps(report, indent=1) + "\n")

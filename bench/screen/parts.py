@@ -1,62 +1,72 @@
-"""Where a step's time goes by the clock, from looking at the training thread's stack."""
+"""Where a step's time goes on the training thread, by clocks around the audit's own functions.
 
-import linecache
-import re
-import sys
+A thread that samples the stack cannot tell: it gets the interpreter only when a kernel gives it up.
+"""
+
 import threading
 import time
-import traceback
 from collections import Counter
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
+from types import SimpleNamespace
+from unittest.mock import patch
 
-EVERY_S = 0.005
-#: The first pattern that matches a stack names its part. A stack has a line for each frame, the
-#: innermost first, of the form "file:function:source".
-PARTS = {
-    "checksums of products": r"products/native\.py",
-    "checks of sums over ranks": r"check/sums\.py:(sent|received)",
-    "fingerprints of messages": r"(?s)fingerprint\.py.*check/exchange\.py:_add",
-    "fingerprints in the update": r"(?s)fingerprint\.py.*check/update\.py:_run_part",
-    "fingerprints of state at rest": r"(?s)fingerprint\.py.*check/held\.py",
-    "fingerprints in the claim": r"check/fingerprint\.py",
-    "outliers": r"aminmax",
-    "copies for the update": r"parcel\.py:copy_tensors|held\.py:hold",
-    "the update, twice": r"\A.*_ops\.py:.*\n.*call\.py:run:.*\n.*check/update\.py",
-    "tallies, and waiting for them": r"replayaudit/(group/side_channel|torch/group)\.py",
-    "waiting for collectives": r"\A.*:(_wait_and_complete|wait):|check/sums\.py:_unbalanced",
-    "products with checksums": r"onednn\.py:matmul|\A.*\n.*products/__init__\.py.*= func\(",
-    "products": r"\A(.*_ops\.py.*\n)?.*replayaudit/.*[ .]run\(.*\n(.*\n)*.*extern_kernels\.",
-    "the audit's other work": r"\A.*replayaudit/(?!.*(run|func)\()",
-    "attention": r"aten\._scaled_dot_product",
-    "compiled kernels": r":call:\s*cpp_fused",
-    "update": r"job\.py:update",
-    "the job's other work, and its exchange": r"",
-}
+from replayaudit.group.tally import Tally
+from replayaudit.torch.capture.overrides import Overrides
+from replayaudit.torch.kernels import fingerprint
+from replayaudit.torch.kernels.products import native, sums
+from replayaudit.torch.screen.exchange import Exchange
+from replayaudit.torch.screen.recorder import Recorder
+from replayaudit.torch.screen.sum_checksums import Checksums
+from replayaudit.torch.screen.update import UpdateCheck
+from replayaudit.torch.step_audit import StepAudit
+
+_BOUNDARIES = ["begin_step", "_begin_micro_batch", "end_gradient", "end_step"]
+#: A part's time leaves out that of the parts inside it.
+_PARTS = [
+    ("each step", StepAudit, _BOUNDARIES),
+    ("tallies, and waiting for them", Tally, ["take"]),
+    ("gradients", Recorder, ["on_gradient"]),
+    ("the job's products, unrounded", sums, ["unrounded"]),
+    ("checksums of products", native.Checksums, ["__init__", "result_has_changed"]),
+    ("checksums of sums", Checksums, ["of_terms", "received", "compare"]),
+    ("messages", Exchange, ["_add"]),
+    ("the update, twice", UpdateCheck, ["run", "__init__"]),
+]
 
 
 @contextmanager
-def account():
-    """Gives seconds by part, which are filled in when the block ends."""
-    watched, done = threading.get_ident(), threading.Event()
-    stacks, parts = Counter(), Counter()
+def account(job):
+    """Gives seconds by part, which are whole when the block ends."""
+    parts, entered, since_s = Counter(), ["the job's other work"], time.perf_counter()
 
-    def watch():
-        last_s = time.perf_counter()
-        while not done.wait(EVERY_S):
-            frames = traceback.walk_stack(sys._current_frames()[watched])
-            stack = tuple((frame.f_code, line) for frame, line in frames)
-            stacks[stack] -= last_s - (last_s := time.perf_counter())
+    def note():
+        nonlocal since_s
+        parts[entered[-1]] -= since_s - (since_s := time.perf_counter())
 
-    watcher = threading.Thread(target=watch)
-    watcher.start()
-    yield parts
-    done.set()
-    watcher.join()
-    for stack, spent_s in stacks.items():
-        text = "".join(describe(code, line) for code, line in stack)
-        parts[next(name for name, pattern in PARTS.items() if re.search(pattern, text))] += spent_s
+    def timed(name, function):
+        def wrapper(*args, **kwargs):
+            if threading.current_thread() is not threading.main_thread():
+                return function(*args, **kwargs)
+            note()
+            entered.append(name or f"fingerprints: {entered[-1]}")
+            try:
+                return function(*args, **kwargs)
+            finally:
+                note()
+                entered.pop()
 
+        return wrapper
 
-def describe(code, line):
-    source = linecache.getline(code.co_filename, line or 0).strip()
-    return f"{code.co_filename}:{code.co_name}:{source}\n"
+    def hand_over(overrides, func, run, args, kwargs, original=Overrides.hand_over):
+        kind = "collectives" if "c10d" in func.namespace else "products and attention"
+        return original(overrides, func, timed(f"the job's {kind}", run), args, kwargs)
+
+    scans = SimpleNamespace(scan=timed("", fingerprint._native.scan))
+    with ExitStack() as stack:
+        stack.enter_context(patch.object(Overrides, "hand_over", timed("each call", hand_over)))
+        stack.enter_context(patch.object(fingerprint, "_native", scans))
+        for name, owner, functions in [*_PARTS, ("the job's update", job, ["update"])]:
+            for each in functions:
+                stack.enter_context(patch.object(owner, each, timed(name, getattr(owner, each))))
+        yield parts
+        note()
