@@ -88,6 +88,7 @@ func printCheckpoints(out io.Writer, all *api.CheckpointsResponse) {
 	if i := slices.IndexFunc(all.Checkpoints, func(c *api.CheckpointStatus) bool { return c.Screening != nil }); i >= 0 {
 		c := all.Checkpoints[i]
 		printUnseen(out, "\nThe checks that led to "+describeStep(c)+" do not see:", c.Screening)
+		printBudget(out, "At its weakest it had", c.Screening.Budget)
 	}
 	printDoubtful(out, all.Doubtful)
 }

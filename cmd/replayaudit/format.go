@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -84,6 +85,27 @@ func printUnseen(out io.Writer, heading string, s *pb.Screening) {
 	for _, text := range s.GetUnseen() {
 		fmt.Fprintln(out, "    -", text)
 	}
+}
+
+// printBudget gives the share of steps with checksums, the odds that follow from it, and the cost.
+func printBudget(out io.Writer, heading string, b *pb.Budget) {
+	if b == nil {
+		return
+	}
+	outcome, cost := "named", "the audit's cost is not measured yet"
+	if b.CannotName {
+		outcome = "made a suspect (this job lacks the hosts or the reruns to name it)"
+	}
+	if b.Cost > 0 {
+		cost = fmt.Sprintf("the audit's measured cost is %.1f%%", 100*b.Cost)
+	}
+	if b.Limit > 0 && b.Cost > b.Limit {
+		cost += fmt.Sprintf(", over its budget of %.3g%%, as checks come first", 100*b.Limit)
+	}
+	// The odds are rounded down, and are never certain.
+	odds := min(math.Floor(1000*b.Odds+1e-9)/10, 99.9)
+	fmt.Fprintf(out, "%s checksums in %.0f%% of the steps; %s\n", heading, 100*b.Share, cost)
+	fmt.Fprintf(out, "    a chip that errs in a product once in 5,000 steps is %s within 20,000, with odds of %.1f%%\n", outcome, odds)
 }
 
 func date(t *timestamppb.Timestamp) string { return t.AsTime().Format(time.RFC3339) }

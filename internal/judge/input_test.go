@@ -36,6 +36,8 @@ func TestMalformedRecordsAreRefused(t *testing.T) {
 		{"needs a lineage", report, func(ev *pb.Evidence) { ev.GetReport().Lineage = nil }},
 		{"unknown grade", report, func(ev *pb.Evidence) { ev.GetReport().Lineage.Grade = 5 }},
 		{"tolerance of NaN", report, func(ev *pb.Evidence) { ev.GetReport().Lineage.Screening = &pb.Screening{Tolerance: math.NaN()} }},
+		{"odds of 2", report, func(ev *pb.Evidence) { ev.GetReport().Lineage.Screening = &pb.Screening{Budget: &pb.Budget{Odds: 2}} }},
+		{"a finite number", report, func(ev *pb.Evidence) { ev.GetReport().Lineage.Budget = &pb.Budget{Costs: []float64{math.NaN()}} }},
 		{"at most 16 things", report, func(ev *pb.Evidence) { ev.GetReport().Lineage.Screening = &pb.Screening{Unseen: make([]string, 17)} }},
 		{"at most 256 bytes", report, func(ev *pb.Evidence) {
 			ev.GetReport().Lineage.Screening = &pb.Screening{Unseen: []string{strings.Repeat("x", 257)}}

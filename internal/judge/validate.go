@@ -147,7 +147,7 @@ func validateReport(r *pb.Report) error {
 	case len(r.Named) > maxNamedReported:
 		return fmt.Errorf("a report may list at most %d named chips", maxNamedReported)
 	}
-	if err := errors.Join(validateScreening(l.Screening), validateLifts(l), validateFailedSample(r), validateDissent(r)); err != nil {
+	if err := errors.Join(validateScreening(l.Screening), validateBudget(l.Budget), validateLifts(l), validateFailedSample(r), validateDissent(r)); err != nil {
 		return err
 	}
 	for _, chip := range r.Named {
@@ -170,6 +170,19 @@ func validateScreening(s *pb.Screening) error {
 		return fmt.Errorf("a screen cannot check %v of the arithmetic", s.Arithmetic)
 	case len(s.Unseen) > maxUnseen || slices.ContainsFunc(s.Unseen, func(text string) bool { return len(text) > maxUnseenBytes }):
 		return fmt.Errorf("a screen may list at most %d things that it does not see, each of at most %d bytes", maxUnseen, maxUnseenBytes)
+	}
+	return validateBudget(s.GetBudget())
+}
+
+func validateBudget(b *pb.Budget) error {
+	const maxCosts = 16
+	noCost := func(x float64) bool { return !(x >= 0 && x <= math.MaxFloat32) }
+	switch {
+	case b == nil:
+	case !(b.Share >= 0 && b.Share <= 1 && b.Odds >= 0 && b.Odds <= 1):
+		return fmt.Errorf("a budget cannot have a share of %v and odds of %v", b.Share, b.Odds)
+	case len(b.Costs) > maxCosts || noCost(b.Cost) || noCost(b.Limit) || slices.ContainsFunc(b.Costs, noCost):
+		return fmt.Errorf("a budget may list at most %d costs, and each must be a finite number from 0 up", maxCosts)
 	}
 	return nil
 }

@@ -84,6 +84,13 @@ export const doubtful = (d) => d && [
 
 const unseen = (c) => c.unseen && h("p.warn", "⚠ The run's folder is missing on the service's node, or it cannot see it, so the files were not checked here.");
 
+/** How much of its checks a job kept in its weakest steps, and what they cost. */
+function budget({ share = 0, odds = 0, cannot_name: cannotName, cost }) {
+  return `At its weakest it had checksums in ${Math.round(100 * share)}% of the steps. A chip that errs in a product once in 5,000 steps is `
+    + `${cannotName ? "made a suspect" : "named"} within 20,000, with odds of ${Math.min(Math.floor(1000 * odds + 1e-9) / 10, 99.9).toFixed(1)}%.`
+    + (cost ? ` The audit's measured cost is ${(100 * cost).toFixed(1)}%.` : "");
+}
+
 /** The newest checkpoint of a lesser grade than clean, and the commands that prove it or take it as it is. */
 function unproved(run) {
   if (!run.unproved) return null;
@@ -94,6 +101,7 @@ function unproved(run) {
       c.screening && `${(100 * c.screening.coverage * (c.screening.arithmetic ?? 0)).toFixed(1)}% of the matrix products were checked, to a relative error of ${+c.screening.tolerance.toPrecision(2)}. `,
       h("code", c.path)),
     unseen(c),
+    c.screening?.budget && h("p", budget(c.screening.budget)),
     c.screening?.unseen.length > 0 && h("p", `Its checks do not see: ${c.screening.unseen.join("; ")}.`),
     verify ? [h("p", "A PyTorch job can prove it on other machines:"), command(verify)] : null,
     h("p", "To go on from it unproved:"),
