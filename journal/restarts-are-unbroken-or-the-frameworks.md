@@ -29,7 +29,7 @@ An independent review made a dry run there, which moves BatchNorm's statistics. 
 | Put back all but loaders and rates | Tried, and wrong. It knew a loader by `__iter__` or `__next__`. A second review peeked at a reader's first batch and then trained on it. The position was rewound, that batch came twice, and the restart was even proved. 0.4.0.dev6 had exact bits |
 | Refuse any other change of `extra` | It refuses that script, which worked |
 | Put back what the loop never changed | A position that wraps around may look unchanged |
-| Put back what the audited function changes, as that draws no data | Not built. It needs a record that older runs lack |
+| Put back what the audited function changes, as that draws no data | Added later, for buffers: the run's first step notes them, so a dry run's counts of a router are put back. An older run has no such note, and restarts as it did. For `extra` it would ask a loader for its state in mid-step |
 | Put back only what is known to be training's | Chosen: gradients, the optimizers' state, schedulers, scalers, and layers in which a fraction has changed. A position is a whole number; going by dtype rewound one that was kept as a float. A module in `extra` must have weights |
 
 Rates go by what the script did at step 0, which the run's folder notes. The same values again are set-up, and are put back. Other values stand if it changed nothing then. Otherwise `lr *= 0.5` and a new `lr = args.lr` look alike, and the restart is refused.

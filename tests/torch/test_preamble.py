@@ -86,7 +86,9 @@ def proves(root, habits, name):
 
 
 @pytest.mark.parametrize(
-    "habits", [["dry run"], ["copies its average", "sets"], ["freezes"]], ids=str
+    "habits",
+    [["dry run"], ["dry run", "routes"], ["copies its average", "sets"], ["freezes"]],
+    ids=str,
 )
 def test_a_restart_has_the_bits_of_an_unbroken_job(tmp_path, habits):
     oracle = run(tmp_path, loop, habits, ranks=2, audited=False)
@@ -98,8 +100,8 @@ def test_a_restart_has_the_bits_of_an_unbroken_job(tmp_path, habits):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a data position looks the same")
-@pytest.mark.parametrize("habits", [["counts"], ["dry run", "routes"]], ids=str)
-def test_a_count_before_the_loop_counts_once(tmp_path, habits):
+def test_a_count_before_the_loop_counts_once(tmp_path):
+    habits = ["counts"]
     oracle = run(tmp_path, loop, habits, ranks=1, audited=False)
     first, second = (run(tmp_path, loop, habits, count, ranks=1) for count in (2, 4))
     assert first.states | second.states == oracle.states

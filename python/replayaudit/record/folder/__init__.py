@@ -29,6 +29,7 @@ verifying           the path of the checkpoint that `replayaudit verify` is prov
 moves/              the hosts that have reported a checkpoint's move in mid-step
 saves-in            the folders for a framework's checkpoints, which tell experiments apart
 scheduled-as.json   the job that last got in, as its scheduler knows it, and which training it had
+counted-buffers.json  the buffers that a loop's first gradient changed
 first-rates.json    a loop's learning rates as its step 0 began
 origin, origin.report   the checkpoint that a framework's run began from, and its certificate
 inherited           the checkpoint last loaded, if another run's, and its unproved steps' chips

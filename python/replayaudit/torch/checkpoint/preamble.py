@@ -5,8 +5,9 @@ runs it again, on the loaded state. So as the loop begins, that state is put bac
 
 But the script may have drawn a batch there and still hold it, and then its position must stay. That
 looks like any other change. So only what is known to be training's is put back: gradients, the
-optimizers' state, schedulers, scalers, and layers in which a fraction has changed. All else is
-left with a warning, also a layer's count in whole numbers, and a module in `extra` without weights.
+optimizers' state, schedulers, scalers, layers in which a fraction has changed, and the buffers that
+the marked function changes, as it draws no data. All else is left with a warning, also a module in
+`extra` without weights.
 
 Learning rates and schedulers need care, since that is where a script gives a restart new
 ones. They are put back only if the script has set them as it did at step 0. If it changed them
@@ -16,7 +17,7 @@ then too, and now gets other values, nothing shows which was meant, and the job 
 import contextlib
 import json
 import logging
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 from torch import Tensor, nn
@@ -26,6 +27,7 @@ from torch.optim.lr_scheduler import LRScheduler
 from replayaudit.evidence_pb2 import Point
 from replayaudit.group.world import World
 from replayaudit.record.files import read_if_there, write_file
+from replayaudit.torch import internals
 from replayaudit.torch.checkpoint.foreign import as_rank_0_sees
 from replayaudit.torch.kernels.fingerprint import local
 from replayaudit.torch.preflight import refuse
@@ -37,6 +39,7 @@ from replayaudit.torch.verify.proof import Proof
 PUT_BACK = "the restart has put back"
 ALL, ALL_BUT_RATES = "all", "all but the rates"
 _FIRST_RATES, _UNCLEAR = "first-rates.json", "unclear"
+_COUNTS = "counted-buffers.json"
 _CHANGED_TWICE = (
     "the script has changed a learning rate or a scheduler after the audit had resumed, as it did "
     "before step 0, so that change would count twice. Make it before `Audit(...)`. To give a "
@@ -48,6 +51,21 @@ _LEFT = (
 )
 
 log = logging.getLogger("replayaudit")
+
+
+@contextlib.contextmanager
+def noting_counts(world: World, state: State) -> Iterator[None]:
+    """Around the run's first call of the marked function: notes the buffers that it changes."""
+
+    def look() -> dict[str, int]:
+        with internals.unwatched():
+            return {name: whole_fingerprint(each) for name, each in state.buffers().items()}
+
+    before = look()
+    yield
+    if names := [name for name, now in look().items() if before.get(name) != now]:
+        with contextlib.suppress(OSError):  # A restart then leaves them as the script has them.
+            write_file(world.folder.path / _COUNTS, json.dumps(names).encode())
 
 
 class Preamble:
@@ -93,6 +111,11 @@ class Preamble:
             return ALL
         return _UNCLEAR if first.get("changed") else ALL_BUT_RATES
 
+    def _counted(self) -> list[str]:
+        with contextlib.suppress(ValueError):
+            return list(json.loads(read_if_there(self._world.folder.path / _COUNTS)))
+        return []
+
     def _rates_now(self) -> dict[str, int]:
         schedulers = {name: self._state.extra_states.get(name) for name in self._schedulers}
         leaves = leaves_of("", [self._state.settings(), schedulers])
@@ -117,7 +140,8 @@ class Preamble:
         extra = [name for name in changed if self._is_trainings(name, now["extra"][name])]
         # The script may have added buffers and groups of weights, which keep what they have.
         old, new = loaded["buffers"], now["buffers"]
-        loaded["buffers"] = new | _of_moved_layers(old, new)
+        counts = {n: old[n] for n in as_rank_0_sees(self._world, self._counted) if n in old}
+        loaded["buffers"] = new | _of_moved_layers(old, new) | counts
         left = [n for n in old if n in new and _differ(old[n], loaded["buffers"][n])]
         left += [f"extra[{name!r}]" for name in changed if name not in extra]
         pairs = zip(loaded["modules"], now["modules"], strict=True)
