@@ -32,6 +32,9 @@ computes with, and the ranks compare a hash in the tally. The hard part is the h
 Two first attempts were wrong. Following values from the gradients lost the trail at DTensor's all-reduce, so a wrong `max_norm` passed; now all that a collective gives counts.
 And refining the key by shapes before asking whether one host explains the difference stopped a healthy job with random rates: the two equal shards then made a tie.
 
+A script that divides its sharded gradients by its own batch's length is stopped once one host has a shorter batch, and that host is the suspect. We tried taking every number around the optimizer's step
+for the rank's own, once it differs. That job then went on, but so did the two tests in which a bad core gets a clipping limit or a factor wrong, and their wrong weights were saved. So it stays, as a known issue.
+
 Left: with two ranks, a script that gives each its own number from no tensor is stopped, with both as suspects. A compiled optimizer's kernels are not looked into.
 
 ## Updates inside the gradient

@@ -144,6 +144,23 @@ def test_ranks_that_rightly_have_other_numbers_go_on(tmp_path, why):
     assert (ending.error, max(ending.states)) == ("", 4)
 
 
+def divides_by_its_rows(me):
+    model = sharded(mlp())
+    optimizer = torch.optim.AdamW(model.parameters())
+    for rows in me.steps(model, optimizer, 4):
+        rows = rows[: len(rows) - ((me.rank, NOW["step"]) == (1, 3))]
+        me.gradient(lambda rows: backward(model, rows), rows)
+        for each in model.parameters():
+            each.grad /= len(rows)
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a wrong number")
+def test_a_number_that_one_shorter_batch_changes_makes_no_suspect(tmp_path):
+    assert not run(tmp_path, divides_by_its_rows).listed_suspects
+
+
 def logs(me, what):
     model = sharded(mlp())
     optimizer = torch.optim.AdamW(model.parameters())
