@@ -145,13 +145,15 @@ def test_an_update_can_be_discarded_or_committed(tiles_ahead):
     update = model.update(3, total)
     assert update.total_checksum == model.checksum(gradient.values) == gradient.whole.checksum
     proposed = b"".join(array.tobytes() for array in model.proposed().values())
-    assert sum(model.cast_ahead() for _ in range(tiles_ahead)) == min(tiles_ahead, 2 * ODD.layers)
+    assert sum(model.work_ahead() for _ in range(tiles_ahead)) == min(
+        tiles_ahead, 4 * ODD.layers - 1
+    )
     model.discard()
     assert model.replay_part(3, 0, 1) == gradient.parts[1]
     assert (state_bytes(model), model.adopt()) == (before, fingerprint)
     assert model.update(3, total) == update
     for _ in range(tiles_ahead):
-        model.cast_ahead()
+        model.work_ahead()
     model.commit()
     parts = model.gradient(4, 0).parts
     assert (state_bytes(model), model.adopt()) == (proposed, update.outcome.fingerprint)
@@ -179,7 +181,7 @@ def test_what_rots_after_a_cast_ahead_fails_the_next_step(name, tiles_ahead):
     model = train(ODD, 2)[0]
     model.update(3, model.gradient(3, 0).values)
     for _ in range(tiles_ahead):
-        model.cast_ahead()
+        model.work_ahead()
     model.commit()
     model.state().get(name, model._used).reshape(-1)[0] ^= 1
     gradient = model.gradient(4, 0)

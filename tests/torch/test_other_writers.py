@@ -135,7 +135,7 @@ def test_a_job_trains_on_the_batch_that_was_fetched_during_a_sample(tmp_path):
 
 def writes_under_a_recomputed_product(me):
     """On rank 1 a thread changes an operand just while the first run reads it, and puts it back."""
-    model, mixer, orders = DDP(mlp()), torch.eye(32), queue.SimpleQueue()
+    model, mixer, orders = DDP(mlp()), torch.eye(32, 48), queue.SimpleQueue()
     done, reading = queue.SimpleQueue(), Outside(now=False)
 
     def write():

@@ -38,7 +38,7 @@ from replayaudit.standin.config import ANOMALIES, Config
 from replayaudit.standin.data import Batch, Dataset
 from replayaudit.standin.injector import FaultyKernels, Injector
 from replayaudit.standin.layout import Layout
-from replayaudit.standin.network import Network
+from replayaudit.standin.network import Network, Propagation
 from replayaudit.standin.scales import Scales, input_exponent
 from replayaudit.standin.state import State, initial_state
 
@@ -103,6 +103,12 @@ class Model:
         #: Between `update` and `commit`, `_state` is the next one, and this leads back.
         self._old: tuple[State, StateSketch, list[Descent]] | None = None
         self._ahead: Iterator[bool] | None = None  # the rest of a cast that has been begun
+        #: The step and rank of the last gradient.
+        self._last = 0, 0
+        #: The next step's first micro-batch, if that has been begun too, and its assignment.
+        self._begun: tuple[Propagation, bytes] | None = None
+        #: The rows of the old momentum that it overwrites, since `part` holds that until `commit`.
+        self._lent: list[tuple[Array, Array]] = []
         self._scales: Scales | None = None  # None when `_used` is not the state's weights.
         self._weights_check: WeightsCheck | None = None
         # Describing a check costs more than running it on a small model, so they are kept.
@@ -140,7 +146,7 @@ class Model:
 
     def adopt(self) -> bytes:
         self.discard()
-        self._scales = self._ahead = None
+        self._scales = self._ahead = self._begun = None
         self._accepted = self._key_guard.with_intact_keys(self._sketch_state)
         if not self._key_guard.intact:
             raise RuntimeError("this chip's memory does not keep the audit's keys; replace it")
@@ -153,12 +159,13 @@ class Model:
 
     def gradient(self, step: int, rank: int) -> Gradient:
         self.discard()
+        self._last = step, rank
         if self._injector:
             self._injector.begin_step(step, rank)
             for name, buffer in self._state.buffers(self._layout).items():
                 self._injector.inherited(name, buffer)
-            if self._injector.watches_checks:  # This step's faults must be able to hit its cast.
-                self._ahead = None
+            if self._injector.watches_checks:  # This step's faults must be able to hit all of it.
+                self._ahead = self._begun = None
         self._cast()
         gradient = self._all_parts(step, rank, self._gradient)
         self._key_guard.forget_damage()
@@ -218,16 +225,24 @@ class Model:
         self._replace_state(after, sketch)
         return Update(update.outcome, self._stored(update.total_checksum), update.damage)
 
-    def cast_ahead(self) -> bool:
-        """Does a little of the next step's cast, if there is any to do. Call it while waiting.
+    def work_ahead(self) -> bool:
+        """Does a little of the next step, if there is any to do. Call it while a tally is taken.
 
-        A worker that is early at the tally thus loses no time. The old state is not touched, and
-        the cast is checked as always, so a failure shows in the next gradient.
+        That is the cast, and then the first micro-batch as far as its weights' gradients. So a
+        worker loses no time there. It leaves all evidence as it is, and can be discarded with the
+        update. Its checks count in the next gradient.
         """
         if not self._old or (self._injector and self._injector.watches_checks):
             return False
         self._ahead = self._ahead or self._casting()
-        return next(self._ahead, False)
+        if next(self._ahead, False):
+            return True
+        if not self._begun:
+            step, rank = self._last[0] + 1, self._last[1]
+            lent = (self._network.part[rows] for rows in self._layout.biases)
+            self._lent = [(rows, rows.copy()) for rows in lent]
+            self._begun = self._propagate(step, rank, 0), self.assignment(step, rank)
+        return next(self._begun[0].rest, False)
 
     def commit(self) -> None:
         self._old = None
@@ -235,6 +250,8 @@ class Model:
     def discard(self) -> None:
         if self._old:
             (state, sketch, descents), self._old = self._old, None
+            for rows, old in self._lent if self._begun else ():
+                rows[:] = old
             for descent in descents:
                 descent.undo()
             self._replace_state(state, sketch)
@@ -253,7 +270,7 @@ class Model:
         free = self._used if state.momentum is not self._used else network.part.view(np.int32)
         self._used, network.part = free, spent.momentum.view(np.float32)
         self._state, self._accepted, self._spare_exponents = state, sketch, spent.exponents
-        self._scales = self._ahead = None
+        self._scales = self._ahead = self._begun = None
 
     def _buffer(self) -> Array:
         return allocate(self._layout.rows, self._config.width, np.int32)
@@ -318,7 +335,7 @@ class Model:
 
     def _cast_for_replay(self) -> None:
         assert not self._old, "a replay would overwrite the next state"
-        check = self._weights_check
+        check, self._begun = self._weights_check, None
         if not self._scales or (check and check.outcome.checks == Claim.failed):
             self._cast()
 
@@ -349,14 +366,20 @@ class Model:
             return [self._key_guard.fail_if_damaged(outcome) for outcome in outcomes]
         return outcomes
 
+    def _propagate(self, step: int, rank: int, part: int) -> Propagation:
+        assert self._scales
+        batch, used = self._data.batch(step, rank, part), self._used.view(np.float32)
+        return self._network.propagate(self._chip, batch, self._scales, used)
+
     def _part(self, step: int, rank: int, part: int, into: Array | None, more: Readers) -> Outcome:
         assert self._scales
         if self._injector:
             self._injector.part = part
-        batch = self._data.batch(step, rank, part)
-        ops = self._network.differentiate(
-            self._chip, batch, self._scales, self._used.view(np.float32)
-        )
+        ahead, self._begun = self._begun, None
+        fits = ahead and ahead[1] == self.assignment(step, rank)
+        begun = ahead[0] if ahead and fits else self._propagate(step, rank, part)
+        self._network.differentiate(self._chip, begun)
+        batch, ops = begun.batch, begun.ops
         if not self._audited:
             self._network.collect(self._chip, None, into, part == 0, ())
             return _NO_OUTCOME

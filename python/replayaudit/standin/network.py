@@ -5,6 +5,7 @@ are not cut into tiles and no audit code runs.
 """
 
 from collections.abc import Iterator
+from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -21,6 +22,16 @@ from replayaudit.standin.state import State
 
 def _tiles(buffer: Array, checked: object) -> tuple[slice, ...]:
     return tiles(*buffer.shape) if checked else (ALL,)
+
+
+@dataclass(slots=True)
+class Propagation:
+    """A micro-batch on its way forward and back. Advance `rest` to compute it, a call at a time."""
+
+    batch: Batch
+    ops: PartOps
+    energies: list[int]
+    rest: Iterator[bool] = field(init=False)
 
 
 class Network:
@@ -69,20 +80,45 @@ class Network:
                     check.read(number, tile)
                 yield True
 
-    def differentiate(self, chip: Chip, batch: Batch, scales: Scales, used: Array) -> PartOps:
-        """Leaves one micro-batch's gradient for `collect`, and returns how it was made."""
+    def propagate(self, chip: Chip, batch: Batch, scales: Scales, used: Array) -> Propagation:
+        """Begins a micro-batch. That writes only activations, and the biases' rows of `part`."""
+        begun = Propagation(batch, PartOps([], []), [0] * (2 * self._config.layers))
+        begun.rest = self._propagating(chip, batch, begun.ops, begun.energies, scales, used)
+        return begun
+
+    def differentiate(self, chip: Chip, begun: Propagation) -> None:
+        """Finishes a micro-batch, and leaves its gradient for `collect`."""
+        all(begun.rest)
+        layout, (rows, width) = self._layout, begun.ops.errors[0].result.shape
+        for layer in reversed(range(self._config.layers)):
+            operands = self._inputs[layer][:rows].T, self._errors[layer][:rows]
+            chip.product(f"weight_gradient{layer}", *operands, self.part[layout.weights[layer]])
+
+        tail = self.part[layout.parameter_rows :].reshape(-1)
+        statistics = [energy // width for energy in begun.energies] + [rows]
+        chip.store("statistics", statistics + [0] * (len(tail) - len(statistics)), tail)
+
+    def _propagating(
+        self,
+        chip: Chip,
+        batch: Batch,
+        ops: PartOps,
+        energies: list[int],
+        scales: Scales,
+        used: Array,
+    ) -> Iterator[bool]:
         layout, limit, last = self._layout, self._limit, self._config.layers - 1
         source = self._data.read(batch.inputs)
-        rows, width = source.shape
+        rows = len(source)
         inputs = [buffer[:rows] for buffer in self._inputs]
         errors = [buffer[:rows] for buffer in self._errors]
         weights = [used[span] for span in layout.weights]
-        energies, ops = [0] * (2 * last + 2), PartOps([], [])
 
         chip.load("batch", source, inputs[0])
         for layer in range(last + 1):
             product, bias = self._products[layer][:rows], used[layout.biases[layer].start]
             chip.product(f"product{layer}", inputs[layer], weights[layer], product)
+            yield True
             if layer == last:
                 break
             gate = None
@@ -102,18 +138,12 @@ class Network:
             else:
                 product, above = self._back_products[layer][:rows], layer + 1
                 chip.product(f"back_product{layer}", errors[above], weights[above].T, product)
+                yield True
                 op = Requantise(product, errors[layer], *rounding, gate=inputs[above])
             sums = self.part[layout.biases[layer]]
             energies[last + 1 + layer] = chip.requantise(f"error{layer}", op, ALL, sums)
             ops.errors.insert(0, op)
             chip.wrote(f"bias_gradient{layer}", sums, ALL)
-            gradient = self.part[layout.weights[layer]]
-            chip.product(f"weight_gradient{layer}", inputs[layer].T, errors[layer], gradient)
-
-        tail = self.part[layout.parameter_rows :].reshape(-1)
-        statistics = [energy // width for energy in energies] + [rows]
-        chip.store("statistics", statistics + [0] * (len(tail) - len(statistics)), tail)
-        return ops
 
     def collect(
         self, chip: Chip, check: PartCheck | None, into: Array | None, first: bool, more: Readers

@@ -12,7 +12,7 @@ from replayaudit import Chip, PeerLostError, RunFolder, Settings, StoppedError
 from replayaudit.exact import Audit
 from replayaudit.standin import links
 from replayaudit.standin.config import Config
-from replayaudit.standin.exchange import Butterfly
+from replayaudit.standin.exchange import Butterfly, Meanwhile
 from replayaudit.standin.injector import Injector
 from replayaudit.standin.model import Model
 from replayaudit.standin.unaudited import Unaudited
@@ -23,6 +23,8 @@ if TYPE_CHECKING:
 FINISHED, BAD_INPUT, STOPPED, PEER_LOST = 0, 2, 3, 4
 #: Rejoins in a row with no step between them. More means that something else is wrong.
 MAX_FRUITLESS_REJOINS = 100
+#: A product of this many terms takes about a millisecond, which is long beside a tally's hop.
+COARSE_TERMS = 1 << 25
 
 _ON_ERROR: dict[str, Literal["stop", "continue", "repair"]] = {
     "replace_and_resume": "stop",
@@ -115,16 +117,17 @@ class Worker(BaseWorker):
         injector = Injector(faults, name, host.name, self.injected) if faults else None
         self._model = Model(config, RunFolder(config.folder).key(), injector)
         audited = config.audit != "off"
+        meanwhile = Meanwhile(self._model.work_ahead, config.rows * config.width**2 >= COARSE_TERMS)
         self._group: Butterfly | Gloo
         if config.exchange == "torch":
             from replayaudit.standin import gloo  # PyTorch is optional
 
-            self._group = gloo.Gloo(host.coordinator, self.rank, config.chips, injector, audited)
+            self._group = gloo.Gloo(
+                host.coordinator, self.rank, config.chips, injector, audited, meanwhile
+            )
         else:
             place = host.coordinator, config.id, self.rank, config.chips
-            self._group = Butterfly(
-                *place, injector, audited, self._model.cast_ahead, self._may_form
-            )
+            self._group = Butterfly(*place, injector, audited, meanwhile, self._may_form)
         self._trainer: Audit | Unaudited
         if config.audit == "off":
             self._trainer = Unaudited(self._model, config, host.resume, self.tell)
