@@ -1,0 +1,31 @@
+# Rescuing a step whose update was wrong
+
+**Problem.** `make look-back-campaign` failed. In 11 of its 50 runs the chip was caught at once, in the update, and the job went back to its last checkpoint although the chip had not erred before.
+An update overwrites the last good state, so there was nothing to rescue.
+
+| option | result |
+|---|---|
+| Keep the old state until the update's tally | A copy of all weights and moments in every sound step. No |
+| Undo the update | Not exact in floating point |
+| Patch the call's output after the inquest | Later calls have read it. Under clipping, so have all other ranks |
+| **Outvoted replicas take the others' state, as a repair does** | Chosen. It works on any device. A job that stops needs no proof against the chip for this, so a lone suspect is rescued too |
+| **A third run decides between a call's two results** | Chosen, on a CPU, where the difference is known at once. A GPU would have to be waited for after every call |
+
+Neither costs a sound step anything. The chip that makes the third run is the one in doubt, so its choice counts only if witnesses get the very outputs that were used.
+That also rescues a GPU's step if only its second run erred. If its first did, and no replica has that state, the job still goes back to its last checkpoint.
+So does a framework's job whose wrong update comes just before its own save, since no rescue can be written inside that.
+
+## What went wrong
+
+- If the second and third runs share an error, the first claim is right, and the case looks harmless although the update went on with the wrong outputs. So any replaced output spoils the step until witnesses confirm it.
+- The job first reported that it trained on the convicted chip, as a repair does. No look back answers that, so `supervise` had nowhere to resume from, in 13 of 50 runs. The small tests had all passed.
+
+## The time to restart
+
+Four restarts of the campaign had seemed 16 to 22 s slow. In the one that we traced, the look back had found an earlier error before the restarted job's first step, so the time was to a third start. Such runs are no longer timed.
+A profile of a busy run put about 0.3 s between the verdict and the script's exit, 2.5 s in Python's and torchrun's own ending, and the rest in the start. An unaudited restart has that ending too.
+The supervisor could skip it by killing the job once its rescue is graded, but that would also kill the script's own handlers. It was left alone.
+On idle cores, in three runs, the verdict was 0.3 s less to 0.5 s more from the first step than an unaudited job's failure was, and 2.3 to 2.8 s more than its launch.
+
+With these fixes and [that of an abort at exit](bug-gloo-aborts-a-job-at-its-exit.md), all 50 seeds of the campaign held. They ran in three batches, as the first ran out of time.
+A job of 64 ranks and 2,000 steps did not finish in eight minutes on 32 idle cores, so clearing was measured on 64 steps. That is only two tasks, which says nothing of eight replayers.
